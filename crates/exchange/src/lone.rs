@@ -93,7 +93,7 @@ impl Lone {
     /// The plant on this link has this chain in its log through `tip`, and so all of its causes.
     pub fn note_shared(&mut self, node: &Node, link: LinkId, writer: WriterId, tip: Tip) {
         if node.link(link).is_some_and(|link| link.peer.id() != node.me()) {
-            let is_covered = |lone: Tip| lone == tip || node.view().descends(writer, tip, lone).unwrap_or(false);
+            let is_covered = |lone: Tip| lone == tip || node.view().descends(writer, tip, lone).is_yes();
             let chain = (writer, FIRST_TIP)..=(writer, tip);
             self.suffixes.extract_if(chain, |(_, lone), _| is_covered(*lone)).for_each(drop);
         }

@@ -20,7 +20,7 @@ impl Safe {
     pub fn note(&mut self, node: &mut Node, link: LinkId, writer: WriterId, tip: Tip) {
         let is_other = node.link(link).is_some_and(|link| link.peer.id() != node.me());
         let is_noted = self.tips.get(&writer).is_some_and(|safe| safe.contains(&tip));
-        if is_other && !is_noted && node.holds(writer, tip) {
+        if is_other && !is_noted && node.holds(writer, tip).is_yes() {
             let safe = self.tips.entry(writer).or_default();
             safe.insert(0, tip);
             safe.truncate(SAFE_TIPS_MAX);
@@ -32,7 +32,7 @@ impl Safe {
     /// The latest seal up to `tip` that two plants are known to hold.
     pub fn through(&self, node: &Node, writer: WriterId, tip: Tip) -> Option<Tip> {
         let snapshot = node.snapshot();
-        let on_one_branch = |safe: &&Tip| snapshot.descends(writer, tip.max(**safe), tip.min(**safe)).unwrap_or(false);
+        let on_one_branch = |safe: &&Tip| snapshot.descends(writer, tip.max(**safe), tip.min(**safe)).is_yes();
         self.tips.get(&writer)?.iter().filter(on_one_branch).map(|safe| tip.min(*safe)).max()
     }
 

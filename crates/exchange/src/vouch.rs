@@ -171,7 +171,7 @@ impl Vouching {
     ) -> Result<(), &'static str> {
         let (Some(mut said), Some(link)) = (self.open.remove(&id), node.link(id)) else { return Ok(()) };
         let (ready, peer) = (node.host().is_ready(), &link.peer);
-        let is_held = |tip: &Tip| node.has_seen((peer.id(), *tip));
+        let is_held = |tip: &Tip| node.has_seen((peer.id(), *tip)).is_yes();
         if said.awaited.take_if(|tips| tips.iter().all(is_held)).is_some() {
             self.note.1.insert(peer.name().to_owned());
             self.unbroken.insert(peer.name().to_owned());

@@ -60,7 +60,7 @@ impl Fetch {
             let is_taken =
                 |(writer, _): &ChainTip| self.wants.claim_of(*writer).is_none_or(|(by, _)| by != it.transfer);
             if (it.began_ms < since_ms && tips.iter().any(is_taken))
-                || (it.waited_ms >= PATIENCE_MS && tips.iter().all(|(writer, tip)| node.holds(*writer, *tip)))
+                || (it.waited_ms >= PATIENCE_MS && tips.iter().all(|(writer, tip)| node.holds(*writer, *tip).is_yes()))
             {
                 node.behind_mut(it.link).into_iter().for_each(|behind| behind.is_broken_off |= is_stream);
                 left.push(it.transfer);

@@ -186,8 +186,7 @@ impl Fetch {
         }
         let snapshot = node.snapshot();
         let tips = &mut node.behind_mut(id).expect("it was just found").tips;
-        let held: Vec<_> =
-            tips.extract_if(.., |(writer, tip)| snapshot.holds_seal(*writer, *tip).unwrap_or(false)).collect();
+        let held: Vec<_> = tips.extract_if(.., |(writer, tip)| snapshot.holds_seal(*writer, *tip).is_yes()).collect();
         if !held.is_empty() {
             // No commit settles a tip that only seemed to be missing, while the index was damaged.
             return Next::Held(held);
@@ -227,7 +226,7 @@ impl Fetch {
     ) -> Streamed {
         self.wants.stir();
         let (now_ms, grace_ms) = (node.now_ms(), node.tuning().grace_ms);
-        let lacking = tips.iter().filter(|(writer, tip)| !node.holds(*writer, *tip)).count();
+        let lacking = tips.iter().filter(|(writer, tip)| !node.holds(*writer, *tip).is_yes()).count();
         let Some(behind) = node.behind_mut(id) else { return Streamed::Short };
         behind.streaming = false;
         if std::mem::take(&mut behind.is_broken_off) && lacking > 0 {

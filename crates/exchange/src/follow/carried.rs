@@ -81,5 +81,5 @@ impl Unread {
 /// Whether the log has all the entries of a suffix, or it has left the shelf.
 pub(super) fn is_read(host: &dyn Host, id: Hash) -> Result<bool> {
     let Some(spool) = host.store().shelf().load(id)? else { return Ok(true) };
-    host.store().snapshot().holds_entries(&host.store().verify(spool, Source::Peer)?)
+    host.store().snapshot().holds_entries(&host.store().verify(spool, Source::Peer)?).known()
 }

@@ -72,7 +72,7 @@ impl Summed {
 pub(super) fn sum(host: &dyn Host, lanes: &mut [(String, Change)], salt: u64) -> Result<Summed, Deferral> {
     let (snapshot, mut summed, mut indexes) =
         (host.store().snapshot(), Summed { salt, ..Summed::default() }, Vec::new());
-    let is_held = |part: &str| snapshot.lane(part, Default::default()).is_ok_and(|places| !places.is_empty());
+    let is_held = |part: &str| !snapshot.holds_lane(part).is_no();
     let added = || lanes.iter().enumerate().filter(|(_, (part, change))| *change == Change::Added && is_held(part));
     if added().nth(LOCATED_LANES_MAX).is_none() {
         return Ok(Summed::default());

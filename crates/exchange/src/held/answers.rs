@@ -36,7 +36,7 @@ impl Held {
         let first = self.shelf.stretch(writer, tip).take_while(is_saved).last();
         let before = first.map_or(Some(tip), |first| self.shelf.previous(writer, first));
         let is_lacking =
-            |before: Tip| !node.holds(writer, before) && !self.shelf.released(writer).any(|it| it == before);
+            |before: Tip| !node.holds(writer, before).is_yes() && !self.shelf.released(writer).any(|it| it == before);
         self.shelf.is_shelved(writer, tip)
             && before.is_some_and(|before| Some(before.number) > floor && is_lacking(before))
     }
@@ -52,7 +52,7 @@ impl Held {
 
     /// How a tip stands here, unless it has yet to be fetched.
     pub fn outcome_of(&self, node: &Node, safe: &Safe, writer: WriterId, tip: Tip) -> Option<Outcome> {
-        if node.holds(writer, tip) {
+        if node.holds(writer, tip).is_yes() {
             return Some(Outcome::Held { safe: safe.through(node, writer, tip) });
         }
         if !self.shelf.is_shelved(writer, tip) {

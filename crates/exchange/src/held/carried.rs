@@ -27,7 +27,7 @@ fn wants(host: &dyn Host, suffixes: Vec<Hash>) -> Result<Vec<Lanes>, Error> {
     for id in suffixes {
         let Some(spool) = store.shelf().load(id)? else { continue };
         let suffix = store.verify(spool, Source::Peer)?;
-        if !store.snapshot().holds_entries(&suffix)? {
+        if !store.snapshot().holds_entries(&suffix).known()? {
             parts.extend(suffix.parts().map(str::to_owned));
         }
     }
@@ -56,7 +56,7 @@ fn admit(host: &dyn Host, answers: Vec<Spool>) -> Result<(), Problem> {
                 "they are in part {part:?}, and could show half of an order or shift here: sync that tablet with a plant"
             )));
         }
-        if !host.store().snapshot().holds_entries(&lanes).map_err(of_store)? {
+        if !host.store().snapshot().holds_entries(&lanes).known().map_err(of_store)? {
             waiting.push(Arc::new(lanes));
         }
     }

@@ -29,7 +29,7 @@ pub(crate) fn is_causes(host: &dyn Host, spool: &Spool) -> bool {
 /// Shelves those of the loose lanes that have an entry which the log lacks, and returns them.
 pub(super) fn shelve_loose(host: &dyn Host, mut lanes: Vec<Arc<Verified>>) -> Result<Vec<Arc<Verified>>, Error> {
     let log = host.store().snapshot();
-    lanes.retain(|lanes| is_loose(lanes) && !log.holds_entries(lanes).unwrap_or(false));
+    lanes.retain(|lanes| is_loose(lanes) && !log.holds_entries(lanes).is_yes());
     host.store().shelf().put(&Vec::from_iter(lanes.iter().map(|lanes| &**lanes)))?;
     Ok(lanes)
 }

@@ -79,7 +79,7 @@ impl Stuck {
 /// Surveys, unless none of `lacks` has come. Loose lanes leave the shelf once the log has all their entries.
 fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> Result<Option<Vec<Finding>>, Error> {
     let log = host.store().snapshot();
-    if lacks.is_some_and(|lacks| !lacks.iter().any(|lack| log.holds(lack).unwrap_or(true))) {
+    if lacks.is_some_and(|lacks| lacks.iter().all(|lack| log.holds(lack).is_no())) {
         return Ok(None);
     }
     let mut findings = survey(host, stuck, &[], &Vec::new())?;

@@ -137,7 +137,7 @@ fn needs_of(host: &dyn Host, log: &Snapshot, subject: usize, suffix: &Verified) 
             }
         }
         for plan in &run.summary().plans {
-            if !log.holds(&Missing::Plan(*plan))? {
+            if !log.holds(&Missing::Plan(*plan)).known()? {
                 needs.plans.entry(*plan).or_default().push((need(None), part.to_owned()));
             }
         }
@@ -208,7 +208,7 @@ pub(super) fn survey(
         let is_own = || subjects[subject].seals().iter().any(|seal| (seal.writer, seal.tip) == (writer, tip));
         match sealed_in.get(&(writer, tip)) {
             Some(holder) if *holder == subject || is_own() => {}
-            _ if log.holds_seal(writer, tip)? => {}
+            _ if log.holds_seal(writer, tip).known()? => {}
             Some(holder) => _ = findings[subject].rests_on.insert(*holder),
             None => _ = findings[subject].lacks.insert(lack(writer, Missing::Seal { writer, tip })),
         }

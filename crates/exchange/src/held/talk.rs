@@ -9,7 +9,7 @@ use crate::message::{ChainTip, Message};
 use crate::{Class, Host, LinkId, Node};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, WriterId, cbor_enum};
-use twinlaw_store::Missing;
+use twinlaw_store::{Lookup, Missing};
 
 #[derive(Debug, Clone)]
 pub(crate) enum Talk {
@@ -55,7 +55,9 @@ impl Held {
             Talk::Denied(mut denied, tips) => {
                 // This plant may have failed to save its chain, or it may have got more of it since it handed it over.
                 let is_saved = |tip: &ChainTip| {
-                    node.holds(tip.0, tip.1) || self.room.get(tip).is_some() || self.shelf.is_shelved(tip.0, tip.1)
+                    node.holds(tip.0, tip.1).is_yes()
+                        || self.room.get(tip).is_some()
+                        || self.shelf.is_shelved(tip.0, tip.1)
                 };
                 if !tips.iter().all(is_saved) {
                     denied.fill(false);
@@ -83,7 +85,7 @@ impl Held {
     }
 
     pub(super) fn count_plant_answers(&mut self, node: &Node) {
-        let is_logged = |tip: ChainTip| node.has_seen(tip);
+        let is_logged = |tip: ChainTip| node.has_seen(tip).is_yes();
         let again_ms = node.now_ms() + node.tuning().inquire_again_ms;
         self.inquiry.count_plant_answers(is_logged, again_ms);
     }
@@ -106,7 +108,7 @@ impl Held {
             let is_lacked = |(writer, what): &(WriterId, Missing)| {
                 !is_silent
                     && unsure.as_ref().is_none_or(|unsure| !unsure.may_have(*writer, what))
-                    && log.holder(what).is_ok_and(|holder| holder.is_none())
+                    && Lookup::of(log.holder(what), |holder| holder.is_some()).is_no()
             };
             let writers = BTreeSet::from_iter(packs.iter().map(|(writer, _)| *writer));
             let tips =

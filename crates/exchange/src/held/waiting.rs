@@ -37,7 +37,7 @@ impl Held {
     /// The waiting suffixes that go on from this writer's chain in the log with no gap. With `durable`, one that is
     /// only in memory is a gap.
     pub fn gapless(&self, node: &Node, writer: WriterId, durable: bool) -> Gapless<'_> {
-        self.room.gapless(writer, durable, |tip| node.holds(writer, tip))
+        self.room.gapless(writer, durable, |tip| node.holds(writer, tip).is_yes())
     }
 
     /// Whether the cause of one of this writer's waiting suffixes has come. At a tablet, where little waits, any other
@@ -45,7 +45,7 @@ impl Held {
     pub fn awaits_retry(&self, node: &Node, writer: WriterId) -> bool {
         let snapshot = node.snapshot();
         let others = self.room.heads().take(if node.role() == Role::Tablet { usize::MAX } else { 0 });
-        self.room.of(writer).chain(others).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).unwrap_or(false))
+        self.room.of(writer).chain(others).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).is_yes())
     }
 
     pub fn deferred_by_part(&self) -> Deferred {
@@ -113,8 +113,8 @@ impl Held {
         let is_large = |waiting: &Waiting| waiting.suffix().size_bytes() > crate::spread::PUSH_BYTES_MAX;
         let (mut ready, mut hopeful) = ([Vec::new(), Vec::new()], Vec::new());
         for ((writer, tip), waiting) in room.heads() {
-            let moot = snapshot.holds_seal(*writer, *tip).unwrap_or(false);
-            if moot || snapshot.may_hold(waiting.missing()).unwrap_or(false) {
+            let moot = snapshot.holds_seal(*writer, *tip).is_yes();
+            if moot || !snapshot.may_hold(waiting.missing()).is_no() {
                 ready[usize::from(is_large(waiting))].push((*writer, *tip));
             } else if !is_large(waiting) && (now_ms < waiting.since_ms + 1_000 || waiting.is_tick_lacking_entry()) {
                 hopeful.push((*writer, *tip));

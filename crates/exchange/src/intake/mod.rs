@@ -261,5 +261,5 @@ impl Queue {
 fn is_logged(node: &Node, suffix: &[u8]) -> bool {
     let pack = suffix.split_first_chunk().filter(|(size, pack)| u32::from_be_bytes(**size) as usize == pack.len());
     let head = pack.and_then(|(_, pack)| PackHead::parse(pack, node.host().identity().fleet()).ok());
-    head.as_ref().and_then(PackHead::seal).is_some_and(|seal| node.holds(seal.writer, seal.tip()))
+    head.as_ref().and_then(PackHead::seal).is_some_and(|seal| node.holds(seal.writer, seal.tip()).is_yes())
 }

@@ -28,8 +28,7 @@ impl Photos {
         }
         let (log, shelved) = (node.snapshot(), matches!(outcome, Outcome::Shelved(_)).then(|| outcome.clone()));
         let is_lacking = log.wanted_photos_of(writer).next().is_some()
-            || (shelved.is_some()
-                && held.shelf().absent_photos(writer).any(|id| !log.holds_photo(id).unwrap_or(false)));
+            || (shelved.is_some() && held.shelf().absent_photos(writer).any(|id| !log.holds_photo(id).is_yes()));
         if !is_lacking {
             let Outcome::Held { safe } = outcome else { return outcome };
             return Outcome::Held { safe: self.safe_with_photos(node, writer, tip, safe) };
@@ -49,7 +48,7 @@ impl Photos {
                 if lacked.len() <= LACKED_MAX {
                     node.send(link, &Message::CopiedPhotos { writer, tip, lacked });
                 }
-            } else if let Some(outcome) = shelved.filter(|_| !node.holds(writer, tip)) {
+            } else if let Some(outcome) = shelved.filter(|_| !node.holds(writer, tip).is_yes()) {
                 node.send(link, &Message::Outcome { writer, tip, outcome });
             } else {
                 let safe = self.safe_with_photos(node, writer, tip, safe.through(node, writer, tip));
@@ -84,7 +83,7 @@ impl Photos {
     }
 
     pub fn on_copy_photos(&mut self, node: &mut Node, link: LinkId, tip: ChainTip) {
-        if node.holds(tip.0, tip.1) {
+        if node.holds(tip.0, tip.1).is_yes() {
             self.copy_photos(node, link, tip);
         } else if self.questions.len() < QUESTIONS_MAX {
             self.questions.insert((tip, link), node.now_ms());
@@ -100,7 +99,7 @@ impl Photos {
     /// Answers the questions whose packs have come.
     pub(super) fn take_up_questions(&mut self, node: &mut Node) {
         for ((tip, link), asked_ms) in std::mem::take(&mut self.questions) {
-            if node.holds(tip.0, tip.1) {
+            if node.holds(tip.0, tip.1).is_yes() {
                 self.copy_photos(node, link, tip);
             } else if node.now_ms() < asked_ms + node.tuning().photo_question_ms {
                 self.questions.insert((tip, link), asked_ms);
@@ -110,7 +109,7 @@ impl Photos {
 
     /// Another plant holds this chain through `tip`. False if its word counts for nothing.
     pub fn on_copied(&mut self, node: &Node, (writer, tip): ChainTip, lacked: Vec<PhotoId>) -> bool {
-        let counts = lacked.len() <= LACKED_MAX && node.holds(writer, tip);
+        let counts = lacked.len() <= LACKED_MAX && node.holds(writer, tip).is_yes();
         if counts {
             self.copies.on_answer(writer, tip, lacked, &node.snapshot());
         }

@@ -36,7 +36,7 @@ impl Copies {
     /// Another plant holds this chain through `tip`, and lacks only these of its writer's photos.
     pub fn on_answer(&mut self, writer: WriterId, tip: Tip, lacked: Vec<PhotoId>, held: &Snapshot) {
         if let Some(known) = self.by_writer.get_mut(&writer) {
-            known.retain(|copied| !held.descends(writer, tip, copied.tip).unwrap_or(false));
+            known.retain(|copied| !held.descends(writer, tip, copied.tip).is_yes());
         }
         self.remember(writer, Copied { tip, lacked });
     }
@@ -50,9 +50,8 @@ impl Copies {
     /// The latest seal up to `tip` through which another plant has each photo that this one has. A photo that neither
     /// has may be gone for good, and must not keep a carrier from letting go.
     pub fn through(&self, writer: WriterId, tip: Tip, held: &Snapshot) -> Option<Tip> {
-        let is_on_branch =
-            |copied: &&Copied| held.descends(writer, tip.max(copied.tip), tip.min(copied.tip)).unwrap_or(false);
-        let is_whole = |copied: &&Copied| copied.lacked.iter().all(|id| held.holds_photo(*id).is_ok_and(|held| !held));
+        let is_on_branch = |copied: &&Copied| held.descends(writer, tip.max(copied.tip), tip.min(copied.tip)).is_yes();
+        let is_whole = |copied: &&Copied| copied.lacked.iter().all(|id| held.holds_photo(*id).is_no());
         self.by_writer.get(&writer)?.iter().filter(is_on_branch).filter(is_whole).map(|it| tip.min(it.tip)).max()
     }
 }

@@ -132,7 +132,7 @@ impl Photos {
             let logged = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
             let logged =
                 logged.take(if node.is_whole() || !snapshot.tips(writer).is_empty() { BATCH_PHOTOS + 1 } else { 0 });
-            let is_wanted = |id: &PhotoId| *id >= from && !snapshot.holds_photo(*id).unwrap_or(false);
+            let is_wanted = |id: &PhotoId| *id >= from && !snapshot.holds_photo(*id).is_yes();
             let mut wanted =
                 BTreeSet::from_iter(logged.chain(held.shelf().absent_photos(writer).filter(is_wanted))).into_iter();
             let ids: Vec<_> = wanted.by_ref().take(BATCH_PHOTOS).collect();
@@ -159,7 +159,7 @@ impl Photos {
                 self.withheld.remove(&link);
                 node.note_problem(link, &problem);
             }
-            (None, None, None) if ids.iter().any(|id| snapshot.holds_photo(*id).unwrap_or(false)) => {
+            (None, None, None) if ids.iter().any(|id| snapshot.holds_photo(*id).is_yes()) => {
                 (self.fruitless, self.rest_until_ms) = (0, 0);
                 return self.any(node, link);
             }
@@ -199,7 +199,7 @@ impl Photos {
         let is_overtaken = |fetch: &Fetch| {
             fetch.writer.is_none()
                 && is_slow(node, fetch.link)
-                && fetch.ids.iter().all(|id| node.view().holds_photo(*id).unwrap_or(false))
+                && fetch.ids.iter().all(|id| node.view().holds_photo(*id).is_yes())
         };
         self.fetches.iter().filter(|(_, fetch)| is_overtaken(fetch)).map(|(transfer, _)| *transfer).collect()
     }

@@ -93,7 +93,7 @@ impl Spread {
                         deliver(Relayed::Suffix { pushed: Pushed { bytes, link, keep: false }, is_gathered });
                     }
                 }
-                Cargo::Hurry(tip) if node.holds(tip.0, tip.1) && !self.holders.is_spreading(tip) => {}
+                Cargo::Hurry(tip) if node.holds(tip.0, tip.1).is_yes() && !self.holders.is_spreading(tip) => {}
                 Cargo::Hurry(tip) => {
                     self.holders.hurry(tip, node.now_ms());
                     deliver(Relayed::Hurry(tip));

@@ -142,7 +142,7 @@ impl Spread {
     /// A plant says that it has a suffix that is, or was, spreading.
     pub fn on_report(&mut self, node: &Node, link: LinkId, Offer { writer, tip, kind }: Offer) {
         let (tip, now_ms) = ((writer, tip), node.now_ms());
-        let is_here = node.has_seen(tip);
+        let is_here = node.has_seen(tip).is_yes();
         match kind {
             OfferKind::Covered(cover) => self.holders.on_covered(link, tip, cover, is_here, now_ms),
             _ if !is_here || self.holders.is_spreading(tip) => self.holders.on_announced(link, tip, now_ms),

@@ -59,7 +59,7 @@ impl Spread {
 
     /// Passes a route on if it can, and says how this plant is to get the suffix.
     pub fn on_route(&mut self, node: &mut Node, link: LinkId, route: Route) -> Option<Routed> {
-        let (tip, is_here) = (route.tip, node.has_seen(route.tip));
+        let (tip, is_here) = (route.tip, node.has_seen(route.tip).is_yes());
         let holder = self.sites.link_to(route.from).filter(|_| !is_here);
         if let Some(suffix) = route.suffix.clone() {
             self.pass_along(node, route, false);

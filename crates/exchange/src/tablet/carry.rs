@@ -198,7 +198,7 @@ impl Carrier {
 
     /// Hands over a chain in the log. What two plants have of it may be left out.
     pub fn hand(&self, log: &Snapshot, (writer, tip): ChainTip) -> Offer {
-        let safe = self.safe(writer).filter(|safe| log.descends(writer, tip, *safe).unwrap_or(false));
+        let safe = self.safe(writer).filter(|safe| log.descends(writer, tip, *safe).is_yes());
         Offer { writer, tip, kind: OfferKind::HandAbove(safe.map(|safe| safe.number).max()) }
     }
 
@@ -225,7 +225,7 @@ impl Carrier {
         let is_saved = !matches!(outcome, Outcome::Problem(_));
         let is_outdated = !awaits_photos && self.photos_asked.remove(&(link, (writer, tip))) == Some(true);
         let has_photos = is_saved && !awaits_photos && !is_outdated;
-        let is_logged = log.holds_seal(writer, tip).unwrap_or(false);
+        let is_logged = log.holds_seal(writer, tip).is_yes();
         if writer == node.me() && is_logged {
             self.problem = match outcome {
                 Outcome::Problem(problem) | Outcome::Shelved(Some(problem)) => Some(problem.clone()),

@@ -102,7 +102,7 @@ impl Marks {
         for (writer, tips) in log.all_tips().filter(|(writer, _)| *writer != me && is_tablet(log, *writer)) {
             let is_sorted = |tip: &Tip| matches!(log.seal_position(writer, *tip), Ok(Some(at)) if at.0 < marks.sorted);
             if !tips.iter().all(is_sorted) {
-                let packs = Vec::from_iter(log.locator(writer).into_iter().flatten().filter(is_sorted));
+                let packs = Vec::from_iter(log.locator(writer).into_iter().filter(is_sorted));
                 marks.delivered.logged.entry(writer).or_insert(Reached { photos: packs.clone(), packs });
             }
         }
@@ -141,18 +141,17 @@ pub(super) fn is_tablet(log: &Snapshot, writer: WriterId) -> bool {
 /// Moves the mark on `tip`'s branch up to it, and drops marks on seals that the log does not have. False if that mark was
 /// there or further already.
 pub(super) fn raise(marks: &mut Vec<Tip>, (writer, tip): ChainTip, held: &Snapshot) -> bool {
-    if marks.iter().any(|mark| *mark == tip || held.descends(writer, *mark, tip).unwrap_or(false)) {
+    if marks.iter().any(|mark| *mark == tip || held.descends(writer, *mark, tip).is_yes()) {
         return false;
     }
-    let is_held = |mark: Tip| held.holds_seal(writer, mark).unwrap_or(false);
-    marks.retain(|mark| is_held(*mark) && !held.descends(writer, tip, *mark).unwrap_or(false));
+    marks.retain(|mark| !held.holds_seal(writer, *mark).is_no() && !held.descends(writer, tip, *mark).is_yes());
     marks.push(tip);
     true
 }
 
 /// Moves the marks that stand for the seal at `tip` back to the `previous` one.
 pub(super) fn lower(marks: &mut Vec<Tip>, (writer, tip): ChainTip, previous: Option<Tip>, held: &Snapshot) {
-    if marks.extract_if(.., |mark| held.descends(writer, *mark, tip).unwrap_or(true)).count() > 0 {
+    if marks.extract_if(.., |mark| !held.descends(writer, *mark, tip).is_no()).count() > 0 {
         marks.extend(previous);
     }
 }

@@ -24,5 +24,5 @@ pub(crate) fn carry(host: &dyn Host, suffix: Arc<Verified>) -> Result<Vec<(Arc<V
         host.store().shelf().remove(&[suffix.id()])?;
     }
     let log = host.store().snapshot();
-    Ok(parcels.into_iter().map(|parcel| (parcel.clone(), log.holds_entries(&parcel).unwrap_or(false))).collect())
+    Ok(parcels.into_iter().map(|parcel| (parcel.clone(), log.holds_entries(&parcel).is_yes())).collect())
 }

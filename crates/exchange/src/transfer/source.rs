@@ -104,14 +104,17 @@ fn shifts(
     let mut open = Vec::new();
     snapshot.missing(chains).flat_map(move |pack| {
         let mut earlier = Vec::new();
-        match &pack {
-            Ok(pack) if pack.more => open.extend(pack.tip().map(|tip| (pack.writer, tip))),
-            Ok(last) => earlier.extend(open.extract_if(.., |(writer, tip)| {
-                *writer == last.writer
-                    && last.tip().and_then(|last| snapshot.descends(*writer, last, *tip)).unwrap_or(false)
-            })),
-            Err(_) => {}
-        }
+        let pack = pack.and_then(|pack| {
+            if pack.more {
+                open.push((pack.writer, pack.tip()?));
+                return Ok(pack);
+            }
+            for (writer, tip) in open.iter().filter(|(writer, _)| *writer == pack.writer) {
+                earlier.extend(snapshot.descends(*writer, pack.tip()?, *tip).known()?.then_some((*writer, *tip)));
+            }
+            open.retain(|it| !earlier.contains(it));
+            Ok(pack)
+        });
         let snapshot = snapshot.clone();
         let earlier = earlier.into_iter().filter_map(move |(writer, tip)| snapshot.pack(writer, tip).transpose());
         earlier.chain(Some(pack).filter(|pack| !pack.as_ref().is_ok_and(|pack| pack.more)))
@@ -158,7 +161,7 @@ pub(crate) fn photos(snapshot: Snapshot, fleet: FleetId, ids: Vec<PhotoId>, apar
 /// Those of these photos that are only on the shelf, each as a suffix of its own.
 pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Pieces {
     let (snapshot, fleet) = (host.store().snapshot(), host.identity().fleet());
-    ids.retain(|id| !snapshot.holds_photo(*id).unwrap_or(false));
+    ids.retain(|id| !snapshot.holds_photo(*id).is_yes());
     let carries = !ids.is_empty() && *host.work_list() != crate::WorkList::All;
     let shelved = if carries { host.store().shelf().list() } else { Vec::new() };
     let find = move |shelved: Shelved| -> Result<Vec<_>, Error> {
@@ -180,9 +183,11 @@ pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Piec
 pub(crate) fn pack(snapshot: &Snapshot, writer: WriterId, tip: Tip) -> Pieces {
     let (first, later) = (snapshot.pack(writer, tip).transpose(), snapshot.missing(&[(writer, vec![tip])]));
     let (snapshot, mut more) = (snapshot.clone(), first.is_some());
-    let follows =
-        move |pack: &LoggedPack| pack.tip().and_then(|own| snapshot.descends(writer, own, tip)).unwrap_or(false);
-    let mut packs = first.into_iter().chain(later.filter(move |pack| pack.as_ref().map_or(true, &follows)));
+    let if_following = move |pack: Result<LoggedPack, Error>| {
+        let pack = pack?;
+        Ok(snapshot.descends(writer, pack.tip()?, tip).known()?.then_some(pack))
+    };
+    let mut packs = first.into_iter().chain(later.filter_map(move |pack| if_following(pack).transpose()));
     let shift = iter::from_fn(move || {
         let pack = more.then(|| packs.next())??;
         more = pack.as_ref().is_ok_and(|pack| pack.more);
@@ -205,7 +210,7 @@ fn adopted(host: &dyn Host, shelved: &[Shelved]) -> Result<BTreeSet<Hash>, Error
         let Some(spool) = store.shelf().load_if_sound(shelved.id)? else { continue };
         let Ok(suffix) = store.verify(spool, Source::Peer) else { continue };
         let Some((first, last)) = suffix.seals().first().zip(suffix.seals().last()) else { continue };
-        let is_read = log.holds_entries(&suffix).unwrap_or(false) && !suffix.has_uncited_photos();
+        let is_read = log.holds_entries(&suffix).is_yes() && !suffix.has_uncited_photos();
         suffixes.push(((last.writer, last.tip), first.previous, shelved.id, is_read, suffix.entries() > 0));
     }
     suffixes.sort_unstable();

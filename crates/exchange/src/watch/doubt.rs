@@ -188,7 +188,7 @@ fn add_rest(
                 && ([shown, &added, &ends].iter().any(|it| it.contains(&end)) || log.find(part, parent)?.is_some());
         }
         for plan in &run.summary().plans {
-            can_go = can_go && log.holds(&Missing::Plan(*plan))?;
+            can_go = can_go && log.holds(&Missing::Plan(*plan)).known()?;
         }
         if !can_go {
             return Ok(false);

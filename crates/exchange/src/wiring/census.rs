@@ -22,8 +22,8 @@ impl Exchange {
         let (census, node, held) = (self.censuses.get_mut(number)?, &self.node, &self.held);
         for Inventory { admitted, deferred, bundles } in census.lacking.values_mut().flatten() {
             // It stops at the first that has not come, so waiting is free.
-            while admitted.pop_if(|tip| node.has_seen(*tip) || held.has_shelved(*tip)).is_some() {}
-            while deferred.pop_if(|tip| node.has_seen(*tip) || held.has_shelved(*tip)).is_some() {}
+            while admitted.pop_if(|tip| node.has_seen(*tip).is_yes() || held.has_shelved(*tip)).is_some() {}
+            while deferred.pop_if(|tip| node.has_seen(*tip).is_yes() || held.has_shelved(*tip)).is_some() {}
             while bundles.pop_if(|name| held.has_had(*name)).is_some() {}
         }
         let is_held = |plant: &WriterId| matches!(census.lacking.get(plant), Some(Some(it)) if it.is_empty());

@@ -105,7 +105,7 @@ impl Exchange {
 
     pub(super) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
         let snapshot = self.node.snapshot();
-        for tip in tips.into_iter().filter(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).unwrap_or(false)) {
+        for tip in tips.into_iter().filter(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).is_yes()) {
             // A tablet that once had a list may have admitted this pack on top of runs whose own pack it lacks.
             self.held.expect_causes(&self.node, id, tip.0);
             if !self.fetch.is_for_stream(&mut self.node, self.spread.holders(), id, tip, opening) {
@@ -170,7 +170,7 @@ impl Exchange {
             // A start looks for its own ticks on the shelf too.
             let kept = Vec::from_iter(self.held.gapless(&self.node, me, true).tips());
             let is_here = |(writer, tip): ChainTip| {
-                (writer == me && kept.binary_search(&tip).is_ok()) || view.holds_seal(writer, tip).unwrap_or(false)
+                (writer == me && kept.binary_search(&tip).is_ok()) || view.holds_seal(writer, tip).is_yes()
             };
             self.node.links.get_mut(&id).expect("the link was just listed").behind.forget_admitted(is_here);
             self.node.stir(id);

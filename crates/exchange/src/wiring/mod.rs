@@ -236,7 +236,7 @@ impl Exchange {
                     continue;
                 }
                 last_commits.remove(&writer);
-                self.fetch.wants.forget(writer, |tip| self.node.has_seen((writer, tip)));
+                self.fetch.wants.forget(writer, |tip| self.node.has_seen((writer, tip)).is_yes());
                 self.rests.on_committed(writer);
                 self.settle_owed(writer);
             }

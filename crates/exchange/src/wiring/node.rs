@@ -10,7 +10,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use twinlaw_history::{ChainFrontier, Role, Tip, WriterId};
-use twinlaw_store::Snapshot;
+use twinlaw_store::{Lookup, Snapshot};
 
 /// It holds no part, so one part cannot reach another through it.
 pub(crate) struct Node {
@@ -108,8 +108,8 @@ impl Node {
     }
 
     /// As [`Node::holds`], but as of the [view](Node::view).
-    pub fn has_seen(&self, (writer, tip): ChainTip) -> bool {
-        self.view.holds_seal(writer, tip).unwrap_or(false)
+    pub fn has_seen(&self, (writer, tip): ChainTip) -> Lookup {
+        self.view.holds_seal(writer, tip)
     }
 
     /// Whether this writer is the fleet's root.
@@ -121,9 +121,8 @@ impl Node {
         *self.list == WorkList::All
     }
 
-    /// An index that cannot be read holds nothing, so its history is fetched again.
-    pub fn holds(&self, writer: WriterId, tip: Tip) -> bool {
-        self.host.store().snapshot().holds_seal(writer, tip).unwrap_or(false)
+    pub fn holds(&self, writer: WriterId, tip: Tip) -> Lookup {
+        self.host.store().snapshot().holds_seal(writer, tip)
     }
 
     pub fn is_plant(&self, writer: WriterId) -> bool {

@@ -64,7 +64,7 @@ impl Exchange {
     pub(super) fn on_offer(&mut self, id: LinkId, offer: Offer) {
         let Offer { writer, tip, kind, .. } = offer;
         if kind == OfferKind::Root {
-            if !self.node.holds(writer, tip) {
+            if !self.node.holds(writer, tip).is_yes() {
                 self.on_offer(id, hand(writer, tip));
             }
             return;
@@ -72,7 +72,7 @@ impl Exchange {
         let Some(link) = self.node.links.get(&id) else { return };
         if let OfferKind::HandAbove(floor) = kind {
             self.owed.set_floor(id, (writer, tip), floor);
-            if !self.node.is_whole() && self.node.holds(writer, tip) {
+            if !self.node.is_whole() && self.node.holds(writer, tip).is_yes() {
                 self.carrier.on_handed_again(&self.node, (writer, tip));
             }
             return self.on_offer(id, hand(writer, tip));
@@ -84,7 +84,7 @@ impl Exchange {
         if mesh && kind == OfferKind::Hand && link.peer.id() == writer {
             self.held.keep_all(writer, id);
         }
-        if kind == OfferKind::Hand && !self.node.holds(writer, tip) {
+        if kind == OfferKind::Hand && !self.node.holds(writer, tip).is_yes() {
             self.held.expect_causes(&self.node, id, writer);
         }
         if kind == OfferKind::Hand && self.held.shelf().is_shelved(writer, tip) {
@@ -147,7 +147,7 @@ impl Exchange {
             && is_standing
             && self.node.role == Role::Tablet
             && writer == self.node.me
-            && !self.node.holds(writer, tip)
+            && !self.node.holds(writer, tip).is_yes()
         {
             self.follower.on_changed(&mut self.node, id);
         }

@@ -64,7 +64,7 @@ impl Holdings for Stock<'_> {
     }
 
     fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool {
-        self.log.holds_seal(writer, tip).unwrap_or(false)
+        self.log.holds_seal(writer, tip).is_yes()
     }
 
     fn shelved(&self) -> Vec<Span> {

@@ -77,7 +77,7 @@ impl Search<'_> {
         for found in self.snapshot.witnesses(writer, seal.number, WITNESSES_MAX)? {
             let Witness::Suffix { writer: witnessed, tip, .. } = found.witness else { continue };
             let links = tip.number.0.saturating_sub(seal.number.0);
-            let covers = witnessed == writer && (tip == seal || self.snapshot.descends(writer, tip, seal)?);
+            let covers = witnessed == writer && (tip == seal || self.snapshot.descends(writer, tip, seal).known()?);
             if covers && links <= LINKS_MAX && nodes.insert(found.seal.writer) {
                 self.add(found, writer, tip, links)?;
             }

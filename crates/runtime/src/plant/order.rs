@@ -209,7 +209,7 @@ impl Decision {
             .collect();
         for (_, run, proof) in &copies {
             let has_its_tick =
-                proof.as_ref().map_or(Ok(false), |it| snapshot.holds_seal(run.writer(), it.seal.tip()))?;
+                proof.as_ref().map_or(Ok(false), |it| snapshot.holds_seal(run.writer(), it.seal.tip()).known())?;
             if !has_its_tick && lost[&origin(run)].is_none() {
                 let left =
                     assemblies_left(snapshot, run)?.into_iter().find(|it| !written[&origin(run)].contains(&**it));

@@ -123,7 +123,7 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
                 let run =
                     snapshot.load_proven(part, &[place])?.pop().filter(|(run, _)| revoked.contains(&run.writer()));
                 if let Some((run, Some(proof))) = run
-                    && snapshot.holds_seal(run.writer(), proof.seal.tip())?
+                    && snapshot.holds_seal(run.writer(), proof.seal.tip()).known()?
                 {
                     runs.push((run, proof.seal.tip()));
                 }
@@ -220,7 +220,7 @@ impl<'a> Trust<'a> {
         let mut highest_absent = |seals: &[Tip]| -> Result<_> {
             let mut highest = None;
             for seal in seals {
-                match snapshot.holds_seal(writer, *seal)? {
+                match snapshot.holds_seal(writer, *seal).known()? {
                     true => admitted.push(*seal),
                     false => highest = highest.max(Some(seal.number)),
                 }
@@ -235,7 +235,7 @@ impl<'a> Trust<'a> {
         let links = BTreeMap::from_iter(proven.map(|proof| (proof.seal.tip(), proof.seal.previous_tip())));
         for (seal, previous) in links.into_iter().rev() {
             if let Some(previous) = previous.filter(|previous| seals.contains(&seal) && seals.insert(*previous)) {
-                admitted.extend(snapshot.holds_seal(writer, previous)?.then_some(previous));
+                admitted.extend(snapshot.holds_seal(writer, previous).known()?.then_some(previous));
             }
         }
         Ok(Trust { snapshot, writer, seals, runs, admitted, awaited, loose })
@@ -252,7 +252,7 @@ impl<'a> Trust<'a> {
         }
         let Some(seal) = seal else { return Ok(false) };
         for last in self.admitted.iter().filter(|last| last.number > seal.number) {
-            if self.snapshot.descends(self.writer, *last, seal)? {
+            if self.snapshot.descends(self.writer, *last, seal).known()? {
                 return Ok(true);
             }
         }

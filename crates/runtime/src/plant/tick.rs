@@ -113,7 +113,7 @@ impl Batch<'_> {
             return if is_same { Ok(Pending::Written(answer.clone(), runs.clone())) } else { Err(key_reused(order)) };
         }
         let unused_before = self.unused_keys.get(&order.key_id()).copied().unwrap_or_default();
-        if self.snapshot.may_have_order(order.key_id(), unused_before)?
+        if self.snapshot.may_have_order(order.key_id(), unused_before).known()?
             && let Some(decision) = Decision::stored(self.snapshot, order)?
         {
             return Ok(Pending::Final(Answer::Decided(decision)));
@@ -162,7 +162,7 @@ impl Batch<'_> {
         }
         let mut plans = Vec::new();
         for (id, plan) in order.plans().filter(|(id, _)| !self.plans.contains_key(id)) {
-            if !self.snapshot.holds(&Missing::Plan(*id))? {
+            if !self.snapshot.holds(&Missing::Plan(*id)).known()? {
                 plans.push((*id, plan.to_cbor()));
             }
         }
@@ -272,7 +272,7 @@ impl Replica {
 }
 
 fn unused_keys<'a>(snapshot: &Snapshot, orders: impl Iterator<Item = &'a WaitingOrder>) -> Vec<(KeyId, LogPosition)> {
-    let is_unused = |key: &KeyId| snapshot.may_have_order(*key, LogPosition::default()).is_ok_and(|has| !has);
+    let is_unused = |key: &KeyId| snapshot.may_have_order(*key, LogPosition::default()).is_no();
     orders.map(|waiting| waiting.order.key_id()).filter(is_unused).map(|key| (key, snapshot.position())).collect()
 }
 

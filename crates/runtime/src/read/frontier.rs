@@ -105,7 +105,7 @@ impl FrontierFile {
         let theirs = self.chains.get(&writer).map_or(&[][..], Vec::as_slice);
         let mut shared = theirs.to_vec();
         for (tip, samples) in theirs.iter().zip(self.earlier.get(&writer).into_iter().flatten()) {
-            for ours in if log.holds_seal(writer, *tip)? { Vec::new() } else { log.tips(writer) } {
+            for ours in if log.holds_seal(writer, *tip).known()? { Vec::new() } else { log.tips(writer) } {
                 for (number, theirs) in sampled(*tip).zip(samples.as_bytes().chunks(2 * SAMPLE_BYTES)) {
                     let seal = log.ancestor(writer, ours, number)?;
                     if seal.is_some() && sample(seal).as_bytes() == theirs {
@@ -140,7 +140,7 @@ impl FrontierFile {
             return Err(Error::new(Code::BadInput, format!("this frontier is of another fleet, {:.12}", self.fleet)));
         }
         for (writer, tip) in self.chains.iter().flat_map(|(writer, tips)| tips.iter().map(move |tip| (writer, tip))) {
-            if !reader.snapshot.holds_seal(*writer, *tip)? {
+            if !reader.snapshot.holds_seal(*writer, *tip).known()? {
                 let detail = format!("seal {} of writer {writer:.12} in this frontier is not held here", tip.number);
                 return Err(Error::new(Code::BasisNotHeld, detail));
             }
@@ -180,7 +180,7 @@ impl FrontierFile {
     fn names_pack(&self, reader: &Reader<'_>, position: LogPosition) -> Result<bool> {
         let Some(seal) = reader.snapshot.seal_at(position)? else { return Ok(false) };
         for tip in self.chains.get(&seal.writer).into_iter().flatten() {
-            if reader.snapshot.descends(seal.writer, *tip, seal.tip())? {
+            if reader.snapshot.descends(seal.writer, *tip, seal.tip()).known()? {
                 return Ok(true);
             }
         }

@@ -19,7 +19,7 @@ impl Replica {
             (None, None) => Ok(self.all_held_of(writer)?.only(seal)),
             (Some(tip), Some(last)) => {
                 let last = find_seal(&snapshot, writer, last)?;
-                let is_before = last.map_or(Ok(false), |last| snapshot.descends(writer, last, tip))?;
+                let is_before = last.map_or(Ok(false), |last| snapshot.descends(writer, last, tip).known())?;
                 Ok(Trusted::through(is_before.then_some(tip)))
             }
             (tip, _) => Ok(Trusted::through(tip)),
@@ -75,7 +75,7 @@ impl Replica {
 fn find_seal(snapshot: &Snapshot, writer: WriterId, id: SealId) -> Result<Option<Tip>> {
     let last = snapshot.tips(writer).last().map_or(0, |tip| tip.number.0);
     for tip in (1..=last).rev().map(|number| Tip { number: SealNumber(number), id }) {
-        if snapshot.holds_seal(writer, tip)? {
+        if snapshot.holds_seal(writer, tip).known()? {
             return Ok(Some(tip));
         }
     }
@@ -98,7 +98,7 @@ fn tidy(snapshot: &Snapshot, writer: WriterId, loose: &mut Trusted) -> Result<()
     seals.sort_unstable();
     seals.dedup();
     for seal in seals {
-        loose.loose_seals.extend((!snapshot.holds_seal(writer, seal)?).then_some(seal));
+        loose.loose_seals.extend((!snapshot.holds_seal(writer, seal).known()?).then_some(seal));
     }
     Ok(())
 }

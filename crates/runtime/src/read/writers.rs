@@ -59,7 +59,7 @@ fn last_delivery(snapshot: &Snapshot, tablet: WriterId, end: Tip, is_forked: boo
     for number in (1..=end.number.0).rev().take(UNWITNESSED_SEALS_MAX) {
         for found in snapshot.witnesses(tablet, SealNumber(number), limit)? {
             let Witness::Suffix { tip, at_ms, .. } = found.witness else { continue };
-            if is_forked && !snapshot.descends(tablet, end, tip)? {
+            if is_forked && !snapshot.descends(tablet, end, tip).known()? {
                 continue;
             }
             let by = found.seal.writer;

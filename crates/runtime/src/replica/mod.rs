@@ -147,7 +147,7 @@ impl Replica {
         }?;
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = identity.role() == Role::Tablet;
-        let open_tablet = || Tablet::open(disk.clone(), &identity, &store, rescue);
+        let open_tablet = || Tablet::open(disk.clone(), &identity, &store, &work_list, rescue);
         // Reading the journal may be what finds that the index is damaged.
         let open_tablet =
             || open_tablet().or_else(|_| store.maintain().map_err(Error::from).and_then(|()| open_tablet()));

@@ -25,12 +25,13 @@ pub(crate) struct Growth {
     was_level: AtomicBool,
 }
 
-/// Without a readable file, any part may have joined.
-pub(super) fn read(disk: &dyn Disk, log: &Snapshot) -> Joined {
+/// Without a readable file, any part may have joined. If the log cannot be read either, each listed part may have a lane.
+pub(super) fn read(disk: &dyn Disk, log: &Snapshot, list: &WorkList) -> Joined {
     let bytes = read_file(disk, FILE).transpose()?;
     let parts = bytes.ok().and_then(|bytes| <((Vec<String>, Vec<String>), bool)>::from_cbor(&bytes).ok());
+    let listed = |_| if let WorkList::Parts(parts) = list { parts.iter().cloned().collect() } else { Vec::new() };
     let ((held, settled), may_be_halved) =
-        parts.unwrap_or_else(|| ((log.all_parts().into_iter().flatten().collect(), Vec::new()), false));
+        parts.unwrap_or_else(|| ((log.all_parts().unwrap_or_else(listed), Vec::new()), false));
     Some(Arc::new(Growth {
         held: held.into_iter().collect(),
         settled: settled.into_iter().collect(),
@@ -63,8 +64,7 @@ pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapsh
             settled.extend(old.intersection(new).filter(was_settled).cloned());
             for part in new.difference(old) {
                 // A lane that cannot be looked up may have anything.
-                let is_empty = log.lane(part, Default::default()).is_ok_and(|places| places.is_empty());
-                held.extend((!is_empty).then(|| part.clone()));
+                held.extend((!log.holds_lane(part).is_no()).then(|| part.clone()));
             }
         }
         (WorkList::Parts(old), WorkList::All) => {

@@ -62,7 +62,13 @@ pub(crate) struct Tablet {
 pub(crate) type Rescue = fn(&Store, &Identity) -> Result<()>;
 
 impl Tablet {
-    pub fn open(disk: Arc<dyn Disk>, identity: &Identity, store: &Store, rescue: Rescue) -> Result<Tablet> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        identity: &Identity,
+        store: &Store,
+        list: &crate::WorkList,
+        rescue: Rescue,
+    ) -> Result<Tablet> {
         // A tablet that cannot start cannot deliver the rest.
         let unrescued = match rescue(store, identity) {
             Err(error) if error.kind() == Code::DiskFull => Some(rescue::NO_ROOM.to_owned()),
@@ -71,7 +77,7 @@ impl Tablet {
         // The causes of a patch may be among what has not been rescued yet.
         let (journal, mut changes) = Journal::open(disk.clone(), identity, store, unrescued.is_none())?;
         let snapshot = store.snapshot();
-        let joined = Mutex::new(joined::read(&*disk, &snapshot));
+        let joined = Mutex::new(joined::read(&*disk, &snapshot, list));
         // With no loss, the shelf has only whole shifts of another life, which travel from there.
         let is_cut = Loss::all(&*disk)?.iter().any(|loss| loss.place() == "log");
         changes.extend(unrescued.filter(|_| is_cut));

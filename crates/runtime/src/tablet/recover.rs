@@ -91,7 +91,9 @@ pub(super) fn recover(
             Record::Run { part, bytes } => add(part, true, &bytes, &[], Vec::new())?,
             Record::Entries { part, bytes } => add(part, false, &bytes, &[], Vec::new())?,
             Record::Continued { part, bytes, prints, seen } => add(part, false, &bytes, &prints, seen)?,
-            Record::Photo { id, bytes } => unsealed.photos.extend((!snapshot.holds_photo(id)?).then_some((id, bytes))),
+            Record::Photo { id, bytes } => {
+                unsealed.photos.extend((!snapshot.holds_photo(id).known()?).then_some((id, bytes)))
+            }
             Record::Key { key, memo } => unsealed.keys.extend(snapshot.memo(&key.0)?.is_none().then_some((key, memo))),
         }
     }

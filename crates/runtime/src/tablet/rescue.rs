@@ -162,7 +162,7 @@ impl Rescue<'_> {
                 let lane = lanes.entry(run.part().to_owned()).or_default();
                 let mut has_causes = held_parents(run, lane, &held)?.len() == run.parents().len();
                 for plan in &run.summary().plans {
-                    has_causes &= held.holds(&Missing::Plan(*plan))?;
+                    has_causes &= held.holds(&Missing::Plan(*plan)).known()?;
                 }
                 has_causes.then(|| lane.add(run.clone()));
                 if has_causes { &mut ready } else { &mut deferred }.push(run.clone());

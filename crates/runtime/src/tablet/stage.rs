@@ -155,7 +155,7 @@ impl<'a> Stage<'a> {
     fn keep_lost_photos(&mut self, drafts: &mut [Draft]) -> Result<()> {
         for draft in drafts.iter_mut() {
             let Some((id, _)) = &draft.photo else { continue };
-            if self.change.photos.contains_key(id) || self.snapshot.holds_photo(*id)? {
+            if self.change.photos.contains_key(id) || self.snapshot.holds_photo(*id).known()? {
                 draft.photo = None;
             }
         }

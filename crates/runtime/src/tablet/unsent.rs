@@ -58,7 +58,7 @@ impl Chain {
         for pack in snapshot.missing(&[(writer, [&self.reached.photos[..], &self.counted].concat())]) {
             let (pack, mut is_saved) = (pack?, false);
             for saved in &self.reached.packs {
-                is_saved |= snapshot.descends(writer, *saved, pack.tip()?)?;
+                is_saved |= snapshot.descends(writer, *saved, pack.tip()?).known()?;
             }
             let items = Pack::parse(pack.bytes.clone(), snapshot.fleet())?.items()?;
             self.photos.extend(uncited_photos(&pack, snapshot)?);
@@ -128,7 +128,7 @@ impl Backlog {
         let mut entries = self.chains.values().map(|chain| chain.entries).sum();
         let mut cited = BTreeSet::from_iter(self.chains.values().flat_map(|chain| &chain.photos));
         for (name @ (writer, tip), pack) in packs {
-            if !snapshot.holds_seal(*writer, *tip)? && saved.get(name) != Some(&true) {
+            if !snapshot.holds_seal(*writer, *tip).known()? && saved.get(name) != Some(&true) {
                 entries += if saved.contains_key(name) { 0 } else { pack.entries };
                 cited.extend(&pack.photos);
             }
@@ -137,7 +137,7 @@ impl Backlog {
             (BTreeSet::from_iter(self.shelf.values().flat_map(|it| &it.photos)), BTreeSet::new());
         for id in cited {
             // A pack may cite a photo whose bytes were never here.
-            photos.extend((brought.contains(id) || snapshot.holds_photo(*id)?).then_some(*id));
+            photos.extend((brought.contains(id) || snapshot.holds_photo(*id).known()?).then_some(*id));
         }
         Ok((entries, photos))
     }

@@ -263,7 +263,7 @@ impl Run {
         let has_its_ticks = |lost: &NodeId| {
             let log = |plant: &NodeId| self.world.replica(*plant).store().snapshot();
             let mut tips = self.plants.iter().filter(|it| is_lost(it)).flat_map(|it| log(it).tips(id(lost)));
-            tips.all(|tip| log(lost).holds_seal(id(lost), tip).unwrap_or(true))
+            tips.all(|tip| log(lost).holds_seal(id(lost), tip).known().unwrap_or(true))
         };
         if let Some(plant) = self.plants.iter().copied().find(is_beyond_help).filter(has_its_ticks) {
             self.check.on_founded_again();

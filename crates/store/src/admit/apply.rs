@@ -2,7 +2,7 @@
 
 use super::Plan;
 use crate::chain::{Branch, Chain};
-use crate::index::{MAX_ITEM, Row, Topic};
+use crate::index::{MAX_ITEM, MAX_POSITION, Row, Topic};
 use crate::suffix::{Link, Mention};
 use crate::{Error, Result, Snapshot, limits};
 use std::collections::BTreeMap;
@@ -15,6 +15,7 @@ impl Plan {
     /// snapshot must be dropped.
     pub fn apply(mut self, held: &mut Snapshot, records: &[Range<u64>]) -> Result<Vec<WriterId>> {
         let (facts, end) = (self.suffix.facts(), records.last().expect("a plan has a pack").end);
+        check_position(end)?;
         let new_entries = self.new_entries();
         let mut chains: BTreeMap<WriterId, Chain> = BTreeMap::new();
         let mut seal_rows = Vec::new();
@@ -50,6 +51,11 @@ impl Plan {
     }
 }
 
+/// A row has no room for a later position, and one that wrapped round would point to other history.
+fn check_position(end: u64) -> Result<()> {
+    Error::check_limit("bytes logged by one data folder in its life: start the node on an empty one", end, MAX_POSITION)
+}
+
 /// Puts a seal on its chain, and returns its branch. `unindexed` are the rows of the suffix's earlier seals.
 fn extend(chain: &mut Chain, seal: Link, held: &Snapshot, unindexed: &[Row]) -> Result<u16> {
     if let Some(branch) = seal.previous.and_then(|previous| chain.branch_ending_at(previous)) {
@@ -77,7 +83,7 @@ fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Resul
         (Mention::Keepers(keepers), Some(Link { writer, tip, .. })) => {
             let is_forked = held.chain(writer).is_some_and(|chain| chain.branches.len() > 1);
             for earlier in Vec::from_iter(held.declarations(writer).map(|(at, _)| at).filter(|at| *at != tip)) {
-                if !is_forked || held.descends(writer, tip, earlier)? {
+                if !is_forked || held.descends(writer, tip, earlier).known()? {
                     held.state_mut().keepers.remove_mut(&(writer, earlier));
                 }
             }
@@ -90,7 +96,7 @@ fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Resul
             declarations.insert_mut((writer, tip), lists);
         }
         (Mention::Photo(photo), _) => held.state_mut().wanted_photos.remove(*photo),
-        (Mention::CitedPhoto(photo, writer), _) if !held.holds_photo(*photo)? => {
+        (Mention::CitedPhoto(photo, writer), _) if !held.holds_photo(*photo).known()? => {
             held.state_mut().wanted_photos.insert(*photo, *writer)
         }
         _ => {}
@@ -100,10 +106,28 @@ fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Resul
 
 impl Snapshot {
     /// Adds a memo or a dictionary, whose record takes these bytes of the log.
-    pub(crate) fn apply_record(&mut self, topic: Topic, key: &[u8], record: Range<u64>) {
+    pub(crate) fn apply_record(&mut self, topic: Topic, key: &[u8], record: Range<u64>) -> Result<()> {
+        check_position(record.end)?;
         let row = Row::new(self.keys().key(topic, key), 0, 0, record.start, 0, 0);
         let state = self.state_mut();
         state.index.push(vec![row], record.end);
         state.position = record.end;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LogPosition, MemoryDisk, Options, Store};
+
+    #[test]
+    fn a_record_past_the_last_position_is_refused_and_does_not_wrap_round() {
+        let options = Options::plant(Default::default(), 1);
+        let mut held = Store::open(Arc::new(MemoryDisk::new(1)), options).unwrap().snapshot();
+        held.apply_record(Topic::Memo, b"key", MAX_POSITION - 9..MAX_POSITION).unwrap();
+        let refused = held.apply_record(Topic::Memo, b"key", MAX_POSITION..MAX_POSITION + 9);
+        assert!(matches!(refused, Err(Error::Limit { limit: MAX_POSITION, .. })));
+        assert_eq!(held.position(), LogPosition(MAX_POSITION));
     }
 }

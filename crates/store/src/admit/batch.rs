@@ -58,7 +58,7 @@ impl Store {
         while std::mem::take(&mut is_stale) {
             for (index, suffix) in suffixes.iter().enumerate() {
                 if let Outcome::Deferred(missing) = &batch.outcomes[index]
-                    && batch.writer.snapshot().may_hold(missing)?
+                    && batch.writer.snapshot().may_hold(missing).known()?
                 {
                     batch.outcomes[index] = batch.writer.add(suffix)?;
                     let is_added = batch.outcomes[index] == Outcome::Ready;

@@ -154,7 +154,7 @@ impl<'a> Causes<'a> {
     }
 
     fn has_plan(&self, plan: &PlanId) -> Result<bool> {
-        Ok(self.cited.has_plan(plan) || self.plans.contains(plan) || self.held.holds(&Missing::Plan(*plan))?)
+        Ok(self.cited.has_plan(plan) || self.plans.contains(plan) || self.held.holds(&Missing::Plan(*plan)).known()?)
     }
 
     fn member_of(&self, pack: usize) -> usize {

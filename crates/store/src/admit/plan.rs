@@ -122,8 +122,8 @@ impl Plan {
 fn carries_news(held: &Snapshot, pack: &PackFacts) -> Result<bool> {
     for (_, mention) in &pack.mentions {
         let is_held = match mention {
-            Mention::Plan(plan) => held.holds(&Missing::Plan(*plan))?,
-            Mention::Photo(photo) => held.holds_photo(*photo)?,
+            Mention::Plan(plan) => held.holds(&Missing::Plan(*plan)).known()?,
+            Mention::Photo(photo) => held.holds_photo(*photo).known()?,
             Mention::Enrolment(enrolment) => held.enrolment(enrolment.id()).is_some(),
             _ => true,
         };

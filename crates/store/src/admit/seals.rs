@@ -27,10 +27,12 @@ impl Seals {
             let mut gap = None;
             for (index, seal) in packs.clone().filter_map(|index| Some((index, facts.packs[index].seal?))) {
                 let writer = seal.writer;
-                wanted[index] = first[&(writer, seal.tip)] == index && !held.holds_seal(writer, seal.tip)?;
+                wanted[index] = first[&(writer, seal.tip)] == index && !held.holds_seal(writer, seal.tip).known()?;
                 let Some(tip) = seal.previous.filter(|_| wanted[index]) else { continue };
                 let bringer = first.get(&(writer, tip));
-                if bringer.is_some_and(|pack| (packs.start..index).contains(pack)) || held.holds_seal(writer, tip)? {
+                if bringer.is_some_and(|pack| (packs.start..index).contains(pack))
+                    || held.holds_seal(writer, tip).known()?
+                {
                     continue;
                 }
                 let bringer = bringer.map(|pack| facts.packs[*pack].member);

@@ -117,7 +117,7 @@ impl<'a> Writer<'a> {
         Ok(match (&prepared.plan, &prepared.outcomes[..]) {
             _ if prepared.as_of == self.working.position() => true,
             (Some(_), _) => !prepared.suffix.facts().authors.iter().any(moved_since),
-            (None, [Outcome::Deferred(missing)]) => !self.working.holds(missing)?,
+            (None, [Outcome::Deferred(missing)]) => !self.working.holds(missing).known()?,
             (None, _) => true,
         })
     }
@@ -153,8 +153,7 @@ impl<'a> Writer<'a> {
             let appender = &mut writer.committer.appender;
             let start =
                 appender.append(Kind::Note, &(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).to_cbor())?;
-            writer.working.apply_record(Topic::Memo, key, start..appender.position()?);
-            Ok(())
+            writer.working.apply_record(Topic::Memo, key, start..appender.position()?)
         })
     }
 
@@ -163,7 +162,7 @@ impl<'a> Writer<'a> {
         let Committer { appender, sampler, .. } = &mut *self.committer;
         let Some(bytes) = sampler.take() else { return Ok(None) };
         let start = appender.append(Kind::Dictionary, &bytes.repeat(2))?;
-        self.working.apply_record(Topic::Dictionary, &[], start..appender.position()?);
+        self.working.apply_record(Topic::Dictionary, &[], start..appender.position()?)?;
         Ok(Some((start, bytes)))
     }
 

@@ -12,7 +12,7 @@ mod segment;
 pub use build::{Merge, SegmentWriter};
 pub use keys::{Keys, Topic};
 pub use memory::MemoryLayer;
-pub use row::{MAX_ITEM, MAX_NUMBER, Row};
+pub use row::{MAX_ITEM, MAX_NUMBER, MAX_POSITION, Row};
 pub use segment::{PREFIX as SEGMENT_PREFIX, Segment, SegmentInfo};
 
 use crate::{LogPosition, Result};

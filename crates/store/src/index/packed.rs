@@ -4,7 +4,7 @@
 //! A block is a count, that many rows, zeros, and a checksum. Each row is told by how it differs from the one before.
 
 use super::segment::CHECKSUM_BYTES;
-use super::{Keys, MAX_ITEM, MAX_NUMBER, Row, SegmentInfo};
+use super::{Keys, MAX_ITEM, MAX_NUMBER, MAX_POSITION, Row, SegmentInfo};
 use crate::{Error, Result};
 use std::ops::RangeInclusive;
 
@@ -72,7 +72,7 @@ fn decode(before: &Row, bytes: &mut &[u8]) -> Option<Row> {
     let [high, low, number, item, zigzag, count, print] = fields;
     let key = (before.key() >> 16).wrapping_add(high) << 16 | low;
     let position = before.position().0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
-    Some(Row::new(key, number & MAX_NUMBER, item as u32 & MAX_ITEM, position, count as u16, print))
+    Some(Row::new(key, number & MAX_NUMBER, item as u32 & MAX_ITEM, position & MAX_POSITION, count as u16, print))
 }
 
 fn checksum(info: &SegmentInfo, block: usize, body: &[u8]) -> [u8; CHECKSUM_BYTES] {

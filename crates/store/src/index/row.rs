@@ -5,6 +5,8 @@ const ITEM_BITS: u32 = 24;
 const COUNT_BITS: u32 = 16;
 pub const MAX_ITEM: u32 = (1 << ITEM_BITS) - 1;
 pub const MAX_NUMBER: u64 = (1 << (64 - ITEM_BITS)) - 1;
+/// 256 TiB. Positions are never used twice, so this bounds all that one folder ever logs.
+pub const MAX_POSITION: u64 = (1 << (64 - COUNT_BITS)) - 1;
 
 /// The one shape of everything in the index, as it lies on disk. [`Keys`](super::Keys) gives the fields their meaning.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
@@ -16,6 +18,7 @@ impl Row {
 
     pub fn new(key: u64, number: u64, item: u32, position: u64, count: u16, print: u64) -> Row {
         assert!(number <= MAX_NUMBER && item <= MAX_ITEM, "the format limits heights, seal numbers and items");
+        assert!(position <= MAX_POSITION, "no record is indexed past the last position");
         let words = [key, number << ITEM_BITS | u64::from(item), position << COUNT_BITS | u64::from(count), print];
         Row(words.map(u64::to_le_bytes))
     }
@@ -55,6 +58,7 @@ impl Row {
 
     /// Rows stay sorted if their positions are changed in a way that keeps their order.
     pub fn at(mut self, position: u64) -> Row {
+        debug_assert!(position <= MAX_POSITION, "no record is indexed past the last position");
         self.0[2] = (position << COUNT_BITS | u64::from(self.count())).to_le_bytes();
         self
     }

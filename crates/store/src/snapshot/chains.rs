@@ -3,7 +3,7 @@
 use crate::chain::Chain;
 use crate::index::{Row, Topic};
 use crate::log::ReadAhead;
-use crate::{Error, LogPosition, Result, Snapshot};
+use crate::{Error, LogPosition, Lookup, Result, Snapshot};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -79,8 +79,8 @@ impl Snapshot {
         }
     }
 
-    pub fn holds_seal(&self, writer: WriterId, tip: Tip) -> Result<bool> {
-        Ok(self.branch_of(writer, tip)?.is_some())
+    pub fn holds_seal(&self, writer: WriterId, tip: Tip) -> Lookup {
+        Lookup::of(self.branch_of(writer, tip), |branch| branch.is_some())
     }
 
     /// Where the pack under a seal is, if it is held.
@@ -89,7 +89,11 @@ impl Snapshot {
     }
 
     /// Whether both seals are held, and `ancestor` is `tip` or comes before it on its line of descent.
-    pub fn descends(&self, writer: WriterId, tip: Tip, ancestor: Tip) -> Result<bool> {
+    pub fn descends(&self, writer: WriterId, tip: Tip, ancestor: Tip) -> Lookup {
+        self.is_on_line(writer, tip, ancestor).into()
+    }
+
+    fn is_on_line(&self, writer: WriterId, tip: Tip, ancestor: Tip) -> Result<bool> {
         let (Some(chain), Some(branch)) = (self.chain(writer), self.branch_of(writer, tip)?) else { return Ok(false) };
         Ok(ancestor.number <= tip.number
             && self.branch_of(writer, ancestor)? == Some(chain.ancestor_branch(branch, ancestor.number)))
@@ -110,20 +114,23 @@ impl Snapshot {
     }
 
     /// The tips, and their ancestors 1, 2, 4 and so on back, in ascending order. From these a peer can tell nearly all
-    /// that the two have in common, also across a fork.
-    pub fn locator(&self, writer: WriterId) -> Result<Vec<Tip>> {
-        let Some(chain) = self.chain(writer) else { return Ok(Vec::new()) };
+    /// that the two have in common, also across a fork. An ancestor that cannot be read is left out, which costs only
+    /// some packs that the peer sends again.
+    pub fn locator(&self, writer: WriterId) -> Vec<Tip> {
+        let Some(chain) = self.chain(writer) else { return Vec::new() };
         let mut locator = chain.tips();
         for branch in &chain.branches {
             let behind =
                 (0..u64::BITS).map_while(|power| branch.tip.number.0.checked_sub(1 << power).filter(|&n| n > 0));
             for number in behind {
-                locator.extend(self.ancestor(writer, branch.tip, SealNumber(number))?);
+                if let Ok(ancestor) = self.ancestor(writer, branch.tip, SealNumber(number)) {
+                    locator.extend(ancestor);
+                }
             }
         }
         locator.sort_unstable();
         locator.dedup();
-        Ok(locator)
+        locator
     }
 
     /// The seal with this number on the way to a held one. None if its pack is damaged, since the exchange that asks for it

@@ -1,7 +1,7 @@
 //! Finding and loading runs.
 
 use crate::index::{ALL_NUMBERS, Keys, Row, Topic};
-use crate::{Error, LogPosition, Result, Snapshot};
+use crate::{Error, LogPosition, Lookup, Result, Snapshot};
 use foldhash::HashSet;
 use std::collections::BTreeMap;
 use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
@@ -51,6 +51,11 @@ impl Snapshot {
     /// [`Snapshot::load`] leaves out.
     pub fn lane(&self, part: &str, after: LogPosition) -> Result<Vec<RunPlace>> {
         Ok(self.rows(Topic::Run, part.as_bytes(), ALL_NUMBERS, after)?.iter().map(RunPlace::of).collect())
+    }
+
+    /// Whether [`Snapshot::lane`] has any place for this part.
+    pub fn holds_lane(&self, part: &str) -> Lookup {
+        Lookup::of(self.lane(part, LogPosition(0)), |places| !places.is_empty())
     }
 
     /// As [`Snapshot::lane`] from the start, with only the first place of a run that is in the log twice.
@@ -162,11 +167,15 @@ impl Snapshot {
 
     /// As [`Snapshot::holds`], but from the index alone. It is also true of an entry that may be in the middle of a run,
     /// until a search or an admission has looked there, and of one that an admission would refuse for its height.
-    pub fn may_hold(&self, cause: &crate::Missing) -> Result<bool> {
+    pub fn may_hold(&self, cause: &crate::Missing) -> Lookup {
         let crate::Missing::Entry { part, position } = cause else { return self.holds(cause) };
-        Ok(self.run_ending_with(part, *position)?.is_some()
-            || self.is_known_false(*position)
-            || self.unsearched(part, &[*position])?.iter().any(|row| spans(row, &[*position])))
+        self.may_hold_entry(part, *position).into()
+    }
+
+    fn may_hold_entry(&self, part: &str, entry: Position) -> Result<bool> {
+        Ok(self.run_ending_with(part, entry)?.is_some()
+            || self.is_known_false(entry)
+            || self.unsearched(part, &[entry])?.iter().any(|row| spans(row, &[entry])))
     }
 
     /// The index of the first of a suffix's runs, from `from` on, that is an order which this log lacks. It reads the

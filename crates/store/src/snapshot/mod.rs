@@ -18,7 +18,7 @@ use crate::admit::Plan;
 use crate::index::{Bucket, Keys, Row, Topic};
 use crate::packs::{Opened, Packs};
 use crate::state::State;
-use crate::{Damage, Disk, Error, Holding, LogPosition, Missing, Outcome, Result, Verified};
+use crate::{Damage, Disk, Error, Holding, LogPosition, Lookup, Missing, Outcome, Result, Verified};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -116,12 +116,12 @@ impl Snapshot {
         self.watch(self.state.index.check())
     }
 
-    pub fn holds(&self, cause: &Missing) -> Result<bool> {
+    pub fn holds(&self, cause: &Missing) -> Lookup {
         match cause {
             Missing::Seal { writer, tip } => self.holds_seal(*writer, *tip),
-            Missing::Entry { part, position } => Ok(self.find(part, *position)?.is_some()),
-            Missing::Plan(plan) => Ok(!self.rows_of(Topic::Plan, &plan.0)?.is_empty()),
-            Missing::Enrolment(writer) => Ok(self.enrolment(*writer).is_some()),
+            Missing::Entry { part, position } => Lookup::of(self.find(part, *position), |place| place.is_some()),
+            Missing::Plan(plan) => Lookup::of(self.rows_of(Topic::Plan, &plan.0), |rows| !rows.is_empty()),
+            Missing::Enrolment(writer) => Ok(self.enrolment(*writer).is_some()).into(),
         }
     }
 
@@ -138,8 +138,8 @@ impl Snapshot {
     }
 
     /// Whether every entry of a suffix is held, in whatever pack.
-    pub fn holds_entries(&self, suffix: &Verified) -> Result<bool> {
-        Ok(Plan::replayed(self, suffix)?.new_entries() == 0)
+    pub fn holds_entries(&self, suffix: &Verified) -> Lookup {
+        Lookup::of(Plan::replayed(self, suffix), |plan| plan.new_entries() == 0)
     }
 
     /// What admitting a suffix now would give. History only grows, so `Ready` can later become only `Known`.

@@ -1,7 +1,7 @@
 //! What is held besides lanes and chains: blobs, orders by key, enrolments, declarations, witnesses and memos.
 
 use crate::index::{MAX_NUMBER, Row, Topic};
-use crate::{LogPosition, Result, Snapshot};
+use crate::{LogPosition, Lookup, Result, Snapshot};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
@@ -41,8 +41,8 @@ impl Snapshot {
         self.blob(Topic::Photo, &id.0)
     }
 
-    pub fn holds_photo(&self, id: PhotoId) -> Result<bool> {
-        Ok(!self.rows_of(Topic::Photo, &id.0)?.is_empty())
+    pub fn holds_photo(&self, id: PhotoId) -> Lookup {
+        Lookup::of(self.rows_of(Topic::Photo, &id.0), |rows| !rows.is_empty())
     }
 
     /// The photos that held entries cite, but whose bytes are not held, in ascending order from `first` on.
@@ -87,8 +87,8 @@ impl Snapshot {
     }
 
     /// Whether an order under this key may have been logged at or after `after`.
-    pub fn may_have_order(&self, key: KeyId, after: LogPosition) -> Result<bool> {
-        Ok(!self.rows(Topic::Order, &key.0, 0..=0, after)?.is_empty())
+    pub fn may_have_order(&self, key: KeyId, after: LogPosition) -> Lookup {
+        Lookup::of(self.rows(Topic::Order, &key.0, 0..=0, after), |rows| !rows.is_empty())
     }
 
     /// Makes [`Snapshot::may_have_order`] quick for new keys, in this and later snapshots. It takes some 40 ms for each

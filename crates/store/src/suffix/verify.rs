@@ -172,7 +172,7 @@ impl Verifier {
     fn is_anothers(&self, writer: WriterId, tip: Tip) -> bool {
         let mut others = self.held.enrolments().map(Enrolment::id).filter(|other| *other != writer);
         self.seals.iter().any(|seal| seal.tip == tip && seal.writer != writer)
-            || others.any(|other| self.held.holds_seal(other, tip).unwrap_or(false))
+            || others.any(|other| self.held.holds_seal(other, tip).is_yes())
     }
 
     fn item(&mut self, pack: &Pack, index: u32, item: Item) -> Result<()> {

@@ -77,11 +77,11 @@ fn apply(held: &mut Snapshot, records: Vec<Record>) -> Result<()> {
         }
         if kind == Kind::Note {
             let (key, _) = <(Bytes, Bytes)>::from_cbor(&payload).map_err(|_| unreadable(held))?;
-            held.apply_record(Topic::Memo, &key, range);
+            held.apply_record(Topic::Memo, &key, range)?;
             continue;
         }
         if kind == Kind::Dictionary {
-            held.apply_record(Topic::Dictionary, &[], range);
+            held.apply_record(Topic::Dictionary, &[], range)?;
             continue;
         }
         let new =

@@ -21,9 +21,9 @@ fn each_kind_of_missing_cause_is_named_and_then_held() {
         (&tick, Missing::Entry { part: "a".into(), position: middle }, vec![&third, &shift]),
     ] {
         assert_eq!(offer(&store, [early]), Outcome::Deferred(missing.clone()));
-        assert!(!store.snapshot().holds(&missing).unwrap());
+        assert!(!store.snapshot().holds(&missing).known().unwrap());
         assert_eq!(offer(&store, causes.clone()), Outcome::Ready);
-        assert!(store.snapshot().holds(&missing).unwrap());
+        assert!(store.snapshot().holds(&missing).known().unwrap());
         assert_eq!(store.snapshot().holder(&missing).unwrap().unwrap().1, tip(causes[causes.len() - 1]));
     }
     admit(&store, &tick);

@@ -12,6 +12,7 @@ mod little_room;
 mod model;
 mod parity;
 mod shelf;
+mod swallowing;
 mod threads;
 mod writers;
 mod written_ahead;

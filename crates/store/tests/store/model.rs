@@ -141,13 +141,16 @@ impl Model {
                 self.seals.keys().filter(|seal| seal.0 == writer && rng.u8(..4) == 0).map(|seal| seal.1).collect();
             for &tip in &some {
                 theirs.extend(self.line(writer, tip));
-                assert_eq!(held.descends(writer, tips[0], tip)?, self.line(writer, tips[0]).any(|seal| seal == tip));
+                assert_eq!(
+                    held.descends(writer, tips[0], tip).known()?,
+                    self.line(writer, tips[0]).any(|seal| seal == tip)
+                );
             }
             some.push(Tip { number: SealNumber(rng.u64(1..9)), id: SealId([9; 32]) });
             asked.push((writer, some));
             let behind = |tip: &Tip| self.line(writer, *tip).zip(0_u32..).filter(|(_, far)| far.count_ones() <= 1);
             let locator: BTreeSet<Tip> = tips.iter().flat_map(behind).map(|(tip, _)| tip).collect();
-            assert_eq!(held.locator(writer)?, Vec::from_iter(locator));
+            assert_eq!(held.locator(writer), Vec::from_iter(locator));
         }
         let lacked: Vec<_> =
             self.packs.iter().filter(|pack| !theirs.contains(&tip(pack))).map(|pack| pack.bytes().clone()).collect();
@@ -166,7 +169,7 @@ fn verified(store: &Store, suffix: &[Pack]) -> Option<Verified> {
 fn judge(writer: &Writer<'_>, model: &mut Model, packs: &[Pack], outcome: Outcome) -> Result<()> {
     match (outcome, model.admit(packs)) {
         (Outcome::Ready, Some(true)) | (Outcome::Known, Some(false)) => {}
-        (Outcome::Deferred(missing), None) => assert!(!writer.snapshot().holds(&missing)?),
+        (Outcome::Deferred(missing), None) => assert!(!writer.snapshot().holds(&missing).known()?),
         mismatch => panic!("the store and the model disagree: {mismatch:?}"),
     }
     Ok(())

@@ -141,9 +141,9 @@ fn fates(log: &Snapshot, named: &Named) -> Vec<Fate> {
         // One for each branch that is held here, so they are few.
         let mut highest = Vec::new();
         for tip in tips {
-            fates.push(if highest.iter().any(|later| log.descends(*writer, *later, *tip).unwrap_or(false)) {
+            fates.push(if highest.iter().any(|later| log.descends(*writer, *later, *tip).is_yes()) {
                 Fate::Covered
-            } else if log.holds_seal(*writer, *tip).unwrap_or(false) {
+            } else if log.holds_seal(*writer, *tip).is_yes() {
                 highest.extend((highest.len() < log.tips(*writer).len()).then_some(*tip));
                 Fate::Held
             } else {

@@ -102,7 +102,7 @@ impl Held {
         let (view, usable) =
             (node.view().clone(), node.link_ids(|link| has_room && link.mesh && link.is_responsive(now_ms)));
         let is_here = |end: ChainTip| {
-            self.room.get(&end).is_some_and(|it| it.is_shelved()) || view.holds_seal(end.0, end.1).unwrap_or(false)
+            self.room.get(&end).is_some_and(|it| it.is_shelved()) || view.holds_seal(end.0, end.1).is_yes()
         };
         let choose = |holders: &BTreeSet<_>| {
             let (slow, quick): (Vec<_>, Vec<_>) =

@@ -140,7 +140,7 @@ impl Held {
 
     pub fn unshelve(&mut self, node: &Node, id: Hash) {
         if node.host().store().shelf().contains(id) {
-            self.shelf.remove_with_copies(id, |(writer, tip)| node.holds(*writer, *tip));
+            self.shelf.remove_with_copies(id, |(writer, tip)| node.holds(*writer, *tip).is_yes());
         }
     }
 

@@ -109,7 +109,7 @@ impl<'a> Search<'a> {
     fn whole(&mut self, suffixes: &Suffixes, pieces: &Suffixes) -> Result<Option<Goods>> {
         let (log, mut left_out) = (self.replica.store().snapshot(), BTreeSet::new());
         for (writer, tip) in self.orphans.sealed.iter().flat_map(seals) {
-            left_out.extend((!log.holds_seal(writer, tip)?).then_some((writer, tip)));
+            left_out.extend((!log.holds_seal(writer, tip).known()?).then_some((writer, tip)));
         }
         for batch in self.batches(suffixes)? {
             let stock = self.whole_of(batch, pieces, &mut left_out);
@@ -233,7 +233,7 @@ fn keep_admissible(stock: &mut Stock<'_>) -> Result<()> {
                     has_causes &= brought.contains(parent) || is_logged(*parent)?;
                 }
                 for plan in &run.summary().plans {
-                    has_causes &= plans.contains_key(plan) || snapshot.holds(&Missing::Plan(*plan))?;
+                    has_causes &= plans.contains_key(plan) || snapshot.holds(&Missing::Plan(*plan)).known()?;
                 }
                 match has_causes && !left_out.contains(&key.1) {
                     true => brought.extend(ends(run)),

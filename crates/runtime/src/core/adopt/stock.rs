@@ -73,12 +73,12 @@ impl<'a> Stock<'a> {
             Item::Enrolment(enrolment) => _ = self.enrolments.insert(enrolment.id(), enrolment),
             Item::Plan(ref plan) => {
                 let id = PlanId(Domain::Plan.hash(plan));
-                if !self.snapshot.holds(&Missing::Plan(id))? {
+                if !self.snapshot.holds(&Missing::Plan(id)).known()? {
                     self.grow(plan.len())?;
                     self.plans.insert(id, item);
                 }
             }
-            Item::Photo(ref photo) if !self.snapshot.holds_photo(PhotoId(Domain::Photo.hash(photo)))? => {
+            Item::Photo(ref photo) if !self.snapshot.holds_photo(PhotoId(Domain::Photo.hash(photo))).known()? => {
                 self.grow(photo.len())?;
                 self.photos.push(item);
             }
@@ -104,7 +104,7 @@ impl<'a> Stock<'a> {
             are_whole.push(is_whole);
             let Some(first) = suffix.seals().first().filter(|_| is_whole) else { continue };
             let follows_gap = match first.previous.filter(|tip| !intact_seals.contains(&(first.writer, *tip))) {
-                Some(tip) => !self.snapshot.holds_seal(first.writer, tip)?,
+                Some(tip) => !self.snapshot.holds_seal(first.writer, tip).known()?,
                 None => false,
             };
             if !follows_gap {

@@ -191,7 +191,7 @@ impl Core {
         // Nearly always both are ticks of this start, and the index need not be read.
         let Keepers { ticks, lists, .. } = &self.plant.keepers;
         let is_new = |tip: Tip| lists.declared_in == Some(tip) || ticks.binary_search(&tip).is_ok();
-        let is_logged = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted).unwrap_or(false);
+        let is_logged = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted).is_yes();
         let descends = |kept: Tip| (is_new(kept) && is_new(wanted)) || is_logged(kept);
         kept.contains(&wanted) || kept.iter().any(|kept| kept.number > wanted.number && descends(*kept))
     }

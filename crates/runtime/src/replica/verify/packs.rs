@@ -63,7 +63,7 @@ impl<'a> Packs<'a> {
                 Item::Plan(bytes) => self.indexed(&Missing::Plan(PlanId(Domain::Plan.hash(&bytes)))),
                 Item::Photo(bytes) => {
                     let id = PhotoId(Domain::Photo.hash(&bytes));
-                    require(self.snapshot.holds_photo(id)?, || format!("the index lacks photo {id:.12}"))
+                    require(self.snapshot.holds_photo(id).known()?, || format!("the index lacks photo {id:.12}"))
                 }
                 _ => Ok(()),
             }
@@ -77,7 +77,7 @@ impl<'a> Packs<'a> {
     }
 
     fn indexed(&self, thing: &Missing) -> Result<()> {
-        require(self.snapshot.holds(thing)?, || format!("the index lacks {thing}"))
+        require(self.snapshot.holds(thing).known()?, || format!("the index lacks {thing}"))
     }
 
     fn check_chain(&mut self, seal: &Seal, position: LogPosition) -> Result<()> {
@@ -102,7 +102,9 @@ impl<'a> Packs<'a> {
             format!("the index lacks entry {id:.12} of part {part:?}")
         })?;
         for plan in &run.summary().plans {
-            require(self.snapshot.holds(&Missing::Plan(*plan))?, || format!("plan {plan:.12} is cited and not held"))?;
+            require(self.snapshot.holds(&Missing::Plan(*plan)).known()?, || {
+                format!("plan {plan:.12} is cited and not held")
+            })?;
         }
         // An order on many parts would load all its runs for each of them.
         if let Some(key) = run.summary().key.filter(|_| !is_shared(run)) {
