@@ -102,7 +102,8 @@ impl Marks {
         for (writer, tips) in log.all_tips().filter(|(writer, _)| *writer != me && is_tablet(log, *writer)) {
             let is_sorted = |tip: &Tip| matches!(log.seal_position(writer, *tip), Ok(Some(at)) if at.0 < marks.sorted);
             if !tips.iter().all(is_sorted) {
-                let packs = Vec::from_iter(log.locator(writer).into_iter().filter(is_sorted));
+                let packs =
+                    Vec::from_iter(log.locator(writer).unwrap_or_else(|_| tips.clone()).into_iter().filter(is_sorted));
                 marks.delivered.logged.entry(writer).or_insert(Reached { photos: packs.clone(), packs });
             }
         }

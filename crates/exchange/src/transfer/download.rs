@@ -179,7 +179,7 @@ impl Downloads {
         let reads = reads.count();
         let locate = move || {
             for (writer, tips) in &mut chains {
-                tips.splice(..0, snapshot.locator(*writer));
+                tips.splice(..0, snapshot.locator(*writer).unwrap_or_else(|_| snapshot.tips(*writer)));
             }
             Want::Chains { chains, shelf }
         };

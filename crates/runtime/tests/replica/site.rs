@@ -195,7 +195,7 @@ pub fn offer(from: &Replica, to: &Replica) -> Arc<Verified> {
         from.seal(Vec::new()).unwrap();
     }
     let (ours, theirs, mut spool) = (from.store().snapshot(), to.store().snapshot(), to.store().spool());
-    let chains: Vec<_> = ours.all_tips().map(|(writer, _)| (writer, theirs.locator(writer))).collect();
+    let chains: Vec<_> = ours.all_tips().map(|(writer, _)| (writer, theirs.locator(writer).unwrap())).collect();
     ours.missing(&chains).for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());
     verified(to, spool)
 }

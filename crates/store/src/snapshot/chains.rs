@@ -114,23 +114,20 @@ impl Snapshot {
     }
 
     /// The tips, and their ancestors 1, 2, 4 and so on back, in ascending order. From these a peer can tell nearly all
-    /// that the two have in common, also across a fork. An ancestor that cannot be read is left out, which costs only
-    /// some packs that the peer sends again.
-    pub fn locator(&self, writer: WriterId) -> Vec<Tip> {
-        let Some(chain) = self.chain(writer) else { return Vec::new() };
+    /// that the two have in common, also across a fork.
+    pub fn locator(&self, writer: WriterId) -> Result<Vec<Tip>> {
+        let Some(chain) = self.chain(writer) else { return Ok(Vec::new()) };
         let mut locator = chain.tips();
         for branch in &chain.branches {
             let behind =
                 (0..u64::BITS).map_while(|power| branch.tip.number.0.checked_sub(1 << power).filter(|&n| n > 0));
             for number in behind {
-                if let Ok(ancestor) = self.ancestor(writer, branch.tip, SealNumber(number)) {
-                    locator.extend(ancestor);
-                }
+                locator.extend(self.ancestor(writer, branch.tip, SealNumber(number))?);
             }
         }
         locator.sort_unstable();
         locator.dedup();
-        locator
+        Ok(locator)
     }
 
     /// The seal with this number on the way to a held one. None if its pack is damaged, since the exchange that asks for it

@@ -150,7 +150,7 @@ impl Model {
             asked.push((writer, some));
             let behind = |tip: &Tip| self.line(writer, *tip).zip(0_u32..).filter(|(_, far)| far.count_ones() <= 1);
             let locator: BTreeSet<Tip> = tips.iter().flat_map(behind).map(|(tip, _)| tip).collect();
-            assert_eq!(held.locator(writer), Vec::from_iter(locator));
+            assert_eq!(held.locator(writer)?, Vec::from_iter(locator));
         }
         let lacked: Vec<_> =
             self.packs.iter().filter(|pack| !theirs.contains(&tip(pack))).map(|pack| pack.bytes().clone()).collect();
