@@ -2,7 +2,7 @@
 
 An offline tablet records 200 flags, each in a call of its own. During one start its disk stops reading, after it has given the journal's first page.
 Pages that were read before still answer, as they do from the system's cache, unless the read passes by it.
-No sector is bad, and no write fails. The next start finds a sound disk.
+Reads that pass by it fail with ETIMEDOUT, as Linux reports a device's timeout. No sector is bad, and no write fails. The next start finds a sound disk.
 
 Right: the plant gets all 200 flags. The first start may fail. Wrong: a cached page shows that the file "answers", so all other pages count as lost.
 With CONTROL=1 nothing is cached.
@@ -31,7 +31,8 @@ ssize_t pread64(int fd, void *bytes, size_t size, off64_t at) {
     for (long page = at / 4096; page * 4096 < at + size && page * 4096 < file.st_size; page++) {
         char *is_cached = &cached[(file.st_ino * 1009 + page) % sizeof cached];
         is_out |= file.st_ino == atol(getenv("JOURNAL")) && page == 1;
-        if (is_out && !(*is_cached && atoi(getenv("CACHES")) && !(fcntl(fd, F_GETFL) & O_DIRECT))) return errno = EIO, -1;
+        if (is_out && fcntl(fd, F_GETFL) & O_DIRECT) return errno = ETIMEDOUT, -1;
+        if (is_out && !(*is_cached && atoi(getenv("CACHES")))) return errno = EIO, -1;
         *is_cached = 1;
     }
     return ((__typeof__(pread64) *)dlsym(RTLD_NEXT, "pread64"))(fd, bytes, size, at);

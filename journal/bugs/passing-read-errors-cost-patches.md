@@ -11,6 +11,7 @@ Other sectors of a page that has a lost one get one more read.
 
 **Cost.** A page that is really lost takes about three times as many failed reads. On some disks each of those takes seconds.
 
-**What is left.** The tries do not wait. A sector that fails for longer than they take, while an end of its file answers, still counts as lost. So does one of a file that has only one page.
+**Later.** The tries did not wait, so a sector that failed for some milliseconds was lost. They now rest, from 1 ms up to 0.8 s, and five seconds in all
+(`sectors_that_fail_for_four_seconds_are_not_lost`). A recovery reads one bad sector many times, so a file that has just lost one does not rest again for a minute.
 
 An end could also answer from the system's cache while the disk read nothing, as another tester, a model, found. That has [its own file](cached-page-spoke-for-a-dead-disk.md).

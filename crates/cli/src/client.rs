@@ -67,10 +67,11 @@ impl Client {
         request.header("Authorization", &self.authorization)
     }
 
-    /// Whether the node says within `limit` that it is ready. An error if it says nothing.
+    /// Whether the node says within `limit` that it is ready, or that only its full disk is in the way. An error if it says nothing.
     pub fn is_ready(&self, limit: Duration) -> Result<bool, ureq::Error> {
         let request = self.agent.get(format!("{}/health", self.origin));
-        Ok(request.config().timeout_global(Some(limit)).build().call()?.status().is_success())
+        let status = request.config().timeout_global(Some(limit)).build().call()?.status();
+        Ok(status.is_success() || status == ureq::http::StatusCode::INSUFFICIENT_STORAGE)
     }
 
     fn watch(&self) -> Watch {

@@ -107,8 +107,17 @@ impl Command {
     }
 }
 
+/// A core dump would hold this node's or the root's key, and no limit on its size binds one that is piped to a program.
+fn forbid_core_dumps() -> anyhow::Result<()> {
+    use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+    if std::env::var_os("TWINLAW_DUMPABLE").is_none() {
+        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    }
+    Ok(())
+}
+
 fn main() -> ExitCode {
-    match Command::parse().run() {
+    match forbid_core_dumps().and_then(|()| Command::parse().run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::PipeClosed>() => EXIT_PIPE_CLOSED.into(),
         Err(error) if error.is::<commands::No>() => {

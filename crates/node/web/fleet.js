@@ -95,6 +95,7 @@ function overview(status) {
     !status.ready && joined(": ", "This node is catching up", status.waiting_for),
     status.releases_stopped && "Releases are stopped: this build cannot read the fleet's schema",
     status.start_alone && "This plant started without waiting for its keepers",
+    status.disk_problem && `The disk is in trouble: ${status.disk_problem}`,
     status.problem && `The latest suffix was not admitted: ${status.problem}`,
     status.damage.length > 0 && `The log is damaged: ${status.damage.join("; ")}`,
     cut_at !== null && `The log was damaged, and was cut at byte ${number(cut_at)}. Peers must send what was lost`,

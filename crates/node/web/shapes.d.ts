@@ -143,6 +143,7 @@ export type Status = {
   spreading: number;
   version: string;
   disk_free_bytes: number | null;
+  disk_problem: string | null;
   catch_up: { count: number; median_ms: number; p99_ms: number; max_ms: number };
   orders_waiting: number;
   keepers: string[];

@@ -257,6 +257,7 @@ class Status(TypedDict):
     version: str
     protocol: int
     disk_free_bytes: int | None
+    disk_problem: str | None
     spreading: int
     catch_up: CatchUp
     peers: list[Peer]

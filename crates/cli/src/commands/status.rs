@@ -91,6 +91,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("writer", text("writer")),
         ("history", format!("{}, hash {}", entries(&status["entries"]), text("history_hash"))),
         ("disk", format!("{log} of log, {index} of indexes{}", free.unwrap_or_default())),
+        ("disk problem", text("disk_problem")),
         ("syncs", catch_ups),
         ("delivery", delivery),
         ("not admitted", text("problem")),

@@ -3,7 +3,7 @@
 //! Only a write shows whether there is room again, and each try costs a whole download. So the wait after a failure is
 //! as long as the trouble has lasted. Each kind of download rests by itself, since a small one may still fit.
 
-use crate::{Delay, LinkId, Node, Problem};
+use crate::{Deferral, Delay, LinkId, Node, Problem};
 use std::collections::BTreeMap;
 use twinlaw_history::WriterId;
 
@@ -24,6 +24,7 @@ struct Rest {
     since_ms: u64,
     tried_ms: u64,
     until_ms: u64,
+    cause: Deferral,
 }
 
 #[derive(Debug, Default)]
@@ -31,14 +32,14 @@ pub(crate) struct Rests(BTreeMap<Cargo, Rest>);
 
 impl Rests {
     pub fn on_download_ended(&mut self, cargo: Cargo, problem: Option<&Problem>, now_ms: u64) {
-        match problem.map(Problem::delay) {
+        match problem {
             None => _ = self.0.remove(&cargo),
-            Some(Some(Delay::DiskFull | Delay::DiskFailed)) => {
+            Some(Problem::Deferred(cause @ Deferral { delay: Delay::DiskFull | Delay::DiskFailed, .. })) => {
                 // Trouble that was not met again for so long is taken to be over.
                 self.0.retain(|_, rest| now_ms < rest.until_ms + 2 * REST_MS_MAX);
-                let rest = self.0.entry(cargo).or_insert(Rest { since_ms: now_ms, tried_ms: now_ms, until_ms: now_ms });
-                rest.tried_ms = now_ms;
-                rest.until_ms = now_ms + (now_ms - rest.since_ms).min(REST_MS_MAX);
+                let since_ms = self.0.get(&cargo).map_or(now_ms, |rest| rest.since_ms);
+                let until_ms = now_ms + (now_ms - since_ms).min(REST_MS_MAX);
+                self.0.insert(cargo, Rest { since_ms, tried_ms: now_ms, until_ms, cause: cause.clone() });
             }
             Some(_) => {}
         }
@@ -49,10 +50,11 @@ impl Rests {
         self.0.remove(&Cargo::Chain(writer));
     }
 
-    /// Whether the disk has lately failed to take some packs, and has not taken them since.
-    pub fn lacks_packs(&self, now_ms: u64) -> bool {
+    /// Why the disk has lately failed to take some packs, if it has not taken them since.
+    pub fn lack_of_packs(&self, now_ms: u64) -> Option<&Deferral> {
         let is_of_packs = |cargo: &Cargo| matches!(cargo, Cargo::Chain(_) | Cargo::Stream);
-        self.0.iter().any(|(cargo, rest)| is_of_packs(cargo) && now_ms < rest.until_ms + 2 * REST_MS_MAX)
+        let lack = self.0.iter().find(|(cargo, rest)| is_of_packs(cargo) && now_ms < rest.until_ms + 2 * REST_MS_MAX);
+        lack.map(|(_, rest)| &rest.cause)
     }
 
     pub fn until_ms(&self, cargo: Cargo) -> u64 {
@@ -73,7 +75,6 @@ impl Rests {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Deferral;
 
     #[test]
     fn tries_thin_out_while_the_disk_is_full_and_one_success_ends_that() {
@@ -87,7 +88,9 @@ mod tests {
             rests.on_download_ended(Cargo::Lanes, None, now_s * 1_000);
         }
         assert_eq!(tries, [0, 1, 2, 4, 8, 16, 32, 62, 92]);
+        assert_eq!(rests.lack_of_packs(100_000).map(|cause| cause.delay), Some(Delay::DiskFull));
         rests.on_download_ended(Cargo::Stream, None, 100_000);
+        assert_eq!(rests.lack_of_packs(100_000), None);
         assert_eq!(rests.until_ms(Cargo::Stream), 0);
     }
 }

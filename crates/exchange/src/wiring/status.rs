@@ -24,6 +24,11 @@ impl Exchange {
         peer
     }
 
+    /// Why the disk did not take history that a peer has, while this node still lacks that.
+    pub fn unsaved_history(&self) -> Option<&crate::Deferral> {
+        self.rests.lack_of_packs(self.node.now.steady_ms)
+    }
+
     /// The time now, and when this node started.
     pub fn wall_times_ms(&self) -> (i64, i64) {
         (self.node.now.wall_ms, self.wall_ms_at(self.started_ms))
@@ -37,7 +42,7 @@ impl Exchange {
         let now_ms = self.node.now.steady_ms;
         let mut links: Vec<_> = self.node.links.iter().filter(|(_, link)| link.greeted).collect();
         links.sort_by_key(|(_, link)| (link.peer.role(), link.peer.name()));
-        let lacks_packs = self.node.role == Role::Tablet && self.node.is_whole() && self.rests.lacks_packs(now_ms);
+        let lacks_packs = self.node.role == Role::Tablet && self.node.is_whole() && self.unsaved_history().is_some();
         let linked = links.iter().take(PEERS_MAX).map(|(id, link)| {
             let mut peer = self.absent_peer(Some(link.peer.id()));
             if !link.peer_whole {

@@ -73,6 +73,8 @@ impl Process {
         command.args(launch.listen.iter().flat_map(|address| ["--listen", address]));
         command.args(launch.advertise.iter().flat_map(|address| ["--advertise", address]));
         command.args(launch.peers.iter().flat_map(|address| ["--peer", address]));
+        // Else only root could see which sockets the node has.
+        command.env("TWINLAW_DUMPABLE", "1");
         // In a group of its own, a node does not see Ctrl-C and so is not mistaken for one that crashed.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         before_exec(&mut command, launch.cores.clone());

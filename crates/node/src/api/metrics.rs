@@ -58,6 +58,7 @@ impl Metrics {
             ("stranded", "Suffixes with a cause that no node has given", status.exchange.stranded.len() as u64),
             ("forks", "Writers whose chain has forked", status.forks.len() as u64),
             ("damaged", "Stretches of the log that are damaged and not yet mended", status.damage.len() as u64),
+            ("disk_problem", "1 if the disk keeps the node from saving history", status.disk_problem.is_some().into()),
             ("losses", "Losses from the disk that no operator has accepted", losses as u64),
             ("out_of_touch", "1 if releases wait for other plants", (!status.out_of_touch_with.is_empty()).into()),
             ("releases_stopped", "1 if this build cannot read the fleet's schema", status.releases_stopped.into()),

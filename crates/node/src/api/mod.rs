@@ -49,6 +49,7 @@ pub(crate) struct Shared {
     recalls: Pool,
     writes: Pool,
     statuses: Pool,
+    health_checks: Pool,
     /// One thread, so that changes to the list take turns.
     work_list: Pool,
     /// One thread, since an export is built in memory.
@@ -71,6 +72,7 @@ impl Shared {
             reads: Pool::new(&runtime, limits::READ_THREADS),
             recalls: Pool::new(&runtime, limits::RECALL_THREADS),
             writes: Pool::new(&runtime, limits::WRITE_THREADS),
+            health_checks: Pool::new(&runtime, 1),
             statuses: Pool::new(&runtime, limits::STATUS_THREADS),
             work_list: Pool::new(&runtime, 1),
             exports: Pool::new(&runtime, 1),

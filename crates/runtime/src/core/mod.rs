@@ -200,6 +200,7 @@ impl Core {
         self.exchange.advance();
         self.take_from_exchange();
         if self.replica.role() == Role::Plant {
+            self.replica.set_unsaved_history(self.exchange.unsaved_history().cloned());
             self.answer_retirements();
             self.answer_censuses();
             self.advance_start();

@@ -30,6 +30,8 @@ pub struct Status {
     pub index_bytes: u64,
     /// The room that is left for the store, if its disk can tell.
     pub disk_free_bytes: Option<u64>,
+    /// Why the disk keeps this node from saving history, if it does.
+    pub disk_problem: Option<String>,
     /// A tablet's entries and photos that no plant is known to have saved.
     pub unsent: u64,
     pub keepers: Vec<String>,
@@ -105,6 +107,7 @@ impl Core {
             log_bytes: snapshot.log_bytes(),
             index_bytes: snapshot.index_bytes(),
             disk_free_bytes: None,
+            disk_problem: None,
             unsent: 0,
             keepers: snapshot.keepers(enrolment.id()).into_iter().flatten().map(|id| self.plant_name(*id)).collect(),
             orders_waiting: self.plant.unanswered(),
@@ -117,6 +120,7 @@ impl Core {
         let (now_ms, started_ms) = self.exchange.wall_times_ms();
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = (replica.entries(), replica.history_hash()?);
+            status.disk_problem = replica.require_working_disk().err().map(|error| error.to_string());
             status.recovery = Recovery::of(replica)?;
             status.disk_free_bytes = replica.store().disk_free_bytes();
             status.unsent = replica.unsent(&status.exchange.delivered)?;

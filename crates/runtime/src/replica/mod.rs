@@ -6,6 +6,7 @@ mod backup;
 mod cache;
 mod cached_lane;
 mod commit;
+mod disk_problem;
 mod excerpt;
 mod heads_file;
 mod history_hash;
@@ -88,6 +89,7 @@ pub struct Replica {
     had_losses: bool,
     ready: AtomicBool,
     reason_to_wait: Mutex<String>,
+    unsaved_history: Mutex<Option<twinlaw_exchange::Deferral>>,
     pub(crate) lanes: cache::LaneCache<CachedLane>,
     pub(crate) briefs: cache::LaneCache<Brief>,
     pub(crate) folded: cache::LaneCache<FoldedLane>,
@@ -160,6 +162,7 @@ impl Replica {
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
             reason_to_wait: Mutex::new("starting".to_owned()),
+            unsaved_history: Mutex::default(),
             lanes: cache::LaneCache::new(options.cache_bytes).while_busy(busy_bytes),
             briefs: cache::LaneCache::new(options.cache_bytes).while_busy(busy_bytes),
             folded: cache::LaneCache::new(options.cache_bytes * FOLDED_CACHE_FACTOR),

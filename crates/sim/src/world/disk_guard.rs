@@ -4,6 +4,7 @@ use bytes::Bytes;
 use std::cell::Cell;
 use std::io::Result;
 use std::sync::Arc;
+use std::time::Duration;
 use twinlaw_store::{Disk, File};
 
 thread_local! {
@@ -63,6 +64,10 @@ impl<T: Disk> Disk for Guarded<T> {
         self.used_to("sync its folder").sync_folder()
     }
 
+    fn check_names(&self) -> Result<()> {
+        self.used_to("look for its files").check_names()
+    }
+
     fn reserve(&self, size_bytes: u64) -> Result<()> {
         self.used_to("keep room").reserve(size_bytes)
     }
@@ -79,6 +84,10 @@ impl File for Guarded<Arc<dyn File>> {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.used_to("read").read_at(offset, buffer)
+    }
+
+    fn rest(&self, duration: Duration) {
+        self.used_to("rest").rest(duration);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

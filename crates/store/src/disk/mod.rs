@@ -20,6 +20,7 @@ pub(crate) use unreadable::{PAGE_BYTES, SECTOR_BYTES, read_or_zeros};
 use bytes::Bytes;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A folder. Creating, renaming and removing are each atomic, but none is durable, and they may reach the disk in any
 /// order, until [`Disk::sync_folder`] returns.
@@ -40,6 +41,12 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
 
     fn sync_folder(&self) -> io::Result<()>;
+
+    /// Fails if another program has removed, moved or replaced the folder or a file of a log. From then on every sync
+    /// fails. A sync finds out at once about its own file, and within a second about the others.
+    fn check_names(&self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Keeps this much room from all other use, also by other programs, in place of what was kept before. If there is
     /// not enough, it keeps what there is and fails. A disk that cannot keep room does nothing.
@@ -77,13 +84,19 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     fn size_bytes(&self) -> io::Result<u64>;
 
-    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`]. It fails for a bad sector only if that is among these bytes.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Whether the disk itself can read the sector with this offset. A cache does not speak for it.
     fn can_read(&self, offset: u64) -> bool {
         self.read_at(offset, &mut [0]).is_ok()
     }
+
+    /// Waits before another try at a read that has failed.
+    fn rest(&self, _duration: Duration) {}
+
+    /// Says that all rests were in vain, so that wide damage need not be waited for again and again.
+    fn note_lost_sector(&self) {}
 
     /// On failure, any part of `bytes` may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -101,6 +114,13 @@ pub trait File: Send + Sync {
 }
 
 pub type Syncing = std::thread::JoinHandle<io::Result<()>>;
+
+fn taken_away(what: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!(
+        "{what} has been removed or replaced while the node ran, so it saves nothing more. Back the node up \
+         before you stop it, and restore that backup"
+    ))
+}
 
 /// The most that is held in memory while bytes are copied from file to file.
 pub(crate) const COPY_BYTES: usize = 1 << 20;

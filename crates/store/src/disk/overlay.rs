@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Only reads reach the disk below, whose files must not change once they have been opened here.
 pub struct Overlay {
@@ -160,6 +161,20 @@ impl File for Handle {
             }
         }
         Ok(())
+    }
+
+    fn can_read(&self, offset: u64) -> bool {
+        let changes = self.layer.changes.read();
+        let is_held = offset >= changes.below_bytes || changes.pages.contains_key(&(offset / PAGE_BYTES));
+        is_held || self.below.as_ref().is_some_and(|file| file.can_read(offset))
+    }
+
+    fn rest(&self, duration: Duration) {
+        self.below.iter().for_each(|file| file.rest(duration));
+    }
+
+    fn note_lost_sector(&self) {
+        self.below.iter().for_each(|file| file.note_lost_sector());
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

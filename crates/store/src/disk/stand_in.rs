@@ -8,6 +8,7 @@ use bytes::Bytes;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 /// The memory that a process is taken to have if the system does not say.
 const ASSUMED_MEMORY_BYTES: u64 = 2 << 30;
@@ -97,6 +98,10 @@ impl Disk for StandIn {
         Ok(())
     }
 
+    fn check_names(&self) -> io::Result<()> {
+        self.below.check_names()
+    }
+
     fn free_bytes(&self) -> Option<u64> {
         self.below.free_bytes().filter(|_| self.allowance.0.load(SeqCst) == 0)
     }
@@ -130,6 +135,18 @@ impl File for Handle {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.0.read_at(offset, buffer)
+    }
+
+    fn can_read(&self, offset: u64) -> bool {
+        self.0.can_read(offset)
+    }
+
+    fn rest(&self, duration: Duration) {
+        self.0.rest(duration);
+    }
+
+    fn note_lost_sector(&self) {
+        self.0.note_lost_sector();
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -3,16 +3,36 @@
 use super::File;
 use rustix::io::Errno;
 use std::io;
+use std::time::Duration;
 
 pub(crate) const SECTOR_BYTES: u64 = 512;
 /// The most that one bad sector makes unreadable, since the system reads whole pages.
 pub(crate) const PAGE_BYTES: u64 = 4 << 10;
 /// A loose contact fails reads at random, and loses nothing. So a sector is lost only after this many in a row.
 const TRIES: usize = 16;
+/// The rest before each further try doubles from 1 ms up to this. Together they take five seconds.
+const REST_MAX: Duration = Duration::from_millis(800);
+
+/// What a device or a file system says when it fails a read. The system's cache turns all of the former into the first.
+const FAILURES: [Errno; 13] = [
+    Errno::IO,
+    Errno::NODATA,
+    Errno::NOLINK,
+    Errno::TIMEDOUT,
+    Errno::TIME,
+    Errno::REMOTEIO,
+    Errno::REMCHG,
+    Errno::BADE,
+    Errno::ILSEQ,
+    Errno::NODEV,
+    Errno::NXIO,
+    Errno::BADMSG,
+    Errno::UCLEAN,
+];
 
 /// Whether this is how a disk reports a lost sector.
 pub fn is_unreadable(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+    Errno::from_io_error(error).is_some_and(|errno| FAILURES.contains(&errno))
 }
 
 /// As [`File::read_at`], with zeros for each sector that cannot be read. Says whether there was one.
@@ -41,12 +61,16 @@ pub(crate) fn read_or_zeros(file: &dyn File, offset: u64, buffer: &mut [u8]) -> 
 
 /// False if each try fails while the file still answers.
 fn try_to_read(file: &dyn File, offset: u64, buffer: &mut [u8], tries: usize) -> io::Result<bool> {
-    for _ in 0..tries {
+    for tried in 0..tries {
+        if tried > 0 {
+            file.rest(Duration::from_millis(1 << (tried - 1)).min(REST_MAX));
+        }
         match file.read_at(offset, buffer) {
             Err(error) if is_unreadable(&error) && answers(file)? => {}
             read => return read.map(|()| true),
         }
     }
+    file.note_lost_sector();
     Ok(false)
 }
 
@@ -58,6 +82,7 @@ fn answers(file: &dyn File) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Disk, MemoryDisk};
     use parking_lot::Mutex;
 
     /// Every byte is 7, and three reads in ten fail.
@@ -79,6 +104,18 @@ mod tests {
         }
         fn sync(&self) -> io::Result<()> {
             unreachable!()
+        }
+    }
+
+    #[test]
+    fn sectors_that_fail_for_four_seconds_are_not_lost() {
+        for (outage, is_lost) in [(Duration::from_secs(4), false), (Duration::from_secs(6), true)] {
+            let (disk, mut bytes) = (MemoryDisk::new(0), [7; 3 * PAGE_BYTES as usize]);
+            let file = disk.create("file").unwrap();
+            file.write_at(0, &bytes).unwrap();
+            disk.fail_reads("file", 5000..5100, outage);
+            assert_eq!(read_or_zeros(&*file, 0, &mut bytes).unwrap(), is_lost);
+            assert_eq!(bytes.contains(&0), is_lost);
         }
     }
 

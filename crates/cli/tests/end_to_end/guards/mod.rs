@@ -9,6 +9,7 @@ mod overload;
 mod peer;
 mod secrets;
 mod stopped;
+mod taken_files;
 
 use crate::harness::{Node, note};
 use serde_json::Value;

@@ -51,3 +51,22 @@ fn no_secret_is_in_a_log_an_answer_or_a_file_that_others_can_read() {
         assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", file.display());
     }
 }
+
+/// The system gives the files of a process that cannot be dumped to root's group.
+#[test]
+fn no_command_can_leave_a_core_dump() {
+    use std::os::unix::{fs::MetadataExt, process::CommandExt};
+    let site = Site::new();
+    site.run("enrol fleet --role tablet --name bay-1 --data bay-1").ok();
+    for (variable, is_dumpable) in [("NOTHING", false), ("TWINLAW_DUMPABLE", true)] {
+        let mut command = site.command("serve --data bay-1 --log off");
+        if rustix::process::getegid().is_root() {
+            command.gid(1);
+        }
+        let mut node = command.env(variable, "1").spawn().unwrap();
+        let ready = site.run("status --data bay-1 --wait 60").code;
+        let group = std::fs::metadata(format!("/proc/{}/status", node.id())).map(|file| file.gid());
+        node.kill().and(node.wait()).unwrap();
+        assert_eq!((ready, group.unwrap() != 0), (Some(0), is_dumpable));
+    }
+}

@@ -23,12 +23,11 @@ pub(in crate::core) fn preload(replica: &Replica, input: &TickInput, clock: &Clo
 /// Whether loading, which has just ended on this thread, waited long for the disk. Waiting for a core takes as
 /// long, but more jobs would only make that worse.
 fn was_slow_disk(orders: usize, loading_ms: u64) -> bool {
-    thread_local!(static READ_BYTES: Cell<u64> = const { Cell::new(0) });
-    let read_bytes = || {
-        let counts = std::fs::read_to_string("/proc/thread-self/io").ok()?;
-        counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
-    };
-    loading_ms > SLOW_LOADING_MS + orders as u64 / 2 && read_bytes().is_none_or(|now| READ_BYTES.replace(now) < now)
+    use nix::sys::resource::{UsageWho, getrusage};
+    thread_local!(static READ_BLOCKS: Cell<std::ffi::c_long> = const { Cell::new(0) });
+    let has_read = |now| READ_BLOCKS.replace(now) < now;
+    loading_ms > SLOW_LOADING_MS + orders as u64 / 2
+        && getrusage(UsageWho::RUSAGE_THREAD).ok().is_none_or(|usage| has_read(usage.block_reads()))
 }
 
 impl Core {
@@ -70,7 +69,6 @@ mod tests {
     #[test]
     fn slow_loading_that_read_nothing_is_not_blamed_on_the_disk() {
         // The first calls may follow this thread's reading of its own program.
-        let is_cleared = (0..10).any(|_| !was_slow_disk(1, 1_000));
-        assert_eq!(is_cleared, std::fs::exists("/proc/thread-self/io").unwrap());
+        assert!((0..10).any(|_| !was_slow_disk(1, 1_000)));
     }
 }

@@ -90,6 +90,10 @@ impl Replica {
         let mut progress = |done: LogPosition| {
             progress(VerifyProgress { stage: "checking the log", done: done.0, total: snapshot.log_bytes() });
         };
+        if let Err(error) = self.disk.check_names() {
+            report.fault(error);
+            return Ok(report);
+        }
         for pack in snapshot.scan() {
             let Some((position, bytes)) = report.unless_fault("the log", pack.map_err(Into::into))? else { break };
             progress(position);

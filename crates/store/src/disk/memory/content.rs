@@ -3,6 +3,7 @@
 use crate::disk::PAGE_BYTES;
 use fastrand::Rng;
 use std::ops::Range;
+use std::time::Duration;
 
 const SECTOR_BYTES: usize = 512;
 
@@ -19,6 +20,8 @@ pub(super) struct Content {
     unsynced: Vec<Change>,
     /// Parts of pages that the medium cannot read, each until all of it is written at once or cut off.
     unreadable: Vec<Range<usize>>,
+    /// Sound bytes that cannot be read until readers have rested this much longer.
+    pub outage: (Range<usize>, Duration),
 }
 
 fn write(into: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -95,7 +98,8 @@ impl Content {
     }
 
     pub fn is_unreadable(&self, range: Range<usize>) -> bool {
-        self.unreadable.iter().any(|bad| overlap(bad, &range))
+        let (out, left) = &self.outage;
+        self.unreadable.iter().chain((!left.is_zero()).then_some(out)).any(|bad| overlap(bad, &range))
     }
 
     /// To write a part of a sector, the system must read the rest.

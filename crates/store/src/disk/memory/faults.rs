@@ -4,6 +4,7 @@ use super::{Inode, MemoryDisk, Names, Relink};
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 impl MemoryDisk {
     /// How many operations have tried to change the disk: writes, truncations, syncs and changes to the folder.
@@ -59,7 +60,7 @@ impl MemoryDisk {
         }
         folder.visible = folder.durable.clone();
         folder.life += 1;
-        folder.fail_from = None;
+        (folder.fail_from, folder.taken) = (None, None);
     }
 
     /// Flips one bit of a file, on the medium and in what reads see.
@@ -71,6 +72,19 @@ impl MemoryDisk {
     /// a write of only some of those in a page.
     pub fn lose(&self, name: &str, bytes: Range<usize>, is_unreadable: bool) {
         self.0.lock().inode(name).expect("the file to damage exists").lock().lose(bytes, is_unreadable);
+    }
+
+    /// Reads of these bytes fail with `EIO` until readers of the file have rested this long. No byte is lost.
+    pub fn fail_reads(&self, name: &str, bytes: Range<usize>, outage: Duration) {
+        self.0.lock().inode(name).expect("the file to fail exists").lock().outage = (bytes, outage);
+    }
+
+    /// Removes a file as another program would. Its handles go on working, but no sync does until the next power loss.
+    pub fn take_away(&self, name: &str) {
+        let mut folder = self.0.lock();
+        folder.visible.remove(name);
+        folder.durable.remove(name);
+        folder.taken = Some(name.to_owned());
     }
 
     /// Makes zeros of the logs' parity, so that what a log loses next cannot be restored from it.
@@ -126,6 +140,6 @@ impl MemoryDisk {
                 insert: change.insert.as_ref().map(|(name, inode)| copy((name, inode))),
             })
             .collect();
-        folder.life += 1;
+        (folder.life, folder.taken) = (folder.life + 1, None);
     }
 }

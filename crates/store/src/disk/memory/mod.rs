@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 type Inode = Arc<Mutex<Content>>;
 type Names = BTreeMap<String, Inode>;
@@ -45,6 +46,8 @@ struct Folder {
     fails_cuts: bool,
     capacity_bytes: Option<u64>,
     reserved_bytes: u64,
+    /// A file that another program has removed in this life.
+    taken: Option<String>,
 }
 
 impl Folder {
@@ -57,8 +60,12 @@ impl Folder {
         }
     }
 
+    fn check_names(&self) -> io::Result<()> {
+        self.taken.as_ref().map_or(Ok(()), |name| Err(super::taken_away(name)))
+    }
+
     fn begin_sync(&mut self) -> io::Result<()> {
-        self.operate()?;
+        self.operate().and(self.check_names())?;
         if std::mem::take(&mut self.fail_next_sync) { Err(io::Error::other("simulated fsync failure")) } else { Ok(()) }
     }
 
@@ -96,6 +103,7 @@ impl MemoryDisk {
             fails_cuts: false,
             capacity_bytes: None,
             reserved_bytes: 0,
+            taken: None,
         })))
     }
 
@@ -138,6 +146,10 @@ impl Disk for MemoryDisk {
         folder.durable = folder.visible.clone();
         folder.unsynced.clear();
         Ok(())
+    }
+
+    fn check_names(&self) -> io::Result<()> {
+        self.0.lock().check_names()
     }
 
     fn reserve(&self, size_bytes: u64) -> io::Result<()> {
@@ -186,6 +198,11 @@ impl File for Handle {
         let bytes = content.visible.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn rest(&self, duration: Duration) {
+        let (_, left) = &mut self.inode.lock().outage;
+        *left = left.saturating_sub(duration);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

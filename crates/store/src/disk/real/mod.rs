@@ -1,11 +1,14 @@
-use super::unreadable::{PAGE_BYTES, SECTOR_BYTES, is_unreadable};
+mod direct;
+mod file;
+mod names;
+
+use self::file::{RealFile, Shared};
+use self::names::{Names, id_of};
 use super::{Disk, File};
 use crate::{Error, Result};
 use bytes::Bytes;
-use rustix::fs::OFlags;
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,6 +25,7 @@ pub struct RealDisk {
     folder: fs::File,
     is_writable: bool,
     lock: Option<fs::File>,
+    shared: Arc<Shared>,
 }
 
 /// Closing the file is not enough: a child that another thread is starting shares it for a moment.
@@ -56,11 +60,16 @@ impl RealDisk {
     }
 
     fn locked(path: PathBuf, lock: Option<fs::File>, is_writable: bool) -> Result<RealDisk> {
-        match lock.as_ref().map_or(Ok(()), fs::File::try_lock) {
-            Ok(()) => Ok(RealDisk { folder: fs::File::open(&path)?, path, is_writable, lock }),
-            Err(TryLockError::WouldBlock) => Err(Error::Locked(path)),
-            Err(TryLockError::Error(error)) => Err(error.into()),
+        // On NFS, an exclusive lock needs a file that is open for writing.
+        let try_lock = if is_writable { fs::File::try_lock } else { fs::File::try_lock_shared };
+        match lock.as_ref().map_or(Ok(()), try_lock) {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
         }
+        let folder = fs::File::open(&path)?;
+        let shared = Arc::new(Shared { names: Names::new(&path, &folder)?, lost_at: Default::default() });
+        Ok(RealDisk { folder, path, is_writable, lock, shared })
     }
 
     fn at<T>(&self, name: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
@@ -77,23 +86,32 @@ fn writable() -> OpenOptions {
 
 impl Disk for RealDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(self.at(name, |path| writable().write(self.is_writable).open(path))?))
+        Ok(self.at(name, |path| RealFile::new(writable().write(self.is_writable).open(path)?, &self.shared))?)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         // Truncating an old file instead would pull the pages from under any map of it.
         match self.remove(name) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(Arc::new(self.at(name, |path| writable().create_new(true).open(path))?)),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
         }
+        let file = self.at(name, |path| RealFile::new(writable().create_new(true).open(path)?, &self.shared))?;
+        self.shared.names.change(&[name]).set(name, Some(file.id));
+        Ok(file)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.at(from, |path| fs::rename(path, self.path.join(to)))
+        let mut change = self.shared.names.change(&[from, to]);
+        let file = id_of(&self.at(from, |path| fs::metadata(path))?);
+        self.at(from, |path| fs::rename(path, self.path.join(to)))?;
+        change.set(from, None);
+        change.set(to, Some(file));
+        Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.at(name, |path| fs::remove_file(path))
+        let mut change = self.shared.names.change(&[name]);
+        self.at(name, |path| fs::remove_file(path)).inspect(|()| change.set(name, None))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -107,7 +125,12 @@ impl Disk for RealDisk {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        self.folder.sync_all()
+        self.folder.sync_all()?;
+        self.shared.names.check_folder()
+    }
+
+    fn check_names(&self) -> io::Result<()> {
+        self.shared.names.check_all()
     }
 
     fn free_bytes(&self) -> Option<u64> {
@@ -117,7 +140,7 @@ impl Disk for RealDisk {
     fn reserve(&self, size_bytes: u64) -> io::Result<()> {
         self.at(RESERVE_FILE, |path| {
             let file = writable().create(true).open(path)?;
-            let held_bytes = file.size_bytes()?;
+            let held_bytes = file.metadata()?.len();
             if size_bytes <= held_bytes {
                 return file.set_len(size_bytes);
             }
@@ -158,52 +181,6 @@ impl Drop for Mapped {
     }
 }
 
-/// Reads the sector with this offset past the system's cache. Some disks take no less than a page.
-fn read_directly(file: &fs::File, offset: u64) -> io::Result<usize> {
-    #[repr(align(4096))]
-    struct Page([u8; PAGE_BYTES as usize]);
-
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let direct = OpenOptions::new().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path)?;
-    let mut page = Page([0; _]);
-    let mut read = |bytes: u64| FileExt::read_at(&direct, &mut page.0[..bytes as usize], offset - offset % bytes);
-    read(SECTOR_BYTES).or_else(|error| if is_unreadable(&error) { Err(error) } else { read(PAGE_BYTES) })
-}
-
-impl File for fs::File {
-    fn size_bytes(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
-    }
-
-    fn can_read(&self, offset: u64) -> bool {
-        match read_directly(self, offset) {
-            // Not every file system can pass by its cache.
-            Err(error) if !is_unreadable(&error) => self.read_exact_at(&mut [0], offset).is_ok(),
-            read => read.is_ok(),
-        }
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
-        self.set_len(size_bytes)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.sync_data()
-    }
-
-    fn sync_behind(self: Arc<Self>) -> Option<super::Syncing> {
-        std::thread::Builder::new().name("sync".into()).spawn(move || self.sync_data()).ok()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -215,5 +192,46 @@ mod tests {
         let _shared = disk.lock.as_ref().unwrap().try_clone().unwrap();
         drop(disk);
         RealDisk::open(folder.path()).unwrap();
+    }
+
+    #[test]
+    fn readers_share_a_folder_and_keep_a_node_out() {
+        let folder = tempfile::tempdir().unwrap();
+        drop(RealDisk::open(folder.path()).unwrap());
+        let readers = [(); 2].map(|()| RealDisk::open_to_read(folder.path()).unwrap());
+        assert!(matches!(RealDisk::open(folder.path()), Err(Error::Locked(_))));
+        drop(readers);
+        let _node = RealDisk::open(folder.path()).unwrap();
+        assert!(matches!(RealDisk::open_to_read(folder.path()), Err(Error::Locked(_))));
+    }
+
+    #[test]
+    fn nothing_is_synced_once_another_program_has_taken_a_log_away() {
+        let ways: [fn(&Path, &Path) -> io::Result<()>; 4] = [
+            |log, _| fs::remove_file(log),
+            |log, other| fs::rename(log, other),
+            |log, other| fs::copy(log, other).and_then(|_| fs::rename(other, log)),
+            |log, other| fs::rename(log.parent().unwrap(), other),
+        ];
+        for (take, is_synced_first) in ways.into_iter().flat_map(|take| [(take, false), (take, true)]) {
+            let root = tempfile::tempdir().unwrap();
+            let disk = RealDisk::open(&root.path().join("store")).unwrap();
+            let [log, journal] = ["draft", "journal.0"].map(|name| disk.create(name).unwrap());
+            disk.rename("draft", "log.0").and(log.sync()).and(disk.check_names()).unwrap();
+            take(&disk.path.join("log.0"), &root.path().join("other")).unwrap();
+            let found = if is_synced_first { log.sync() } else { disk.check_names() };
+            assert!(found.unwrap_err().to_string().contains("has been removed or replaced"));
+            assert!(journal.sync().is_err() && disk.sync_folder().is_err());
+        }
+    }
+
+    #[test]
+    fn its_own_changes_and_files_for_people_are_not_missed() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(folder.path()).unwrap();
+        let files = ["log.0", "log.0", "log.1", "log.2", "damaged-log-0"].map(|name| disk.create(name).unwrap());
+        disk.remove("log.1").and(disk.rename("log.2", "damaged-log-2")).unwrap();
+        ["damaged-log-0", "damaged-log-2"].iter().for_each(|name| fs::remove_file(disk.path.join(name)).unwrap());
+        files.iter().try_for_each(|file| file.sync()).and(disk.check_names()).unwrap();
     }
 }

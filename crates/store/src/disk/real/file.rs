@@ -1,0 +1,78 @@
+//! An open file of a [`RealDisk`](super::RealDisk).
+
+use super::direct;
+use super::names::{FileId, Names, id_of};
+use crate::disk::{File, Syncing, is_unreadable};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+/// For this long after a file has lost a sector, its other bad sectors are not waited for.
+const IMPATIENCE: Duration = Duration::from_secs(60);
+
+/// What the files of one folder share.
+pub(super) struct Shared {
+    pub names: Names,
+    /// When each file last lost a sector.
+    pub lost_at: Mutex<BTreeMap<FileId, Instant>>,
+}
+
+pub(super) struct RealFile {
+    file: fs::File,
+    pub id: FileId,
+    shared: Arc<Shared>,
+}
+
+impl RealFile {
+    pub fn new(file: fs::File, shared: &Arc<Shared>) -> io::Result<Arc<RealFile>> {
+        Ok(Arc::new(RealFile { id: id_of(&file.metadata()?), file, shared: shared.clone() }))
+    }
+}
+
+impl File for RealFile {
+    fn size_bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match self.file.read_exact_at(buffer, offset) {
+            Err(error) if is_unreadable(&error) => direct::read(&self.file, offset, buffer).unwrap_or(Err(error)),
+            read => read,
+        }
+    }
+
+    fn can_read(&self, offset: u64) -> bool {
+        direct::read(&self.file, offset, &mut [0]).unwrap_or_else(|| self.file.read_exact_at(&mut [0], offset)).is_ok()
+    }
+
+    fn rest(&self, duration: Duration) {
+        let has_just_lost = self.shared.lost_at.lock().get(&self.id).is_some_and(|at| at.elapsed() < IMPATIENCE);
+        if !has_just_lost {
+            std::thread::sleep(duration);
+        }
+    }
+
+    fn note_lost_sector(&self) {
+        self.shared.lost_at.lock().insert(self.id, Instant::now());
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.file.set_len(size_bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()?;
+        self.shared.names.check_file(self.id)
+    }
+
+    fn sync_behind(self: Arc<Self>) -> Option<Syncing> {
+        std::thread::Builder::new().name("sync".into()).spawn(move || self.file.sync_data()).ok()
+    }
+}
