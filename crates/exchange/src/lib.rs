@@ -7,6 +7,7 @@
 //! `Node`. A part may be lent another to read, but never changes one. Only `wiring` can reach them all, and it routes
 //! between them. `docs/architecture.md` lists the parts.
 
+mod ages;
 mod arrears;
 mod census;
 mod dial;

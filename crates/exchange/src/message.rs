@@ -152,6 +152,10 @@ pub(crate) enum Message {
         number: u64,
         inventory: crate::census::Inventory,
     },
+    /// A tablet asks a plant how long it has held the orders with these parts and ends.
+    HowLong(Vec<(String, twinlaw_history::Position)>),
+    /// One for each of those, or none where the sender lacks the order.
+    Ages(Vec<Option<crate::ages::Age>>),
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -173,6 +177,8 @@ cbor_enum!(Message, "a kind of message" {
     17 => Cancel(transfer),
     50 => Question(question),
     51 => Response(response),
+    54 => HowLong(runs),
+    55 => Ages(ages),
     52 => Referral { mate, address },
     53 => Queue(syncs),
     19 => Level { entries, problem, tips },

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::{ChainFrontier, Hash, Identity, PlanId, Position, Refusal, Tip, Witness, WriterId};
+use twinlaw_history::{ChainFrontier, EntryId, Hash, Identity, PlanId, Position, Refusal, Tip, Witness, WriterId};
 use twinlaw_laws::RECALLS;
 use twinlaw_store::{Disk, LogPosition, Missing, RunPlace, Snapshot, Spool, Store, Verified};
 
@@ -89,9 +89,22 @@ pub trait Host: Send + Sync {
     fn set_connected(&self, connected: bool);
     /// Writes a memo into the log, where it can never outlast the history before it.
     fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<(), Deferral>;
+    /// Saves when a plant came to hold these orders, for as long as this tablet holds them.
+    fn date_orders(&self, _orders: &[(EntryId, Given)]) -> Result<(), Deferral> {
+        Ok(())
+    }
     fn note(&self, key: &str) -> Option<Bytes>;
     fn set_note(&self, key: &str, value: &[u8]) -> Result<(), Deferral>;
 }
+
+/// When a plant came to hold an order, by a tablet's own clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Given {
+    pub by_ms: i64,
+    /// None if the plant has had the order since its start, or since it caught up.
+    pub not_before_ms: Option<i64>,
+}
+twinlaw_history::cbor_struct!(Given { by_ms, not_before_ms });
 
 /// The parts whose lanes a node keeps up to date.
 #[derive(Debug, Clone, PartialEq, Eq)]

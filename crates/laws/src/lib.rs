@@ -20,7 +20,10 @@ mod version;
 
 pub use ancestry::{Since, since};
 pub use deep::{Deep, deep};
-pub use input::{BadInput, Draft, Heard, Order, Place, Warning, mark_as_keyed, meet_recalls, parse_patches, seen_for};
+pub use input::{
+    BadInput, Draft, Heard, News, Order, Place, TurningPoint, Warning, mark_as_keyed, meet_recalls, parse_patches,
+    seen_for,
+};
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Turn, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};

@@ -130,7 +130,7 @@ impl World {
         };
         let mut drafts: Vec<_> = patches.iter().map(draft).collect();
         if self.laws >= Laws::Three {
-            meet_recalls(&mut drafts, &self.state(&self.lane(name, RECALLS)), &Heard::new(|_| Time::default()), now);
+            meet_recalls(&mut drafts, &self.state(&self.lane(name, RECALLS)), &Heard::all_at(Time::default()), now);
         }
         key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce, node.generation, now));
         let seen = seen_for(&state, &drafts);

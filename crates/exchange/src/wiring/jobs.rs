@@ -26,6 +26,8 @@ macro_rules! parts {
 }
 
 parts! {
+    asking: crate::ages::Asking,
+    telling: crate::ages::Telling,
     downloads: crate::transfer::Downloads,
     uploads: crate::transfer::Uploads,
     follower: crate::follow::Follower => act_on_follower,

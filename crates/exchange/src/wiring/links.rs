@@ -55,6 +55,7 @@ impl Exchange {
         self.uploads.forget_link(id);
         self.follower.on_link_down(&mut self.node, id, &link);
         self.watches.forget_link(id);
+        self.asking.forget_link(&mut self.node, id);
         self.loads.forget_link(id);
         self.node.host.set_connected(!self.node.links.is_empty());
     }

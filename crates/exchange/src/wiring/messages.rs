@@ -170,6 +170,8 @@ impl Exchange {
             }
             Message::Response(response) => self.follower.on_response(&mut self.node, id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
+            Message::HowLong(runs) => self.telling.on_question(&mut self.node, id, runs)?,
+            Message::Ages(ages) => self.asking.on_answer(&mut self.node, id, ages)?,
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,
             Message::Credit { transfer, bytes } => self.uploads.on_credit(id, transfer, bytes),

@@ -67,6 +67,8 @@ pub struct Exchange {
     touch: Option<Box<crate::touch::Touch>>,
     /// None at a tablet.
     arrears: Option<Box<crate::arrears::Arrears>>,
+    asking: crate::ages::Asking,
+    telling: crate::ages::Telling,
     censuses: crate::census::Censuses,
     catch_ups: crate::status::CatchUps,
     vouching: vouch::Vouching,
@@ -107,6 +109,8 @@ impl Exchange {
             told: crate::revoked::Told::load(host),
             touch: None,
             arrears: None,
+            asking: Default::default(),
+            telling: crate::ages::Telling::new(&node),
             censuses: Default::default(),
             catch_ups: Default::default(),
             vouching: vouch::Vouching::new(host),
@@ -240,6 +244,8 @@ impl Exchange {
                 self.rests.on_committed(writer);
                 self.settle_owed(writer);
             }
+            self.asking.on_commit(&mut self.node, &commit);
+            self.telling.on_commit(&self.node, &commit);
             self.photos.on_commit(&self.node, &commit);
             self.carrier.on_commit(&self.node, &commit);
             self.offer_commit(&commit);

@@ -73,9 +73,15 @@ impl Exchange {
             return;
         }
         opening.caught_up |= link.behind.is_admitted();
+        let is_whole_tablet = link.peer_whole && !link.mesh;
+        // A dated file is often loaded as soon as a sync returns.
+        if self.asking.ask(&mut self.node, id) {
+            return;
+        }
+        let opening = &mut self.node.links.get_mut(&id).expect("asking leaves the link open").opening;
         if !std::mem::replace(&mut opening.level_sent, true) {
             // A whole-history tablet should leave with the witness of its own suffix, so that the hashes agree.
-            let witnessed = self.node.role == Role::Plant && link.peer_whole && !link.mesh && opening.entries > 0;
+            let witnessed = self.node.role == Role::Plant && is_whole_tablet && opening.entries > 0;
             let tips = if witnessed { self.node.view.tips(self.node.me) } else { Vec::new() };
             let tips = tips.into_iter().map(|tip| (self.node.me, tip)).collect();
             let level = Message::Level { entries: opening.entries, problem: opening.problem.clone(), tips };

@@ -108,6 +108,16 @@ pub enum Blocker {
 }
 
 impl Outcome {
+    /// Whether its step orders a rework, voids a gauge, or ends a release or a recall.
+    pub(super) fn is_turning(&self, action: &Action) -> bool {
+        match (self, action) {
+            (Outcome::Revised { ends, .. } | Outcome::Moved { ends, .. }, _) => !ends.is_empty(),
+            (_, Action::Dispose { verdict, .. }) => verdict.is_rework(),
+            (_, Action::Void { what: super::Voided::Gauge(_), .. } | Action::EndRecall { .. }) => true,
+            _ => false,
+        }
+    }
+
     fn is_well_formed_for(&self, action: &Action) -> bool {
         match (self, action) {
             (Outcome::Revised { replaces, ends }, Action::Revise { .. })

@@ -28,6 +28,8 @@ pub struct Summary {
     pub key: Option<KeyId>,
     /// It has a void that names a recall.
     pub names_a_recall: bool,
+    /// It is an accepted order that parts old values from new ones, so a tablet wants to know when it was given.
+    pub is_turning: bool,
 }
 
 /// Checks the bytes after a run's header: one or more patches, or a submission and its receipt, or a join.
@@ -57,6 +59,7 @@ pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed>
         named: Vec::new(),
         key: None,
         names_a_recall: false,
+        is_turning: false,
     };
     let mut r = Reader::new(entries);
     if Fields::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
@@ -117,6 +120,8 @@ fn scan_order(
         }
         summary.names_a_recall |= matches!(step.action, Action::Void { what: super::Voided::Recalled { .. }, .. });
     }
+    let mut passed = submission.steps.iter().zip(&receipt.outcomes);
+    summary.is_turning = receipt.rejection.is_none() && passed.any(|(step, outcome)| outcome.is_turning(&step.action));
     summary.plans.sort_unstable();
     summary.plans.dedup();
     summary.count = 2;

@@ -1,7 +1,7 @@
-//! When a tablet heard of the orders that part old values from new ones.
+//! When the orders that part old values from new ones were given, by a tablet's own clock.
 //!
-//! A receipt's time is from a plant's clock, which may be slow. But an order was given before a tablet held it, so a value
-//! that is dated after that, by the tablet's own clock, follows the order.
+//! A receipt's time is from a plant's clock, which may be slow. But an order was given before a tablet held it, and before a
+//! plant did. A plant can say how long ago that was, by a clock that nobody sets. A value that is dated later follows the order.
 
 use crate::state::end_mark;
 use crate::{State, order_of};
@@ -9,16 +9,73 @@ use std::sync::Arc;
 use twinlaw_history::entry::{Action, Outcome, Time, Voided, effect_id};
 use twinlaw_history::{EffectId, Run};
 
-/// Gives the time at which the tablet first held one of a lane's [turning points](State::turning_points).
+/// Where a value lies in time against an order, from the worst for it to the best.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Sequence {
+    Before,
+    Unsure,
+    After,
+}
+
+impl Sequence {
+    pub fn after_if(follows: bool) -> Sequence {
+        if follows { Sequence::After } else { Sequence::Before }
+    }
+}
+
+/// What a tablet knows of the time of one order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct News {
+    /// The tablet held the order by this time.
+    pub heard: Time,
+    /// A plant held it by this time, which is no later.
+    pub given_by: Time,
+    /// That plant did not hold it before this time. None if no plant has said, as one that has restarted cannot.
+    pub not_before: Option<Time>,
+}
+
+/// Files give their times to the second at best.
+pub(super) fn second(time: Time) -> i64 {
+    time.unix_ms().div_euclid(1000)
+}
+
+impl News {
+    /// Of an order that reached the tablet as it was given.
+    pub fn at(heard: Time) -> News {
+        News { heard, given_by: heard, not_before: Some(heard) }
+    }
+
+    pub(super) fn place(&self, at: Time) -> Sequence {
+        let is_whole_second = at.unix_ms() % 1000 == 0;
+        let may_follow = |given: Time| at >= given || (is_whole_second && second(at) == second(given));
+        match at >= self.given_by {
+            true => Sequence::After,
+            false if self.not_before.is_none_or(may_follow) => Sequence::Unsure,
+            false => Sequence::Before,
+        }
+    }
+
+    /// As [`News::place`], but a date in the very second in which the tablet heard follows too.
+    pub(super) fn place_to_the_second(&self, at: Time) -> Sequence {
+        self.place(at).max(Sequence::after_if(second(at) >= second(self.heard)))
+    }
+}
+
+/// Gives the news of each of a lane's [turning points](State::turning_points).
 #[derive(Clone)]
-pub struct Heard(Arc<dyn Fn(&EffectId) -> Time + Send + Sync>);
+pub struct Heard(Arc<dyn Fn(&EffectId) -> News + Send + Sync>);
 
 impl Heard {
-    pub fn new(when: impl Fn(&EffectId) -> Time + Send + Sync + 'static) -> Heard {
+    pub fn new(when: impl Fn(&EffectId) -> News + Send + Sync + 'static) -> Heard {
         Heard(Arc::new(when))
     }
 
-    pub fn of(&self, turning_point: &EffectId) -> Time {
+    /// Every order came at one time.
+    pub fn all_at(time: Time) -> Heard {
+        Heard::new(move |_| News::at(time))
+    }
+
+    pub fn of(&self, turning_point: &EffectId) -> News {
         (self.0)(turning_point)
     }
 }
@@ -29,17 +86,24 @@ impl std::fmt::Debug for Heard {
     }
 }
 
+/// An id by which a value can say that it follows an order.
+pub struct TurningPoint {
+    pub id: EffectId,
+    /// For a gauge's mark, which stands for that gauge's earlier voids too.
+    pub gauge: Option<String>,
+}
+
 impl State {
-    /// The ids by which a value can say that it follows something in `run`, which has just been folded: a rework, the end
-    /// of a release or of a recall, or a void of a gauge.
-    pub fn turning_points(&self, run: &Run) -> Vec<EffectId> {
+    /// Those of `run`, which has just been folded: a rework, the end of a release or of a recall, or a void of a gauge.
+    pub fn turning_points(&self, run: &Run) -> Vec<TurningPoint> {
         let accepted = order_of(run).filter(|(_, receipt)| receipt.rejection.is_none());
         let Some((submission, receipt)) = accepted else { return Vec::new() };
-        let (order, mut ids) = (submission.order_id(run.part()), Vec::new());
+        let (order, mut ids, mut marks) = (submission.order_id(run.part()), Vec::new(), Vec::new());
         for ((index, step), outcome) in submission.indexed_steps().zip(&receipt.outcomes) {
             match (&step.action, outcome) {
                 (Action::Void { what: Voided::Gauge(gauge), .. }, _) => {
-                    ids.extend(self.decisions.voided_gauges.get(gauge).into_iter().flat_map(|voids| voids.marks()));
+                    let of_gauge = self.decisions.voided_gauges.get(gauge).into_iter().flat_map(|voids| voids.marks());
+                    marks.extend(of_gauge.map(|id| TurningPoint { id, gauge: Some(gauge.clone()) }));
                 }
                 (Action::Void { what: Voided::Recalled { recall, end: Some(_), .. }, .. }, _) => ids.push(*recall),
                 (_, Outcome::RecallEnded { recalls }) => {
@@ -52,6 +116,6 @@ impl State {
                 _ => {}
             }
         }
-        ids
+        ids.into_iter().map(|id| TurningPoint { id, gauge: None }).chain(marks).collect()
     }
 }

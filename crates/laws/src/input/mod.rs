@@ -9,7 +9,7 @@ mod seen;
 mod timing;
 mod warning;
 
-pub use heard::Heard;
+pub use heard::{Heard, News, TurningPoint};
 pub use order::Order;
 pub use patch::{Draft, parse_patches};
 pub use seen::{mark_as_keyed, seen_for};

@@ -3,7 +3,7 @@
 use super::Draft;
 use super::timing::Sight;
 use crate::State;
-use crate::state::{SEEN_MAX, SHORT_LIST_MAX, Saving, UNDATED, ascending, call_mark};
+use crate::state::{SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, ascending, call_mark};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::entry::{Body, Correction, Patch, Time};
@@ -49,6 +49,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     seen.retain(|id| !barred.contains(id) && !first.precedes_rework(id, state));
     seen.truncate(SEEN_MAX);
     seen.extend((first.follows_no_end() && first.is_by_a_gauge()).then_some(UNDATED));
+    seen.extend(first.is_stamped(state).then_some(STAMPED));
     seen.extend(first.call.map(|(nonce, digest, saving, place)| call_mark(nonce, digest, saving, place)));
     ascending(seen).collect()
 }
@@ -75,6 +76,7 @@ impl Draft {
         let (Sight { follows, barred }, has) = (self.needs(state), |id| seen.binary_search(id).is_ok());
         let is_dated_alike = self.follows_no_end() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
         is_dated_alike
+            && if has(&STAMPED) { !self.is_dated() } else { !self.is_stamped(state) }
             && follows.iter().all(has)
             && !barred.iter().any(has)
             && !is_needlessly_long(follows.len())
@@ -85,7 +87,7 @@ impl Draft {
     fn needs(&self, state: &State) -> Sight {
         let mut sight = self.needs_to_count(state);
         for release in state.decisions.standing_releases(true) {
-            if self.follows_end_of(&release, state) { sight.follows.push(release) } else { sight.barred.push(release) }
+            sight.add(release, self.against_end_of(&release, state));
         }
         sight
     }
@@ -103,12 +105,7 @@ impl Draft {
         }
         let Body::Measure(measure) = &self.decoded().body else { return Sight::default() };
         let mut sight = self.sight(measure, state);
-        let (follows, barred) = self.sight_of_end_marks();
-        sight.follows.extend(follows);
-        sight.barred.extend(barred);
-        // The open run may have left out its gauge's marks, or a rework, for another value's sake.
-        let marks = state.voids_of(measure).into_iter().flat_map(|voids| voids.marks());
-        sight.follows.extend(Vec::from_iter(marks.filter(|id| !sight.barred.contains(id))));
+        self.add_end_marks(&mut sight);
         let mut reworks = Vec::from_iter(state.listed_reworks());
         if reworks.len() < state.decisions.reworks.size() {
             // One that cannot answer them would list them again and again. It gets a few, since a fix may make it pass.
@@ -121,7 +118,7 @@ impl Draft {
             }));
         }
         for rework in reworks {
-            if self.follows_rework(&rework, state) { sight.follows.push(rework) } else { sight.barred.push(rework) }
+            sight.add(rework, self.against_rework(&rework, state));
         }
         sight
     }

@@ -3,10 +3,11 @@
 //!
 //! A value counts after a void, or after a recall's end, only if its run says that its writer saw that. A tablet says so
 //! only for a value that it knows to have been taken later, and judges that by its own clock alone. So no wrong clock at
-//! a plant makes a value count.
+//! a plant makes a value count. Where no plant could tell the tablet when the order was given, the run says that it is unsure.
 
-use super::{Draft, Heard};
-use crate::state::{GaugeVoids, UNDATED};
+use super::heard::{Sequence, second};
+use super::{Draft, Heard, News};
+use crate::state::{GaugeVoids, UNDATED, UNSURE, complement};
 use crate::{Laws, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,11 +16,6 @@ use twinlaw_history::entry::{Body, Correction, Measure, Time};
 
 /// How far the clock of an instrument may be ahead of the tablet's. A later date is false.
 const AHEAD_MS_MAX: i64 = 5 * 60_000;
-
-/// Files give their times to the second at best.
-fn second(time: Time) -> i64 {
-    time.unix_ms().div_euclid(1000)
-}
 
 /// What a patch says of when it was taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,10 +36,10 @@ pub(super) struct Recalled {
     /// The latest end.
     cut_off: Option<Time>,
     /// The ends that must be seen, by their recalls' ids, each with when the tablet heard of it.
-    heard: BTreeMap<EffectId, Time>,
-    /// The [marks](crate::end_mark) of the orders that gave those ends, likewise.
-    end_marks: Vec<(EffectId, Time)>,
-    /// When it heard of the last of those that go by dates alone.
+    heard: BTreeMap<EffectId, News>,
+    /// The [marks](crate::end_mark) of the orders that gave those ends, and the ids of the recalls whose ends go by dates, likewise.
+    end_marks: Vec<(EffectId, News)>,
+    /// When the last of the ends that go by dates is known to have been given.
     heard_of_the_rest: Option<Time>,
 }
 
@@ -56,11 +52,16 @@ impl Recalled {
             match recall.end {
                 None => found.is_open = true,
                 Some(end) if end.must_be_seen => _ = found.heard.insert(recall.id, heard.of(&recall.id)),
-                Some(_) => found.heard_of_the_rest = found.heard_of_the_rest.max(Some(heard.of(&recall.id))),
+                Some(_) => {
+                    let news = heard.of(&recall.id);
+                    found.heard_of_the_rest = found.heard_of_the_rest.max(Some(news.given_by));
+                    found.end_marks.push((recall.id, news));
+                }
             }
         }
-        let end_marks = recalls.decisions.recalls.end_marks(gauge).map(|mark| (mark, heard.of(&mark))).collect();
-        Some(Recalled { end_marks, ..found? })
+        let mut found = found?;
+        found.end_marks.extend(recalls.decisions.recalls.end_marks(gauge).map(|mark| (mark, heard.of(&mark))));
+        Some(found)
     }
 }
 
@@ -86,15 +87,32 @@ pub(super) struct Sight {
     pub barred: Vec<EffectId>,
 }
 
+impl Sight {
+    pub fn add(&mut self, id: EffectId, sequence: Sequence) {
+        match sequence {
+            Sequence::After => self.follows.push(id),
+            Sequence::Unsure => {
+                self.follows.extend([UNSURE, complement(&id)]);
+                self.barred.push(id);
+            }
+            Sequence::Before => self.barred.extend([id, complement(&id)]),
+        }
+    }
+}
+
 impl Draft {
     /// Whether it is a measurement with a date of its own, and so needs [`Draft::heard`].
     pub fn is_dated(&self) -> bool {
         matches!(self.taken, Taken::At(_)) && matches!(self.decoded().body, Body::Measure(_))
     }
 
-    /// Whether a date is no earlier than when the tablet heard of a turning point of its lane.
-    fn had_heard(&self, at: Time, id: &EffectId) -> bool {
-        self.heard.as_ref().is_none_or(|heard| second(at) >= second(heard.of(id)))
+    /// Holds a date against a turning point of its lane, whose receipt has the time `claimed`.
+    fn against(&self, at: Time, id: &EffectId, claimed: Option<Time>) -> Sequence {
+        match &self.heard {
+            _ if Some(second(at)) < claimed.map(second) => Sequence::Before,
+            Some(heard) => heard.of(id).place_to_the_second(at),
+            None => Sequence::After,
+        }
     }
 
     /// A date that has not come says no more than none.
@@ -129,42 +147,56 @@ impl Draft {
             && matches!(&self.decoded().body, Body::Measure(measure) if has_reworks || has_mark(measure))
     }
 
-    /// False if its date is unknown, false, or before the rework.
-    pub(super) fn follows_rework(&self, rework: &EffectId, state: &State) -> bool {
+    /// A date that is unknown or false comes before it.
+    pub(super) fn against_rework(&self, rework: &EffectId, state: &State) -> Sequence {
         match self.when() {
-            Taken::Now | Taken::AfterRework => true,
-            Taken::At(at) => second(at) >= second(state.time_of_rework(rework)) && self.had_heard(at, rework),
-            Taken::Unknown => false,
+            Taken::Now | Taken::AfterRework => Sequence::After,
+            Taken::At(at) => self.against(at, rework, Some(state.time_of_rework(rework))),
+            Taken::Unknown => Sequence::Before,
         }
     }
 
-    /// Whether it is known to be about the part as it was after a release ended. A fix is about the time of its target.
-    pub(super) fn follows_end_of(&self, release: &EffectId, state: &State) -> bool {
+    pub(super) fn follows_rework(&self, rework: &EffectId, state: &State) -> bool {
+        self.against_rework(rework, state) == Sequence::After
+    }
+
+    /// A fix is about the time of its target.
+    pub(super) fn against_end_of(&self, release: &EffectId, state: &State) -> Sequence {
         match (self.decoded().body, self.when()) {
-            (Body::Measure(_), Taken::At(at)) => {
-                Some(second(at)) >= state.decisions.time_of_end(release).map(second) && self.had_heard(at, release)
+            (Body::Measure(_), Taken::At(at)) => self.against(at, release, state.decisions.time_of_end(release)),
+            (Body::Measure(_), Taken::Unknown | Taken::AfterRework) => Sequence::Before,
+            (Body::Correct(Correction { target, .. }), _) => {
+                Sequence::after_if(state.evidence.row_of(&target).is_some_and(|target| {
+                    let target = state.evidence.standing(state.laws(), state.evidence.row(target));
+                    state.evidence.views[target.view as usize].binary_search(release).is_ok()
+                }))
             }
-            (Body::Measure(_), Taken::Unknown | Taken::AfterRework) => false,
-            (Body::Correct(Correction { target, .. }), _) => state.evidence.row_of(&target).is_some_and(|target| {
-                let target = state.evidence.standing(state.laws(), state.evidence.row(target));
-                state.evidence.views[target.view as usize].binary_search(release).is_ok()
-            }),
-            _ => true,
+            _ => Sequence::After,
         }
     }
 
-    /// Whether `id` is a rework that this is a value from before, whether or not that still waits.
-    pub(super) fn precedes_rework(&self, id: &EffectId, state: &State) -> bool {
-        self.may_be_early()
-            && state.decisions.reworks.contains_key(id)
-            && matches!(self.decoded().body, Body::Measure(_))
-            && !self.follows_rework(id, state)
+    /// Whether it is known to be about the part as it was after a release ended.
+    pub(super) fn follows_end_of(&self, release: &EffectId, state: &State) -> bool {
+        self.against_end_of(release, state) == Sequence::After
     }
 
-    /// Whether it is dated before the tablet heard of the last void of its gauge.
-    fn precedes_news_of_void(&self, measure: &Measure<'_>, state: &State) -> bool {
-        let mark = state.voids_of(measure).and_then(|voids| voids.mark(state.laws()));
-        matches!((self.taken, mark), (Taken::At(at), Some((mark, _))) if !self.had_heard(at, &mark))
+    /// Whether `id` would claim too much of a rework, whether or not that still waits: that this follows it, or may.
+    pub(super) fn precedes_rework(&self, id: &EffectId, state: &State) -> bool {
+        let claims = [(*id, Sequence::After), (complement(id), Sequence::Unsure)];
+        self.may_be_early()
+            && claims.iter().any(|(rework, claim)| {
+                state.decisions.reworks.contains_key(rework)
+                    && matches!(self.decoded().body, Body::Measure(_))
+                    && self.against_rework(rework, state) < *claim
+            })
+    }
+
+    /// Holds its date against the news of its gauge's voids. The laws themselves hold it against their receipts.
+    fn against_news_of_void(&self, measure: &Measure<'_>, state: &State) -> Sequence {
+        match (self.taken, state.voids_of(measure).and_then(|voids| voids.mark(state.laws()))) {
+            (Taken::At(at), Some((mark, _))) => self.against(at, &mark, None),
+            _ => Sequence::After,
+        }
     }
 
     /// Whether its date is no later than that of a value which a void of its gauge has struck. The instrument's clock may be
@@ -188,31 +220,37 @@ impl Draft {
         let mut sight = Sight::default();
         let in_lane = voids.into_iter().flat_map(|voids| voids.ends_to_see());
         for recall in heard.into_iter().flat_map(BTreeMap::keys).copied().chain(in_lane) {
-            let follows = self.follows_news(heard.and_then(|heard| heard.get(&recall)));
-            if follows { sight.follows.push(recall) } else { sight.barred.push(recall) }
+            sight.add(recall, self.against_news(heard.and_then(|heard| heard.get(&recall))));
         }
-        let is_early = || self.precedes_news_of_void(measure, state) || self.is_among_voided(measure, state);
-        let missed = voids.filter(|_| self.is_undated() || is_early());
-        sight.barred.extend(missed.into_iter().flat_map(|it| it.marks()));
+        for mark in voids.into_iter().flat_map(|voids| voids.marks()) {
+            let is_early = self.is_undated() || self.is_among_voided(measure, state);
+            sight.add(mark, if is_early { Sequence::Before } else { self.against_news_of_void(measure, state) });
+        }
         sight
     }
 
-    /// The [marks](crate::end_mark) that it follows, and the others. They bear on it only after a revocation.
-    pub(super) fn sight_of_end_marks(&self) -> (Vec<EffectId>, Vec<EffectId>) {
-        let (mut follows, mut barred) = (Vec::new(), Vec::new());
-        for (mark, heard) in self.recalled.iter().flat_map(|recalled| &recalled.end_marks) {
-            if self.follows_news(Some(heard)) { follows.push(*mark) } else { barred.push(*mark) }
+    /// Adds the ends that it need not have seen in order to count. They bear on it after a revocation, or if they are in doubt.
+    pub(super) fn add_end_marks(&self, sight: &mut Sight) {
+        for (mark, news) in self.recalled.iter().flat_map(|recalled| &recalled.end_marks) {
+            sight.add(*mark, Sequence::after_if(self.against_news(Some(news)) == Sequence::After));
         }
-        (follows, barred)
     }
 
-    /// For the end of a recall, with when that came in the lane of the recalls if it has.
-    fn follows_news(&self, heard: Option<&Time>) -> bool {
+    /// For the end of a recall, with its news if that came in the lane of the recalls.
+    fn against_news(&self, news: Option<&News>) -> Sequence {
         match self.when() {
-            Taken::Now => true,
-            Taken::At(at) => heard.is_some_and(|heard| at >= *heard),
-            Taken::Unknown | Taken::AfterRework => false,
+            Taken::Now => Sequence::After,
+            Taken::At(at) => news.map_or(Sequence::Before, |news| news.place(at)),
+            Taken::Unknown | Taken::AfterRework => Sequence::Before,
         }
+    }
+
+    /// Whether it is a keyed measurement that [`Draft::date`] may give its gauge's cut-off.
+    pub(super) fn is_stamped(&self, state: &State) -> bool {
+        self.call.is_some()
+            && self.taken == Taken::Now
+            && self.may_meet_a_void(state)
+            && matches!(&self.decoded().body, Body::Measure(measure) if self.cut_off(measure, state).is_some())
     }
 
     /// Values of its gauge that are dated before this are void.
@@ -262,11 +300,11 @@ impl Draft {
             Taken::At(_) if self.is_among_voided(measure, state) => {
                 Some("was voided, and so was a value of this date or a later one")
             }
-            Taken::At(_) if self.precedes_news_of_void(measure, state) => {
-                Some("was voided, and this tablet heard of that after this value's date")
+            Taken::At(_) if self.against_news_of_void(measure, state) < Sequence::After => {
+                Some("was voided, and that is not known to have been before this value's date")
             }
             Taken::At(_) if !is_barred() && !self.follows_no_end() => None,
-            Taken::At(_) => Some("was recalled, and this tablet heard of the recall's end after this value's date"),
+            Taken::At(_) => Some("was recalled, and the recall is not known to have ended before this value's date"),
         }
     }
 }

@@ -27,7 +27,7 @@ pub enum Warning {
     #[error("nothing judges {characteristic:?} of part {part:?}: its line has no limits, so give the value a verdict")]
     Unjudged { part: String, characteristic: String },
     #[error(
-        "part {part:?}: this value of {characteristic:?} is not known to have been taken after this tablet heard of its rework, so it does not answer that"
+        "part {part:?}: this value of {characteristic:?} is not known to have been taken after its rework was ordered, so it does not answer that"
     )]
     BeforeRework { part: String, characteristic: String },
     #[error("tag {tag:?} of part {part:?} was added by more tablets than one untag can list: untag it again")]

@@ -8,7 +8,7 @@ mod old_ends;
 use super::decisions::{keep_earliest, update};
 use super::evidence::NONE;
 use super::register::unite;
-use super::{Effect, Map, SortedMap, SortedSet, State};
+use super::{Effect, Map, SortedMap, SortedSet, State, UNDATED, complement};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, RecallEnd, Time, Voided};
@@ -16,10 +16,6 @@ use twinlaw_history::{Domain, EffectId};
 
 /// The name of the lane that holds the fleet's recalls.
 pub const RECALLS: &str = "twinlaw/recalls";
-
-/// In a run's `seen`, this says that its measurements' dates are unknown or false. They follow no recall's end, not even
-/// one that goes by dates alone and that their writer had not heard of.
-pub(crate) const UNDATED: EffectId = EffectId([0xff; 32]);
 
 /// Names one copy of an `end-recall`, by its effect id and its time. A value that follows it lists this, and so stays good
 /// if another plant that ended the same recall is revoked.
@@ -140,10 +136,11 @@ impl State {
         self.decisions.recalls.get(id)
     }
 
-    /// Whether `id` is that of one of its recalls, or the mark of an end.
+    /// Whether `id` is that of one of its recalls or the complement of that, or the mark of an end.
     pub fn names_a_recall(&self, id: &EffectId) -> bool {
         let recalls = &self.decisions.recalls;
-        recalls.begun.contains_key(id) || recalls.end_marks.values().any(|marks| marks.contains(id))
+        [*id, complement(id)].iter().any(|id| recalls.begun.contains_key(id))
+            || recalls.end_marks.values().any(|marks| marks.contains(id))
     }
 
     /// Those of one gauge, by id.

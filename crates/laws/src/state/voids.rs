@@ -1,7 +1,7 @@
 //! The voids of one gauge in one lane.
 
-use super::recalls::{UNDATED, join};
-use super::{Effect, Map, SortedMap, SortedSet};
+use super::recalls::join;
+use super::{Effect, Map, SortedMap, SortedSet, UNDATED};
 use crate::Laws;
 use twinlaw_history::entry::{RecallEnd, Time};
 use twinlaw_history::{Domain, EffectId};

@@ -61,7 +61,7 @@ impl Site {
     pub fn record_call(&mut self, json_lines: &str, key: Option<Nonce>) -> Vec<EntryId> {
         let (mut drafts, mut ids) = (parse_patches(json_lines.as_bytes()).expect("well-formed patches"), Vec::new());
         // It takes itself to have heard of each recall's end at once.
-        meet_recalls(&mut drafts, &self.state(RECALLS), &Heard::new(|_| Time::default()), self.now());
+        meet_recalls(&mut drafts, &self.state(RECALLS), &Heard::all_at(Time::default()), self.now());
         key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce, self.generation, self.now()));
         self.photos.extend(drafts.iter().filter_map(|draft| draft.photo.clone()));
         let mut rest = &drafts[..];

@@ -298,7 +298,7 @@ fn an_end_of_laws_2_strikes_a_value_that_is_dated_before_its_tablet_heard_of_it(
     let is_covered = |at| {
         let value = about_p(with(by_gauge(), "at", twinlaw_laws::time_text(minute(at)))).to_string();
         let mut drafts = twinlaw_laws::parse_patches(value.as_bytes()).unwrap();
-        twinlaw_laws::meet_recalls(&mut drafts, &recalls, &twinlaw_laws::Heard::new(move |_| minute(60)), minute(120));
+        twinlaw_laws::meet_recalls(&mut drafts, &recalls, &twinlaw_laws::Heard::all_at(minute(60)), minute(120));
         recalls.recalls().all(|it| it.covers(minute(at), &twinlaw_laws::seen_for(&site.state(P), &drafts)))
     };
     assert_eq!([30, 90].map(is_covered), [true, false]);

@@ -4,9 +4,9 @@ use crate::{Code, Error, IncomingLanes, LaneAnswer, Replica};
 use bytes::Bytes;
 use std::sync::Arc;
 use twinlaw_exchange::{
-    Admit, Answer, Commit, Deferral, Delay, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
+    Admit, Answer, Commit, Deferral, Delay, Given, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
 };
-use twinlaw_history::{ChainFrontier, Hash, Identity, Position, Witness, WriterId};
+use twinlaw_history::{ChainFrontier, EntryId, Hash, Identity, Position, Witness, WriterId};
 use twinlaw_store::{Disk, RunPlace, Snapshot, Spool, Store, Verified};
 
 pub(super) struct Host(pub Arc<Replica>);
@@ -176,6 +176,10 @@ impl twinlaw_exchange::Host for Host {
 
     fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<(), Deferral> {
         self.0.set_memo(key, value).map_err(Deferral::from)
+    }
+
+    fn date_orders(&self, orders: &[(EntryId, Given)]) -> Result<(), Deferral> {
+        self.0.date_orders(orders).map_err(Deferral::from)
     }
 
     fn note(&self, key: &str) -> Option<Bytes> {

@@ -1,15 +1,19 @@
 //! What a tablet knows of the fleet's recalls, and when it heard of orders.
 //!
 //! A value counts after a recall only if its tablet had heard of the end, so every tablet follows the lane of the recalls. For
-//! values that bring dates of their own, it notes by its own clock how far its log had come whenever orders arrived.
+//! values that bring dates of their own, it notes by its own clock how far its log had come whenever orders arrived. It also
+//! saves what plants say of how long they had held those orders.
 
 use crate::{Commit, Replica, Result, WorkList};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use twinlaw_exchange::Given;
+use twinlaw_history::EntryId;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::Time;
-use twinlaw_laws::{Heard, RECALLS, State};
+use twinlaw_laws::{Heard, News, RECALLS, State};
 use twinlaw_store::{LogPosition, Snapshot};
 
 const NOTE: &str = "heard";
@@ -56,7 +60,16 @@ fn extended(timeline: &Timeline, (position, now): (u64, Time)) -> Timeline {
     points
 }
 
+/// The key of the memo that says when the order with this last entry was [`Given`].
+fn memo_key(order: &EntryId) -> Vec<u8> {
+    [b"given ", &order.0[..]].concat()
+}
+
 impl Replica {
+    pub fn date_orders(&self, orders: &[(EntryId, Given)]) -> Result<()> {
+        self.set_memos(orders.iter().map(|(order, given)| (memo_key(order), given.to_cbor())))
+    }
+
     /// The lanes that it fetches: those of its work list, and that of the recalls. It too is the same `Arc` for as long
     /// as the list is the same.
     pub(crate) fn followed(&self) -> Arc<WorkList> {
@@ -109,11 +122,18 @@ impl Replica {
     pub(crate) fn heard(&self, part: &str, snapshot: &Snapshot, now: Time) -> Result<(State, Heard)> {
         let (state, arrivals) = self.with_brief(part, snapshot, |it| Ok((it.state.clone(), it.arrivals.clone())))?;
         let timeline = self.timeline(0, now);
-        let when = move |id: &_| {
-            let next = arrivals.get(id).map(|at| timeline.partition_point(|(reached, _)| *reached <= at.0));
-            let mut times = next.into_iter().flat_map(|next| &timeline[next..]).map(|(_, at)| *at);
+        let heard_at = move |position: LogPosition| {
+            let later = &timeline[timeline.partition_point(|(reached, _)| *reached <= position.0)..];
             // A clock that was fast when an order came must not void dated values until that time.
-            times.find(|at| at.unix_ms() - now.unix_ms() <= OVERTAKEN_MS_MAX).unwrap_or(now)
+            later.iter().map(|(_, at)| *at).find(|at| at.unix_ms() - now.unix_ms() <= OVERTAKEN_MS_MAX).unwrap_or(now)
+        };
+        // An order whose memo cannot be read has no known age, as if no plant had told it.
+        let snapshot = snapshot.clone();
+        let given = move |order: &EntryId| Given::from_cbor(&snapshot.memo(&memo_key(order)).ok()??).ok();
+        let known = Mutex::new(BTreeMap::new());
+        let when = move |id: &_| {
+            let work_out = || arrivals.news(id, &heard_at, &given).unwrap_or(News::at(now));
+            *known.lock().entry(*id).or_insert_with(work_out)
         };
         Ok((state, Heard::new(when)))
     }

@@ -5,6 +5,7 @@
 //! A listing finishes the skim first, and folds whichever of its candidates are out of date. So how far the catalogue
 //! has come changes the time of an answer and never its content.
 
+mod arrivals;
 mod catalogue;
 mod components;
 mod hearing;
@@ -18,6 +19,7 @@ mod sweep;
 mod upkeep;
 mod uses;
 
+pub(crate) use arrivals::Arrivals;
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
 pub(crate) use hearing::Hearing;

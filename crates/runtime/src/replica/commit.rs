@@ -114,8 +114,15 @@ impl Replica {
     }
 
     pub(crate) fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.set_memos([(key, value)])
+    }
+
+    pub(crate) fn set_memos(
+        &self,
+        memos: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<()> {
         let mut writer = self.store.writer();
-        writer.memo(key, value)?;
+        memos.into_iter().try_for_each(|(key, value)| writer.memo(key.as_ref(), value.as_ref()))?;
         self.commit(&mut writer, []).map(drop)
     }
 

@@ -3,15 +3,16 @@
 //! The lane's patches are left out, so a brief stays small however much has been measured, and a tablet can work on any
 //! number of busy parts in turn.
 
+use crate::recall::Arrivals;
 use crate::replica::{Cached, load_in_batches};
 use crate::{Replica, Result};
+use foldhash::HashSet;
 use foldhash::fast::FixedState;
-use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use twinlaw_history::entry::Law;
-use twinlaw_history::{Basis, EffectId, LaneRun, Nonce, Position, Run};
+use twinlaw_history::{Basis, LaneRun, Nonce, Position, Run};
 use twinlaw_laws::State;
 use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
@@ -29,7 +30,7 @@ pub(crate) struct Brief {
     /// The orders are folded into it, and the patches only counted.
     pub state: State,
     /// Where each of its [turning points](State::turning_points) first is in the log.
-    pub arrivals: Arc<HashMap<EffectId, LogPosition>>,
+    pub arrivals: Arc<Arrivals>,
     /// The nonces of this tablet's own runs, from any of its lives.
     own_nonces: HashSet<Nonce>,
 }
@@ -76,8 +77,8 @@ impl Brief {
             return Ok(());
         }
         replica.fold(&mut self.state, &LaneRun { run: run.clone(), held: 0, parents: Box::default() })?;
-        for id in self.state.turning_points(&run) {
-            Arc::make_mut(&mut self.arrivals).entry(id).or_insert(place.position);
+        for point in self.state.turning_points(&run) {
+            Arc::make_mut(&mut self.arrivals).add(point, place.position, run.last().id);
         }
         Ok(())
     }
@@ -85,7 +86,7 @@ impl Brief {
 
 impl Cached for Brief {
     fn size_bytes(&self) -> usize {
-        self.state.size_bytes() + self.heads.len() * 96 + self.own_nonces.capacity() * 9 + self.arrivals.capacity() * 41
+        self.state.size_bytes() + self.heads.len() * 96 + self.own_nonces.capacity() * 9 + self.arrivals.size_bytes()
     }
 
     fn is_short(&self, _: usize) -> bool {

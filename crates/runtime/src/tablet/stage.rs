@@ -79,7 +79,7 @@ impl<'a> Stage<'a> {
         // If the recalls cannot be read, no value says that it follows an end, and it is saved all the same.
         let (recalls, heard) = replica.heard(RECALLS, &self.snapshot, now).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the recalls");
-            (Default::default(), Heard::new(move |_| now))
+            (Default::default(), Heard::all_at(now))
         });
         meet_recalls(drafts, &recalls, &heard, now);
         let mut lanes = BTreeMap::<_, Vec<_>>::new();

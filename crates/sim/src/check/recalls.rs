@@ -14,6 +14,8 @@ pub(crate) struct Recalls {
     sent: BTreeMap<String, BTreeSet<KeyId>>,
     /// The gauges for which an end has been sent. It may be decided at any later time.
     ended: BTreeSet<String>,
+    /// The gauges that measure nothing after an end, however late their values are recorded.
+    idle: BTreeSet<String>,
     /// Each measurement's gauge, and the recalls whose end it may have followed.
     measurements: BTreeMap<EntryId, (String, BTreeSet<KeyId>)>,
 }
@@ -24,8 +26,13 @@ impl Recalls {
         self.ended.extend(ended);
     }
 
+    pub fn add_idle_gauge(&mut self, gauge: &str) {
+        self.idle.insert(gauge.to_owned());
+    }
+
     pub fn add_measurement(&mut self, id: EntryId, gauge: &str) {
-        let followed = self.sent.get(gauge).filter(|_| self.ended.contains(gauge)).cloned().unwrap_or_default();
+        let may_follow = self.ended.contains(gauge) && !self.idle.contains(gauge);
+        let followed = self.sent.get(gauge).filter(|_| may_follow).cloned().unwrap_or_default();
         self.measurements.entry(id).or_insert((gauge.to_owned(), followed));
     }
 

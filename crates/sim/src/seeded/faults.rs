@@ -17,6 +17,7 @@ pub(super) const ACTIONS: &[Action] = &[
     ("fault: release behind a split", Run::release_behind_a_split),
     ("fault: clock jump", Run::jump_clock),
     ("fault: recall with wrong clocks", Run::recall_with_wrong_clocks),
+    ("fault: old file after a slow end", Run::load_old_file_after_slow_end),
     ("fault: kill", Run::kill),
     ("fault: power loss", Run::lose_power),
     ("fault: power loss in a job", Run::lose_power_in_a_job),

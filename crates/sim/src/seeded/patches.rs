@@ -104,7 +104,13 @@ impl Run {
         self.record_new(tablet, patches, photos);
     }
 
-    pub(super) fn record_new(&mut self, tablet: NodeId, mut patches: Vec<Value>, photos: Vec<PhotoId>) {
+    pub(super) fn record_new(&mut self, tablet: NodeId, patches: Vec<Value>, photos: Vec<PhotoId>) {
+        let has_key = !self.one_in(3);
+        self.record_call(tablet, patches, photos, has_key);
+    }
+
+    /// A call with no key is never made again.
+    pub(super) fn record_call(&mut self, tablet: NodeId, mut patches: Vec<Value>, photos: Vec<PhotoId>, has_key: bool) {
         let number = self.check.number_call(patches.iter().map(part_of));
         for (place, patch) in patches.iter_mut().enumerate() {
             patch["by"] = json!(number.to_string());
@@ -112,7 +118,6 @@ impl Run {
                 patch["source"] = json!(format!("{number}#{place}"));
             }
         }
-        let has_key = !self.one_in(3);
         self.work.calls.push(Batch { tablet, number, patches, photos, ids: None, has_key, is_forgotten: !has_key });
         self.send_batch(self.work.calls.len() - 1);
     }

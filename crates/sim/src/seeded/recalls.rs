@@ -3,6 +3,8 @@
 use super::Run;
 use crate::NodeId;
 use serde_json::json;
+use twinlaw_history::entry::Time;
+use twinlaw_laws::time_text;
 
 /// Long enough for an order to get to a connected tablet.
 const STEP_MS: u64 = 1_500;
@@ -35,6 +37,31 @@ impl Run {
             });
             delay_ms += self.rng.u64(..STEP_MS);
         }
+        Some(())
+    }
+
+    /// A machine measures while its gauge is recalled, and a plant with a slow clock then ends that. The tablet syncs and loads
+    /// the file, whose date is right by the tablet's clock.
+    pub(super) fn load_old_file_after_slow_end(&mut self) -> Option<()> {
+        let (tablet, plant) = (self.pick(&self.tablets.clone())?, self.awake(self.plants.clone())?);
+        let gauge = format!("D{}", self.progress);
+        let step = |kind| vec![json!({"kind": kind, "gauge": gauge, "text": "dropped"})];
+        self.check.recalls.add_idle_gauge(&gauge);
+        self.order_new(plant, step("recall"));
+        let skew_ms = move |run: &Run| run.world.wall_ms(tablet) - run.world.now_ms() as i64;
+        let (taken_ms, first_skew_ms, end) = (self.world.wall_ms(tablet), skew_ms(self), step("end-recall"));
+        self.later(STEP_MS / 3, move |run| {
+            run.world.jump_clock(plant, -3_600_000);
+            run.awake([plant]).into_iter().for_each(|plant| run.order_new(plant, end.clone()));
+        });
+        self.later(STEP_MS, move |run| run.sync_if_awake(tablet, plant));
+        self.later(2 * STEP_MS, move |run| {
+            let at = time_text(Time::saturating_from_unix_ms(taken_ms));
+            let patch = json!({"kind": "measure", "part": gauge, "characteristic": "C1", "value": "1", "gauge": gauge, "at": at});
+            if skew_ms(run) == first_skew_ms && run.awake([tablet]).is_some() {
+                run.record_call(tablet, vec![patch], Vec::new(), false);
+            }
+        });
         Some(())
     }
 

@@ -255,7 +255,7 @@ impl World {
         started
     }
 
-    pub(super) fn wall_ms(&self, node: NodeId) -> i64 {
+    pub fn wall_ms(&self, node: NodeId) -> i64 {
         EPOCH_MS + self.now_ms as i64 + self.nodes[node.0].skew_ms
     }
 

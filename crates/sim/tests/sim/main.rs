@@ -1,4 +1,5 @@
 mod adopting;
+mod ages;
 mod backlog;
 mod causes;
 mod clones;

@@ -116,6 +116,8 @@ pub(crate) struct Facts {
     /// The writers of its seals and runs.
     pub authors: BTreeSet<WriterId>,
     pub has_voids_of_recalls: bool,
+    /// The part and the end of each run that [is turning](twinlaw_history::entry::Summary::is_turning).
+    pub turning: Vec<(String, Position)>,
     other_bytes: usize,
     pub(super) limit_bytes: u64,
     /// By the pack that began last.
@@ -135,6 +137,7 @@ impl Facts {
             parts,
             authors,
             has_voids_of_recalls: false,
+            turning: Vec::new(),
             other_bytes: 0,
             limit_bytes,
             cited_photos,
@@ -248,6 +251,10 @@ impl Facts {
         let (part, parents) = (part..self.parts.len() as u32, parents..self.parents.len() as u32);
         self.runs.push(RunFacts { row, part, parents, law: summary.law });
         self.has_voids_of_recalls |= summary.names_a_recall;
+        if summary.is_turning {
+            self.other_bytes += size_of::<(String, Position)>() + run.part().len();
+            self.turning.push((run.part().to_owned(), run.last()));
+        }
         self.packs[pack].first_run.get_or_insert(item);
         summary.plans.iter().for_each(|&plan| self.mention(item, 0, Mention::CitedPlan(plan)));
         for &(photo, _) in &summary.photos {

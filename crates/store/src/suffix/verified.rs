@@ -90,6 +90,11 @@ impl Verified {
         self.facts().has_voids_of_recalls
     }
 
+    /// The part and the end of each of its runs that [is turning](twinlaw_history::entry::Summary::is_turning).
+    pub fn turning_runs(&self) -> &[(String, Position)] {
+        &self.facts().turning
+    }
+
     pub fn has_orders(&self) -> bool {
         self.facts().runs.iter().any(|run| run.is_ordered())
     }

@@ -1,0 +1,17 @@
+//! Ids in a run's `seen` that name no effect, and say what its writer knew of the dates of its measurements.
+
+use twinlaw_history::EffectId;
+
+/// Their dates are unknown or false. They follow no recall's end, not even one that goes by dates alone and that their
+/// writer had not heard of.
+pub(crate) const UNDATED: EffectId = EffectId([0xff; 32]);
+
+/// The run has the [`complement`] of each id that they may or may not follow.
+pub(crate) const UNSURE: EffectId = EffectId([0xfd; 32]);
+
+/// They brought no dates, and may have been given their gauge's cut-off. Another copy can get the very same date at another time.
+pub(crate) const STAMPED: EffectId = EffectId([0xfc; 32]);
+
+pub(crate) fn complement(id: &EffectId) -> EffectId {
+    EffectId(id.0.map(|byte| !byte))
+}

@@ -1,0 +1,125 @@
+//! A dated value is held against when an order was given, however late its tablet hears of that.
+
+use serde_json::{Value, json};
+use twinlaw_exchange::WorkList;
+use twinlaw_history::entry::Time;
+use twinlaw_laws::time_text;
+use twinlaw_sim::{NodeId, World};
+
+const MINUTE_MS: u64 = 60_000;
+
+struct Shop {
+    world: World,
+    plant: NodeId,
+    tablet: NodeId,
+    orders: usize,
+}
+
+impl Shop {
+    /// P has been measured, and released under a limit of 10.
+    fn new(list: WorkList) -> Shop {
+        let mut world = World::new(1);
+        let (plant, tablet) = (world.add_plant("plant", &[]), world.add_tablet("tablet", &[]));
+        world.set_work_list(tablet, list).unwrap();
+        let mut shop = Shop { world, plant, tablet, orders: 0 };
+        shop.revise("10");
+        let at = shop.date();
+        shop.load("9", &at);
+        assert!(shop.order(json!({"kind": "release", "part": "P"})));
+        shop
+    }
+
+    fn order(&mut self, step: Value) -> bool {
+        self.orders += 1;
+        let order = json!({"key": self.orders.to_string(), "by": "quality", "steps": [step]});
+        self.world.order(self.plant, &order.to_string()).unwrap().decision.answer.is_accepted()
+    }
+
+    fn revise(&mut self, upper: &str) {
+        let lines = [json!({"characteristic": "C", "upper": upper})];
+        assert!(self.order(json!({"kind": "revise", "part": "P", "revision": upper, "characteristics": lines})));
+    }
+
+    /// The date that a machine gives a value, with a minute to spare on either side.
+    fn date(&mut self) -> String {
+        self.world.run_for(MINUTE_MS);
+        let at = time_text(Time::saturating_from_unix_ms(self.world.wall_ms(self.tablet)));
+        self.world.run_for(MINUTE_MS);
+        at
+    }
+
+    /// The tablet syncs, loads a value, and delivers it. Returns its id.
+    fn load(&mut self, value: &str, at: &str) -> String {
+        let patch =
+            json!({"kind": "measure", "part": "P", "characteristic": "C", "value": value, "gauge": "G", "at": at});
+        self.world.sync(self.tablet, self.plant).unwrap();
+        let id = self.world.record(self.tablet, &patch.to_string()).unwrap().ids[0];
+        self.world.sync(self.tablet, self.plant).unwrap();
+        self.world.run_until_quiet();
+        id.to_string()
+    }
+
+    fn status(&self) -> Value {
+        self.world.read(self.plant, "P").unwrap()["status"].clone()
+    }
+}
+
+fn only_p() -> WorkList {
+    WorkList::Parts(["P".to_owned()].into())
+}
+
+/// The status after a value that was taken before some order, and that after one that was taken after it. The plant's clock is
+/// an hour slow, so its receipts would clear both.
+fn statuses(list: &WorkList, value: &str, prepare: fn(&mut Shop) -> Vec<Value>) -> [Value; 2] {
+    [0, 1].map(|which| {
+        let mut shop = Shop::new(list.clone());
+        let steps = prepare(&mut shop);
+        shop.world.run_for(61 * MINUTE_MS);
+        shop.world.jump_clock(shop.plant, -60 * MINUTE_MS as i64);
+        let before = shop.date();
+        assert!(steps.into_iter().all(|step| shop.order(step)));
+        let dates = [before, shop.date()];
+        shop.load(value, &dates[which]);
+        shop.status()
+    })
+}
+
+#[test]
+fn a_value_follows_the_orders_that_were_given_before_it_and_no_others() {
+    for list in [only_p(), WorkList::All] {
+        let wider = |_: &mut Shop| {
+            let lines = [json!({"characteristic": "C", "upper": "12"})];
+            vec![json!({"kind": "revise", "part": "P", "revision": "B", "characteristics": lines})]
+        };
+        assert_eq!(statuses(&list, "11", wider), ["escape", "in-work"]);
+        let void = |_: &mut Shop| vec![json!({"kind": "void", "part": "P", "gauge": "G", "text": "dropped"})];
+        assert_eq!(statuses(&list, "9", void), ["escape", "released"]);
+        let recall = |_: &mut Shop| {
+            ["recall", "end-recall"].map(|kind| json!({"kind": kind, "gauge": "G", "text": "worn"})).into()
+        };
+        assert_eq!(statuses(&list, "9", recall), ["escape", "released"]);
+        let rework = |shop: &mut Shop| {
+            shop.revise("9.5");
+            let at = shop.date();
+            vec![json!({"kind": "dispose", "part": "P", "finding": shop.load("9.7", &at), "verdict": "rework"})]
+        };
+        assert_eq!(statuses(&list, "9", rework), ["nonconforming", "in-work"]);
+    }
+}
+
+#[test]
+fn an_age_outlasts_a_restart_of_the_tablet_and_a_plant_knows_the_time_since_its_own() {
+    for restarts_plant in [false, true] {
+        let mut shop = Shop::new(only_p());
+        shop.revise("12");
+        if restarts_plant {
+            shop.world.restart(shop.plant);
+        }
+        let at = shop.date();
+        shop.world.sync(shop.tablet, shop.plant).unwrap();
+        [shop.tablet, shop.plant].into_iter().for_each(|node| shop.world.restart(node));
+        shop.world.run_until_quiet();
+        shop.load("11", &at);
+        assert_eq!(shop.status(), "in-work");
+    }
+}
