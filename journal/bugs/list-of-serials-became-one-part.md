@@ -6,10 +6,15 @@
 
 **Cause.** Only signs that no serial has were taken for those of a list. Real serials have slashes and hyphens.
 
-**Fix.** A serial is also in doubt if it repeats its form, or ends in two near numbers that are written alike. `--one-serial` settles that. `--part` could not, in a file of several parts. The option is in no key, so a file that an earlier release loaded still counts once.
+**First fix.** A serial was also in doubt if it repeated its form, or ended in two near numbers that were written alike. That was a guess, and it left `4711/5822`
+and `1001-1250` as one part each. An order with its piece has the same bytes.
 
-**Test.** `a_list_of_serials_names_no_part`.
+**Fix.** The bytes cannot tell, but the tablet can: a real part has a plan, or is on its work list. So any serial with a sign between two numbers must name a part
+that the tablet follows by name or holds history of, or have `--one-serial`. The three guesses are deleted. To follow everything counts for nothing, since it says nothing of a name.
 
-**Cost.** A shop with serials such as `7-12` must give the option.
+**What went wrong.** The plain rule refused a public QIF sample that had always loaded: `SN#1234-56789`, with a pass and no measurements. Such a file gives only a note,
+and a note decides nothing. So a part that gets only notes is not in doubt, and notes alone do not make a part known.
 
-**What stays.** `4711/5822` is taken for one serial, and `1001-1250` too. An order with its piece has the same bytes, and to ask would refuse most serials of two numbers.
+**Tests.** `pieces::a_serial_with_a_sign_between_two_numbers_must_name_a_known_part`, for each format, and `files::a_serial_that_may_be_a_list_…` with a real tablet.
+
+**Cost.** A shop with serials such as `2026-0012` must follow its parts, or give the option. So must a `--dry-run` with no tablet.

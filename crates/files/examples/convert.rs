@@ -41,6 +41,7 @@ fn run() -> Result<(), Box<dyn Error>> {
         (serde_json::to_string(&plan.characteristics)? + "\n", plan.warnings)
     } else {
         let patches = twinlaw_files::patches(&name, &bytes, &options, &beside)?;
+        patches.check_serials(|_| Ok::<_, twinlaw_files::Error>(false))?;
         let further = patches.warnings_of(&patches.json_lines);
         (patches.json_lines, [patches.warnings, further].concat())
     };

@@ -102,7 +102,9 @@ pub(crate) fn is_a_fail(text: &str) -> bool {
 /// For a field that holds a name, such as a gauge's. `name` is what `--ignore` calls it.
 pub(crate) fn check_name(name: &str, text: &str) -> Result<(), String> {
     if trouble::condemns(text) {
-        return Err(format!("{name} holds {}, which may be a verdict; {}", quoted(text), or_ignore(name)));
+        let word = trouble::word_in(text, trouble::condemns).filter(|word| word != text);
+        let word = word.map(|word| format!(" for its word {}", quoted(&word))).unwrap_or_default();
+        return Err(format!("{name} holds {}, which may be a verdict{word}; {}", quoted(text), or_ignore(name)));
     }
     Ok(())
 }

@@ -6,7 +6,6 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use crate::number::Limits;
 use crate::sheet::{Measure, Origin};
-use crate::time::When;
 use crate::{phrases, words};
 
 /// Only the commonest words are searched for abbreviations.
@@ -26,12 +25,8 @@ type Subject = (Option<String>, String, Option<String>, String);
 
 pub(crate) struct Described {
     pub line: usize,
-    pub when: Option<When>,
-    pub part: usize,
-    pub characteristic: String,
+    part: usize,
     pub text: String,
-    /// It stands in place of the others' words, and does not add to them.
-    pub is_reworded: bool,
 }
 
 #[derive(Default)]
@@ -41,21 +36,12 @@ impl Descriptions {
     pub fn add(&mut self, origin: Origin, part: usize, result: Measure, text: &str) {
         let Limits { lower, upper } = result.limits;
         let (characteristic, owned) = (result.characteristic.to_owned(), |it: Option<&str>| it.map(str::to_owned));
-        let subject =
-            (owned(origin.number), characteristic.clone(), owned(result.feature), format!("{lower:?} {upper:?}"));
-        let described = Described {
-            line: origin.line,
-            when: origin.when,
-            part,
-            characteristic,
-            text: text.to_owned(),
-            is_reworded: false,
-        };
-        self.0.entry(subject).or_default().push(described);
+        let subject = (owned(origin.number), characteristic, owned(result.feature), format!("{lower:?} {upper:?}"));
+        self.0.entry(subject).or_default().push(Described { line: origin.line, part, text: text.to_owned() });
     }
 
-    /// Those with a word that at most half of the parts have, in the file's order.
-    pub fn odd(self) -> Vec<Described> {
+    /// Those with a word that at most half of the parts have, each with that word, in the file's order.
+    pub fn odd(self) -> Vec<(Described, String)> {
         let mut odd = Vec::new();
         for mut rows in self.0.into_values().filter(|rows| rows.iter().any(|it| it.text != rows[0].text)) {
             // A merged cell gives its text only once.
@@ -76,14 +62,11 @@ impl Descriptions {
                 (parts[word].len() + others.len()) * 2 <= count
             };
             let rare = HashSet::<_>::from_iter(parts.keys().filter(|word| is_rare(word)));
-            let is_odd = |it: &Described| words(it).any(|word| rare.contains(&word));
-            let (own, plain): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_odd);
-            let common = plain.first().map(|it| HashSet::<_>::from_iter(words(it)));
-            let adds = |it: &Described| common.as_ref().is_some_and(|common| common.is_subset(&words(it).collect()));
-            let own = own.into_iter().filter(|it| !phrases::is_harmless(&it.text, Measure::default()));
-            odd.extend(own.map(|it| Described { is_reworded: !adds(&it), ..it }));
+            let own =
+                rows.into_iter().filter_map(|it| words(&it).find(|word| rare.contains(word)).map(|word| (it, word)));
+            odd.extend(own.filter(|(it, _)| !phrases::is_harmless(&it.text, Measure::default())));
         }
-        odd.sort_by_key(|it| it.line);
+        odd.sort_by_key(|it| it.0.line);
         odd
     }
 }

@@ -1,21 +1,36 @@
 //! What becomes of remarks and descriptions. A remark is always recorded, and stops its part unless it is understood.
+//!
+//! A name, a description or a title never raises a flag, since only a guess about its words could. It refuses the file.
 
+use crate::descriptions::Described;
 use crate::number::{self, Decimal};
 use crate::report::{or_ignore, quoted};
-use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
+use crate::sheet::{Measure, Origin, Sheet};
 use crate::{Error, asides, phrases, remarks, trouble, words};
 
 const ADVERSE_REMARK: &str = "adverse-remark";
 pub(crate) const UNREAD_REMARK: &str = "unread-remark";
+const IF_A_DEFECT: &str = "if it reports one, move it to a comment";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Text {
     /// It may say anything.
     Remark,
+    /// A remark in a field that the user has said not to matter. It is only searched for trouble.
+    IgnoredRemark,
     /// It has no label, and may also name the report.
     Title,
     /// Its label says that it is a name, such as a customer's.
     Name,
+}
+
+/// Refuses a name, a description or a title for what `word` may say of the part.
+fn refusal(line: usize, text: &str, word: Option<String>) -> Error {
+    let cause = match word {
+        Some(word) => format!("{} in {} may tell of a defect", quoted(&word), quoted(text)),
+        None => format!("{} is not known to be harmless", quoted(text)),
+    };
+    Error::at(line, format_args!("{cause}; {IF_A_DEFECT}; {}", or_ignore(text)))
 }
 
 impl Sheet<'_> {
@@ -41,15 +56,24 @@ impl Sheet<'_> {
         let is_understood = match kind {
             Text::Remark => phrases::is_harmless(text, result.unwrap_or(Measure { gauges, ..Measure::default() })),
             Text::Title => phrases::is_a_title(text),
-            Text::Name => !trouble::condemns(text),
+            Text::Name | Text::IgnoredRemark => !trouble::condemns(text),
         };
         let other_value = result.filter(|it| !it.fails()).and_then(|result| remarks::other_value(text, result));
         let has_value = result.is_none() && remarks::any_value(text).is_some();
         let is_keyed = words::is_keyed_trouble(text);
+        if matches!(kind, Text::Name | Text::Title) {
+            let is_in_doubt = other_value.is_some() || has_value || !is_understood || is_keyed && kind == Text::Name;
+            if is_in_doubt && !self.options.ignores(text) {
+                let value = other_value.or_else(|| remarks::any_value(text)).map(|value| value.to_string());
+                return Err(refusal(origin.line, text, value.or_else(|| trouble::word_in(text, trouble::is_adverse))));
+            }
+            // What the user has vouched for is still kept.
+            return if is_in_doubt { self.note_remark(origin, text) } else { Ok(()) };
+        }
         let mut is_flagged = true;
         if let Some(value) = other_value {
             self.flag(origin, ADVERSE_REMARK, about, &format!("{said}, and {value} is not recorded"))?;
-        } else if is_keyed && is_understood && kind != Text::Name && !has_value {
+        } else if is_keyed && is_understood && kind == Text::Remark && !has_value {
             // Earlier releases flagged a list such as `no cracks, burrs or dents`.
             self.flag_in_key_only(origin, ADVERSE_REMARK, about, &said)?;
             is_flagged = false;
@@ -76,9 +100,9 @@ impl Sheet<'_> {
         checked.or_else(|cause| if self.options.ignores(text) { Ok(()) } else { Err(Error::at(origin.line, cause)) })
     }
 
-    /// Flags a result that its own description contradicts. One that fails is a finding already.
+    /// Refuses a result that its own description contradicts. One that fails is a finding already.
     pub fn described<'t>(
-        &mut self,
+        &self,
         origin: Origin,
         result: Measure,
         descriptions: impl IntoIterator<Item = &'t str>,
@@ -92,34 +116,33 @@ impl Sheet<'_> {
         if result.fails() || result.value.is_some_and(is_none) {
             return Ok(());
         }
-        let is_condemning = |text: &&&str| {
-            !self.options.ignores(text)
-                && trouble::is_condemning_description(text)
-                && !remarks::reports_trouble(text)
-                && !asides::is_a_fail(text)
-        };
-        if let Some(text) = descriptions.iter().find(is_condemning) {
-            let text = format!("the file describes it as {}", quoted(text));
-            self.keyed_if(false, |sheet| sheet.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text))?;
-        }
         let amount = result.value.filter(|&value| result.limits.is_open() && number::sign(value).is_ne());
         // In `Bore`, `no burrs`, 10.02, the value is of the bore. A bare whole number is a count.
         let is_count = amount.is_some_and(|amount| amount.scale() == 0 && result.unit.is_none());
-        let mut denial = amount.map(|_| result.characteristic).filter(|name| remarks::demands_none(name));
-        for text in descriptions {
-            if remarks::reports_trouble(text) {
-                let text = format!("the file describes it as {}", quoted(text));
-                return self.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text);
-            }
+        let is_heard = |text: &&str| !self.options.ignores(text);
+        for text in descriptions.iter().copied().filter(is_heard) {
             if asides::is_a_fail(text) {
-                let cause =
-                    format!("{} may be a verdict; give --column verdict=HEADING, or --ignore its field", quoted(text));
-                return Err(Error::at(origin.line, cause));
+                let cause = format!("{} may be a verdict; give --column verdict=HEADING", quoted(text));
+                return Err(Error::at(origin.line, format_args!("{cause}; {}", or_ignore(text))));
             }
-            denial = denial.or((is_count && remarks::demands_none(text)).then_some(text));
+            let condemns = |text: &str| trouble::is_condemning_description(text) || remarks::reports_trouble(text);
+            if condemns(text) {
+                return Err(refusal(origin.line, text, trouble::word_in(text, condemns)));
+            }
         }
+        let texts = [result.characteristic].into_iter().chain(descriptions.into_iter().filter(|_| is_count));
+        let denial = amount.and_then(|_| texts.filter(is_heard).find(|text| remarks::demands_none(text)));
         let Some((denial, amount)) = denial.zip(amount) else { return Ok(()) };
-        let text = format!("the file requires {}, but its value is {amount}", quoted(denial));
-        self.flag(origin, UNCLEAR_STATUS, Some(result.characteristic), &text)
+        let cause = format!("{} may demand none, but the value is {amount} and has no limits", quoted(denial));
+        Err(Error::at(origin.line, format_args!("{cause}; give it a limit; {}", or_ignore(denial))))
+    }
+
+    /// Refuses a description that has a word which most parts lack, unless its row is flagged anyway.
+    pub fn check_descriptions(&mut self) -> Result<(), Error> {
+        let (flagged, mut odd) = (self.flagged_lines(), std::mem::take(&mut self.descriptions).odd().into_iter());
+        let found = odd.find(|(it, _)| !self.options.ignores(&it.text) && !flagged.contains(&it.line));
+        let Some((Described { line, text, .. }, word)) = found else { return Ok(()) };
+        let cause = format!("{} in {} may tell of a defect, since other parts lack it", quoted(&word), quoted(&text));
+        Err(Error::at(line, format_args!("{cause}; {IF_A_DEFECT}; {}", or_ignore(&text))))
     }
 }

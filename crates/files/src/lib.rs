@@ -74,9 +74,21 @@ pub struct Patches {
     name: String,
     hints: sheet::Hints,
     text: key::Text,
+    in_doubt: Vec<parts::InDoubt>,
 }
 
 impl Patches {
+    /// Refuses a serial such as `S1/S2` or `2026-0012`, which may be a list, unless the tablet knows or follows its part.
+    /// Notes alone do not make a part known. Call this before the patches are saved or shown.
+    pub fn check_serials<E: From<Error>>(&self, mut is_known: impl FnMut(&str) -> Result<bool, E>) -> Result<(), E> {
+        for part in &self.in_doubt {
+            if !is_known(&part.name)? {
+                return Err(part.refusal.clone().in_file(&self.name).into());
+            }
+        }
+        Ok(())
+    }
+
     /// The further warnings of those lines that are `saved`, as [`Patches::only`] gives them.
     pub fn warnings_of(&self, saved: &str) -> Vec<String> {
         let mut warnings = Warnings::default();
@@ -96,7 +108,7 @@ impl Patches {
     }
 }
 
-/// Converts JSON Lines, CSV, QIF 3 results or Q-DAS DFQ.
+/// Converts JSON Lines, CSV, QIF results or Q-DAS DFQ.
 pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Result<Patches, Error> {
     let convert = || {
         let text = text::decode(name, bytes, options)?;
@@ -110,7 +122,7 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             Format::Qif => qif::results(&text, options, beside, &mut sheet).map(|()| None)?,
             Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
         };
-        let is_converted = json_lines.is_none();
+        let (is_converted, in_doubt) = (json_lines.is_none(), sheet.parts_in_doubt());
         let (json_lines, content, hints) = json_lines.map_or_else(
             || sheet.into_json_lines(name),
             |own| Ok((own, key::Content::JsonLines, Default::default())),
@@ -134,13 +146,14 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             is_a_table,
             name: name.to_owned(),
             hints,
+            in_doubt,
             text: key::Text { whole: text.into_owned(), part: options.part.clone() },
         })
     };
     convert().map_err(|error| error.in_file(name))
 }
 
-/// Reads the `characteristics` of a `revise` step from CSV or QIF 3.
+/// Reads the `characteristics` of a `revise` step from CSV or QIF.
 pub fn plan(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Result<Plan, Error> {
     let convert = || {
         let text = text::decode(name, bytes, options)?;

@@ -44,6 +44,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// The headings that `--column` gives the field, in the order in which they were given.
+    pub(crate) fn given(&self, field: Field) -> impl Iterator<Item = &str> {
+        self.columns.iter().filter(move |it| it.field == field && !it.heading.is_empty()).map(|it| &*it.heading)
+    }
+
     pub(crate) fn ignores(&self, name: &str) -> bool {
         // A refusal shows only the start of a long text, with its control characters escaped.
         let is_shown_as = |ignored: &str| quoted(name.trim()).trim_end_matches('.') == format!("\"{ignored}\"");

@@ -1,24 +1,17 @@
 //! The parts that a file is about, and the names that they are recorded under.
 
-use std::collections::HashMap;
-use std::sync::LazyLock;
-
-use regex::Regex;
+use std::collections::{BTreeSet, HashMap};
 
 use crate::report::{Warnings, quoted};
+use crate::table::Field;
 use crate::{Error, Options, words};
 
 const SERIAL: &str = "{serial}";
 const NUMBER: &str = "{number}";
 const PLACEHOLDERS: &str = "tbd tba tbc unknown null nil";
 const SERIAL_MARKS: &str = "sn s n ser serial no";
-const SERIAL_WORDS_MAX: usize = 32;
-const NEIGHBOURS_APART_MAX: u64 = 100;
-
-static LAST_NUMBERS: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?<earlier>[0-9]-)?(?<first>[0-9]+)(?<sign>\s*[-/\\|~–—]\s*|\s+)(?<last>[0-9]+)$";
-    Regex::new(pattern).expect("the pattern is fixed")
-});
+/// Stands between the fields of a serial that is made of several.
+const JOINT: char = '/';
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Part {
@@ -30,55 +23,50 @@ impl Part {
     /// Fills in the pattern, or says what is missing.
     fn name(&self, pattern: &str) -> Result<String, &'static str> {
         match (&self.serial, &self.number) {
-            (None, _) if pattern.contains(SERIAL) => Err("there is no serial number here"),
+            (None, _) if pattern.contains(SERIAL) => {
+                Err("there is no serial number here; write this piece's into the file")
+            }
             (_, None) if pattern.contains(NUMBER) => Err("there is no part number here for --part"),
             (serial, number) => Ok(filled_in(pattern, serial.as_deref(), number.as_deref())),
         }
     }
 }
 
-/// As `S1, S2`, `S1/S2` and `101-105` may be, and `PN-7/SN-12` and `2026-0012` are not.
+/// Whether a sign stands between two numbers, as in `S1/S2` and `2026-0012`. Only the parts that exist can tell whether
+/// that is a list.
 fn may_be_a_list(serial: &str) -> bool {
-    let text = serial.to_lowercase();
-    let is_numbered = |(first, rest): (&str, &str)| first.contains(char::is_numeric) && rest.contains(char::is_numeric);
-    let signs = [",", ";", "&", "+", "..", "…", "\n", " and ", " or ", " to ", " thru ", " through ", " und ", " bis "];
-    let is_a_uuid = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
-    signs.iter().any(|it| text.split_once(it).is_some_and(is_numbered))
-        || !is_a_uuid && (repeats_its_form(&text) || ends_with_neighbours(&text))
+    serial.trim_matches(|c: char| !c.is_numeric()).contains(|c: char| !c.is_alphanumeric())
 }
 
-/// Whether some words come twice, but for the number or the last letter of the last: `sn-1 sn-4`, `7a/7b`.
-fn repeats_its_form(text: &str) -> bool {
-    let words = text.split(|c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty());
-    let words = Vec::from_iter(words.take(SERIAL_WORDS_MAX));
-    let is_twice = |both: &[&str]| {
-        let (first, second) = both.split_at(both.len() / 2);
-        let (Some((own, before)), Some((other, between))) = (first.split_last(), second.split_last()) else {
-            return false;
-        };
-        let letters = [own, other].map(|it| it.split(char::is_numeric).filter(|it| !it.is_empty()).collect::<String>());
-        let stems = [own, other].map(|it| it.strip_suffix(char::is_alphabetic));
-        before == between
-            && [own, other].iter().all(|it| it.contains(char::is_numeric))
-            && (letters[0] == letters[1] && (!before.is_empty() || !letters[0].is_empty())
-                || stems[0].is_some() && stems[0] == stems[1])
-    };
-    (1..=words.len() / 2).any(|length| words.windows(2 * length).any(is_twice))
+/// Whether `--column` makes the serial of several fields, such as a shot and a cavity.
+pub(crate) fn is_joined(options: &Options) -> bool {
+    options.given(Field::Part).count() > 1
 }
 
-/// Whether its last two numbers are near each other and written alike, as in `s1/2` and `101-105`.
-fn ends_with_neighbours(text: &str) -> bool {
-    let Some(found) = LAST_NUMBERS.captures(text) else { return false };
-    let (first, last, is_hyphen) = (&found["first"], &found["last"], &found["sign"] == "-");
-    let (Ok(from), Ok(to)) = (first.parse::<u64>(), last.parse::<u64>()) else { return false };
-    let has_one_width = first.len() == last.len();
-    // A range has two ends, and a code such as `2026-03-05` has more.
-    let is_a_code = is_hyphen && found.name("earlier").is_some();
-    let half = first.len().div_ceil(2);
-    (from < to || from > to && has_one_width && !is_hyphen)
-        && (from.abs_diff(to) <= NEIGHBOURS_APART_MAX || has_one_width && first[..half] == last[..half])
-        && last == format!("{to:0width$}", width = first.len())
-        && !is_a_code
+/// Takes the name and the text of each such field. No two pieces that differ in one get the same serial.
+pub(crate) fn joined<'a>(fields: impl Iterator<Item = (&'a str, Option<&'a str>)>) -> Result<String, String> {
+    let mut texts = Vec::new();
+    for (name, text) in fields {
+        let text = text.ok_or_else(|| format!("--column names the part by {}, which is empty here", quoted(name)))?;
+        if !texts.is_empty() && text.contains(JOINT) {
+            return Err(format!("{} has a {JOINT}, so give --column part={} first", quoted(text), quoted(name)));
+        }
+        texts.push(text);
+    }
+    Ok(texts.join(&JOINT.to_string()))
+}
+
+/// How to name pieces by a field that tells them apart. `field` is written as it is to be typed.
+pub(crate) fn name_also_by(field: &str, options: &Options) -> String {
+    let too = if options.given(Field::Part).next().is_some() { " too" } else { "" };
+    format!("if it names the piece, give --column part={field}{too}")
+}
+
+/// A part whose serial may be a list. The file may be saved only if the tablet knows or follows a part of this name.
+#[derive(Debug, Clone)]
+pub(crate) struct InDoubt {
+    pub name: String,
+    pub refusal: Error,
 }
 
 /// What is filled in is not searched again.
@@ -164,6 +152,25 @@ impl Parts {
         })
     }
 
+    /// Of the parts with these indexes, those that are named by a serial which may be a list.
+    pub fn in_doubt(&self, indexes: BTreeSet<usize>, options: &Options) -> Vec<InDoubt> {
+        let (pattern, fields) = (options.part.as_deref().unwrap_or(SERIAL), options.given(Field::Part).count().max(1));
+        let listed =
+            indexes.into_iter().map(|at| &self.listed[at]).filter(|_| pattern.contains(SERIAL) && !options.one_serial);
+        let in_doubt = |&(ref part, line): &(Part, usize)| {
+            let serial = part.serial.as_deref()?.rsplitn(fields, JOINT).find(|it| may_be_a_list(it))?;
+            let name = part.name(pattern).ok()?;
+            let cause = format!(
+                "{} may be several serial numbers, and no part {} is known or followed here; give each its own rows; \
+                 if each serial in this file is of one part, give --one-serial",
+                quoted(serial),
+                quoted(&name)
+            );
+            Some(InDoubt { name, refusal: Error::at(line, cause) })
+        };
+        listed.filter_map(in_doubt).collect()
+    }
+
     /// The names, by index. Two parts never share one, or one part's passes would count for the other.
     pub fn names(&self, has_repeats: bool, options: &Options, warnings: &mut Warnings) -> Result<Vec<String>, Error> {
         let given = options.part.as_deref();
@@ -184,14 +191,9 @@ impl Parts {
                 || words::listed(PLACEHOLDERS, &text)
                 || text.bytes().all(|it| it == b'0') && !counts_from_zero
         };
-        let is_in_doubt = |serial: &&str| pattern.contains(SERIAL) && !options.one_serial && may_be_a_list(serial);
         let mut first_lines = HashMap::new();
         let names = self.listed.iter().map(|&(ref part, line)| {
             let name = part.name(pattern).map_err(|cause| Error::at(line, cause))?;
-            if let Some(serial) = part.serial.as_deref().filter(is_in_doubt) {
-                let fix = "give each its own rows; if each serial in this file is of one part, give --one-serial";
-                return Err(Error::at(line, format_args!("{} may be several serial numbers; {fix}", quoted(serial))));
-            }
             if let Some(serial) = part.serial.as_deref().filter(|_| pattern.contains(SERIAL)).filter(is_placeholder) {
                 let fix = "mend it, or name the part with --part and --rename";
                 return Err(Error::at(line, format_args!("{} stands in place of a serial; {fix}", quoted(serial))));

@@ -6,11 +6,10 @@ use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
 use crate::descriptions::Descriptions;
-use crate::free_text::UNREAD_REMARK;
 use crate::key::{Content, Keyed};
 use crate::number::{Decimal, Limits, as_text};
-use crate::parts::Parts;
-use crate::report::{Warnings, or_ignore, quoted};
+use crate::parts::{InDoubt, Parts};
+use crate::report::{Warnings, quoted};
 use crate::time::{Times, When};
 use crate::words::Verdict;
 use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, time};
@@ -310,31 +309,24 @@ impl<'a> Sheet<'a> {
         }
     }
 
-    /// Returns the lines of the JSON Lines that flag other words, and not further ones.
-    fn settle_descriptions(&mut self) -> BTreeMap<usize, (usize, String)> {
-        let mut reworded = BTreeMap::new();
-        let flagged = self.rows.iter().filter(|(row, ..)| row.kind == "flag").map(|(row, ..)| row.line);
-        let flagged = HashSet::<_>::from_iter(flagged);
-        for odd in std::mem::take(&mut self.descriptions).odd() {
-            if !self.options.ignores(&odd.text) && !flagged.contains(&odd.line) {
-                let text = format!("the file describes it as {}, and other parts otherwise", quoted(&odd.text));
-                let warning = format!("flagged as {UNREAD_REMARK}: {text}; another time, {}", or_ignore(&odd.text));
-                let fields = flag_fields(UNREAD_REMARK, Some(&odd.characteristic), &text);
-                self.rows.push((Row { line: odd.line, kind: "flag", part: odd.part, fields }, odd.when, None));
-                if odd.is_reworded {
-                    reworded.insert(self.rows.len(), (odd.line, warning));
-                } else {
-                    self.warnings.at(odd.line, warning);
-                }
-            }
-        }
-        reworded
+    /// The parts whose serial may be a list. A part that gets only notes is not among them, since a note decides nothing.
+    pub fn parts_in_doubt(&self) -> Vec<InDoubt> {
+        let judged = self.rows.iter().filter(|(row, ..)| row.kind != "note").map(|(row, ..)| row.part);
+        self.parts.in_doubt(judged.collect(), self.options)
+    }
+
+    /// The lines of the file that have given rise to a flag so far.
+    pub fn flagged_lines(&self) -> HashSet<usize> {
+        self.rows.iter().filter(|(row, ..)| row.kind == "flag").map(|(row, ..)| row.line).collect()
     }
 
     /// Leaves out places among the repeats of a characteristic, so that those after them keep their samples.
-    pub fn skip(&mut self, origin: Origin, characteristic: &str, places: usize) -> Result<(), Error> {
+    pub fn skip(&mut self, origin: Origin, of: Measure, places: usize) -> Result<(), Error> {
         let part = self.part_index(origin)?;
-        *self.repeats.entry((part, characteristic.to_owned(), None)).or_default() += places;
+        if of.sample.is_none() {
+            let key = (part, of.characteristic.to_owned(), of.feature.map(str::to_owned));
+            *self.repeats.entry(key).or_default() += places;
+        }
         Ok(())
     }
 
@@ -408,7 +400,6 @@ impl<'a> Sheet<'a> {
     pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Hints), Error> {
         let empty_rows = self.blanks.clone();
         self.settle_blanks();
-        let reworded = self.settle_descriptions();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
         }
@@ -436,11 +427,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((
-            out,
-            Content::Rows(self.keyed, parts),
-            Hints { samplings, reworded, blanks, inherited_times, ..Hints::default() },
-        ))
+        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, blanks, inherited_times, ..Hints::default() }))
     }
 }
 

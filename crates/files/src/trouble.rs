@@ -42,6 +42,9 @@ const DONE: &str = "spaced drilled tapped reamed threaded machined milled turned
     laminated impregnated cured quenched normalized normalised stabilized stabilised degreased oiled greased printed \
     lasered balanced mounted bolted sectioned";
 
+/// Each try reads the whole text again.
+const WORDS_TRIED_MAX: usize = 64;
+
 /// Phrases that say what must be, or that name a kind of check.
 static DEMAND: LazyLock<Regex> = LazyLock::new(|| {
     let state =
@@ -113,6 +116,21 @@ pub(crate) fn condemns(text: &str) -> bool {
         && (asides::is_a_fail(text)
             || remarks::reports_trouble(text)
             || clauses(text).iter().any(|words| is_condemning(words)))
+}
+
+/// The word for which `is_troubled` holds of the text: the last without which it does not, or else the first of which
+/// it holds alone.
+pub(crate) fn word_in(text: &str, is_troubled: impl Fn(&str) -> bool) -> Option<String> {
+    if !is_troubled(text) {
+        return None;
+    }
+    let words = Vec::from_iter(text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()));
+    let without = |word: &str| {
+        let start = word.as_ptr().addr() - text.as_ptr().addr();
+        [&text[..start], &text[start + word.len()..]].concat()
+    };
+    let needed = words.iter().rev().take(WORDS_TRIED_MAX).find(|word| !is_troubled(&without(word)));
+    needed.or_else(|| words.iter().find(|word| is_troubled(word))).map(|&word| word.to_owned())
 }
 
 /// For a description. One that ends as `thread stripped` does says what happened, whatever its words.

@@ -13,6 +13,7 @@ pub mod recording;
 pub mod retiring;
 pub mod root;
 mod saving;
+mod serials;
 pub mod serve;
 mod short_ids;
 pub mod status;

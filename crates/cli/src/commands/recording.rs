@@ -73,7 +73,7 @@ pub struct Record {
     /// Results with the same serial number, or with none, are of one piece, where the file leaves it in doubt
     #[arg(long)]
     same_piece: bool,
-    /// A serial number such as S1/S2 or 101-105 is that of one part, and no list
+    /// A serial such as 2026-0012 is that of one part and no list, although the tablet does not know or follow it
     #[arg(long)]
     one_serial: bool,
     /// Which field of a date such as 03/04/2026 comes first, where the file leaves it in doubt
@@ -127,6 +127,7 @@ impl Record {
             ..Options::default()
         };
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
+        super::serials::check(&patches, self.data.as_deref())?;
         patches.mark_undated(is_piped);
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);

@@ -11,6 +11,7 @@ mod decrees;
 #[expect(dead_code, reason = "the example has a `main` of its own")]
 mod embedded_tablet;
 mod exchange;
+mod files;
 mod gauges;
 #[cfg(target_os = "linux")]
 mod guards;

@@ -360,11 +360,10 @@ fn a_row_is_not_the_old_one_under_another_heading_or_with_another_description() 
     record(report(117)).fails(&["a.csv:3", "--again"]);
     let log = |rows: &str| format!("Serial,Char,Description,Result\n{}\n", rows.replace(';', ",OK\n"));
     record(log("P,C1,Bore size;")).ok();
-    let grown = record(log("P,C1,Bore size;Q,C1,Hole size;"));
-    assert!(grown.stderr.contains("line 3: flagged") && !grown.stderr.contains("line 2: flagged"), "{}", grown.stderr);
-    assert_eq!(grown.ok(), "saved 2 patches\n");
+    record(log("P,C1,Bore size;Q,C1,Hole size;")).fails(&["other parts lack it", "--ignore"]);
+    assert_eq!(site.run("record --data bay a.csv --ignore Description").ok(), "saved 1 patch\n");
     record(log("T,C1,Thread check;U,C1,Thread check;V,C1,Thread check;")).ok();
-    record(log("T,C1,Thread check;U,C1,Thread torn;V,C1,Thread check;")).fails(&["a.csv:3", "--again"]);
+    record(log("T,C1,Thread check;U,C1,Thread torn;V,C1,Thread check;")).fails(&["a.csv line 3", "torn"]);
 }
 
 #[test]

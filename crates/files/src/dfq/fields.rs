@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::keys::{self, *};
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
-use crate::{Error, Options, asides};
+use crate::{Error, Options, asides, number};
 
 /// Separates characteristics within a line.
 const NEXT_CHARACTERISTIC: char = '\x0f';
@@ -51,8 +51,8 @@ impl<'a> Value<'a> {
 
 pub(super) struct File<'a> {
     options: &'a Options,
-    /// The field of a value that holds its serial number.
-    serial_key: u16,
+    /// The fields of a value that make its serial number.
+    serial_keys: &'a [u16],
     /// By key and the index of the part or characteristic. Index 0 stands for all of them.
     fields: HashMap<(u16, usize), Field<'a>>,
     /// Each characteristic's part.
@@ -85,11 +85,11 @@ fn is_no_remark(key: u16) -> bool {
 }
 
 impl<'a> File<'a> {
-    pub fn parse(text: &'a str, options: &'a Options, serial_key: u16) -> Result<Self, Error> {
+    pub fn parse(text: &'a str, options: &'a Options, serial_keys: &'a [u16]) -> Result<Self, Error> {
         let (fields, parts, part_sizes, values, series, round, round_keys, entries, cited) = Default::default();
         let mut file = Self {
             options,
-            serial_key,
+            serial_keys,
             fields,
             parts,
             values,
@@ -191,8 +191,10 @@ impl<'a> File<'a> {
 
     fn set(&mut self, key: u16, index: usize, number: Option<usize>, field: Field<'a>) -> Result<(), String> {
         let is_ignored = !self.options.ignore.is_empty() && self.options.ignores(&keys::name(key));
-        let is_serial = key == self.serial_key;
+        let is_serial = self.serial_keys.contains(&key);
         match filled(field.text).filter(|&text| text != "0" && !is_ignored).map(|_| keys::use_of(key)) {
+            // Programs also write their 0 for none with decimals.
+            Some(Use::Unknown) if super::decimal(field.text).is_some_and(|it| number::sign(it).is_eq()) => {}
             Some(Use::Unknown) if !is_serial => {
                 return Err(format!("{} is not a known field; {}", keys::name(key), or_ignore(&keys::name(key))));
             }

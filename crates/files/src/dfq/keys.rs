@@ -20,8 +20,10 @@ pub(super) const VALUE_KEYS: [u16; 9] = [VALUE, ATTRIBUTE, TIME, EVENT, TEXT, GA
 
 pub(super) const PART_NUMBER: u16 = 1001;
 pub(super) const PART_SERIAL: u16 = 1014;
-/// A number, a description, and the further numbers of the same gauge.
-pub(super) const PART_GAUGE: [u16; 3] = [1201, 1202, 1208];
+/// The revision, the order, the test lot and the production order.
+pub(super) const PART_PIECE: [u16; 4] = [1004, 1053, 1302, 1311];
+/// A number, a description, a further number of the same gauge, and that of the standard to which it was set.
+pub(super) const PART_GAUGE: [u16; 4] = [1201, 1202, 1208, 1211];
 /// The start and the end of the test.
 pub(super) const PART_TIMES: [u16; 2] = [1204, 1205];
 pub(super) const INSPECTOR: u16 = 1222;
@@ -42,7 +44,8 @@ pub(super) const UNIT_NUMBER: u16 = 2141;
 pub(super) const UNIT: u16 = 2142;
 pub(super) const TOLERANCE_TEXT: u16 = 2151;
 pub(super) const TOLERANCE_WIDTH: u16 = 2152;
-pub(super) const CHARACTERISTIC_GAUGE: [u16; 4] = [2401, 2402, 2405, 2415];
+/// As [`PART_GAUGE`].
+pub(super) const CHARACTERISTIC_GAUGE: [u16; 6] = [2401, 2402, 2405, 2415, 2211, 2216];
 pub(super) const CHARACTERISTIC_TIMES: [u16; 4] = [START_OR_SETTING, 2411, 2412, 2437];
 /// Some programs write the start of the test here, and some the day on which the gauge was set. So only its day counts.
 pub(super) const START_OR_SETTING: u16 = 2076;
@@ -92,6 +95,9 @@ const HARMLESS: &[RangeInclusive<u16>] = &[
     2102..=2107, 2120..=2121, 2143..=2146, 2160..=2163, 2201..=2207, 2220..=2246, 2301..=2307, 2311..=2313,
     2320..=2323, 2331..=2333, 2341..=2344, 2403..=2404, 2406..=2406, 2408..=2410, 2421..=2423, 2430..=2432,
     2501..=2506, 2997..=2999,
+    // What a statistics program adds when it saves a file: its settings for studies, standards and uncertainty.
+    1212..=1212, 1215..=1215, 1401..=1411, 2170..=2186, 2212..=2215, 2217..=2217, 2434..=2434, 2436..=2436, 2438..=2438,
+    2440..=2448, 2600..=2746, 2996..=2996,
     5000..=5113, 8000..=8613,
 ];
 

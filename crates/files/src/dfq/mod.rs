@@ -42,10 +42,11 @@ fn check_filler(value: &Value, limits: Limits) -> Result<(), Error> {
 }
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
-    let serial_key = pieces::serial_key(options)?;
-    let file = File::parse(text, options, serial_key)?;
+    let serial_keys = pieces::serial_keys(options)?;
+    let file = File::parse(text, options, &serial_keys)?;
     let characteristics = characteristics::read(&file)?;
-    let serials = pieces::serials(&file, serial_key, options)?;
+    let serials = pieces::serials(&file, &serial_keys, options)?;
+    let serials = Vec::from_iter(serials.iter().map(Option::as_deref));
     let (mut pieces, mut remarked) = (HashSet::new(), HashSet::new());
     let mut tracing = Tracing::default();
     // The places with no result since each piece's last result. An empty field has one, and a filler has not.
@@ -72,7 +73,8 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             let cause = format!("the value has the event {}, which only a catalogue explains", quoted(event));
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(EVENT)))));
         }
-        sheet.skip(origin, &characteristic.name, gaps.remove(&(value.characteristic, serial)).unwrap_or(0))?;
+        let named = Measure { characteristic: &characteristic.name, ..Measure::default() };
+        sheet.skip(origin, named, gaps.remove(&(value.characteristic, serial)).unwrap_or(0))?;
         if !record(&file, value, origin, &trace, characteristic, sheet)? {
             gaps.insert((value.characteristic, serial), 1);
         }

@@ -31,7 +31,7 @@ pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
     for element in of_the_file.chain(of_results).filter(|element| !options.ignores(element.tag())) {
         let (tag, parent) = (element.tag(), element.parent().map_or("", Element::tag));
         let room = match tag {
-            "Status" | "InspectionStatus" => 1,
+            "Status" | "InspectionStatus" | "AttributeQPId" => 1,
             _ if words::listed(LEAVES, tag) || tag.ends_with("Id") => 0,
             _ => usize::MAX,
         };
@@ -125,7 +125,8 @@ fn harmless(element: Element, options: &Options) -> Result<(), String> {
 
 fn attribute(element: Element, options: &Options) -> Result<(), String> {
     let name = element.attribute("name").unwrap_or(element.tag());
-    if options.ignores(name) {
+    // Such an attribute holds only a UUID.
+    if options.ignores(name) || element.tag() == "AttributeQPId" {
         return Ok(());
     }
     if element.children().next().is_some() || element.text().is_some() {

@@ -18,12 +18,18 @@ pub(super) fn origin(piece: Piece) -> Origin {
     Origin { serial: piece.0, number: piece.1, ..Origin::default() }
 }
 
-/// The first element that each name was given to, and its place in the product if that is known.
+/// What tells pieces apart in a component's traceability.
+const MARKS: [&str; 2] = ["LotNumber", "SampleNumber"];
+
 #[derive(Default)]
-pub(super) struct Components<'a>(HashMap<Piece<'a>, (Identity<'a>, Option<Identity<'a>>)>);
+pub(super) struct Components<'a> {
+    /// The first element that each name was given to, and its place in the product if that is known.
+    first: HashMap<Piece<'a>, (Identity<'a>, Option<Identity<'a>>)>,
+    marks: HashMap<(Piece<'a>, &'static str), &'a str>,
+}
 
 impl<'a> Components<'a> {
-    /// Two components get one name only if they have one serial and one place in the product.
+    /// Two components get one name only if they have one serial and one place in the product, and differ in no mark.
     pub fn piece(&mut self, component: Element<'a>, options: &Options) -> Result<Piece<'a>, Error> {
         schema::COMPONENT.check(component, options)?;
         let serial = component.text_at("SerialNumber").filter(|serial| !words::is_nothing(serial));
@@ -31,7 +37,15 @@ impl<'a> Components<'a> {
         let path = component.at("AsmPathId").and_then(|id| id.target().ok());
         let piece = (serial, path.and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)));
         let place = path.filter(|_| serial.is_some()).map(Element::identity);
-        let first = *self.0.entry(piece).or_insert((component.identity(), place));
+        for tag in MARKS.into_iter().filter(|tag| !options.same_piece && !options.ignores(tag) && serial.is_some()) {
+            let Some(text) = component.at("Traceability").and_then(|it| it.text_at(tag)) else { continue };
+            let first = *self.marks.entry((piece, tag)).or_insert(text);
+            if first != text {
+                let cause = format!("one serial has both {} and {} as its {tag}", quoted(first), quoted(text));
+                return Err(component.error(format_args!("{cause}; if they are one piece, give --same-piece")));
+            }
+        }
+        let first = *self.first.entry(piece).or_insert((component.identity(), place));
         if first.0 == component.identity() || place.is_some() && first.1 == place || options.same_piece {
             return Ok(piece);
         }
@@ -43,7 +57,7 @@ impl<'a> Components<'a> {
 
     /// The part of results that name no component.
     pub fn unnamed(&mut self, results: Element<'a>, options: &Options) -> Result<Piece<'a>, Error> {
-        if self.0.entry((None, None)).or_insert((results.identity(), None)).0 == results.identity()
+        if self.first.entry((None, None)).or_insert((results.identity(), None)).0 == results.identity()
             || options.same_piece
         {
             return Ok((None, None));

@@ -1,9 +1,10 @@
 //! QIF documents, and the references by id within and between them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use roxmltree::{Node, ParsingOptions};
 
+use super::version_2;
 use crate::report::quoted;
 use crate::text::{self, Lines, filled};
 use crate::{Beside, Error, MAX_FILE_BYTES, Options};
@@ -25,8 +26,10 @@ fn parse(text: &str) -> Result<roxmltree::Document<'_>, Error> {
     };
     let xml = roxmltree::Document::parse_with_options(text, limits)
         .map_err(|error| Error::new(format_args!("its XML is refused: {error}")))?;
-    if !xml.root_element().has_tag_name((NAMESPACE, "QIFDocument")) {
-        return Err(Error::new(format_args!("it is not QIF 3: expected a QIFDocument in the namespace {NAMESPACE}")));
+    if ![NAMESPACE, version_2::NAMESPACE].iter().any(|&it| xml.root_element().has_tag_name((it, "QIFDocument"))) {
+        return Err(Error::new(format_args!(
+            "it is not QIF 2 or 3: expected a QIFDocument in the namespace {NAMESPACE}"
+        )));
     }
     let has_text =
         |node: Option<Node>| node.is_some_and(|node| node.is_text() && node.text().and_then(filled).is_some());
@@ -50,6 +53,8 @@ pub(super) struct Document<'a> {
     units: HashMap<String, String>,
     /// How many characteristics have each name.
     name_counts: HashMap<String, usize>,
+    /// What QIF 3 calls this document's tags, where that differs.
+    renamed: HashMap<&'a str, String>,
 }
 
 impl<'a> Document<'a> {
@@ -63,7 +68,10 @@ impl<'a> Document<'a> {
             }
         }
         let (others, units, name_counts) = Default::default();
-        let mut this = Self { name, root: xml.root_element(), lines, by_id, others, units, name_counts };
+        let is_version_2 = xml.root_element().tag_name().namespace() == Some(version_2::NAMESPACE);
+        let tags = is_version_2.then(|| HashSet::<_>::from_iter(xml.descendants().map(|it| it.tag_name().name())));
+        let renamed = tags.into_iter().flatten().filter_map(|tag| Some((tag, version_2::renamed(tag)?))).collect();
+        let mut this = Self { name, root: xml.root_element(), lines, by_id, others, units, name_counts, renamed };
         let (mut units, mut name_counts) = (HashMap::new(), HashMap::<_, usize>::new());
         let primary = this.root().list("FileUnits/PrimaryUnits");
         let (plain, pmi): (Vec<_>, Vec<_>) = primary.partition(|unit| !unit.tag().starts_with("PMI"));
@@ -142,7 +150,12 @@ pub(super) struct Element<'a> {
 
 impl<'a> Element<'a> {
     pub fn tag(self) -> &'a str {
-        self.node.tag_name().name()
+        let tag = self.node.tag_name().name();
+        self.document.renamed.get(tag).map_or(tag, String::as_str)
+    }
+
+    fn is_a_wrapper(self) -> bool {
+        !self.document.renamed.is_empty() && self.node.tag_name().name() == version_2::WRAPPER
     }
 
     /// Tells elements apart, also across files.
@@ -159,12 +172,17 @@ impl<'a> Element<'a> {
     }
 
     pub fn children(self) -> impl Iterator<Item = Self> {
-        self.node.children().filter(Node::is_element).map(move |node| Self { node, ..self })
+        let within = |it: Self| it.node.children().filter(Node::is_element).map(move |node| Self { node, ..it });
+        within(self).flat_map(move |child| {
+            let members = child.is_a_wrapper().then(|| within(child));
+            members.is_none().then_some(child).into_iter().chain(members.into_iter().flatten())
+        })
     }
 
     /// The elements within this one, at any depth.
     pub fn descendants(self) -> impl Iterator<Item = Self> {
-        self.node.descendants().skip(1).filter(Node::is_element).map(move |node| Self { node, ..self })
+        let all = self.node.descendants().skip(1).filter(Node::is_element).map(move |node| Self { node, ..self });
+        all.filter(|it| !it.is_a_wrapper())
     }
 
     /// The root of its document, and those of the other files that were read.
@@ -175,7 +193,8 @@ impl<'a> Element<'a> {
     }
 
     pub fn parent(self) -> Option<Self> {
-        self.node.parent_element().map(|node| Self { node, ..self })
+        let above = self.node.ancestors().skip(1).filter(Node::is_element);
+        above.map(|node| Self { node, ..self }).find(|it| !it.is_a_wrapper())
     }
 
     /// The first element at a path such as `Status/CharacteristicStatusEnum`.

@@ -8,7 +8,7 @@ use super::tracing::Trace;
 use super::zone::{OVERALL, SEGMENTS, Zone};
 use crate::free_text::Text;
 use crate::number::{self, Limits};
-use crate::report::quoted;
+use crate::report::{or_ignore, quoted};
 use crate::sheet::{self, Measure, NOT_MEASURED, Origin, Sheet, UNCLEAR_STATUS};
 use crate::words::{self, Verdict};
 use crate::{Error, Options, callout};
@@ -41,7 +41,7 @@ impl<'a> Measurement<'a, '_> {
             verdict = words::worse(verdict, self.status(segment, sheet)?.filter(|&own| own == Verdict::Fail));
         }
         let has_worst = WORST_DEVIATIONS.iter().all(|(tag, _)| element.at(tag).is_some());
-        let reading = element.at("Value").or(element.at("RoughnessAverageValue"));
+        let reading = self.one_of(&["Value", "RoughnessAverageValue"])?;
         let for_the_machine = match for_the_machine.filter(|&tag| tag != "PointDeviations" || !has_worst) {
             None if required.quantity == "Attribute" && reading.is_some() => Some("word for a value"),
             None if reading.is_some() && !has_worst && required.zone.is_some_and(|zone| zone.is_off_centre) => {
@@ -72,15 +72,14 @@ impl<'a> Measurement<'a, '_> {
         let (sample, result) = self.values(element, reading, required.zone.as_ref(), measure, sheet)?;
         let texts = required.descriptions.iter().copied().chain([characteristic]);
         callout::check_names(result, texts, self.options).map_err(|cause| element.error(cause))?;
-        sheet.described(origin, result, required.descriptions.iter().copied())?;
-        sheet.keyed_if(false, |sheet| sheet.described(origin, result, self.feature_texts()))?;
+        sheet.described(origin, result, required.descriptions.iter().copied().chain(self.feature_texts()))?;
 
         let word = element.text_at("Value").filter(|_| required.quantity == "Attribute" && !result.fails());
         if let Some(word) = word.filter(|_| self.verdict_in_words().is_none()) {
             sheet.keyed_if(false, |sheet| sheet.remark_on(origin, result, Text::Remark, word))?;
         }
 
-        let overall = OVERALL_VALUES.into_iter().find_map(|tag| element.at(tag));
+        let overall = self.one_of(&OVERALL_VALUES)?;
         if let Some(overall) = overall.filter(|_| !required.is_per_unit) {
             let limits = self.limits(element, required.zone.as_ref(), Some(overall), verdict, sheet)?;
             self.extreme(overall, Measure { sample: sample.as_deref(), limits, ..measure }, OVERALL, sheet)?;
@@ -113,6 +112,18 @@ impl<'a> Measurement<'a, '_> {
         status::remarks(element, self.options)
             .into_iter()
             .try_for_each(|(kind, text)| sheet.remark_on(origin, result, kind, text))
+    }
+
+    /// These tags give one value, so a second of them would be lost.
+    fn one_of(&self, tags: &[&str]) -> Result<Option<Element<'a>>, Error> {
+        let mut found = tags.iter().filter_map(|tag| self.element.at(tag));
+        match (found.next(), found.find(|it| !self.options.ignores(it.tag()))) {
+            (Some(first), Some(second)) => {
+                let (first, tag) = (first.tag(), second.tag());
+                Err(second.error(format_args!("the measurement has both {first} and {tag}; {}", or_ignore(tag))))
+            }
+            (first, _) => Ok(first),
+        }
     }
 
     fn status(&self, of: Element, sheet: &mut Sheet) -> Result<Option<Verdict>, Error> {

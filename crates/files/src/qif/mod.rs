@@ -1,4 +1,4 @@
-//! QIF 3: results and plans.
+//! QIF 2 and 3: results and plans.
 
 mod asides;
 mod components;
@@ -10,6 +10,7 @@ mod results;
 mod schema;
 mod status;
 mod tracing;
+mod version_2;
 mod zone;
 
 use std::collections::HashSet;

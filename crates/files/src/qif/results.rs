@@ -55,12 +55,15 @@ impl<'a> Said<'a> {
 pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     schema::DOCUMENT.check(root, options)?;
     root.at("Results").map(|results| schema::ALL_RESULTS.check(results, options)).transpose()?;
+    // QIF 2.0 has the members of these lists directly in `Results`.
+    let members = |list, tag| root.list(list).chain(root.list("Results").filter(move |it| it.tag() == tag));
     let (requirements, components, said, measured, coverage) = Default::default();
     let mut reader = Reader { sheet, options, requirements, components, said, measured, coverage, root };
     root.documents().for_each(|root| reader.sheet.parts.designs.extend(components::numbers(root)));
-    let components: Vec<_> = root.list("Results/ActualComponentSets").flat_map(Element::children).collect();
+    let components: Vec<_> =
+        members("Results/ActualComponentSets", "ActualComponentSet").flat_map(Element::children).collect();
     let only_component = if let [only] = components[..] { Some(only) } else { None };
-    for results in root.list("Results/MeasurementResultsSet") {
+    for results in members("Results/MeasurementResultsSet", "MeasurementResults") {
         reader.inspection(results, only_component, root.at("Results/InspectionTraceability"))?;
     }
     for component in components {
@@ -119,7 +122,12 @@ impl<'a> Reader<'a, '_, '_> {
             let (piece, component) = match (measurement.at("ActualComponentId"), &pieces[..]) {
                 (Some(id), _) => (self.components.piece(id.target()?, self.options)?, Some(id.target()?)),
                 (None, &[piece]) => piece,
-                (None, _) => return Err(measurement.error("the measurement does not say which component it is of")),
+                (None, _) => {
+                    let fix = "give it an ActualComponentId, or its results only one component";
+                    return Err(
+                        measurement.error(format_args!("the measurement does not say which component it is of; {fix}"))
+                    );
+                }
             };
             let trace = inspection.trace(measurement, component, self.sheet)?;
             let origin = Origin { by, when: trace.when, keyed_time, ..components::origin(piece) };

@@ -1,4 +1,4 @@
-//! The children that QIF 3 gives each element that bears on a result. Any other child refuses the file.
+//! The children that QIF gives each element that bears on a result. Any other child refuses the file.
 
 use std::collections::HashSet;
 
@@ -13,6 +13,9 @@ pub(super) struct Children {
     /// These bear on conformance, and only the machine can judge them. Its PASS or FAIL is then needed.
     for_the_machine: &'static str,
 }
+
+/// Each of these is read, however many there are.
+const REPEATED: &str = "MeasurementResults ActualComponentSet";
 
 /// The types of characteristic that a value and limits can judge.
 const MEASURED_KINDS: &str = "Angle AngleBetween AngleFrom AngularCoordinate Angularity Chord CircularRunout \
@@ -66,7 +69,7 @@ pub(super) const NOMINAL: Children = Children {
         SubstituteFeatureAlgorithm FeatureZoneIds EntityInternalIds EntityExternalIds TargetDualValue Obtention \
         Applicability MinimumMaterialRemoval ProductionMethod Cutoff Angle DirectionCurveId ProfileCurveId \
         CoordinateMethod OriginReference AnalysisVector AnalysisMode CoordinateSystemId MeasurementDirective Vertex \
-        Direction Distance ZoneDirection Vector",
+        Direction Distance ZoneDirection Vector ZoneLimit RectangularZoneLimit DirectionalZoneLimit CircularZoneLimit",
     for_the_machine: "SecondaryRoughnessParameter DirectionOfLay OtherSurfaceParameter AllAround Field Specification \
         WeldingProcess NonDestructiveTesting OneSide BothSides WeldCharacteristicNominalIds LocationSignificance \
         SideParameters Projection ArrowSideParameters",
@@ -74,7 +77,7 @@ pub(super) const NOMINAL: Children = Children {
 
 pub(super) const ITEM: Children = Children {
     read: "Name CharacteristicDesignator CharacteristicNominalId FeatureItemIds MeasurementDeviceIds",
-    harmless: "Attributes Description SubstituteFeatureAlgorithm NotableEventIds LocationOnDrawing VirtualMeasurement",
+    harmless: "Attributes Description QPId SubstituteFeatureAlgorithm NotableEventIds LocationOnDrawing VirtualMeasurement",
     for_the_machine: "WeldCharacteristicItemIds",
 };
 
@@ -95,15 +98,15 @@ pub(super) const MEASUREMENT: Children = Children {
 };
 
 pub(super) const ALL_RESULTS: Children = Children {
-    read: "MeasurementResultsSet ActualComponentSets InspectionTraceability",
+    read: "MeasurementResultsSet MeasurementResults ActualComponentSets ActualComponentSet InspectionTraceability",
     harmless: "Version",
     for_the_machine: "",
 };
 
 pub(super) const RESULTS: Children = Children {
     read: "Attributes InspectionTraceability MeasuredFeatures MeasuredCharacteristics InspectionStatus ActualComponentIds",
-    harmless: "ThisResultsInstanceQPId ExternalFileReferences MeasuredPointSets ActualTransforms \
-        CoordinateSystemActualTransformAssociations",
+    harmless: "ThisResultsInstanceQPId ExternalFileReference ExternalFileReferences MeasuredPointSets ActualTransforms \
+        CoordinateSystemActualTransformAssociations CoordinateSystemActualTransforms",
     for_the_machine: "",
 };
 
@@ -152,7 +155,7 @@ impl Children {
         for child in parent.children().filter(|child| !options.ignores(child.tag())) {
             let tag = child.tag();
             if words::listed(self.read, tag) {
-                if !seen.insert(tag) {
+                if !seen.insert(tag) && !words::listed(REPEATED, tag) {
                     return Err(child.error(format_args!("{} has a second {tag}", parent.tag())));
                 }
             } else if words::listed(self.for_the_machine, tag) {
@@ -172,5 +175,5 @@ pub(super) fn is_for_the_machine(item: Element, kind: &str, options: &Options) -
         return Ok(!words::listed(MEASURED_KINDS, kind));
     }
     Err(item
-        .error(format_args!("{kind} is no type of characteristic in QIF 3; to go by its status, give --ignore {kind}")))
+        .error(format_args!("{kind} is no type of characteristic in QIF; to go by its status, give --ignore {kind}")))
 }

@@ -192,6 +192,11 @@ impl Field {
         FIELDS[self as usize].1
     }
 
+    /// Whether all the columns that `--column` gives it are read: as further readings, or as the pieces of one name.
+    pub fn may_be_given_twice(self) -> bool {
+        self.has_many_columns() || matches!(self, Value | Part)
+    }
+
     pub fn has_many_columns(self) -> bool {
         self as usize >= Gauge as usize
     }
@@ -241,7 +246,15 @@ impl Heading {
         let rank = |name| exact_rank(name, field);
         let mut stems = ["no", "nr", "number", "id", "name"].into_iter().filter_map(|end| self.name.strip_suffix(end));
         let takes_stems = field as usize >= Failed as usize || field == Gauge;
-        rank(&self.name).or_else(|| stems.find_map(rank).filter(|_| takes_stems))
+        let numbered = || self.reading().filter(|_| field == Value).and_then(|(stem, _)| rank(stem));
+        rank(&self.name).or_else(|| stems.find_map(rank).filter(|_| takes_stems)).or_else(numbered)
+    }
+
+    /// The word and the number of a heading such as `Measured 2` or `Reading #2`.
+    pub fn reading(&self) -> Option<(&str, u16)> {
+        let stem = self.name.trim_end_matches(|c: char| c.is_ascii_digit());
+        let number = self.name[stem.len()..].parse().ok()?;
+        Some((stem.strip_suffix("no").or(stem.strip_suffix("nr")).unwrap_or(stem), number))
     }
 
     /// For a gauge or a time, whether the [key](crate::key) covers it. It does not cover the last tier of headings.

@@ -43,6 +43,7 @@ impl Headings {
                 this.missing.push(heading.clone());
             }
         }
+        this.columns[Value as usize].sort_unstable();
         let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(&this.title(at)));
         this.take(Ignored, ignored.collect());
         for (field, ..) in FIELDS {
@@ -59,36 +60,53 @@ impl Headings {
         (0..self.fields.len()).filter(|&at| self.fields[at].is_none() && matches(&self.headings[at])).collect()
     }
 
-    /// Gives the field its best columns. Those that `--column` has turned down are not read at all.
+    /// Gives the field its best columns. Those that `--column FIELD=` has turned down are not read at all. Those that
+    /// `--column` has displaced are left to another field, or else refuse the file.
     fn find(&mut self, field: Field, options: &Options) {
-        let given = options.columns.iter().find(|column| {
-            column.field == field || (column.field, field) == (Tolerance, ToleranceText) && column.heading.is_empty()
-        });
+        let is_declined = options
+            .columns
+            .iter()
+            .filter(|column| column.heading.is_empty())
+            .any(|column| column.field == field || (column.field, field) == (Tolerance, ToleranceText));
         let mut free = self.free(|heading| heading.rank(field).is_some());
         if matches!(field, Gauge | At) {
             free.sort_by_key(|&at| (!self.headings[at].is_keyed(field), self.headings[at].rank(field)));
         }
-        match given {
-            Some(given) if given.heading.is_empty() => self.take(Ignored, free),
-            // The other headings of a name may still tell parts or features apart.
-            Some(_) if matches!(field, Part | PartNumber | Characteristic | Sample) => false,
-            Some(_) if !field.has_many_columns() => self.take(Ignored, self.free(|own| own.rank(field) == Some(0))),
-            _ if field.has_many_columns() => self.take(field, free),
-            _ => {
-                let best = free.iter().filter_map(|&at| self.headings[at].rank(field)).min();
-                self.take(field, free.into_iter().filter(|&at| self.headings[at].rank(field) == best).collect())
-            }
-        };
+        if is_declined {
+            self.take(Ignored, free);
+        } else if field.has_many_columns() {
+            self.take(field, free);
+        } else if !self.given.contains(&field) {
+            let best = free.iter().filter_map(|&at| self.headings[at].rank(field)).min();
+            self.take(field, free.into_iter().filter(|&at| self.headings[at].rank(field) == best).collect());
+        }
     }
 
     fn take(&mut self, field: Field, columns: Vec<usize>) -> bool {
-        if let ([first, second, ..], false) = (&columns[..], field.has_many_columns()) {
-            let (first, second, field) = (quoted(&self.cells[*first]), quoted(&self.cells[*second]), field.name());
-            self.fault = Some(format!("both {first} and {second} could be the {field}; give --column {field}=HEADING"));
-        }
         columns.iter().for_each(|&at| self.fields[at] = Some(field));
         self.columns[field as usize].extend(&columns);
+        let is_given = self.given.contains(&field);
+        let rivals = match field {
+            Part if is_given => columns.clone(),
+            _ if field.has_many_columns() || field.may_be_given_twice() && is_given => Vec::new(),
+            Value => columns.iter().copied().filter(|&at| self.headings[at].reading().is_none()).collect(),
+            _ => self.columns(field).to_vec(),
+        };
+        if let [first, second, ..] = rivals[..] {
+            let (first, second, name) = (quoted(&self.cells[first]), quoted(&self.cells[second]), field.name());
+            let fix = match field {
+                Value => "give --column value=HEADING for each that is a reading, and --ignore any other".to_owned(),
+                _ if is_given => format!("a row has one {name}, so give --column {name}= only once, for one column"),
+                _ => format!("give --column {name}=HEADING, and --ignore the other"),
+            };
+            self.fault = Some(format!("both {first} and {second} could be the {name}; {fix}"));
+        }
         !columns.is_empty()
+    }
+
+    /// The field that this column would have had, if `--column` had not given it another.
+    pub fn displaced_from(&self, column: usize) -> Option<Field> {
+        self.given.iter().copied().find(|&field| self.headings[column].rank(field).is_some())
     }
 
     /// With no other limits, and nothing that was found, a bare `Min` and `Max` are a plan's limits.
@@ -131,7 +149,8 @@ impl Headings {
 
     fn find_unit(&mut self) -> Result<(), String> {
         let own = NUMBERS.iter().filter(|&&field| !(TOLERANCES.contains(&field) && self.is_percent(field)));
-        self.unit = words::one_unit(own.chain(&[ToleranceText]).map(|&field| self.unit_of(field)))?;
+        let columns = own.chain(&[ToleranceText]).flat_map(|&field| self.columns(field));
+        self.unit = words::one_unit(columns.map(|&at| self.headings[at].unit))?;
         // Sizes in millimetres or inches often have their tolerances in a smaller unit.
         let is_bare = |field| self.has(field) && self.unit_of(field).is_none();
         if let Some(unit @ ("µm" | "µin" | "thou")) = self.unit
@@ -151,7 +170,7 @@ impl Headings {
     }
 
     pub fn unit_of(&self, field: Field) -> Option<&'static str> {
-        self.headings[self.column(field)?].unit
+        self.columns(field).iter().find_map(|&at| self.headings[at].unit)
     }
 
     pub fn is_percent(&self, field: Field) -> bool {

@@ -10,7 +10,7 @@ use crate::gauges::GAUGES_MAX;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
-use crate::{Options, asides, phrases};
+use crate::{Options, asides, parts, phrases};
 
 /// The fields that a label can give, in the order in which a heading is tried as each.
 const LABELS: [Field; 12] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece, Other];
@@ -111,6 +111,8 @@ fn field_of(label: &str, options: &Options) -> Option<Field> {
     let name = Heading::of(label).name;
     let given = options.columns.iter().find(|column| Heading::of(&column.heading).name == name && !name.is_empty());
     let field = given.map(|column| column.field).filter(|field| LABELS.contains(field) || *field == Ignored);
+    // Each piece of a joined name is kept under its own label.
+    let field = field.map(|field| if field == Part && parts::is_joined(options) { Piece } else { field });
     let field = field.or_else(|| field_of_label(label))?;
     let is_declined = options.columns.iter().any(|column| column.field == field && column.heading.is_empty());
     Some(if is_declined { Ignored } else { field })

@@ -64,7 +64,7 @@ impl<'o> Numbers<'o> {
         let marks = RefCell::new(Marks::new(options.decimal, table.separator));
         let (mut has_minus, mut seen) = (false, HashSet::new());
         let labels = table.each_row(|row| {
-            for text in NUMBERS.iter().chain(&[Field::Deviation]).filter_map(|&field| row.get(field)) {
+            for text in NUMBERS.iter().chain(&[Field::Deviation]).flat_map(|&field| row.cells_of(field)).flatten() {
                 marks.borrow_mut().see(text.trim_matches(|c: char| !c.is_ascii_digit() && !".,".contains(c)));
             }
             // Of the numbers in words, only those of limits show the mark. `Note 3.1` does not.

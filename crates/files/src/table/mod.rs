@@ -37,14 +37,15 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let (mut parts, mut above) = (BTreeSet::new(), results::Above::default());
     let mut has_warned = false;
     table.each_row(|row| {
-        let (serial, number) = (row.of_part(Field::Part)?, row.of_part(Field::PartNumber)?);
+        let (serial, number) = (row.serial(options)?, row.of_part(Field::PartNumber)?);
+        let serial = serial.as_deref();
         let when = dates.next(row, options, sheet)?;
         let (by, keyed_time) = (row.or_label(Field::By), row.keyed(Field::At));
         let origin = Origin { line: row.line, serial, number, by, when, keyed_time };
         let (characteristic, feature, sample) = (row.characteristic()?, row.feature(), row.get(Field::Sample));
         let named =
             Measure { characteristic: &characteristic, feature: feature.as_deref(), sample, ..Measure::default() };
-        pieces.of_piece(row, [serial, number])?;
+        pieces.of_piece(row, [serial, number], options)?;
         if let Some(name) = options.part.as_deref().filter(|_| !options.rename) {
             let name = parts::filled_in(name, serial, number);
             let count = (serial.is_none() || name.contains('/')).then(|| row.check_named_as(&name)).transpose()?;
@@ -71,6 +72,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         sheet.keyed_if(row.is_keyed, |sheet| results::record(row, &numbers, origin, named, &mut above, options, sheet))
     })?;
 
+    sheet.check_descriptions()?;
     let mut has_failed = false;
     let only = parts.first().filter(|_| parts.len() == 1);
     // Other labels say the same of one report. The same label again is that of a further report.

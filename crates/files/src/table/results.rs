@@ -107,6 +107,20 @@ impl Above {
     }
 }
 
+/// The row's readings, with `None` for one that is marked as not needed. Empty cells after the last are no readings.
+fn readings<'a>(row: &Row<'a>, numbers: &Numbers) -> Result<Vec<Option<Cell<'a>>>, Error> {
+    let has_others = row.stated(Field::Value).is_some();
+    let mut texts = Vec::from_iter(row.cells_of(Field::Value));
+    let is_unneeded = |text: Option<&str>| has_others && text.is_some_and(words::is_nothing);
+    let last = texts.iter().rposition(|&text| text.is_some() && !is_unneeded(text));
+    texts.resize(last.map_or(1, |last| last + 1), None);
+    if !has_others {
+        texts = vec![row.get(Field::Value)];
+    }
+    let read = |text| (!is_unneeded(text)).then(|| Cell::read(text, numbers)).transpose();
+    texts.into_iter().map(read).collect::<Result<_, _>>().map_err(|cause| row.error(cause))
+}
+
 pub(super) fn record(
     row: &Row,
     numbers: &Numbers,
@@ -116,19 +130,33 @@ pub(super) fn record(
     options: &Options,
     sheet: &mut Sheet,
 ) -> Result<(), Error> {
-    let cell = Cell::read(row.get(Field::Value), numbers).map_err(|cause| row.error(cause))?;
+    let readings = readings(row, numbers)?;
+    let cells = || readings.iter().flatten();
     let extremes = [numbers.number(row, Field::Min)?, numbers.number(row, Field::Max)?];
-    let values: Vec<_> = [cell.value, cell.last].into_iter().chain(extremes).flatten().collect();
+    let values: Vec<_> = cells().flat_map(|cell| [cell.value, cell.last]).chain(extremes).flatten().collect();
     let required = numbers.required(row, Judging::These(&values))?;
     let (limits, keyed_limits) = with_bonus(row, numbers, &required, &values)?;
-    let mut verdict = words::worse(row.verdict()?, cell.verdict);
-    let unit = row.unit([cell.unit, required.unit])?;
-    if !values.is_empty() && cell.unit.is_none() {
+    let mut verdict = row.verdict()?;
+    let written = words::one_unit(cells().map(|cell| cell.unit));
+    let written = written.map_err(|cause| row.error(format_args!("the row has {cause}")))?;
+    let unit = row.unit([written, required.unit])?;
+    if !values.is_empty() && cells().any(|cell| cell.unit.is_none()) {
         check_unit_label(row, unit)?;
     }
     let spread = extremes::measured(row, numbers, limits)?;
     let mut extremes = [spread.lower, spread.upper];
-    check_deviation(row, numbers, &required, Measure { value: cell.value, verdict, unit, limits, ..named })?;
+    let result = |cell: &Cell, verdict| Measure {
+        value: cell.value,
+        verdict: words::worse(verdict, cell.verdict),
+        unit,
+        limits,
+        ..named
+    };
+    // A row has one deviation, which may be that of any of its readings.
+    cells()
+        .map(|cell| check_deviation(row, numbers, &required, result(cell, verdict)))
+        .reduce(Result::or)
+        .transpose()?;
     if above.would_fail(named.characteristic, &required, &values) {
         let text = "the row has no limits, and its value is outside those of the row above";
         sheet.flag(origin, UNCLEAR_STATUS, Some(named.characteristic), text)?;
@@ -141,10 +169,6 @@ pub(super) fn record(
         is_width && number::sign(value).is_lt() && limits.exclude_by_size(value)
             || callout::is_wider_than_named_zone(value, limits, names)
     };
-    if cell.value.is_some_and(is_too_wide) {
-        verdict = Some(Verdict::Fail);
-    }
-
     if is_zone(required.nominal, required.limits) && limits.lower.is_none_or(|lower| number::sign(lower).is_eq()) {
         // Beside the width of a zone, they are signed distances, and none can be greater than the widest zone.
         let widest = limits.upper.map(Limits::either_way).unwrap_or_default();
@@ -152,37 +176,56 @@ pub(super) fn record(
             verdict = Some(Verdict::Fail);
         }
         extremes = extremes.map(|extreme| extreme.filter(|&extreme| number::sign(extreme).is_ge()));
-    } else if cell.value.is_some_and(|value| spread.exclude(value) && !limits.exclude(value)) {
+    } else if cells().filter_map(|cell| cell.value).any(|value| spread.exclude(value) && !limits.exclude(value)) {
         let field = if extremes[0].is_some() { Field::Min } else { Field::Max };
         return Err(row.error_in(field, "the value is not between the least and the greatest that were measured"));
     }
 
-    let gauges = above.gauges(
-        row,
-        !values.is_empty() || verdict.is_some() && (options.blank_gauge.is_some() || !is_by_eye(row)),
-        options,
-    )?;
+    let is_judged = verdict.is_some() || cells().any(|cell| cell.verdict.is_some());
+    let may_have_a_gauge = !values.is_empty() || is_judged && (options.blank_gauge.is_some() || !is_by_eye(row));
+    let gauges = above.gauges(row, may_have_a_gauge, options)?;
     let keyed_gauges = row.keyed(Field::Gauge).map(gauges::plain_list).unwrap_or_default();
-    let keyed_limits = Some((keyed_limits, row.unit([cell.unit, required.keyed.1])?));
+    let keyed_limits = Some((keyed_limits, row.unit([written, required.keyed.1])?));
     let (gauges, keyed_gauges) = (&gauges[..], &keyed_gauges[..]);
-    let measure = Measure { value: cell.value, verdict, unit, limits, gauges, keyed_gauges, keyed_limits, ..named };
-    let others = [("to", cell.last), ("min", extremes[0]), ("max", extremes[1])];
-    let mut others = others.into_iter().filter_map(|(which, value)| Some((which, value?)));
-    // With only a least and a greatest value, the first stands for the row.
-    let value = cell.value.or_else(|| cell.text.is_none().then(|| others.next()).flatten().map(|other| other.1));
-    let sample = sheet.measure(origin, cell.text, Measure { value, ..measure })?;
-    for (which, value) in others {
-        sheet.extreme(origin, Measure { sample: sample.as_deref(), ..measure }, which, "", Some(value))?;
+    let mut results = Vec::new();
+    for (place, cell) in (1..).zip(&readings) {
+        let Some(cell) = cell else {
+            sheet.skip(origin, named, 1)?;
+            continue;
+        };
+        let is_a_gap = readings.len() > 1 && cell.text.is_none() && cell.verdict.is_none();
+        let verdict = if cell.value.is_some_and(is_too_wide) { Some(Verdict::Fail) } else { verdict };
+        let measure = Measure { gauges, keyed_gauges, keyed_limits, ..result(cell, verdict.filter(|_| !is_a_gap)) };
+        // The row's extremes go with its first reading.
+        let [min, max] = if is_a_gap { [None; 2] } else { std::mem::take(&mut extremes) };
+        let others = [("to", cell.last), ("min", min), ("max", max)];
+        let mut others = others.into_iter().filter_map(|(which, value)| Some((which, value?)));
+        // With only a least and a greatest value, the first stands for the row.
+        let value = cell.value.or_else(|| cell.text.is_none().then(|| others.next()).flatten().map(|other| other.1));
+        let own = named.sample.filter(|_| place > 1).map(|sample| format!("{sample}/{place}"));
+        let sample = own.as_deref().or(named.sample);
+        let sample = sheet.measure(origin, cell.text, Measure { value, sample, ..measure })?;
+        for (which, value) in others {
+            sheet.extreme(origin, Measure { sample: sample.as_deref(), ..measure }, which, "", Some(value))?;
+        }
+        results.extend((!is_a_gap).then_some(Measure { value, ..measure }));
     }
+    let unused = row.headings.columns(Field::Value).len().saturating_sub(readings.len());
+    if unused > 0 && row.stated(Field::Value).is_some() {
+        sheet.skip(origin, named, unused)?;
+    }
+
+    // What the row says in words is held against its worst reading.
+    let is_not_zero = |it: &Measure| it.value.is_some_and(|value| number::sign(value).is_ne());
+    let result = results.into_iter().max_by_key(|it| (it.fails(), is_not_zero(it))).expect("a row has a reading");
     let descriptions = [Field::Description, Field::Requirement, Field::Feature, Field::Detail, Field::Piece];
     let descriptions = descriptions.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
-    sheet.described(origin, Measure { value, ..measure }, descriptions)?;
-    if row.headings.has(Field::Description) && !(Measure { value, ..measure }).fails() {
+    sheet.described(origin, result, descriptions)?;
+    if row.headings.has(Field::Description) && !result.fails() {
         let (part, text) = (sheet.part_index(origin)?, row.all(Field::Description).next());
-        sheet.descriptions.add(origin, part, measure, text.map_or("", |(_, text)| text));
+        sheet.descriptions.add(origin, part, result, text.map_or("", |(_, text)| text));
     }
-    row.all(Field::Remark)
-        .try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, Text::Remark, text))
+    row.all(Field::Remark).try_for_each(|(_, text)| sheet.remark_on(origin, result, Text::Remark, text))
 }
 
 /// A label of the report's unit yields to that of an angle or a roughness. Any other length may be only the limits'.

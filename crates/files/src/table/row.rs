@@ -1,5 +1,6 @@
 //! One row of a table, with the headings and labels that are in force there.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 
 use csv::StringRecord;
@@ -11,7 +12,7 @@ use super::verdicts;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, asides, number, parts, sheet};
+use crate::{Error, Options, asides, number, parts, sheet};
 
 const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
@@ -35,13 +36,20 @@ impl<'a> Row<'a> {
         self.error(format_args!("{cause}; {}", or_ignore(&title)))
     }
 
+    /// The field's first filled cell.
     pub fn get(&self, field: Field) -> Option<&'a str> {
-        filled(self.cells.get(self.headings.column(field)?)?)
+        self.cells_of(field).flatten().next()
+    }
+
+    /// The cell in each column of the field, or `None` where it is empty.
+    pub fn cells_of(&self, field: Field) -> impl Iterator<Item = Option<&'a str>> + use<'a> {
+        let cells = self.cells;
+        self.headings.columns(field).iter().map(move |&at| filled(cells.get(at)?))
     }
 
     /// As `get`, for fields where a dash or `N/A` says that there is none.
     pub fn stated(&self, field: Field) -> Option<&'a str> {
-        self.get(field).filter(|text| !words::is_nothing(text))
+        self.all(field).next().map(|(_, text)| text)
     }
 
     /// Each column of the field that states something, with its text.
@@ -58,6 +66,24 @@ impl<'a> Row<'a> {
     /// The gauge or time that stands for the row's in the [key](crate::key).
     pub fn keyed(&self, field: Field) -> Option<&'a str> {
         self.headings.keyed(field).and_then(|_| self.stated(field)).or_else(|| self.labels.keyed(field))
+    }
+
+    /// The serial number. Where `--column` names several columns or labels, it is made of them all.
+    pub fn serial(&self, options: &Options) -> Result<Option<Cow<'a, str>>, Error> {
+        if !parts::is_joined(options) {
+            return Ok(self.of_part(Field::Part)?.map(Cow::from));
+        }
+        if let Some(above) = self.labels.get(Field::Part) {
+            let above = quoted(above);
+            return Err(self.error(format_args!("a label above says that the part is {above}; give --ignore LABEL")));
+        }
+        let pieces = options.given(Field::Part).map(|title| {
+            let name = Heading::of(title).name;
+            let cell = self.all(Field::Part).find(|&(at, _)| self.headings.headings[at].name == name);
+            let label = || self.labels.pieces.iter().find(|(label, _)| Heading::of(label).name == name);
+            (title, cell.map(|(_, text)| text).or_else(|| label().map(|(_, text)| &**text)))
+        });
+        parts::joined(pieces).map(|name| Some(name.into())).map_err(|cause| self.error(cause))
     }
 
     /// A name of the part, on which its cell and a label above the table must agree.
@@ -181,8 +207,14 @@ impl<'a> Row<'a> {
                 |text: &str| at == 0 && self.headings.cells[0].is_empty() && text.parse::<u32>().is_ok();
             self.headings.field_at(at).is_none() && text.is_some_and(|text| !is_row_number(text))
         };
-        let unread: Vec<_> =
-            (0..self.headings.cells.len()).filter(is_unread).take(8).map(|at| self.headings.title(at)).collect();
+        let unread = Vec::from_iter((0..self.headings.cells.len()).filter(is_unread).take(8));
+        if let Some((at, field)) = unread.iter().find_map(|&at| Some((at, self.headings.displaced_from(at)?))) {
+            let (title, name) = (self.headings.title(at), field.name());
+            let too = field.may_be_given_twice().then(|| format!("give --column {name}={} too; ", quoted(&title)));
+            let cause = format!("{} is not read, since --column names another as the {name}", quoted(&title));
+            return Err(self.error(format_args!("{cause}; {}{}", too.unwrap_or_default(), or_ignore(&title))));
+        }
+        let unread = Vec::from_iter(unread.into_iter().map(|at| self.headings.title(at)));
         let Some(first) = unread.first() else { return Ok(()) };
         let (titles, first) = (unread.iter().map(|title| quoted(title)).collect::<Vec<_>>().join(", "), quoted(first));
         Err(self.error(format_args!(

@@ -213,7 +213,7 @@ impl<'a> Table<'a> {
     fn check_shape(&self, raw: &str, cells: &StringRecord, headings: &Headings) -> Result<(), String> {
         let header_width = width(&headings.cells);
         let digits = |at: usize| cells.get(at).is_some_and(|cell| cell.trim().parse::<i128>().is_ok());
-        let mut numbers = NUMBERS.iter().filter_map(|&field| headings.column(field));
+        let mut numbers = NUMBERS.iter().flat_map(|&field| headings.columns(field)).copied();
         let is_long = width(cells) > header_width;
         let is_padded = cells.len() > headings.cells.len();
         // A number that a decimal comma has split spills into the next column, where it may pass for a note.

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use super::fields::Field;
 use super::row::Row;
-use crate::Error;
 use crate::report::{or_ignore, quoted};
+use crate::{Error, Options, parts};
 
 /// The first text of each column, with its line, for each thing that has a name.
 #[derive(Default)]
@@ -13,13 +13,13 @@ pub(super) struct Sameness(HashMap<String, Vec<(String, String, usize)>>);
 
 impl Sameness {
     /// Rows of one part must not differ in lot, cavity, revision or the like.
-    pub fn of_piece(&mut self, row: &Row, part: [Option<&str>; 2]) -> Result<(), Error> {
+    pub fn of_piece(&mut self, row: &Row, part: [Option<&str>; 2], options: &Options) -> Result<(), Error> {
         let texts = texts(row, &[Field::Piece]).chain(row.labels.pieces.iter().cloned());
         self.check(
             row,
             || format!("{part:?}"),
             texts,
-            |title| format!("they may be of different pieces; if it names the piece, give --column part={title}"),
+            |title| format!("they may be of different pieces; {}", parts::name_also_by(title, options)),
         )
     }
 

@@ -68,7 +68,6 @@ fn rows_around_the_table_can_stop_a_part() {
         (format!("Serial,Operator,Status\nS1,ana,@\n{table}"), "Rejected", "Accepted"),
         (format!("{table}\nOut of tolerance,@\n"), "2", "0"),
         (format!("{table}Final Result,@,,\n"), "Fail", "Pass"),
-        (format!("@\n{table}"), "INSPECTION ABORTED", "FINAL INSPECTION"),
         (format!("Comment,@\n{table}"), "Do not ship", "Second shift"),
     ] {
         assert_twins("a.csv", &text, bad, good);
@@ -114,7 +113,7 @@ fn a_column_that_is_not_known_refuses_the_file_once_it_holds_anything() {
     assert_eq!(read("Char,Value,Befund\npin,5,\n", "value"), ["5"]);
     refused("Char,Value,Class\npin,5,NOK\n", "\"NOK\" looks like a verdict");
     refused("Char,,Value\npin,FAIL,5\n", "--ignore \"column 2\"");
-    refused("Char,Value,Value 2\npin,5,9\n", "\"Value 2\"");
+    refused("Char,Value,Value B\npin,5,9\n", "\"Value B\"");
 }
 
 #[test]

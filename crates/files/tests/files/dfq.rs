@@ -85,3 +85,15 @@ fn broken_files_are_refused_at_their_line() {
     refused("K0001/1/99999999999 1\n", "line 12");
     refused("end of report\n", "line 12");
 }
+
+#[test]
+fn the_fields_that_a_statistics_program_adds_need_no_option() {
+    let added = "K1403/1 20\nK2135/1 0.000\nK2213/1 10.012\nK2601/1 2\nK2631/1 2.000\nK2656/1 1\nK2738/1 1.00\n\
+        K2996/1 0/0/1/0//0/-1/0/\n";
+    let file = |added: &str| format!("K0100 1\nK2001/1 C1\n{added}K0001/1 10.012\nK0014/1 S1\n");
+    let read = |added| fields(&convert("a.dfq", file(added), &Options::default()), "value gauge");
+    assert_eq!(read(added), ["10.012 _"]);
+    // A recall may name the standard to which a gauge was set.
+    assert_eq!(read("K2211/1 N-4\n"), ["10.012 N-4"]);
+    assert_refused("a.dfq", file("K2135/1 9.9\n"), &Options::default(), "K2135 is not a known field");
+}

@@ -125,7 +125,7 @@ fn a_withdrawal_takes_back_all_the_values_of_a_qif_result() {
     let deviations =
         "<WorstPositiveDeviation>0.01</WorstPositiveDeviation><WorstNegativeDeviation>-0.01</WorstNegativeDeviation>";
     let extremes = "<MinValue>0.01</MinValue><MaxValue>0.03</MaxValue>";
-    // Each is a kind, a description, the further values, and whether a measurement of 0 follows.
+    // Each is a kind, a remark, the further values, and whether a measurement of 0 follows.
     for (kind, remark, further, has_a_zero) in [
         ("Flatness", "burr found", "<MaxFlatness>0.03</MaxFlatness>", false),
         ("Flatness", "flat", "<MinValue>?</MinValue><MaxValue>0.03</MaxValue>", false),
@@ -133,11 +133,10 @@ fn a_withdrawal_takes_back_all_the_values_of_a_qif_result() {
         ("SurfaceProfile", "face", deviations, false),
         ("SurfaceProfile", "face", deviations, true),
     ] {
+        let remark = format!("<Description>{remark}</Description>");
         let zero = if has_a_zero { qif::measurement("PASS", "<Value>0</Value>") } else { String::new() };
-        let measured = qif::measurement("PASS", &format!("<Value>0.02</Value>{further}")) + &zero;
-        let text = qif::file(kind, "<ToleranceValue>0.05</ToleranceValue>", &measured)
-            .replace("</Name>", &format!("</Name><Description>{remark}</Description>"))
-            .replace(">S1<", ">P<");
+        let measured = qif::measurement("PASS", &format!("{remark}<Value>0.02</Value>{further}")) + &zero;
+        let text = qif::file(kind, "<ToleranceValue>0.05</ToleranceValue>", &measured).replace(">S1<", ">P<");
         let mut part = Part::default();
         part.record(&text);
         let trail = part.trail();

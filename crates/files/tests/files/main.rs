@@ -1,4 +1,5 @@
 mod callouts;
+mod columns;
 mod csv;
 mod csv_doubts;
 mod csv_exports;
@@ -9,7 +10,10 @@ mod every_cell;
 mod form3;
 mod free_text;
 mod keys;
+mod names;
+mod pieces;
 mod qif;
+mod qif_2;
 mod qif_doubts;
 mod readings;
 mod reloading;
@@ -45,6 +49,10 @@ fn assert_refused(name: &str, bytes: impl AsRef<[u8]>, options: &Options, messag
 
 fn ignoring(name: &str, options: Options) -> Options {
     Options { ignore: vec![name.into()], ..options }
+}
+
+fn with_columns(columns: &[&str]) -> Options {
+    Options { columns: columns.iter().map(|it| it.parse().unwrap()).collect(), ..Options::default() }
 }
 
 /// Whether a file stops its part with no help from a plan: by a flag, a fail, or a value outside its own limits.

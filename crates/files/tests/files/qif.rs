@@ -195,7 +195,7 @@ fn bad_xml_is_refused() {
     let refused = |text: String, message| assert_refused("a.qif", text, &Options::default(), message);
     refused(format!("<!DOCTYPE q [<!ENTITY a 'aaaa'>]>{}", ordinary()), "DTD");
     refused(document(&("<a>".repeat(200_000) + &"</a>".repeat(200_000))), "too deeply nested");
-    refused(ordinary().replace("qif3", "qif2"), "not QIF 3");
+    refused(ordinary().replace("qif3", "qif4"), "not QIF 2 or 3");
     refused(ordinary().replace("</QIFDocument>", ""), "its XML is refused");
     refused(ordinary().replace("ItemId>3", "ItemId>2"), "line 3: CharacteristicItemId leads to a");
     refused(ordinary().replace("id='2'", "id='1'"), "line 2: the id \"1\" is used twice");

@@ -33,7 +33,6 @@ fn each_value_is_judged_by_its_own_limit_whatever_the_status() {
         ("Flatness", ZONE.into(), value("@"), "-0.5", "-0.3"),
         ("Diameter", tag("Description", "10.1 ±0.1"), value("@"), "10.3", "10.2"),
         ("Diameter", tag("Description", "Roundness 0.4"), value("@"), "-0.5", "-0.3"),
-        ("Flatness", tag("Description", "@") + ZONE, value("0.1"), "face is dented", "free of dents"),
         ("Flatness", ZONE.into(), tag("Description", "actual @") + &value("0.1"), "0.5", "0.4"),
         ("Flatness", ZONE.into(), value("0.1") + &tag("MaxFlatness", "@"), "0.5", "0.4"),
         ("TotalRunout", ZONE.into(), value("0.1") + &tag("MaxValue", "@"), "0.5", "0.4"),

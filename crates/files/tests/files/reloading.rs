@@ -443,19 +443,6 @@ fn a_value_that_was_dated_by_a_signature_is_not_recorded_as_it_is_read_now() {
 }
 
 #[test]
-fn a_later_row_in_other_words_flags_no_row_that_is_recorded() {
-    for (first, second, flagged) in
-        [("Bore", "Hole size", &["Q"][..]), ("Bore size", "Hole size", &["Q"]), ("M8 thread torn", "M8 thread", &["P"])]
-    {
-        let (mut history, log) = (History::default(), format!("Serial,Char,Description,Value\nP,C1,{first},10\n"));
-        history.load("log.csv", &log);
-        let (saved, is_in_doubt) = history.load("log.csv", &format!("{log}Q,C1,{second},10\n"));
-        let flags = saved.iter().filter(|it| it["kind"] == "flag").map(|it| it["part"].as_str().unwrap());
-        assert_eq!((&flags.collect::<Vec<_>>()[..], is_in_doubt), (flagged, false), "{first}");
-    }
-}
-
-#[test]
 fn flags_that_differ_only_in_their_ref_are_each_known_again() {
     let flag = |number| json!({"kind": "flag", "part": "P", "code": "dent", "text": "a dent", "ref": number});
     let (mut history, mut log) = (History::default(), String::new());

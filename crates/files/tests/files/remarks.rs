@@ -1,5 +1,6 @@
 //! Free text that contradicts a passing result stops the part, and the text of ordinary forms does not.
 
+use crate::names::assert_only_refused;
 use crate::{assert_twins, convert, for_part, stops};
 
 #[track_caller]
@@ -11,7 +12,7 @@ fn assert_all(template: &str, fillings: &[&str], is_bad: bool) {
 }
 
 #[test]
-fn a_description_that_reports_a_bad_state_is_flagged_and_one_that_names_a_check_is_not() {
+fn a_description_that_reports_a_bad_state_is_refused_and_one_that_names_a_check_is_not() {
     let reports =
         ["cracked", "Flange (cracked)", "hole no 3 damaged", "crack found at the root", "edge chipped", "NOK, see tag"];
     let checks = [
@@ -31,7 +32,7 @@ fn a_description_that_reports_a_bad_state_is_flagged_and_one_that_names_a_check_
     ];
     for heading in ["Description", "Location", "Type"] {
         let template = format!("Char,{heading},Lower,Upper,Value,Status\n7,\"@\",1.9,2.1,2.0,Pass\n");
-        assert_all(&template, &reports, true);
+        reports.iter().for_each(|text| assert_only_refused("a.csv", &template.replace('@', text), text));
         assert_all(&template, &checks, false);
     }
 }
@@ -75,14 +76,15 @@ fn with_no_limits_a_remark_may_not_give_another_value_than_the_one_that_a_plan_w
 }
 
 #[test]
-fn a_count_of_what_must_not_be_there_is_flagged() {
-    for template in [
-        "Char,Value,Status\nNo cracks,@,Pass\n",
-        "Char,Value\nBurr free,@\n",
-        "Char,Requirement,Value,Status\n4,Free of pores and scratches,@,OK\n",
-        "Char,Description,Value,Status\n4,without leaks,@,OK\n",
+fn a_count_of_what_must_not_be_there_is_refused() {
+    for (template, text) in [
+        ("Char,Value,Status\nNo cracks,@,Pass\n", "No cracks"),
+        ("Char,Value\nBurr free,@\n", "Burr free"),
+        ("Char,Requirement,Value,Status\n4,Free of pores and scratches,@,OK\n", "Free of pores and scratches"),
+        ("Char,Description,Value,Status\n4,without leaks,@,OK\n", "without leaks"),
     ] {
-        assert_twins("a.csv", template, "2", "0");
+        assert_only_refused("a.csv", &template.replace('@', "2"), text);
+        assert_all(template, &["0"], false);
     }
     let ordinary = [
         "Bore,no burrs,10.02",
@@ -98,11 +100,12 @@ fn a_count_of_what_must_not_be_there_is_flagged() {
 #[test]
 fn the_other_formats_are_read_alike() {
     let head = "K0100 1\nK1001 PN\nK2001/1 7\n";
-    for (rest, bad, good) in [
-        ("K2002/1 @\nK0001/1 2\n", "web, cracked", "crack length"),
-        ("K2002/1 No cracks\nK0001/1 @\n", "2", "0"),
-        ("K2110/1 1.9\nK2111/1 2.1\nK0001/1 2\nK0009/1 actual @\n", "2.5", "2.1"),
+    for (rest, bad, good, text) in [
+        ("K2002/1 @\nK0001/1 2\n", "web, cracked", "crack length", "web, cracked"),
+        ("K2002/1 No cracks\nK0001/1 @\n", "2", "0", "No cracks"),
     ] {
-        assert_twins("a.dfq", &format!("{head}{rest}"), bad, good);
+        assert_only_refused("a.dfq", &format!("{head}{}", rest.replace('@', bad)), text);
+        assert!(!stops(&convert("a.dfq", format!("{head}{}", rest.replace('@', good)), &for_part("S1"))));
     }
+    assert_twins("a.dfq", &format!("{head}K2110/1 1.9\nK2111/1 2.1\nK0001/1 2\nK0009/1 actual @\n"), "2.5", "2.1");
 }

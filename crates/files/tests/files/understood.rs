@@ -211,21 +211,6 @@ fn prose_in_place_of_a_lot_is_heard_whatever_its_words() {
 }
 
 #[test]
-fn a_description_that_other_parts_do_not_share_is_heard_whatever_its_words() {
-    for (texts, flagged) in [
-        (["M8 thread", "M8 thread torn", "M8 thread"], &["S1"][..]),
-        (["", "", "deep gouge"], &["S2"]),
-        (["M8 thread", "", ""], &[]),
-        (["Seat 1", "seat 2", "Seat 3"], &[]),
-    ] {
-        let rows = String::from_iter((0..).zip(texts).map(|(serial, text)| format!("S{serial},C1,{text},10\n")));
-        let patches = convert("a.csv", format!("Serial,Char,Description,Value\n{rows}"), &Options::default());
-        let patches = fields(&patches, "kind part");
-        assert_eq!(Vec::from_iter(patches.iter().filter_map(|it| it.strip_prefix("flag "))), flagged, "{texts:?}");
-    }
-}
-
-#[test]
 fn a_report_that_is_not_real_or_not_of_a_sound_part_is_heard() {
     assert_heard(&[format!("@\n{TABLE}")], &["Dummy Report", "Salvage Report", "Trial Inspection"], true);
 }
@@ -383,24 +368,5 @@ fn a_required_zero_says_no_only_beside_a_one() {
     for (other, is_read) in [("", false), ("1", true)] {
         let text = format!("Char,Required\nCracks,0\nBore,{other}\n");
         assert_eq!(twinlaw_files::plan("a.csv", text.as_bytes(), &Options::default(), &crate::alone).is_ok(), is_read);
-    }
-}
-
-#[test]
-fn a_list_of_serials_names_no_part() {
-    let file = |serial| format!("Serial,Char,Value\n\"{serial}\",A,1\n");
-    let lists = "S1, S2|101 to 105|7 & 8|S1/S2|S1-S4|S9 S10|S1+S2|S1..S4|S1/2|S101 – 105|101/102/103|102/101|99-101|\
-        100234/100871|SN-001-SN-004|SN 7 / SN 300|PN-1/S1/S2|2026-001/2026-500|2026-001/002|101A/101B|1A/2A";
-    for serial in lists.split('|') {
-        assert_refused("a.csv", file(serial), &Options::default(), "several serial");
-        assert_refused("a.csv", file(serial), &for_part("PN-1/{serial}"), "--one-serial");
-        for options in [Options { one_serial: true, ..Options::default() }, for_part(serial)] {
-            assert_eq!(fields(&convert("a.csv", file(serial), &options), "part"), [serial]);
-        }
-    }
-    let serials = "PN-48213/SN-0012345|PN-1/S2|SN#1234-56789|1234-5678|123-456|2026-0012|26/0045|24/001|4821/7|4821-1|\
-        A1-B2|2026-03-05|4821-01-02|1.2|S1|S1 A|SN 12|3fa85f64-5717-4562-b3fc-2c963f66afa6|3f2a1c9e-4e12-8e33-b3fc-2c963f66afa6";
-    for serial in serials.split('|') {
-        assert_eq!(fields(&convert("a.csv", file(serial), &Options::default()), "part"), [serial]);
     }
 }
