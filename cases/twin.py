@@ -18,6 +18,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
+from launcher import NodeProcess
+
 Json = dict[str, Any]
 
 
@@ -66,7 +68,7 @@ class Peer(Protocol):
 class Node:
     def __init__(self, data: Path) -> None:
         self.data, self.api, self.address = data, free_address(), free_address()
-        self.process: subprocess.Popen[bytes] | None = None
+        self.process: NodeProcess | None = None
 
     def start(
         self,
@@ -76,18 +78,26 @@ class Node:
         options: Sequence[str] = (),
         env: dict[str, str] | None = None,
     ) -> "Node":
-        command = [] if core is None else ["taskset", "-c", str(core)]
-        command += [binary(), "serve", "--data", str(self.data), "--api", self.api, "--listen", self.address, *options]
-        command += [word for peer in peers for word in ("--peer", peer if isinstance(peer, str) else peer.address)]
-        with open(f"{self.data}.log", "ab") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | (env or {}))
+        self.launch(*peers, core=core, options=options, env=env)
         until(lambda: self.status()["ready"] or not ready, f"{self.data.name} starts")
         return self
 
+    def launch(
+        self,
+        *peers: Peer | str,
+        core: int | str | None = None,
+        options: Sequence[str] = (),
+        env: dict[str, str] | None = None,
+    ) -> NodeProcess:
+        program = [binary()] if core is None else ["taskset", "-c", str(core), binary()]
+        options = ["--api", self.api, "--listen", self.address, *options]
+        options += [word for peer in peers for word in ("--peer", peer if isinstance(peer, str) else peer.address)]
+        self.process = NodeProcess(program, self.data, options, Path(f"{self.data}.log"), env)
+        return self.process
+
     def kill(self) -> None:
         if self.process:
-            self.process.kill()
-            self.process.wait()
+            self.process.crash()
 
     def token(self) -> str:
         return (self.data / "api-token").read_text().strip()

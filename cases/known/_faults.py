@@ -114,17 +114,6 @@ def fill(disk: Path) -> None:
             file.write(bytes(4096))
 
 
-def serve(node: Node, *peers: Node) -> str | None:
-    """Starts the node. If it exits before it answers a call, this gives its last words."""
-    command = [twin.binary(), "serve", "--data", str(node.data), "--api", node.api, "--listen", node.address]
-    log = Path(f"{node.data}.log")
-    with open(log, "ab") as out:
-        command += [word for peer in peers for word in ("--peer", peer.address)]
-        node.process = process = subprocess.Popen(command, stdout=out, stderr=out)
-    within(30, lambda: process.poll() is not None or attempt(node.status))
-    return None if process.poll() is None else log.read_text().splitlines()[-1]
-
-
 OWN_ADDRESS = r"""
 #define _GNU_SOURCE
 #include <arpa/inet.h>

@@ -69,16 +69,6 @@ def stop(*nodes: Node) -> None:
         node.process.wait(60)
 
 
-def serve(node: Node) -> str | None:
-    """Starts the node. If it exits before it answers a call, this gives its last words."""
-    command = [twin.binary(), "serve", "--data", str(node.data), "--api", node.api, "--listen", node.address]
-    log = Path(f"{node.data}.log")
-    with open(log, "ab") as out:
-        node.process = process = subprocess.Popen(command, stdout=out, stderr=out)
-    within(60, lambda: process.poll() is not None or attempt(node.status))
-    return None if process.poll() is None else log.read_text().splitlines()[-1]
-
-
 def lose_sector(file: Path, offset: int) -> None:
     with open(file, "r+b") as disk:
         disk.seek(offset // 512 * 512)

@@ -15,6 +15,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlencode
 
+from launcher import NodeProcess
+
 from .plan import Json, Member
 from .record import Record
 
@@ -89,7 +91,7 @@ class Node:
         self.on_process: Callable[[str, int, str | None], None] = lambda name, pid, listen: None
         """Is told of each process, and of when it begins and ends to listen."""
         self.door: Door | None = None
-        self.process: subprocess.Popen[bytes] | None = None
+        self.process: NodeProcess | None = None
         self._binary = binary
         self._keys = keys / member.identity
         self._data = data
@@ -124,24 +126,19 @@ class Node:
         self._record.write("start", node=self.name, life=self.life)
         with self._log.open("ab") as log:
             log.write(f"--- life {self.life} starts at {time.time():.3f}\n".encode())
-            log.flush()
-            command = [str(self._binary), "serve", "--data", str(self.folder), *self.flags, *options]
-            process = self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        process = self.process = NodeProcess([self._binary], self.folder, [*self.flags, *options], self._log)
         self.on_process(self.name, process.pid, None)
         threading.Thread(target=self._watch, args=(process,), daemon=True).start()
-        deadline = time.time() + START_TIMEOUT_S
-        while not announced.exists():
-            if process.poll() is not None or time.time() > deadline:
-                self._record.write("hang", what=f"{self.name} did not start")
-                return
-            time.sleep(0.003)
+        if not process.lives_until(announced.exists, START_TIMEOUT_S):
+            self._record.write("hang", what=f"{self.name} did not start")
+            return
         addresses = json.loads(announced.read_text())
         token = (self.folder / "api-token").read_text().strip()
         self.door = Door(self.life, addresses["api"], addresses["listen"], token)
         self.on_process(self.name, process.pid, addresses["listen"])
         self.on_start(self)
 
-    def _watch(self, process: subprocess.Popen[bytes]) -> None:
+    def _watch(self, process: NodeProcess) -> None:
         code = process.wait()
         if self.process is process:
             self.door = None
@@ -150,11 +147,10 @@ class Node:
     def kill(self) -> None:
         process, self.process, self.door = self.process, None, None
         if process:
-            process.kill()
-            process.wait()
+            process.crash()
             self._note_end(process)
 
-    def _note_end(self, process: subprocess.Popen[bytes]) -> None:
+    def _note_end(self, process: NodeProcess) -> None:
         self._record.write("killed", node=self.name)
         self.on_process(self.name, process.pid, None)
 
@@ -168,8 +164,7 @@ class Node:
                     self._record.write("exit", node=self.name, code=code)
             except subprocess.TimeoutExpired:
                 self._record.write("hang", what=f"{self.name} did not stop")
-                process.kill()
-                process.wait()
+                process.crash()
             self._note_end(process)
 
     def signal(self, number: signal.Signals) -> None:

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from launcher import NodeProcess
 
 from twinlaw import Client, Problem, types
 
@@ -26,8 +27,8 @@ def twinlaw(folder: Path, line: str) -> None:
 @contextmanager
 def node(folder: Path, role: str, *options: str) -> Iterator[Client]:
     twinlaw(folder, f"enrol fleet --role {role} --name {role} --data {role}")
-    serve = ["twinlaw", "serve", "--data", role, "--listen", "127.0.0.1:0", *options]
-    with subprocess.Popen(serve, cwd=folder) as process:
+    options = ("--listen", "127.0.0.1:0", *options)
+    with NodeProcess(["twinlaw"], folder / role, options, folder / f"{role}.log") as process:
         try:
             twinlaw(folder, f"status --data {role} --wait 60")
             yield Client.for_folder(folder / role)
@@ -130,7 +131,7 @@ def test_errors_carry_their_code(site: Path) -> None:
 def test_the_api_speaks_tls_with_the_certificate_that_it_is_given(site: Path) -> None:
     make = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=plant"
     subprocess.run([*make.split(), "-addext", "subjectAltName=IP:127.0.0.1"], cwd=site, check=True, capture_output=True)
-    with node(site, "plant", "--api-cert", "cert.pem", "--api-key", "key.pem"):
+    with node(site, "plant", "--api-cert", str(site / "cert.pem"), "--api-key", str(site / "key.pem")):
         url = "https://" + json.loads((site / "plant/node.json").read_text())["api"]
         token = (site / "plant/api-token").read_text().strip()
         assert Client(url, token, tls=ssl.create_default_context(cafile=site / "cert.pem")).status()["ready"]

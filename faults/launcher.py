@@ -1,0 +1,49 @@
+"""Starts `twinlaw serve` for the fault runs, the cases and the client's tests."""
+
+import contextlib
+import os
+import subprocess
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+POLL_S = 0.005
+
+
+class NodeProcess(subprocess.Popen[bytes]):
+    """What the node prints is added to `log`. `program` is the binary, after any command that is to run it."""
+
+    def __init__(
+        self,
+        program: Sequence[str | Path],
+        data: Path,
+        options: Sequence[str],
+        log: Path,
+        env: Mapping[str, str] | None = None,
+    ) -> None:
+        self._log = log
+        with log.open("ab") as output:
+            self._log_start = output.tell()
+            command = [*program, "serve", "--data", data, *options]
+            super().__init__(command, stdout=output, stderr=output, env=os.environ | dict(env or {}))
+
+    def lives_until(self, holds: Callable[[], object], seconds: float) -> bool:
+        """False if the node exits first, or the time is up. An `OSError` from `holds` means not yet."""
+        deadline = time.monotonic() + seconds
+        while self.poll() is None and time.monotonic() < deadline:
+            with contextlib.suppress(OSError):
+                if holds():
+                    return True
+            time.sleep(POLL_S)
+        return False
+
+    def last_words(self) -> str | None:
+        """The last line that this process printed, or None if it still runs."""
+        if self.poll() is None:
+            return None
+        lines = self._log.read_bytes()[self._log_start :].decode(errors="replace").splitlines()
+        return lines[-1] if lines else f"exit {self.returncode}"
+
+    def crash(self) -> None:
+        self.kill()
+        self.wait()
