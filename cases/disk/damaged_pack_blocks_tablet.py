@@ -12,10 +12,11 @@ CONTROL=1 loses no sector.
 
 import time
 
-from _disk import CONTROL, lose_sector, records, serve, stop
+from _disk import CONTROL, lose_sector, records, stop
 
 import twin
 from entries import photo
+from nodes import serve
 from outcome import attempt, given, reply, verdict, within
 
 

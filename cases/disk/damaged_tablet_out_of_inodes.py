@@ -10,10 +10,11 @@ import contextlib
 import itertools
 import os
 
-from _disk import CONTROL, lose_sector, records, serve, stop
+from _disk import CONTROL, lose_sector, records, stop
 from _small import small_tablet
 
 import twin
+from nodes import serve
 from outcome import reply, verdict, within
 
 with twin.fleet() as fleet, small_tablet(fleet, inodes=200) as tablet:

@@ -9,11 +9,12 @@ room is made. With CONTROL=1 the disk does not fill.
 
 # run: by hand
 
-from _disk import CONTROL, lose_sector, records, serve, stop
+from _disk import CONTROL, lose_sector, records, stop
 from _small import fill, small_tablet
 
 import twin
 from entries import photo
+from nodes import serve
 from outcome import reply, verdict, within
 
 with twin.fleet() as fleet, small_tablet(fleet, "900m") as tablet:

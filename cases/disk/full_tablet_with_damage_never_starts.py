@@ -9,10 +9,11 @@ room is made. With CONTROL=1 the disk does not fill.
 
 import os
 
-from _disk import CONTROL, lose_sector, records, serve, stop
+from _disk import CONTROL, lose_sector, records, stop
 from _small import fill, small_tablet
 
 import twin
+from nodes import serve
 from outcome import reply, verdict, within
 
 with twin.fleet() as fleet, small_tablet(fleet) as tablet:

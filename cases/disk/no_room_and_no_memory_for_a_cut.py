@@ -10,11 +10,11 @@ Right: the crack reaches the plant. Wrong: the tablet does not start. With CONTR
 
 import os
 
-from _disk import CONTROL, lose_sector, records, serve, stop
+from _disk import CONTROL, lose_sector, records, stop
 from _small import fill, small_tablet
 
 import twin
-from nodes import preload
+from nodes import preload, serve
 from outcome import given, reply, verdict, within
 
 SOURCE = r"""

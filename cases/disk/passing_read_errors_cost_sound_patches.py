@@ -8,11 +8,10 @@ With CONTROL=1 all reads fail, and not only some.
 """
 
 import os
-import subprocess
 
 import twin
 from nodes import preload
-from outcome import reply, verdict, within
+from outcome import reply, verdict
 
 SOURCE = r"""
 #define _GNU_SOURCE
@@ -32,12 +31,10 @@ with twin.fleet() as fleet:
     (plant,), tablet = fleet.plants(1), fleet.tablet()
     for n in range(200):
         tablet.record([{"kind": "flag", "part": "A", "code": f"crack-{n}", "text": os.urandom(100).hex()}])
-    env = os.environ | preload(fleet.root / "flaky.so", SOURCE) | {"PERCENT": PERCENT}
-    command = [twin.binary(), "serve", "--data", str(tablet.data), "--api", tablet.api, "--listen", tablet.address]
+    env = preload(fleet.root / "flaky.so", SOURCE) | {"PERCENT": PERCENT}
     for _ in range(60):
         tablet.kill()
-        tablet.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=env)
-        within(5, lambda: (tablet.process and tablet.process.poll() is not None) or tablet.status())
+        tablet.launch(env=env).lives_until(tablet.status, 5)
     tablet.kill()
     tablet.start()
     synced, flags = reply(lambda: tablet.sync(plant)), twin.kinds(plant, "A", "flag")

@@ -10,10 +10,10 @@ With CONTROL=1 nothing is cached.
 
 import os
 
-from _disk import CONTROL, serve
+from _disk import CONTROL
 
 import twin
-from nodes import preload
+from nodes import preload, serve
 from outcome import reply, verdict
 
 SOURCE = r"""

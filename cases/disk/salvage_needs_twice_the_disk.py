@@ -12,11 +12,11 @@ CONTROL=1 loses no sector.
 import subprocess
 import time
 
-from _disk import CONTROL, lose_sector, records, serve, stop
+from _disk import CONTROL, lose_sector, records, stop
 
 import twin
 from entries import has_photo, photo
-from nodes import start_all
+from nodes import serve, start_all
 from outcome import given, verdict, within
 
 with twin.fleet() as fleet:

@@ -8,10 +8,11 @@ Right: within 40 s it gives its status, and every part reads as at the plant. Wr
 CONTROL=1 loses no sector.
 """
 
-from _disk import CONTROL, lose_sector, records, serve, stop
+from _disk import CONTROL, lose_sector, records, stop
 
 import twin
 from entries import photo
+from nodes import serve
 from outcome import attempt, given, reply, verdict, within
 
 with twin.fleet() as fleet:

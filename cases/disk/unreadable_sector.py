@@ -11,11 +11,11 @@ CONTROL=1 leaves every sector readable.
 """
 
 from _badsector import BadSector
-from _disk import log_files, records, serve, stop
+from _disk import log_files, records, stop
 
 import twin
 from entries import photo
-from nodes import mesh
+from nodes import mesh, serve
 from outcome import attempt, finish, given, reply, within
 
 

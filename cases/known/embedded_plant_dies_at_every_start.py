@@ -13,7 +13,7 @@ from _faults import CONTROL
 
 import twin
 from entries import hold, photo
-from nodes import preload, status_of
+from nodes import preload, serve, status_of
 from outcome import given, verdict, within
 
 SOURCE = r"""
@@ -63,7 +63,7 @@ with _faults.fleet() as fleet:
     os.environ |= library | {"BAD_INODE": str(segment.stat().st_ino), "UNCAUGHT": "" if CONTROL else "1"}
     ends = []
     for _ in range(3):
-        _faults.serve(plant)
+        serve(plant)
         within(20, lambda: plant.process.poll() is not None or status_of(plant, "P") == "held")
         if plant.process.poll() is None:
             verdict(status_of(plant, "P") == "held", f"start {len(ends) + 1} reads {status_of(plant, 'P')}")

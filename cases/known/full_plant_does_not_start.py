@@ -13,7 +13,7 @@ import _faults
 from _faults import CONTROL
 
 from entries import hold, release
-from nodes import start_all, status_of
+from nodes import serve, start_all, status_of
 from outcome import attempt, given, said, verdict, within
 
 with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
@@ -32,7 +32,7 @@ with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
         plant.process.terminate()
         plant.process.wait()
         _faults.fill(disk)
-        last_words = _faults.serve(plant, *others)
+        last_words = serve(plant, *others)
     start_all(others, plants)
     if within(20, lambda: status_of(others[0], "P") == "held"):
         verdict(True, "the hold has reached the others")

@@ -12,7 +12,7 @@ import _faults
 from _faults import CONTROL
 
 from entries import hold
-from nodes import status_of
+from nodes import serve, status_of
 from outcome import given, verdict, within
 
 with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
@@ -31,6 +31,6 @@ with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
         for file in plant.data.glob("store/index.*"):
             file.unlink()
     _faults.fill(disk)
-    if last_words := _faults.serve(plant):
+    if last_words := serve(plant):
         verdict(False, f"the plant exits: {last_words}")
     verdict(within(20, lambda: status_of(plant, "P") == "held"), f"the part reads {status_of(plant, 'P')}")

@@ -15,6 +15,7 @@ import _faults
 from _faults import CONTROL
 
 import twin
+from nodes import serve
 from outcome import reply, verdict
 from releases import earlier_release
 
@@ -26,7 +27,7 @@ with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
     _faults.fill(disk)
     tablet.kill()
 
-    trouble = _faults.serve(tablet) or reply(lambda: tablet.sync(plant))
+    trouble = serve(tablet) or reply(lambda: tablet.sync(plant))
     sent = twin.cli("send", "--data", tablet.data, "--output", fleet.root / "suffix", check=False)
     twin.cli("receive", "--data", plant.data, fleet.root / "suffix", check=False)
     there = min(saved, plant.status()["entries"])

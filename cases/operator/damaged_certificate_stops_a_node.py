@@ -3,24 +3,19 @@
 Right: it starts, and a backup that exits 0 restores to a folder that starts. With CONTROL=1 nothing is lost.
 """
 
-import subprocess
-
 from _tools import CONTROL, restored
 
 import twin
-from outcome import finish, given, within
+from outcome import finish, given
 
 
 def last_words(node: twin.Node) -> str | None:
     """Starts the node and kills it. None if it came to answer."""
-    api = node.api.replace("127.0.0.1", "0.0.0.0")
-    command = [twin.binary(), "serve", "--data", str(node.data), "--api", api, "--listen", node.address]
-    node.process = process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
-    within(20, lambda: process.poll() is not None or node.status())
-    has_ended = process.poll() is not None
-    process.kill()
-    words = process.communicate()[1]
-    return words.splitlines()[-1] if has_ended else None
+    process = node.launch(options=["--api", node.api.replace("127.0.0.1", "0.0.0.0")])
+    process.lives_until(node.status, 20)
+    words = process.last_words()
+    process.crash()
+    return words
 
 
 with twin.fleet() as fleet:

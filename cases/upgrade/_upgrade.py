@@ -12,7 +12,7 @@ from pathlib import Path
 import twin
 from entries import hold, install, photo, release, require
 from nodes import start_all
-from outcome import attempt, finish, given, within
+from outcome import attempt, finish, given
 from twin import Fleet, Json, Node, measure
 
 CONTROL = os.environ.get("CONTROL") == "1"

@@ -15,6 +15,7 @@ import _upgrade
 from _upgrade import CONTROL, PREVIOUS, Release, count, crack, stop
 
 import twin
+from nodes import serve
 from outcome import given, within
 
 
@@ -30,7 +31,7 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
     given(log.stat().st_size <= 512, "the log has more than one sector")
     if not CONTROL:
         log.write_bytes(bytes(log.stat().st_size))
-    if words := _upgrade.serve(tablet):
+    if words := serve(tablet):
         yield f"the tablet does not start: {words}"
         return
     tablet.sync(plant)

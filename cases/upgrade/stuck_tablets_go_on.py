@@ -13,6 +13,7 @@ from _upgrade import PREVIOUS, Release, crack, lose_sector, stop, succeeds
 
 import twin
 from entries import photo
+from nodes import serve
 from outcome import given, reply, within
 
 
@@ -48,7 +49,7 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         listless.record([crack(listless.data.name)])
         stop(listless)
         lose_sector(listless.data / "store/work-list", 0)
-        given(_upgrade.serve(listless), "the earlier release starts without its work list")
+        given(serve(listless), "the earlier release starts without its work list")
         for tablet in unsealing, shelving:
             reply(lambda: tablet.sync(plant))
         given(not any(plant.trail(tablet.data.name) for tablet in tablets), "the earlier release delivered a crack")

@@ -1,6 +1,6 @@
-# Plants keep asking for photos that are gone for good
+# Plants kept asking for photos that are gone for good
 
-**Open.** It costs traffic, against P7. It loses nothing, and no answer is wrong.
+It cost traffic, against P7. It lost nothing, and no answer was wrong.
 
 **Found by** the simulator, at seed 130011238, in the final run at 1045e98: "traffic never dies down". The seed fails in the same way at 17f1268 and c25219a.
 
@@ -11,9 +11,8 @@ The five plants were level, but each went on asking the others for the photos. T
 The gap was 7 s when the check gave up, and it takes over five minutes to reach its limit. Even then a plant sends 883 B/s in the test, and 202 B/s with no photo missing.
 The check allows a node 300 B/s beside its links. So 6405f41, which brought this back-off, made the cost smaller but not small enough. It does not grow past 256 photos.
 
-**What was tried.** With rests four times as long, the test's bound is met and the seed passes. Nothing else was run with that change, and it was not kept: it came after the product was frozen for the final run.
-It would also let a plant go 51 s between questions, each to one peer, so a photo that turns up again could take longer to spread.
+**Fix.** The rests are four times as long.
 
-**Test.** `delivery::photos::plants_fall_quiet_though_hundreds_of_photos_are_gone_for_good`, which is marked as expected to fail.
+**Cost.** A plant may go 51 s between questions, each to one peer, so a photo that turns up again can take longer to spread.
 
-**The check.** It is right, and was given no excuse. So the seed still fails, and a rare new one may.
+**Test.** `delivery::photos::plants_fall_quiet_though_hundreds_of_photos_are_gone_for_good`.

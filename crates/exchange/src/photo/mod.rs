@@ -27,8 +27,9 @@ const MESH_FETCHES_MAX: usize = 2;
 const SHOWN_FETCHES_MAX: usize = 4;
 /// How often some plant is asked for whatever is still missing or damaged.
 const ASK_MS: u64 = 500;
-/// Photos may be gone for good. So each question in a row that brings none puts the next off by a millisecond more for
-/// each photo in it, up to this many.
+/// Photos may be gone for good. So each question in a row that brings none puts the next off by this much more for each
+/// photo in it, up to `FRUITLESS_MAX` times.
+const REST_PER_PHOTO_MS: u64 = 4;
 const FRUITLESS_MAX: u64 = 50;
 /// A question about fewer photos counts as one about this many, or it would never be put off.
 const FEW_PHOTOS: usize = 100;
@@ -165,7 +166,8 @@ impl Photos {
             }
             (None, None, None) => {
                 self.fruitless = FRUITLESS_MAX.min(self.fruitless + 1);
-                self.rest_until_ms = node.now_ms() + self.fruitless * ids.len().max(FEW_PHOTOS) as u64;
+                self.rest_until_ms =
+                    node.now_ms() + self.fruitless * REST_PER_PHOTO_MS * ids.len().max(FEW_PHOTOS) as u64;
             }
             _ => {}
         }

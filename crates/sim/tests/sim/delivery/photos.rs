@@ -219,7 +219,6 @@ fn a_photo_of_an_earlier_life_does_not_stay_unsent_at_a_connected_tablet() {
 
 /// P7 allows an idle node 300 B/s beside the heartbeats of its links.
 #[test]
-#[should_panic(expected = "it goes on asking")]
 fn plants_fall_quiet_though_hundreds_of_photos_are_gone_for_good() {
     let [usual, with_loss] = [false, true].map(|is_lost| {
         let (mut world, plants) = fleet::<2>();
