@@ -1,5 +1,5 @@
 # needs: earlier releases
-"""A fleet of an earlier release has revoked a tablet. Before any plant is upgraded, the new program switches on schema 3, as the guide says.
+"""A fleet of an earlier release has revoked a tablet. Before any plant is upgraded, the new program switches on schema 4, as the guide says.
 
 Right: the command succeeds. With CONTROL=1 nothing was revoked.
 """
@@ -17,7 +17,7 @@ def scenario(fleet: Fleet, earlier: Release) -> Iterator[str]:
         plant, tablet = fleet.lone_plant(), fleet.enrol("tablet")
         if not CONTROL:
             twin.cli("revoke", fleet.root / "fleet", "--name", tablet.data.name, "--data", plant.data)
-    yield from succeeds("schema", fleet.root / "fleet", 3, "--force", "--data", plant.data)
+    yield from succeeds("schema", fleet.root / "fleet", 4, "--force", "--data", plant.data)
 
 
 check(scenario, "the schema is switched on")

@@ -8,7 +8,7 @@ pub const NAME_BYTES: usize = 128;
 pub const RUN_ENTRIES: usize = 65_535;
 /// Bytes in a run, with its header.
 pub const RUN_BYTES: usize = 8 << 20;
-/// Bytes in a run of a schema after 1. The receipt of a release names each of the assembly's components, at every depth.
+/// Bytes in an order's run of a schema after 1. The receipt of a release names each of the assembly's components, at every depth.
 pub const ORDER_RUN_BYTES: usize = 32 << 20;
 /// Parents of a run.
 pub const RUN_PARENTS: usize = 16_384;

@@ -9,7 +9,7 @@ pub enum Invalid {
     Malformed(#[from] Malformed),
     #[error("unknown {what} {version}: this build reads only 1")]
     Unknown { what: &'static str, version: u64 },
-    #[error("unknown schema {0}: this build reads only 1 to 3")]
+    #[error("unknown schema {0}: this build reads only 1 to 4")]
     UnknownSchema(u64),
     #[error("{what} is past the limit of {limit}")]
     TooLarge { what: &'static str, limit: usize },

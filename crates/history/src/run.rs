@@ -7,8 +7,8 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use std::sync::OnceLock;
 
-/// The newest schema of entries. Those after 1 are for orders alone, so patches and joins are still written in schema 1.
-pub const SCHEMA: u64 = 3;
+/// The newest schema of entries. Schemas 2 and 3 are for orders alone, and joins are still written in schema 1.
+pub const SCHEMA: u64 = 4;
 
 /// Drawn at each start of a node, so that a clone's entries get ids of their own.
 pub type Nonce = [u8; 8];
@@ -47,7 +47,7 @@ impl Header {
         if !header.seen.is_sorted_by(|a, b| a < b) {
             return Err(r.expected("ascending effects").into());
         }
-        if !entry::is_order(r.rest()) {
+        if !(entry::is_order(r.rest()) || schema >= 4 && entry::law_of(r.rest()) == Law::Merge) {
             Invalid::unless_version_1("schema", schema)?;
         }
         Ok(header)
@@ -97,10 +97,11 @@ impl Run {
 
     /// The same, with the [`last_id`] of these very bytes if that is known.
     pub(crate) fn parse_hashed(writer: WriterId, bytes: Bytes, id: Option<EntryId>) -> Result<Run, Invalid> {
-        let limit = if bytes.get(1) > Some(&1) { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
-        Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let mut r = Reader::new(&bytes);
         let header = Header::decode(&mut r)?;
+        let is_later_order = schema_of(&bytes) > 1 && entry::is_order(r.rest());
+        let limit = if is_later_order { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
+        Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let header_len = r.offset();
         let summary = entry::scan_in(schema_of(&bytes), r.rest())?;
         Invalid::unless_within("the number of entries in a run", summary.count as usize, limits::RUN_ENTRIES)?;

@@ -21,15 +21,15 @@ mod version;
 pub use ancestry::{Since, since};
 pub use deep::{Deep, deep};
 pub use input::{
-    BadInput, Draft, Heard, News, Order, Place, TurningPoint, Warning, mark_as_keyed, meet_recalls, parse_patches,
-    seen_for,
+    BadInput, Draft, Heard, News, Order, Place, TurningPoint, Warning, mark_as_keyed, mark_as_loaded, meet_recalls,
+    parse_patches, seen_for,
 };
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Turn, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{
-    Life, MissingPlan, Moved, Plans, RECALLS, Recall, ReplayError, State, Status, end_mark, order_of, place_in_call,
-    replay, replay_at,
+    Life, MissingPlan, Moved, Plans, RECALLS, Recall, ReplayError, State, Status, end_mark, is_of_a_load, order_of,
+    place_in_call, replay, replay_at,
 };
 pub use version::{Laws, UnknownLaws};

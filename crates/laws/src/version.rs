@@ -5,18 +5,19 @@ use twinlaw_history::Run;
 pub enum Laws {
     One = 1,
     Two = 2,
-    #[default]
     Three = 3,
+    #[default]
+    Four = 4,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("this build knows laws 1 to 3")]
+#[error("this build knows laws 1 to 4")]
 pub struct UnknownLaws;
 
 impl Laws {
-    pub const ALL: [Laws; 3] = [Laws::One, Laws::Two, Laws::Three];
+    pub const ALL: [Laws; 4] = [Laws::One, Laws::Two, Laws::Three, Laws::Four];
     /// What nodes read and judge by.
-    pub const NEWEST: Laws = Laws::Three;
+    pub const NEWEST: Laws = Laws::Four;
 
     pub fn number(self) -> u64 {
         self as u64
@@ -24,6 +25,11 @@ impl Laws {
 
     pub fn from_number(number: u64) -> Result<Laws, UnknownLaws> {
         Laws::ALL.into_iter().find(|laws| laws.number() == number).ok_or(UnknownLaws)
+    }
+
+    /// The schema in which the release with these laws wrote patches.
+    pub fn schema_of_patches(self) -> u64 {
+        if self >= Laws::Four { self.number() } else { 1 }
     }
 
     /// The laws that the receipt in an order's run was made under.

@@ -68,7 +68,7 @@ impl Site {
                 let value = Decimal::new(10_000 + self.random.i128(0..=100), 3);
                 let body = Body::Measure(Measure { characteristic: &characteristic, value, ..Measure::default() });
                 let at = Time::saturating_from_unix_ms(self.random.i64(0..28_800_000));
-                run.push(&Entry::Patch(Patch { at, by: Some("inspector"), source: None, body }));
+                run.push(&Entry::Patch(Patch { by: Some("inspector"), ..Patch::new(at, body) }));
             }
             let run = run.finish().unwrap();
             parents = Basis::from_iter([run.last()]);

@@ -35,7 +35,7 @@ fn shift(parts: u32) -> Vec<Run> {
             ..Measure::default()
         });
         let at = Time::saturating_from_unix_ms(patch.at_ms);
-        run.push(&Entry::Patch(Patch { at, by: Some(&patch.by), source: None, body }));
+        run.push(&Entry::Patch(Patch { by: Some(&patch.by), ..Patch::new(at, body) }));
     }
     runs.into_values().map(|run| run.finish().unwrap()).collect()
 }

@@ -7,9 +7,22 @@ from ..refusal import Refusal, require
 from . import fields
 from .cbor import Value
 from .fields import MIB, Id
-from .records import Decimal, Record, Verdict, decimal, entry_ids, name, prose, time, verdict
+from .records import (
+    Decimal,
+    Fields,
+    Record,
+    Verdict,
+    decimal,
+    entry_ids,
+    name,
+    prose,
+    stated_fields,
+    time,
+    verdict,
+)
 
 PHOTO_BYTES_MAX = 32 * MIB
+TIE_MAX = 1024
 
 
 @dataclass(frozen=True)
@@ -78,14 +91,38 @@ Content: TypeAlias = Measure | Flag | Note | Tag | Untag | Count | Correct
 
 @dataclass(frozen=True)
 class Patch:
+    """`number` is a measurement's count of further values, or a fix's number. It is 0 if absent."""
+
     at: int
     by: str | None
     content: Content
     source: str | None
+    fields: Fields | None = None
+    tie: int | None = None
+    number: int = 0
 
 
-def parse(kind: int, record: Record) -> Patch:
-    return Patch(record.take(time), record.maybe(name), _content(kind, record), record.maybe(name))
+def is_fix(correct: Correct) -> bool:
+    return correct.value is not None or correct.verdict is not None
+
+
+def parse(kind: int, record: Record, schema: int) -> Patch:
+    at, by, content = record.take(time), record.maybe(name), _content(kind, record)
+    if schema < 4:
+        return Patch(at, by, content, record.maybe(name))
+    source, stated, tie = record.maybe(name), record.maybe(stated_fields), record.maybe(_tie)
+    number = record.maybe(lambda value: fields.integer(value, 1, 2**32 - 1)) or 0
+    if not isinstance(content, Measure):
+        require(tie is None, "only a measurement has a tie")
+        has_number = isinstance(content, Correct) and is_fix(content)
+        require(number == 0 or has_number, "only a measurement or a fix has a number")
+    return Patch(at, by, content, source, stated, tie, number)
+
+
+def _tie(value: Value) -> int:
+    tie = fields.integer(value, -TIE_MAX, TIE_MAX)
+    require(tie != 0, "a measurement is tied to itself")
+    return tie
 
 
 def _content(kind: int, record: Record) -> Content:

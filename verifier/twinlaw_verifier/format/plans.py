@@ -6,7 +6,7 @@ from ..refusal import require
 from . import cbor, fields, hashes
 from .cbor import Value
 from .fields import Id
-from .records import LIST_ITEMS_MAX, Decimal, Record, decimal, name, prose
+from .records import LIST_ITEMS_MAX, Decimal, Fields, Record, decimal, name, prose, stated_fields
 
 
 @dataclass(frozen=True)
@@ -18,6 +18,8 @@ class Line:
     unit: str | None
     nominal: Decimal | None
     requirement: str | None
+    fields: Fields | None
+    demands: Fields | None
 
 
 @dataclass(frozen=True)
@@ -26,13 +28,18 @@ class Plan:
 
     id: Id
     lines: dict[str, Line]
+    demands: Fields | None
 
 
 def parse(data: bytes) -> Plan:
-    lines = fields.each(_line, cbor.decode(data))
+    listed, demands = cbor.decode(data), None
+    if (whole := fields.array(listed))[:1] == (4,):
+        _, listed, demanded = fields.array(whole, 3)
+        demands = stated_fields(demanded)
+    lines = fields.each(_line, listed)
     require(len(lines) <= LIST_ITEMS_MAX, "the plan has too many lines")
     fields.require_ascending([line.characteristic for line in lines], "the plan's lines")
-    return Plan(hashes.of_bytes("p", data), {line.characteristic: line for line in lines})
+    return Plan(hashes.of_bytes("p", data), {line.characteristic: line for line in lines}, demands)
 
 
 def _line(value: Value) -> Line:
@@ -45,6 +52,8 @@ def _line(value: Value) -> Line:
         unit=record.maybe(name),
         nominal=record.maybe(decimal),
         requirement=record.maybe(prose),
+        fields=record.maybe(stated_fields),
+        demands=record.maybe(stated_fields),
     )
     if line.lower is not None and line.upper is not None:
         require(line.lower.number <= line.upper.number, "a lower limit is above its upper one")

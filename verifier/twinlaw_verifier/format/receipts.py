@@ -104,6 +104,7 @@ class Reason(Word):
     NOT_INSTALLED = 14
     CYCLE = 15
     NO_SUCH_RECALL = 16
+    MISMATCHED_FIELD = 17
 
 
 @dataclass(frozen=True)
@@ -156,6 +157,8 @@ def parse(record: Record, submission: Submission, schema: int) -> Receipt:
     require(receipt.allow_stale is not False, "allow_stale is false rather than absent")
     if receipt.rejection is not None and receipt.rejection.reason is Reason.NO_SUCH_RECALL:
         require(schema >= 2, "schema 1 has no reason 16")
+    if receipt.rejection is not None and receipt.rejection.reason > Reason.NO_SUCH_RECALL:
+        require(schema >= 4, f"schema {schema} has no reason above 16")
     wanted = [
         _OUTCOME_OF[type(step.action)]
         for step in submission.steps

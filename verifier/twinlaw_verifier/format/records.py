@@ -77,6 +77,27 @@ class Decimal:
         return f"{sign}{whole}.{fraction:0{self.scale}}" if self.scale else f"{sign}{whole}"
 
 
+@dataclass(frozen=True, order=True)
+class Fields:
+    """Names with their texts, ascending by name. There is at least one."""
+
+    pairs: tuple[tuple[str, str], ...]
+
+
+def trimmed(text: str) -> str:
+    return text.strip(" \t\n\f\r")
+
+
+def stated_fields(value: Value) -> Fields:
+    flat = fields.array(value)
+    require(len(flat) % 2 == 0 and 1 <= len(flat) // 2 <= 32, "fields are 1 to 32 pairs")
+    names = [fields.text(each, 1, 128) for each in flat[::2]]
+    texts = [fields.text(each, 1, 4096) for each in flat[1::2]]
+    fields.require_ascending(names, "the names of fields")
+    require(all(map(trimmed, texts)), "a field's text is blank")
+    return Fields(tuple(zip(names, texts, strict=True)))
+
+
 def name(value: Value) -> str:
     return fields.text(value, 0, 1024)
 

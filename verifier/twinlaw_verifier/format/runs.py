@@ -14,7 +14,8 @@ from .receipts import Receipt
 from .records import Record
 from .submissions import Revise, Submission
 
-RUN_BYTES_MAX_BY_SCHEMA = {1: 8 * MIB, 2: 32 * MIB, 3: 32 * MIB}
+SCHEMAS = (1, 2, 3, 4)
+RUN_BYTES_MAX, ORDER_BYTES_MAX = 8 * MIB, 32 * MIB
 PARENTS_MAX = 16_384
 ENTRIES_MAX = 65_535
 MOVE_MARK_START = bytes([254] * 19)
@@ -30,12 +31,13 @@ Body: TypeAlias = Patch | Submission | Receipt | Join
 
 @dataclass(frozen=True)
 class Entry:
-    """`nonce`, `seen` and the marks are from its run's header. `index` is its place there."""
+    """`schema`, `nonce`, `seen` and the marks are from its run, and `index` is its place there."""
 
     id: Id
     height: int
     parents: Basis
     writer: Id
+    schema: int
     nonce: bytes
     seen: frozenset[Id]
     call_mark: Id | None
@@ -78,15 +80,16 @@ def parse(writer: Id, data: bytes) -> Run:
     with within("header"):
         header = reader.value()
         schema = fields.tagged(header)[0]
-        require(schema in RUN_BYTES_MAX_BY_SCHEMA, f"unknown schema {schema}")
-        require(len(data) <= RUN_BYTES_MAX_BY_SCHEMA[schema], "the run is too large")
+        require(schema in SCHEMAS, f"unknown schema {schema}")
+        require(len(data) <= ORDER_BYTES_MAX, "the run is too large")
         _, part_value, nonce_value, parents_value, seen_value = fields.array(header, 5)
         part = fields.text(part_value, 1, 1024)
         nonce = fields.blob(nonce_value, 8)
         parents = fields.basis(parents_value)
         require(len(parents) <= PARENTS_MAX, "too many parents")
         seen = frozenset(fields.ids(seen_value))
-        mark = min((id for id in seen if id[:8] == nonce and id[24:28] == bytes(4)), default=None)
+        kinds = [kind.to_bytes(4, "big") for kind in range(3 if schema >= 4 else 1)]
+        mark = min((id for id in seen if id[:8] == nonce and id[24:28] in kinds), default=None)
         moved = min(
             (id for id in seen if id.startswith(MOVE_MARK_START) and not mark), default=None
         )
@@ -102,10 +105,16 @@ def parse(writer: Id, data: bytes) -> Run:
             height = 1 + max((parent.height for parent in parents), default=0)
             require(height <= HEIGHT_MAX, "its height is past the limit")
         id = hasher.digest()
-        found.append(Entry(id, height, parents, writer, nonce, seen, mark, moved, len(found), body))
+        index = len(found)
+        found.append(
+            Entry(id, height, parents, writer, schema, nonce, seen, mark, moved, index, body)
+        )
         parents = (found[-1].position,)
     role = _role([entry.body for entry in found])
-    require(schema == 1 or isinstance(found[0].body, Submission), "only orders have later schemas")
+    if schema == 1 or not isinstance(found[0].body, Submission):
+        require(len(data) <= RUN_BYTES_MAX, "the run is too large")
+        allowed = (1, 4) if role is Role.TABLET else (1,)
+        require(schema in allowed, f"schema {schema} has no such run")
     return Run(writer, role, part, nonce, tuple(found))
 
 
@@ -121,7 +130,7 @@ def _body(value: Value, part: str, schema: int, before: Body | None) -> Body:
         case 9:
             return record.finish(Join())
         case kind:
-            return record.finish(patches.parse(kind, record))
+            return record.finish(patches.parse(kind, record, schema))
 
 
 def _role(bodies: list[Body]) -> Role:

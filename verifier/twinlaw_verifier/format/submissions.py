@@ -7,7 +7,18 @@ from ..refusal import Refusal, require
 from . import fields, hashes
 from .cbor import Value
 from .fields import Basis, Id
-from .records import LIST_ITEMS_MAX, Disposition, Record, disposition, entry_ids, name, prose, time
+from .records import (
+    LIST_ITEMS_MAX,
+    Disposition,
+    Fields,
+    Record,
+    disposition,
+    entry_ids,
+    name,
+    prose,
+    stated_fields,
+    time,
+)
 
 
 @dataclass(frozen=True)
@@ -109,6 +120,7 @@ class Step:
     action: Action
     part: str
     expect: Basis | None
+    fields: Fields | None
 
 
 @dataclass(frozen=True)
@@ -122,15 +134,17 @@ class Submission:
 
 @dataclass(frozen=True)
 class _StoredStep:
-    """`head` is the fields before `part`, with a null for each that is absent."""
+    """`head` is what comes before `part`, with a null for each absent value. `tail` follows."""
 
     head: tuple[Value, ...]
+    tail: tuple[Value, ...]
     action: Action
     part: str | None
     expect: Basis | None
+    fields: Fields | None
 
     def with_part(self, part: str) -> Value:
-        return (*self.head, part) if self.expect is None else (*self.head, part, self.expect)
+        return (*self.head, part, *self.tail)
 
 
 def parse(record: Record, lane: str, schema: int) -> Submission:
@@ -151,6 +165,7 @@ def parse(record: Record, lane: str, schema: int) -> Submission:
             action=step.action,
             part=lane if step.part is None else step.part,
             expect=step.expect,
+            fields=step.fields,
         )
         for index, step in zip(indexes, stored, strict=True)
     )
@@ -167,7 +182,10 @@ def _step(value: Value, schema: int) -> _StoredStep:
     record = Record(value)
     action = _action(record, schema)
     head = (record.values + (None,) * record.taken)[: record.taken]
-    step = _StoredStep(head, action, record.maybe(name), record.maybe(fields.basis))
+    tail = record.values[record.taken + 1 :]
+    part, expect = record.maybe(name), record.maybe(fields.basis)
+    stated = record.maybe(stated_fields) if schema >= 4 else None
+    step = _StoredStep(head, tail, action, part, expect, stated)
     moves = isinstance(action, Install | Remove)
     require(step.part is None or moves, "only an install or a remove may have a part")
     return record.finish(step)

@@ -3,10 +3,11 @@
 from collections.abc import Hashable, Iterable
 
 from ..format.fields import Id
-from ..format.patches import Correct, Flag, Note, Patch, Untag
+from ..format.patches import Correct, Flag, Note, Patch, Untag, is_fix
 from ..format.runs import Entry
 from .bags import Bags
-from .measurements import is_fix
+
+KEYED, SHARED_LOAD = 0, 1
 
 
 def _content(entry: Entry) -> Hashable:
@@ -55,9 +56,17 @@ def _place(entry: Entry, mark: Id) -> int:
     return int.from_bytes(mark[28:], "big") + entry.index
 
 
+def _call(entry: Entry, mark: Id) -> Hashable:
+    return None if mark[27] == SHARED_LOAD else entry.writer, mark[27], mark[:16]
+
+
+def _is_of_a_load(entry: Entry) -> bool:
+    return entry.call_mark is not None and entry.call_mark[27] != KEYED
+
+
 def _in_call(entry: Entry, mark: Id) -> Hashable:
     assert isinstance(entry.body, Patch)
-    return entry.writer, mark[:16], _place(entry, mark), type(entry.body.content).__name__
+    return _call(entry, mark), _place(entry, mark), type(entry.body.content).__name__
 
 
 class Calls:
@@ -72,6 +81,10 @@ class Calls:
 
     def change(self, entry: Entry, sign: int) -> None:
         life, mark, said = first_life(entry), entry.call_mark, _said(entry)
+        if said is not None and mark is not None:
+            self._in_call.change(_in_call(entry, mark), entry.id, sign)
+        if _is_of_a_load(entry):
+            return
         self._marked.change(life, (mark or entry.move_mark) is not None, sign)
         if mark is None:
             self._unmarked_starts.change(life, first_height(entry) - entry.index, sign)
@@ -79,15 +92,17 @@ class Calls:
             self._at_height.change((said, first_height(entry)), entry.id, sign)
         elif said is not None and mark is not None:
             self._at_place.change((said, _place(entry, mark)), entry.id, sign)
-            self._in_call.change(_in_call(entry, mark), entry.id, sign)
 
     def is_mixed(self, entry: Entry) -> bool:
         """Whether some runs of its life have a mark of either kind, and some have no call mark."""
         life = first_life(entry)
-        return True in self._marked[life] and len(self._unmarked_starts[life]) > 0
+        is_mixed = True in self._marked[life] and len(self._unmarked_starts[life]) > 0
+        return is_mixed and not _is_of_a_load(entry)
 
-    def copies(self, entry: Entry) -> list[Id]:
+    def copies(self, entry: Entry, laws: int) -> list[Id]:
         """With the patch itself."""
+        if laws < (4 if _is_of_a_load(entry) else 3):
+            return [entry.id]
         mark, is_mixed = entry.call_mark, self.is_mixed(entry)
         if (mark is None and not is_mixed) or (said := _said(entry)) is None:
             return [entry.id]

@@ -5,7 +5,7 @@ import re
 from collections.abc import Mapping
 from datetime import datetime, timedelta
 
-from ..format.records import Decimal, Word
+from ..format.records import Decimal, Fields, Word
 
 
 def present(fields: Mapping[str, object]) -> dict[str, object]:
@@ -39,6 +39,8 @@ def _plain(value: object) -> object:
             return value.word
         case Decimal():
             return str(value)
+        case Fields():
+            return _plain(dict(value.pairs))
         case bytes():
             return value.hex()
         case None | int() | str():

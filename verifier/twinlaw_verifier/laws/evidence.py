@@ -7,7 +7,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from ..format.fields import Id
-from ..format.patches import Correct, Flag, Measure, Patch, Tag
+from ..format.patches import Correct, Flag, Measure, Patch, Tag, is_fix
 from ..format.plans import Line
 from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
@@ -23,7 +23,6 @@ from .measurements import (
     has_limits,
     is_companion,
     is_extreme,
-    is_fix,
     repeated,
 )
 
@@ -86,13 +85,13 @@ class Evidence:
 
     def copies(self, entry: Entry) -> list[Entry]:
         """With the patch itself. Laws 1 and 2 know of no others."""
-        ids = self._cursor.calls.copies(entry) if self._laws >= 3 else [entry.id]
+        ids = self._cursor.calls.copies(entry, self._laws)
         found = [self._cursor.patches[id] for id in ids]
         own = next((fix.target for _, fix in patches_of([entry], Correct)), None)
         if own is None or len(found) == 1:
             return found
         target = self._cursor.patches.get(own)
-        targets = [own] if target is None else self._cursor.calls.copies(target)
+        targets = [own] if target is None else self._cursor.calls.copies(target, self._laws)
         return [copy for copy, fix in patches_of(found, Correct) if fix.target in targets]
 
     def ids_of_tag(self, id: Id) -> list[Id]:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from ..format.fields import Id
-from ..format.patches import Correct, Measure
+from ..format.patches import Measure
 from ..format.plans import Line, Plan
 from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
@@ -31,10 +31,6 @@ class Break:
     upper: Decimal | None
     unit: str | None
     plan: Id | None
-
-
-def is_fix(correct: Correct) -> bool:
-    return correct.value is not None or correct.verdict is not None
 
 
 def is_companion(measure: Measure) -> bool:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Hashable
+from dataclasses import replace
 
 from ..format import hashes, lanes
 from ..format.fields import Id, basis_text
@@ -87,7 +88,7 @@ def _voided(state: State, characteristic: str) -> dict[str, object]:
 
 def _revision(state: State, id: Id) -> dict[str, object]:
     name, plan = state.effects.revision(id)
-    lines = list(state.plans[plan].lines.values())
+    lines = [replace(it, fields=None, demands=None) for it in state.plans[plan].lines.values()]
     return {"id": id, "revision": name, "plan": plan, "characteristics": lines}
 
 

@@ -1,7 +1,7 @@
 """laws.md, "The trail"."""
 
 from ..format.fields import basis_text
-from ..format.patches import Patch
+from ..format.patches import Measure, Patch
 from ..format.receipts import Receipt
 from ..format.runs import Entry
 from ..format.submissions import Step, Submission, Void
@@ -25,7 +25,7 @@ def _line(part: str, entry: Entry) -> dict[str, object]:
         "seen": sorted(entry.seen) if entry.index == 0 and entry.seen else None,
     }
     if isinstance(body, Patch):
-        line.update(own_fields(body.content), at=time(body.at), by=body.by, source=body.source)
+        line.update(_patch(body), schema=entry.schema if entry.schema > 1 else None)
     elif isinstance(body, Submission):
         line.update(order=body.order, key=body.key, by=body.by, steps=list(map(_step, body.steps)))
     elif isinstance(body, Receipt):
@@ -33,11 +33,24 @@ def _line(part: str, entry: Entry) -> dict[str, object]:
     return present(line)
 
 
+def _patch(patch: Patch) -> dict[str, object]:
+    shown = own_fields(patch.content)
+    shown.update(at=time(patch.at), by=patch.by, source=patch.source, fields=patch.fields)
+    shown["further_count" if isinstance(patch.content, Measure) else "number"] = (
+        patch.number or None
+    )
+    if patch.tie is not None:
+        shown.update(tie=patch.tie, further="gauge" if patch.tie > 0 else "value")
+    return shown
+
+
 def _step(step: Step) -> dict[str, object]:
     shown = own_fields(step.action)
     shown.update(id=step.id, index=step.index, kind=kind(step.action), part=step.part)
     if isinstance(step.action, Void) and step.action.before is not None:
         shown.update(before=time(step.action.before))
+    if step.fields is not None:
+        shown.update(fields=step.fields)
     if step.expect is not None:
         shown.update(expect=basis_text(step.expect))
     return shown

@@ -187,7 +187,7 @@ impl Story {
         header.seen.push(twinlaw_laws::Moved { nonce: header.nonce, height }.mark());
         header.seen.sort_unstable();
         header.nonce = self.rng.u64(..).to_be_bytes();
-        let mut moved = twinlaw_history::RunBuilder::new(run.writer(), &header);
+        let mut moved = twinlaw_history::RunBuilder::in_schema(run.schema(), run.writer(), &header);
         run.entries().skip(lost as usize).take(self.rng.usize(1..6)).for_each(|(_, entry)| _ = moved.push(&entry));
         self.world.seal(tablet, vec![twinlaw_history::Item::Run(moved.finish().unwrap())], false);
         self.world.pass(tablet, plant);

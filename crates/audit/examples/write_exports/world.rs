@@ -135,7 +135,7 @@ impl World {
         key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce, node.generation, now));
         let seen = seen_for(&state, &drafts);
         let header = Header { part: part.into(), nonce: key.unwrap_or(node.nonce), parents: lane.heads(), seen };
-        let mut run = RunBuilder::new(node.identity.id(), &header);
+        let mut run = RunBuilder::in_schema(self.laws.schema_of_patches(), node.identity.id(), &header);
         for draft in drafts {
             self.photos.extend(draft.photo.iter().map(|(_, bytes)| bytes.clone()));
             run.push(&draft.entry(&state, now));

@@ -39,7 +39,7 @@ impl Part {
     fn record(&mut self, file: &str) -> Vec<String> {
         let (state, patches) = (self.state(), convert("file", file, &for_part("P")));
         let header = Header { part: "P".into(), nonce: [0; 8], parents: self.lane.heads(), seen: state.seen() };
-        let mut run = RunBuilder::new(WriterId([1; 32]), &header);
+        let mut run = RunBuilder::in_schema(4, WriterId([1; 32]), &header);
         let drafts = twinlaw_laws::parse_patches(patches.json_lines.as_bytes()).unwrap();
         let ids = drafts.iter().map(|draft| run.push(&draft.entry(&state, Time::default())).id.to_string()).collect();
         self.lane.add(run.finish().unwrap().into());

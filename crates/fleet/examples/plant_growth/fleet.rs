@@ -85,7 +85,7 @@ fn shift(
         for index in 0..visit.measurements {
             let taken = inspector.measure(workload.drawing(visit.part), index);
             let at = Time::saturating_from_unix_ms(taken.at_ms);
-            run.push(&Entry::Patch(Patch { at, by: Some(&inspector.name), source: None, body: taken.body() }));
+            run.push(&Entry::Patch(Patch { by: Some(&inspector.name), ..Patch::new(at, taken.body()) }));
         }
         items.push(Item::Run(run.finish()?));
     }

@@ -59,7 +59,7 @@ impl Shifts<'_> {
             let mut run = RunBuilder::new(tablet.id(), &header);
             for taken in self.measure(&mut inspector, part, if is_earlier { 1 } else { self.patches }) {
                 let at = Time::saturating_from_unix_ms(taken.at_ms);
-                run.push(&Entry::Patch(Patch { at, by: Some(&inspector.name), source: None, body: taken.body() }));
+                run.push(&Entry::Patch(Patch { by: Some(&inspector.name), ..Patch::new(at, taken.body()) }));
             }
             Ok(run.finish()?)
         };

@@ -109,7 +109,7 @@ pub fn measure(
         for index in 0..*measurements {
             let taken = inspector.measure(workload.drawing(*part), index);
             let at = Time::saturating_from_unix_ms(taken.at_ms);
-            run.push(&Entry::Patch(Patch { at, by: Some(&inspector.name), source: None, body: taken.body() }));
+            run.push(&Entry::Patch(Patch { by: Some(&inspector.name), ..Patch::new(at, taken.body()) }));
         }
         runs.push(run.finish()?);
     }

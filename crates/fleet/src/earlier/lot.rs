@@ -60,7 +60,7 @@ impl Lane<'_> {
     /// Judges an order by the ordered law, as a plant would have.
     fn order(&mut self, plant: WriterId, key: String, at_ms: i64, actions: Vec<Action>) -> Result<Run> {
         let plan = matches!(actions[0], Action::Revise { .. }).then(|| self.plan.clone());
-        let steps = actions.into_iter().map(|action| (self.part.clone(), Step { action, part: None, expect: None }));
+        let steps = actions.into_iter().map(|action| (self.part.clone(), Step::new(action)));
         let order = Order::new(key, "quality-4".into(), steps.collect(), plan);
         let stamp = Stamp { at: Time::saturating_from_unix_ms(at_ms), token: "owner", root: None };
         let write = judge(&order, &stamp, self)?.writes.pop().context("an order writes to its lane")?;
@@ -128,7 +128,7 @@ impl Earlier<'_> {
         let by = inspector.name.clone();
         let mut push = |at_ms, body| {
             let at = Time::saturating_from_unix_ms(at_ms);
-            run.push(&Entry::Patch(Patch { at, by: Some(&by), source: None, body })).id
+            run.push(&Entry::Patch(Patch { by: Some(&by), ..Patch::new(at, body) })).id
         };
         let patches = self.workload.shape.earlier_patches;
         for index in 0..(patches - 1).max(1) {

@@ -55,6 +55,12 @@ impl<'a> Writer<'a> {
         self
     }
 
+    /// Appends a value that is CBOR already.
+    pub(crate) fn encoded(&mut self, value: &[u8]) -> &mut Self {
+        self.0.extend_from_slice(value);
+        self
+    }
+
     #[inline]
     fn head(&mut self, major: u8, value: u64) -> &mut Self {
         let (extra, len) = match value {

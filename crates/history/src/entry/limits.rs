@@ -16,3 +16,9 @@ pub const MAX_CHARACTERISTICS: usize = 100_000;
 pub const MAX_BLOCKERS: usize = 8;
 /// The size of a counter's delta, either way: the greatest integer that every JSON reader holds exactly.
 pub const MAX_DELTA: i64 = (1 << 53) - 1;
+/// The fields of one patch, step or line, and the demands of one plan or line.
+pub const MAX_FIELDS: usize = 32;
+pub const MAX_FIELD_NAME_BYTES: usize = 128;
+pub const MAX_FIELD_TEXT_BYTES: usize = 4096;
+/// The distance from a further value to its result, either way.
+pub const MAX_TIE: u16 = 1024;

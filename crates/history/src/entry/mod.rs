@@ -4,6 +4,7 @@
 //! Encoding checks nothing, so whoever builds an entry from users' input keeps to [`limits`] first.
 
 mod decimal;
+mod fields;
 pub mod limits;
 mod order;
 mod patch;
@@ -16,9 +17,11 @@ mod sketch;
 mod skim;
 #[cfg(test)]
 mod tests;
+mod tie;
 mod words;
 
 pub use decimal::{BadDecimal, Decimal};
+pub use fields::{BadFields, Fields, FieldsRef};
 pub use order::{Action, RecallEnd, Share, Step, Submission, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};
 pub use plan::{BadPlan, Characteristic, Plan};
@@ -26,10 +29,11 @@ pub use receipt::{Blocker, Named, Outcome, Receipt, Rejection};
 pub use scan::{Law, Summary, scan};
 pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
+pub use tie::Tie;
 pub use words::{Disposition, Reason, Verdict};
 
 use crate::cbor::{Malformed, Reader, Writer};
-use record::Fields;
+use record::Record;
 
 /// Kinds below this are patches.
 pub(crate) const SUBMISSION: u64 = 7;
@@ -38,6 +42,7 @@ const JOIN: u64 = 9;
 
 /// One entry of a lane. Its part, writer and parents are in its run's header.
 #[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "nearly every entry is a patch, which must not allocate")]
 pub enum Entry<'a> {
     Patch(Patch<'a>),
     Submission(Box<Submission>),
@@ -49,7 +54,7 @@ pub enum Entry<'a> {
 impl<'a> Entry<'a> {
     #[inline]
     pub fn decode(r: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let mut fields = Fields::open(r)?;
+        let mut fields = Record::open(r)?;
         let entry = match fields.required(Reader::uint)? {
             SUBMISSION => Entry::Submission(Box::new(Submission::read(&mut fields)?)),
             RECEIPT => Entry::Receipt(Box::new(Receipt::read(&mut fields)?)),

@@ -1,6 +1,6 @@
 use super::limits::{MAX_IDS, MAX_STEPS};
-use super::record::{self, Field, Fields, Maybe, maybe, owned_name, owned_text, set};
-use super::{Disposition, Time};
+use super::record::{self, Field, Maybe, Record, maybe, owned_name, owned_text, set};
+use super::{Disposition, Fields, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Basis, Domain, EffectId, EntryId, Hash, KeyId, OrderId, PlanId, WriterId};
 use sha2::Digest;
@@ -30,6 +30,7 @@ pub struct Step {
     /// `None` is the part of the lane that holds the step.
     pub part: Option<String>,
     pub expect: Option<Basis>,
+    pub fields: Fields,
 }
 
 /// What a step asks for. `hold` and `finding` are as typed: an id in hexadecimal, or a `ref`.
@@ -155,7 +156,7 @@ impl Submission {
     }
 
     #[inline(never)]
-    pub(super) fn read(f: &mut Fields<'_, '_>) -> Result<Self, Malformed> {
+    pub(super) fn read(f: &mut Record<'_, '_>) -> Result<Self, Malformed> {
         let (key, by) = (f.required(owned_name)?, f.required(owned_name)?);
         let steps = f.required(|r| match r.clone().array()? {
             1..=MAX_STEPS => Vec::<Step>::decode(r),
@@ -237,6 +238,16 @@ impl Action {
 }
 
 impl Step {
+    /// About the part of the lane that holds it, with no `expect` and no fields.
+    pub fn new(action: Action) -> Step {
+        Step { action, part: None, expect: None, fields: Fields::default() }
+    }
+
+    /// The first schema that has all that it says.
+    pub fn schema(&self) -> u64 {
+        if self.fields.is_empty() { self.action.schema() } else { 4 }
+    }
+
     /// The step's part, given the part of the lane that holds it.
     pub fn part_in<'a>(&'a self, lane: &'a str) -> &'a str {
         self.part.as_deref().unwrap_or(lane)
@@ -244,7 +255,12 @@ impl Step {
 
     fn write(&self, part: Option<&str>, w: &mut Writer<'_>) {
         let mut write = |fields: &[&dyn Field]| {
-            record::write_between(w, &[&self.action.number()], fields, &[&maybe(&part), &maybe(&self.expect)]);
+            record::write_between(
+                w,
+                &[&self.action.number()],
+                fields,
+                &[&maybe(&part), &maybe(&self.expect), &self.fields],
+            );
         };
         match &self.action {
             Action::Revise { revision, plan } => write(&[revision, plan]),
@@ -271,7 +287,7 @@ impl Codec for Step {
     }
 
     fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let mut f = Fields::open(r)?;
+        let mut f = Record::open(r)?;
         let action = match f.required(Reader::uint)? {
             0 => Action::Revise { revision: f.required(owned_name)?, plan: f.required(PlanId::decode)? },
             1 => Action::Hold { reference: f.required(owned_name)?, text: f.required(owned_text)? },
@@ -316,7 +332,8 @@ impl Codec for Step {
             },
             _ => return Err(f.expected("a known kind of step")),
         };
-        let step = Step { action, part: f.optional(owned_name)?, expect: f.optional(Basis::decode)? };
+        let (part, expect) = (f.optional(owned_name)?, f.optional(Basis::decode)?);
+        let step = Step { action, part, expect, fields: f.optional(Fields::read_owned)?.unwrap_or_default() };
         f.check(step.part.is_none() || step.action.assembly().is_some(), "another part only in an install or remove")?;
         f.close()?;
         Ok(step)

@@ -1,6 +1,6 @@
 use super::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES};
-use super::record::{self, Field, Fields, maybe, name, set, text};
-use super::{Decimal, Verdict};
+use super::record::{self, Field, Record, maybe, name, positive, set, text, unless_zero};
+use super::{Decimal, FieldsRef, Tie, Verdict};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{EntryId, PhotoId};
 
@@ -45,6 +45,7 @@ pub struct Patch<'a> {
     pub at: Time,
     pub by: Option<&'a str>,
     pub source: Option<&'a str>,
+    pub fields: FieldsRef<'a>,
     pub body: Body<'a>,
 }
 
@@ -82,6 +83,10 @@ pub struct Measure<'a> {
     pub sample: Option<&'a str>,
     pub lower: Option<Decimal>,
     pub upper: Option<Decimal>,
+    /// Present if it is a further value of another measurement.
+    pub tie: Option<Tie>,
+    /// How many measurements are tied to it.
+    pub further_count: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Default)]
@@ -101,6 +106,8 @@ pub struct Correction<'a> {
     pub text: &'a str,
     pub value: Option<Decimal>,
     pub verdict: Option<Verdict>,
+    /// Of a fix: one more than the greatest that its tablet saw for the target. It is 0 before schema 4.
+    pub number: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -125,6 +132,15 @@ impl<'a> Body<'a> {
         }
     }
 
+    /// What follows the patch's fields: a measurement's tie and count, or a fix's number.
+    fn additions(&self) -> (Option<Tie>, u32) {
+        match self {
+            Body::Measure(measure) => (measure.tie, measure.further_count),
+            Body::Correct(correction) => (None, correction.number),
+            _ => (None, 0),
+        }
+    }
+
     fn number(&self) -> u64 {
         match self {
             Body::Measure(_) => 0,
@@ -139,15 +155,22 @@ impl<'a> Body<'a> {
 }
 
 impl<'a> Patch<'a> {
+    /// With no author, source or fields.
+    pub fn new(at: Time, body: Body<'a>) -> Self {
+        Patch { at, by: None, source: None, fields: FieldsRef::default(), body }
+    }
+
+    /// The first schema that has all that it says.
+    pub fn schema(&self) -> u64 {
+        if self.fields.is_empty() && self.body.additions() == (None, 0) { 1 } else { 4 }
+    }
+
     /// Writes the patch as an entry.
     pub fn encode(&self, w: &mut Writer<'_>) {
+        let (tie, number) = self.body.additions();
+        let last: [&dyn Field; 4] = [&maybe(&self.source), &self.fields, &maybe(&tie), &unless_zero(&number)];
         let mut write = |fields: &[&dyn Field]| {
-            record::write_between(
-                w,
-                &[&self.body.number(), &self.at, &maybe(&self.by)],
-                fields,
-                &[&maybe(&self.source)],
-            );
+            record::write_between(w, &[&self.body.number(), &self.at, &maybe(&self.by)], fields, &last);
         };
         match &self.body {
             Body::Measure(m) => write(&[
@@ -177,17 +200,42 @@ impl<'a> Patch<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn read(kind: u64, f: &mut Fields<'_, 'a>) -> Result<Self, Malformed> {
+    pub(super) fn read(kind: u64, f: &mut Record<'_, 'a>) -> Result<Self, Malformed> {
         f.check(kind < super::SUBMISSION, "a known kind of entry")?;
         let (at, by) = (f.required(Time::decode)?, f.optional(name)?);
         let body = if kind == 0 { Body::Measure(Measure::read(f)?) } else { Body::read_other(kind, f)? };
-        Ok(Patch { at, by, body, source: f.optional(name)? })
+        let mut patch = Patch { at, by, body, source: f.optional(name)?, fields: FieldsRef::default() };
+        if !f.is_done() {
+            patch.read_additions(f)?;
+        }
+        Ok(patch)
+    }
+
+    #[inline(never)]
+    fn read_additions(&mut self, f: &mut Record<'_, 'a>) -> Result<(), Malformed> {
+        self.fields = f.optional(FieldsRef::read)?.unwrap_or_default();
+        let (tie, number) = (f.optional(Tie::decode)?, f.optional(positive)?.unwrap_or(0));
+        match &mut self.body {
+            Body::Measure(measure) => (measure.tie, measure.further_count) = (tie, number),
+            Body::Correct(correction) if !correction.is_withdrawal() => correction.number = number,
+            _ => {}
+        }
+        f.check(
+            self.body.additions() == (tie, number),
+            "a tie only in a measurement, and a number only there or in a fix",
+        )
+    }
+}
+
+impl Correction<'_> {
+    pub fn is_withdrawal(&self) -> bool {
+        self.value.is_none() && self.verdict.is_none()
     }
 }
 
 impl<'a> Measure<'a> {
     #[inline(always)]
-    fn read(f: &mut Fields<'_, 'a>) -> Result<Self, Malformed> {
+    fn read(f: &mut Record<'_, 'a>) -> Result<Self, Malformed> {
         let measure = Measure {
             characteristic: f.required(name)?,
             value: f.optional(Decimal::decode)?,
@@ -197,6 +245,8 @@ impl<'a> Measure<'a> {
             sample: f.optional(name)?,
             lower: f.optional(Decimal::decode)?,
             upper: f.optional(Decimal::decode)?,
+            tie: None,
+            further_count: 0,
         };
         f.check(measure.value.is_some() || measure.verdict.is_some(), "a measurement with a value or a verdict")?;
         Ok(measure)
@@ -206,7 +256,7 @@ impl<'a> Measure<'a> {
 impl<'a> Body<'a> {
     /// Kept out of line, so that the loop over measurements stays small.
     #[inline(never)]
-    fn read_other(kind: u64, f: &mut Fields<'_, 'a>) -> Result<Self, Malformed> {
+    fn read_other(kind: u64, f: &mut Record<'_, 'a>) -> Result<Self, Malformed> {
         Ok(match kind {
             1 => Body::Flag(Flag {
                 code: f.required(name)?,
@@ -229,6 +279,7 @@ impl<'a> Body<'a> {
                 text: f.required(text)?,
                 value: f.optional(Decimal::decode)?,
                 verdict: f.optional(Verdict::decode)?,
+                number: 0,
             }),
         })
     }

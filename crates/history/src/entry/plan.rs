@@ -1,23 +1,28 @@
-use super::Decimal;
 use super::limits::MAX_CHARACTERISTICS;
-use super::record::{self, Fields, maybe, owned_name, owned_text};
+use super::record::{self, Field, Record, maybe, owned_name, owned_text};
+use super::{Decimal, Fields};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Domain, PlanId};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use std::hash::BuildHasher;
 
+/// Starts a plan that has demands of its own. Any other is the bare list of its lines.
+const WITH_DEMANDS: u64 = 4;
+
 /// An inspection plan. Its characteristics are sorted by name, so the order they were typed in does not change its id.
 #[derive(Debug, Clone, Default)]
 pub struct Plan {
     lines: Vec<Characteristic>,
+    /// What the fields of a value must be, if it states them.
+    demands: Fields,
     /// Indexes into `lines`. Each measurement is looked up.
     by_name: HashTable<u32>,
 }
 
 impl PartialEq for Plan {
     fn eq(&self, other: &Plan) -> bool {
-        self.lines == other.lines
+        self.lines == other.lines && self.demands == other.demands
     }
 }
 
@@ -29,7 +34,7 @@ fn name_hash(name: &[u8]) -> u64 {
 }
 
 /// One line of a plan. Its limits are absolute and inclusive.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Characteristic {
     pub name: String,
     pub required: bool,
@@ -38,6 +43,9 @@ pub struct Characteristic {
     pub unit: Option<String>,
     pub nominal: Option<Decimal>,
     pub requirement: Option<String>,
+    pub fields: Fields,
+    /// They take the place of the plan's demands of the same names.
+    pub demands: Fields,
 }
 
 /// Why characteristics do not make a plan.
@@ -68,7 +76,16 @@ impl Plan {
         let hash = |index: &u32| name_hash(characteristics[*index as usize].name.as_bytes());
         let mut by_name = HashTable::with_capacity(characteristics.len());
         (0..characteristics.len() as u32).for_each(|index| _ = by_name.insert_unique(hash(&index), index, hash));
-        Ok(Plan { lines: characteristics, by_name })
+        Ok(Plan { lines: characteristics, demands: Fields::default(), by_name })
+    }
+
+    pub fn demanding(self, demands: Fields) -> Plan {
+        Plan { demands, ..self }
+    }
+
+    /// Those that hold for every characteristic.
+    pub fn demands(&self) -> &Fields {
+        &self.demands
     }
 
     pub fn characteristics(&self) -> &[Characteristic] {
@@ -94,10 +111,25 @@ impl Plan {
 
 impl Codec for Plan {
     fn encode(&self, w: &mut Writer<'_>) {
-        w.put(&self.lines);
+        if self.demands.is_absent() {
+            w.put(&self.lines);
+        } else {
+            record::write(w, &[&WITH_DEMANDS, &self.lines, &self.demands]);
+        }
     }
 
     fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let mut rest = r.clone();
+        if rest.array_of(3).and_then(|()| rest.uint()) != Ok(WITH_DEMANDS) {
+            return Plan::read_lines(r);
+        }
+        *r = rest;
+        Ok(Plan::read_lines(r)?.demanding(Fields::read_owned(r)?))
+    }
+}
+
+impl Plan {
+    fn read_lines(r: &mut Reader<'_>) -> Result<Self, Malformed> {
         if r.clone().array()? > MAX_CHARACTERISTICS {
             return Err(r.expected("a plan of at most 100,000 characteristics"));
         }
@@ -111,15 +143,25 @@ impl Codec for Plan {
 
 impl Codec for Characteristic {
     fn encode(&self, w: &mut Writer<'_>) {
-        let Characteristic { name, required, lower, upper, unit, nominal, requirement } = self;
+        let Characteristic { name, required, lower, upper, unit, nominal, requirement, fields, demands } = self;
         record::write(
             w,
-            &[name, required, &maybe(lower), &maybe(upper), &maybe(unit), &maybe(nominal), &maybe(requirement)],
+            &[
+                name,
+                required,
+                &maybe(lower),
+                &maybe(upper),
+                &maybe(unit),
+                &maybe(nominal),
+                &maybe(requirement),
+                fields,
+                demands,
+            ],
         );
     }
 
     fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let mut f = Fields::open(r)?;
+        let mut f = Record::open(r)?;
         let characteristic = Characteristic {
             name: f.required(owned_name)?,
             required: f.required(Reader::bool)?,
@@ -128,6 +170,8 @@ impl Codec for Characteristic {
             unit: f.optional(owned_name)?,
             nominal: f.optional(Decimal::decode)?,
             requirement: f.optional(owned_text)?,
+            fields: f.optional(Fields::read_owned)?.unwrap_or_default(),
+            demands: f.optional(Fields::read_owned)?.unwrap_or_default(),
         };
         f.close()?;
         Ok(characteristic)

@@ -1,5 +1,5 @@
 use super::limits::{MAX_BLOCKERS, MAX_STEPS};
-use super::record::{self, Fields, ascends, maybe, owned_name, set, unless_empty};
+use super::record::{self, Record, ascends, maybe, owned_name, set, unless_empty};
 use super::{Action, Reason, Submission, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Basis, EffectId, EntryId, SealNumber, cbor_enum};
@@ -149,8 +149,11 @@ impl Receipt {
 
     /// The first schema that has all that it says.
     pub(super) fn schema(&self) -> u64 {
-        let has_new_reason = self.rejection.as_ref().is_some_and(|it| it.reason > Reason::Cycle);
-        if self.allow_stale || has_new_reason { 2 } else { 1 }
+        match self.rejection.as_ref().map(|it| it.reason) {
+            Some(reason) if reason > Reason::NoSuchRecall => 4,
+            reason if reason > Some(Reason::Cycle) || self.allow_stale => 2,
+            _ => 1,
+        }
     }
 
     /// Writes the receipt as an entry.
@@ -173,7 +176,7 @@ impl Receipt {
     }
 
     #[inline(never)]
-    pub(super) fn read(f: &mut Fields<'_, '_>) -> Result<Self, Malformed> {
+    pub(super) fn read(f: &mut Record<'_, '_>) -> Result<Self, Malformed> {
         let (at, token) = (f.required(Time::decode)?, f.required(owned_name)?);
         let outcomes = f.required(|r| match r.clone().array()? {
             0..=MAX_STEPS => Vec::decode(r),

@@ -69,16 +69,16 @@ pub(super) fn write_between(w: &mut Writer<'_>, first: &[&dyn Field], middle: &[
 }
 
 /// Reads the fields of one record in order.
-pub(super) struct Fields<'r, 'a> {
+pub(super) struct Record<'r, 'a> {
     r: &'r mut Reader<'a>,
     left: usize,
 }
 
-impl<'r, 'a> Fields<'r, 'a> {
+impl<'r, 'a> Record<'r, 'a> {
     #[inline(always)]
     pub fn open(r: &'r mut Reader<'a>) -> Result<Self, Malformed> {
         let left = r.array()?;
-        Ok(Fields { r, left })
+        Ok(Record { r, left })
     }
 
     #[inline(always)]
@@ -111,6 +111,11 @@ impl<'r, 'a> Fields<'r, 'a> {
 
     pub fn expected(&self, what: &'static str) -> Malformed {
         self.r.expected(what)
+    }
+
+    #[inline(always)]
+    pub fn is_done(&self) -> bool {
+        self.left == 0
     }
 
     #[inline(always)]
@@ -149,4 +154,13 @@ pub(super) fn set<T: Codec + Ord>(r: &mut Reader<'_>, max_len: usize) -> Result<
 
 pub(super) fn ascends<T: Ord>(values: &[T]) -> bool {
     values.is_sorted_by(|a, b| a < b)
+}
+
+/// A number that is absent when it is 0.
+pub(super) fn unless_zero(number: &u32) -> Maybe<'_, u32> {
+    Maybe(Some(number).filter(|number| **number > 0))
+}
+
+pub(super) fn positive(r: &mut Reader<'_>) -> Result<u32, Malformed> {
+    Some(u32::decode(r)?).filter(|number| *number > 0).ok_or_else(|| r.expected("a number above 0"))
 }

@@ -1,4 +1,4 @@
-use super::record::Fields;
+use super::record::Record;
 use super::shape::Shapes;
 use super::{Action, Entry, Submission, key_id, skim};
 use crate::cbor::{Malformed, Reader};
@@ -62,8 +62,8 @@ pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed>
         is_turning: false,
     };
     let mut r = Reader::new(entries);
-    if Fields::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
-        scan_patches(entries, &mut summary)?;
+    if Record::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
+        scan_patches(schema, entries, &mut summary)?;
         return Ok(summary);
     }
     match Entry::decode(&mut r)? {
@@ -75,15 +75,16 @@ pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed>
     Ok(summary)
 }
 
-fn scan_patches(entries: &[u8], summary: &mut Summary) -> Result<(), Malformed> {
+fn scan_patches(schema: u64, entries: &[u8], summary: &mut Summary) -> Result<(), Malformed> {
     let (mut rest, mut count, mut shapes) = (entries, 0_u32, Shapes::default());
+    let mut fields = &[][..];
     while !rest.is_empty() {
         rest = match skim::measurement(rest) {
             Some(after) => {
                 shapes.learn(&rest[..rest.len() - after.len()], after.len());
                 after
             }
-            None => scan_patch(rest, summary)
+            None => scan_patch(schema, rest, &mut fields, summary)
                 .map_err(|error| Malformed { offset: entries.len() - rest.len() + error.offset, ..error })?,
         };
         count = count.saturating_add(1).saturating_add(shapes.pass(&mut rest));
@@ -92,11 +93,24 @@ fn scan_patches(entries: &[u8], summary: &mut Summary) -> Result<(), Malformed> 
     Ok(())
 }
 
-/// Returns the bytes after the patch.
+/// Returns the bytes after the patch. `fields` are the last that were found well formed.
 #[inline(never)]
-fn scan_patch<'a>(bytes: &'a [u8], summary: &mut Summary) -> Result<&'a [u8], Malformed> {
+fn scan_patch<'a>(
+    schema: u64,
+    bytes: &'a [u8],
+    fields: &mut &'a [u8],
+    summary: &mut Summary,
+) -> Result<&'a [u8], Malformed> {
+    if schema >= 4
+        && let Some(after) = skim::longer_measurement(bytes, fields)
+    {
+        return Ok(after);
+    }
     let mut r = Reader::new(bytes);
     let Entry::Patch(patch) = Entry::decode(&mut r)? else { return Err(r.expected("a known kind of patch")) };
+    if patch.schema() > schema {
+        return Err(r.expected("only the fields of the run's schema"));
+    }
     summary.photos.extend(patch.body.attachment().map(|attachment| (attachment.photo, attachment.length_bytes)));
     Ok(r.rest())
 }
@@ -111,7 +125,7 @@ fn scan_order(
         Entry::Receipt(receipt) if receipt.answers(submission) => receipt,
         _ => return Err(r.expected("a receipt that answers the submission")),
     };
-    if receipt.schema() > schema || submission.steps.iter().any(|step| step.action.schema() > schema) {
+    if receipt.schema() > schema || submission.steps.iter().any(|step| step.schema() > schema) {
         return Err(r.expected("only the steps, fields and reasons of the run's schema"));
     }
     for step in &submission.steps {

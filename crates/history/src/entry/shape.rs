@@ -126,7 +126,7 @@ mod tests {
             let body =
                 Body::Measure(Measure { characteristic: "C1", value, gauge, unit, lower, verdict, ..<_>::default() });
             let at = Time::from_unix_ms(rng.choice(times).unwrap()).unwrap();
-            let one = Entry::Patch(Patch { at, by, source, body }).to_cbor();
+            let one = Entry::Patch(Patch { by, source, ..Patch::new(at, body) }).to_cbor();
             let Some(shape) = skim::measurement(&one).and_then(|_| Shape::of(&one)) else { continue };
             let original = std::array::from_fn(|at| one.get(at).copied().unwrap_or(0));
             let check = |bytes: [u8; SHAPE_BYTES]| {

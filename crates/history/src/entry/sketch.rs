@@ -1,6 +1,6 @@
 //! Reads a measurement that was checked when its run was parsed, in a quarter of the time that decoding it takes.
 
-use super::{Decimal, Time};
+use super::{Decimal, FieldsRef, Time};
 use crate::cbor::{Codec, Malformed, Reader};
 
 /// The fields of a measurement that a plan or a search looks at. Text is left as its bytes.
@@ -16,13 +16,16 @@ pub struct Sketch<'a> {
     /// It has a verdict or a limit of its own.
     pub judges_itself: bool,
     pub sample: Option<&'a [u8]>,
+    pub fields: FieldsRef<'a>,
+    /// It is a further value, or has some.
+    pub is_tied: bool,
 }
 
 impl<'a> Sketch<'a> {
     /// Passes over the next entry, which must be well formed, if it is a measurement.
     #[inline(always)]
     pub fn take(r: &mut Reader<'a>) -> Option<Sketch<'a>> {
-        let [0x85..=0x8c, 0x00, ..] = r.rest() else { return None };
+        let [0x85..=0x8f, 0x00, ..] = r.rest() else { return None };
         Some(Sketch::read(r).expect("a run's entries were checked when it was parsed"))
     }
 
@@ -37,15 +40,31 @@ impl<'a> Sketch<'a> {
         let (characteristic, value) = (r.text_bytes()?, decimal(r, true)?);
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
         let (mut fails_itself, mut judges_itself, mut sample) = (false, false, None);
+        let mut stated = FieldsRef::default();
         if fields > 7 {
             let verdict = Option::<super::Verdict>::decode(r)?;
             sample = text(r, fields > 8)?;
             let limits = (decimal(r, fields > 9)?, decimal(r, fields > 10)?);
             let _source = text(r, fields > 11)?;
+            if fields > 12 {
+                stated = if r.null() { stated } else { FieldsRef::read_again(r)? };
+                (13..fields).try_for_each(|_| r.skip())?;
+            }
             judges_itself = verdict.is_some() || limits != (None, None);
             fails_itself = verdict == Some(super::Verdict::Fail) || value.is_some_and(|value| value.is_outside(limits));
         }
-        Ok(Sketch { at_ms, characteristic, value, gauge, unit, fails_itself, judges_itself, sample })
+        Ok(Sketch {
+            at_ms,
+            characteristic,
+            value,
+            gauge,
+            unit,
+            fails_itself,
+            judges_itself,
+            sample,
+            fields: stated,
+            is_tied: fields > 13,
+        })
     }
 }
 
@@ -62,11 +81,11 @@ fn decimal(r: &mut Reader<'_>, is_there: bool) -> Result<Option<Decimal>, Malfor
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::entry::{Body, Entry, Measure, Patch, Time, Verdict};
+    use crate::entry::{Body, Entry, Fields, Measure, Patch, Tie, Time, Verdict};
 
     #[test]
     fn it_agrees_with_the_decoder_whichever_fields_are_there() {
-        for (present, integer) in (0..1 << 10).flat_map(|present| [0, 5, i128::from(u64::MAX)].map(|n| (present, n))) {
+        for (present, integer) in (0..1 << 13).flat_map(|present| [0, 5, i128::from(u64::MAX)].map(|n| (present, n))) {
             let has = |bit: u32| present >> bit & 1 == 1;
             let text = |bit, text| has(bit).then_some(text);
             let number = |bit, integer| Decimal::new(integer, 1).filter(|_| has(bit));
@@ -80,12 +99,19 @@ mod tests {
                 sample: text(4, "2"),
                 lower: number(5, 1),
                 upper: number(6, 9),
+                tie: has(11).then_some(Tie::Value { back: 300 }),
+                further_count: has(12).into(),
             };
+            let fields = Fields::new(has(10).then_some(("lot", "7"))).unwrap();
+            let fields = fields.borrowed();
             let (by, source, body) = (text(7, "ana"), text(8, "row 4"), Body::Measure(measure));
-            let bytes = Entry::Patch(Patch { at: Time::saturating_from_unix_ms(-1), by, source, body }).to_cbor();
+            let bytes =
+                Entry::Patch(Patch { at: Time::saturating_from_unix_ms(-1), by, source, fields, body }).to_cbor();
             let is_outside = has(0) && (has(5) && integer < 1 || has(6) && integer > 9);
             let expected = Sketch {
                 at_ms: -1,
+                fields,
+                is_tied: has(11) || has(12),
                 judges_itself: measure.verdict.is_some() || has(5) || has(6),
                 sample: measure.sample.map(str::as_bytes),
                 characteristic: "Ø17".as_bytes(),

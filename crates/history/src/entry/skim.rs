@@ -3,7 +3,8 @@
 //! It refuses nothing: whatever it does not recognise goes to the decoder. So its one duty is never to recognise bytes
 //! that the decoder would refuse, which a test checks by changing every byte of several measurements to every value.
 
-use super::Time;
+use super::{FieldsRef, Time};
+use crate::cbor::Reader;
 
 const NULL: u8 = 0xf6;
 
@@ -12,14 +13,41 @@ const NULL: u8 = 0xf6;
 #[inline(always)]
 pub(super) fn measurement(bytes: &[u8]) -> Option<&[u8]> {
     let [head @ 0x85..=0x8c, 0x00, 0x1b, rest @ ..] = bytes else { return None };
+    through_source(head - 0x85, rest)
+}
+
+/// The same for one of schema 4 that has fields, or a tie or count of under 24. A file's rows mostly repeat their fields, so
+/// it is given the bytes of the last that it checked.
+#[inline(always)]
+pub(super) fn longer_measurement<'a>(bytes: &'a [u8], fields: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let [head @ 0x8d..=0x8f, 0x00, 0x1b, rest @ ..] = bytes else { return None };
+    let rest = match through_source(head - 0x85, rest)? {
+        [NULL, rest @ ..] if *head > 0x8d => rest,
+        rest if !fields.is_empty() && rest.starts_with(fields) => &rest[fields.len()..],
+        rest => {
+            let len = FieldsRef::read(&mut Reader::new(rest)).ok()?.as_bytes().len();
+            *fields = &rest[..len];
+            &rest[len..]
+        }
+    };
+    match (head, rest) {
+        (0x8d, rest)
+        | (0x8e, [0x01..0x18 | 0x20..0x38, rest @ ..])
+        | (0x8f, [NULL | 0x01..0x18 | 0x20..0x38, 0x01..0x18, rest @ ..]) => Some(rest),
+        _ => None,
+    }
+}
+
+/// From the time on, in a record that has `optional` places after its value.
+#[inline(always)]
+fn through_source(optional: u8, rest: &[u8]) -> Option<&[u8]> {
     let (ms, rest) = rest.split_first_chunk()?;
     let ms = i64::from_be_bytes(*ms);
     Time::from_unix_ms(ms).filter(|_| ms >= 1 << 32)?;
     let rest = if let [NULL, rest @ ..] = rest { rest } else { name(rest)? };
     let mut rest = decimal(name(rest)?)?;
-    // The gauge, unit, verdict, sample, lower limit, upper limit and source, of which the last here is not null.
-    let optional = head - 0x85;
-    for field in 0..optional {
+    // The gauge, unit, verdict, sample, lower limit, upper limit and source. The record's last is not null.
+    for field in 0..optional.min(7) {
         rest = match (field, rest) {
             (_, [NULL, rest @ ..]) if field + 1 < optional => rest,
             (2, [0x00 | 0x01, rest @ ..]) => rest,

@@ -7,7 +7,7 @@ fn decimal(text: &str) -> Decimal {
 }
 
 fn patch(body: Body<'static>) -> Entry<'static> {
-    Entry::Patch(Patch { at: Time::from_unix_ms(1_800_000_000_000).unwrap(), by: Some("ana"), source: None, body })
+    Entry::Patch(Patch { by: Some("ana"), ..Patch::new(Time::from_unix_ms(1_800_000_000_000).unwrap(), body) })
 }
 
 fn measure() -> Measure<'static> {
@@ -16,7 +16,7 @@ fn measure() -> Measure<'static> {
 
 fn order(steps: Vec<(Action, Outcome)>) -> (Submission, Receipt) {
     let (actions, outcomes): (Vec<_>, Vec<_>) = steps.into_iter().unzip();
-    let steps = actions.into_iter().map(|action| Step { action, part: None, expect: None }).collect();
+    let steps = actions.into_iter().map(Step::new).collect();
     let at = Time::from_unix_ms(1_800_000_000_000).unwrap();
     (
         Submission { key: "co-7731".into(), by: "quality-4".into(), steps, share: None },
@@ -58,7 +58,13 @@ fn runs() -> Vec<Vec<Entry<'static>>> {
         Body::Tag { tag: "t" },
         Body::Untag { tag: "t", adds: vec![EntryId([1; 32]), EntryId([2; 32])] },
         Body::Count { counter: "cycles", delta: -300 },
-        Body::Correct(Correction { target: EntryId([3; 32]), text: "typo", value: None, verdict: Some(Verdict::Pass) }),
+        Body::Correct(Correction {
+            target: EntryId([3; 32]),
+            text: "typo",
+            value: None,
+            verdict: Some(Verdict::Pass),
+            number: 0,
+        }),
     ];
     let ids = || vec![EffectId([4; 32]), EffectId([5; 32])];
     let every_step = order(vec![
@@ -88,13 +94,37 @@ fn runs() -> Vec<Vec<Entry<'static>>> {
     rejected.named = vec![Named { part: "P".into(), basis, written: true }];
     let blocked_by = vec![Blocker::Id([1; 32]), Blocker::Name("P".into())];
     rejected.rejection = Some(Rejection { step: 4, reason: Reason::Scrapped, count: 2, blocked_by });
+    let mut with_fields = hold().0;
+    with_fields.steps[0].fields = fields();
     vec![
         patches.map(patch).into(),
         entries(hold()),
         entries(every_step),
         entries((shared, rejected)),
         vec![Entry::Join],
+        of_schema_4(),
+        entries((with_fields, hold().1)),
     ]
+}
+
+fn fields() -> Fields {
+    Fields::new([("lot", "L-7"), ("heat", "é"), ("blank", " ")]).unwrap()
+}
+
+/// Each has something that schema 1 lacks.
+fn of_schema_4() -> Vec<Entry<'static>> {
+    let (at, fields) = (Time::from_unix_ms(1 << 32).unwrap(), Box::leak(Box::new(fields())).borrowed());
+    let tied = |tie, further_count| Body::Measure(Measure { tie, further_count, ..measure() });
+    let fix = Correction { target: EntryId([3; 32]), text: "", value: None, verdict: Some(Verdict::Pass), number: 7 };
+    let patches = [
+        Patch { fields, ..Patch::new(at, tied(None, 0)) },
+        Patch { fields, source: Some("row 7"), ..Patch::new(at, tied(Some(Tie::Value { back: 2 }), 1)) },
+        Patch::new(at, tied(Some(Tie::Gauge { ahead: 1 }), 0)),
+        Patch::new(at, tied(None, 3)),
+        Patch::new(at, Body::Correct(fix)),
+        Patch { fields, ..Patch::new(at, Body::Tag { tag: "t" }) },
+    ];
+    patches.map(Entry::Patch).into()
 }
 
 fn decode_all(bytes: &[u8]) -> Vec<Entry<'_>> {
@@ -157,7 +187,7 @@ fn skimming_recognises_nothing_that_decoding_refuses() {
     let sparse = Measure { value: Some(decimal("256")), gauge: None, ..measure() };
     for (measure, source) in [(measure(), None), (limits, None), (full, source), (sparse, None), (sparse, source)] {
         let at = Time::from_unix_ms(1 << 32).unwrap();
-        let one = Entry::Patch(Patch { at, by: measure.gauge, source, body: Body::Measure(measure) }).to_cbor();
+        let one = Entry::Patch(Patch { by: measure.gauge, source, ..Patch::new(at, Body::Measure(measure)) }).to_cbor();
         let original = [&one[..], &[0xf6; 2], &one].concat();
         assert_eq!(skim::measurement(&original), Some(&original[one.len()..]));
         for (at, byte) in (0..one.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
@@ -170,6 +200,59 @@ fn skimming_recognises_nothing_that_decoding_refuses() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn nor_does_skimming_a_measurement_of_schema_4() {
+    let known = fields();
+    for original in of_schema_4()[..4].iter().map(Entry::to_cbor) {
+        assert_eq!(skim::longer_measurement(&original, &mut &[][..]), Some(&[][..]));
+        for (at, byte) in (0..original.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+            let mut changed = [&original[..], &[0xf6, 1]].concat();
+            changed[at] = byte;
+            for mut known in [&[][..], known.as_bytes()] {
+                if let Some(rest) = skim::longer_measurement(&changed, &mut known) {
+                    let mut r = Reader::new(&changed);
+                    assert!(Entry::decode(&mut r).is_ok() && r.rest() == rest, "byte {at} as {byte:#x}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn earlier_schemas_have_no_fields_ties_or_numbers() {
+    let order = runs().pop().unwrap();
+    for run in of_schema_4().into_iter().map(|patch| vec![patch]).chain([order]) {
+        assert!(scan_in(3, &bytes(&run)).unwrap_err().expected.ends_with("of the run's schema"), "{run:?}");
+    }
+}
+
+#[test]
+fn fields_have_one_encoding_and_limits() {
+    assert_eq!(Vec::from_iter(fields().iter()), [("heat", "é"), ("lot", "L-7")]);
+    assert_eq!(Fields::new([("a", "1"), ("a", "")]), Err(BadFields::Repeated("a".into())));
+    let (name, text) = ("n".repeat(limits::MAX_FIELD_NAME_BYTES), "t".repeat(limits::MAX_FIELD_TEXT_BYTES));
+    let names = Vec::from_iter((0..=limits::MAX_FIELDS).map(|number| format!("{number:02}")));
+    let many = |count: usize| names[..count].iter().flat_map(|name| [name.as_str(), "t"]).collect();
+    let (long_name, long_text) = (format!("{name}n"), format!("{text}t"));
+    for (flat, is_valid) in [
+        (vec![&*name, &*text], true),
+        (many(limits::MAX_FIELDS), true),
+        (many(limits::MAX_FIELDS + 1), false),
+        (vec![&long_name, "t"], false),
+        (vec!["n", &long_text], false),
+        (vec!["", "t"], false),
+        (vec!["n", " "], false),
+        (vec!["b", "t", "a", "t"], false),
+        (vec!["a", "t", "b"], false),
+        (vec![], false),
+    ] {
+        let bytes = Vec::from_iter(flat.iter().map(ToString::to_string)).to_cbor();
+        assert_eq!(FieldsRef::read(&mut Reader::new(&bytes)).is_ok(), is_valid, "{flat:?}");
+        let made = Fields::new(flat.as_chunks().0.iter().map(|[name, text]| (*name, *text)));
+        assert_eq!(made.is_ok_and(|made| made.as_bytes() == bytes), is_valid, "{flat:?}");
     }
 }
 
@@ -228,13 +311,14 @@ fn a_plan_has_one_id_and_sound_limits() {
         required: true,
         lower: Some(decimal("1.0")),
         upper: Some(decimal(upper)),
-        unit: None,
-        nominal: None,
-        requirement: None,
+        ..Characteristic::default()
     };
     let plan = Plan::new(vec![line("b", "2"), line("a", "1")]).unwrap();
     assert_eq!(plan.id(), Plan::new(vec![line("a", "1"), line("b", "2")]).unwrap().id());
-    assert_eq!(Plan::from_cbor(&plan.to_cbor()), Ok(plan));
+    let lines = vec![Characteristic { fields: fields(), demands: fields(), ..line("a", "1") }];
+    for plan in [plan.clone().demanding(fields()), Plan::new(lines).unwrap(), plan] {
+        assert_eq!(Plan::from_cbor(&plan.to_cbor()), Ok(plan));
+    }
     assert_eq!(Plan::new(vec![line("a", "2"), line("a", "3")]), Err(BadPlan::Repeated("a".into())));
     assert!(Plan::from_cbor(&vec![line("a", "0.99")].to_cbor()).is_err());
     assert!(Plan::from_cbor(&vec![line("b", "2"), line("a", "2")].to_cbor()).is_err());

@@ -81,6 +81,7 @@ words! {
         14 NotInstalled "not-installed",
         15 Cycle "cycle",
         16 NoSuchRecall "no-such-recall",
+        17 MismatchedField "mismatched-field",
     }
 }
 

@@ -60,7 +60,7 @@ pub fn header(parents: &[Position]) -> Header {
 }
 
 pub fn note(text: &str) -> Entry<'_> {
-    Entry::Patch(Patch { at: Time::default(), by: None, source: None, body: Body::Note { text, attachment: None } })
+    Entry::Patch(Patch::new(Time::default(), Body::Note { text, attachment: None }))
 }
 
 pub fn run_of(writer: WriterId, header: &Header, entries: &[Entry<'_>]) -> Result<Run, Invalid> {

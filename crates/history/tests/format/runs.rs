@@ -73,8 +73,8 @@ fn malformed_runs_are_refused_with_their_cause() {
     assert!(cause(header(&[]), &[Entry::Join, Entry::Join]).contains("the end"));
 
     // A later schema may have another shape, and must still be named as the cause.
-    let later = Run::parse(WRITER, cbor(|w| _ = w.array(2).uint(4).null()).into());
-    assert_eq!(later.unwrap_err(), Invalid::UnknownSchema(4));
+    let later = Run::parse(WRITER, cbor(|w| _ = w.array(2).uint(5).null()).into());
+    assert_eq!(later.unwrap_err(), Invalid::UnknownSchema(5));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
     let recalled = |end| Action::Void { what: Voided::Recalled { gauge: gauge(), recall, end }, text: text() };
     let ended = |must_be_seen| recalled(Some(RecallEnd { at: Default::default(), must_be_seen }));
     let order = |action, outcomes, allow_stale, rejection| {
-        let steps = vec![Step { action, part: None, expect: None }];
+        let steps = vec![Step::new(action)];
         let (at, token) = (Default::default(), "api".into());
         [
             Entry::Submission(Box::new(Submission { key: "k".into(), by: "b".into(), steps, share: None })),

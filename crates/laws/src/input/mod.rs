@@ -6,13 +6,14 @@ mod object;
 mod order;
 mod patch;
 mod seen;
+mod ties;
 mod timing;
 mod warning;
 
 pub use heard::{Heard, News, TurningPoint};
 pub use order::Order;
 pub use patch::{Draft, parse_patches};
-pub use seen::{mark_as_keyed, seen_for};
+pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
 pub use timing::meet_recalls;
 pub use warning::Warning;
 

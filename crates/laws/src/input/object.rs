@@ -4,11 +4,11 @@ use super::Fault;
 use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use std::borrow::Cow;
 use std::cell::Cell;
-use twinlaw_history::entry::limits::{MAX_IDS, MAX_NAME_BYTES, MAX_TEXT_BYTES};
-use twinlaw_history::entry::{BadDecimal, Decimal};
+use twinlaw_history::entry::limits::{MAX_FIELDS, MAX_IDS, MAX_NAME_BYTES, MAX_TEXT_BYTES};
+use twinlaw_history::entry::{BadDecimal, BadFields, Decimal, Fields};
 
 /// More fields than any object has.
-const MAX_FIELDS: usize = 64;
+const MAX_OBJECT_FIELDS: usize = 64;
 /// More values, at any depth, than the densest order of 16 MiB has. It bounds the memory that parsing takes.
 const MAX_VALUES: usize = 2_000_000;
 
@@ -77,6 +77,23 @@ impl<'a> Value<'a> {
         }
     }
 
+    /// A map of names to text. A null or a blank text states nothing.
+    pub fn fields(&self) -> Result<Fields, Fault> {
+        let text = |value: &'_ Value<'_>| match value {
+            Value::Null => Ok(String::new()),
+            Value::Integer(number) => Ok(number.to_string()),
+            _ => value.string().map(str::to_owned),
+        };
+        let pairs = self.object()?.0.iter().map(|(name, value)| {
+            Ok((&**name, text(value).map_err(|fault| fault.within(format_args!("field {}", quoted(name))))?))
+        });
+        let pairs = pairs.collect::<Result<Vec<_>, Fault>>()?;
+        Fields::new(pairs.iter().map(|(name, text)| (*name, text.as_str()))).map_err(|error| match error {
+            BadFields::EmptyName | BadFields::Repeated(_) => error.to_string().into(),
+            _ => Fault::too_large(format!("too long: {error}")),
+        })
+    }
+
     pub fn bool(&self) -> Result<bool, Fault> {
         match self {
             Value::Bool(value) => Ok(*value),
@@ -110,10 +127,10 @@ impl<'a> Value<'a> {
     }
 
     /// One of `words`.
-    pub fn word<T: Copy + std::fmt::Display>(&self, words: &[T], name: impl Fn(T) -> &'static str) -> Result<T, Fault> {
+    pub fn word<T: Copy>(&self, words: &[T], name: impl Fn(T) -> &'static str) -> Result<T, Fault> {
         let text = self.string()?;
         words.iter().copied().find(|word| name(*word) == text).ok_or_else(|| {
-            let known: Vec<_> = words.iter().map(T::to_string).collect();
+            let known: Vec<_> = words.iter().map(|word| name(*word)).collect();
             format!("unknown {}: expected one of {}", quoted(text), known.join(", ")).into()
         })
     }
@@ -164,6 +181,11 @@ impl<'a> Object<'a> {
             None | Some((_, Value::Null)) => Ok(None),
             Some((_, value)) => read(value).map(Some).map_err(|fault| fault.within(format_args!("field {key:?}"))),
         }
+    }
+
+    /// They are empty if there is no such field.
+    pub fn fields(self, key: &str) -> Result<Fields, Fault> {
+        self.optional(key, Value::fields).map(Option::unwrap_or_default)
     }
 
     pub fn required<T>(self, key: &str, read: impl FnOnce(&'a Value<'a>) -> Result<T, Fault>) -> Result<T, Fault> {
@@ -259,13 +281,15 @@ impl<'de> Visitor<'de> for AnyValue<'_> {
         let mut fields = Vec::with_capacity(8);
         while let Some((Value::Text(key), value)) = entries.next_entry_seed(self, self)? {
             self.count_one()?;
-            if fields.len() == MAX_FIELDS {
-                return Err(serde::de::Error::custom("an object has too many fields"));
+            if fields.len() == MAX_OBJECT_FIELDS {
+                return Err(serde::de::Error::custom(format!(
+                    "an object has too many fields: the limit is {MAX_FIELDS}"
+                )));
             }
             fields.push((key, value));
         }
         // Spare room would be most of what many small objects take.
-        if self.count.get() > MAX_FIELDS {
+        if self.count.get() > MAX_OBJECT_FIELDS {
             fields.shrink_to_fit();
         }
         Ok(Value::Object(fields))

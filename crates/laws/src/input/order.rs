@@ -4,15 +4,15 @@ use crate::state::{RECALLS, ascending};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::{Action, Characteristic, Disposition, Plan, Step, Voided, key_id, order_id};
+use twinlaw_history::entry::{Action, Characteristic, Disposition, Fields, Plan, Step, Voided, key_id, order_id};
 use twinlaw_history::{Domain, KeyId, OrderId, PlanId};
 
 /// The encoded size of one plan.
 const MAX_PLAN_BYTES: usize = 8 << 20;
 
-const COMMON: &[&str] = &["kind", "part", "expect"];
+const COMMON: &[&str] = &["kind", "part", "expect", "fields"];
 const KINDS: &[(&str, &[&str])] = &[
-    ("revise", &["revision", "characteristics"]),
+    ("revise", &["revision", "characteristics", "demands"]),
     ("hold", &["ref", "text"]),
     ("lift", &["hold"]),
     ("dispose", &["finding", "verdict", "text"]),
@@ -69,7 +69,7 @@ impl Order {
 
     /// An order of one step that a plant gives itself, such as a `piece` or the `void` of a recall.
     pub fn of_a_plant(key: String, part: &str, action: Action) -> Order {
-        Order::new(key, "twinlaw".into(), vec![(part.to_owned(), Step { action, part: None, expect: None })], [])
+        Order::new(key, "twinlaw".into(), vec![(part.to_owned(), Step::new(action))], [])
     }
 
     /// The hash of its key, `by` and steps. How the JSON was laid out, `min_copies` and `allow_stale` make no difference.
@@ -147,7 +147,8 @@ impl Order {
         let text = || o.required("text", Value::text).map(str::to_owned);
         let action = match o.kind(KINDS, COMMON)? {
             "revise" => {
-                let (revision, (id, plan)) = (name("revision")?, o.required("characteristics", plan)?);
+                let (revision, demands) = (name("revision")?, o.fields("demands")?);
+                let (id, plan) = o.required("characteristics", |lines| plan(lines, demands))?;
                 self.plans.entry(id).or_insert_with(|| Arc::new(plan));
                 Action::Revise { revision, plan: id }
             }
@@ -186,7 +187,7 @@ impl Order {
             _ => name("part")?,
         };
         let expect = o.optional("expect", |value| value.parsed("basis", str::parse))?;
-        self.steps.push((part, Step { action, part: None, expect }));
+        self.steps.push((part, Step { action, part: None, expect, fields: o.fields("fields")? }));
         Ok(())
     }
 }
@@ -195,11 +196,11 @@ fn filled_list<'a>(value: &'a Value<'a>) -> Result<&'a [Value<'a>], Fault> {
     Some(value.list()?).filter(|list| !list.is_empty()).ok_or_else(|| "it must not be empty".into())
 }
 
-fn plan(value: &Value<'_>) -> Result<(PlanId, Plan), Fault> {
+fn plan(value: &Value<'_>, demands: Fields) -> Result<(PlanId, Plan), Fault> {
     let lines = value.list()?.iter().enumerate();
     let lines =
         lines.map(|(index, line)| characteristic(line).map_err(|fault| fault.within(format_args!("[{index}]"))));
-    let plan = Plan::new(lines.collect::<Result<_, _>>()?).map_err(|error| error.to_string())?;
+    let plan = Plan::new(lines.collect::<Result<_, _>>()?).map_err(|error| error.to_string())?.demanding(demands);
     match plan.to_cbor() {
         bytes if bytes.len() <= MAX_PLAN_BYTES => Ok((PlanId(Domain::Plan.hash(&bytes)), plan)),
         bytes => Err(Fault::too_large(format!("too long: {} bytes, and the limit is {MAX_PLAN_BYTES}", bytes.len()))),
@@ -208,7 +209,10 @@ fn plan(value: &Value<'_>) -> Result<(PlanId, Plan), Fault> {
 
 fn characteristic(value: &Value<'_>) -> Result<Characteristic, Fault> {
     let o = value.object()?;
-    o.allow(&["characteristic", "nominal", "lower", "upper", "unit", "requirement", "required"], &[])?;
+    o.allow(
+        &["characteristic", "nominal", "lower", "upper", "unit", "requirement", "required"],
+        &["fields", "demands"],
+    )?;
     Ok(Characteristic {
         name: o.required("characteristic", Value::name)?.to_owned(),
         required: o.optional("required", Value::bool)?.unwrap_or(true),
@@ -217,5 +221,7 @@ fn characteristic(value: &Value<'_>) -> Result<Characteristic, Fault> {
         unit: o.optional("unit", Value::label)?.map(str::to_owned),
         nominal: o.optional("nominal", Value::decimal)?,
         requirement: o.optional("requirement", Value::text)?.map(str::to_owned),
+        fields: o.fields("fields")?,
+        demands: o.fields("demands")?,
     })
 }

@@ -1,18 +1,19 @@
 use super::object::{Object, Value, quoted};
+use super::ties::{UNPLACED, tie_results};
 use super::timing::{Recalled, Taken};
 use super::{BadInput, Fault, Heard, Place, without_byte_order_mark};
-use crate::State;
-use crate::state::Saving;
+use crate::state::CallMark;
+use crate::{Laws, State};
 use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use std::sync::Arc;
 use twinlaw_history::cbor::{Reader, Writer};
 use twinlaw_history::entry::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES};
-use twinlaw_history::entry::{Attachment, Body, Correction, Entry, Flag, Measure, Patch, Time, Verdict};
-use twinlaw_history::{Domain, Nonce, PhotoId};
+use twinlaw_history::entry::{Attachment, Body, Correction, Entry, Flag, Measure, Patch, Tie, Time, Verdict};
+use twinlaw_history::{Domain, PhotoId};
 
-const COMMON: &[&str] = &["kind", "part", "by", "at", "source"];
+const COMMON: &[&str] = &["kind", "part", "by", "at", "source", "fields"];
 const KINDS: &[(&str, &[&str])] = &[
-    ("measure", &["characteristic", "value", "verdict", "sample", "unit", "gauge", "lower", "upper"]),
+    ("measure", &["characteristic", "value", "verdict", "sample", "unit", "gauge", "lower", "upper", "further"]),
     ("flag", &["code", "text", "ref", "severity", "characteristic", "attachment"]),
     ("note", &["text", "attachment"]),
     ("tag", &["tag"]),
@@ -29,7 +30,7 @@ pub struct Draft {
     pub part: String,
     /// Its attachment's bytes, to be saved as a blob with it.
     pub photo: Option<(PhotoId, Vec<u8>)>,
-    /// As an entry, but for a default time and an `untag`'s adds.
+    /// As an entry, but for a default time, an `untag`'s adds and a fix's number.
     pub(super) encoded: Vec<u8>,
     pub(super) taken: Taken,
     /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next.
@@ -37,8 +38,9 @@ pub struct Draft {
     pub(super) recalled: Option<Arc<Recalled>>,
     /// Of its own lane. With none, only the times of receipts are held against its date.
     pub heard: Option<Heard>,
-    /// Its keyed call's nonce, digest and saving, and its place among that call's drafts for its part.
-    pub(super) call: Option<(Nonce, [u8; 8], Saving, u32)>,
+    /// The mark of a run that starts with it, if it is of a keyed call or a load.
+    pub(super) call: Option<CallMark>,
+    is_further: bool,
     reads_state: bool,
 }
 
@@ -46,7 +48,12 @@ pub struct Draft {
 pub fn parse_patches(json_lines: &[u8]) -> Result<Vec<Draft>, BadInput> {
     let lines = without_byte_order_mark(json_lines).split(|byte| *byte == b'\n').zip(1..);
     let filled = lines.filter(|(json, _)| !json.trim_ascii().is_empty());
-    filled.map(|(json, line)| Draft::parse(json, line).map_err(|fault| fault.at(Place::Line(line)))).collect()
+    let drafts = filled.map(|(json, line)| Draft::parse(json, line).map_err(|fault| fault.at(Place::Line(line))));
+    let mut drafts = drafts.collect::<Result<Vec<_>, _>>()?;
+    if drafts.iter().any(|draft| draft.is_further) {
+        tie_results(&mut drafts)?;
+    }
+    Ok(drafts)
 }
 
 impl Draft {
@@ -79,14 +86,16 @@ impl Draft {
                 text: o.required("text", Value::text)?,
                 value: o.optional("value", Value::decimal)?,
                 verdict: o.optional("verdict", verdict)?,
+                number: 0,
             }),
         };
         let taken = o.optional("at", |value| value.parsed("time", time))?.unwrap_or(Taken::Now);
         let at = if let Taken::At(at) = taken { at } else { Time::default() };
         let (by, source) = (o.optional("by", Value::label)?, o.optional("source", Value::label)?);
         let reads_state = matches!(body, Body::Untag { .. } | Body::Correct(_));
+        let is_further = matches!(body, Body::Measure(Measure { tie: Some(_), .. }));
         let mut encoded = Vec::with_capacity(64);
-        Patch { at, by, source, body }.encode(&mut Writer::new(&mut encoded));
+        Patch { at, by, source, fields: o.fields("fields")?.borrowed(), body }.encode(&mut Writer::new(&mut encoded));
         let photo = attachment.map(|attachment| attachment.photo).zip(bytes);
         Ok(Draft {
             line,
@@ -98,6 +107,7 @@ impl Draft {
             recalled: None,
             heard: None,
             call: None,
+            is_further,
             reads_state,
         })
     }
@@ -123,6 +133,12 @@ impl Draft {
         if let Body::Untag { tag, adds } = &mut patch.body {
             adds.extend(state.evidence.tags_by(state.laws()).to_list(tag).into_iter().take(MAX_IDS));
         }
+        if let Body::Correct(fix) = &mut patch.body
+            && !fix.is_withdrawal()
+            && state.laws() >= Laws::Four
+        {
+            fix.number = state.evidence.next_number(&fix.target);
+        }
         patch
     }
 
@@ -132,8 +148,10 @@ impl Draft {
         if !matches!(self.taken, Taken::At(_)) {
             saved.at = Time::default();
         }
-        if let Body::Untag { adds, .. } = &mut saved.body {
-            adds.clear();
+        match &mut saved.body {
+            Body::Untag { adds, .. } => adds.clear(),
+            Body::Correct(fix) => fix.number = 0,
+            _ => {}
         }
         self.decoded() == saved
     }
@@ -141,6 +159,16 @@ impl Draft {
     /// [`Draft::patch`], as an entry.
     pub fn entry(&self, state: &State, now: Time) -> Entry<'_> {
         Entry::Patch(self.patch(state, now))
+    }
+
+    /// It does nothing to a patch of another kind.
+    pub(super) fn change_measure(&mut self, change: impl FnOnce(&mut Measure<'_>)) {
+        let (mut patch, mut encoded) = (self.decoded(), Vec::new());
+        if let Body::Measure(measure) = &mut patch.body {
+            change(measure);
+        }
+        patch.encode(&mut Writer::new(&mut encoded));
+        self.encoded = encoded;
     }
 
     pub(super) fn decoded(&self) -> Patch<'_> {
@@ -161,6 +189,8 @@ fn measure<'a>(o: Object<'a>, sample: Option<&'a str>) -> Result<Measure<'a>, Fa
         sample,
         lower: o.optional("lower", Value::decimal)?,
         upper: o.optional("upper", Value::decimal)?,
+        tie: o.optional("further", |value| value.word(&UNPLACED, Tie::name))?,
+        further_count: 0,
     };
     match measure {
         Measure { value: None, verdict: None, .. } => Err("a measure needs a \"value\", a \"verdict\" or both".into()),

@@ -3,10 +3,10 @@
 use super::Draft;
 use super::timing::Sight;
 use crate::State;
-use crate::state::{SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, ascending, call_mark};
+use crate::state::{CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, ascending};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Writer;
-use twinlaw_history::entry::{Body, Correction, Patch, Time};
+use twinlaw_history::entry::{Body, Correction, Time};
 use twinlaw_history::{Domain, EffectId, Nonce};
 
 /// A new run also lists what the drafts after its first need: of at most this many, until it has this many ids for them.
@@ -18,16 +18,30 @@ const IDS_AHEAD_MAX: usize = 64;
 ///
 /// It is saved at `now`, in a folder that is `generation` backups away from the tablet's first.
 pub fn mark_as_keyed(drafts: &mut [Draft], nonce: Nonce, generation: u16, now: Time) {
+    mark(drafts, CallKind::Keyed, nonce, generation, now);
+}
+
+/// The same for all the drafts of a file, whose name and whose loader make no difference. If it `is_shared`, the laws count
+/// it once whichever tablets load it. Whole results may be dropped from the drafts afterwards.
+pub fn mark_as_loaded(drafts: &mut [Draft], nonce: Nonce, is_shared: bool, generation: u16, now: Time) {
+    // The generations of two tablets do not say which was first.
+    let (kind, generation) = if is_shared { (CallKind::SharedLoad, 0) } else { (CallKind::Load, generation) };
+    mark(drafts, kind, nonce, generation, now);
+}
+
+fn mark(drafts: &mut [Draft], kind: CallKind, nonce: Nonce, generation: u16, now: Time) {
     let mut parts = BTreeMap::<_, Vec<_>>::new();
     (0..).zip(&*drafts).for_each(|(index, draft)| parts.entry(&draft.part).or_default().push(index));
     for indexes in Vec::from_iter(parts.into_values()) {
         let mut content = Vec::new();
-        indexes.iter().for_each(|index: &usize| drafts[*index].write_for_digest(&mut content));
+        indexes.iter().for_each(|index: &usize| drafts[*index].write_for_digest(kind, &mut content));
         let digest = *Domain::Key.hash(&content).first_chunk().expect("8 of 32 bytes");
         // Only an `untag` needs the time. Without it, two lives that write the same on one basis give the same ids.
         let is_untag = |draft: &Draft| draft.reads_state() && matches!(draft.decoded().body, Body::Untag { .. });
         let saving = Saving::new(generation, indexes.iter().any(|index| is_untag(&drafts[*index])).then_some(now));
-        (0..).zip(indexes).for_each(|(place, index)| drafts[index].call = Some((nonce, digest, saving, place)));
+        for (place, index) in (0..).zip(indexes) {
+            drafts[index].call = Some(CallMark { nonce, digest, saving, kind, place });
+        }
     }
 }
 
@@ -50,20 +64,32 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     seen.truncate(SEEN_MAX);
     seen.extend((first.follows_no_end() && first.is_by_a_gauge()).then_some(UNDATED));
     seen.extend(first.is_stamped(state).then_some(STAMPED));
-    seen.extend(first.call.map(|(nonce, digest, saving, place)| call_mark(nonce, digest, saving, place)));
+    seen.extend(first.call.map(CallMark::id));
     ascending(seen).collect()
 }
 
 impl Draft {
     /// A correction goes without its target, which has another id if its own call was repeated too.
-    fn write_for_digest(&self, out: &mut Vec<u8>) {
-        match self.reads_state().then(|| self.decoded()) {
-            Some(Patch { at, by, source, body: Body::Correct(correction) }) => {
-                let body = Body::Correct(Correction { target: Default::default(), ..correction });
-                Patch { at, by, source, body }.encode(&mut Writer::new(out));
-            }
-            _ => out.extend(&self.encoded),
+    fn write_for_digest(&self, kind: CallKind, out: &mut Vec<u8>) {
+        if kind == CallKind::Keyed && !self.reads_state() {
+            return out.extend(&self.encoded);
         }
+        let mut patch = self.decoded();
+        if let Body::Correct(correction) = &mut patch.body {
+            correction.target = Default::default();
+        }
+        if kind != CallKind::Keyed {
+            (patch.by, patch.source) = (None, None);
+        }
+        patch.encode(&mut Writer::new(out));
+    }
+
+    /// Whether it would have its place in its call, after `count` patches in a run that has `seen`.
+    pub fn is_next(&self, seen: &[EffectId], count: u32) -> bool {
+        self.call.is_none_or(|mark| {
+            let first = mark.place.checked_sub(count).map(|place| CallMark { place, ..mark });
+            first.is_some_and(|first| seen.binary_search(&first.id()).is_ok())
+        })
     }
 
     /// Whether it can go on in a run that has `seen`, if no order has been folded since that run began.

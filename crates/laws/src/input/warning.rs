@@ -137,5 +137,6 @@ fn fixed<'a>(correction: &Correction<'_>, state: &'a State) -> Option<Measure<'a
         sample: evidence.label(row.sample),
         lower,
         upper,
+        ..Measure::default()
     })
 }

@@ -61,6 +61,9 @@ impl Answer {
             Reason::NotInstalled => "the part is not installed in this assembly",
             Reason::Cycle => "the install would make a cycle: the part would contain itself",
             Reason::NoSuchRecall => "this gauge has no open recall",
+            Reason::MismatchedField => {
+                "a value states another operation, part number, revision or other field than the plan demands: measure it again"
+            }
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::io::Write;
-use twinlaw_history::entry::{Decimal, Disposition, Reason, Time, Verdict};
+use twinlaw_history::entry::{self, Decimal, Disposition, FieldsRef, Reason, Time, Verdict};
 use twinlaw_history::{Basis, EffectId, EntryId, Hash, Height, OrderId, PhotoId, PlanId, WriterId};
 
 /// About what a line of a plan or a measurement takes.
@@ -168,6 +168,11 @@ from! {
     Verdict, Disposition, Reason => |word| word.name().into();
     &Basis => |basis| basis.to_string().into();
     Fields<'a> => |fields| Json::Object(fields);
+    FieldsRef<'a> => |stated| {
+ let pairs = stated.iter().map(|(name, text)| (name, text.into()));
+ if stated.is_empty() { Json::Null } else { Json::Object(pairs.collect()) }
+ };
+    &'a entry::Fields => |stated| stated.borrowed().into();
     Time => |time| time_text(time).into();
 }
 

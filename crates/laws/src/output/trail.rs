@@ -3,7 +3,7 @@ use crate::Laws;
 use crate::state::order_of;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, Receipt, Step, Submission, Voided, effect_id};
+use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, Receipt, Step, Submission, Tie, Voided, effect_id};
 use twinlaw_history::{EntryId, Lane, LaneRun, Position, Run};
 
 /// Every entry of a lane by position, as JSON Lines. For a trail at a basis, give [`Lane::at`].
@@ -65,7 +65,7 @@ pub(super) fn line<'a>(run: &'a Run, position: Position, previous: Option<EntryI
     let submission =
         matches!(entry, Entry::Receipt(_)).then(|| order_of(run).expect("a receipt is in an order's run").0);
     let mut line = match (entry, &submission) {
-        (Entry::Patch(patch), _) => patch_fields(patch),
+        (Entry::Patch(patch), _) => patch_fields(patch, run.schema()),
         (Entry::Submission(submission), _) => submission_fields(run.part(), submission),
         (Entry::Receipt(receipt), Some(submission)) => receipt_fields(run, submission, receipt),
         _ => fields! { "kind": "join" },
@@ -81,13 +81,16 @@ pub(super) fn line<'a>(run: &'a Run, position: Position, previous: Option<EntryI
     sparse(line)
 }
 
-fn patch_fields<'a>(patch: &'a Patch<'a>) -> Fields<'a> {
+fn patch_fields<'a>(patch: &'a Patch<'a>, schema: u64) -> Fields<'a> {
     let mut line = match &patch.body {
         Body::Measure(m) => fields! {
             "characteristic": m.characteristic,
+            "further": m.tie.map(Tie::name),
+            "further_count": Some(m.further_count).filter(|count| *count > 0),
             "gauge": m.gauge,
             "lower": m.lower,
             "sample": m.sample,
+            "tie": m.tie.map(Tie::distance),
             "unit": m.unit,
             "upper": m.upper,
             "value": m.value,
@@ -100,12 +103,26 @@ fn patch_fields<'a>(patch: &'a Patch<'a>) -> Fields<'a> {
         Body::Tag { tag } => fields! { "tag": *tag },
         Body::Untag { tag, adds } => fields! { "adds": adds, "tag": *tag },
         Body::Count { counter, delta } => fields! { "counter": *counter, "delta": *delta },
-        Body::Correct(c) => fields! { "target": c.target, "text": c.text, "value": c.value, "verdict": c.verdict },
+        Body::Correct(c) => fields! {
+            "number": Some(c.number).filter(|number| *number > 0),
+            "target": c.target,
+            "text": c.text,
+            "value": c.value,
+            "verdict": c.verdict,
+        },
     };
     let attachment = patch.body.attachment();
     let attachment = attachment
         .map(|a| fields! { "length": a.length_bytes, "name": a.name, "photo": a.photo, "type": a.media_type });
-    line.extend(fields! { "at": patch.at, "attachment": attachment, "by": patch.by, "kind": patch.body.kind(), "source": patch.source });
+    line.extend(fields! {
+        "at": patch.at,
+        "attachment": attachment,
+        "by": patch.by,
+        "fields": patch.fields,
+        "kind": patch.body.kind(),
+        "schema": Some(schema).filter(|schema| *schema > 1),
+        "source": patch.source,
+    });
     line
 }
 
@@ -115,6 +132,7 @@ fn submission_fields<'a>(lane: &'a str, submission: &'a Submission) -> Fields<'a
         let mut fields = step_fields(step);
         fields.extend(fields! {
             "expect": step.expect.as_ref(),
+            "fields": &step.fields,
             "id": effect_id(&order, index),
             "index": index,
             "kind": step.action.kind(),

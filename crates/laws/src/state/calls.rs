@@ -5,13 +5,15 @@
 //! Patches at one place of one call are *copies*, and under laws 3 they count as one. The mark also has a [`Saving`], which
 //! may show which of them was the repeat.
 //!
+//! A file's load is such a call too, of a [kind](CallKind) that laws 4 added.
+//!
 //! The release with laws 2 gave such a run its key's nonce, and no mark. Only a marked run with that nonce shows that it
 //! is a key's. The nonce is then *mixed*, and its patches are copies if they say the same at the same place.
 //! So is a nonce whose patches were [moved](super::moved).
 
 use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
 use super::moved::Moved;
-use super::patches::life_of;
+use super::patches::RunHead;
 use super::tags::Life;
 use crate::Laws;
 use indexmap::map::Entry;
@@ -19,8 +21,18 @@ use std::mem::{Discriminant, discriminant};
 use twinlaw_history::entry::{Decimal, Time, Verdict};
 use twinlaw_history::{EffectId, EntryId, Height, Nonce, Position, Run, WriterId};
 
-/// A writer, with a key's nonce and the digest of what that call wrote to the lane.
-pub(super) type Call = (WriterId, [u8; 16]);
+/// Its writer unless it is shared, its kind, and its nonce with the digest of what it wrote to the lane.
+pub(super) type Call = (Option<WriterId>, CallKind, [u8; 16]);
+
+/// The number is in the mark.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum CallKind {
+    Keyed = 0,
+    /// Of a file whose rows all have a time of day, so that no other measurement can have made the same text.
+    SharedLoad = 1,
+    /// Of any other file.
+    Load = 2,
+}
 
 /// When a tablet saved a call. The copies of one call are in this order.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,15 +51,38 @@ impl Saving {
 }
 
 /// The mark of a run whose first patch is at `place` among those that its call wrote to the lane.
-pub(crate) fn call_mark(nonce: Nonce, digest: [u8; 8], saving: Saving, place: u32) -> EffectId {
-    let fields =
-        [&nonce[..], &digest, &saving.generation.to_be_bytes(), &saving.unix_ms, &[0; 4], &place.to_be_bytes()];
-    EffectId(fields.concat().try_into().expect("these are 32 bytes"))
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct CallMark {
+    pub nonce: Nonce,
+    pub digest: [u8; 8],
+    pub saving: Saving,
+    pub kind: CallKind,
+    pub place: u32,
 }
 
-/// The place of a run's first patch among those that its keyed call wrote to the lane, if it has a call mark.
+impl CallMark {
+    pub fn id(self) -> EffectId {
+        let CallMark { nonce, digest, saving: Saving { generation, unix_ms }, kind, place } = self;
+        let fields = [
+            &nonce[..],
+            &digest,
+            &generation.to_be_bytes(),
+            &unix_ms,
+            &(kind as u32).to_be_bytes(),
+            &place.to_be_bytes(),
+        ];
+        EffectId(fields.concat().try_into().expect("these are 32 bytes"))
+    }
+}
+
+/// The place of a run's first patch among those that its keyed call or load wrote to the lane, if it has a call mark.
 pub fn place_in_call(run: &Run) -> Option<u64> {
-    Marked::find(&life_of(run), &run.header().seen).map(|marked| marked.place)
+    Marked::find(&RunHead::of(run)).map(|marked| marked.place)
+}
+
+/// Whether a run's patches came from a file.
+pub fn is_of_a_load(run: &Run) -> bool {
+    Marked::find(&RunHead::of(run)).is_some_and(|marked| marked.is_load())
 }
 
 /// A run's place in a keyed call.
@@ -62,12 +97,24 @@ pub(super) struct Marked {
 }
 
 impl Marked {
-    pub fn find((writer, nonce): &Life, seen: &[EffectId]) -> Option<Marked> {
-        let index = seen.iter().position(|id| id.0[..8] == *nonce && id.0[24..28] == [0; 4])?;
+    pub fn find(&RunHead { life: (writer, nonce), seen, schema, .. }: &RunHead<'_>) -> Option<Marked> {
+        let kind_of = |id: &EffectId| match id.0[24..28] {
+            [0, 0, 0, 0] => Some(CallKind::Keyed),
+            [0, 0, 0, 1] if schema >= 4 => Some(CallKind::SharedLoad),
+            [0, 0, 0, 2] if schema >= 4 => Some(CallKind::Load),
+            _ => None,
+        };
+        let mut candidates = seen.iter().enumerate().filter(|(_, id)| id.0[..8] == nonce);
+        let (index, kind) = candidates.find_map(|(index, id)| Some((index, kind_of(id)?)))?;
         let (call, rest) = seen[index].0.split_first_chunk()?;
         let (generation, rest) = rest.split_first_chunk()?;
         let saving = Saving { generation: u16::from_be_bytes(*generation), unix_ms: *rest.first_chunk()? };
-        Some(Marked { index, call: (*writer, *call), saving, place: u32::from_be_bytes(*rest.last_chunk()?).into() })
+        let call = ((kind != CallKind::SharedLoad).then_some(writer), kind, *call);
+        Some(Marked { index, call, saving, place: u32::from_be_bytes(*rest.last_chunk()?).into() })
+    }
+
+    pub fn is_load(&self) -> bool {
+        self.call.1 != CallKind::Keyed
     }
 }
 
@@ -116,7 +163,8 @@ enum Slot {
 /// A run's nonce and call by their indexes, and the place of a patch at some height. With no call, that is the height.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Placed {
-    life: u32,
+    /// `None` for a load, whose nonce is never mixed.
+    life: Option<u32>,
     call: Option<u32>,
     place: u64,
     height: Height,
@@ -196,13 +244,19 @@ impl Slot {
 }
 
 impl Evidence {
-    /// For a run by `life` that has `seen`, and whose first patch is at `height`.
-    pub(super) fn place_run(&mut self, life: &Life, seen: &[EffectId], height: Height) -> Placed {
-        let marked = Marked::find(life, seen);
+    pub(super) fn place_run(&mut self, head: &RunHead<'_>) -> Placed {
+        let (marked, RunHead { life, seen, first_height: height, .. }) = (Marked::find(head), *head);
         let moved = Moved::find(seen).filter(|_| marked.is_none());
         let first = moved.unwrap_or(Moved { nonce: life.1, height });
         let is_marked = marked.is_some() || moved.is_some();
         let call = marked.map(|marked| self.calls.calls.insert_full(marked.call).0 as u32);
+        let (place, saving) =
+            marked.map_or((first.height.0, Saving::default()), |marked| (marked.place, marked.saving));
+        let placed =
+            Placed { life: None, call, place, height, saving, is_marked, moved_from: moved.map(|moved| moved.nonce) };
+        if marked.is_some_and(|marked| marked.is_load()) {
+            return placed;
+        }
         let entry = self.calls.lives.entry((life.0, first.nonce));
         let (index, runs) = (entry.index() as u32, entry.or_default());
         let before = runs.mixed_from();
@@ -213,9 +267,7 @@ impl Evidence {
         if runs.mixed_from() != before {
             self.match_afresh(index, before.is_some());
         }
-        let (place, saving) =
-            marked.map_or((first.height.0, Saving::default()), |marked| (marked.place, marked.saving));
-        Placed { life: index, call, place, height, saving, is_marked, moved_from: moved.map(|moved| moved.nonce) }
+        Placed { life: Some(index), ..placed }
     }
 
     /// For a nonce that has just become mixed, or whose places have moved.
@@ -245,7 +297,10 @@ impl Evidence {
         if run.saving.generation > 0 && new.subject().is_some() {
             self.calls.generations.insert(position.id, run.saving.generation);
         }
-        let runs = &mut self.calls.lives[run.life as usize];
+        let Some(life) = run.life else {
+            return self.fill(Slot::of_call(run.call.expect("a load is a call"), place, new), new);
+        };
+        let runs = &mut self.calls.lives[life as usize];
         let is_measurement = matches!(new, Saved::Subject(Subject::Measurement(_)));
         let last = runs.stretches.last_mut();
         match last.filter(|it| is_measurement && it.call == run.call && it.get(it.count) == (place, new)) {
@@ -256,7 +311,7 @@ impl Evidence {
             }
         }
         if runs.mixed_from().is_some() {
-            self.match_by_content(run.life, run.call, place, new);
+            self.match_by_content(life, run.call, place, new);
         } else if let Some(call) = run.call {
             self.fill(Slot::of_call(call, place, new), new);
         }
@@ -319,11 +374,22 @@ impl Calls {
         self.repeats
     }
 
-    /// A patch's copies, with itself among them, or none if it is the only one. Laws 1 and 2 know of none.
+    /// A patch's copies, with itself among them, or none if it is the only one.
     #[inline]
     pub fn copies_of(&self, laws: Laws, id: &EntryId) -> &[Saved] {
-        let index = if self.repeats > 0 && laws >= Laws::Three { self.by_id.get(id) } else { None };
-        index.map_or(&[], |index| &self.copies[*index as usize])
+        let index = if self.repeats > 0 { self.by_id.get(id) } else { None };
+        let set = index.and_then(|index| self.copies.get_index(*index as usize));
+        set.filter(|(slot, _)| self.is_known(laws, slot)).map_or(&[], |(_, copies)| copies)
+    }
+
+    /// Laws 1 and 2 know of no copies, and laws 3 of none that a load has made.
+    fn is_known(&self, laws: Laws, slot: &Slot) -> bool {
+        let is_of_a_load = || matches!(slot, Slot::OfCall(call, ..) if self.calls[*call as usize].1 != CallKind::Keyed);
+        laws >= Laws::Four || (laws == Laws::Three && !is_of_a_load())
+    }
+
+    fn sets(&self, laws: Laws) -> impl Iterator<Item = &Vec<Saved>> {
+        self.copies.iter().filter(move |(slot, _)| self.is_known(laws, slot)).map(|(_, copies)| copies)
     }
 
     pub(super) fn generation(&self, id: &EntryId) -> u16 {
@@ -332,7 +398,7 @@ impl Calls {
 
     /// The counts that add nothing: of each set of copies, all but the least.
     pub fn repeated_counts(&self, laws: Laws) -> impl Iterator<Item = (&str, i64)> {
-        self.copies.values().filter(move |_| laws >= Laws::Three).flat_map(|copies| {
+        self.sets(laws).flat_map(|copies| {
             let count = |copy: &Saved| match copy {
                 Saved::Count(counter, delta) => Some((&*self.counters[*counter as usize], *delta)),
                 _ => None,
@@ -346,7 +412,7 @@ impl Calls {
     /// Each set of copies of an `untag`, by their indexes.
     pub fn repeated_untags(&self, laws: Laws) -> impl Iterator<Item = Vec<u32>> {
         let untag = |copy: &Saved| if let Saved::Untag(index) = copy { Some(*index) } else { None };
-        let sets = self.copies.values().filter(move |copies| laws >= Laws::Three && !copies.is_empty());
+        let sets = self.sets(laws).filter(|copies| !copies.is_empty());
         sets.filter_map(move |copies| copies.iter().map(untag).collect())
     }
 

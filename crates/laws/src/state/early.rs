@@ -1,7 +1,7 @@
 //! Runs that are folded ahead of their causes.
 
 use super::calls::Marked;
-use super::patches::life_of;
+use super::patches::RunHead;
 use super::{GaugeVoids, Moved, STAMPED, State, UNDATED, UNSURE, ascending, complement};
 use twinlaw_history::entry::{Body, Correction, Entry, Measure, Patch};
 use twinlaw_history::{EffectId, EntryId, Run};
@@ -26,7 +26,7 @@ impl State {
             }
         }
         let (decisions, seen) = (&*self.decisions, &run.header().seen);
-        let call_mark = Marked::find(&life_of(run), seen).map(|marked| seen[marked.index]);
+        let call_mark = Marked::find(&RunHead::of(run)).map(|marked| seen[marked.index]);
         let marks = Vec::from_iter(ascending(decisions.voided_gauges.values().flat_map(GaugeVoids::marks)));
         let is_known = |id: &EffectId| {
             decisions.changes.contains(id)

@@ -3,6 +3,7 @@
 use super::calls::{Calls, Marked, Placed, Saved};
 use super::companions::Companions;
 use super::fixes::LastFixes;
+use super::patches::RunHead;
 use super::sieve::Passed;
 use super::tags::{Life, Tags};
 use crate::Laws;
@@ -51,6 +52,8 @@ pub(crate) struct Fix {
     pub value: Option<Decimal>,
     pub verdict: Option<Verdict>,
     pub view: u32,
+    /// 0 before schema 4.
+    pub number: u32,
 }
 
 /// All the corrections of one measurement.
@@ -58,6 +61,7 @@ pub(crate) struct Fix {
 pub(crate) struct Amendment {
     pub fixes: Vec<u32>,
     pub withdrawn: bool,
+    pub greatest_number: u32,
     pub last: Option<LastFixes>,
     /// One is of a keyed call or was moved, so it may come again under another id.
     pub has_keyed_fix: bool,
@@ -128,7 +132,7 @@ pub(crate) struct Evidence {
     other_bytes: usize,
 }
 
-/// What a run's header says of its patches.
+/// What a run's header means here.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Origin {
     life: Life,
@@ -137,14 +141,13 @@ pub(super) struct Origin {
 }
 
 impl Evidence {
-    /// For a run by `life` that has `seen`, and whose first patch is at `height`.
-    pub(super) fn begin(&mut self, life: &Life, seen: &[EffectId], height: Height) -> Origin {
+    pub(super) fn begin(&mut self, head @ &RunHead { life, seen, .. }: &RunHead<'_>) -> Origin {
         // With its mark, each keyed run would have a view of its own.
-        let view = match Marked::find(life, seen) {
+        let view = match Marked::find(head) {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
             None => self.view(seen),
         };
-        Origin { life: *life, view, placed: self.place_run(life, seen, height) }
+        Origin { life, view, placed: self.place_run(head) }
     }
 
     fn view(&mut self, seen: &[EffectId]) -> u32 {
@@ -266,10 +269,10 @@ impl Evidence {
         correction: &Correction<'_>,
         origin: &Origin,
     ) -> Option<Subject> {
-        let Correction { target, value, verdict, .. } = *correction;
+        let Correction { target, value, verdict, number, .. } = *correction;
         self.other_bytes += 400;
         let amendment = self.amendments.entry(target).or_default();
-        if value.is_none() && verdict.is_none() {
+        if correction.is_withdrawal() {
             amendment.withdrawn = true;
             return None;
         }
@@ -281,6 +284,7 @@ impl Evidence {
             value,
             verdict,
             view: origin.view,
+            number,
         };
         let (index, seen) = (self.fixes.insert_full(position.id, fix).0 as u32, &self.views[fix.view as usize]);
         // Only a fix that was moved is below one that it lists, or is folded before it.

@@ -42,6 +42,7 @@ impl Amendment {
     /// Takes in the fix with this index, whose run has `seen`.
     pub(super) fn add(&mut self, index: u32, fix: &Fix, seen: &[EffectId], is_keyed: bool) {
         self.fixes.push(index);
+        self.greatest_number = self.greatest_number.max(fix.number);
         self.last = LastFixes::with(self.last, fix);
         self.has_keyed_fix |= is_keyed;
         self.unlisted.retain(|id| seen.binary_search(id).is_err());
@@ -56,6 +57,11 @@ impl Evidence {
         let target = *target;
         let others = self.copies(laws, &target).map(|copy| self.origin(copy).0.id).filter(move |id| *id != target);
         others.chain([target]).filter_map(|id| self.amendments.get(&id))
+    }
+
+    /// The number of a new fix of `target`.
+    pub fn next_number(&self, target: &EntryId) -> u32 {
+        self.amendments_of(Laws::Four, target).map(|it| it.greatest_number).max().unwrap_or(0).saturating_add(1)
     }
 
     /// A measurement's value and verdict after its corrections. A companion with no fix has those of its value.

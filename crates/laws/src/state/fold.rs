@@ -6,7 +6,7 @@
 use super::assessment::{Assessment, Share};
 use super::decisions::{Decisions, Effect};
 use super::examiner::Examiner;
-use super::patches::{Patches, life_of, patches_of};
+use super::patches::{Patches, RunHead, patches_of};
 use super::sieve::{Derived, Sifted};
 use super::{Life, State, Subject, ascending};
 use crate::Laws;
@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
     Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Step, Submission, Time, Voided, effect_id,
 };
-use twinlaw_history::{Basis, EffectId, Height, Lane, LaneRun, PlanId, Position, Run};
+use twinlaw_history::{Basis, EffectId, Height, Lane, LaneRun, PlanId, Position, Run, SCHEMA};
 
 /// Finds a plan by its id.
 pub trait Plans: Fn(&PlanId) -> Option<Arc<Plan>> {}
@@ -119,7 +119,7 @@ impl State {
         }
         if run.law() == Law::Merge {
             Patches::to_mut(&mut self.evidence).rows.reserve(range.len());
-            self.fold_patches(&life_of(run), &run.header().seen, run.first_height(), patches_of(run, range));
+            self.fold_run(&RunHead::of(run), patches_of(run, range));
             return Ok(());
         }
         if let Some((mut submission, receipt)) = order_of(run)
@@ -148,8 +148,7 @@ impl State {
         Ok(())
     }
 
-    /// Folds patches of a run by `life` whose header has `seen`, and which starts at `first_height`. A tablet uses this
-    /// for a run that is still open.
+    /// Folds patches of a tablet's run that is still open: one by `life` that has `seen`, and starts at `first_height`.
     pub fn fold_patches<'a>(
         &mut self,
         life: &Life,
@@ -157,9 +156,17 @@ impl State {
         first_height: Height,
         patches: impl IntoIterator<Item = (Position, Patch<'a>)>,
     ) {
+        self.fold_run(&RunHead { life: *life, seen, first_height, schema: SCHEMA }, patches);
+    }
+
+    pub(super) fn fold_run<'a>(
+        &mut self,
+        head: &RunHead<'_>,
+        patches: impl IntoIterator<Item = (Position, Patch<'a>)>,
+    ) {
         let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
-        let (repeats, origin) = (evidence.calls.repeats(), evidence.begin(life, seen, first_height));
+        let (repeats, origin) = (evidence.calls.repeats(), evidence.begin(head));
         // A run's header alone can make copies of earlier patches.
         assessment.take_if(|_| evidence.calls.repeats() > repeats);
         // Rows from here on are weighed at the end, with the earlier ones that a correction or a neighbour took out.
@@ -181,7 +188,7 @@ impl State {
                     }
                     Body::Measure(_) => {
                         let height = position.height.0;
-                        evidence.near(life.0, height).chain(evidence.extremes_above(life.0, height)).collect()
+                        evidence.near(head.life.0, height).chain(evidence.extremes_above(head.life.0, height)).collect()
                     }
                     _ => Vec::new(),
                 };

@@ -33,8 +33,8 @@ mod trial;
 mod values;
 mod voids;
 
-pub use calls::place_in_call;
-pub(crate) use calls::{Saving, call_mark};
+pub(crate) use calls::{CallKind, CallMark, Saving};
+pub use calls::{is_of_a_load, place_in_call};
 pub(crate) use decisions::{Effect, Release};
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use fold::effects_of;

@@ -5,7 +5,7 @@ use super::tags::Life;
 use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{Entry, Patch};
-use twinlaw_history::{Position, Run};
+use twinlaw_history::{EffectId, Header, Height, Position, Run};
 
 /// At most this many patches wait, so whoever asks first is held up for a few milliseconds at most.
 const WAITING_PATCHES_MAX: usize = 16 << 10;
@@ -23,8 +23,20 @@ pub(super) fn patches_of(run: &Run, range: Range<usize>) -> impl Iterator<Item =
     run.entries().take(range.end).skip(range.start).map(|(position, entry)| (position, patch(entry)))
 }
 
-pub(super) fn life_of(run: &Run) -> Life {
-    (run.writer(), run.header().nonce)
+/// What a run's header says of its patches.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct RunHead<'a> {
+    pub life: Life,
+    pub seen: &'a [EffectId],
+    pub first_height: Height,
+    pub schema: u64,
+}
+
+impl RunHead<'_> {
+    pub fn of(run: &Run) -> RunHead<'_> {
+        let Header { nonce, seen, .. } = run.header();
+        RunHead { life: (run.writer(), *nonce), seen, first_height: run.first_height(), schema: run.schema() }
+    }
 }
 
 #[inline]
@@ -90,7 +102,7 @@ impl Deref for Patches {
             let mut evidence = Box::<Evidence>::default();
             evidence.rows.reserve(self.waiting_patches);
             for (run, range) in &self.waiting {
-                let origin = evidence.begin(&life_of(run), &run.header().seen, run.first_height());
+                let origin = evidence.begin(&RunHead::of(run));
                 patches_of(run, range.clone()).for_each(|(at, patch)| _ = evidence.add(at, &patch, &origin));
             }
             evidence

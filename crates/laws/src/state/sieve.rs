@@ -12,7 +12,7 @@ use super::companions::is_companion;
 use super::decisions::{Decisions, Effect};
 use super::evidence::IndexMap;
 use super::moved::Moved;
-use super::patches::{Patches, life_of, patch};
+use super::patches::{Patches, RunHead, patch};
 use super::trial::{breaks, has_limits};
 use super::{Life, State, ascending};
 use std::borrow::Cow;
@@ -168,8 +168,9 @@ impl Sifted {
     pub fn add(mut self, decisions: &Arc<Decisions>, run: &Run, range: Range<usize>) -> Option<Sifted> {
         let (evidence, seen) = (Patches::to_mut(&mut self.evidence), &run.header().seen);
         let mut passed = std::mem::take(&mut evidence.passed);
-        let marked = Marked::find(&life_of(run), seen);
-        let is_mixed = passed.lives.insert(life_of(run), marked.is_some()) == Some(marked.is_none());
+        let head = RunHead::of(run);
+        let marked = Marked::find(&head);
+        let is_mixed = passed.lives.insert(head.life, marked.is_some()) == Some(marked.is_none());
         if is_mixed || Moved::find(seen).is_some() {
             return None;
         }
@@ -214,7 +215,7 @@ impl Sifted {
         }
         evidence.passed = passed;
         let mut state = self.with(decisions);
-        state.fold_patches(&life_of(run), seen, run.first_height(), kept);
+        state.fold_run(&head, kept);
         Some(Sifted::of(state))
     }
 }

@@ -54,7 +54,7 @@ impl History {
         // How busy the parts and how frequent the syncs are differs from seed to seed.
         let (parts, syncs) = (history.rng.usize(1..=PARTS.len()), history.rng.u32(2..12));
         // In some, one plant has not been upgraded.
-        history.sites[0].laws = Laws::ALL[history.rng.usize(..4).min(2)];
+        history.sites[0].laws = Laws::ALL[history.rng.usize(..5).min(3)];
         for _ in 0..actions {
             let part = history.pick(&PARTS[..parts]);
             let (plant, tablet) =
@@ -184,11 +184,11 @@ impl History {
         else {
             return;
         };
-        let mut twin = RunBuilder::new(run.writer(), run.header());
+        let mut twin = RunBuilder::in_schema(run.schema(), run.writer(), run.header());
         run.decoded().take(self.rng.usize(1..=run.count() as usize)).for_each(|(entry, _)| _ = twin.push(&entry));
         if self.rng.bool() {
             let body = Body::Count { counter: "cycles", delta: self.rng.i64(1..1000) };
-            twin.push(&Entry::Patch(Patch { at: Time::default(), by: None, source: None, body }));
+            twin.push(&Entry::Patch(Patch::new(Time::default(), body)));
         }
         let nonce = self.rng.u64(..).to_be_bytes();
         self.write(tablet, |site| {

@@ -72,8 +72,11 @@ impl Site {
             let drafts;
             (drafts, rest) =
                 rest.split_at(1 + rest[1..].iter().take(limits::RUN_ENTRIES - 1).take_while(goes_on).count());
-            let mut run =
-                RunBuilder::new(self.writer, &Header { seen, nonce: key.unwrap_or(self.nonce), ..self.header(part) });
+            let mut run = RunBuilder::in_schema(
+                self.laws.schema_of_patches(),
+                self.writer,
+                &Header { seen, nonce: key.unwrap_or(self.nonce), ..self.header(part) },
+            );
             ids.extend(drafts.iter().map(|draft| run.push(&draft.entry(&state, self.now())).id));
             drop(state);
             self.admit(Arc::new(run.finish().expect("a run within the limits")));

@@ -377,7 +377,7 @@ fn moved_and_restored(kept: &[u64]) -> (Site, EntryId) {
     let mut header = Header { nonce: [7; 8], parents: damaged.heads(P), ..run.header().clone() };
     header.seen.push(Moved { nonce: site.nonce, height: Height(run.first_height().0 + kept[0]) }.mark());
     header.seen.sort_unstable();
-    let mut moved = RunBuilder::new(run.writer(), &header);
+    let mut moved = RunBuilder::in_schema(run.schema(), run.writer(), &header);
     run.entries().zip(0..).filter(|(_, at)| kept.contains(at)).for_each(|((_, entry), _)| _ = moved.push(&entry));
     damaged.admit(moved.finish().unwrap().into());
     site.learn(&damaged);
@@ -424,7 +424,7 @@ fn a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others() {
         site.patch(correct(ids[0]));
         let run = site.log.last().unwrap();
         kept.fold(run, 0..1, &|id: &_| site.plans.get(id).cloned()).unwrap();
-        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::Three, &site).reading_bytes(P));
+        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::Four, &site).reading_bytes(P));
         assert_eq!((site.status(P), shown(&site)), (Status::Released, [json!(5), json!("1.5")]));
         site.patch(correct(ids[1]));
         assert_eq!([site.status(P), by_laws(Laws::Two, &site).status(P)], [Status::Escape, Status::Released]);
@@ -447,7 +447,7 @@ fn a_withdrawal_takes_back_the_worst_deviations_of_its_value() {
         twinlaw_laws::reading(&kept, P, &site.heads(P));
         site.patch(correct(id));
         kept.fold(site.log.last().unwrap(), 0..1, &|id: &_| site.plans.get(id).cloned()).unwrap();
-        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::Three, &site).reading_bytes(P));
+        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::Four, &site).reading_bytes(P));
         assert_eq!(site.reading(P)["measurements"].get(name).is_some(), is_left, "{name} {sample}");
         assert_eq!(by_laws(Laws::Two, &site).reading(P)["measurements"][name]["count"], 1);
     }

@@ -50,7 +50,7 @@ fn hold((order, part, assembly): Move) -> WaitingOrder {
     );
     let size_bytes = assembly.len() + text.len();
     let action = Action::Hold { reference: format!("half-move-{name:.12}"), text };
-    let steps = vec![(assembly, Step { action, part: None, expect: None })];
+    let steps = vec![(assembly, Step::new(action))];
     WaitingOrder::new(
         Order::new(format!("{AUTHORITY}/move/{name}"), AUTHORITY.into(), steps, []),
         AUTHORITY,

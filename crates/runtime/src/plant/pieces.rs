@@ -37,7 +37,7 @@ fn mark(adopter: &Replica, part: &str, runs: &[&Run]) -> Order {
     let key = format!("{AUTHORITY}/{}", Hash(Domain::Key.hash(&[adopter.nonce.to_cbor(), ids].concat())));
     let steps = by_writer.into_iter().map(|(writer, runs)| {
         let action = Action::Piece { writer, runs: Vec::from_iter(runs), text: TEXT.to_owned() };
-        (part.to_owned(), Step { action, part: None, expect: None })
+        (part.to_owned(), Step::new(action))
     });
     Order::new(key, AUTHORITY.to_owned(), steps.collect(), [])
 }

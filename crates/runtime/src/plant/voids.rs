@@ -35,7 +35,7 @@ impl Occasion {
 impl Replica {
     /// Its key is this life's own, since a receipt of another plant may be held in only some of its lanes.
     pub(crate) fn voiding_order(&self, occasion: Occasion, voids: &[Void]) -> WaitingOrder {
-        let step = |(part, action): &Void| (part.clone(), Step { action: action.clone(), part: None, expect: None });
+        let step = |(part, action): &Void| (part.clone(), Step::new(action.clone()));
         let steps: Vec<_> = voids.iter().map(step).collect();
         let life = format!("{}{}", self.identity.id(), hex::encode(self.nonce));
         let content = order_id(&life, AUTHORITY, steps.iter().map(|(part, step)| (part.as_str(), step)));

@@ -87,14 +87,14 @@ impl<'a> Mover<'a> {
         };
         let replaced = run.decoded().filter_map(|(entry, _)| self.fixes.get(&target_of_fix(&entry)?).copied());
         let mut current = header(parents, 0, replaced.collect());
-        let mut builder = RunBuilder::new(run.writer(), &current);
+        let mut builder = RunBuilder::in_schema(run.schema(), run.writer(), &current);
         for (index, (at, mut entry)) in (0..).zip(run.entries()) {
             let target = target_of_fix(&entry).filter(|_| is_moved);
             let replaced = target.and_then(|target| self.fixes.get(&target));
             if let Some(replaced) = replaced.filter(|id| has_mark && current.seen.binary_search(id).is_err()) {
                 let ended = builder.finish()?;
                 current = header([ended.last()].into_iter().collect(), index, vec![*replaced]);
-                builder = RunBuilder::new(run.writer(), &current);
+                builder = RunBuilder::in_schema(run.schema(), run.writer(), &current);
                 runs.push(ended);
             }
             self.follow(at.id, &mut entry);

@@ -17,6 +17,8 @@ pub(super) struct Piece {
     pub bytes: Vec<u8>,
     /// Without a header, one for each entry or none at all.
     pub prints: Vec<Print>,
+    /// Without a header, the schema that it had.
+    pub schema: u64,
     /// Without a header, what that had seen, and the piece's move mark. It is empty if there are no prints.
     pub seen: Vec<EffectId>,
     /// How many of the journal's gaps come before it.
@@ -100,7 +102,8 @@ impl Joined {
                     let parents = before.iter().map(|run| run.last()).collect();
                     let seen = Vec::from_iter(BTreeSet::from_iter(piece.seen));
                     let header = Header { part: part.to_owned(), nonce: **nonce, parents, seen };
-                    (Run::parse(writer, [RunBuilder::new(writer, &header).bytes(), &piece.bytes].concat().into())?, 0)
+                    let start = RunBuilder::in_schema(piece.schema, writer, &header);
+                    (Run::parse(writer, [start.bytes(), &piece.bytes].concat().into())?, 0)
                 }
             };
             joined.may_have_left.extend((may_have_left && sure > 0).then_some(run.last().id));
@@ -155,7 +158,7 @@ impl Joined {
                 let text = "Damage to this tablet's journal hid which measurement a correction or withdrawal was for. \
                     Find it in the trail, and record it again.";
                 let body = Body::Flag(Flag { code: "lost-target", text, ..Flag::default() });
-                return Some(Entry::Patch(Patch { at: patch.at, by: None, source: None, body }));
+                return Some(Entry::Patch(Patch::new(patch.at, body)));
             }
             _ => {}
         }

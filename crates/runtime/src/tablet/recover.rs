@@ -66,7 +66,7 @@ pub(super) fn recover(
     }
     for (index, record) in records.iter().enumerate() {
         let gaps_before = gaps.partition_point(|gap| gap.after_records <= index);
-        let mut add = |part, has_header: bool, bytes: &[u8], prints: &[u8], seen: Vec<EffectId>| {
+        let mut add = |part, has_header: bool, bytes: &[u8], prints: &[u8], (schema, seen): (u64, Vec<EffectId>)| {
             let pieces = lanes.entry(part).or_default();
             match pieces.last_mut().filter(|last| !has_header && last.gaps_before == gaps_before) {
                 Some(last) => {
@@ -80,6 +80,7 @@ pub(super) fn recover(
                     has_header,
                     bytes: bytes.into(),
                     prints: prints.as_chunks().0.into(),
+                    schema,
                     seen,
                     gaps_before,
                     may_be_sealed: gaps_before <= sealed_gaps,
@@ -88,9 +89,12 @@ pub(super) fn recover(
             Ok(())
         };
         match Record::from_cbor(record).map_err(unreadable)? {
-            Record::Run { part, bytes } => add(part, true, &bytes, &[], Vec::new())?,
-            Record::Entries { part, bytes } => add(part, false, &bytes, &[], Vec::new())?,
-            Record::Continued { part, bytes, prints, seen } => add(part, false, &bytes, &prints, seen)?,
+            Record::Run { part, bytes } => add(part, true, &bytes, &[], Default::default())?,
+            Record::Entries { part, bytes } => add(part, false, &bytes, &[], (1, Vec::new()))?,
+            Record::ContinuedEarlier { part, bytes, prints, seen } => add(part, false, &bytes, &prints, (1, seen))?,
+            Record::Continued { part, schema, bytes, prints, seen } => {
+                add(part, false, &bytes, &prints, (schema, seen))?
+            }
             Record::Photo { id, bytes } => {
                 unsealed.photos.extend((!snapshot.holds_photo(id).known()?).then_some((id, bytes)))
             }

@@ -3,7 +3,7 @@
 use super::desk::Desk;
 use super::keys::{Key, Memo, Span};
 use super::record::{Call, Recorded};
-use super::unsealed::{Record, Unsealed, UnsealedLane};
+use super::unsealed::{OpenRun, Record, Unsealed, UnsealedLane};
 use crate::read::extended;
 use crate::{Code, Error, Replica, Result};
 use bytes::Bytes;
@@ -181,7 +181,10 @@ impl<'a> Stage<'a> {
                 share.warnings.entry(warning).or_insert(draft.line);
             }
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
-            if open.is_none_or(|open| open.nonce != nonce || !draft.fits(desk.state(), &open.seen) || open.is_full()) {
+            let goes_on = |open: &OpenRun| {
+                open.nonce == nonce && draft.is_next(&open.seen, open.count()) && draft.fits(desk.state(), &open.seen)
+            };
+            if open.is_none_or(|open| !goes_on(open) || open.is_full()) {
                 let is_current = open.is_some();
                 share.records.extend(lane.take_record(part));
                 lane.close()?;

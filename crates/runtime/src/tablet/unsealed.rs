@@ -7,7 +7,8 @@ use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader};
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{
-    EffectId, EntryId, Header, Height, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
+    EffectId, EntryId, Header, Height, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, SCHEMA, WriterId, cbor_enum,
+    limits,
 };
 use twinlaw_laws::Moved;
 use twinlaw_store::{RunPlace, patch_run_fact_bytes};
@@ -39,10 +40,18 @@ pub(super) enum Record {
         key: KeyId,
         memo: Bytes,
     },
+    /// As `Continued`, from a release whose patches had schema 1.
+    ContinuedEarlier {
+        part: String,
+        bytes: Bytes,
+        prints: Bytes,
+        seen: Vec<EffectId>,
+    },
     /// Further entries of the part's newest run, the [`Print`] of each, and the `seen` that they need if they are moved:
     /// that of the run's header, and their move mark.
     Continued {
         part: String,
+        schema: u64,
         bytes: Bytes,
         prints: Bytes,
         seen: Vec<EffectId>,
@@ -53,7 +62,8 @@ cbor_enum!(Record, "a kind of journal record" {
     1 => Entries { part, bytes },
     2 => Photo { id, bytes },
     3 => Key { key, memo },
-    4 => Continued { part, bytes, prints, seen },
+    4 => ContinuedEarlier { part, bytes, prints, seen },
+    5 => Continued { part, schema, bytes, prints, seen },
 });
 
 impl Record {
@@ -93,6 +103,10 @@ pub(super) struct OpenRun {
 }
 
 impl OpenRun {
+    pub fn count(&self) -> u32 {
+        self.builder.count()
+    }
+
     pub fn is_full(&self) -> bool {
         self.builder.count() as usize >= limits::RUN_ENTRIES || self.builder.bytes().len() >= RUN_TARGET_BYTES
     }
@@ -133,7 +147,7 @@ impl UnsealedLane {
 
     pub(super) fn begin(&mut self, writer: WriterId, header: Header, stored_last: Option<RunPlace>) {
         assert!(self.open.is_none(), "the open run is closed first");
-        let builder = RunBuilder::new(writer, &header);
+        let builder = RunBuilder::in_schema(SCHEMA, writer, &header);
         self.open = Some(OpenRun {
             builder,
             recorded_bytes: 0,
@@ -170,6 +184,7 @@ impl UnsealedLane {
             0 => Some(Record::Run { part, bytes }),
             _ => (!bytes.is_empty()).then_some(Record::Continued {
                 part,
+                schema: SCHEMA,
                 bytes,
                 prints: std::mem::take(&mut open.prints).into(),
                 seen,

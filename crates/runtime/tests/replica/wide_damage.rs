@@ -340,8 +340,9 @@ fn drop_prints_with(tablet: &Node, first_records: usize) {
     let mut file = open().0;
     for record in &mut records {
         let mut r = Reader::new(record);
-        if (r.array().unwrap(), r.uint().unwrap()) == (5, 4) {
-            let (part, bytes) = (String::decode(&mut r).unwrap(), bytes::Bytes::decode(&mut r).unwrap());
+        if (r.array().unwrap(), r.uint().unwrap()) == (6, 5) {
+            let (part, _schema, bytes) =
+                (String::decode(&mut r).unwrap(), r.uint(), bytes::Bytes::decode(&mut r).unwrap());
             record.clear();
             Writer::new(record).array(3).uint(1).put(&part).put(&bytes);
         }

@@ -76,7 +76,7 @@ impl World {
     /// they come uncompressed, seem to be of the next schema. With no part, it has been upgraded.
     pub fn cannot_read(&mut self, node: NodeId, part: Option<&str>) {
         let start = |schema: u64, part: &str| (schema, part.to_owned()).to_cbor().split_off(1);
-        self.nodes[node.0].misreads = part.map(|part| (start(1, part), start(SCHEMA + 1, part)));
+        self.nodes[node.0].misreads = part.map(|part| (start(SCHEMA, part), start(SCHEMA + 1, part)));
     }
 
     pub(super) fn as_read_by(&self, node: NodeId, message: Bytes) -> Bytes {

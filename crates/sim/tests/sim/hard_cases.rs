@@ -314,7 +314,7 @@ fn plant_forgery(world: &mut World, node: NodeId) {
     let writer = world.identity(node).clone();
     let header = Header { part: "A".to_owned(), nonce: [0; 8], parents: Default::default(), seen: Vec::new() };
     let mut run = RunBuilder::new(writer.id(), &header);
-    let tag = Patch { at: Time::saturating_from_unix_ms(0), by: None, source: None, body: Body::Tag { tag: "forged" } };
+    let tag = Patch::new(Time::saturating_from_unix_ms(0), Body::Tag { tag: "forged" });
     run.push(&if writer.role() == Role::Plant { Entry::Join } else { Entry::Patch(tag) });
     let pack = seal_suffix(&writer, None, vec![Item::Run(run.finish().unwrap())], false).unwrap().remove(0);
     let mut bytes = Vec::new();

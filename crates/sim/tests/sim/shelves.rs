@@ -289,7 +289,7 @@ fn two_syncs_are_both_answered_when_their_suffix_waits_in_memory_and_the_disk_fa
 fn verify_passes_a_sound_journal_though_the_note_of_its_end_has_a_flipped_bit() {
     let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
     let tablet = world.add_tablet("tablet", &[]);
-    for _ in 0..600 {
+    for _ in 0..2000 {
         let text = String::from_iter((0..rng.usize(1..100)).map(|_| rng.alphanumeric()));
         world.record(tablet, &format!(r#"{{"kind":"note","part":"A","text":"{text}"}}"#)).unwrap();
         assert!(world.replica(tablet).verify(&mut |_| {}).unwrap().is_sound());

@@ -40,9 +40,17 @@ pub fn plant(number: u16) -> Author {
 
 pub fn plan(name: &str) -> (PlanId, Item) {
     let (lower, upper, unit, nominal, requirement) = Default::default();
-    let plan =
-        Plan::new(vec![Characteristic { name: name.into(), required: true, lower, upper, unit, nominal, requirement }])
-            .unwrap();
+    let plan = Plan::new(vec![Characteristic {
+        name: name.into(),
+        required: true,
+        lower,
+        upper,
+        unit,
+        nominal,
+        requirement,
+        ..<_>::default()
+    }])
+    .unwrap();
     (plan.id(), Item::Plan(plan.to_cbor().into()))
 }
 

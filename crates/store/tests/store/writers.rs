@@ -43,7 +43,7 @@ impl Author {
             let measure =
                 Measure { characteristic, value, unit: Some("mm"), gauge: Some("G-12"), ..Measure::default() };
             let at = Time::saturating_from_unix_ms(at_ms);
-            run.push(&Entry::Patch(Patch { at, by: Some("inspector-7"), source: None, body: Body::Measure(measure) }));
+            run.push(&Entry::Patch(Patch { by: Some("inspector-7"), ..Patch::new(at, Body::Measure(measure)) }));
         }
     }
 
@@ -64,7 +64,7 @@ impl Author {
                 Outcome::Held { ended: vec![] },
             ),
         };
-        let steps = vec![Step { action, part: None, expect: None }];
+        let steps = vec![Step::new(action)];
         let at = Time::saturating_from_unix_ms(1_800_000_000_000);
         let receipt = Receipt {
             at,

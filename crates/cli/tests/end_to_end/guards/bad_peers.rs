@@ -99,7 +99,7 @@ fn run(writer: &Identity, parents: &[Position], entry: &Entry<'_>) -> Run {
 
 pub(super) fn note(writer: &Identity, parents: &[Position], text: &str) -> Run {
     let body = Body::Note { text, attachment: None };
-    run(writer, parents, &Entry::Patch(Patch { at: Time::default(), by: None, source: None, body }))
+    run(writer, parents, &Entry::Patch(Patch::new(Time::default(), body)))
 }
 
 /// A writer's first suffix, with its tip.

@@ -75,7 +75,7 @@ pub(super) fn orders_about<'e>(
     };
     let orders = orders.into_iter().filter(|(_, actions)| !actions.is_empty()).map(|(kind, actions)| {
         let size_bytes = actions.len() * (part.len() + text.len()) + run.count() as usize * 64;
-        let steps = actions.into_iter().map(|action| (part.to_owned(), Step { action, part: None, expect: None }));
+        let steps = actions.into_iter().map(|action| (part.to_owned(), Step::new(action)));
         let order = Order::new(format!("{AUTHORITY}/{kind}/{end}/{trusted}"), AUTHORITY.into(), steps.collect(), []);
         WaitingOrder::new(order, AUTHORITY, size_bytes)
     });

@@ -29,7 +29,9 @@ impl Batches {
             let records = Vec::from_iter(batch.iter().filter_map(|record| Record::from_cbor(record).ok()));
             let entries = records.iter().filter_map(|record| match record {
                 Record::Run { part, bytes } => Some((part, count(bytes.clone()))),
-                Record::Continued { part, prints, .. } => Some((part, prints.as_chunks::<8>().0.len() as u64)),
+                Record::Continued { part, prints, .. } | Record::ContinuedEarlier { part, prints, .. } => {
+                    Some((part, prints.as_chunks::<8>().0.len() as u64))
+                }
                 Record::Entries { part, bytes } => {
                     let parents = [].into_iter().collect();
                     let header = Header { part: part.clone(), nonce: [0; 8], parents, seen: Vec::new() };
@@ -104,7 +106,9 @@ fn divide(run: &Run, cuts: &BTreeSet<u64>) -> Vec<Record> {
             let seen = seen.chain([Moved { height: Height(first.height.0 + cut), ..first }.mark()]);
             records.push(match cut {
                 0 => Record::Run { part, bytes },
-                _ => Record::Continued { part, bytes, prints: prints.into(), seen: seen.collect() },
+                _ => {
+                    Record::Continued { part, schema: run.schema(), bytes, prints: prints.into(), seen: seen.collect() }
+                }
             });
             (cut, start) = (next, end);
         }

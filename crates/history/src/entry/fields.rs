@@ -1,0 +1,143 @@
+//! What a patch, a step or a plan's line belongs to, such as a lot or an operation: a small map of names to text.
+
+use super::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
+use super::record::Field;
+use crate::cbor::{Malformed, Reader, Writer};
+
+/// It holds its own CBOR, which is well formed, or no bytes if it is empty. So equal maps have equal bytes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fields<B = Box<[u8]>>(B);
+
+/// Fields that are borrowed from a run.
+pub type FieldsRef<'a> = Fields<&'a [u8]>;
+
+/// Why names and texts do not make [`Fields`].
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BadFields {
+    #[error("there are {0} fields, and the limit is {MAX_FIELDS}")]
+    TooMany(usize),
+    #[error("a field's name has {0} bytes, and the limit is {MAX_FIELD_NAME_BYTES}")]
+    LongName(usize),
+    #[error("field {0:?} has {1} bytes, and the limit is {MAX_FIELD_TEXT_BYTES}")]
+    LongText(String, usize),
+    #[error("a field's name must not be empty")]
+    EmptyName,
+    #[error("duplicate field {0:?}")]
+    Repeated(String),
+}
+
+impl Fields {
+    /// The pairs may come in any order. One whose text is blank states nothing, and is left out.
+    pub fn new<'a>(pairs: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Fields, BadFields> {
+        let mut pairs = Vec::from_iter(pairs);
+        pairs.sort_unstable();
+        for (name, text) in &pairs {
+            match (name.len(), text.len()) {
+                (0, _) => return Err(BadFields::EmptyName),
+                (len, _) if len > MAX_FIELD_NAME_BYTES => return Err(BadFields::LongName(len)),
+                (_, len) if len > MAX_FIELD_TEXT_BYTES => return Err(BadFields::LongText((*name).into(), len)),
+                _ => {}
+            }
+        }
+        if let Some(twins) = pairs.windows(2).find(|twins| twins[0].0 == twins[1].0) {
+            return Err(BadFields::Repeated(twins[0].0.into()));
+        }
+        pairs.retain(|(_, text)| !text.trim_ascii().is_empty());
+        if pairs.len() > MAX_FIELDS {
+            return Err(BadFields::TooMany(pairs.len()));
+        }
+        let mut bytes = Vec::new();
+        if !pairs.is_empty() {
+            let mut w = Writer::new(&mut bytes);
+            w.array(2 * pairs.len());
+            pairs.into_iter().for_each(|(name, text)| _ = w.text(name).text(text));
+        }
+        Ok(Fields(bytes.into()))
+    }
+
+    pub fn borrowed(&self) -> FieldsRef<'_> {
+        Fields(&self.0)
+    }
+
+    /// By name.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.borrowed().iter()
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.borrowed().get(name)
+    }
+
+    pub(super) fn read_owned(r: &mut Reader<'_>) -> Result<Fields, Malformed> {
+        FieldsRef::read(r).map(FieldsRef::owned)
+    }
+}
+
+impl<'a> FieldsRef<'a> {
+    pub fn owned(self) -> Fields {
+        Fields(self.0.into())
+    }
+
+    /// By name.
+    pub fn iter(self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let mut r = Reader::new(self.0);
+        let count = r.array().unwrap_or(0) / 2;
+        (0..count).map(move |_| r.text().and_then(|name| Ok((name, r.text()?))).expect("they were checked"))
+    }
+
+    pub fn get(self, name: &str) -> Option<&'a str> {
+        self.iter().find_map(|(own, text)| (own == name).then_some(text))
+    }
+
+    #[inline(never)]
+    pub(super) fn read(r: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let (start, len, mut last) = (r.rest(), r.array()?, "");
+        if len % 2 == 1 || !(1..=MAX_FIELDS).contains(&(len / 2)) {
+            return Err(r.expected("1 to 32 pairs of a field's name and its text"));
+        }
+        for _ in 0..len / 2 {
+            let (name, text) = (r.text()?, r.text()?);
+            if name <= std::mem::replace(&mut last, name) || name.len() > MAX_FIELD_NAME_BYTES {
+                return Err(r.expected("ascending names of fields, each of 1 to 128 bytes"));
+            }
+            if text.trim_ascii().is_empty() || text.len() > MAX_FIELD_TEXT_BYTES {
+                return Err(r.expected("a field's text that is not blank, of at most 4,096 bytes"));
+            }
+        }
+        Ok(Fields(&start[..start.len() - r.rest().len()]))
+    }
+
+    /// Passes over fields that were checked when their run was parsed.
+    pub(super) fn read_again(r: &mut Reader<'a>) -> Result<Self, Malformed> {
+        r.skip_over().map(Fields)
+    }
+}
+
+impl<B: AsRef<[u8]>> Fields<B> {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.as_bytes().is_empty()
+    }
+
+    /// Its CBOR, or nothing if it is empty.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_ref()
+    }
+}
+
+impl<B: AsRef<[u8]>> std::fmt::Debug for Fields<B> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_map().entries(Fields(self.as_bytes()).iter()).finish()
+    }
+}
+
+impl<B: AsRef<[u8]>> Field for Fields<B> {
+    fn is_absent(&self) -> bool {
+        self.is_empty()
+    }
+
+    fn write(&self, w: &mut Writer<'_>) {
+        _ = if self.is_empty() { w.null() } else { w.encoded(self.as_bytes()) };
+    }
+}
