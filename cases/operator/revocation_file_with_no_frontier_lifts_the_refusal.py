@@ -1,18 +1,17 @@
 """`revoke --data` voids another device's later work, if it was first run with `--last-seal` and `--output` (O15). Rank 2.
 
 A tablet's revocation is written and never received, and the tablet works on. A second device is revoked to a file, with no frontier.
-That only warns, and seals the decree. At the plant the command then counts as a repeat, which is never refused.
+That only warns, and seals the decree. The command is repeated at the plant, and then the file is received there.
 
-Right: the first tablet's part stays released. With CONTROL=1 the second file is never written.
+Right: both are refused, and the first tablet's part stays released. Once that tablet is named in a `revoke` of its own, the second goes through.
+With CONTROL=1 the second file is never written.
 """
-
-# expect: fail
 
 from _tools import CONTROL, text
 
 import twin
 from entries import release, require
-from outcome import given, verdict, within
+from outcome import finish, given, within
 
 with twin.fleet() as fleet:
     plant, found, lost = fleet.lone_plant(), fleet.tablet(), fleet.tablet()
@@ -30,7 +29,11 @@ with twin.fleet() as fleet:
     which = ("--name", lost.data.name, "--last-seal", "none")
     if not CONTROL:
         twin.cli("revoke", root, *which, "--output", fleet.root / "lost")
-    said = text(twin.cli("revoke", root, *which, "--data", plant.data, check=False))
-    within(3, lambda: plant.reading("P")["status"] != "released")
-    status = plant.reading("P")["status"]
-    verdict(status == "released", f"the part reads {status} after {said}")
+    commands = [("revoke", root, *which), *([] if CONTROL else [("receive", fleet.root / "lost")])]
+    said = [text(twin.cli(*command, "--data", plant.data, check=False)) for command in commands]
+    faults = [f"not refused: {words}" for words in said if f"revoke --name {found.data.name}" not in words]
+    if within(3, lambda: plant.reading("P")["status"] != "released"):
+        faults.append("the part is no longer released")
+    for command in [("revoke", root, "--name", found.data.name), *commands]:
+        twin.cli(*command, "--data", plant.data)
+    finish(faults, "the unused revocation took effect only when it was named")

@@ -1,4 +1,4 @@
-# A tablet denies a photo that its waiting plant has yet to get back (open)
+# A tablet denies a photo that its waiting plant has yet to get back
 
 **Found by** a tester, a model.
 
@@ -6,10 +6,6 @@
 
 **Cause.** A plant's answer to a request for photos does not say whether it is ready, so the tablet takes a lack for final.
 
-**Fix.** None. The photo is not lost, and the same call gives it once the plant has it again.
+**Fix.** The tablet knows from the plant's hello and pings whether it is ready. It asks a ready plant first, and answers 503 if one that was catching up lacks the photo.
 
-**Test.** `cases/starts/tablet_denies_a_waiting_plants_photo.py`, which is marked as expected to fail.
-
-**Cost.** None.
-
-**Also tried, or left.** No code was tried.
+**Test.** `photo::tests::a_photo_that_a_waiting_plant_lacks_may_yet_come_and_a_ready_plant_is_asked_first`.

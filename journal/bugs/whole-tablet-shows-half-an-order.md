@@ -18,4 +18,4 @@ The seeded runs check each read at such a tablet too, but none of 500 seeds read
 A reviewer found that check, the random test and one scripted test too lenient, and they were tightened. A trial build that changed lists often and read every part in a wait met 7,606 refusals in 400 seeds, and broke no check.
 
 **Cost.** A run does not say where else its tick or shift writes, so one such run withholds nearly every part. If it is stranded, that lasts until an operator adopts it.
-A lane with only the tablet's own patches is shown, as on a list that has grown, so that work on new parts goes on offline.
+A lane with only the tablet's own patches was shown at first, which was [a bug of its own](own-patches-hide-half-an-order.md).

@@ -27,7 +27,10 @@ async function call(path, signal, body) {
   if (response.ok) return response;
   if (response.status === 401) access.dispatchEvent(new Event("refused"));
   const isProblem = response.headers.get("Content-Type") === "application/problem+json";
-  throw new Error(isProblem ? (await response.json()).detail : `the answer was HTTP ${response.status}`);
+  const { detail, code } = isProblem
+    ? await response.json()
+    : { detail: `the answer was HTTP ${response.status}`, code: null };
+  throw new Error(detail, { cause: code });
 }
 
 /** @type {(...request: Parameters<typeof call>) => Promise<any>} */
@@ -65,6 +68,12 @@ export async function reading(signal, part, basis) {
   const direct = deep.reading.components;
   return { ...deep.reading, cycle: deep.cycle, inside: basis ? inside : await marked(signal, inside, direct) };
 }
+
+/**
+ * What a tablet holds of a part that it withholds. It may lack half of an order, so its status must not be shown.
+ * @type {(signal: AbortSignal, part: string) => Promise<Reading>}
+ */
+export const held = (signal, part) => json("reading", signal, { part, as_held: true });
 
 /**
  * Gives each sub-assembly that the page lists its own worst component, as the list of parts does.

@@ -18,9 +18,13 @@ export function findPage(main, prefix, page) {
   const [load, doubts] = [loader(found, page), el("div", "")];
   let searches = 0;
   const list = async (/** @type {AbortSignal} */ signal) => {
-    const [{ parts, next }, node] = await Promise.all([api.parts(signal, field.value, PARTS_SHOWN), reach(signal)]);
+    const [listing, node] = await Promise.all([api.parts(signal, field.value, PARTS_SHOWN), reach(signal)]);
+    const { parts, next, withheld = [] } = listing;
     refill(doubts, warning(node.isolation));
     return [
+      ...withheld
+        .slice(0, PARTS_SHOWN)
+        .map((part) => el("a", { href: partLink(part) }, el("bdi", "", part), el("span", "quiet", "waits for a sync"))),
       ...parts.map(({ part, status, unreleased_component }) =>
         el(
           "a",
@@ -29,7 +33,8 @@ export function findPage(main, prefix, page) {
           statusPill(status, unreleased_component, node.follows(part)),
         ),
       ),
-      parts.length === 0 && el("p", "empty", "No part held here has such a name. Capitals and spaces count."),
+      parts.length + withheld.length === 0 &&
+        el("p", "empty", "No part held here has such a name. Capitals and spaces count."),
       next && el("p", "empty", "There may be more. Type more of the name."),
     ];
   };

@@ -125,16 +125,25 @@ export function partPage(main, part, page) {
     return { ...reading, isUnfollowed };
   };
 
-  /** @type {(signal: AbortSignal, at: string | null) => Promise<import("./dom.js").Child[]>} */
-  const draw = async (signal, at) => {
-    const now = await readLatest(signal);
+  /** @type {(now: Reading, entry: Position | null) => void} */
+  const showHistory = (now, entry) => {
     // Unless the part has changed, the graph stays as it is while the reader goes from entry to entry.
     if (history?.basis !== now.basis) {
       history = { ...historyCard(now, page), basis: now.basis };
       fill(side, history.element);
     }
-    const entry = at === null ? null : position(at);
     history.choose(entry);
+  };
+
+  /** @type {(signal: AbortSignal, at: string | null) => Promise<import("./dom.js").Child[]>} */
+  const draw = async (signal, at) => {
+    const entry = at === null ? null : position(at);
+    const now = await readLatest(signal).catch(async (error) => {
+      // The inspector still sees what was recorded on a part that is withheld.
+      if (error.cause === "deferred") showHistory(await api.held(signal, part), entry);
+      throw error;
+    });
+    showHistory(now, entry);
     const [then, entries] = entry
       ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
       : [now, null];

@@ -95,6 +95,7 @@ export type Graph = { rows: number; runs: Run[] };
 
 export type Parts = {
   parts: { part: string; status: string; unreleased_component?: Component }[];
+  withheld?: string[];
   next: string | null;
 };
 

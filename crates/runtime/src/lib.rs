@@ -20,6 +20,7 @@ pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
 pub use recall::{Component, Filter, GaugeRecall, Listed, PartsPage, Sweep, Swept, Upkeep, Use, Uses};
 pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,
+    unused_revocation,
 };
 pub use tablet::{RECORD_BYTES_MAX, Recorded, WORK_LIST_PARTS_MAX};
 pub use twinlaw_exchange::{

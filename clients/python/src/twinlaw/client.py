@@ -125,7 +125,8 @@ class Client:
             page = json.loads(self.call("GET", f"/v1/parts?{urlencode(query)}"))
             parts += page["parts"]
             if page["next"] is None:
-                return Listing(parts=parts, frontier=page["frontier"], changes=page["changes"])
+                withheld = page.get("withheld", [])
+                return Listing(parts=parts, withheld=withheld, frontier=page["frontier"], changes=page["changes"])
             query["after"] = page["next"]
 
     def uses(self, *parts: str) -> Uses:

@@ -201,6 +201,8 @@ class Listed(TypedDict):
 
 class Listing(TypedDict):
     parts: list[Listed]
+    withheld: list[str]
+    """Parts that a tablet leaves out until its next sync, since it knows only its own patches of them."""
     frontier: str
     changes: str
 

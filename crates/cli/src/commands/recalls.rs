@@ -110,6 +110,11 @@ impl Parts {
                 }
             }
         })?;
+        let withheld = items(&answer["withheld"]);
+        output::warn(withheld.first().map(|first| {
+            let parts = counted(withheld.len() as u64, "part", "parts");
+            format!("this leaves out {parts}, such as {first}, whose status this tablet knows only after a sync")
+        }));
         to.give(&answer)
     }
 }

@@ -9,6 +9,7 @@ mod tests;
 use crate::fetch::{gives_way, is_slow};
 use crate::held::Held;
 use crate::intake::Origin;
+use crate::link::Link;
 use crate::message::{ChainTip, Outcome, TransferId};
 use crate::safe::Safe;
 use crate::transfer::message::Want;
@@ -42,7 +43,8 @@ pub(crate) struct Fetch {
     ids: Vec<PhotoId>,
     /// Whose photos these are, to ask for more of them next.
     writer: Option<WriterId>,
-    reply: Option<Reply<()>>,
+    /// For a user's photo, with whether the peer was catching up when it was asked.
+    reply: Option<(Reply<()>, bool)>,
 }
 
 impl Fetch {
@@ -105,7 +107,7 @@ impl Photos {
         };
         let has_room = self.fetches.values().filter(|fetch| fetch.reply.is_some()).count() < SHOWN_FETCHES_MAX;
         let (id, reply) = self.shown.pop_front_if(|_| has_room)?;
-        Some(Fetch { link, ids: vec![id], writer: None, reply: Some(reply) })
+        Some(Fetch { link, ids: vec![id], writer: None, reply: Some((reply, is_catching_up(&node.links()[&link]))) })
     }
 
     pub fn on_began(&mut self, transfer: TransferId, fetch: Fetch) {
@@ -152,8 +154,10 @@ impl Photos {
             self.fetches.remove(&transfer).expect("each photo transfer has its fetch");
         let snapshot = node.snapshot();
         match (reply, problem, writer) {
-            (Some(reply), problem, _) => {
-                reply(problem.map_or(Ok(()), |problem| Err(Problem::deferred(problem))));
+            (Some((reply, was_catching_up)), problem, _) => {
+                let may_get_it = was_catching_up && !node.host().store().snapshot().holds_photo(ids[0]).is_yes();
+                let unready = may_get_it.then(|| Problem::deferred("the plant that was asked is catching up"));
+                reply(problem.map(Problem::deferred).or(unready).map_or(Ok(()), Err));
                 return self.next_shown(node);
             }
             (None, Some(problem), Some(_)) => {
@@ -248,9 +252,13 @@ impl Photos {
     }
 }
 
+fn is_catching_up(link: &Link) -> bool {
+    link.peer.role() == Role::Plant && !link.peer_ready
+}
+
 fn likeliest_holder(node: &Node) -> Option<LinkId> {
     let linked = node.links().iter().filter(|(_, link)| link.greeted && !link.once);
-    linked.min_by_key(|(_, link)| link.peer.role()).map(|(id, _)| *id)
+    linked.min_by_key(|(_, link)| (link.peer.role(), is_catching_up(link))).map(|(id, _)| *id)
 }
 
 /// Admits the photos that came in a suffix for the shelf. They have no causes, and the suffix may leave the shelf unread

@@ -19,6 +19,19 @@ fn a_photo_is_asked_of_a_plant_before_a_tablet_and_its_caller_always_hears() {
 }
 
 #[test]
+fn a_photo_that_a_waiting_plant_lacks_may_yet_come_and_a_ready_plant_is_asked_first() {
+    let (mut bench, mut photos, (sender, answers)) = (Bench::new(Role::Tablet), Photos::default(), mpsc::channel());
+    let waiting = bench.link(Role::Plant);
+    bench.set_ready(waiting, false);
+    let fetch = photos.one(bench.node(), PhotoId::default(), Box::new(move |answer| sender.send(answer).unwrap()));
+    photos.on_began(1, fetch.unwrap());
+    photos.on_fetched(bench.node(), 1, None);
+    assert!(matches!(answers.try_recv(), Ok(Err(Problem::Deferred(_)))));
+    let ready = bench.link(Role::Plant);
+    assert_eq!(likeliest_holder(bench.node()), Some(ready));
+}
+
+#[test]
 fn photos_that_are_asked_for_at_once_take_turns_and_a_failure_does_not_say_that_there_is_none() {
     let (mut bench, mut photos, (sender, answers)) = (Bench::new(Role::Tablet), Photos::default(), mpsc::channel());
     bench.link(Role::Plant);

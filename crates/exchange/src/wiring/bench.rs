@@ -54,6 +54,10 @@ impl Bench {
         LinkId(number)
     }
 
+    pub fn set_ready(&mut self, link: LinkId, is_ready: bool) {
+        self.node().links.get_mut(&link).unwrap().peer_ready = is_ready;
+    }
+
     pub fn node(&mut self) -> &mut Node {
         &mut self.exchange.node
     }

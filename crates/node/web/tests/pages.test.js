@@ -450,6 +450,20 @@ test("a tablet never shows green for a part that it does not follow", async () =
   await visit(partLink("flap-pin"), use, bay, bay.token);
 });
 
+test("a part that a tablet withholds shows its own patches, and no status", async () => {
+  await lyon.order("spar", ...RELEASED);
+  await bay.sync(lyon, "spar");
+  await bay.call("POST", "patches", JSON.stringify({ kind: "note", part: "spar-new", text: "burr" }));
+  await bay.call("PATCH", "worklist", JSON.stringify({ add: ["spar-new"] }));
+  const use = async (/** @type {Page} */ page) => {
+    await page.getByRole("link", { name: /^spar-new.*waits for a sync/ }).click();
+    await page.getByText("A sync with a plant ends the wait").waitFor();
+    await card(page, "History").getByText("bay-7").first().waitFor();
+    assert.equal(await page.locator(".pill").count(), 0);
+  };
+  await visit(findLink("spar"), use, bay, bay.token);
+});
+
 test("an entry's page is never green at a tablet that no longer follows the part", async () => {
   await lyon.order("slat", ...RELEASED);
   await bay.sync(lyon, "slat");

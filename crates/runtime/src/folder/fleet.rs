@@ -115,6 +115,19 @@ impl FleetFolder {
         files::list_folder(&self.path.join(CHAIN))?.iter().map(read).collect()
     }
 
+    /// The chain up to the pack with this decree, or all of it if none has that.
+    pub fn chain_through(&self, decree: &Decree) -> Result<Vec<Pack>, FolderError> {
+        let mut chain = Vec::new();
+        for pack in self.chain()? {
+            let has_it = pack.items()?.iter().any(|item| matches!(item, Item::Decree(sealed) if sealed == decree));
+            chain.push(pack);
+            if has_it {
+                break;
+            }
+        }
+        Ok(chain)
+    }
+
     /// All that the roots have decreed, in order.
     pub fn decrees(&self) -> Result<Vec<Decree>, FolderError> {
         let mut decrees = Vec::new();

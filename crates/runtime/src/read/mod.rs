@@ -126,7 +126,9 @@ impl Replica {
         if let At::Frontier(frontier) = at {
             frontier.check(&reader)?;
         }
-        reader.withheld_at(at)?.refuse(part)?;
+        if !matches!(at, At::Basis(_)) {
+            reader.refuse_withheld(part)?;
+        }
         Ok(reader)
     }
 }

@@ -46,6 +46,9 @@ pub struct Listed {
 pub struct PartsPage {
     /// By name. It is empty only if no more parts match.
     pub parts: Vec<Listed>,
+    /// Parts with the prefix of which a tablet has only its own patches, and shows no status. Any of them might match.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<String>,
     /// The history hash of what every page of this listing reflects.
     pub frontier: Hash,
     /// Where the feed of changes goes on from that frontier.
@@ -84,11 +87,17 @@ impl Replica {
     pub fn parts(&self, filter: &Filter, next: Option<&str>, limit: usize) -> Result<PartsPage> {
         let (moment, mut bookmark) = self.resume(next)?;
         // Any of them might match.
-        moment.withheld.refuse_any(&filter.prefix)?;
+        let withheld = moment.withheld.left_out(&filter.prefix)?;
         bookmark.from = bookmark.from.max(filter.prefix.clone());
         let (parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());
-        Ok(PartsPage { parts, frontier, changes, next: from.map(|from| Bookmark { from, ..bookmark }.text()) })
+        Ok(PartsPage {
+            parts,
+            withheld,
+            frontier,
+            changes,
+            next: from.map(|from| Bookmark { from, ..bookmark }.text()),
+        })
     }
 
     fn resume(&self, next: Option<&str>) -> Result<(Moment<'_>, Bookmark)> {
@@ -171,6 +180,9 @@ impl Moment<'_> {
                 break;
             }
             if row.first >= end || !terms.iter().all(|any| any.iter().any(|term| row.had(*term, end))) {
+                continue;
+            }
+            if self.withheld.has(&part)? {
                 continue;
             }
             if parts.len() == limit || fold_count >= PAGE_FOLDS_MAX && !parts.is_empty() {

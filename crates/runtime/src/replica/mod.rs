@@ -6,6 +6,7 @@ mod backup;
 mod cache;
 mod cached_lane;
 mod commit;
+mod decree_file;
 mod disk_problem;
 mod excerpt;
 mod heads_file;
@@ -22,6 +23,7 @@ mod view;
 
 pub use backup::BackedUp;
 pub use commit::{Admission, Sealed};
+pub use decree_file::unused_revocation;
 pub use excerpt::{Excerpt, IncomingLanes, LaneAnswer};
 
 pub use verify::{Verification, VerifyProgress};

@@ -2,13 +2,16 @@
 //!
 //! A fetched run does not say where else its tick or shift writes. The parts of one list were fetched together, so they agree. But
 //! the whole history comes as packs from anywhere, and any other part may lack the rest of that run until its pack has come.
+//!
+//! A part that has joined a list is in the same doubt until it is served. If others have written to it, it is shown as old, with
+//! a warning. If it has only the tablet's own patches, it would pass for a new part, so it is withheld.
 
 use super::joined::Growth;
 use crate::read::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use twinlaw_history::WriterId;
+use twinlaw_laws::RECALLS;
 use twinlaw_store::Snapshot;
 
 /// As of one snapshot.
@@ -18,10 +21,16 @@ pub(crate) struct Withheld(Option<Wait>);
 struct Wait {
     list: Arc<WorkList>,
     growth: Arc<Growth>,
-    /// A part with a run that lacks its pack. None once the tablet has gone back to a list.
+    /// A part with a run that lacks its pack. None if the tablet has a list.
     cause: Option<String>,
-    log: Snapshot,
-    me: WriterId,
+    /// Withheld parts with patches of this tablet.
+    own: BTreeSet<String>,
+    /// The log, if each part that has joined is withheld once that has anything of it.
+    log: Option<Snapshot>,
+}
+
+fn has_joined(list: &WorkList, growth: &Growth, part: &str) -> bool {
+    part != RECALLS && !growth.settled.contains(part) && list.follows(part)
 }
 
 impl Withheld {
@@ -29,23 +38,22 @@ impl Withheld {
         self.0.is_some()
     }
 
+    /// Whether the wait is for every part that has joined.
+    pub fn is_of_all_joined(&self) -> bool {
+        self.0.as_ref().is_some_and(|wait| wait.log.is_some())
+    }
+
     /// While it waits, the parts that are known to agree with each other.
     pub fn old_list(&self) -> Option<&BTreeSet<String>> {
         self.0.as_ref().map(|wait| &wait.growth.settled)
     }
 
-    /// A lane with only this tablet's own patches has never been served, so it is shown as on any list.
     pub fn has(&self, part: &str) -> Result<bool> {
-        let Some(Wait { list, growth, log, me, .. }) = &self.0 else { return Ok(false) };
-        if part == twinlaw_laws::RECALLS || growth.settled.contains(part) || !list.follows(part) {
-            return Ok(false);
+        let Some(Wait { list, growth, own, log, .. }) = &self.0 else { return Ok(false) };
+        match log.as_ref().filter(|_| !own.contains(part) && has_joined(list, growth, part)) {
+            Some(log) => Ok(!log.lane(part, Default::default())?.is_empty()),
+            None => Ok(own.contains(part)),
         }
-        for place in log.lane(part, Default::default())? {
-            if log.seal_at(place.position)?.is_none_or(|seal| seal.writer != *me) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     pub fn refuse(&self, part: &str) -> Result<()> {
@@ -65,30 +73,72 @@ impl Withheld {
         Err(Error::new(Code::Deferred, detail))
     }
 
-    /// Fails if it has any part whose name starts with this.
-    pub fn refuse_any(&self, prefix: &str) -> Result<()> {
-        let Some(wait) = &self.0 else { return Ok(()) };
-        wait.log
-            .all_parts()?
-            .into_iter()
-            .filter(|part| part.starts_with(prefix))
-            .try_for_each(|part| self.refuse(&part))
+    /// The parts that a listing of this prefix leaves out and names. It fails if others may have written to one of them.
+    pub fn left_out(&self, prefix: &str) -> Result<Vec<String>> {
+        let Some(wait) = &self.0 else { return Ok(Vec::new()) };
+        let logged = wait.log.as_ref().map(Snapshot::all_parts).transpose()?.into_iter().flatten();
+        logged.filter(|part| part.starts_with(prefix)).try_for_each(|part| self.refuse(&part))?;
+        Ok(wait.own.iter().filter(|part| part.starts_with(prefix)).cloned().collect())
     }
 }
 
 impl Reader<'_> {
     pub fn withheld(&self) -> Result<Withheld> {
+        self.withheld_among(None)
+    }
+
+    /// Fails if it withholds this part. That costs no more for a long list of parts that have joined.
+    pub fn refuse_withheld(&self, part: &str) -> Result<()> {
+        self.withheld_among(Some(part))?.refuse(part)
+    }
+
+    fn withheld_among(&self, only: Option<&str>) -> Result<Withheld> {
         let replica = self.replica;
         let Some(tablet) = &replica.tablet else { return Ok(Withheld(None)) };
         let (growth, list) = {
             let joined = tablet.joined.lock();
-            (joined.clone().unwrap_or_default(), replica.work_list())
+            (joined.clone(), replica.work_list())
         };
         let is_whole = *list == WorkList::All;
         let cause = if is_whole { replica.part_without_pack(self)? } else { None };
-        let waits = cause.is_some() || (!is_whole && growth.may_be_halved);
-        let me = replica.identity().id();
-        Ok(Withheld(waits.then(|| Wait { list, growth, cause, log: self.snapshot.clone(), me })))
+        let Some(growth) = growth.or_else(|| cause.is_some().then(Default::default)) else { return Ok(Withheld(None)) };
+        let is_new = |part: &&str| has_joined(&list, &growth, part);
+        if cause.is_some() || (!is_whole && growth.may_be_halved) {
+            let unsealed = match only {
+                Some(part) => Vec::from_iter(self.unsealed(part).map(|_| part)),
+                None => self.unsealed_parts(0).collect(),
+            };
+            let own = unsealed.into_iter().filter(is_new).map(str::to_owned).collect();
+            return Ok(Withheld(Some(Wait { own, list, growth, cause, log: Some(self.snapshot.clone()) })));
+        }
+        let (WorkList::Parts(parts), mut own) = (&*list, BTreeSet::new()) else { return Ok(Withheld(None)) };
+        let asked = only.map_or_else(|| parts.iter().map(String::as_str).collect(), |part| vec![part]);
+        for part in asked.into_iter().filter(is_new) {
+            let is_held = self.unsealed(part).is_some() || !self.snapshot.lane(part, Default::default())?.is_empty();
+            own.extend((is_held && !self.has_others_runs(part)?).then(|| part.to_owned()));
+        }
+        let waits = !own.is_empty() && self.shows_others_runs(parts)?;
+        Ok(Withheld(waits.then_some(Wait { own, list, growth, cause, log: None })))
+    }
+
+    /// With none, there is nothing that a part could lack the other half of.
+    fn shows_others_runs(&self, parts: &BTreeSet<String>) -> Result<bool> {
+        let knows_others = self.snapshot.enrolments().any(|writer| writer.id() != self.replica.identity().id());
+        for part in parts.iter().take_while(|_| knows_others).filter(|part| *part != RECALLS) {
+            if self.has_others_runs(part)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_others_runs(&self, part: &str) -> Result<bool> {
+        for place in self.snapshot.lane(part, Default::default())? {
+            if self.snapshot.seal_at(place.position)?.is_none_or(|seal| seal.writer != self.replica.identity().id()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -96,6 +146,6 @@ impl Replica {
     /// Fails if it does not show some part that it follows.
     pub fn require_all_shown(&self) -> Result<()> {
         let withheld = self.reader().withheld()?;
-        withheld.refuse_any("")
+        withheld.left_out("")?.iter().try_for_each(|part| withheld.refuse(part))
     }
 }

@@ -65,7 +65,7 @@ impl Replica {
             self.expect_loose_heads()?;
         }
         let bytes = encode(&list)?;
-        let waits = self.reader().withheld().map_or(true, |withheld| withheld.is_waiting());
+        let waits = self.reader().withheld().map_or(true, |withheld| withheld.is_of_all_joined());
         let joined = joined::after(self.joined(), &self.work_list(), &list, &self.store().snapshot(), waits)?;
         joined::write(&*self.disk, &joined)?;
         replace_file(&*self.disk, FILE, &bytes)?;

@@ -5,6 +5,8 @@ use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
 use foldhash::HashSet;
 use twinlaw_history::Role;
+use twinlaw_laws::RECALLS;
+use twinlaw_runtime::WorkList;
 
 /// `pack` is the next in the node's log.
 pub(super) fn check_causes(node: NodeId, machine: &Machine, pack: &PackFacts) {
@@ -48,27 +50,39 @@ impl Machine {
 
 impl Checker {
     /// A tablet that follows everything may refuse a part that has joined, if it has a run without its pack. If it goes back to a
-    /// list then, it may until a plant has served that. It never may if the lane has only its own patches, or is not followed.
+    /// list then, it may until a plant has served that. With any list it may if the lane has only its own patches, and another
+    /// on the list has more.
     pub(super) fn may_withhold(&self, world: &World, node: NodeId, part: &str) -> bool {
         let (machine, replica) = (&self.machines[&node], world.replica(node));
-        let waits = if machine.is_whole { machine.has_run_without_pack() } else { machine.went_back_waiting };
+        let waits = match &*replica.work_list() {
+            WorkList::All => machine.has_run_without_pack(),
+            WorkList::Parts(list) => {
+                let has_more = |part: &str| machine.has_more_than_own_patches(part);
+                machine.went_back_waiting || (!has_more(part) && list.iter().any(|other| has_more(other)))
+            }
+        };
         let has_joined =
             replica.work_list().follows(part) && replica.list_before_growth().is_some_and(|old| !old.follows(part));
-        machine.role == Role::Tablet && waits && has_joined && machine.has_more_than_own_patches(part)
+        machine.role == Role::Tablet && waits && has_joined
     }
 
-    /// A tablet that follows everything has just shown this part. It must have the part's runs of each pack of which it shows
-    /// another, unless that one is a piece or was sealed twice, or this lane has only the tablet's own patches.
+    /// A tablet has just shown this part. If it follows everything, or the part is on its list with only its own patches, it must
+    /// have the part's runs of each pack of which it shows another, unless that one is a piece or was sealed twice.
     pub(super) fn check_no_half(&self, world: &World, node: NodeId, part: &str) {
-        let machine @ Machine { holdings, role, is_whole, .. } = &self.machines[&node];
-        if *role != Role::Tablet || !is_whole || !machine.has_more_than_own_patches(part) {
+        let (machine @ Machine { holdings, role, is_whole, .. }, replica) =
+            (&self.machines[&node], world.replica(node));
+        let list = replica.work_list();
+        let has_joined = list.follows(part) && replica.list_before_growth().is_some_and(|old| !old.follows(part));
+        if *role != Role::Tablet || !(*is_whole || (has_joined && !machine.has_more_than_own_patches(part))) {
             return;
         }
         let has = |run: &RunFacts| run.ids.iter().all(|id| holdings.things.contains(&id.0));
         let packs = || self.catalogue.sealed.values();
         let is_only_there = |run: &RunFacts| !run.is_adopted && packs().filter(|it| it.has(&run.ids[0].0)).count() == 1;
         for pack in packs().filter(|pack| pack.runs.iter().any(|run| run.part == part && !has(run))) {
-            let mut held = pack.runs.iter().filter(|run| run.part != part && has(run) && is_only_there(run));
+            let others =
+                pack.runs.iter().filter(|run| run.part != part && run.part != RECALLS && list.follows(&run.part));
+            let mut held = others.filter(|run| has(run) && is_only_there(run));
             let shown = held.find(|run| world.read(node, &run.part).is_ok()).map(|run| &run.part);
             demand!("P3", shown.is_none(), "{node} shows {:?} on {shown:?} and not on {part}", pack.id());
         }

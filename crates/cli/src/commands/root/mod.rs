@@ -38,12 +38,12 @@ impl Herald {
         Ok(Herald { fleet, to: Audience::Node(node) })
     }
 
-    /// Hands over the whole chain, so that it does not matter which decrees the node has heard of.
+    /// Hands over the chain up to this decree, so that it does not matter which decrees the node has heard of.
     fn proclaim(&self, decree: Decree, holdings: &Holdings<'_>) -> Result<()> {
         unheard::check(&self.fleet, holdings, &decree)?;
-        self.fleet.decree(decree)?;
+        self.fleet.decree(decree.clone())?;
         let mut suffix = Vec::new();
-        self.fleet.chain()?.iter().for_each(|pack| pack.append_to(&mut suffix));
+        self.fleet.chain_through(&decree)?.iter().for_each(|pack| pack.append_to(&mut suffix));
         let file = twinlaw_runtime::folder::suffix_file::holding(&suffix);
         let handed = match &self.to {
             Audience::Node(node) => node.post("/v1/receive", file).map(drop),

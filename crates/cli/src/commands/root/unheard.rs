@@ -6,19 +6,15 @@ use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use twinlaw_history::{Decree, Item, Pack, Trusted, WriterId};
 use twinlaw_runtime::folder::FleetFolder;
+use twinlaw_runtime::unused_revocation;
 
-/// Names each other writer that this decree would shut out. A new decree is refused if one of them has worked on.
+/// Names each other writer that this decree would shut out. It is refused if one of them has worked on.
 pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decree) -> Result<()> {
-    let enrolled = fleet.all_enrolled()?;
-    let may_refuse = !hides_root_seals(fleet, holdings)? && !fleet.decrees()?.contains(decree);
-    for (writer, trusted) in unheard(fleet, holdings)?.into_iter().filter(|it| Some(it.0) != decree.revoked()) {
+    let (enrolled, may_refuse) = (fleet.all_enrolled()?, !hides_root_seals(fleet, holdings)?);
+    let carried = unheard(&fleet.chain_through(decree)?, holdings)?;
+    for (writer, trusted) in carried.into_iter().filter(|it| Some(it.0) != decree.revoked()) {
         let name = enrolled.iter().find(|it| it.id() == writer).map_or(writer.to_string(), |it| it.name().into());
-        ensure!(
-            !(may_refuse && has_worked_on(holdings, writer, &trusted)?),
-            "this folder has sealed a revocation of {name} that the plant has not received. It cannot be withdrawn, and \
-             goes with any later decree. The plant holds work of {name} that would then lose its trust for good. To \
-             go on, `twinlaw receive` its file or repeat that `twinlaw revoke` with --data, and start again"
-        );
+        ensure!(!(may_refuse && has_worked_on(holdings, writer, &trusted)?), unused_revocation(&name));
         output::warn(Some(format!("this also hands on the revocation of {name}, which may not be in force yet")));
     }
     Ok(())
@@ -43,9 +39,9 @@ fn has_worked_on(holdings: &Holdings<'_>, writer: WriterId, trusted: &Trusted) -
     Ok(false)
 }
 
-fn unheard(fleet: &FleetFolder, holdings: &Holdings<'_>) -> Result<Vec<(WriterId, Trusted)>> {
+fn unheard(chain: &[Pack], holdings: &Holdings<'_>) -> Result<Vec<(WriterId, Trusted)>> {
     let (mut unheard, mut heard_roots) = (Vec::new(), BTreeSet::new());
-    for pack in fleet.chain()?.iter().rev() {
+    for pack in chain.iter().rev() {
         let Some(seal) = pack.seal().filter(|seal| !heard_roots.contains(&seal.writer)) else { continue };
         // With no frontier, or at a plant of an earlier release, nothing shows that it is held.
         if holdings.of(seal.writer, Some(seal.tip().id)).is_ok_and(|held| !held.tips.is_empty()) {
@@ -58,5 +54,7 @@ fn unheard(fleet: &FleetFolder, holdings: &Holdings<'_>) -> Result<Vec<(WriterId
             }
         }
     }
+    // The first must be dealt with first, since each carries those before it.
+    unheard.reverse();
     Ok(unheard)
 }

@@ -88,6 +88,8 @@ async fn send(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<im
 
 async fn receive(State(api): State<Api>, _: NoQuery, body: Arriving) -> Answer<Json<Imported>> {
     let suffix = spooled(&api, body).await?.ok_or_else(not_a_suffix)?;
+    let check = |runtime: &Runtime| Ok(runtime.replica().check_carried_revocations(&suffix).map(|()| suffix)?);
+    let suffix = api.writes.run(check).await?;
     let (reply, imported) = work::reply();
     api.runtime.import(suffix, reply);
     imported.await.map(Json)

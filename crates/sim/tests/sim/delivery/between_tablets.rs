@@ -317,9 +317,16 @@ impl Bay {
     fn read(&self, tablet: NodeId, part: &str, is_listed: bool) -> Option<String> {
         let has_joined = self.changed.get(&tablet).is_some_and(|was_served| !(*was_served && is_listed));
         let may_wait = has_joined && self.world.replica(tablet).list_before_growth().is_some();
+        let replica = self.world.replica(tablet);
+        let is_own_and_unserved = || {
+            let trail = replica.trail(part, &At::Basis(replica.basis_held(part).unwrap())).unwrap();
+            let me = replica.identity().id().to_string();
+            String::from_utf8(trail).unwrap().lines().all(|line| line.contains(&me))
+                && replica.list_before_growth().is_some_and(|served| !served.follows(part))
+        };
         match self.world.read(tablet, part) {
             Ok(reading) => Some(reading.to_string()),
-            Err(error) if error.kind() == Code::Deferred && may_wait => None,
+            Err(error) if error.kind() == Code::Deferred && (may_wait || is_own_and_unserved()) => None,
             Err(error) if error.kind() == Code::NoSuchPart => (is_listed || !may_wait).then(String::new),
             Err(error) => panic!("{tablet} does not show {part}: {error}"),
         }
@@ -503,7 +510,7 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
             if builds_on_it {
                 ["A", "new"].iter().for_each(|part| count(&mut world, tablet, part));
                 world.replica(tablet).seal(Vec::new()).unwrap();
-                world.read(tablet, "new").unwrap();
+                assert_eq!(world.read(tablet, "new").unwrap_err().kind(), Code::Deferred);
             }
             assert!(["A", "C"].iter().all(|part| world.read(tablet, part).unwrap()["status"] == "held"));
             let replica = world.replica(tablet);
@@ -663,4 +670,28 @@ fn a_shift_of_an_earlier_life_that_two_plants_have_is_not_unsent_once_it_is_admi
     assert_eq!(unsent(&mut world, tablet), 1);
     world.sync(tablet, plant).unwrap();
     assert_eq!((cycles(&world, tablet, "A").as_str(), unsent(&mut world, tablet)), ("1", 0));
+}
+
+#[test]
+fn a_part_that_joins_with_only_the_tablets_own_patches_waits_until_it_is_served() {
+    let grown = WorkList::Parts(["A", "B"].map(String::from).into());
+    for (list, is_sealed) in [(grown.clone(), false), (grown, true), (WorkList::All, false), (WorkList::All, true)] {
+        let (mut world, [plant]) = fleet();
+        let tablet = following(&mut world, &["A"]);
+        world.order(plant, HOLD_BOTH).unwrap();
+        world.sync(tablet, plant).unwrap();
+        count(&mut world, tablet, "B");
+        is_sealed.then(|| world.replica(tablet).seal(Vec::new()).unwrap());
+        world.set_work_list(tablet, list.clone()).unwrap();
+        world.restart(tablet);
+        assert_eq!(world.read(tablet, "B").unwrap_err().kind(), Code::Deferred);
+        assert_eq!(world.read(tablet, "A").unwrap()["status"], "held");
+        world.replica(tablet).basis_held("B").unwrap();
+        if list != WorkList::All {
+            let page = world.replica(tablet).parts(&Default::default(), None, 10).unwrap();
+            assert_eq!((page.parts.len(), page.withheld), (1, vec!["B".to_owned()]));
+        }
+        world.sync(tablet, plant).unwrap();
+        assert_eq!(held(&world, tablet), [true; 2]);
+    }
 }
