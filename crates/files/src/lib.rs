@@ -14,6 +14,7 @@ mod form3;
 mod free_text;
 mod gauges;
 mod json_lines;
+mod kept;
 mod key;
 mod number;
 mod options;
@@ -158,13 +159,12 @@ pub fn plan(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Resu
     let convert = || {
         let text = text::decode(name, bytes, options)?;
         let mut warnings = Warnings::default();
-        let (rows, numbers) = match Format::of(name, &text) {
+        let stated = match Format::of(name, &text) {
             Format::Csv => table::plan(&text, options, &mut warnings)?,
             Format::Qif => qif::plan(&text, options, beside, &mut warnings)?,
             Format::JsonLines | Format::Dfq => return Err(Error::new("a plan is read from CSV or QIF")),
         };
-        let characteristics = plan::distinct(rows)?;
-        Ok(Plan { characteristics, warnings: warnings.finish(name), file: name.to_owned(), numbers })
+        Plan::new(name, stated, warnings)
     };
     convert().map_err(|error| error.in_file(name))
 }

@@ -7,7 +7,7 @@ use jiff::tz::Offset;
 
 use crate::Loading;
 use crate::report::quoted;
-use crate::table::Field;
+use crate::table::{self, Field};
 
 #[derive(Debug, Clone, Default)]
 pub struct Options {
@@ -150,6 +150,8 @@ impl FromStr for BlankGauge {
 pub struct Column {
     pub(crate) field: Field,
     pub(crate) heading: String,
+    /// The name under which its text is kept, for a `FIELD` such as `lot`.
+    pub(crate) kept_as: Option<&'static str>,
 }
 
 impl FromStr for Column {
@@ -157,7 +159,14 @@ impl FromStr for Column {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (field, heading) = text.split_once('=').ok_or("expected FIELD=HEADING, such as value=Actual")?;
-        Ok(Self { field: field.parse()?, heading: heading.to_owned() })
+        let (kept_as, field) = match table::given_as(field) {
+            Some(_) if heading.is_empty() => {
+                return Err(format!("expected a heading; to read no {field}, give --ignore"));
+            }
+            Some((name, field)) => (Some(name), field),
+            None => (None, field.parse()?),
+        };
+        Ok(Self { field, heading: heading.to_owned(), kept_as })
     }
 }
 

@@ -3,32 +3,75 @@
 use std::collections::HashMap;
 
 use serde::Serialize;
+use serde_json::{Value, json};
 
+use crate::kept::{self, Fields, Kept};
 use crate::number::{Decimal, Limits, as_text};
-use crate::report::quoted;
-use crate::{Error, parts};
+use crate::report::{Warnings, or_ignore, quoted};
+use crate::{Error, parts, words};
 
 #[derive(Debug)]
 pub struct Plan {
     pub characteristics: Vec<Characteristic>,
     pub warnings: Vec<String>,
-    pub(crate) file: String,
-    pub(crate) numbers: PartNumbers,
+    file: String,
+    numbers: PartNumbers,
+    revisions: Vec<(usize, Kept)>,
 }
 
 /// The part numbers that a file is about, each with its line.
 pub(crate) type PartNumbers = Vec<(usize, String)>;
 
+/// What a reader finds in a plan's file. Each thing has its line.
+pub(crate) struct Stated {
+    pub rows: Vec<(usize, Characteristic)>,
+    pub numbers: PartNumbers,
+    pub revisions: Vec<(usize, Kept)>,
+}
+
 impl Plan {
-    /// Refuses a part whose name has another part number than the file.
-    pub fn check_part(&self, name: &str) -> Result<(), Error> {
-        match self.numbers.first() {
-            Some((line, number)) if self.numbers.iter().all(|it| parts::has_other_number(name, None, &it.1)) => {
-                Err(parts::other_part(*line, "part number", number, name).in_file(&self.file))
-            }
-            _ => Ok(()),
-        }
+    pub(crate) fn new(file: &str, stated: Stated, warnings: Warnings) -> Result<Self, Error> {
+        let Stated { rows, numbers, revisions } = stated;
+        let (characteristics, warnings) = (distinct(rows)?, warnings.finish(file));
+        Ok(Self { characteristics, warnings, file: file.to_owned(), numbers, revisions })
     }
+
+    /// The `revise` step for one part. It demands the file's part number, if the file has just one.
+    ///
+    /// It refuses a file of another revision, and a name that has another part number than the file. With `rename`,
+    /// such a part gets the plan without that demand.
+    pub fn step(&self, part: &str, revision: &str, rename: bool) -> Result<Value, Error> {
+        if let Some((line, stated)) = self.revisions.iter().find(|(_, it)| it.text != revision.trim()) {
+            let cause =
+                format!("the file is for revision {}, but --revision is {}", quoted(&stated.text), quoted(revision));
+            return Err(Error::at(*line, format_args!("{cause}; {}", or_ignore(&stated.title))).in_file(&self.file));
+        }
+        let characteristics = &self.characteristics;
+        let mut step =
+            json!({"kind": "revise", "part": part, "revision": revision, "characteristics": characteristics});
+        let Some((line, number)) = self.numbers.first() else { return Ok(step) };
+        if self.numbers.iter().all(|it| parts::has_other_number(part, None, &it.1)) {
+            let refusal = parts::other_part(*line, "part number", number, part).in_file(&self.file);
+            return if rename { Ok(step) } else { Err(refusal) };
+        }
+        if self.numbers.iter().all(|it| it.1 == *number) {
+            step["demands"] = json!({kept::PART_NUMBER: number});
+        }
+        Ok(step)
+    }
+}
+
+/// Of what a file says that a line belongs to, that which the line demands of a value.
+pub(crate) fn demands_of_a_line(all: Vec<Kept>) -> Result<Fields, String> {
+    let mut demands = kept::fields(all.into_iter().filter(|it| it.usual.is_some_and(|it| it.0 == kept::OPERATION)))?;
+    demands.retain(|name, _| name == kept::OPERATION);
+    Ok(demands)
+}
+
+/// The text that would be a value's revision.
+pub(crate) fn revision_in(all: &[Kept]) -> Option<&Kept> {
+    let is_a_revision = |it: &&Kept| it.usual.is_some_and(|it| it.0 == kept::REVISION) && !words::is_nothing(&it.text);
+    all.iter().filter(is_a_revision).min_by_key(|it| it.usual)
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
@@ -43,16 +86,21 @@ pub struct Characteristic {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub requirement: Option<String>,
     pub required: bool,
+    #[serde(skip_serializing_if = "Fields::is_empty")]
+    pub fields: Fields,
+    /// A value that states another text for one of these fields does not meet the line.
+    #[serde(skip_serializing_if = "Fields::is_empty")]
+    pub demands: Fields,
 }
 
 /// Takes characteristics with their lines. It drops exact repeats, so that a file of results can serve as a plan.
-pub(crate) fn distinct(rows: Vec<(usize, Characteristic)>) -> Result<Vec<Characteristic>, Error> {
+fn distinct(rows: Vec<(usize, Characteristic)>) -> Result<Vec<Characteristic>, Error> {
     let mut first = HashMap::new();
     let mut plan = Vec::new();
     for (line, row) in &rows {
         match first.insert(&row.characteristic, (line, row)) {
             None => plan.push(row.clone()),
-            Some((_, earlier)) if earlier == row => {}
+            Some((_, earlier)) if *earlier == (Characteristic { fields: earlier.fields.clone(), ..row.clone() }) => {}
             Some((earlier, _)) => {
                 let name = quoted(&row.characteristic);
                 return Err(Error::at(*line, format_args!("{name} is defined differently on line {earlier}")));

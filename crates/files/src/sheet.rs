@@ -6,13 +6,14 @@ use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
 use crate::descriptions::Descriptions;
+use crate::kept::{self, Kept};
 use crate::key::{Content, Keyed};
 use crate::number::{Decimal, Limits, as_text};
 use crate::parts::{InDoubt, Parts};
 use crate::report::{Warnings, quoted};
 use crate::time::{Times, When};
 use crate::words::Verdict;
-use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, time};
+use crate::{Error, MAX_FILE_BYTES, MAX_JSON_LINES_BYTES, Options, asides, gauges, time};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
@@ -28,8 +29,23 @@ pub(crate) struct Origin<'a> {
     pub number: Option<&'a str>,
     pub by: Option<&'a str>,
     pub when: Option<When>,
+    pub fields: Option<FieldsId>,
     /// The text that stands for the time in the [key](crate::key).
     pub keyed_time: Option<&'a str>,
+}
+
+/// Stands for fields that the [sheet has taken](Sheet::keep).
+#[derive(Clone, Copy)]
+pub(crate) struct FieldsId(usize);
+
+/// How a patch is tied to its result. The laws go by this, and never by the name of a sample.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Further {
+    /// It repeats the next measurement for another gauge.
+    Gauge,
+    /// It is another value of the last result, such as its `max`.
+    Value,
 }
 
 #[derive(Default, Clone, Copy, Serialize)]
@@ -48,6 +64,8 @@ pub(crate) struct Measure<'a> {
     pub unit: Option<&'a str>,
     #[serde(flatten)]
     pub limits: Limits,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub further: Option<Further>,
     /// Each text that names gauges which the value rests on.
     #[serde(skip)]
     pub gauges: &'a [&'a str],
@@ -79,7 +97,8 @@ impl Measure<'_> {
         let measure = Measure { limits: self.value.map(|_| self.limits).unwrap_or_default(), ..self };
         let further = (2..).zip(gauges.iter().skip(1)).map(|(number, gauge)| {
             let sample = joined([measure.sample, Some(&format!("gauge {number}"))]);
-            fields(&WithGauge { measure: Measure { sample: sample.as_deref(), ..measure }, gauge: Some(gauge) })
+            let measure = Measure { sample: sample.as_deref(), further: Some(Further::Gauge), ..measure };
+            fields(&WithGauge { measure, gauge: Some(gauge) })
         });
         further.chain([fields(&WithGauge { measure, gauge: gauges.first().copied() })]).collect()
     }
@@ -168,6 +187,10 @@ pub(crate) struct Sheet<'a> {
     /// The line, part and characteristic of each row that has no result.
     blanks: Vec<(usize, usize, String)>,
     size_bytes: usize,
+    /// The JSON of each [`FieldsId`], with its key.
+    kept: Vec<String>,
+    /// How much of the patches is their fields. A file may state once what each patch then repeats.
+    kept_bytes: usize,
 }
 
 impl<'a> Sheet<'a> {
@@ -194,7 +217,22 @@ impl<'a> Sheet<'a> {
             measured,
             blanks,
             size_bytes,
+            kept: Vec::new(),
+            kept_bytes: 0,
         }
+    }
+
+    /// Takes what the file says that some patches belong to.
+    pub fn keep(&mut self, line: usize, all: impl IntoIterator<Item = Kept>) -> Result<Option<FieldsId>, Error> {
+        let fields = kept::fields(all).map_err(|cause| Error::at(line, cause))?;
+        if fields.is_empty() {
+            return Ok(None);
+        }
+        let text = format!(",\"fields\":{}", json(&fields));
+        if self.kept.last() != Some(&text) {
+            self.kept.push(text);
+        }
+        Ok(Some(FieldsId(self.kept.len() - 1)))
     }
 
     /// Adds patches that the [key](crate::key) may not cover.
@@ -268,7 +306,8 @@ impl<'a> Sheet<'a> {
 
     /// Adds a further value of a measurement, such as its `max`, as a sample of its own under the same limits.
     ///
-    /// It goes before the measurement's flags, since the laws tie it only to a value that stands just below it.
+    /// It goes before the measurement's flags, so that a result's values stand together. If the measurement gave no
+    /// patch, its first further value stands for it.
     pub fn extreme(
         &mut self,
         origin: Origin,
@@ -278,10 +317,13 @@ impl<'a> Sheet<'a> {
         value: Option<Decimal>,
     ) -> Result<(), Error> {
         let keyed_gauges = of.keyed_gauges.get(..1).unwrap_or_default();
-        let measure = Measure { value, verdict: None, keyed_gauges, ..of };
-        self.add_sample(origin, Some(text), measure, joined([of.sample, Some(which)]).as_deref())?;
+        let further = self.is_recorded.then_some(Further::Value);
+        let measure = Measure { value, verdict: None, further, keyed_gauges, ..of };
+        let start = self.add_sample(origin, Some(text), measure, joined([of.sample, Some(which)]).as_deref())?;
         if self.is_recorded {
             self.rows[self.latest[1]..].sort_by_key(|(row, ..)| row.kind != "measure");
+        } else if let Some(start) = start {
+            (self.is_recorded, self.latest) = (true, [self.latest[1], start]);
         }
         Ok(())
     }
@@ -382,11 +424,16 @@ impl<'a> Sheet<'a> {
     ) -> Result<(), Error> {
         let part = self.part_index(origin)?;
         let by = origin.by.map(|by| format!(",\"by\":{}", json(&by))).unwrap_or_default();
-        let row = |fields| Row { line: origin.line, kind, part, fields: fields + by.as_str() };
+        let kept = origin.fields.map_or("", |id| &self.kept[id.0]);
+        let row = |fields| Row { line: origin.line, kind, part, fields: fields + by.as_str() + kept };
+        self.kept_bytes += kept.len() * recorded.len();
         let beside_bytes = by.len() + origin.keyed_time.map_or(0, str::len) + origin.serial.map_or(0, str::len);
         self.size_bytes += recorded.iter().map(|fields| fields.len() + beside_bytes).sum::<usize>();
         if self.size_bytes > MAX_FILE_BYTES {
             return Err(too_large(origin.line, MAX_FILE_BYTES));
+        }
+        if self.kept_bytes > MAX_JSON_LINES_BYTES - MAX_FILE_BYTES {
+            return Err(too_large(origin.line, MAX_JSON_LINES_BYTES));
         }
         let sampling = self.sampling.as_ref().filter(|_| kind == "measure");
         self.rows.extend(recorded.into_iter().map(|fields| (row(fields), origin.when, sampling.cloned())));
@@ -423,7 +470,7 @@ impl<'a> Sheet<'a> {
             // A value with no `at` would count as measured just now.
             let at = dated.and_then(|it| it.at.as_deref()).or((row.kind == "measure").then_some("unknown"));
             out.extend([&row.up_to_source(&parts, at), &json(&format!("{file}:{}", row.place(local))), "}\n"]);
-            if out.len() > MAX_FILE_BYTES {
+            if out.len() > MAX_FILE_BYTES + self.kept_bytes {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }

@@ -201,12 +201,9 @@ pub struct Plan {
 impl Plan {
     pub fn run(self) -> Result<()> {
         let plan = self.source.convert(Options::default(), twinlaw_files::plan)?;
-        self.parts.iter().filter(|_| !self.rename).try_for_each(|part| plan.check_part(part))?;
+        let steps = self.parts.iter().map(|part| plan.step(part, &self.revision, self.rename));
+        let steps = steps.collect::<Result<Vec<_>, _>>()?;
         output::warn(&plan.warnings);
-        let (revision, characteristics) = (self.revision, plan.characteristics);
-        let step =
-            |part| json!({ "kind": "revise", "part": part, "revision": revision, "characteristics": characteristics });
-        let steps: Vec<_> = self.parts.into_iter().map(step).collect();
         output::exact(&format!("{}\n", json!({ "key": self.key, "by": self.by, "steps": steps })))
     }
 }

@@ -71,6 +71,8 @@ pub(super) struct File<'a> {
     entries: Vec<((u16, usize), u16, Field<'a>)>,
     /// Those that a value refers to.
     cited: HashSet<(u16, usize)>,
+    /// The first text of each entry.
+    catalogues: HashMap<(u16, usize), &'a str>,
 }
 
 /// Whether a field that is read holds free text which is not searched for trouble.
@@ -100,6 +102,7 @@ impl<'a> File<'a> {
             round_keys,
             entries,
             cited,
+            catalogues: HashMap::new(),
         };
         // DOS ends a text file with a substitute character.
         for (line, text) in (1..).zip(text.trim_end().trim_end_matches('\x1a').lines()) {
@@ -113,7 +116,14 @@ impl<'a> File<'a> {
         for (_, key, Field { line, text }) in file.entries.iter().filter(|it| file.cited.contains(&it.0)) {
             asides::check_harmless(&keys::name(*key), text).map_err(|cause| Error::at(*line, cause))?;
         }
+        let entries = file.entries.iter().rev().filter_map(|it| Some((it.0, filled(it.2.text)?)));
+        file.catalogues = entries.collect();
         Ok(file)
+    }
+
+    /// What the file's catalogue calls the thing that a value's field gives by its index.
+    pub fn cited_text(&self, key: u16, index: &str) -> Option<&'a str> {
+        self.catalogues.get(&(key, index.parse().ok()?)).copied()
     }
 
     pub fn field(&self, key: u16, index: usize) -> Option<Field<'a>> {
@@ -219,7 +229,11 @@ impl<'a> File<'a> {
             }
             2000..3000 => {}
             _ if CATALOGUE_GAUGE.contains(&key) => {}
-            _ if VALUE_KEYS.contains(&key) || PIECE.contains(&key) || is_serial => {
+            _ if VALUE_KEYS.contains(&key)
+                || PIECE.contains(&key)
+                || is_serial
+                || key == MACHINE && field.text != "0" =>
+            {
                 return self.set_of_value(key, index, number, field);
             }
             _ => return Ok(()),

@@ -7,6 +7,7 @@ pub(super) const ATTRIBUTE: u16 = 2;
 pub(super) const TIME: u16 = 4;
 pub(super) const EVENT: u16 = 5;
 pub(super) const TEXT: u16 = 9;
+pub(super) const MACHINE: u16 = 10;
 pub(super) const GAUGE: u16 = 12;
 pub(super) const SERIAL: u16 = 14;
 pub(super) const SUBGROUP_SIZE: u16 = 20;
@@ -53,7 +54,7 @@ pub(super) const START_OR_SETTING: u16 = 2076;
 pub(super) const CATALOGUES: [(u16, &[u16]); 6] = [
     (7, &[4252, 4253]),
     (8, &[4092, 4093]),
-    (10, &[4062, 4063]),
+    (MACHINE, &[4062, 4063]),
     (61, &[4272, 4273, 4772]),
     (62, &[4282, 4283, 4782]),
     (63, &[4292, 4293, 4792]),

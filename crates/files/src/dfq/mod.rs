@@ -1,5 +1,6 @@
 //! Q-DAS DFQ: what its values mean.
 
+mod belonging;
 mod characteristics;
 mod fields;
 mod keys;
@@ -68,7 +69,9 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let part = characteristic.part;
         let (number, by) = (file.text(PART_NUMBER, part), file.text(INSPECTOR, part));
         let trace = tracing.next(&file, value, options, sheet)?;
-        let origin = Origin { line: value.line, serial, number, by, when: trace.when, keyed_time: value.get(TIME) };
+        let fields = sheet.keep(value.line, belonging::of(&file, value, &serial_keys, options))?;
+        let origin =
+            Origin { line: value.line, serial, number, by, when: trace.when, fields, keyed_time: value.get(TIME) };
         if let Some(event) = value.get(EVENT).filter(|&event| event != "0") {
             let cause = format!("the value has the event {}, which only a catalogue explains", quoted(event));
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(EVENT)))));

@@ -35,7 +35,10 @@ impl<'a> Components<'a> {
         let serial = component.text_at("SerialNumber").filter(|serial| !words::is_nothing(serial));
         // The product may be in a file that is not at hand, which matters only if the serial comes twice.
         let path = component.at("AsmPathId").and_then(|id| id.target().ok());
-        let piece = (serial, path.and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)));
+        let piece = (
+            serial,
+            design(component).and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)),
+        );
         let place = path.filter(|_| serial.is_some()).map(Element::identity);
         for tag in MARKS.into_iter().filter(|tag| !options.same_piece && !options.ignores(tag) && serial.is_some()) {
             let Some(text) = component.at("Traceability").and_then(|it| it.text_at(tag)) else { continue };
@@ -76,8 +79,12 @@ pub(super) fn numbers(root: Element) -> PartNumbers {
     numbers.filter(|(_, number)| number.contains(char::is_numeric)).collect()
 }
 
-fn model<'a>(path: Element<'a>) -> Option<&'a str> {
-    let component = path.list("ComponentIds").last()?.target().ok()?;
-    let design = component.at("Part/Id").or(component.at("Assembly/Id"))?.target().ok()?;
+/// The part or assembly that a component was made as.
+pub(super) fn design(component: Element) -> Option<Element> {
+    let placed = component.at("AsmPathId")?.target().ok()?.list("ComponentIds").last()?.target().ok()?;
+    placed.at("Part/Id").or(placed.at("Assembly/Id"))?.target().ok()
+}
+
+fn model<'a>(design: Element<'a>) -> Option<&'a str> {
     design.text_at("ModelNumber").or(design.text_at("Header/Name")).or(design.attribute("label"))
 }

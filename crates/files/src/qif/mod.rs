@@ -1,6 +1,7 @@
 //! QIF 2 and 3: results and plans.
 
 mod asides;
+mod belonging;
 mod components;
 mod coverage;
 mod document;
@@ -18,8 +19,9 @@ use std::collections::HashSet;
 use document::Element;
 use requirement::Requirement;
 
+use crate::kept;
 use crate::number::Limits;
-use crate::plan::PartNumbers;
+use crate::plan::{self, Stated};
 use crate::report::{Warnings, or_ignore, quoted};
 use crate::sheet::Sheet;
 use crate::{Beside, Characteristic, Error, Options};
@@ -28,15 +30,10 @@ pub(crate) fn results(text: &str, options: &Options, beside: Beside, sheet: &mut
     document::open(text, options, beside, |root| results::read(root, options, sheet))
 }
 
-pub(crate) fn plan(
-    text: &str,
-    options: &Options,
-    beside: Beside,
-    warnings: &mut Warnings,
-) -> Result<(Vec<(usize, Characteristic)>, PartNumbers), Error> {
+pub(crate) fn plan(text: &str, options: &Options, beside: Beside, warnings: &mut Warnings) -> Result<Stated, Error> {
     document::open(text, options, beside, |root| {
         check_nominals(root, options)?;
-        let mut rows = Vec::new();
+        let (mut rows, mut revisions, of_document) = (Vec::new(), Vec::new(), belonging::of_document(root, options));
         for item in root.list("Characteristics/CharacteristicItems") {
             let required = Requirement::of(item, options)?;
             let name = quoted(&required.characteristic);
@@ -49,6 +46,10 @@ pub(crate) fn plan(
                 warnings
                     .at(item.line(), format_args!("{name} has no bonus in a plan: a value that needs one will fail"));
             }
+            let all = [&required.kept[..], &of_document].concat();
+            revisions.extend(plan::revision_in(&all).map(|it| (item.line(), it.clone())));
+            let demands = plan::demands_of_a_line(all).map_err(|cause| item.error(cause))?;
+            let fields = kept::fields(required.kept.clone()).map_err(|cause| item.error(cause))?;
             let line = |characteristic, nominal, limits: Limits, words| Characteristic {
                 characteristic,
                 nominal,
@@ -56,6 +57,8 @@ pub(crate) fn plan(
                 unit: required.unit.map(str::to_owned),
                 requirement: Some(words),
                 required: !required.untoleranced,
+                fields: fields.clone(),
+                demands: demands.clone(),
             };
             let words =
                 required.zone.as_ref().map_or_else(|| required.kind.to_owned(), |zone| zone.words(required.kind));
@@ -64,7 +67,8 @@ pub(crate) fn plan(
                 rows.push((item.line(), line(required.name_of(zone), None, zone.limits, zone.words(required.kind))));
             }
         }
-        Ok((rows, components::numbers(root)))
+        let numbers = if options.ignores(belonging::MODEL) { Vec::new() } else { components::numbers(root) };
+        Ok(Stated { rows, numbers, revisions })
     })
 }
 

@@ -1,10 +1,11 @@
 //! What a QIF characteristic item requires, from its nominal and its definition.
 
 use super::document::Element;
-use super::schema;
 use super::zone::{OVERALL, SEGMENTS, Zone};
+use super::{belonging, schema};
 use crate::callout::{self, Callout};
 use crate::gauges::GAUGES_MAX;
+use crate::kept::{self, Kept};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
 use crate::{Error, Options, fits, words};
@@ -41,6 +42,8 @@ pub(super) struct Requirement<'a> {
     pub feature_count: usize,
     /// Those of the item, its nominal and its definition.
     pub descriptions: Vec<&'a str>,
+    /// What those three say that a value belongs to.
+    pub kept: Vec<Kept>,
 }
 
 impl<'a> Requirement<'a> {
@@ -69,6 +72,9 @@ impl<'a> Requirement<'a> {
             descriptions: [item, nominal, definition].into_iter().filter_map(|it| it.text_at("Description")).collect(),
             ..Self::default()
         };
+        let description = |text: &&str| Kept::new("Description", Some((kept::DESCRIPTION, 0)), text);
+        this.kept.extend(this.descriptions.iter().filter(|_| !options.ignores("Description")).map(description));
+        this.kept.extend([item, nominal, definition].into_iter().flat_map(|it| belonging::of(it, options)));
         this.nominal = this.take(nominal.at("TargetValue"))?;
         this.read_zones(definition, options)?;
         // User-defined characteristics keep their tolerance in the nominal.

@@ -10,8 +10,9 @@ use super::measurement::Measurement;
 use super::requirement::Requirement;
 use super::status::{self, Status};
 use super::tracing::{Inspection, Trace};
-use super::{asides, schema};
+use super::{asides, belonging, schema};
 use crate::free_text::Text;
+use crate::kept::Kept;
 use crate::report::quoted;
 use crate::sheet::{Origin, PART_FAILED, Sheet, UNCLEAR_STATUS};
 use crate::words::Verdict;
@@ -29,6 +30,9 @@ struct Reader<'a, 's, 'o> {
     measured: HashSet<Piece<'a>>,
     coverage: Coverage<'a>,
     root: Element<'a>,
+    /// What the document says that all its values belong to.
+    kept: Vec<Kept>,
+    only_model: Option<String>,
 }
 
 /// What has been said of each part as a whole. QIF says it twice: of the results and of the component. A further
@@ -58,8 +62,11 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
     // QIF 2.0 has the members of these lists directly in `Results`.
     let members = |list, tag| root.list(list).chain(root.list("Results").filter(move |it| it.tag() == tag));
     let (requirements, components, said, measured, coverage) = Default::default();
-    let mut reader = Reader { sheet, options, requirements, components, said, measured, coverage, root };
-    root.documents().for_each(|root| reader.sheet.parts.designs.extend(components::numbers(root)));
+    root.documents().for_each(|root| sheet.parts.designs.extend(components::numbers(root)));
+    let (kept, designs) = (belonging::of_document(root, options), &sheet.parts.designs);
+    let only_model = designs.first().filter(|first| designs.iter().all(|it| it.1 == first.1)).map(|it| it.1.clone());
+    let mut reader =
+        Reader { sheet, options, requirements, components, said, measured, coverage, root, kept, only_model };
     let components: Vec<_> =
         members("Results/ActualComponentSets", "ActualComponentSet").flat_map(Element::children).collect();
     let only_component = if let [only] = components[..] { Some(only) } else { None };
@@ -67,7 +74,8 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
         reader.inspection(results, only_component, root.at("Results/InspectionTraceability"))?;
     }
     for component in components {
-        let origin = components::origin(reader.components.piece(component, options)?);
+        let fields = reader.sheet.keep(component.line(), reader.kept(Some(component), &[]))?;
+        let origin = Origin { fields, ..components::origin(reader.components.piece(component, options)?) };
         reader.part_status(component.at("Status"), origin)?;
         reader.part_remarks(component, origin)?;
         if let Some(trace) = component.at("Traceability") {
@@ -81,6 +89,12 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
 }
 
 impl<'a> Reader<'a, '_, '_> {
+    /// What a component and its inspection belong to.
+    fn kept(&self, component: Option<Element>, inspection: &[Kept]) -> Vec<Kept> {
+        let own = belonging::of_component(component, self.only_model.as_deref(), self.options);
+        [&own, inspection, &self.kept].concat()
+    }
+
     fn inspection(
         &mut self,
         results: Element<'a>,
@@ -116,7 +130,9 @@ impl<'a> Reader<'a, '_, '_> {
             schema::TRACEABILITY.check(trace, self.options)?;
         }
         let inspection = Inspection::of(self.root, results, traces, self.options)?;
-        let mut previous = None;
+        let owners = [Some(results)].into_iter().chain(traces).flatten();
+        let of_inspection = Vec::from_iter(owners.flat_map(|it| belonging::of(it, self.options)));
+        let (mut previous, mut of_components) = (None, HashMap::new());
         self.said.inspection += 1;
         for measurement in measurements() {
             let (piece, component) = match (measurement.at("ActualComponentId"), &pieces[..]) {
@@ -131,11 +147,14 @@ impl<'a> Reader<'a, '_, '_> {
             };
             let trace = inspection.trace(measurement, component, self.sheet)?;
             let origin = Origin { by, when: trace.when, keyed_time, ..components::origin(piece) };
-            self.measurement(measurement, origin, &trace, &mut previous)?;
+            let kept = of_components.entry(component.map(Element::identity));
+            let kept = kept.or_insert_with(|| self.kept(component, &of_inspection));
+            self.measurement(measurement, origin, &trace, kept, &mut previous)?;
         }
         for (piece, component) in pieces {
             let when = inspection.when(results.line(), &[], component, self.sheet)?;
-            let origin = Origin { by, when, keyed_time, ..components::origin(piece) };
+            let fields = self.sheet.keep(results.line(), self.kept(component, &of_inspection))?;
+            let origin = Origin { by, when, fields, keyed_time, ..components::origin(piece) };
             self.said.is_its_own = true;
             self.part_status(results.at("InspectionStatus"), origin)?;
             for group in results.list("MeasuredCharacteristics/CharacteristicGroupStatuses") {
@@ -183,6 +202,7 @@ impl<'a> Reader<'a, '_, '_> {
         element: Element<'a>,
         origin: Origin<'a>,
         trace: &Trace<'a>,
+        of_component: &[Kept],
         previous: &mut Option<(Piece<'a>, (&'a str, usize))>,
     ) -> Result<(), Error> {
         let keyed_time = element.text_at("TimeStamp").or(origin.keyed_time);
@@ -208,6 +228,8 @@ impl<'a> Reader<'a, '_, '_> {
             let fix = "give both the same FileUnits, or --ignore FileUnits if they have one unit";
             return Err(element.error(format_args!("only one of the results and their plan has a unit; {fix}")));
         }
+        let kept = [&belonging::of(element, self.options), &required.kept, of_component].concat();
+        let origin = Origin { fields: self.sheet.keep(origin.line, kept)?, ..origin };
         Measurement { element, required, origin, trace, options: self.options }.record(self.sheet)?;
         self.coverage.add(item, required, element, origin)?;
 

@@ -213,7 +213,8 @@ impl FromStr for Field {
     fn from_str(name: &str) -> Result<Self, String> {
         let field = FIELDS.iter().find(|entry| entry.1 == name).map(|entry| entry.0);
         let field = field.map(|field| if field == Other { Ignored } else { field });
-        field.ok_or_else(|| format!("the fields are {}", FIELDS.map(|entry| entry.1).join(", ")))
+        let names = || Vec::from_iter(FIELDS.iter().map(|it| it.1.to_owned()).chain(super::belonging::names()));
+        field.ok_or_else(|| format!("the fields are {}", names().join(", ")))
     }
 }
 
@@ -244,10 +245,16 @@ impl Heading {
     /// How well this names the field, with 0 as the best. `Lot No.` is as good as `Lot` for a field of many columns.
     pub fn rank(&self, field: Field) -> Option<usize> {
         let rank = |name| exact_rank(name, field);
-        let mut stems = ["no", "nr", "number", "id", "name"].into_iter().filter_map(|end| self.name.strip_suffix(end));
+        let mut stems = self.stems();
         let takes_stems = field as usize >= Failed as usize || field == Gauge;
         let numbered = || self.reading().filter(|_| field == Value).and_then(|(stem, _)| rank(stem));
         rank(&self.name).or_else(|| stems.find_map(rank).filter(|_| takes_stems)).or_else(numbered)
+    }
+
+    /// Its name, and then that without an ending such as `No.`
+    pub fn stems(&self) -> impl Iterator<Item = &str> {
+        let ends = ["", "no", "nr", "number", "id", "name"];
+        ends.into_iter().filter_map(|end| self.name.strip_suffix(end)).filter(|stem| !stem.is_empty())
     }
 
     /// The word and the number of a heading such as `Measured 2` or `Reading #2`.

@@ -2,8 +2,10 @@
 
 use csv::StringRecord;
 
+use super::belonging;
 use super::fields::Field::{self, *};
 use super::fields::{FIELDS, Heading, NUMBERS, TOLERANCES};
+use crate::kept::Usual;
 use crate::report::quoted;
 use crate::text::filled;
 use crate::{Column, Options, words};
@@ -17,6 +19,8 @@ pub(super) struct Headings {
     columns: Vec<Vec<usize>>,
     /// The fields that `--column` names.
     given: Vec<Field>,
+    /// The columns whose text is kept, each with its field and any usual name.
+    pub kept: Vec<(usize, Field, Option<Usual>)>,
     /// The unit that the headings of the number columns give.
     pub unit: Option<&'static str>,
     /// The headings that `--column` names and no column has. Each must be a label above.
@@ -33,11 +37,12 @@ impl Headings {
             fields: vec![None; cells.len()],
             columns: vec![Vec::new(); FIELDS.len()],
             given: options.columns.iter().map(|column| column.field).collect(),
+            kept: Vec::new(),
             unit: None,
             missing: Vec::new(),
             fault: None,
         };
-        for Column { field, heading } in options.columns.iter().filter(|column| !column.heading.is_empty()) {
+        for Column { field, heading, .. } in options.columns.iter().filter(|column| !column.heading.is_empty()) {
             let Heading { name, unit } = Heading::of(heading);
             if !this.take(*field, this.free(|own| own.name == name && (unit.is_none() || own.unit == unit))) {
                 this.missing.push(heading.clone());
@@ -50,6 +55,10 @@ impl Headings {
             this.find(field, options);
         }
         this.read_min_and_max_as_limits();
+        let kept = |(at, field): (usize, &Option<Field>)| {
+            Some((at, (*field)?, belonging::kept_as(&this.headings[at], (*field)?, options)?))
+        };
+        this.kept = this.fields.iter().enumerate().filter_map(kept).collect();
         if let Err(cause) = this.find_unit() {
             this.fault = Some(format!("the columns are in {cause}"));
         }

@@ -4,9 +4,10 @@ use csv::StringRecord;
 
 use super::fields::Field::{self, *};
 use super::fields::Heading;
-use super::verdicts;
+use super::{belonging, verdicts};
 use crate::free_text::Text;
 use crate::gauges::GAUGES_MAX;
+use crate::kept::{self, Kept};
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
@@ -32,6 +33,10 @@ const SIGNING: &str = "signat signed signoff approv review releas authori prepar
 const APPROVING: [&str; 6] = ["approv", "review", "releas", "authori", "freigabe", "freigegeben"];
 /// A label, and also a value of others, as in `Equipment,CMM`.
 const CMM: &str = "cmm";
+/// The field that keeps the titles above the first row.
+const TITLE: &str = "title";
+/// Each patch repeats them, so those past this length are left out.
+const TITLES_MAX_BYTES: usize = 512;
 const MAX_PIECE_LABELS: usize = 100;
 
 /// A label that gives a field.
@@ -61,6 +66,8 @@ pub(super) struct Labels {
     pub signed: Vec<Label>,
     /// The labels that name a piece, such as its lot, with their values.
     pub pieces: Vec<(String, String)>,
+    /// Those in force that are kept as fields, each with whether it has come since the last row of results.
+    kept: Vec<(Kept, bool)>,
     /// The first label that was left empty where an earlier one is in force, with its line.
     pub blank: Option<(usize, String)>,
     /// A time has been given between rows of results.
@@ -95,7 +102,10 @@ pub(crate) fn field_of_label(label: &str) -> Option<Field> {
     let is_own = |&field: &Field| {
         heading.rank(field).is_some() && (field != Part && field != PartNumber || heading.name != "part")
     };
-    LABELS.into_iter().find(is_own).or_else(|| is_only_a_label(label).then_some(Other))
+    LABELS
+        .into_iter()
+        .find(is_own)
+        .or_else(|| (is_only_a_label(label) || belonging::usual(&heading).is_some()).then_some(Other))
 }
 
 /// Whether it is one of the harmless labels, which are no headings of columns.
@@ -110,7 +120,8 @@ fn field_of(label: &str, options: &Options) -> Option<Field> {
     }
     let name = Heading::of(label).name;
     let given = options.columns.iter().find(|column| Heading::of(&column.heading).name == name && !name.is_empty());
-    let field = given.map(|column| column.field).filter(|field| LABELS.contains(field) || *field == Ignored);
+    let field = given.map(|column| if column.kept_as == Some(kept::OPERATION) { Other } else { column.field });
+    let field = field.filter(|field| LABELS.contains(field) || *field == Ignored);
     // Each piece of a joined name is kept under its own label.
     let field = field.map(|field| if field == Part && parts::is_joined(options) { Piece } else { field });
     let field = field.or_else(|| field_of_label(label))?;
@@ -168,6 +179,22 @@ impl Labels {
         self.keyed.iter().find(|label| label.field == field).map(|label| &*label.value)
     }
 
+    pub fn kept(&self) -> impl Iterator<Item = &Kept> {
+        self.kept.iter().map(|(kept, _)| kept)
+    }
+
+    /// At the end of a file, those of [`Labels::kept`] that stand below its last row.
+    pub fn closing_kept(&self) -> Vec<Kept> {
+        self.kept.iter().filter(|(_, is_fresh)| *is_fresh).map(|(kept, _)| kept.clone()).collect()
+    }
+
+    /// A label ends those of its name that stand above the last row. An empty one gives nothing in their place.
+    fn keep(&mut self, kept: Kept) -> Result<(), String> {
+        self.kept.retain(|(other, is_fresh)| !other.has_the_name_of(&kept) || *is_fresh && other.text != kept.text);
+        self.kept.extend((!kept.text.is_empty()).then_some((kept, true)));
+        if self.kept.len() > MAX_PIECE_LABELS { Err("there are too many labels".into()) } else { Ok(()) }
+    }
+
     pub fn has_seen(&self, label: &str) -> bool {
         self.named.contains(&Heading::of(label).name)
     }
@@ -196,6 +223,7 @@ impl Labels {
         self.has_time_within |= self.has_rows && self.all(At).any(|label| label.is_fresh);
         (self.has_rows, self.is_signing, self.is_approving) = (true, false, false);
         self.values.iter_mut().chain(&mut self.keyed).chain(&mut self.signed).for_each(|label| label.is_fresh = false);
+        self.kept.iter_mut().for_each(|(_, is_fresh)| *is_fresh = false);
     }
 
     /// Reads a row as labels and values in turn. A text alone in a table may also name a characteristic.
@@ -245,6 +273,11 @@ impl Labels {
         }
         let field = field_of(label, options);
         self.see(label);
+        let usual = match field {
+            Some(Other) if words::listed(DESIGNS, &heading.name) => Some(Some((kept::PART_DESCRIPTION, 0))),
+            field => field.and_then(|field| belonging::kept_as(&heading, field, options)),
+        };
+        usual.map(|usual| self.keep(Kept::new(label, usual, value.unwrap_or_default()))).transpose()?;
         let is_approving = words::split(label).iter().any(|word| APPROVING.iter().any(|it| word.starts_with(it)));
         let follows_an_approval = std::mem::replace(&mut self.is_approving, is_approving);
         let is_bare = field == Some(At) && is_a_bare_time(&heading, options);
@@ -364,6 +397,15 @@ impl Labels {
         asides::check_title(text, may_be_a_name)?;
         // A characteristic with no result has a name such as `C17` or `Bore 10 ±0.05`.
         let is_a_name = may_be_a_name && phrases::is_a_callout(text);
+        if kind == Text::Title && !self.has_rows && !may_be_a_name && text.contains(char::is_alphabetic) {
+            match self.kept.iter_mut().find(|(it, _)| it.title == TITLE) {
+                Some((title, _)) if title.text.len() + text.len() < TITLES_MAX_BYTES => {
+                    title.text += &format!("; {text}")
+                }
+                None if text.len() < TITLES_MAX_BYTES => self.keep(Kept::new(TITLE, None, text))?,
+                _ => {}
+            }
+        }
         self.remarks.push((line, if is_a_name { Text::Name } else { kind }, text.to_owned()));
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! CSV: one row for each measurement, or for each characteristic of a plan.
 
+mod belonging;
 mod dates;
 mod extremes;
 mod fields;
@@ -16,6 +17,8 @@ mod verdicts;
 
 use std::collections::BTreeSet;
 
+use belonging::Belonging;
+pub(crate) use belonging::{given_as, of_label as kept_of_label};
 pub(crate) use fields::Field;
 pub(crate) use labels::field_of_label;
 use limits::{Judging, Numbers};
@@ -23,8 +26,9 @@ use rows::Table;
 use sameness::Sameness;
 pub(crate) use verdicts::{FIELDS as VERDICTS, read as read_verdict, yes_or_no};
 
+use crate::kept;
 use crate::number::{self, Limits};
-use crate::plan::PartNumbers;
+use crate::plan::{self, PartNumbers, Stated};
 use crate::report::{Warnings, quoted};
 use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
 use crate::{Characteristic, Error, Options, asides, callout, parts, phrases, trouble};
@@ -35,13 +39,12 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let mut dates = dates::Dates::below(labels.closing_times().map_err(Error::new)?);
     let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
     let (mut parts, mut above) = (BTreeSet::new(), results::Above::default());
-    let mut has_warned = false;
+    let (mut belonging, mut has_warned) = (Belonging::below(labels.closing_kept()), false);
     table.each_row(|row| {
         let (serial, number) = (row.serial(options)?, row.of_part(Field::PartNumber)?);
         let serial = serial.as_deref();
         let when = dates.next(row, options, sheet)?;
         let (by, keyed_time) = (row.or_label(Field::By), row.keyed(Field::At));
-        let origin = Origin { line: row.line, serial, number, by, when, keyed_time };
         let (characteristic, feature, sample) = (row.characteristic()?, row.feature(), row.get(Field::Sample));
         let named =
             Measure { characteristic: &characteristic, feature: feature.as_deref(), sample, ..Measure::default() };
@@ -66,6 +69,8 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
             "feature",
         )?;
+        let fields = sheet.keep(row.line, belonging.next(row, [serial, number])?)?;
+        let origin = Origin { line: row.line, serial, number, by, when, fields, keyed_time };
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
         }
@@ -108,14 +113,11 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
 const MAY_BE_A_COUNT: &str =
     "with no 1 beside it, 0 may be the count that is required; write no if the line is optional";
 
-pub(crate) fn plan(
-    text: &str,
-    options: &Options,
-    warnings: &mut Warnings,
-) -> Result<(Vec<(usize, Characteristic)>, PartNumbers), Error> {
+pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Result<Stated, Error> {
     let needs = [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement, Field::Description, Field::Required];
     let table = Table::find(text, options, &needs)?;
-    let (numbers, _) = Numbers::survey(&table, options)?;
+    let (numbers, labels) = Numbers::survey(&table, options)?;
+    let (mut belonging, mut revisions) = (Belonging::below(labels.closing_kept()), Vec::new());
     let (mut zero, mut has_a_one) = (None, false);
     let (mut plan, mut features, mut part_numbers) = (Vec::new(), Sameness::default(), PartNumbers::new());
     table.each_row(|row| {
@@ -149,7 +151,15 @@ pub(crate) fn plan(
         let is_zone =
             names.into_iter().flat_map(|field| row.all(field)).any(|it| callout::names_a_geometric_zone(it.1));
         let below = stated.limits.upper.filter(|&upper| is_zone && number::sign(upper).is_gt()).map(number::negate);
+        let all = belonging.next(row, [None; 2])?;
+        revisions.extend(plan::revision_in(&all).map(|it| (row.line, it.clone())));
+        let details = belonging::cells(row).filter(|(field, _)| match field {
+            Field::Description => row.get(Field::Requirement).is_some(),
+            _ => *field == Field::Detail,
+        });
         let characteristic = Characteristic {
+            fields: kept::fields(details.map(|(_, kept)| kept)).map_err(|cause| row.error(cause))?,
+            demands: plan::demands_of_a_line(all).map_err(|cause| row.error(cause))?,
             characteristic,
             nominal: stated.nominal,
             limits: Limits { lower: stated.limits.lower.or(below), ..stated.limits },
@@ -160,5 +170,5 @@ pub(crate) fn plan(
         plan.push((row.line, characteristic));
         Ok(())
     })?;
-    zero.filter(|_| !has_a_one).map_or(Ok((plan, part_numbers)), Err)
+    zero.filter(|_| !has_a_one).map_or(Ok(Stated { rows: plan, numbers: part_numbers, revisions }), Err)
 }

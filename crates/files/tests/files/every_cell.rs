@@ -66,7 +66,7 @@ fn each_cell_of_a_sheet_is_heard() {
             }
         }
     }
-    assert_eq!(unheard("a.csv", SHEET, edits), "Customer, Shift, Signature");
+    assert_eq!(unheard("a.csv", SHEET, edits), "Signature");
 }
 
 #[test]
@@ -111,13 +111,13 @@ fn each_k_field_is_heard_unless_it_is_listed() {
         [first, .., last] => format!("{first}-{last}"),
         _ => run[0].to_string(),
     });
-    // Beside those that do not matter, these are the marks of a piece, and limits that the value meets.
-    let listed = "0 6-8 10-11 15-17 20 31-34 53-63 80-81 97-101 1000 1002-1013 1015-1018 1020-1023 1030-1033 1040-1048 \
-        1050-1054 1060-1063 1070-1073 1080-1087 1091-1092 1100-1115 1203 1206-1207 1209-1210 1212 1215 1221 1223 1230-1232 \
-        1300-1304 1311 1341-1344 1350 1401-1411 1997-1998 2000 2002-2003 2005-2009 2011-2031 2041 2044-2068 2071-2075 2080 \
-        2090-2100 2102-2107 2115 2120-2121 2131 2143-2146 2151-2152 2160-2163 2170-2186 2201-2207 2212-2215 2217 2220-2246 2301-2307 2311-2313 \
-        2320-2323 2331-2333 2341-2344 2403-2404 2406 2408-2410 2421-2423 2430-2432 2434 2436 2438 2440-2448 2501-2506 2600-2746 2996-2999 \
-        5000-5113 8000-8613";
+    // Beside those that do not matter, these are limits that the value meets.
+    let listed = "0 8 11 15 17 20 31-34 61-63 80-81 97-101 1000 1003 1005-1013 1015-1018 1020-1023 1030-1033 1040 \
+        1043-1048 1050-1052 1054 1060-1063 1070-1073 1080 1083-1085 1087 1091-1092 1100-1115 1203 1206-1207 1209-1210 \
+        1212 1215 1221 1223 1230-1232 1300-1301 1303-1304 1341-1344 1350 1401-1411 1997-1998 2000 2003 2005-2009 \
+        2011-2031 2041 2044-2068 2071-2075 2080 2090-2100 2102-2107 2115 2120-2121 2131 2143-2146 2151-2152 2160-2163 \
+        2170-2186 2201-2207 2212-2215 2217 2220-2246 2303-2307 2312-2313 2320-2323 2331-2333 2341-2344 2403-2404 2406 \
+        2408-2410 2421-2423 2430-2432 2434 2436 2438 2440-2448 2501-2506 2600-2746 2996-2999 5000-5113 8000-8613";
     assert_eq!(runs.collect::<Vec<_>>().join(" "), listed);
 }
 
@@ -128,7 +128,7 @@ fn a_field_of_the_shops_own_is_heard_by_its_label() {
         let file = |label| format!("{DFQ}K{key}/1 {label}\nK{}/1 {probe}\n", key + 2);
         ["Gauge", "Passed", "Visual check", "Customer"].map(|label| (label.to_owned(), probe, file(label)))
     });
-    assert_eq!(unheard("a.dfq", DFQ, edits), "Customer");
+    assert_eq!(unheard("a.dfq", DFQ, edits), "");
 }
 
 pub const QIF: &str = "<QIFDocument xmlns='http://qifstandards.org/xsd/qif3'>\

@@ -1,3 +1,4 @@
+mod belonging;
 mod callouts;
 mod columns;
 mod csv;
@@ -19,6 +20,7 @@ mod readings;
 mod reloading;
 mod remarks;
 mod sorting;
+mod ties;
 mod tracing;
 mod understood;
 

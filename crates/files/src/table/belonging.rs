@@ -1,0 +1,106 @@
+//! Which columns and labels say what a row's values belong to, and so are kept as fields.
+
+use std::collections::HashMap;
+
+use super::fields::{Field, Heading};
+use super::row::Row;
+use crate::kept::{self, Kept, Usual};
+use crate::report::{or_ignore, quoted};
+use crate::{Error, Options, words};
+
+/// Each usual name, the field that `--column` makes of it, and its headings as [`Heading`] leaves them. Those after a `>`
+/// get the name only if none before it is there.
+const USUAL: [(&str, Field, &str); 7] = [
+    (kept::OPERATION, Field::Detail, "operation op > operationname"),
+    (kept::REVISION, Field::Piece, "partrevision partrev > revision rev revisionlevel > drawingrevision drawingrev"),
+    (kept::LOT, Field::Piece, "lot > batch"),
+    (kept::HEAT, Field::Piece, "heat"),
+    (kept::WORK_ORDER, Field::Piece, "workorder wo > order > job"),
+    (kept::CAVITY, Field::Piece, "cavity > nest"),
+    (kept::MACHINE, Field::Other, "machine"),
+];
+/// Of the headings and labels that do not matter, these are about the values. The rest are about the report.
+const ABOUT_VALUES: &str = "shift program programname routine plant site customer supplier suppliercode po \
+    purchaseorder method inspectionmethod project department station material materialspec";
+
+/// The usual name that `--column` calls so, and what its column then is.
+pub(crate) fn given_as(name: &str) -> Option<(&'static str, Field)> {
+    USUAL.iter().find(|it| it.0 == name.replace('-', "_")).map(|it| (it.0, it.1))
+}
+
+pub(super) fn names() -> impl Iterator<Item = String> {
+    USUAL.iter().map(|it| it.0.replace('_', "-"))
+}
+
+pub(super) fn usual(heading: &Heading) -> Option<Usual> {
+    let rank = |headings: &str, name| headings.split('>').position(|tier| words::listed(tier, name));
+    heading.stems().find_map(|name| USUAL.iter().find_map(|it| Some((it.0, 1 + rank(it.2, name)?))))
+}
+
+/// Whether the text of a column or label is kept, and under which usual name.
+pub(super) fn kept_as(heading: &Heading, field: Field, options: &Options) -> Option<Option<Usual>> {
+    let given = options.columns.iter().find(|it| it.kept_as.is_some() && Heading::of(&it.heading).name == heading.name);
+    match (field, given.and_then(|it| it.kept_as).map(|name| (name, 0)).or_else(|| usual(heading))) {
+        (Field::Ignored, _) => None,
+        (_, Some(usual)) => Some(Some(usual)),
+        (Field::Description, _) => Some(Some((kept::DESCRIPTION, 0))),
+        (Field::Piece, _) => Some(None),
+        (Field::Detail, _) => (!heading.name.starts_with("featurepos")).then_some(None),
+        (Field::Other, _) => heading.stems().any(|name| words::listed(ABOUT_VALUES, name)).then_some(None),
+        _ => None,
+    }
+}
+
+/// For a field whose label the shop has chosen, in any format.
+pub(crate) fn of_label(label: &str, text: &str, options: &Options) -> Option<Kept> {
+    let field = super::field_of_label(label).filter(|it| matches!(it, Field::Piece | Field::Other))?;
+    Some(Kept::new(label, kept_as(&Heading::of(label), field, options)?, text))
+}
+
+/// What the row's own cells give, each with the field of its column.
+pub(super) fn cells(row: &Row) -> impl Iterator<Item = (Field, Kept)> {
+    row.headings.kept.iter().filter_map(|&(at, field, usual)| {
+        let text = row.cells.get(at)?.trim();
+        (!text.is_empty()).then(|| (field, Kept::new(&row.headings.title(at), usual, text)))
+    })
+}
+
+pub(super) struct Belonging {
+    /// The labels below the last row. They are for all rows.
+    closing: Vec<Kept>,
+    /// What the rows so far say of each part. That holds for all of its rows, and a merged cell gives it only once.
+    pieces: HashMap<[Option<String>; 2], Vec<Kept>>,
+}
+
+impl Belonging {
+    pub fn below(closing: Vec<Kept>) -> Self {
+        Self { closing, pieces: HashMap::new() }
+    }
+
+    /// Takes the next row, with its serial number and its part number.
+    pub fn next(&mut self, row: &Row, part: [Option<&str>; 2]) -> Result<Vec<Kept>, Error> {
+        let mut all =
+            Vec::from_iter(part[1].map(|number| Kept::new("Part Number", Some((kept::PART_NUMBER, 0)), number)));
+        let (pieces, others): (Vec<_>, Vec<_>) = cells(row).partition(|(field, _)| *field == Field::Piece);
+        if row.headings.has(Field::Piece) || !self.pieces.is_empty() {
+            let known = self.pieces.entry(part.map(|it| it.map(str::to_owned))).or_default();
+            for (_, kept) in pieces.into_iter().filter(|(_, it)| !words::is_nothing(&it.text)) {
+                known.retain(|other| other.title != kept.title);
+                known.push(kept);
+            }
+            all.extend(known.iter().cloned());
+        }
+        all.extend(others.into_iter().map(|(_, kept)| kept).chain(row.labels.kept().cloned()));
+        for below in &self.closing {
+            match row.labels.kept().find(|above| above.has_the_name_of(below)) {
+                Some(above) if above.text != below.text && below.usual.is_some() => {
+                    let cause = format!("each {} may be for the rows above it or below it", quoted(&below.title));
+                    return Err(row.error(format_args!("{cause}; put it above its table; {}", or_ignore(&below.title))));
+                }
+                Some(_) => {}
+                None => all.push(below.clone()),
+            }
+        }
+        Ok(all)
+    }
+}
