@@ -8,6 +8,6 @@
 
 **Fix.** An abbreviation of three or four letters counts as its word.
 
-**Test.** `cases/clients/abbreviation_in_a_later_row_makes_an_escape.py`.
+**Test.** `releases::a_later_row_that_abbreviates_a_description_changes_nothing_for_the_first`.
 
 **Cost.** Two parts that are described in wholly different words are still both flagged.

@@ -8,6 +8,6 @@
 
 **Fix.** Results are approved only after they are taken. So a date straight after a label of approval is left out where the file names the date of its inspection.
 
-**Test.** `a_date_of_signing_is_no_time_of_measuring`, which has its row of 2019 again, and `cases/clients/approval_of_a_form_voids_a_new_value.py`.
+**Test.** `a_date_of_signing_is_no_time_of_measuring`, which has its row of 2019 again, and `recalls::the_approval_of_a_blank_form_does_not_void_a_new_value`.
 
 **Cost.** Beside only a bare `Date` or an `End Date`, the earlier date still holds.

@@ -8,6 +8,6 @@
 
 **Fix.** Those words have left the list again.
 
-**Test.** `cases/clients/description_of_damage_is_taken_for_a_process.py`.
+**Test.** `releases::a_description_of_a_listed_process_releases_its_part_and_one_of_damage_does_not`.
 
 **Cost.** A good part whose description ends in one of them is flagged.

@@ -8,6 +8,6 @@
 
 **Fix.** A recall strikes by the reading's cut-off. If that leaves fewer values than the reading counts, none is struck, and the form says that some may not count.
 
-**Test.** `cases/clients/form3_leaves_out_a_value_that_counts.py`.
+**Test.** `recalls::form_3_keeps_a_value_that_counts_although_the_void_of_an_ended_recall_comes_after_it`.
 
 **Cost.** The form still works out from the trail which values count, so a wrong clock can mislead it.

@@ -8,6 +8,6 @@
 
 **Fix.** They are left out first.
 
-**Test.** `cases/clients/form3_shows_a_reworked_value_in_another_unit.py`.
+**Test.** `releases::form_3_leaves_out_a_reworked_value_although_only_its_file_states_a_unit`.
 
 **Cost.** None.

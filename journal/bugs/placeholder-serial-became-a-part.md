@@ -8,7 +8,7 @@
 
 **Fix.** They are no serial in any format, so the file needs `--part`.
 
-**Test.** `cases/clients/placeholder_serial_becomes_a_part.py`.
+**Test.** `releases::a_placeholder_in_qif_or_dfq_is_no_serial`.
 
 **Cost.** A DFQ piece whose serial really is 0 needs `--part`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The plan's devices stand in if the results list none. A further code of a device refuses the file, and the attributes of `PreInspectionTraceability` are checked as others are. A set of points dates the values that rest on it.
 
-**Test.** `qif_gauge_outside_the_results_is_dropped` and `qif_points_from_before_a_recall_count` in `cases/clients`.
+**Test.** `recalls::a_gauge_that_qif_names_outside_its_results_is_refused_or_recalled` and `recalls::a_qif_value_is_as_old_as_its_points`.
 
 **Cost.** A value that names no set of points takes the time of its inspection's earliest set.

@@ -8,6 +8,6 @@
 
 **Fix.** A part with no number of its own must fit one of the models in the file or its plan.
 
-**Test.** `cases/clients/qif_of_another_model_is_accepted.py`.
+**Test.** `releases::a_qif_file_of_another_model_is_refused_although_its_component_has_no_place`.
 
 **Cost.** If the file has several models and no path, any of them passes.

@@ -8,6 +8,6 @@
 
 **Fix.** Its description and attributes are searched as names.
 
-**Test.** `cases/clients/qif_hold_in_a_process_record_is_dropped.py`.
+**Test.** `releases::a_hold_in_a_qif_record_of_manufacture_is_heard`.
 
 **Cost.** None.

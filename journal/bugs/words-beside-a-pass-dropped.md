@@ -8,6 +8,6 @@
 
 **Fix.** The word is a remark, and the status is a flag.
 
-**Test.** `words_of_an_attribute_check_are_dropped` and `qif_that_was_not_measured_releases_its_part` in `cases/clients`.
+**Test.** `releases::the_words_of_an_attribute_check_are_heard_although_it_passes` and `releases::a_qif_inspection_that_was_not_measured_releases_nothing`.
 
 **Cost.** An attribute with no `PassValues` and a word such as `red` is flagged until `--ignore` gives that word.
