@@ -1,13 +1,12 @@
-"""A plant can join a fleet of four beside one dead plant, if the others have their keepers (C12). Rank 3.
+"""A new plant waits for a dead one, says so, and joins once that is retired. An abandoned list of keepers changes nothing.
 
 In a fleet of two, one plant is restored while the other is down, and is started alone. So its chain has two branches, and the
 abandoned one names the other plant as its only keeper. The fleet grows to four, and each plant has three keepers. That other plant
-then dies. A new plant goes by the abandoned list too, and does not count the restored plant's consent.
+then dies. A new plant is started.
 
-Right: the new plant gets ready. With CONTROL=1 the plant is restored while the other is up.
+Right: it waits for the dead plant alone, and counts after `retire`. With CONTROL=1 the plant is restored while the other is up.
 """
 
-# expect: fail
 # run: by hand
 
 import shutil
@@ -51,4 +50,10 @@ with _starts.fleet() as fleet:
     second.kill()
     second.start(plants[2])
     new = fleet.enrol("plant").start(second, ready=False)
-    verdict(within(15, lambda: new.status()["ready"]), f"the new plant is {new.status()['waiting_for'] or 'ready'}")
+    time.sleep(8)
+    reason = new.status()["waiting_for"] or "ready"
+    if not reason.startswith(f"waiting for {first.data.name}, since"):
+        verdict(False, f"beside a dead plant, the new one is {reason}")
+    twin.cli("retire", "--data", second.data, first.data.name)
+    has_joined = within(15, lambda: new.status()["ready"] and new.status()["counts"])
+    verdict(has_joined, f"after the retirement, the new plant is {new.status()['waiting_for'] or 'ready'}")

@@ -44,6 +44,6 @@ with _starts.fleet() as fleet:
     awaited = plant.status()["out_of_touch_with"]
     answer = said(attempt(lambda: plant.order(release("P"))))
     if answer != "accepted":
-        twin.cli("retire", "--data", plant.data, *(gone.data.name for gone in closed[1:]))
+        twin.cli("retire", "--force", "--data", plant.data, *(gone.data.name for gone in closed[1:]))
         assert plant.order(release("P"))["verdict"] == "accepted", "retiring them once more did not end the wait"
     verdict(answer == "accepted", f"the plant was out of touch with {awaited}, and its release was {answer}")

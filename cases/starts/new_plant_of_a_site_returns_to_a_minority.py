@@ -27,7 +27,7 @@ with _starts.fleet() as fleet:
     wires.split(site)
     time.sleep(1)
     twin.cli("retire", "--data", holder.data, site.data.name)
-    twin.cli("retire", "--data", site.data, *(plant.data.name for plant in plants[:3]))
+    twin.cli("retire", "--force", "--data", site.data, *(plant.data.name for plant in plants[:3]))
     second = wires.add(fleet.enrol("plant"))
     wires.split(site, second)
     wires.start(second, site)

@@ -1,10 +1,10 @@
-"""A plant that has heard half of the plants that count may release (C16). Rank 2, on the safe side.
+"""A plant that has heard over half of the plants that count may release (C16). Rank 2, on the safe side.
 
 One plant of three is closed and retired, and the fleet then grows to five. The two oldest die, and the other three go on
 releasing. Somebody switches the closed plant on. It brings the set of plants that it last knew, of which half must be heard.
 That set is out of date, as the history of each plant in it shows, and all three living plants now refuse every release.
 
-Right: three plants of six are half, and a release is accepted. With CONTROL=1 the closed plant stays off.
+Right: the closed plant does not count yet, so three of five release. With CONTROL=1 the closed plant stays off.
 """
 
 import time

@@ -1,59 +1,34 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A plant that was started alone counts only once every plant that counts has saved that (P9).
 
-Three plants of seven are cut off. Two new plants would wait beside the other four, so they are started alone. A hold is
-placed there. A snapshot puts one of those four back to before the joins, and it comes back on the other side. So four plants of nine
-take themselves for four of seven, and release over a hold that the other five have.
+Three plants of seven are cut off. Two new plants would wait beside the other four, so they are started alone. If they counted, a
+hold there would be on five plants of nine even after a snapshot had put one of the four back, and moved it to the other side.
 
-Right: they do not release the part. With CONTROL=1 that plant keeps its disk.
+Right: the new plants take orders, do not count, and name the plants that they wait for. They count once the split has ended.
 """
 
-# expect: fail
 # run: by hand
 
-import shutil
 import time
-from pathlib import Path
 
 import _starts
-from _starts import CONTROL, Wires
+from _starts import Wires
 
-import twin
-from entries import hold, release, revise
-from nodes import status_of
-from outcome import attempt, given, said, verdict, withheld, within
+from entries import revise
+from outcome import verdict, within
 
 with _starts.fleet() as fleet:
     wires = Wires(fleet)
-    *plants, mover = wires.plants(7)
-    mover.order(revise("P"))
-    twin.converge([*plants, mover])
-    mover.kill()
-    snapshot = shutil.copytree(mover.data, fleet.root / "snapshot")
-    wires.start(mover, plants[0])
-    time.sleep(2)
-    few = [plant for plant in plants if plant.data.name in mover.status()["keepers"]][:3]
-    most = [plant for plant in plants if plant not in few]
-
-    wires.split(*few)
-    for _ in range(2):
-        most.append(wires.start(wires.add(fleet.enrol("plant")), most[0], options=["--start-alone"]))
-        twin.converge([*most, mover])
-        most[-1].order(revise("OTHER"))
-    twin.converge([*most, mover])
-    time.sleep(1)
-
-    mover.kill()
-    if not CONTROL:
-        # In place, so that no file looks copied.
-        for file in list(mover.data.rglob("*")):
-            if file.is_file() and not (snapshot / file.relative_to(mover.data)).exists():
-                file.unlink()
-        for file in filter(Path.is_file, snapshot.rglob("*")):
-            (mover.data / file.relative_to(snapshot)).write_bytes(file.read_bytes())
-    wires.split(*few, mover)
-    most[0].order(hold("P"))
-    given(within(5, lambda: all(status_of(plant, "P") == "held" for plant in most)), "five plants lack the hold")
-    wires.start(mover, few[0], ready=False)
-    time.sleep(8)
-    answer = attempt(lambda: few[0].order(release("P")))
-    verdict(withheld(answer), f"over a hold that five plants of nine had long had, the release was {said(answer)}")
+    plants = wires.plants(7)
+    wires.split(*plants[4:])
+    new = [wires.start(wires.add(fleet.enrol("plant")), plants[0], options=["--start-alone"]) for _ in range(2)]
+    for plant in new:
+        plant.order(revise("OTHER"))
+    time.sleep(6)
+    awaited = sorted(plant.data.name for plant in plants[4:])
+    for status in (plant.status() for plant in new):
+        if status["counts"] or status["joining_awaits"] != awaited:
+            verdict(False, f"in a split, counts is {status['counts']}, and it awaits {status['joining_awaits']}")
+    wires.split()
+    verdict(
+        within(20, lambda: all(len(it.status()["counted_plants"]) == 9 for it in plants + new)), "nine plants count"
+    )

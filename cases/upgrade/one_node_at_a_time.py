@@ -60,10 +60,12 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
             yield f"{plant.data.name} lacks the holds on {missing}"
         if (total := plant.reading("counted")["counters"]) != {"cycles": "5"}:
             yield f"{plant.data.name} counts {total}"
-    stop(plants[2], plants[3])
+        if (counted := plant.status()["counted_plants"]) != sorted(it.data.name for it in plants):
+            yield f"at {plant.data.name}, these plants count: {counted}"
+    stop(plants[3])
     time.sleep(6)
     if (answer := said(keyed_order(plants[0], "last", revise("Q"), release("Q")))) != "accepted":
-        yield f"with two of four plants, a release is {answer}: the retired plant counts again"
+        yield f"with three of four plants, a release is {answer}"
 
 
 _upgrade.check(scenario, "a fleet that is upgraded in turn comes to one history")

@@ -115,7 +115,7 @@ def at_a_majority(evidence: Evidence, part: str, time: float) -> int:
 
 
 def blind(evidence: Evidence, verdict: Verdict) -> None:
-    """P9: a release builds on every order that most plants held 5 s before, and needs half of the plants in reach."""
+    """P9: a release builds on every order that most plants held 5 s before, and needs most plants in reach."""
     record, orders = evidence.record, {}
     for part, lane in evidence.lanes.items():
         orders[part] = lane.exactly(receipt["id"] for receipt in lane.of_kind("receipt"))
@@ -127,7 +127,7 @@ def blind(evidence: Evidence, verdict: Verdict) -> None:
         reach = evidence.trouble.in_reach(calls[0].node, time - FRESH_S, time)
         if not verdict.holds(not missed):
             verdict.broken(f"{calls[0]} was judged without {lane.name(missed)} of {part}, which most plants had")
-        elif 2 * len(reach) < len(record.plants):
+        elif 2 * len(reach) <= len(record.plants):
             verdict.broken(f"{calls[0]} was judged after {FRESH_S} s with only {sorted(reach)} in reach")
 
 

@@ -115,7 +115,7 @@ impl Node {
             6 => self.core.fetch_photo(PhotoId::default(), Box::new(drop)),
             7 if is_odd => _ = replica.set_work_list(WorkList::All),
             7 => _ = replica.set_work_list(WorkList::Parts(["P".into(), "new".into()].into())),
-            8 => self.core.retire(&[PLANTS[1].enrolment().name().into()], Box::new(drop)),
+            8 => self.core.retire(&[PLANTS[1].enrolment().name().into()], true, Box::new(drop)),
             SYNC => self.core.sync(Some(SYNC_ADDRESS.into()), Box::new(drop)),
             _ => self.core.status(Box::new(drop)),
         }

@@ -6,14 +6,10 @@
 
 **Cause.** That half counts four, and has heard two.
 
-**Fix.** None. It is open. That half cannot tell this from two dead plants and a fifth that stays closed, where it must release.
+**Fix.** A plant that returns counts only once every plant that counts has saved that, and a release needs over half. [The journal](../which-plants-count.md) has the design.
 
-**Test.** `cases/starts/plant_returns_to_one_half.py` is marked as expected to fail.
+**Test.** `cases/starts/plant_returns_to_one_half.py`, and `no_release_misses_a_majority_while_retired_plants_return` beside the roster.
 
-**Cost.** None.
+**Cost.** Exactly half of a fleet no longer releases, so neither plant of two does while the other is down.
 
-**Why no fix keeps the promises.** The releasing half sees the same bytes in two histories: two plants are dead and the retired ones are closed, or those two are alive and the retired ones have come back to them.
-To be safe in the second, it must hear half of all plants that ever counted. That is to await retired plants, which O14 forbids, and nothing could then end the wait.
-The other side could keep the returning plant from being ready, so that it is no member. But the same release would pass the same hold, and that plant would take no more holds, which C10 forbids.
-
-**Also tried, or left.** No code was tried. Asking for over half wherever a plant is retired would stop one return but not two, and retiring one of three dead plants in five would no longer end a wait. Refusing the site's history until a majority knows of it would only hide its holds.
+**A wrong guess.** This was first written up as beyond fixing. That took two things for granted: that half must be able to release, and that a plant which does not count cannot take holds.

@@ -1,4 +1,4 @@
-# A snapshot makes a plant forget plants that were started alone (open)
+# A snapshot makes a plant forget plants that were started alone
 
 **Found by** a tester, a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** That option skips [the consent that outlasts a snapshot](snapshot-forgets-who-joined.md).
 
-**Fix.** None is possible short of ignoring the option. The four have the same bytes as a majority of seven that nobody has joined, which must release. The status now names this risk where it offers the option.
+**Fix.** The option no longer makes a plant count. [Counting](../which-plants-count.md) needs every plant that counts, so the hold in this story is with a minority, and the new plants' status says so.
 
-**Test.** `cases/starts/snapshot_forgets_who_started_alone.py`, which is marked as expected to fail.
+**Test.** `cases/starts/snapshot_forgets_who_started_alone.py`. It demands that the new plants do not count. The release itself cannot be stopped.
 
 **Cost.** None.

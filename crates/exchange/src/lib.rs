@@ -46,6 +46,7 @@ pub use intake::Imported;
 pub use level::Synced;
 pub use link::{Ends, PlantLink};
 pub use problem::{Deferral, Delay, Problem};
+pub use roster::{NotRetired, Quorum};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
 pub use tablet::{Delivered, Reached, Stretch};
@@ -53,7 +54,7 @@ pub use touch::{Lease, TOUCH_MS};
 pub use transfer::{write_spool, write_suffix};
 pub use tuning::{Timer, Tuning};
 pub use vouch::{Provenance, STANDING_NOTE, Standing};
-pub use wiring::Exchange;
+pub use wiring::{CALLERS_MS, Exchange};
 
 use wiring::{Node, Part};
 

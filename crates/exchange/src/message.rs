@@ -115,11 +115,11 @@ pub(crate) enum Message {
     /// About history that is held and not admitted.
     Held(crate::held::Talk),
     /// The sender's whole roster. It has now named every plant that it knows of.
-    Introduced(crate::roster::Listing),
+    Introduced(crate::roster::Telling),
     /// A message from the receiver of this one is arriving slowly.
     Receiving,
-    /// Changes to the roster.
-    Roster(crate::roster::Listing),
+    /// The same, after a change.
+    Roster(crate::roster::Telling),
     /// The next outcome for this tip says nothing of its photos. Another follows when the sender has fetched them.
     AwaitsPhotos {
         writer: WriterId,

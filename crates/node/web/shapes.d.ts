@@ -137,6 +137,7 @@ export type Status = {
   damage: string[];
   recovery: { cut_at: number | null; repaired_bits: number; journal: string[] };
   out_of_touch_with: string[];
+  joining_awaits: string[];
   entries: number;
   history_hash: string;
   unsent: number;

@@ -53,6 +53,8 @@ codes! {
     StaleCursor = 409 "stale-cursor",
     /// Another process has the data folder.
     Locked = 409 "locked",
+    /// A retirement at a plant that is not linked to over half of the plants that count.
+    NoMajority = 409 "no-majority",
     TooLarge = 413 "too-large",
     /// History that is not valid.
     Refused = 422 "refused",
@@ -63,7 +65,7 @@ codes! {
     Busy = 503 "busy",
     /// The fleet uses a schema that this build cannot read, so a failure may be hidden from it.
     ReleasesStopped = 503 "releases-stopped",
-    /// A release at a plant that has not heard from half of the fleet lately.
+    /// A release at a plant that has not heard from over half of the fleet lately.
     OutOfTouch = 503 "out-of-touch",
     TooFewCopies = 503 "too-few-copies",
     Stopping = 503 "stopping",

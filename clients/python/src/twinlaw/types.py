@@ -253,6 +253,9 @@ class Status(TypedDict):
     role: Literal["plant", "tablet"]
     ready: bool
     out_of_touch_with: list[str]
+    counts: bool
+    counted_plants: list[str]
+    joining_awaits: list[str]
     entries: int
     history_hash: str
     unsent: int

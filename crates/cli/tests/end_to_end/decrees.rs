@@ -158,15 +158,17 @@ fn a_tablets_trust_is_not_taken_from_a_node_that_may_lack_its_shifts() {
 fn a_plant_that_is_in_touch_takes_no_trust_away_until_it_holds_what_every_other_does() {
     let site = Site::new();
     let (lyon, lost) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
-    let graz = site.plant("graz", &[&lyon]);
+    let [graz, turin] = ["graz", "turin"].map(|name| site.plant(name, &[&lyon]));
     graz.accept("k", revise("P"));
-    converge(&[&lyon, &graz]);
-    drop(lyon);
+    converge(&[&lyon, &graz, &turin]);
+    drop((lyon, turin));
     lost.record(&[measure("P", "bore", "10.00")]);
     lost.sync(&graz).json();
     drop(graz);
     let lyon = site.launch("lyon", "--start-alone", &[]);
-    eventually("lyon was ready", || (lyon.status()["ready"] == true).then_some(()));
+    let _turin = site.launch("turin", &format!("--start-alone --peer {}", lyon.address), &[]);
+    let is_in_touch = |status: serde_json::Value| status["ready"] == true && status["out_of_touch_with"] == json!([]);
+    eventually("lyon was in touch", || is_in_touch(lyon.status()).then_some(()));
     site.run("frontier --data lyon --output early").ok();
     for how in ["--data lyon", "--frontier early --output decree"] {
         site.run(&format!("revoke fleet --name bay-1 {how}")).fails(&["all that graz held", "--allow-stale"]);

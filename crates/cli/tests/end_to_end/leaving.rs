@@ -25,7 +25,8 @@ fn a_plant_that_is_left_alone_releases_only_when_told_to_or_once_the_others_are_
         let waiting = scope.spawn(|| lyon.call("POST", "/v1/orders", release).json());
         eventually("the release came", || (lyon.status()["orders_waiting"] == 1).then_some(()));
         lyon.accept("hold", hold("R", "H-1"));
-        assert_eq!(site.run("retire --data lyon graz turin --json").json(), json!({"plants": ["lyon"]}));
+        site.run("retire --data lyon graz turin").fails(&["no link to graz, turin", "--force"]);
+        assert_eq!(site.run("retire --data lyon graz turin --force --json").json(), json!({"plants": ["lyon"]}));
         assert_eq!(waiting.join().unwrap()["waited_for_touch"], true);
     });
 }

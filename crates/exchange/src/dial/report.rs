@@ -32,7 +32,7 @@ impl Dialler {
             KnownPlant::Writer(id) => self.plants.contains_key(&id) || !is_tablet(id),
             KnownPlant::Address(_) => !self.overlooks_silent,
         };
-        dialled.chain(linked).filter(counts).chain(roster.counted().keys().copied().map(KnownPlant::Writer)).collect()
+        dialled.chain(linked).filter(counts).chain(roster.others().keys().copied().map(KnownPlant::Writer)).collect()
     }
 
     pub fn overlook_silent(&mut self) {

@@ -183,7 +183,7 @@ impl Held {
     /// The plants that may have a missing pack, and have no link to this one. By name, since one may have been replaced.
     pub(super) fn absent_plants<'a>(&'a self, node: &'a Node, roster: &'a Roster) -> BTreeSet<&'a str> {
         let enrolled = self.enrolled_plants(node).filter(|it| !roster.is_gone(it.id())).map(Enrolment::name);
-        let mut absent: BTreeSet<_> = enrolled.chain(roster.counted().values().map(String::as_str)).collect();
+        let mut absent: BTreeSet<_> = enrolled.chain(roster.others().values().map(String::as_str)).collect();
         absent.remove(node.host().identity().enrolment().name());
         node.plants()
             .filter(|plant| plant.is_responsive(node.now_ms()))

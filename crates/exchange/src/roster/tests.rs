@@ -1,52 +1,233 @@
-use super::*;
+//! The rules, in every state that small fleets can reach. A split is any choice of who hears whom.
 
-fn id(byte: u8) -> WriterId {
-    WriterId([byte; 32])
+use super::list::Stage;
+use super::membership::{Listing, Membership};
+use std::collections::BTreeSet;
+use twinlaw_history::WriterId;
+use twinlaw_history::cbor::{Codec, Writer};
+
+fn id(plant: usize) -> WriterId {
+    WriterId([plant as u8; 32])
 }
 
-fn names(roster: &Roster) -> Vec<&str> {
-    roster.counted().values().map(String::as_str).collect()
+fn blank(plant: usize) -> Membership {
+    Membership::new(id(plant), &plant.to_string(), &Listing::default())
 }
 
-fn fleet() -> Roster {
-    let mut roster = Roster::new("own", Listing::default());
-    ["own", "a", "b", "c"].into_iter().zip(0..).for_each(|(name, byte)| roster.on_linked(id(byte), name, false, id(0)));
-    roster
+fn names(plant: &Membership) -> Vec<String> {
+    plant.quorums().iter().map(|quorum| quorum.names().cloned().collect()).collect()
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    /// A plant is wiped, or put back to how it began.
+    LostDisk,
+    Retirement,
+    ForcedRetirement,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Fleet {
+    plants: Vec<Membership>,
+    /// All that any plant has ever known.
+    truth: Listing,
+    /// Each may still happen, in this order.
+    events: Vec<Event>,
+}
+
+impl Fleet {
+    /// Each group founds a list of its own. The other plants are new.
+    fn new(size: usize, groups: &[&[usize]], events: &[Event]) -> Fleet {
+        let mut plants = Vec::from_iter((0..size).map(blank));
+        for plant in &mut plants {
+            (0..size).for_each(|other| plant.learn(id(other), &other.to_string()));
+        }
+        let mut fleet = Fleet { plants, truth: Listing::default(), events: events.to_vec() };
+        for (origin, group) in (0..).zip(groups) {
+            let mut founder = blank(group[0]);
+            group.iter().for_each(|other| founder.learn(id(*other), &other.to_string()));
+            founder.found(origin);
+            group.iter().for_each(|plant| fleet.change(*plant, |it| it.merge(&founder.listing)));
+        }
+        fleet
+    }
+
+    fn change(&mut self, plant: usize, change: impl FnOnce(&mut Membership)) {
+        change(&mut self.plants[plant]);
+        for (origin, list) in &self.plants[plant].listing.lists {
+            self.truth.lists.entry(*origin).or_default().merge(list);
+        }
+    }
+
+    fn all(&self) -> std::ops::Range<usize> {
+        0..self.plants.len()
+    }
+
+    /// Each set of plants that has this one.
+    fn sides(&self, plant: usize) -> impl Iterator<Item = Vec<usize>> {
+        let sets = (0..1_usize << self.plants.len()).filter(move |set| set >> plant & 1 == 1);
+        sets.map(|set| self.all().filter(|it| set >> it & 1 == 1).collect())
+    }
+
+    /// The plant hears these, and takes its own steps.
+    fn hear(&mut self, plant: usize, side: &[usize]) {
+        let (mut own, mut words) = (self.plants[plant].clone(), Vec::new());
+        for other in side.iter().filter(|other| **other != plant) {
+            own.merge(&self.plants[*other].listing);
+            words.extend(own.word_of(id(*other), &self.plants[*other].listing));
+        }
+        own.advance(true, &words);
+        self.change(plant, |it| *it = own);
+    }
+
+    fn settle(&mut self, side: &[usize]) {
+        let mut before = None;
+        while before.replace(self.clone()).as_ref() != Some(self) {
+            side.iter().for_each(|plant| self.hear(*plant, side));
+        }
+    }
+
+    fn after(&self, change: impl FnOnce(&mut Fleet)) -> Fleet {
+        let mut next = self.clone();
+        change(&mut next);
+        next
+    }
+
+    fn next(&self, first: &Fleet) -> Vec<Fleet> {
+        let mut next = Vec::new();
+        for plant in self.all() {
+            next.extend(self.sides(plant).map(|side| self.after(|it| it.hear(plant, &side))));
+            let Some((event, later)) = self.events.split_first() else { continue };
+            let then = Fleet { events: later.to_vec(), ..self.clone() };
+            if *event == Event::LostDisk {
+                let (image, mut empty) = (first.plants[plant].clone(), first.plants[plant].clone());
+                empty.listing.lists.clear();
+                next.extend([image, empty].map(|disk| then.after(|it| it.plants[plant] = disk)));
+            }
+            // The other plants are alike.
+            for side in self.sides(plant).filter(|side| plant == 0 && side.len() < self.plants.len()) {
+                let absent = Vec::from_iter(self.all().filter(|it| !side.contains(it)).map(id));
+                let mut then = then.after(|it| it.hear(plant, &side));
+                match (event, then.plants[plant].has_majority(|it| !absent.contains(&it))) {
+                    (Event::Retirement, true) => then.change(plant, |it| it.retire(&absent)),
+                    (Event::ForcedRetirement, false) => then.change(plant, |it| it.force_out(&absent, 7)),
+                    _ => continue,
+                }
+                side.iter().for_each(|other| then.hear(*other, &[plant]));
+                next.push(then);
+            }
+        }
+        next
+    }
+
+    /// A release must have heard a plant of each majority, by every list in which its plant knows that it counts.
+    fn check_releases(&self) {
+        for (plant, side) in self.all().flat_map(|plant| self.sides(plant).map(move |side| (plant, side))) {
+            let mut own = self.plants[plant].clone();
+            side.iter().for_each(|other| own.merge(&self.plants[*other].listing));
+            let (quorums, is_heard) = (own.quorums(), |it| side.iter().any(|heard| id(*heard) == it));
+            if quorums.is_empty() || !quorums.iter().all(|quorum| quorum.allows_release(is_heard, |_| false)) {
+                continue;
+            }
+            let is_waived =
+                |origin| own.listing.lists.values().any(|it| !it.is_disputed && it.replaces.contains(origin));
+            let binds = |origin| self.truth.lists.len() == 1 || own.listing.lists[origin].binds(id(plant));
+            for origin in own.listing.lists.keys().filter(|origin| binds(origin) && !is_waived(origin)) {
+                let counting = Vec::from_iter(self.truth.lists[origin].at(Stage::Counting));
+                let unheard = counting.iter().filter(|it| !is_heard(**it)).count();
+                assert!(2 * unheard <= counting.len(), "{plant} releases beside {side:?} in {self:#?}");
+            }
+        }
+    }
+
+    /// Returns how many states there are.
+    fn check_every_state(self) -> usize {
+        let (mut seen, mut open) = (BTreeSet::from([self.clone()]), vec![self.clone()]);
+        let all = String::from_iter(self.all().map(|plant| plant.to_string()));
+        while let Some(fleet) = open.pop() {
+            fleet.check_releases();
+            let healed = fleet.after(|it| it.settle(&Vec::from_iter(self.all())));
+            let is_whole = |plant: &Membership| plant.counts() && names(plant) == [all.clone()];
+            assert!(healed.plants.iter().all(is_whole), "once all have met, {fleet:#?} becomes {healed:#?}");
+            open.extend(fleet.next(&self).into_iter().filter(|next| seen.insert(next.clone())));
+        }
+        seen.len()
+    }
 }
 
 #[test]
-fn a_plant_counts_until_it_is_revoked_or_retired_and_never_counts_itself() {
-    let mut roster = fleet();
-    assert_eq!(names(&roster), ["a", "b", "c"]);
-    roster.on_revoked(id(1));
-    roster.retire(&[id(2)], |_| false);
-    roster.hear(fleet().listing(id(0)), id(0), id(1));
-    roster.on_linked(id(2), "b", true, id(0));
-    assert_eq!(names(&roster), ["c"]);
-    assert_eq!([1, 2, 3].map(|byte| roster.is_gone(id(byte))), [true, true, false]);
+fn no_release_misses_a_majority_while_plants_join() {
+    assert!(Fleet::new(4, &[&[0]], &[]).check_every_state() > 100);
+    assert!(Fleet::new(5, &[&[0, 1, 2]], &[]).check_every_state() > 100);
 }
 
 #[test]
-fn a_retired_plant_counts_again_everywhere_once_any_plant_is_linked_to_it() {
-    let (mut here, mut there) = (fleet(), fleet());
-    here.retire(&[id(2)], |_| false);
-    here.retire(&[id(3)], |_| false);
-    there.hear(here.listing(id(0)), id(2), id(1));
-    here.hear(there.listing(id(2)), id(0), id(1));
-    assert_eq!([names(&here), names(&there)], [["a", "b"]; 2]);
+fn no_release_misses_a_majority_while_plants_join_and_one_loses_its_disk() {
+    assert!(Fleet::new(4, &[&[0, 1]], &[Event::LostDisk]).check_every_state() > 100);
 }
 
 #[test]
-fn a_change_is_told_once_and_saved_until_that_works() {
-    let mut roster = fleet();
-    assert_eq!(roster.take_news(0, id(0)).unwrap().members.len(), 4);
-    roster.hear(fleet().listing(id(0)), id(0), id(1));
-    assert_eq!(roster.take_news(TELL_MS, id(0)), None);
-    roster.take_unsaved(0).unwrap();
-    roster.on_saved(false, 0);
-    assert!(!roster.is_durable() && roster.take_unsaved(1).is_none());
-    let saved = roster.take_unsaved(SAVE_RETRY_MS).unwrap();
-    roster.on_saved(true, SAVE_RETRY_MS);
-    assert!(roster.is_durable());
-    assert_eq!(names(&Roster::new("own", saved)), ["a", "b", "c"]);
+fn no_release_misses_a_majority_while_retired_plants_return() {
+    assert!(Fleet::new(4, &[&[0, 1, 2, 3]], &[Event::Retirement, Event::LostDisk]).check_every_state() > 100);
+}
+
+#[test]
+fn fleets_that_were_founded_or_forced_apart_become_one() {
+    assert!(Fleet::new(3, &[&[0, 1], &[2]], &[Event::LostDisk]).check_every_state() > 100);
+    assert!(Fleet::new(4, &[&[0, 1, 2], &[3]], &[]).check_every_state() > 10);
+    assert!(Fleet::new(3, &[&[0, 1, 2]], &[Event::ForcedRetirement; 2]).check_every_state() > 10);
+}
+
+#[test]
+fn a_site_that_forced_the_others_out_one_by_one_retires_none_of_them_where_it_returns() {
+    for met in 1..5 {
+        let mut fleet = Fleet::new(5, &[&[0, 1, 2, 3, 4]], &[]);
+        (1..5).for_each(|other| fleet.change(0, |it| it.force_out(&[id(other)], 7)));
+        assert_eq!(names(&fleet.plants[0]), ["0"]);
+        fleet.settle(&[0, met]);
+        assert!([0, met].iter().all(|plant| names(&fleet.plants[*plant])[0] == "01234"));
+    }
+}
+
+#[test]
+fn a_forced_retirement_stands_at_a_plant_that_was_only_down() {
+    let mut fleet = Fleet::new(4, &[&[0, 1, 2, 3]], &[]);
+    fleet.change(0, |it| it.force_out(&[id(2), id(3)], 7));
+    fleet.settle(&[0, 1]);
+    assert_eq!(names(&fleet.plants[1]), ["01"]);
+}
+
+#[test]
+fn a_replacement_counts_once_with_the_plant_that_it_replaces_and_only_when_it_has_joined() {
+    let mut fleet = Fleet::new(3, &[&[0, 1, 2]], &[]);
+    fleet.plants.push(Membership::new(id(3), "2", &Listing::default()));
+    let allows =
+        |fleet: &Fleet| fleet.plants[0].quorums()[0].allows_release(|it| [id(0), id(3)].contains(&it), |_| false);
+    fleet.settle(&[0, 3]);
+    assert!(!allows(&fleet) && !fleet.plants[3].counts());
+    fleet.settle(&[0, 1, 3]);
+    assert!(allows(&fleet) && names(&fleet.plants[0]) == ["012"]);
+}
+
+#[test]
+fn the_rosters_of_earlier_releases_count_the_same_plants() {
+    let (mut second, mut third) = (Vec::new(), Vec::new());
+    let (mut w2, mut w3) = (Writer::new(&mut second), Writer::new(&mut third));
+    // Counting, back from retirement, retired by a majority, retired by force, and joining.
+    let members = [(0, false, false), (2, false, false), (1, false, true), (3, false, false), (0, true, false)];
+    w2.array(members.len());
+    w3.array(3).array(members.len());
+    for (plant, (turns, is_joining, is_agreed)) in members.into_iter().enumerate() {
+        w2.array(3).put(&id(plant)).text(&plant.to_string()).uint(turns);
+        w3.array(5).put(&id(plant)).text(&plant.to_string()).uint(turns).bool(is_joining).bool(is_agreed);
+    }
+    w3.array(0).bool(false);
+    for (note, counting, disputed) in [(second, "014", "01234"), (third, "01", "013")] {
+        assert!(<(Listing, bool)>::from_cbor(&note).is_err());
+        let (listing, _) = super::former::read(&note).unwrap();
+        assert_eq!(Listing::from_cbor(&listing.to_cbor()).as_ref(), Ok(&listing));
+        let plant = Membership::new(id(0), "0", &listing);
+        assert_eq!((names(&plant), plant.retired()), (vec![counting.to_owned()], [id(2), id(3)].into()));
+        assert_eq!(names(&Membership::new(id(3), "3", &listing)), [disputed]);
+    }
 }

@@ -2,16 +2,16 @@
 //!
 //! It sends other plants the time by its own steady clock. Each echoes that time with a summary of the ticks that it
 //! holds, and once this plant holds those too it has *heard* that plant as of that time. An echo that sat in a buffer
-//! through a pause bears an old time, so it counts for nothing. Any half of the plants includes one of each majority.
+//! through a pause bears an old time, so it counts for nothing. Any two majorities have a plant in common.
 //!
 //! A machine can also be paused together with its clocks. So a release counts only on questions that were sent after it
 //! came, and releases that come together share a round of them.
 
 mod chains;
 mod events;
+mod heard;
 mod holdings;
 mod lease;
-mod quorum;
 #[cfg(test)]
 mod tests;
 
@@ -20,12 +20,13 @@ pub use lease::Lease;
 
 use crate::LinkId;
 use crate::message::ChainTip;
+use crate::roster::Quorum;
 use chains::{Chains, Found, Lacking, Summary};
-use quorum::Quorum;
+use heard::Heard;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use twinlaw_history::cbor_struct;
+use twinlaw_history::{WriterId, cbor_struct};
 
 /// How old the news may be on which a release is judged. Users are promised this.
 pub const TOUCH_MS: u64 = 5_000;
@@ -62,7 +63,7 @@ pub(crate) struct Echo {
 cbor_struct!(Echo { sent_ms, held });
 
 struct Peer {
-    name: String,
+    id: WriterId,
     asked_ms: Option<u64>,
     round_trip_ms: u64,
     /// The time of the latest echo whose ticks are all held.
@@ -85,7 +86,7 @@ pub(crate) struct Touch {
     round_ms: u64,
     chains: Chains,
     peers: BTreeMap<LinkId, Peer>,
-    quorum: Quorum,
+    heard: Heard,
     /// Echoes of an earlier time count for nothing.
     trusted_from_ms: u64,
     /// Shared by the leases that have been given out since then.
@@ -104,15 +105,17 @@ pub(crate) struct Touch {
     urgent: BTreeSet<LinkId>,
     /// The latest question on each link that has yet to be answered.
     questions: BTreeMap<LinkId, Ask>,
+    /// Those that have had only an empty echo. They get a full one as soon as this plant is ready.
+    put_off: BTreeMap<LinkId, Ask>,
 }
 
 impl Touch {
-    fn new(own_name: &str, round_ms: u64) -> Self {
+    fn new(me: WriterId, round_ms: u64) -> Self {
         Touch {
             round_ms,
             chains: Chains::default(),
             peers: BTreeMap::new(),
-            quorum: Quorum::new(own_name),
+            heard: Heard::new(me),
             trusted_from_ms: 0,
             is_withdrawn: Arc::default(),
             next_round_ms: 0,
@@ -124,27 +127,24 @@ impl Touch {
             awaiting: BTreeSet::new(),
             urgent: BTreeSet::new(),
             questions: BTreeMap::new(),
+            put_off: BTreeMap::new(),
         }
     }
 
-    /// Each name comes with whether the plant may still be joining. `earlier` are the sets that counted before a return.
-    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = (&'a String, bool)>, earlier: Vec<BTreeSet<String>>) {
-        self.quorum.set_plants(names, earlier);
+    pub fn set_quorums(&mut self, quorums: Vec<Quorum>) {
+        self.heard.set_quorums(quorums);
+        self.peers.values().for_each(|peer| self.heard.on_heard(peer.id, peer.heard_ms));
+        // A plant that has just begun to count may be needed at once.
+        self.next_look_ms = self.looked_ms;
     }
 
-    /// Whether half of these plants must have had the news that this one had at that time.
-    pub fn has_told_half(&self, names: &BTreeSet<String>, since_ms: u64) -> bool {
-        self.quorum.has_told_half(names, since_ms)
-    }
-
-    pub fn on_link_up(&mut self, link: LinkId, name: &str) {
-        let (name, awaited) = (name.to_owned(), VecDeque::new());
+    pub fn on_link_up(&mut self, link: LinkId, id: WriterId) {
         let peer = Peer {
-            name,
+            id,
             asked_ms: None,
             round_trip_ms: u64::MAX,
             heard_ms: None,
-            awaited,
+            awaited: VecDeque::new(),
             is_unclear: false,
             was_unclear: false,
         };
@@ -155,6 +155,7 @@ impl Touch {
     pub fn on_link_down(&mut self, link: LinkId) {
         self.peers.remove(&link);
         self.questions.remove(&link);
+        self.put_off.remove(&link);
         self.awaiting.remove(&link);
         self.urgent.remove(&link);
     }
@@ -166,17 +167,20 @@ impl Touch {
     /// Answers the questions that have come.
     fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo)> {
         let mut summaries = [None, None];
+        let mut questions = std::mem::take(&mut self.put_off);
+        questions.append(&mut self.questions);
         let answer = |(link, Ask { sent_ms, in_full, named })| {
             let held: &Summary =
                 summaries[usize::from(in_full)].get_or_insert_with(|| self.chains.summary(in_full, holdings));
             (link, Echo { sent_ms, held: Some(held.without(named)) })
         };
-        std::mem::take(&mut self.questions).into_iter().map(answer).collect()
+        questions.into_iter().map(answer).collect()
     }
 
     /// Answers them with only that this plant is not ready.
     fn take_empty_echoes(&mut self) -> Vec<(LinkId, Echo)> {
         let answer = |(link, Ask { sent_ms, .. })| (link, Echo { sent_ms, held: None });
+        self.put_off.extend(&self.questions);
         std::mem::take(&mut self.questions).into_iter().map(answer).collect()
     }
 
@@ -185,7 +189,7 @@ impl Touch {
         peer.round_trip_ms = now_ms - sent_ms;
         let Some(held) = held else {
             if sent_ms >= self.trusted_from_ms {
-                self.quorum.on_waiting(&peer.name, sent_ms);
+                self.heard.on_waiting(peer.id, sent_ms);
             }
             return;
         };
@@ -220,7 +224,7 @@ impl Touch {
 
     /// Forgets all that has been heard, and asks again.
     pub fn distrust(&mut self, now_ms: u64) {
-        self.quorum.forget_heard();
+        self.heard.forget();
         self.peers.values_mut().for_each(|peer| (peer.heard_ms, peer.awaited) = (None, VecDeque::new()));
         self.urgent.extend(self.peers.keys());
         self.chains.rely_on_none();
@@ -238,7 +242,7 @@ impl Touch {
 
     /// The plant is in touch before this time.
     fn until_ms(&mut self) -> u64 {
-        self.quorum.until_ms()
+        self.heard.until_ms()
     }
 
     /// These suffixes waited only in memory, and are about to be dropped unadmitted.
@@ -250,7 +254,7 @@ impl Touch {
 
     /// The plants that have not been heard lately.
     pub fn unheard(&self, now_ms: u64) -> Vec<String> {
-        self.quorum.unheard(now_ms)
+        self.heard.unheard(now_ms)
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
@@ -294,7 +298,7 @@ impl Touch {
             });
             peer.awaited.retain(|(sent_ms, _)| Some(*sent_ms) > peer.heard_ms);
             self.urgent.extend((is_unclear && peer.on_unclear()).then_some(*link));
-            self.quorum.on_heard(&peer.name, peer.heard_ms);
+            self.heard.on_heard(peer.id, peer.heard_ms);
             !peer.awaited.is_empty()
         });
         // With time in hand there is no need to wake often.
@@ -308,10 +312,11 @@ impl Touch {
     /// Asks as many as are needed and a few more, the quickest of those that were heard last time. It asks all if
     /// that has not been enough. None is asked twice within `gap_ms`.
     fn choose_whom_to_ask(&mut self, now_ms: u64, has_failed: bool, gap_ms: u64) {
-        let (needed, until_ms) = (self.quorum.needed(), self.until_ms());
+        let (needed, until_ms) = (self.heard.needed(), self.until_ms());
         let wanted = if has_failed || until_ms <= now_ms + WORRY_MS { usize::MAX } else { needed + 1 + needed / 8 };
-        let mut peers: Vec<_> = self.peers.iter().filter(|(_, peer)| self.quorum.counts(&peer.name)).collect();
-        peers.sort_by_key(|(_, peer)| (peer.heard_ms < peer.asked_ms, peer.round_trip_ms));
+        let mut peers = Vec::from_iter(&self.peers);
+        peers
+            .sort_by_key(|(_, peer)| (!self.heard.matters(peer.id), peer.heard_ms < peer.asked_ms, peer.round_trip_ms));
         let is_due = |peer: &Peer| peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + gap_ms);
         self.urgent.extend(peers.into_iter().take(wanted).filter(|(_, peer)| is_due(peer)).map(|(link, _)| *link));
         self.next_round_ms = now_ms + self.round_ms;

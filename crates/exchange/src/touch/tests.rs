@@ -67,10 +67,9 @@ fn tip(index: u64, number: u64, branch: u64) -> Tip {
 impl Plant {
     /// It is linked to all others of a fleet of `size`, and has the first tick of each plant.
     fn new(size: u64) -> Plant {
-        let mut plant = Plant { touch: Touch::new("p0", ROUND_MS), ticks: Ticks::default() };
-        let names: Vec<_> = (1..size).map(|index| format!("p{index}")).collect();
-        plant.touch.set_plants(names.iter().map(|name| (name, false)), Vec::new());
-        names.iter().zip(1..).for_each(|(name, link)| plant.touch.on_link_up(LinkId(link), name));
+        let mut plant = Plant { touch: Touch::new(writer(0), ROUND_MS), ticks: Ticks::default() };
+        plant.touch.set_quorums(vec![Quorum::of((0..size).map(writer))]);
+        (1..size).for_each(|index| plant.touch.on_link_up(LinkId(index), writer(index)));
         (0..size).for_each(|index| plant.admit(index, tip(index, 1, 0)));
         plant
     }
@@ -102,8 +101,8 @@ impl Plant {
 }
 
 #[test]
-fn half_of_the_plants_with_this_one_are_enough_for_five_seconds() {
-    for (size, needed) in [(1, 0), (2, 0), (3, 1), (4, 1), (5, 2), (6, 2), (40, 19)] {
+fn over_half_of_the_plants_with_this_one_are_enough_for_five_seconds() {
+    for (size, needed) in [(1, 0), (2, 1), (3, 1), (4, 2), (5, 2), (6, 3), (40, 20)] {
         for answering in 0..size {
             let mut plant = Plant::new(size);
             plant.round(&mut Plant::new(size), answering, 100);
@@ -192,7 +191,7 @@ fn two_hundred_plants_ask_little_more_than_half_with_small_echoes_and_all_once_t
         assert!(plant.is_in_touch(round * ROUND_MS + 1));
         asked
     });
-    assert_eq!(asked, [199, 112, 112, 112, 199]);
+    assert_eq!(asked, [199, 113, 113, 113, 199]);
 }
 
 #[test]

@@ -35,7 +35,7 @@ impl Exchange {
         let gap_ms = GAP_MS_PER_PLANT * self.node.mesh.len().max(4) as u64;
         let mut words = arrears.take_confirmations(|tip| self.node.has_seen(tip).is_yes());
         words.extend(arrears.take_tallies(|writer| self.node.view.tips(writer), gap_ms, self.node.now.steady_ms));
-        if let Some(behind) = arrears.take_unsaved(self.roster.counted().keys().copied(), self.node.now.steady_ms) {
+        if let Some(behind) = arrears.take_unsaved(self.roster.others().keys().copied(), self.node.now.steady_ms) {
             let since_ms = |age_ms| u64::try_from(self.node.now.wall_ms).unwrap_or(0).saturating_sub(age_ms);
             let behind =
                 Vec::from_iter(behind.into_iter().map(|(plant, age_ms, before)| (plant, (since_ms(age_ms), before))));

@@ -31,7 +31,7 @@ impl Exchange {
         if node.now_ms() < census.until_ms && census.lacking.keys().any(is_awaited) {
             return None;
         }
-        let mut unheard = self.roster.counted().clone();
+        let mut unheard = self.roster.others().clone();
         // A replacement has its name, and need not have what the old plant held.
         let heard: Vec<_> = unheard.extract_if(.., |id, _| is_held(id)).map(|(_, name)| name).collect();
         unheard

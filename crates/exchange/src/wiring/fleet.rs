@@ -1,15 +1,39 @@
 //! What a plant knows of the other plants, for the runtime and for those plants.
 
 use crate::message::Message;
-use crate::{Exchange, KnownPlant};
+use crate::{Exchange, KnownPlant, NotRetired, Quorum};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::{Tip, WriterId};
+use twinlaw_history::{Role, Tip, WriterId};
+
+/// How long a plant that may know too little of its fleet waits for others to dial it. It is longer than any plant waits
+/// to dial again.
+pub const CALLERS_MS: u64 = 3_500;
 
 impl Exchange {
-    /// The other plants that count, with their names: all that have ever been linked to the fleet, less those that are
-    /// revoked or retired. A plant and its replacement have one name, and are one plant.
-    pub fn counted_plants(&self) -> &BTreeMap<WriterId, String> {
-        self.roster.counted()
+    /// The other plants, with their names: all that have ever been linked to the fleet, less those that are revoked or
+    /// retired. Some may not count yet. A plant and its replacement have one name, and are one plant.
+    pub fn other_plants(&self) -> &BTreeMap<WriterId, String> {
+        self.roster.others()
+    }
+
+    /// The plants that count, by each list that this plant goes by. The first is the one that it joins.
+    pub fn quorums(&self) -> &[Quorum] {
+        self.roster.quorums()
+    }
+
+    /// The names of the plants that count in any of those.
+    pub fn counted_plants(&self) -> BTreeSet<String> {
+        self.quorums().iter().flat_map(Quorum::names).cloned().collect()
+    }
+
+    /// Whether this is a plant that counts.
+    pub fn counts(&self) -> bool {
+        self.roster.counts()
+    }
+
+    /// The plants that must still save that this one is joining, before it counts.
+    pub fn awaited_to_count(&self) -> BTreeSet<String> {
+        self.roster.awaited_to_count()
     }
 
     /// Whether a plant is revoked or retired, so that nothing should wait for it.
@@ -29,7 +53,7 @@ impl Exchange {
 
     /// Whether a plant of this name has been linked to the fleet, as far as this one has heard.
     pub fn knows_plant_named(&self, name: &str) -> bool {
-        self.roster.members().iter().any(|member| member.name == name)
+        self.roster.names().any(|known| known == name)
     }
 
     /// Whether the list of plants that count would be the same after a restart.
@@ -37,15 +61,10 @@ impl Exchange {
         self.roster.is_durable()
     }
 
-    /// Whether this plant says that it may have forgotten plants which it let join.
-    pub fn may_miss_plants_at(&self, name: &str) -> bool {
-        self.roster.may_miss_plants_at(name)
-    }
-
-    /// Stops counting the plants of these names, until one of them is linked again. On an error nothing has changed.
-    pub fn retire(&mut self, names: &[String]) -> Result<(), String> {
+    /// Stops counting the plants of these names, until one of them joins again. On an error nothing has changed.
+    pub fn retire(&mut self, names: &[String], is_forced: bool) -> Result<(), NotRetired> {
         let known = Vec::from_iter(self.known_plants().into_iter().filter_map(KnownPlant::writer));
-        self.roster.retire_named(&self.node, names, self.held.enrolled_plants(&self.node), known)
+        self.roster.retire_named(&self.node, (names, is_forced), self.held.enrolled_plants(&self.node), known)
     }
 
     /// The other plants that this one was given, has met or has been told of, and that are not revoked or retired.
@@ -60,9 +79,9 @@ impl Exchange {
 
     /// How many other plants have left the fleet, and have no replacement.
     pub fn plants_gone(&self) -> usize {
-        let (members, own) = (self.roster.members(), self.node.host.identity().enrolment().name());
-        let names = BTreeSet::from_iter(members.iter().map(|it| &it.name).filter(|it| !it.is_empty() && *it != own));
-        names.difference(&self.counted_plants().values().collect()).count()
+        let own = self.node.host.identity().enrolment().name();
+        let names = BTreeSet::from_iter(self.roster.names().filter(|name| *name != own));
+        names.difference(&self.other_plants().values().collect()).count()
     }
 
     /// Whether some known plant has neither greeted this one nor failed to answer yet.
@@ -85,6 +104,21 @@ impl Exchange {
         self.lone.has_shared_causes(tip)
     }
 
+    pub(super) fn advance_roster(&mut self) {
+        if self.node.role() != Role::Plant {
+            return;
+        }
+        if self.roster.quorums().is_empty() && self.node.host().is_ready() {
+            // A plant that was started alone is ready before any other can tell it of the fleet.
+            let has_spoken = |id| self.node.plants().any(|link| link.peer.id() == id && link.vouch.introduced);
+            let has_heard_all = self.known_plants().into_iter().all(|known| known.writer().is_some_and(has_spoken));
+            if has_heard_all || self.node.now_ms() >= self.started_ms + CALLERS_MS {
+                self.roster.found(&self.node);
+            }
+        }
+        self.roster.advance(&mut self.node);
+    }
+
     pub(super) fn advance_vouching(&mut self) {
         if self.vouching.forgets(&self.node) {
             for id in self.node.mesh().to_vec() {
@@ -100,9 +134,8 @@ impl Exchange {
         };
         let knows_all = !links.is_empty() && (self.is_established() || self.known_plants().iter().all(is_named));
         for id in links {
-            let me = self.node.me();
             let introduction =
-                || [Message::Plants(self.dialler.addresses()), Message::Introduced(self.roster.listing(me))];
+                || [Message::Plants(self.dialler.addresses()), Message::Introduced(self.roster.listing())];
             if let Err(reason) = self.vouching.speak(&mut self.node, id, knows_all.then_some(introduction)) {
                 self.close(id, reason);
             }

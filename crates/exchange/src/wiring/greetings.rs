@@ -81,7 +81,7 @@ impl Exchange {
             self.node.mesh.push(id);
             self.spread.on_greeted(&mut self.node, id);
             self.vouching.on_greeted(&self.node, id);
-            self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.node.links[&id].peer.name()));
+            self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.node.links[&id].peer.id()));
             self.arrears
                 .iter_mut()
                 .for_each(|it| it.on_link_up(id, self.node.links[&id].peer.id(), self.node.now.steady_ms));

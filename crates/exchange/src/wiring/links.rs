@@ -47,6 +47,7 @@ impl Exchange {
         if link.mesh {
             self.lone.on_plant_left(self.node.now_ms());
         }
+        self.roster.on_link_down(id);
         self.owed.forget_link(id);
         self.touch.iter_mut().for_each(|touch| touch.on_link_down(id));
         self.arrears.iter_mut().for_each(|arrears| arrears.on_link_down(id));

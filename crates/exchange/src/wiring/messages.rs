@@ -114,11 +114,11 @@ impl Exchange {
             Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
             Message::Introduced(listing) if link.mesh => {
                 link.vouch.introduced = true;
-                self.roster.meet(listing, self.node.me, link.peer.id());
+                self.roster.on_listing(id, link.peer.id(), &listing);
             }
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.vouching.on_peer_ready(id, tips)?,
-            Message::Roster(listing) if link.mesh => self.roster.hear(listing, self.node.me, link.peer.id()),
+            Message::Roster(listing) if link.mesh => self.roster.on_listing(id, link.peer.id(), &listing),
             Message::CopyPhotos { writer, tip } if link.mesh => {
                 self.photos.on_copy_photos(&mut self.node, id, (writer, tip))
             }

@@ -30,6 +30,7 @@ mod touch;
 mod transfers;
 mod watches;
 
+pub use fleet::CALLERS_MS;
 pub(crate) use jobs::Part;
 pub(crate) use node::Node;
 
@@ -170,7 +171,7 @@ impl Exchange {
         self.follower.advance(&mut self.node);
         self.act_on_follower();
         self.advance_openings();
-        self.roster.advance(&mut self.node);
+        self.advance_roster();
         self.advance_vouching();
 
         self.advance_spread();
@@ -187,7 +188,10 @@ impl Exchange {
             self.node.links.is_empty() && self.dialler.is_idle() && self.detours.is_idle() && self.held.is_idle();
         let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
         let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
-        [self.intake.wake_ms(), self.spread.wake_ms(), touch_ms].into_iter().flatten().fold(sweep_ms, u64::min)
+        [self.intake.wake_ms(), self.spread.wake_ms(), self.roster.wake_ms(), touch_ms]
+            .into_iter()
+            .flatten()
+            .fold(sweep_ms, u64::min)
     }
 
     fn sweep_ms(&self) -> u64 {

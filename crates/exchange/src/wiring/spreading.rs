@@ -61,7 +61,7 @@ impl Exchange {
             for id in &self.node.mesh {
                 self.node.links.entry(*id).and_modify(|link| link.pulse.place(is_spreading, now_ms));
             }
-            self.spread.update_place(&mut self.node, &self.fetch, self.roster.counted().len());
+            self.spread.update_place(&mut self.node, &self.fetch, self.roster.others().len());
         }
     }
 

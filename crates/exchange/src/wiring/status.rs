@@ -74,14 +74,14 @@ impl Exchange {
             ..self.absent_peer(writer)
         });
         let is_dialled = |plant: WriterId| self.dialler.targets().any(|(_, writer, _)| writer == Some(plant));
-        let undialled = self.counted_plants().keys().copied().filter(|plant| !answers(*plant) && !is_dialled(*plant));
+        let undialled = self.other_plants().keys().copied().filter(|plant| !answers(*plant) && !is_dialled(*plant));
         linked.chain(silent).chain(undialled.map(|plant| self.absent_peer(Some(plant)))).collect()
     }
 
     /// Ticks do not wait for a plant that is out of reach, but an operator should see what it lacks.
     fn spreading(&self) -> usize {
         let is_in_reach = |plant: &WriterId| self.plants().any(|it| it.enrolment.id() == *plant && it.responsive);
-        let lacks = self.counted_plants().keys().filter(|it| !is_in_reach(it)).filter_map(|it| self.lack_of(*it));
+        let lacks = self.other_plants().keys().filter(|it| !is_in_reach(it)).filter_map(|it| self.lack_of(*it));
         lacks.map(|lack| lack.suffixes as usize).fold(self.spread.holders().len(), usize::max)
     }
 

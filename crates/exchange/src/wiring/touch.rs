@@ -11,7 +11,7 @@ impl Exchange {
     pub fn touch_lease(&mut self) -> Option<Lease> {
         self.count_for_touch();
         let lease = self.touch.as_mut()?.lease(self.node.now_ms());
-        Some(if self.roster.may_miss_plants() { lease.lapsed() } else { lease })
+        Some(if self.roster.is_in_doubt() { lease.lapsed() } else { lease })
     }
 
     /// Asks the other plants again, for a release that came at this time.
@@ -25,20 +25,15 @@ impl Exchange {
     }
 
     fn count_for_touch(&mut self) {
-        let Some(touch) = &mut self.touch else { return };
-        if self.roster.take_changed() {
-            let (ticked, joined) = (self.node.view().plants_with_ticks(), self.roster.joined());
-            let is_joining = |name: &String| !ticked.contains(&**name) || !joined.contains(name);
-            let plants = self.roster.counted().values().map(|name| (name, is_joining(name)));
-            touch.set_plants(plants, self.roster.earlier());
+        if let Some((touch, quorums)) = self.touch.as_mut().zip(self.roster.take_new_quorums()) {
+            touch.set_quorums(quorums);
         }
-        self.roster.forget_earlier(self.node.now_ms(), |names, since_ms| touch.has_told_half(names, since_ms));
     }
 
     pub(crate) fn advance_touch(&mut self) {
         self.count_for_touch();
         // Until it has caught up, any disk may have lost what it held.
-        let is_ready = self.node.host().is_ready() && !self.roster.may_miss_plants();
+        let is_ready = self.node.host().is_ready() && !self.roster.is_in_doubt();
         let is_established = self.is_established();
         if let Some(touch) = &mut self.touch {
             let messages = touch.speak(

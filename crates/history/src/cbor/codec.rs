@@ -1,5 +1,6 @@
 use super::{Malformed, Reader, Writer};
 use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A type with exactly one encoding. Structs and enums get theirs from [`cbor_struct!`](crate::cbor_struct) and
 /// [`cbor_enum!`](crate::cbor_enum).
@@ -143,6 +144,34 @@ impl<T: Codec> Codec for Vec<T> {
             values.push(T::decode(r)?);
         }
         Ok(values)
+    }
+}
+
+/// As the array of its values, in ascending order.
+impl<T: Codec + Ord> Codec for BTreeSet<T> {
+    fn encode(&self, w: &mut Writer<'_>) {
+        w.array(self.len());
+        self.iter().for_each(|value| value.encode(w));
+    }
+
+    fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let values = Vec::<T>::decode(r)?;
+        let is_ascending = values.is_sorted_by(|a, b| a < b);
+        is_ascending.then(|| values.into_iter().collect()).ok_or_else(|| r.expected("ascending values"))
+    }
+}
+
+/// As the array of its pairs, in ascending order of their keys.
+impl<K: Codec + Ord, V: Codec> Codec for BTreeMap<K, V> {
+    fn encode(&self, w: &mut Writer<'_>) {
+        w.array(self.len());
+        self.iter().for_each(|(key, value)| _ = w.array(2).put(key).put(value));
+    }
+
+    fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let pairs = Vec::<(K, V)>::decode(r)?;
+        let is_ascending = pairs.is_sorted_by(|a, b| a.0 < b.0);
+        is_ascending.then(|| pairs.into_iter().collect()).ok_or_else(|| r.expected("ascending keys"))
     }
 }
 

@@ -102,7 +102,7 @@ async fn a_node_that_is_stuck_shows_no_history() {
     let plant = Plant::start().await;
     plant.hold(1).await;
     let (go_on, may_go_on) = std::sync::mpsc::channel::<()>();
-    plant.api.runtime.retire(Vec::new(), Box::new(move |_| _ = may_go_on.recv()));
+    plant.api.runtime.retire(Vec::new(), false, Box::new(move |_| _ = may_go_on.recv()));
     while plant.api.runtime.require_running().is_ok() {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

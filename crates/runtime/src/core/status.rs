@@ -4,6 +4,7 @@ use super::{Core, Reply};
 use crate::replica::describe_loss;
 use crate::{Replica, Result};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use twinlaw_exchange::{self as exchange, Class};
 use twinlaw_history::{FleetId, Hash, Role, Tip, WriterId};
 use twinlaw_store::{Loss, Snapshot};
@@ -24,6 +25,11 @@ pub struct Status {
     pub releases_stopped: bool,
     /// The plants that have not been heard lately, while they are so many that releases wait. Otherwise it is empty.
     pub out_of_touch_with: Vec<String>,
+    /// Whether this is a plant that counts, and the plants that do.
+    pub counts: bool,
+    pub counted_plants: BTreeSet<String>,
+    /// The plants that must still save that this one is joining, before it counts.
+    pub joining_awaits: BTreeSet<String>,
     pub entries: u64,
     pub history_hash: Hash,
     pub log_bytes: u64,
@@ -102,6 +108,9 @@ impl Core {
             start_alone: self.config.start_alone,
             releases_stopped: self.releases_stopped(),
             out_of_touch_with,
+            counts: self.exchange.counts(),
+            counted_plants: self.exchange.counted_plants(),
+            joining_awaits: self.exchange.awaited_to_count(),
             entries: 0,
             history_hash: Hash::default(),
             log_bytes: snapshot.log_bytes(),

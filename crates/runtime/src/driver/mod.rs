@@ -212,8 +212,8 @@ impl Runtime {
         self.ask(reply, |core, reply| core.import(suffix, reply));
     }
 
-    pub fn retire(&self, names: Vec<String>, reply: Reply<std::collections::BTreeSet<String>>) {
-        self.ask(reply, move |core, reply| core.retire(&names, reply));
+    pub fn retire(&self, names: Vec<String>, is_forced: bool, reply: Reply<std::collections::BTreeSet<String>>) {
+        self.ask(reply, move |core, reply| core.retire(&names, is_forced, reply));
     }
 
     pub fn census(&self, of: Option<WriterId>, reply: Reply<std::collections::BTreeMap<WriterId, String>>) {

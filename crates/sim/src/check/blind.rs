@@ -31,7 +31,7 @@ impl Checker {
     pub fn check_out_of_touch(&mut self, plant: NodeId, key: KeyId, sent_ms: u64, now_ms: u64) {
         let (writers, first_sent_ms) = (self.plant_writers().len(), self.first_sent_ms_of_release(key));
         let has_waited = first_sent_ms.is_some_and(|first_ms| first_ms + WAIT_MS <= now_ms);
-        demand!("P9", has_waited && writers > 2, "{plant} refused the order with key {key:?} as out of touch");
+        demand!("P9", has_waited && writers > 1, "{plant} refused the order with key {key:?} as out of touch");
         let is_calm = self.reach.are_all_linked_since(sent_ms) && self.reach.overloaded_until_ms <= sent_ms;
         demand!("P9", !is_calm, "{plant} is out of touch, though every plant has been in reach since {sent_ms} ms");
         self.tally.add("releases refused as out of touch", 1);

@@ -204,13 +204,10 @@ impl Run {
 
     pub(super) fn converge(&mut self) {
         let (mut started_ms, mut sync_ms) = (self.world.now_ms(), 0);
-        let mut may_retire = true;
         self.finish_calls(POLL_MS);
         while let Some(reason) = self.check.unconverged(&self.world) {
             let waited_ms = self.world.now_ms() - started_ms;
-            if waited_ms > CONVERGE_MS_MAX
-                && (self.drop_parts_that_hold_back() || (std::mem::take(&mut may_retire) && self.retire_once_more()))
-            {
+            if waited_ms > CONVERGE_MS_MAX && self.drop_parts_that_hold_back() {
                 (started_ms, sync_ms) = (self.world.now_ms(), 0);
                 continue;
             }

@@ -74,8 +74,6 @@ pub(super) struct Faults {
     backups: BTreeMap<NodeId, Replacement>,
     clones: usize,
     pub departures: Vec<super::leaving::Departure>,
-    /// Each plant that was retired, with each node that the plant which retired it did not know to be gone.
-    pub retired_beside: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Run {

@@ -4,7 +4,6 @@
 
 use super::Run;
 use crate::NodeId;
-use std::collections::BTreeSet;
 use twinlaw_history::{Decree, Role};
 use twinlaw_runtime::Code;
 
@@ -15,6 +14,8 @@ const RETRY_MS: u64 = 1_000;
 pub(super) struct Departure {
     node: NodeId,
     is_retired: bool,
+    /// Some plant has refused to retire it for want of a majority.
+    is_forced: bool,
     /// The plant that has taken the operator's word, and how many disks it had lost by then.
     told: Option<(NodeId, u32)>,
 }
@@ -42,7 +43,7 @@ impl Run {
         self.check.on_left(node);
         self.faults.flipped.remove(&node);
         let (index, is_retired) = (self.faults.departures.len(), is_plant && self.rng.bool());
-        self.faults.departures.push(Departure { node, is_retired, told: None });
+        self.faults.departures.push(Departure { node, is_retired, is_forced: false, told: None });
         self.end_later(move |run| {
             run.reconfigure_without(node);
             run.tell_of_departure(index);
@@ -69,9 +70,14 @@ impl Run {
         }
     }
 
-    /// No plant has taken the operator's word, or the one that did has lost a disk since.
+    /// No plant has taken the operator's word, or the one that did has lost a disk since. Once a retirement
+    /// was forced, each is repeated until every plant goes by it, as the manual says.
     fn is_untold(&self, departure: &Departure) -> bool {
+        let is_unaware = |it: &NodeId| self.world.is_running(*it) && !self.world.knows_gone(*it, departure.node);
         departure.told.is_none_or(|(plant, losses)| self.check.losses(plant) > losses)
+            || (departure.is_retired
+                && self.faults.departures.iter().any(|it| it.is_forced)
+                && self.plants.iter().any(is_unaware))
     }
 
     /// The plants that have left, and may still count.
@@ -86,24 +92,6 @@ impl Run {
                 self.tell_of_departure(index);
             }
         }
-    }
-
-    /// Plants that are half of the fleet or less, and have each retired others, count those again when they meet. The
-    /// operator must then retire them once more. False if that cannot have happened.
-    pub(super) fn retire_once_more(&mut self) -> bool {
-        let retired = self.faults.departures.iter().filter(|it| it.is_retired);
-        let is_unheard_at = |a: &Departure, b: &Departure| self.faults.retired_beside.contains(&(b.node, a.node));
-        let were_apart = |a: &Departure, b: &Departure| {
-            a.told.zip(b.told).is_some_and(|(a, b)| a.0 != b.0) && is_unheard_at(a, b) && is_unheard_at(b, a)
-        };
-        let has_met = retired.clone().any(|a| retired.clone().any(|b| were_apart(a, b)));
-        let left = BTreeSet::from_iter(self.plants.iter().map(|it| self.world.identity(*it).id()));
-        if !has_met || left.len() > retired.count() {
-            return false;
-        }
-        self.check.tally.add("excused: retirements that a few plants made apart, and that an operator must repeat", 1);
-        self.faults.departures.iter_mut().filter(|it| it.is_retired).for_each(|it| it.told = None);
-        true
     }
 
     /// A plant refuses to retire another until it has noticed that the link is dead.
@@ -127,14 +115,14 @@ impl Run {
             };
             if is_retired && plants.into_iter().any(is_awaited) {
                 self.check.tally.add("retired plants revoked, since their packs were awaited", 1);
-                self.faults.departures[index] = Departure { node, is_retired: false, told: None };
+                self.faults.departures[index] = Departure { node, is_retired: false, is_forced: false, told: None };
             }
         }
         self.settle_departures();
     }
 
     fn tell_of_departure(&mut self, index: usize) -> Option<()> {
-        let (plant, Departure { node, is_retired, .. }) =
+        let (plant, Departure { node, is_retired, is_forced, .. }) =
             (self.awake(self.plants.clone())?, self.faults.departures[index]);
         let (writer, name) = (self.world.identity(node).id(), self.world.identity(node).enrolment().name().to_owned());
         let (told, verb) = (Some((plant, self.check.losses(plant))), if is_retired { "retired" } else { "revoked" });
@@ -146,16 +134,18 @@ impl Run {
                 run.plants.iter().for_each(|other| run.check.reach.part(plant, *other));
                 run.check.tally.add(if is_retired { "plants retired" } else { "nodes revoked" }, 1);
             }
+            Err(error) if is_retired && !is_forced && error.kind() == Code::NoMajority => {
+                run.faults.departures[index].is_forced = true;
+                run.check.tally.add("retirements that had to be forced", 1);
+            }
             // The plant may still have a link to it, or may have forgotten it with a disk.
             Err(error) if is_retired => run.check.check_error(plant, &error, &[Code::Stopping, Code::BadInput]),
             Err(error) => run.check.check_error(plant, &error, &[Code::Stopping]),
         };
         if is_retired {
-            let unheard = self.world.nodes().filter(|it| !self.world.knows_gone(plant, *it));
-            self.faults.retired_beside.extend(unheard.map(|other| (node, other)));
             // A plant that has lost its disk may know it only by the start of its id.
             let name = if self.rng.bool() { name } else { format!("{writer:.12}") };
-            let pending = self.world.begin(plant, move |core, reply| core.retire(&[name], reply));
+            let pending = self.world.begin(plant, move |core, reply| core.retire(&[name], is_forced, reply));
             self.when(plant, pending, move |run, answer| answered(run, answer.map(drop)));
         } else {
             let last = self.world.replica(plant).store().snapshot().tips(writer).last().copied();

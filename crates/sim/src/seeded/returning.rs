@@ -49,7 +49,7 @@ impl Run {
     /// Returns the plants that still count there.
     fn retire(&mut self, plant: NodeId, others: &[NodeId]) -> BTreeSet<String> {
         let names = BTreeSet::from_iter(others.iter().map(|it| self.world.identity(*it).enrolment().name().to_owned()));
-        let pending = self.world.begin(plant, move |core, reply| core.retire(&Vec::from_iter(names), reply));
+        let pending = self.world.begin(plant, move |core, reply| core.retire(&Vec::from_iter(names), true, reply));
         self.wait(plant, pending).expect("P8: a plant refuses to retire one that is cut off")
     }
 }

@@ -57,7 +57,7 @@ fn with_no_fault_or_with_under_half_of_the_plants_dead_no_release_waits() {
     let (mut world, plant, others) = fleet::<7>();
     for index in 0..200 {
         if index == 100 {
-            others[..4].iter().for_each(|other| world.crash(*other));
+            others[..3].iter().for_each(|other| world.crash(*other));
         }
         world.begin_order(others[4 + index % 3], &hold(&format!("H{index}")));
         let release = releasable(&mut world, plant, &format!("P{index}"));
@@ -71,7 +71,7 @@ fn a_retired_plant_does_not_count_after_a_restart_or_a_wipe_until_it_is_linked_a
     let (mut world, plant, [near, first, second, third]) = fleet::<4>();
     let retire = |world: &mut World, name: &str| {
         let names = [name.to_owned()];
-        let pending = world.begin(near, move |core, reply| core.retire(&names, reply));
+        let pending = world.begin(near, move |core, reply| core.retire(&names, true, reply));
         world.wait(pending).map(|counted| counted.len()).map_err(|error| error.kind())
     };
     assert_eq!([retire(&mut world, "other-1"), retire(&mut world, "nobody")], [Err(Code::BadInput); 2]);
@@ -360,7 +360,7 @@ fn a_plant_that_went_on_alone_retires_nobody_where_it_returns() {
 
 fn retire(world: &mut World, plant: NodeId, name: &str) {
     let names = [name.to_owned()];
-    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, true, reply));
     world.wait(pending).unwrap();
 }
 
@@ -407,7 +407,7 @@ fn a_plant_that_returns_to_a_minority_makes_no_half_of_it() {
     [lyon, graz].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
     world.heal();
     world.run_for(20_000);
-    world.isolate(&[lyon, graz]);
+    world.isolate(&[lyon, graz, writer]);
     world.run_for(10_000);
     assert_releases(&mut world, graz, "B");
 }
@@ -446,9 +446,10 @@ fn sites_that_went_on_alone_make_no_half_of_the_minority_to_which_they_return() 
         side.iter().for_each(|plant| assert_is_not_released(&mut world, *plant, &release));
         world.heal();
         world.run_for(20_000);
-        world.isolate(&side);
+        let away = world.nodes().find(|plant| !side.contains(plant)).unwrap();
+        world.isolate(&[away]);
         world.run_for(10_000);
-        assert_releases(&mut world, side[0], "B");
+        side.iter().zip(["B", "C", "D"]).for_each(|(plant, part)| assert_releases(&mut world, *plant, part));
     }
 }
 
@@ -495,6 +496,7 @@ fn a_plant_that_returns_with_an_empty_disk_brings_back_no_plant_that_was_closed(
     world.wipe(graz);
     world.start(graz).unwrap();
     assert!(world.run_until(20_000, |world| is_ready(world, graz)));
+    world.run_for(2_000);
     assert_releases(&mut world, lyon, "A");
 }
 
@@ -514,14 +516,15 @@ fn plants_that_the_last_one_retired_together_are_awaited_until_they_are_retired_
     assert_is_not_released(&mut world, lyon, &release);
     ["other-1", "other-2"].into_iter().for_each(|name| retire(&mut world, lyon, name));
     assert!(world.run_until(20_000, |world| is_ready(world, graz)));
+    world.run_for(2_000);
     assert_releases(&mut world, lyon, "A");
 }
 
 #[test]
 fn plants_that_wait_to_join_stop_no_release_and_allow_none() {
-    let (mut world, plant, [dead]) = fleet::<1>();
+    let (mut world, plant, [dead, _]) = fleet::<2>();
     world.kill(dead);
-    world.add_plant("new", &[plant]);
+    ["new-0", "new-1"].into_iter().for_each(|name| _ = world.add_plant(name, &[plant]));
     world.run_for(20_000);
     assert_releases(&mut world, plant, "A");
 
@@ -534,12 +537,15 @@ fn plants_that_wait_to_join_stop_no_release_and_allow_none() {
 }
 
 #[test]
-fn two_plants_join_together_beside_a_dead_one_of_three() {
+fn two_plants_wait_beside_a_dead_one_of_three_and_join_once_it_is_retired() {
     let (mut world, plant, [dead, _]) = fleet::<2>();
     world.kill(dead);
     let joiners = ["new-0", "new-1"].map(|name| world.add_plant(name, &[plant]));
-    assert!(world.run_until(20_000, |world| joiners.iter().all(|it| is_ready(world, *it))));
+    assert!(!world.run_until(20_000, |world| joiners.iter().any(|it| is_ready(world, *it))));
+    assert!(world.status(joiners[0]).unwrap().waiting_for.unwrap().starts_with("waiting for other-0, since"));
+    retire(&mut world, plant, "other-0");
     world.run_for(5_000);
+    assert_eq!(world.status(plant).unwrap().counted_plants.len(), 4);
     assert_releases(&mut world, plant, "A");
 }
 
@@ -672,6 +678,23 @@ fn a_site_that_returns_to_one_plant_stops_no_release_at_the_others() {
 }
 
 #[test]
+fn a_plant_that_returns_to_one_half_takes_holds_and_does_not_count_and_neither_half_releases() {
+    let (mut world, [a, b, c, d], site, release) = fleet_and_site();
+    world.heal();
+    world.isolate(&[c, d]);
+    world.order(a, &hold("A")).unwrap();
+    world.run_for(20_000);
+    world.order(site, &hold("B")).unwrap();
+    let status = world.status(site).unwrap();
+    assert_eq!((status.counts, status.joining_awaits), (false, [c, d].map(|it| name_of(&world, it)).into()));
+    [b, c, site].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
+    world.heal();
+    assert!(world.run_until(20_000, |world| world.replica(c).entries() == world.replica(site).entries()));
+    world.run_for(5_000);
+    assert_eq!(world.status(d).unwrap().counted_plants.len(), 5);
+}
+
+#[test]
 fn a_closed_plant_that_is_switched_on_brings_back_none_that_a_majority_has_retired() {
     let (mut world, lyon, [_, closed @ ..]) = fleet::<4>();
     for gone in closed {
@@ -777,7 +800,6 @@ fn no_plant_joins_on_a_consent_that_a_snapshot_could_take_back() {
     assert!(!world.run_until(60_000, |world| joiners.iter().any(|new| is_ready(world, *new))));
 
     world.heal();
-    world.isolate(&few[1..]);
     assert!(world.run_until(60_000, |world| joiners.iter().all(|new| is_ready(world, *new))));
     world.crash(mover);
     world.heal();

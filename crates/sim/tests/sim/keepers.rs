@@ -168,10 +168,12 @@ fn two_empty_plants_do_not_vouch_for_each_other() {
 }
 
 #[test]
-fn a_new_plant_joins_beside_a_dead_one_of_three() {
+fn a_new_plant_joins_beside_a_dead_one_of_three_once_that_is_retired() {
     let (mut world, first, [dead, _]) = fleet();
     world.kill(dead);
     let new = world.add_plant("new", &[first]);
+    assert!(!world.run_until(60_000, |world| is_ready(world, new)));
+    crate::leaving::retire(&mut world, new, &["other-0"]);
     world.run_until_quiet();
     assert!(world.order(new, &hold("second")).unwrap().copies >= 2);
 }
@@ -375,7 +377,7 @@ fn a_keeper_of_which_a_restored_plant_knows_only_the_id_can_be_retired() {
     world.run_for(20_000);
     let names = [format!("{:.12}", world.identity(keeper).id())];
     assert!(world.status(plant).unwrap().waiting_for.unwrap().contains(&names[0]));
-    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, true, reply));
     world.wait(pending).unwrap();
     world.run_for(1_000);
     assert_eq!(world.status(plant).unwrap().waiting_for, None);
@@ -389,7 +391,7 @@ fn kill_and_retire(world: &mut World, plant: NodeId, gone: NodeId) {
 
 fn retire(world: &mut World, plant: NodeId, gone: NodeId) {
     let names = [world.identity(gone).enrolment().name().to_owned()];
-    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, true, reply));
     world.wait(pending).unwrap();
 }
 
@@ -522,8 +524,10 @@ fn a_wiped_plant_that_finds_no_list_does_not_go_by_a_plant_that_was_rolled_back(
     let image = world.backup(rolled_back);
     let plant = world.enrol("new", Role::Plant);
     world.set_peers(plant, &[rolled_back]);
+    world.start(plant).unwrap();
+    assert!(world.run_until(20_000, |world| is_ready(world, plant)));
     world.isolate(&[behind]);
-    start_and_settle(&mut world, &[plant]);
+    world.run_for(20_000);
     assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 3);
     world.kill(holder);
     world.wipe(plant);
@@ -565,4 +569,22 @@ fn a_keeper_that_vouches_late_does_not_count_for_what_it_held_before() {
         }
         assert_eq!(world.read(plant, "part-99").unwrap()["status"], "held", "{seen_ms}");
     }
+}
+
+/// A copy of its folder from before its first tick would ask only those keepers and half of the fleet.
+#[test]
+fn a_replacement_counts_no_copies_until_the_keepers_of_the_plant_that_it_replaces_have_its_first_list() {
+    let (mut world, old, others) = fleet::<8>();
+    let names = world.status(old).unwrap().keepers;
+    let is_keeper = |it: &NodeId| names.iter().any(|name| name == world.identity(*it).enrolment().name());
+    let (keepers, rest): (Vec<_>, Vec<_>) = others.into_iter().partition(is_keeper);
+    world.kill(old);
+    let new = world.add_plant("plant", &rest);
+    assert!(world.run_until(20_000, |world| is_ready(world, new)));
+    world.isolate(&keepers[..3]);
+    world.run_for(10_000);
+    assert_eq!(world.order(new, &hold("second")).unwrap().copies, 1);
+    world.heal();
+    world.run_for(10_000);
+    assert!(world.order(new, &hold("third")).unwrap().copies >= 2);
 }

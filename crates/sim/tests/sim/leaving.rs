@@ -7,10 +7,10 @@ use twinlaw_history::Role;
 use twinlaw_runtime::Contents;
 use twinlaw_sim::{NodeId, World};
 
-/// Returns the plants that still count.
+/// By force if need be. Returns the plants that still count.
 pub fn retire(world: &mut World, plant: NodeId, names: &[&str]) -> BTreeSet<String> {
     let names = Vec::from_iter(names.iter().map(|name| (*name).to_owned()));
-    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, true, reply));
     world.wait(pending).unwrap()
 }
 
@@ -27,7 +27,7 @@ fn a_plant_that_has_yet_to_notice_a_death_does_not_undo_the_retirement() {
             retire(&mut world, south, &["north"]);
             world.run_until_quiet();
             for plant in [south, west] {
-                assert_eq!(retire(&mut world, plant, &[]).contains("north"), !is_dead);
+                assert_eq!(world.knows_gone(plant, north), is_dead);
             }
         });
     }
@@ -99,14 +99,12 @@ fn a_tablet_refuses_to_retire_a_plant() {
     let plant = world.add_plant("plant", &[]);
     let tablet = world.add_tablet("tablet", &[plant]);
     world.run_until_quiet();
-    let pending = world.begin(tablet, |core, reply| core.retire(&[], reply));
+    let pending = world.begin(tablet, |core, reply| core.retire(&[], false, reply));
     assert_eq!(world.wait(pending).unwrap_err().kind(), twinlaw_runtime::Code::WrongRole);
 }
 
-/// The manual lists this case: the plant looks like a site that goes on alone.
 #[test]
-#[should_panic(expected = "the retirement is undone")]
-fn a_retirement_at_a_wiped_plant_that_is_cut_off_stands_when_it_meets_the_fleet() {
+fn a_retirement_at_a_wiped_plant_that_is_cut_off_is_refused_until_it_meets_the_fleet() {
     let (mut world, plant, [dead, other, _]) = crate::keepers::fleet();
     world.order(dead, &hold("A")).unwrap();
     world.run_until_quiet();
@@ -116,12 +114,15 @@ fn a_retirement_at_a_wiped_plant_that_is_cut_off_stands_when_it_meets_the_fleet(
     world.start(plant).unwrap();
     world.import(plant, &file_of(&world, other, &Contents::Everything)).unwrap();
     world.run_for(10_000);
-    assert!(!retire(&mut world, plant, &["other-0"]).contains("other-0"));
+    let retire_unforced = |world: &mut World| {
+        let pending = world.begin(plant, |core, reply| core.retire(&["other-0".to_owned()], false, reply));
+        world.wait(pending)
+    };
+    let refusal = retire_unforced(&mut world).unwrap_err();
+    assert!(refusal.kind() == twinlaw_runtime::Code::NoMajority && refusal.detail().contains("--force"), "{refusal}");
     world.heal();
     world.run_for(30_000);
-    let was_undone = retire(&mut world, plant, &[]).contains("other-0");
-    retire(&mut world, plant, &["other-0"]);
+    assert_eq!(retire_unforced(&mut world).unwrap().len(), 3);
     world.run_for(30_000);
-    assert!(!retire(&mut world, other, &[]).contains("other-0"));
-    assert!(!was_undone, "the retirement is undone");
+    assert!([plant, other].into_iter().all(|it| !retire(&mut world, it, &[]).contains("other-0")));
 }

@@ -54,6 +54,8 @@ async fn backup(
 #[serde(deny_unknown_fields)]
 struct Retire {
     names: Vec<String>,
+    #[serde(default)]
+    force: bool,
 }
 
 /// Only the owner may, since it changes which plants a release must have heard.
@@ -64,8 +66,8 @@ async fn retire(
     body: JsonUpload,
 ) -> Answer<Json<serde_json::Value>> {
     access::require(&caller, Access::Owner)?;
-    let (Retire { names }, (reply, answer)) = (body.json()?, work::reply());
-    api.runtime.retire(names, reply);
+    let (Retire { names, force }, (reply, answer)) = (body.json()?, work::reply());
+    api.runtime.retire(names, force, reply);
     Ok(Json(serde_json::json!({ "plants": answer.await? })))
 }
 

@@ -120,10 +120,15 @@ impl Core {
     /// Puts the chain's open lists in force, and then `own`. The last is the latest, and has yet to be declared.
     fn take_over_lists(&mut self, own: Vec<List>) {
         let me = self.replica.identity().id();
-        let open = Vec::from_iter(self.own_declarations().into_iter().filter(|it| it.plant == me && it.is_open));
+        let open = self.own_declarations().into_iter().filter(|it| it.is_open);
+        let (open, replaced): (Vec<_>, Vec<_>) = open.partition(|it| it.plant == me);
         let lists = &mut self.plant.keepers.lists;
         (lists.last_in, lists.declared_in) = (open.last().map(|it| it.tip), None);
         let mut outgoing = Vec::from_iter(open.into_iter().flat_map(|it| it.lists).chain(own));
+        if outgoing.is_empty() {
+            // A copy of a replacement from before its first list believes the list of the plant that it replaces.
+            outgoing.extend(replaced.into_iter().filter_map(|mut it| it.lists.pop()).chain([Vec::new()]));
+        }
         if let Some(keepers) = outgoing.pop() {
             let mut seen = BTreeSet::from([keepers.clone()]);
             outgoing.retain(|list| seen.insert(list.clone()));
@@ -239,9 +244,9 @@ impl Core {
     fn fillers(&self) -> List {
         let (lists, reach) = (&self.plant.keepers.lists, &self.plant.keepers.reach);
         // A first list waits for a majority in any case, so plants that are still catching up cost it nothing.
-        let is_first = lists.in_force().all(Vec::is_empty) || lists.now.outgoing.iter().any(Vec::is_empty);
+        let is_first = lists.waived || lists.in_force().any(Vec::is_empty);
         let answers = |id| reach.get(id).is_some_and(|it| it.responsive && it.can_write && (it.ready || is_first));
-        let allowed = self.exchange.counted_plants().iter().filter(|(_, name)| may_keep(&self.config.keepers, name));
+        let allowed = self.exchange.other_plants().iter().filter(|(_, name)| may_keep(&self.config.keepers, name));
         let mut plants: Vec<_> = allowed.filter(|(id, _)| !self.is_gone(**id)).collect();
         plants.sort_by_key(|(id, _)| (!answers(**id), !lists.now.keepers.contains(id), reach.get(**id).is_none()));
         // A plant and its replacement are one.

@@ -167,7 +167,7 @@ impl Core {
     fn look_at_plants(&mut self) {
         let (keepers, allowed) = (&mut self.plant.keepers, &self.config.keepers);
         let (exchange, may_keep) = (&self.exchange, |name: &str| may_keep(allowed, name));
-        let plants = keepers.lists.in_force().flatten().chain(exchange.counted_plants().keys());
+        let plants = keepers.lists.in_force().flatten().chain(exchange.other_plants().keys());
         let named = plants.filter_map(|id| Some((*id, exchange.plant_name(*id)?)));
         let relinked = keepers.reach.look(exchange.plants(), named, may_keep, self.now.steady_ms);
         // A keeper that comes back may have lost its disk, so what it said before no longer counts.

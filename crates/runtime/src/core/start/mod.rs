@@ -1,41 +1,35 @@
 //! Catching up before answering. A plant cannot tell whether its disk is old, so it does this at every start.
 //!
-//! It hears from other plants until fewer than a quorum of its latest list could be hiding a tick. A keeper could, if
-//! it has not been heard, or does not vouch for this plant. While one of those could, so could one that has
-//! restarted since it last met this plant ready, because a snapshot leaves no trace. A plant that has heard every plant that it knows is done
-//! in any case, which is how a fleet starts from empty disks. It must hear them all before it goes on without a kept
-//! tick whose cause it lacks.
+//! `rule.rs` says whom it must hear. This gathers the facts for that, and adds the waits that time ends.
+
+mod rule;
 
 use super::Core;
-use super::keepers::{majority, may_keep, quorum};
+use super::keepers::quorum;
 use super::revoked::REVOKED;
-use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_exchange::{Class, KnownPlant, Provenance, Standing, TOUCH_MS};
+use rule::{Facts, Heard, Keepers};
+use std::collections::BTreeSet;
+use twinlaw_exchange::{CALLERS_MS, Class, KnownPlant, Provenance, Standing, TOUCH_MS};
 use twinlaw_history::{Enrolment, WriterId};
 
 /// How long a plant that has heard from enough keepers still waits for the other plants that it knows: after the
 /// latest one that it met, and after its start.
 const GRACE_MS: u64 = 1_500;
 const GRACE_MS_MAX: u64 = 6_000;
-/// How long a plant that may know too little of its fleet waits for others to dial it. It is longer
-/// than any plant waits to dial again.
-const CALLERS_MS: u64 = 3_500;
 /// The smallest fleet that can do without any one plant.
 const FOUNDED_PLANTS_MIN: usize = 4;
 /// The most plants that a status names.
 const NAMED_MAX: usize = 10;
 /// Ends each reason to wait that only another plant can end.
 const REMEDY: &str = "Bring such a plant back, or retire or revoke it if it is gone for good. Starting this plant once with \
-    --start-alone ends the wait too, but it may then answer without orders that it has acknowledged, and \
-    plants that do not know of it may release without its holds";
+    --start-alone ends the wait too, but it may then answer without orders that it has acknowledged";
 const SILENT_REMEDY: &str = "If no plant will answer at such an address again, take that --peer out. ";
 
 #[derive(Default)]
 pub(super) struct Start {
     started_ms: u64,
-    /// The plants with which this start has caught up. By name, since one that was lost may have been replaced by a
-    /// new enrolment.
-    heard: BTreeMap<String, Standing>,
+    /// The plants with which this start has caught up.
+    heard: Heard,
     /// More `--peer`s have been silent than the plants that were heard could account for.
     doubts_fleet: bool,
 }
@@ -124,7 +118,7 @@ impl Core {
             return Some("saving the list of plants".to_owned());
         }
         let remedy = if self.silent_peers() > 0 { SILENT_REMEDY } else { "" };
-        let unheard = self.unheard_plants().map(|reason| format!("{reason}. {remedy}{REMEDY}"));
+        let unheard = self.unheard_plants().map(|reason| format!("waiting for {reason}. {remedy}{REMEDY}"));
         let absent = unheard.or_else(|| self.unheard_named_keepers()).or_else(|| self.unknown_fleet());
         let absent = absent.map(|reason| self.exchange.with_dial_trouble(reason));
         absent.or_else(|| self.plants_in_reach()).or_else(|| self.recent_majority())
@@ -159,9 +153,10 @@ impl Core {
         if !is_recent {
             return None;
         }
-        let (heard, others) = (&self.plant.start.heard, BTreeSet::from_iter(self.exchange.counted_plants().values()));
-        let unsure = others.iter().filter(|name| !heard.get(**name).is_some_and(|it| it.ready)).count();
-        let may_miss = unsure + 1 >= majority(others.len() + 1) && !others.iter().all(|name| heard.contains_key(*name));
+        let heard = &self.plant.start.heard;
+        let is_sure = |id| heard.get(&self.plant_name(id)).is_some_and(|it| it.ready);
+        let may_miss = self.exchange.quorums().iter().any(|quorum| !quorum.meets_each_majority(is_sure, |_| false))
+            && !self.exchange.other_plants().values().all(|name| heard.contains_key(name));
         may_miss.then(|| "waiting a moment for plants that may have orders which it held before this start".to_owned())
     }
 
@@ -172,7 +167,7 @@ impl Core {
         let await_callers = || is_young.then(|| "waiting a moment for any plant that knows of this one".to_owned());
         if self.exchange.is_established() {
             // A disk that was put back to when the fleet was being founded looks the same as one of a small fleet.
-            let is_small = self.exchange.counted_plants().len() + 1 < FOUNDED_PLANTS_MIN;
+            let is_small = self.exchange.other_plants().len() + 1 < FOUNDED_PLANTS_MIN;
             return await_callers().filter(|_| is_small && !heard.clone().any(|plant| plant.ready));
         }
         if heard.clone().any(|plant| plant.established) {
@@ -212,119 +207,38 @@ impl Core {
         lists
     }
 
-    /// Why any plant that may keep this one's ticks could be the only one that is left with its latest list.
-    fn why_no_list_leads(&self, lists: &[Vec<WriterId>]) -> Option<&'static str> {
-        let gone = |list: &[WriterId]| list.iter().filter(|id| self.exchange.is_gone(**id)).count();
-        if lists.iter().any(|list| gone(list) >= quorum(list.len())) {
-            return Some("the keepers that could name its latest keepers are revoked or retired");
-        }
-        // A plant declares keepers as soon as it can. A majority had that list, but snapshots may have taken it from some.
-        let has_run = self.exchange.is_established()
-            || self.replica.provenance() == Provenance::Lost
-            || !self.replica.store().snapshot().tips(self.replica.identity().id()).is_empty();
-        (lists.is_empty() && has_run).then_some("it has run before, and finds no list of its keepers")
-    }
-
-    /// The names on a list that are not revoked or retired, and how many of those a start can do without.
-    fn keepers_left(&self, list: &[WriterId]) -> (Vec<String>, usize) {
-        let left = list.iter().filter(|id| !self.exchange.is_gone(**id));
-        let left = Vec::from_iter(left.map(|id| self.plant_name(*id)));
-        // A revoked keeper can never be heard. It may have been one of a tick's two, so the others must be.
-        let spare = (quorum(list.len()) - 1).saturating_sub(list.len() - left.len());
-        (left, spare)
-    }
-
-    /// Whether another plant, put back by a snapshot, could hear enough of its keepers among the plants that this one has
-    /// not heard. None of those need know of this one.
-    fn could_start_beside_unheard(&self, name: &str) -> bool {
-        let (snapshot, own) = (self.replica.store().snapshot(), self.replica.identity().enrolment().name());
-        let knows_this = |keeper: &&String| *keeper == own || self.plant.start.heard.contains_key(*keeper);
-        let lives = self.exchange.counted_plants().iter().filter(|(_, it)| *it == name);
-        let lists = lives.flat_map(|(id, _)| snapshot.declarations(*id)).flat_map(|(_, lists)| lists);
-        let mut lists = lists.map(|list| self.keepers_left(list));
-        lists.any(|(keepers, spare)| !keepers.is_empty() && keepers.iter().filter(knows_this).count() <= spare)
-    }
-
     /// The plants without which a tick that was answered with copies could be missed.
     fn unheard_plants(&self) -> Option<String> {
-        let (lists, me) = (self.own_lists(), self.replica.identity().enrolment());
-        let (mut plants, mut addresses) = (BTreeSet::new(), Vec::new());
+        let (snapshot, me) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
+        let keepers = |list: Vec<WriterId>| {
+            let left = list.iter().filter(|id| !self.exchange.is_gone(**id));
+            let left = Vec::from_iter(left.map(|id| self.plant_name(*id)));
+            Keepers { gone: list.len() - left.len(), left, quorum: quorum(list.len()) }
+        };
+        let has_declared = self.own_declarations().iter().any(|it| it.plant == me.id() && !it.lists.is_empty());
+        let mut facts = Facts {
+            heard: self.plant.start.heard.clone(),
+            counting: self.exchange.counted_plants(),
+            ticked: snapshot.plants_with_ticks(),
+            doubts_fleet: self.plant.start.doubts_fleet,
+            lists: self.own_lists().into_iter().map(keepers).collect(),
+            allowed: &self.config.keepers,
+            missing_cause: self.exchange.own_missing_cause().map(|cause| cause.to_string()),
+            is_established: self.exchange.is_established(),
+            has_lost_store: self.replica.provenance() == Provenance::Lost,
+            has_tick: !snapshot.tips(me.id()).is_empty(),
+            has_declared,
+            ..Facts::default()
+        };
         for known in self.known_plants() {
             match known {
-                KnownPlant::Writer(id) => _ = plants.insert(self.plant_name(id)),
-                KnownPlant::Address(address) => addresses.push(address.to_owned()),
+                KnownPlant::Writer(id) => _ = facts.plants.insert(self.plant_name(id)),
+                KnownPlant::Address(address) => facts.addresses.push(address.to_owned()),
             }
         }
-        let heard = &self.plant.start.heard;
-        plants.extend(lists.iter().flat_map(|list| self.keepers_left(list).0).chain(heard.keys().cloned()));
-        plants.remove(me.name());
-        let unheard: Vec<_> = plants.iter().filter(|name| !heard.contains_key(*name)).chain(&addresses).collect();
-        if unheard.is_empty() {
-            return None;
-        }
-        if let Some(cause) = self.exchange.own_missing_cause() {
-            return Some(format!("waiting for {}, which may have a cause of its own ticks: {cause}", listed(unheard)));
-        }
-        let allowed = Vec::from_iter(unheard.iter().copied().filter(|name| may_keep(&self.config.keepers, name)));
-        if let Some(why) = self.why_no_list_leads(&lists).filter(|_| !allowed.is_empty()) {
-            return Some(format!("waiting for {}, since {why}", listed(allowed)));
-        }
-        for list in &lists {
-            let (keepers, spare) = self.keepers_left(list);
-            let (emptied, absent): (Vec<_>, Vec<_>) = (keepers.iter())
-                .filter(|name| !heard.get(*name).is_some_and(|it| it.vouches))
-                .partition(|name| heard.contains_key(*name));
-            let why = match emptied.is_empty() {
-                true => String::new(),
-                false => format!(", since the disk of {} may have lost what it kept", listed(emptied.clone())),
-            };
-            if emptied.len() > spare {
-                return Some(format!("waiting for {}{why}", listed(unheard)));
-            }
-            if let needed @ 1.. = (emptied.len() + absent.len()).saturating_sub(spare) {
-                return Some(format!("waiting for {needed} of its keepers {}{why}", listed(absent)));
-            }
-            let has_restarted = |name: &&String| heard.get(*name).is_some_and(|it| it.vouches && !it.is_unbroken);
-            let restarted = Vec::from_iter(keepers.iter().filter(has_restarted));
-            if restarted.is_empty() {
-                continue;
-            }
-            let restarted = format!("{} restarted too and may have an old disk", listed(restarted));
-            if !absent.is_empty() {
-                return Some(format!("waiting for its keeper {}, since {restarted}", listed(absent)));
-            }
-            if !emptied.is_empty() {
-                return Some(format!("waiting for {}{why}, and {restarted}", listed(unheard)));
-            }
-        }
-        // A first list counts only once a majority has it, and so does one that follows keepers who are all gone. A disk
-        // that was empty also needs the other plants' first lists, since it may have been one of such a majority.
-        let has_keepers = !lists.is_empty() && !lists.iter().any(|list| self.keepers_left(list).0.is_empty());
-        if self.exchange.is_established() && has_keepers {
-            return None;
-        }
-        let established = heard.values().filter(|it| it.established).count();
-        // A silent `--peer` may be another address of a plant that is away. If none is, the plants that were heard do
-        // not know the whole fleet. That stays so when a plant answers there, until it has been heard too.
-        let is_doubted = self.plant.start.doubts_fleet && established < 2;
-        let all_known = addresses.len() <= unheard.len() - addresses.len() && !is_doubted;
-        // One that may be joining needs over half. The other half of a split could not know that it counts. That goes
-        // for a replacement too, since they may have revoked the plant that it replaces.
-        let has_declared = self.own_declarations().iter().any(|it| it.plant == me.id() && !it.lists.is_empty());
-        let counts = has_declared && !self.exchange.is_gone(me.id());
-        let is_member = self.exchange.is_established() || (counts && !lists.is_empty());
-        let snapshot = self.replica.store().snapshot();
-        let ticked = snapshot.plants_with_ticks();
-        let joining = heard.iter().filter(|(name, it)| !it.established && !ticked.contains(&***name)).count();
-        let needed =
-            if is_member { plants.len().div_ceil(2).max(1) } else { majority(plants.len().saturating_sub(joining)) };
-        // A plant that may have forgotten a majority's joiners cannot let another join the rest. Nor can one that could
-        // forget this one.
-        let is_forgetful = |name: &str| self.exchange.may_miss_plants_at(name) || self.could_start_beside_unheard(name);
-        let forgetful = heard.iter().filter(|(name, it)| it.established && is_forgetful(name));
-        let enough = all_known && established >= needed + if is_member { 0 } else { forgetful.count() };
-        (!enough)
-            .then(|| format!("waiting for {}, since too few plants can say what it may have lost", listed(unheard)))
+        facts.plants.extend(facts.lists.iter().flat_map(|list| &list.left).chain(facts.heard.keys()).cloned());
+        [&mut facts.plants, &mut facts.counting].into_iter().for_each(|names| _ = names.remove(me.name()));
+        facts.awaited()
     }
 
     /// A lost store has no list of keepers, and the plants that it hears may be from before its first.
@@ -349,6 +263,11 @@ impl Core {
         let met_ms = self.exchange.plants().map(|plant| plant.greeted_ms).max()?;
         let young = self.now.steady_ms < (met_ms + GRACE_MS).min(self.plant.start.started_ms + GRACE_MS_MAX);
         let fetching = self.exchange.plants().any(|plant| plant.responsive && !plant.caught_up);
-        (young && (fetching || self.exchange.is_dialling())).then(|| "waiting for the other plants in reach".to_owned())
+        // A plant that can count within a round trip does so from the moment when it is ready.
+        let answers = |name: &String| self.exchange.plants().any(|it| it.responsive && it.enrolment.name() == name);
+        let awaited = self.exchange.awaited_to_count();
+        let is_joining = !awaited.is_empty() && awaited.iter().all(answers);
+        (young && (fetching || is_joining || self.exchange.is_dialling()))
+            .then(|| "waiting for the other plants in reach".to_owned())
     }
 }

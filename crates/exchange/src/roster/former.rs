@@ -1,0 +1,64 @@
+//! The rosters that earlier releases saved.
+
+use super::list::{List, Origin, Stage, Step};
+use super::membership::Listing;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Domain, WriterId, cbor_struct};
+
+/// A plant in the note of peer protocol 3.
+struct Member {
+    id: WriterId,
+    name: String,
+    /// How often it had been retired or had come back. It is retired if this is odd.
+    turns: u32,
+    is_joining: bool,
+    /// It was retired at a plant that was linked to over half of the fleet.
+    is_agreed: bool,
+}
+cbor_struct!(Member { id, name, turns, is_joining, is_agreed });
+
+struct Note {
+    members: Vec<Member>,
+    earlier: Vec<Vec<WriterId>>,
+    has_forgotten: bool,
+}
+cbor_struct!(Note { members, earlier, has_forgotten });
+
+/// The note of peer protocol 2 is a list of these. It does not say which retirements had a majority.
+struct FirstMember {
+    id: WriterId,
+    name: String,
+    turns: u32,
+}
+cbor_struct!(FirstMember { id, name, turns });
+
+/// Each plant of a fleet must come to the same origin by itself.
+fn origin_of(plants: impl Iterator<Item = WriterId>) -> Origin {
+    let hash = Domain::Key.hash(&Vec::from_iter(plants).to_cbor());
+    Origin::from_be_bytes(*hash.first_chunk().expect("a hash is longer"))
+}
+
+/// With it goes whether the plant was in doubt.
+pub(super) fn read(note: &[u8]) -> Option<(Listing, bool)> {
+    let member = |FirstMember { id, name, turns }| Member { id, name, turns, is_joining: false, is_agreed: false };
+    let first = || Some(Vec::<FirstMember>::from_cbor(note).ok()?.into_iter().map(member).collect());
+    let third = Note::from_cbor(note).ok().map(|note| (note.members, note.has_forgotten));
+    let (members, is_in_doubt): (Vec<Member>, _) = third.or_else(|| Some((first()?, false)))?;
+    let is_forced_out = |it: &Member| it.turns % 2 == 1 && !it.is_agreed;
+    let stage = |it: &Member| match it {
+        _ if it.turns % 2 == 1 && it.is_agreed => Stage::Retired,
+        Member { is_joining: true, .. } => Stage::Joining,
+        _ => Stage::Counting,
+    };
+    let steps = members.iter().map(|it| (it.id, Step::new(it.turns / 2, stage(it)))).collect();
+    let (list, least) = (List { steps, ..List::default() }, members.iter().map(|it| it.id).min()?);
+    let (origin, mut listing) = (origin_of([least].into_iter()), Listing::default());
+    if let forced @ [_, ..] = &Vec::from_iter(members.iter().filter(|it| is_forced_out(it)).map(|it| it.id))[..] {
+        let mut without = List { replaces: [origin].into(), ..list.clone() };
+        forced.iter().for_each(|id| without.set(*id, Stage::Retired));
+        listing.lists.insert(origin_of(forced.iter().copied().chain([least])), without);
+    }
+    listing.lists.insert(origin, list);
+    listing.names.extend(members.into_iter().map(|it| (it.id, it.name)));
+    Some((listing, is_in_doubt))
+}
