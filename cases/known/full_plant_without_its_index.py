@@ -24,7 +24,7 @@ with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
     given(within(30, (plant.data / "store/index.checkpoint").exists), "there is no checkpoint")
     plant.process.terminate()
     plant.process.wait()
-    with open(min(plant.data.glob("store/log.v1.*")), "r+b") as log:
+    with open(min(plant.data.glob("store/log.v*")), "r+b") as log:
         log.seek(200_000)
         log.write(bytes(200_000))
     if not CONTROL:

@@ -14,7 +14,7 @@ import time
 
 import twin
 from network import port
-from nodes import lose_parity
+from nodes import head_bytes, lose_parity
 from outcome import given, reply, verdict, within
 
 SECTOR, HOLDS = 512, 100
@@ -41,8 +41,8 @@ with twin.fleet() as fleet:
     for n in range(HOLDS):
         other.order({"kind": "hold", "part": f"SN-{n}", "ref": "H", "text": "crack"})
     twin.converge(fleet.nodes)
-    (log,) = broker.data.glob("store/log.v1.*")
-    among_ticks = len(log.read_bytes().rstrip(b"\0")) // 2
+    (log,) = broker.data.glob("store/log.v*")
+    among_ticks = (head_bytes(log) + len(log.read_bytes().rstrip(b"\0"))) // 2
     rng, tablet = random.Random(1), fleet.tablet()
     tablet.record({"kind": "note", "part": f"N-{n}", "text": rng.randbytes(500).hex()} for n in range(25_000))
     tablet.sync(broker)

@@ -17,7 +17,7 @@ import _starts
 from _starts import CONTROL, zero_sector
 
 from entries import hold
-from nodes import tell
+from nodes import head_bytes, tell
 from outcome import attempt, given, reply, verdict, within
 
 TRIES = 3 if CONTROL else 20
@@ -39,7 +39,7 @@ for turn in range(1, TRIES + 1):
         tell([plant], signal.SIGSTOP)
         if not CONTROL:
             for at in range(place - 2048, place + 2048, 512):
-                zero_sector(min(store.glob("log.v1.*")), at)
+                zero_sector(log := min(store.glob("log.v*")), head_bytes(log) + at)
             for file in segments():
                 for at in range(0, file.stat().st_size // 2, 512):
                     zero_sector(file, at + 4096)

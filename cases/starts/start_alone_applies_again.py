@@ -18,7 +18,7 @@ from _starts import CONTROL, Wires, zero_sector
 
 import twin
 from entries import hold, revise
-from nodes import tell
+from nodes import head_bytes, tell
 from outcome import attempt, given, reply, verdict, within
 
 
@@ -45,9 +45,9 @@ def trial(fleet: twin.Fleet) -> tuple[bool, str] | None:
 
     wires.split(plant)
     tell([plant], signal.SIGSTOP)
-    log = min(store.glob("log.v1.*"))
+    log = min(store.glob("log.v*"))
     for at in range(place - 2048, place + 2048, 512):
-        zero_sector(log, at)
+        zero_sector(log, head_bytes(log) + at)
     for file in segments():
         for at in range(0, file.stat().st_size // 2, 512):
             zero_sector(file, at + 4096)

@@ -5,11 +5,11 @@ use crate::pieces;
 use std::sync::LazyLock;
 use twinlaw_history::Identity;
 use twinlaw_runtime::{At, Replica};
-use twinlaw_store::{Disk, MemoryDisk, read_file, replace_file};
+use twinlaw_store::{Disk, MemoryDisk, read_file, records_offset, replace_file};
 use xxhash_rust::xxh3::xxh3_64;
 
 const LOGS: [&str; 3] = ["log", "shelf", "journal"];
-const SMALL_FILES: [&str; 2] = ["work-list", "notes"];
+const SMALL_FILES: [&str; 3] = ["work-list", "notes", "manifest"];
 const CHUNK_BYTES: usize = 8 << 10;
 const COMMIT: u8 = 3;
 const MARK: u8 = 4;
@@ -49,7 +49,7 @@ pub fn records(input: &[u8]) -> Option<()> {
     for (tag, payload) in pieces::split(input) {
         let (file, kind) = (usize::from(tag >> 4), tag & 15);
         let Some(log) = logs.get_mut(file) else {
-            replace_file(&disk, SMALL_FILES[(file - LOGS.len()) % 2], payload).unwrap();
+            replace_file(&disk, SMALL_FILES[(file - LOGS.len()) % SMALL_FILES.len()], payload).unwrap();
             continue;
         };
         let (position, header) = (log.len() as u64, u32::from(kind) << 28 | payload.len() as u32);
@@ -70,8 +70,8 @@ pub fn record_seeds() -> Vec<Vec<u8>> {
     let seed = |(node, disk): (u8, &MemoryDisk)| {
         let mut pieces = Vec::new();
         for (file, log) in (0..).zip(LOGS) {
-            let bytes: Vec<u8> =
-                names(disk, &format!("{log}.")).iter().flat_map(|name| disk.map(name).unwrap()).collect();
+            let records = |name: &String| disk.map(name).unwrap().slice(records_offset(name) as usize..);
+            let bytes: Vec<u8> = names(disk, &format!("{log}.v")).iter().flat_map(records).collect();
             let mut rest = &bytes[..];
             // A log may end in zeros.
             while let Some((header, after)) = rest.split_first_chunk().filter(|(header, _)| **header != [0; 4]) {

@@ -23,3 +23,8 @@ The seeds below mean these runs only at 7f7db13, where the first two fixes were 
 **Seed** 130122677. A sector was lost among the zeros that a tablet's log had written ahead of its end. Eight seconds later an append ended in that sector, and got `EIO`. The sync failed and the batch was undone.
 
 **Cause.** To write a part of a sector, the system must read the rest. So a sector that held nothing could fail a call.
+
+**Fix.** An append that gets `EIO` is tried once more, with zeros up to the end of its last page. Nothing of the log follows an append, so those zeros can destroy nothing.
+Rewriting the whole page was not chosen: its start may hold the open batch's earlier records, which no parity covers yet.
+
+**Test.** `a_lost_sector_among_the_zeros_ahead_fails_no_batch`, in the store's `parity.rs`.

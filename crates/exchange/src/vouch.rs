@@ -263,7 +263,10 @@ mod tests {
         let suffix = host.store().verify_packs(&packs, twinlaw_store::Source::Own).unwrap();
         host.store().shelf().put(&[&suffix]).unwrap();
         for name in disk.list().unwrap().iter().filter(|name| name.contains("shelf.")) {
-            disk.open(name).unwrap().write_at(20, &[0xa5; 100]).unwrap();
+            disk.open(name)
+                .unwrap()
+                .write_at(20, &vec![0xa5; twinlaw_store::records_offset(name) as usize + 100])
+                .unwrap();
         }
         assert!(host.store().shelf().load(suffix.id()).is_err());
         assert!(!Vouching::new(&*host).vouches_for("peer-2"), "nor would it at a start");

@@ -149,7 +149,7 @@ impl From<twinlaw_store::Error> for Error {
             Store::Refused(refusal) => code_of(&refusal.reason),
             Store::Missing(_) => Code::Deferred,
             Store::Full(_) => Code::DiskFull,
-            Store::Io(_) => Code::Storage,
+            Store::Io(_) | Store::BelowFloor(_) => Code::Storage,
             Store::Damaged(_)
             | Store::Lost(_)
             | Store::Unreadable(_)

@@ -25,10 +25,12 @@ pub enum Error {
     DamagedFile(String),
     /// Only under an [`Overlay`](crate::Overlay).
     #[error(
-        "the {} is missing or damaged past repair, from byte {} on. Nothing was changed: a start of the node keeps what can \
-         be read, and reports the rest as lost", .0.place(), .0.position()
+        "the {} {} missing or damaged past repair, from byte {} on. Nothing was changed: a start of the node keeps what can \
+         be read, and reports the rest as lost", .0.place(), if .0.is_in_doubt() { "may be" } else { "is" }, .0.position()
     )]
     Lost(Loss),
+    #[error("the log has been dropped at byte {}", .0.0)]
+    BelowFloor(LogPosition),
     #[error("past the limit of {limit} {what}")]
     Limit { what: &'static str, limit: u64 },
     #[error("another process is using the folder {}", .0.display())]

@@ -3,14 +3,8 @@
 //! Each loss is a file's name, so it needs no room and no sector can take it. The file keeps what is left of the bytes.
 
 use crate::{Disk, Error, Result};
-use std::collections::BTreeSet;
-use std::io::ErrorKind;
 
 const PREFIX: &str = "damaged-";
-/// Before a loss's name, it names an empty file which says that the node no longer claims to have lost nothing.
-const HEEDED_PREFIX: &str = "heeded-";
-/// The same for one that says that it still does. It outlasts an operator's accepting the loss.
-const UNHEEDED_PREFIX: &str = "unheeded-";
 /// It ends the name of a loss that may be none.
 const DOUBT_SUFFIX: &str = "-maybe";
 
@@ -54,19 +48,13 @@ impl Loss {
     }
 
     /// Must succeed before anything is cut, dropped or written anew for this loss. Under an [`Overlay`](crate::Overlay)
-    /// it fails with [`Error::Lost`], so what only looks at a folder never takes a part of it for the whole.
+    /// it fails with [`Error::Lost`], so what only looks at a folder never takes a part of it for the whole. A loss of the
+    /// log or the shelf goes through [`Manifest::record`](crate::Manifest::record).
     pub fn record(&self, disk: &dyn Disk) -> Result<()> {
         if disk.is_overlay() {
             return Err(Error::Lost(self.clone()));
         }
-        // The same place may be damaged again.
-        match disk.remove(&self.heeded_file()) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-            _ => {}
-        }
-        for file in self.is_of_others().then(|| self.unheeded_file()).iter().chain([&self.file]) {
-            disk.open(file).or_else(|_| disk.create(file))?;
-        }
+        disk.open(&self.file).or_else(|_| disk.create(&self.file))?;
         Ok(disk.sync_folder()?)
     }
 
@@ -76,29 +64,7 @@ impl Loss {
     }
 
     /// Only the log and the shelf hold what a node has saved for others.
-    fn is_of_others(&self) -> bool {
+    pub(crate) fn is_of_others(&self) -> bool {
         ["log", "shelf"].contains(&self.place())
-    }
-
-    pub(crate) fn unheeded(disk: &dyn Disk) -> Result<Vec<Loss>> {
-        let files = disk.list()?;
-        let names = BTreeSet::from_iter(files.iter().map(|file| file.strip_prefix(UNHEEDED_PREFIX).unwrap_or(file)));
-        let losses = names.into_iter().filter_map(Loss::of_file).filter(Loss::is_of_others);
-        Ok(losses.filter(|loss| files.binary_search(&loss.heeded_file()).is_err()).collect())
-    }
-
-    pub(crate) fn heed(&self, disk: &dyn Disk) -> Result<()> {
-        disk.create(&self.heeded_file())?;
-        // An earlier release made none.
-        let _ = disk.remove(&self.unheeded_file());
-        Ok(disk.sync_folder()?)
-    }
-
-    fn unheeded_file(&self) -> String {
-        format!("{UNHEEDED_PREFIX}{}", self.file)
-    }
-
-    fn heeded_file(&self) -> String {
-        format!("{HEEDED_PREFIX}{}", self.file)
     }
 }

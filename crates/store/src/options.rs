@@ -44,6 +44,10 @@ pub struct Options {
     pub is_tablet: bool,
     /// The index is saved whenever the log has grown by this much, which bounds the work of a restart.
     pub checkpoint_bytes: u64,
+    /// Once the log or the shelf has grown by this much, its next batch begins a new file.
+    pub file_bytes: u64,
+    /// Whether files get a head. That saves each batch a sync, and costs 40 KiB however short the file is.
+    pub has_heads: bool,
     /// Memory for packs' decoded heads, and for their frames.
     pub head_cache_bytes: usize,
     pub frame_cache_bytes: usize,
@@ -70,6 +74,8 @@ impl Options {
             holding: Holding::Whole,
             is_tablet: false,
             checkpoint_bytes: 8 << 20,
+            file_bytes: 64 << 20,
+            has_heads: true,
             head_cache_bytes: 96 << 20,
             frame_cache_bytes: 32 << 20,
             signers: 512,
@@ -85,6 +91,8 @@ impl Options {
             holding: Holding::WorkList,
             is_tablet: true,
             checkpoint_bytes: 2 << 20,
+            file_bytes: 8 << 20,
+            has_heads: false,
             head_cache_bytes: 256 << 10,
             frame_cache_bytes: 768 << 10,
             signers: 0,

@@ -54,6 +54,11 @@ impl Packs {
         *self.dictionary.write() = Some(Dictionary::new(position, bytes));
     }
 
+    /// Abridges nothing until there is another dictionary. Returns the bytes of the one that was in use.
+    pub fn retire_dictionary(&self) -> Option<Vec<u8>> {
+        self.dictionary.write().take().map(Dictionary::into_bytes)
+    }
+
     /// The kind and payload of the record to log a verified pack in.
     pub fn record_for(&self, pack: Bytes) -> (Kind, Bytes) {
         let abridged = self.dictionary.read().as_ref().and_then(|dictionary| dictionary.abridge(&pack));

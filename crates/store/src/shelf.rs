@@ -1,7 +1,7 @@
 //! Suffixes that are durable and verified, but not admitted.
 
 use crate::disk::Temporaries;
-use crate::log::{Appender, End, Ending, Header, Kind, Log, Scan, Staged};
+use crate::log::{Appender, End, Ending, Header, Kind, Layout, Log, Scan, Staged};
 use crate::suffix::SuffixId;
 use crate::{Disk, Error, Options, Result, Spool, Verified, limits};
 use bytes::Bytes;
@@ -96,8 +96,13 @@ fn packs_of(suffix: &Verified) -> impl Iterator<Item = Result<Bytes>> {
 }
 
 impl Shelf {
-    pub(crate) fn open(disk: Arc<dyn Disk>, temporaries: Arc<Temporaries>, options: &Options) -> Result<Shelf> {
-        let (log, _) = Log::open_past_losses(&disk, NAME, true)?;
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        temporaries: Arc<Temporaries>,
+        layout: Layout,
+        options: &Options,
+    ) -> Result<Shelf> {
+        let (log, _) = Log::open_past_losses(&disk, NAME, Some(layout), true)?;
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut notes, mut damaged) = (Vec::new(), false);
         log.lost_start()?.map(|range| log.set_aside(range)).transpose()?;
@@ -155,7 +160,7 @@ impl Shelf {
         for &suffix in suffixes.iter().filter(|suffix| !self.contains(suffix.id())) {
             let mut staged = None;
             if suffix.size_bytes() > self.options.large_suffix_bytes {
-                let mut file = Staged::new(self.temporaries.create()?);
+                let mut file = Staged::new(self.temporaries.create()?, &self.log)?;
                 packs_of(suffix).try_for_each(|pack| file.push(Kind::Data, &pack?))?;
                 staged = Some(file.finish()?);
             }
@@ -169,6 +174,10 @@ impl Shelf {
         Error::check_limit("bytes on the shelf", self.size_bytes() + new_bytes, self.options.shelf_bytes)?;
         let count = self.contents.lock().suffixes.len() + new.len();
         Error::check_limit("suffixes on the shelf", count as u64, limits::SHELF_SUFFIXES)?;
+        if appender.is_due_to_close(self.log.last_start()) {
+            // The last file can go on, and the next batch tries again.
+            let _ = appender.close();
+        }
         let placed = appender.batch(|appender| {
             let place = |(suffix, staged): (&Verified, Option<Staged>)| {
                 let Some(staged) = staged else { return append(appender, suffix.id(), packs_of(suffix)) };

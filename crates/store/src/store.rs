@@ -1,7 +1,7 @@
 use crate::admit::Committer;
 use crate::disk::{Temporaries, Temporary};
 use crate::index::Keys;
-use crate::log::{Appender, Ending, Log, Scan};
+use crate::log::{Appender, Ending, Layout, Log, Scan};
 use crate::packs::Packs;
 use crate::snapshot::Shared;
 use crate::state::State;
@@ -34,14 +34,15 @@ pub struct Store {
     disk: Arc<dyn Disk>,
     options: Options,
     pub(crate) temporaries: Arc<Temporaries>,
+    manifest: Arc<Manifest>,
     shelf: Shelf,
     recovery: Recovery,
     /// The losses that were on record, and not heeded, once it had been opened.
     unheeded_losses: u64,
     /// Locks are taken in this order.
     long_step: Mutex<()>,
-    maintainer: Mutex<Maintainer>,
-    committer: Mutex<Committer>,
+    pub(crate) maintainer: Mutex<Maintainer>,
+    pub(crate) committer: Mutex<Committer>,
     latest: RwLock<Snapshot>,
     /// How many times in a row a damaged record has kept the index from being rebuilt.
     stalls: AtomicU64,
@@ -64,10 +65,18 @@ impl Store {
     }
 
     fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
+        let manifest = Arc::new(Manifest::read(disk.clone())?);
+        let layout =
+            Layout { manifest: manifest.clone(), file_bytes: options.file_bytes, has_heads: options.has_heads };
         // A plant with no readable record is left to its operator. A tablet has a journal to deliver.
-        let (log, _) = Log::open_past_losses(&disk, LOG_NAME, options.is_tablet)?;
+        let (log, _) = Log::open_past_losses(&disk, LOG_NAME, Some(layout.clone()), options.is_tablet)?;
         let temporaries = Arc::new(Temporaries::open(disk.clone())?);
-        let shelf = Shelf::open(disk.clone(), temporaries.clone(), &options)?;
+        match manifest.save() {
+            // A full disk must not keep the node from starting. The first change to the manifest tries again.
+            Ok(()) | Err(Error::Full(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let shelf = Shelf::open(disk.clone(), temporaries.clone(), layout, &options)?;
         let (salt, (state, writers), lost_up_to) = match Checkpoint::read(&*disk)? {
             Some((checkpoint, _)) if checkpoint.fleet != options.fleet => {
                 return Err(Error::other_fleet(checkpoint.fleet));
@@ -106,13 +115,14 @@ impl Store {
         let torn_bytes = if damage.is_none() { log.keep_tail(scan.end)? } else { 0 };
         let shelve = |range| Salvage::shelve(&held.shared.packs, range, &shelf, &options, (&*disk, &temporaries));
         let salvage = || damage.map(shelve).transpose();
-        let salvage = upkeep::after_earlier_losses((&disk, &temporaries), (&shelf, &options), salvage)?;
+        let salvage = upkeep::after_earlier_losses((&disk, &temporaries), (&manifest, &shelf, &options), salvage)?;
         let cut_at = salvage.is_some().then(|| held.position());
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
         let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));
         let (maintainer, latest) = (Mutex::new(maintainer), RwLock::new(held));
         let store = Store {
-            unheeded_losses: Loss::unheeded(&*disk)?.len() as u64,
+            unheeded_losses: manifest.unheeded()?.len() as u64,
+            manifest,
             disk,
             options,
             temporaries,
@@ -150,8 +160,8 @@ impl Store {
     /// Says that the node has durably withdrawn all that it claimed before there were `found` losses.
     pub fn heed_losses(&self, found: u64) -> Result<()> {
         // A loss is counted before it is on record, so none of these is a later one.
-        let losses = Loss::unheeded(&*self.disk)?;
-        losses.iter().filter(|_| self.losses_found() == found).try_for_each(|loss| loss.heed(&*self.disk))
+        let losses = self.manifest.unheeded()?;
+        if losses.is_empty() || self.losses_found() != found { Ok(()) } else { self.manifest.heed(&losses) }
     }
 
     /// Whether the disk may still have a batch that was refused, which the next start would take for committed.
@@ -177,6 +187,10 @@ impl Store {
 
     pub fn disk_free_bytes(&self) -> Option<u64> {
         self.disk.free_bytes()
+    }
+
+    pub fn manifest(&self) -> &Arc<Manifest> {
+        &self.manifest
     }
 
     pub fn shelf(&self) -> &Shelf {

@@ -83,7 +83,7 @@ fn a_plants_folder_vouches_after_a_restart_or_a_move_and_a_copy_of_it_does_not()
     assert_eq!((has_standing(&moved), has_standing(&copy)), (true, !has_births));
 
     // As `rsync -a` puts a file back.
-    let (notes, new) = (moved.join("store/notes"), moved.join("new"));
+    let (notes, new) = (moved.join("store/manifest"), moved.join("new"));
     assert!(std::process::Command::new("cp").arg("-p").args([&notes, &new]).status().unwrap().success());
     std::fs::rename(new, notes).unwrap();
     assert_eq!(has_standing(&moved), !has_births);
@@ -225,7 +225,7 @@ fn a_tablet_that_is_restored_from_an_earlier_releases_backup_is_a_later_generati
     // A start adds one if it sees that the folder is a copy.
     assert!(matches!(restored("new"), 64 | 65));
     // An earlier release noted none.
-    manifest.files.retain(|name, _| !name.to_string_lossy().contains("notes"));
+    manifest.files.retain(|name, _| !name.ends_with("manifest") && !name.ends_with("log.format.2"));
     std::fs::write(backup.join(Manifest::FILE), serde_json::to_vec(&manifest).unwrap()).unwrap();
     assert_eq!(restored("old"), 64);
 }

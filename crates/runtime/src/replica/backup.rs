@@ -43,8 +43,8 @@ impl Replica {
             (reader.journal().map(|journal| journal.copy()).transpose()?, reader.snapshot.clone());
         // The target may stall, and the reader keeps a tablet from recording.
         drop(reader);
-        journal.map_or(Ok(()), |write| write(target.clone()))?;
         self.copy_log(&snapshot, target.clone())?;
+        journal.map_or(Ok(()), |write| write(target.clone()))?;
 
         // The copy writes no entries, so it needs no nonce of its own.
         let copy = Replica::open(

@@ -6,18 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use twinlaw_exchange::{Provenance, STANDING_NOTE};
 use twinlaw_history::{Identity, Role};
-use twinlaw_store::{Disk, Loss, StandIn, is_unreadable};
+use twinlaw_store::{Disk, Loss, Manifest, StandIn, is_unreadable};
 
 /// A folder has a file that starts with one of these only if a start has made all of its logs.
 const SIGNS_OF_USE: [&str; 4] = ["notes", "work-list", "index.checkpoint", "parity-"];
 
 /// Opening a log that has no file left makes an empty one, so this must come first.
-pub(super) fn record_missing_logs(disk: &dyn Disk, role: Role) -> Result<()> {
+pub(super) fn record_missing_logs(disk: &Arc<dyn Disk>, role: Role) -> Result<()> {
     let files = disk.list().map_err(twinlaw_store::Error::from)?;
     let has = |prefix: &str| files.iter().any(|file| file.starts_with(prefix));
     let logs = ["log", "shelf"].into_iter().chain((role == Role::Tablet).then_some("journal"));
-    let mut missing = logs.filter(|log| SIGNS_OF_USE.into_iter().any(has) && !has(&format!("{log}.")));
-    Ok(missing.try_for_each(|log| Loss::at(log, 0).record(disk))?)
+    let mut missing = logs.filter(|log| SIGNS_OF_USE.into_iter().any(has) && !has(&format!("{log}.v")));
+    Ok(missing.try_for_each(|log| Manifest::read(disk.clone())?.record(&Loss::at(log, 0)))?)
 }
 
 /// The files that are mapped, by the start of their names, each kind with the file that lists them.

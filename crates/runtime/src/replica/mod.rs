@@ -139,7 +139,7 @@ impl Replica {
                 return Err(Error::new(Code::WrongRole, "a root key runs no node: enrol a plant or a tablet"));
             }
         };
-        losses::record_missing_logs(&*disk, identity.role())?;
+        losses::record_missing_logs(&disk, identity.role())?;
         losses::forget_unreadable_indexes(&*disk)?;
         let open_store = || Store::open(disk.clone(), options.store.clone());
         let store = match open_store() {
@@ -156,7 +156,7 @@ impl Replica {
         let open_tablet =
             || open_tablet().or_else(|_| store.maintain().map_err(Error::from).and_then(|()| open_tablet()));
         let (tablet, snapshot) = (is_tablet.then(open_tablet).transpose()?, store.snapshot());
-        let (notes, losses) = (notes::read(&*disk)?, Loss::all(&*disk)?);
+        let (notes, losses) = (notes::read(store.manifest()), Loss::all(&*disk)?);
         losses.iter().for_each(|loss| tracing::error!("{}", describe_loss(loss)));
         let busy_bytes = if is_tablet { options.cache_bytes * BUSY_CACHE_FACTOR } else { 0 };
         let replica = Replica {

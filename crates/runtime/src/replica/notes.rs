@@ -3,41 +3,19 @@
 use super::Replica;
 use crate::{Code, Error, Result};
 use bytes::Bytes;
-use std::collections::BTreeMap;
-use twinlaw_history::cbor::Codec;
-use twinlaw_store::{Disk, Loss, read_file, replace_file};
+use twinlaw_store::{Manifest, Sign};
 
-const FILE: &str = "notes";
-/// An empty file, made once there are notes. It tells notes that are gone from those that were never written.
-const SIGN: &str = "has-notes";
 const NOTES_BYTES_MAX: usize = 4 << 20;
 
-pub(super) type Notes = BTreeMap<String, Bytes>;
+pub(super) use twinlaw_store::Notes;
 
-fn leave_sign(disk: &dyn Disk) {
-    let _ = disk.open(SIGN).map(drop).or_else(|_| disk.create(SIGN).and_then(|_| disk.sync_folder()));
-}
-
-pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
-    let found = match read_file(disk, FILE) {
-        Ok(None) if disk.open(SIGN).is_ok() => Err(twinlaw_store::Error::DamagedFile(FILE.to_owned())),
-        found => found,
-    };
-    let bytes = match found {
-        // A node can do without the others, as it does after a wipe. But its log may still have loose heads.
-        Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
-            Loss::at(FILE, 0).record(disk)?;
-            tracing::warn!(%error, "starting without the notes");
-            let notes = vec![(super::loose::NOTE.to_owned(), Bytes::new())];
-            // If this fails, the next start records the loss again.
-            let _ = replace_file(disk, FILE, &notes.to_cbor());
-            return Ok(Notes::from_iter(notes));
-        }
-        read => read?,
-    };
-    let Some(bytes) = bytes else { return Ok(Notes::new()) };
-    leave_sign(disk);
-    Ok(Vec::from_cbor(&bytes).map_err(|cause| Error::unreadable("the notes", cause))?.into_iter().collect())
+pub(super) fn read(manifest: &Manifest) -> Notes {
+    let mut notes = manifest.notes();
+    // A node can do without the others, as it does after a wipe. But its log may still have loose heads.
+    if manifest.has_sign(Sign::NotesLost) {
+        notes.insert(super::loose::NOTE.to_owned(), Bytes::new());
+    }
+    notes
 }
 
 impl Replica {
@@ -61,14 +39,11 @@ impl Replica {
             Some(value) => changed.insert(key.to_owned(), Bytes::copy_from_slice(value)),
             None => changed.remove(key),
         };
-        let bytes = Vec::from_iter(changed.clone()).to_cbor();
-        if bytes.len() > NOTES_BYTES_MAX {
+        if changed.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() > NOTES_BYTES_MAX {
             return Err(Error::new(Code::TooLarge, format!("a node's notes are limited to {NOTES_BYTES_MAX} bytes")));
         }
-        replace_file(&*self.disk, FILE, &bytes)?;
-        if std::mem::replace(&mut *notes, changed).is_empty() {
-            leave_sign(&*self.disk);
-        }
+        self.store.manifest().set_notes(&changed)?;
+        *notes = changed;
         Ok(())
     }
 }

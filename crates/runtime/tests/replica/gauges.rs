@@ -6,7 +6,7 @@ use std::sync::Arc;
 use twinlaw_history::{Tip, WriterId};
 use twinlaw_laws::RECALLS;
 use twinlaw_runtime::*;
-use twinlaw_store::{Disk, Verified};
+use twinlaw_store::Verified;
 
 fn recall(kind: &str) -> Value {
     json!({ "kind": kind, "gauge": "G", "text": "dropped" })
@@ -290,9 +290,7 @@ fn a_damaged_pack_holds_up_no_other_lanes_voids_and_gets_its_own_once_it_is_mend
     let damaged = admit(&plant, pack.clone()).start.0;
     deliver(&site, &plant, &[live("C")]);
     site.accept(&plant, &[recall("recall")]);
-    let log = plant.disk.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
-    plant.disk.lose_parity();
-    (0..16).for_each(|bit| plant.disk.flip_bit(&log, 8 * (damaged + 200) + bit));
+    plant.disk.scribble("log", damaged + 200..damaged + 202);
 
     sweep(&plant, usize::MAX);
     deliver(&site, &plant, &[live("D")]);

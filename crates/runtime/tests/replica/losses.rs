@@ -29,9 +29,11 @@ fn used_tablet(site: &Site) -> Node {
 
 /// With no parity, as in a folder of an earlier release.
 fn scribble(disk: &MemoryDisk, place: &str) {
+    disk.lose_parity();
     names(disk, "parity-").iter().for_each(|name| disk.remove(name).unwrap());
-    let name = names(disk, &format!("{place}.")).pop().unwrap();
+    let name = names(disk, &format!("{place}.v")).pop().unwrap();
     let end = disk.map(&name).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+    assert!(end - 1000 >= twinlaw_store::records_offset(&name) as usize);
     disk.lose(&name, end - 1000..end - 500, false);
 }
 
@@ -117,7 +119,7 @@ fn a_shelf_that_has_lost_the_first_of_its_files_says_so() {
 #[test]
 fn a_small_file_that_cannot_be_read_is_a_loss_until_that_is_accepted() {
     for (file, place, is_gone) in
-        [("notes", "notes", false), ("notes", "notes", true), ("work-list", "worklist", false)]
+        [("manifest", "notes", false), ("manifest", "notes", true), ("work-list", "worklist", false)]
     {
         let site = Site::new();
         let tablet = used_tablet(&site);
@@ -174,7 +176,7 @@ fn a_backup_of_a_running_node_has_everything_or_fails() {
     for start in (0..size_bytes - 40).step_by(97) {
         let tablet = used_tablet(&site);
         tablet.disk.lose_parity();
-        tablet.disk.lose(&names(&tablet.disk, "log.")[0], start..start + 512, false);
+        tablet.disk.lose(&names(&tablet.disk, "log.v")[0], start..start + 512, false);
         let error = tablet.backup(Arc::new(MemoryDisk::new(1))).unwrap_err();
         assert_eq!(error.kind(), Code::Damaged, "from byte {start}: {error}");
     }
@@ -221,7 +223,7 @@ fn a_tablet_delivers_its_journal_though_nothing_of_its_log_or_shelf_can_be_read(
         let site = Site::new();
         let (tablet, plant) = (used_tablet(&site), site.plant());
         tablet.disk.lose_parity();
-        names(&tablet.disk, &format!("{place}.")).iter().for_each(|name| tablet.disk.lose(name, 0..usize::MAX, false));
+        names(&tablet.disk, &format!("{place}.v")).iter().for_each(|name| tablet.disk.lose(name, 0..usize::MAX, false));
         let tablet = site.copy(&tablet);
         assert!(places(&tablet).iter().all(|lost| lost == place) && !places(&tablet).is_empty());
         tablet.seal(Vec::new()).unwrap();

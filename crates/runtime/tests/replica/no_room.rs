@@ -53,8 +53,7 @@ fn a_plant_with_no_index_reads_what_is_on_both_sides_of_the_damage_and_takes_no_
     send(&tablet, &plant);
     let middle = before.midpoint(log_end(&plant));
     site.accept(&plant, &[hold("C", "H")]);
-    plant.disk.lose_parity();
-    plant.disk.lose(LOG, middle..middle + 512, false);
+    plant.disk.lose_sector_of("log", middle as u64);
     let life = start_on_a_full_disk(&site, &plant);
     assert_eq!(["A", "C"].map(|part| read(&life, part)["status"].clone()), ["held", "held"]);
     assert!(life.store().losses_found() > 0);

@@ -135,8 +135,8 @@ fn a_tablet_that_gave_up_its_list_names_the_lanes_whose_packs_it_lacks() {
     assert_eq!(tablet.reading("A", &At::Frontier(frontier)).unwrap(), plant.reading("A", &At::Latest).unwrap());
 
     let without_notes = site.copy(&tablet);
-    let notes_bytes = twinlaw_store::Disk::open(&without_notes.disk, "notes").unwrap().size_bytes().unwrap();
-    [0, 4 * notes_bytes].into_iter().for_each(|bit| without_notes.disk.flip_bit("notes", bit));
+    let notes_bytes = twinlaw_store::Disk::open(&without_notes.disk, "manifest").unwrap().size_bytes().unwrap();
+    [0, 4 * notes_bytes].into_iter().for_each(|bit| without_notes.disk.flip_bit("manifest", bit));
     assert_eq!(site.restart(without_notes).history_hash().unwrap(), tablet.history_hash().unwrap());
 
     send(&plant, &other);

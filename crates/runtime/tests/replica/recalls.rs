@@ -170,7 +170,7 @@ fn a_tended_catalogue_answers_after_a_restart_without_the_log() {
     let (plant, filter, wanted) = catalogued(&site);
     let plant = site.restart(plant);
     // Wide damage in every pack: any skim or fold would now fail.
-    for name in plant.disk.list().unwrap().iter().filter(|name| name.starts_with("log.")) {
+    for name in plant.disk.list().unwrap().iter().filter(|name| name.starts_with("log.v")) {
         let file = plant.disk.open(name).unwrap();
         file.write_at(100, &vec![0; file.size_bytes().unwrap() as usize - 200]).unwrap();
     }

@@ -2,7 +2,6 @@ use crate::site::*;
 use serde_json::json;
 use twinlaw_history::{Decree, Item, Tip, Trusted, WriterId, seal_suffix};
 use twinlaw_runtime::*;
-use twinlaw_store::Disk;
 
 fn orders_beyond(plant: &Replica, writer: WriterId, trusted: &Trusted) -> Vec<WaitingOrder> {
     let found = plant.revocation_orders(&[Decree::revoking(writer, trusted.clone())]);
@@ -149,9 +148,7 @@ fn a_damaged_pack_stops_the_voids_of_no_other() {
         record(tablet, &[measure(part, "1.1")]);
         send(tablet, &plant)
     });
-    let log = plant.disk.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
-    plant.disk.lose_parity();
-    (0..16).for_each(|bit| plant.disk.flip_bit(&log, 8 * (packs[0].start.0 + 200) + bit));
+    plant.disk.scribble("log", packs[0].start.0 + 200..packs[0].start.0 + 202);
     let decrees = [&first, &second].map(|tablet| Decree::Revoke { writer: tablet.identity().id(), last: None });
     let found = plant.revocation_orders(&decrees);
     assert_eq!(found.trouble.map(|error| error.kind()), Some(Code::Damaged));

@@ -122,6 +122,7 @@ fn a_backup_has_what_a_sector_took_from_its_source() {
     let site = Site::new();
     let (plant, disk) = (site.plant(), MemoryDisk::new(1));
     PARTS.iter().for_each(|part| _ = site.accept(&plant, &[hold(part, "H")]));
-    plant.disk.lose("log.v1.000000000000", 512..1024, true);
+    let (log, offset) = plant.disk.locate("log", 512);
+    plant.disk.lose(&log, offset as usize..offset as usize + 512, true);
     assert_eq!(plant.backup(Arc::new(disk)).unwrap().history_hash, plant.history_hash().unwrap());
 }

@@ -2,7 +2,7 @@ use crate::site::*;
 use std::sync::Arc;
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{Header, Item, Pack, Role, RunBuilder, seal_suffix};
-use twinlaw_store::{Disk, Source};
+use twinlaw_store::Source;
 
 #[test]
 fn a_sound_history_is_counted_and_progress_reaches_its_end() {
@@ -70,9 +70,7 @@ fn damage_is_found_though_the_caches_still_answer() {
     let plant = site.plant();
     site.accept(&plant, &[hold("A", "H")]);
     let reading = read(&plant, "A");
-    let log = plant.disk.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
-    plant.disk.lose_parity();
-    (0..16).for_each(|bit| plant.disk.flip_bit(&log, 8 * 200 + bit));
+    plant.disk.scribble("log", 200..202);
     assert_eq!(read(&plant, "A"), reading);
     let report = plant.verify(&mut |_| {}).unwrap();
     assert!(matches!(&report.faults[..], [one] if one.contains("damaged")), "{report:?}");

@@ -195,7 +195,7 @@ fn patches_that_left_from_a_full_disk_or_in_another_life_count_once_though_their
         assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 3));
         record(&tablet, &[count("B")]);
         tablet.seal(Vec::new()).unwrap();
-        assert!(tablet.disk.open("offered").is_err());
+        assert!(!tablet.store().manifest().has_sign(twinlaw_store::Sign::Offered));
     }
 }
 

@@ -292,10 +292,15 @@ impl Run {
         self.lose_sector_of(node, &file, 0)
     }
 
-    /// It is not one of the first `spared`, and reads as zeros or with an error.
+    /// It is not one of the first `spared` that hold records, and reads as zeros or with an error.
     pub(super) fn lose_sector_of(&mut self, node: NodeId, file: &str, spared: usize) -> Option<()> {
         let disk = self.world.disk(node).clone();
         let (size_bytes, sector_bytes) = (disk.open(file).ok()?.size_bytes().ok()? as usize, self.pick(&SECTOR_BYTES)?);
+        // A head would otherwise take most of the damage from a short file's records.
+        let head_bytes = twinlaw_store::records_offset(file) as usize;
+        let is_in_head = head_bytes > 0 && spared == 0 && self.one_in(4);
+        let spared = if is_in_head { 0 } else { spared + head_bytes / sector_bytes };
+        let size_bytes = if is_in_head { head_bytes } else { size_bytes };
         let start = self.rng.choice(spared..size_bytes.div_ceil(sector_bytes))? * sector_bytes;
         let is_unreadable = self.rng.bool();
         tracing::info!(

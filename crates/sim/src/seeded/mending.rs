@@ -4,7 +4,7 @@ use super::Run;
 use crate::NodeId;
 use crate::check::demand;
 use twinlaw_runtime::{At, Code};
-use twinlaw_store::Disk;
+use twinlaw_store::{Disk, records_offset};
 
 const MEND_MS: u64 = 20_000;
 const POLL_MS: u64 = 2_000;
@@ -18,13 +18,13 @@ impl Run {
     /// A few bytes or a sector, and the parity. The first record says what the file is, and is spared.
     fn damage_log(&mut self, node: NodeId) -> Option<()> {
         let disk = self.world.disk(node).clone();
-        let logs: Vec<_> = disk.list().ok()?.into_iter().filter(|name| name.starts_with("log.")).collect();
+        let logs: Vec<_> = disk.list().ok()?.into_iter().filter(|name| name.starts_with("log.v")).collect();
         let log = self.pick(&logs)?;
         if self.rng.bool() {
             self.lose_sector_of(node, &log, 1)?;
         } else {
             let size_bytes = disk.open(&log).ok()?.size_bytes().ok()? as usize;
-            let first_byte = self.rng.choice(64..size_bytes.saturating_sub(64))? as u64;
+            let first_byte = self.rng.choice(records_offset(&log) as usize + 64..size_bytes.saturating_sub(64))? as u64;
             tracing::info!(ms = self.world.now_ms(), "{node} has damage at byte {first_byte} of {log}");
             (0..16).for_each(|byte| disk.flip_bit(&log, 8 * (first_byte + byte)));
         }

@@ -159,6 +159,7 @@ impl Run {
         let store = &mut options.store;
         store.checkpoint_bytes = among(rng, &[2_000, 20_000, store.checkpoint_bytes]);
         store.first_dictionary_packs = store.first_dictionary_packs.min(store.checkpoint_bytes as usize / 1_000);
+        store.file_bytes = store.file_bytes.min(8 * store.checkpoint_bytes);
         store.large_suffix_bytes = among(rng, &[4_000, store.large_suffix_bytes]);
         store.frame_cache_bytes = among(rng, &[0, store.frame_cache_bytes, store.frame_cache_bytes]);
         store.head_cache_bytes = store.head_cache_bytes.min(store.frame_cache_bytes);

@@ -430,8 +430,7 @@ fn a_running_plant_gets_a_damaged_photo_back_from_a_peer() {
         world.restart(hurt);
         world.run_until_quiet();
     }
-    world.disk(hurt).lose_parity();
-    world.disk(hurt).lose("log.v1.000000000000", 100_000..100_512, false);
+    world.disk(hurt).lose_sector_of("log", 100_000);
     assert!(!has_photo(&world, hurt, photo));
     // A real node opens its store again by itself.
     assert!(world.run_until(60_000, |world| world.replica(hurt).store().is_stuck()));

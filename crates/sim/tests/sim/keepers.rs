@@ -327,8 +327,8 @@ fn a_plant_starts_with_damaged_notes_and_keeps_them_if_one_copy_was_sound_each_t
     let (mut world, plant, [_, _]) = fleet();
     let has_notes_after_flips = |world: &mut World, halves: &[u64]| {
         world.kill(plant);
-        let size_bytes = world.disk(plant).open("notes").unwrap().size_bytes().unwrap();
-        halves.iter().for_each(|half| world.disk(plant).flip_bit("notes", 4 * size_bytes * half));
+        let size_bytes = world.disk(plant).open("manifest").unwrap().size_bytes().unwrap();
+        halves.iter().for_each(|half| world.disk(plant).flip_bit("manifest", 4 * size_bytes * half));
         world.start(plant).unwrap();
         world.replica(plant).note("plants").is_some()
     };

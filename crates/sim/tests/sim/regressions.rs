@@ -5,7 +5,6 @@ use serde_json::{Value, json};
 use twinlaw_history::Role;
 use twinlaw_runtime::{At, Code, Contents, OrderAnswer, WorkList};
 use twinlaw_sim::{NodeId, Site, World, draw_tuning};
-use twinlaw_store::Disk;
 
 /// Longer than any wait for a cause.
 const SETTLED_MS: u64 = 700_000;
@@ -128,9 +127,7 @@ fn a_plant_starts_though_a_pack_after_its_checkpoint_needs_a_damaged_one_before_
     world.sync(tablet, plant).unwrap();
 
     world.crash(plant);
-    let log = world.disk(plant).list().unwrap().into_iter().find(|name| name.starts_with("log.")).unwrap();
-    world.disk(plant).lose_parity();
-    (10_000..10_016).for_each(|byte| world.disk(plant).flip_bit(&log, 8 * byte));
+    world.disk(plant).scribble("log", 10_000..10_016);
     world.start(plant).unwrap();
     assert!(world.replica(plant).store().recovery().cut_at.is_some(), "the damage was met");
 }
@@ -385,8 +382,7 @@ fn a_damaged_tick_that_no_other_plant_has_does_not_hold_up_later_ones() {
     world.run_until_quiet();
 
     world.kill(hurt);
-    world.disk(hurt).lose_parity();
-    world.disk(hurt).lose("log.v1.000000000000", middle..middle + 512, false);
+    world.disk(hurt).lose_sector_of("log", middle as u64);
     [hurt, other].into_iter().for_each(|plant| world.start(plant).unwrap());
     // A real node opens its store again by itself.
     assert!(world.run_until(60_000, |world| world.replica(hurt).store().is_stuck()));

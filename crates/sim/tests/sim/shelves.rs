@@ -194,8 +194,8 @@ fn a_repair_whose_sync_failed_does_not_fail_a_later_order() {
     world.order(plant, &hold("A")).unwrap();
     world.run_until_quiet();
     let disk = world.disk(plant).clone();
-    let log = disk.list().unwrap().into_iter().find(|name| name.starts_with("log.")).unwrap();
-    disk.flip_bit(&log, 8 * 200);
+    let (log, offset) = disk.locate("log", 200);
+    disk.flip_bit(&log, 8 * offset);
     disk.fail_next_sync();
     world.replica(plant).verify(&mut |_| {}).unwrap();
     assert!(world.replica(plant).store().repaired_bits() > 0);
@@ -285,7 +285,6 @@ fn two_syncs_are_both_answered_when_their_suffix_waits_in_memory_and_the_disk_fa
 
 /// A start could take about one such end in 250 for a loss. A running tablet knows where its journal ends.
 #[test]
-#[should_panic(expected = "a sound journal is called damaged")]
 fn verify_passes_a_sound_journal_though_the_note_of_its_end_has_a_flipped_bit() {
     let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
     let tablet = world.add_tablet("tablet", &[]);

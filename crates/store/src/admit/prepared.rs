@@ -9,6 +9,8 @@ use std::ops::Range;
 pub struct Prepared {
     pub(super) suffix: Verified,
     pub(super) as_of: LogPosition,
+    /// Some of its records name a dictionary.
+    pub(super) is_abridged: bool,
     /// One for each member.
     pub(super) outcomes: Vec<Outcome>,
     /// None if no member is `Ready`.
@@ -18,6 +20,15 @@ pub struct Prepared {
 pub(super) enum Written {
     InMemory(Framed),
     InFile(Staged),
+}
+
+impl Written {
+    fn is_abridged(&self) -> bool {
+        match self {
+            Written::InMemory(framed) => framed.is_abridged(),
+            Written::InFile(staged) => staged.is_abridged(),
+        }
+    }
 }
 
 /// The bytes that each of a plan's packs takes, counted from the first.
@@ -48,7 +59,7 @@ impl Prepared {
                 return Ok((plan, Written::InFile(staged), records));
             }
             if plan.size_bytes > store.options().large_suffix_bytes && outcomes.len() == 1 && !in_memory {
-                let mut staged = Staged::new(store.temporary()?);
+                let mut staged = Staged::new(store.temporary()?, &held.shared.packs.log)?;
                 let records = write_packs(held, &plan, |kind, payload| staged.push(kind, payload))?;
                 return Ok((plan, Written::InFile(staged.finish()?), records));
             }
@@ -59,7 +70,9 @@ impl Prepared {
             })?;
             Ok((plan, Written::InMemory(framed), records))
         };
-        Ok(Prepared { suffix: suffix.clone(), as_of: held.position(), plan: plan.map(write).transpose()?, outcomes })
+        let plan = plan.map(write).transpose()?;
+        let is_abridged = plan.as_ref().is_some_and(|(_, written, _)| written.is_abridged());
+        Ok(Prepared { suffix: suffix.clone(), as_of: held.position(), is_abridged, plan, outcomes })
     }
 
     pub fn suffix(&self) -> &Verified {

@@ -6,6 +6,7 @@ use super::sampler::Sampler;
 use super::{Outcome, Prepared};
 use crate::index::Topic;
 use crate::log::{Appender, Kind};
+use crate::packs::Packs;
 use crate::{Error, LogPosition, Options, Result, Snapshot, Store, Verified, limits};
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -14,6 +15,9 @@ use std::ops::Range;
 use twinlaw_history::WriterId;
 use twinlaw_history::cbor::Codec;
 
+/// A dictionary is logged again in each stretch, if that takes no more than 3% of it.
+const CARRYING_FILE_BYTES_MIN: u64 = 1 << 20;
+
 /// What the commit lock guards.
 pub(crate) struct Committer {
     pub appender: Appender,
@@ -21,11 +25,33 @@ pub(crate) struct Committer {
     /// that writer, so a plan stays exact until one comes.
     touched: HashMap<WriterId, u64>,
     sampler: Sampler,
+    /// Where the log was last closed.
+    stretch_start: u64,
+    /// No record after this names a dictionary before it.
+    closed_at: u64,
+    /// The dictionary that was in use then, which the next commit logs again.
+    carried: Option<Vec<u8>>,
 }
 
 impl Committer {
     pub fn new(appender: Appender, options: &Options) -> Committer {
-        Committer { appender, touched: HashMap::default(), sampler: Sampler::new(options.first_dictionary_packs) }
+        let (extent, sampler) = (appender.log().extent(), Sampler::new(options.first_dictionary_packs));
+        let closed_at = extent.closed.last().unwrap_or(&extent.floor).position;
+        Committer { appender, touched: HashMap::default(), sampler, stretch_start: closed_at, closed_at, carried: None }
+    }
+
+    /// Ends a stretch of the log that no later one depends on. No batch may be open.
+    pub fn close(&mut self, packs: &Packs, options: &Options) -> Result<LogPosition> {
+        self.appender.close()?;
+        // What follows may fail, and yet have listed the place.
+        self.closed_at = self.appender.committed().position;
+        match packs.retire_dictionary() {
+            Some(bytes) if options.file_bytes >= CARRYING_FILE_BYTES_MIN => self.carried = Some(bytes),
+            Some(_) => self.sampler = Sampler::new(options.first_dictionary_packs),
+            None => {}
+        }
+        self.stretch_start = self.appender.close_stretch()?.position;
+        Ok(LogPosition(self.stretch_start))
     }
 }
 
@@ -104,10 +130,23 @@ impl<'a> Writer<'a> {
 
     /// Each member's outcome, and those that were added in the order of the log.
     pub(super) fn add_members(&mut self, prepared: Prepared) -> Result<(Vec<Outcome>, Vec<usize>)> {
+        if prepared.plan.is_some() {
+            self.close_if_due();
+        }
         self.or_undo(|writer| match writer.is_current(&prepared)? {
             true => writer.append(prepared),
             false => writer.append(Prepared::new(writer.store, &writer.working, &prepared.suffix, writer.in_memory)?),
         })
+    }
+
+    /// If the disk refuses, the last file goes on, and the next batch tries again.
+    fn close_if_due(&mut self) {
+        if !self.open
+            && self.committer.appender.is_due_to_close(self.committer.stretch_start)
+            && let Err(error) = self.committer.close(&self.working.shared.packs, self.store.options())
+        {
+            tracing::debug!(%error, "the log's last file cannot be closed");
+        }
     }
 
     /// Whether [`Writer::add_prepared`] would be quick. If not, and the suffix is large, it is better to let go of
@@ -115,6 +154,7 @@ impl<'a> Writer<'a> {
     pub(super) fn is_current(&self, prepared: &Prepared) -> Result<bool> {
         let moved_since = |author| self.committer.touched.get(author).is_some_and(|&end| end > prepared.as_of.0);
         Ok(match (&prepared.plan, &prepared.outcomes[..]) {
+            _ if prepared.is_abridged && prepared.as_of.0 <= self.committer.closed_at => false,
             _ if prepared.as_of == self.working.position() => true,
             (Some(_), _) => !prepared.suffix.facts().authors.iter().any(moved_since),
             (None, [Outcome::Deferred(missing)]) => !self.working.holds(missing).known()?,
@@ -125,7 +165,7 @@ impl<'a> Writer<'a> {
     fn append(&mut self, Prepared { plan, outcomes, .. }: Prepared) -> Result<(Vec<Outcome>, Vec<usize>)> {
         let Some((plan, written, mut records)) = plan else { return Ok((outcomes, Vec::new())) };
         self.open = true;
-        let Committer { appender, touched, sampler } = &mut *self.committer;
+        let Committer { appender, touched, sampler, .. } = &mut *self.committer;
         let start = appender.position()?;
         match written {
             Written::InMemory(framed) => appender.append_all(framed)?,
@@ -147,6 +187,7 @@ impl<'a> Writer<'a> {
 
     /// Adds a note to self, in place of any with this key. Memos are never exchanged.
     pub fn memo(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.close_if_due();
         self.or_undo(|writer| {
             Error::check_limit("bytes in a memo", (key.len() + value.len()) as u64, limits::MEMO_BYTES)?;
             writer.open = true;
@@ -159,8 +200,8 @@ impl<'a> Writer<'a> {
 
     /// Adds a dictionary if one is due, and returns it with its position.
     fn append_dictionary(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
-        let Committer { appender, sampler, .. } = &mut *self.committer;
-        let Some(bytes) = sampler.take() else { return Ok(None) };
+        let Committer { appender, sampler, carried, .. } = &mut *self.committer;
+        let Some(bytes) = sampler.take().or_else(|| carried.clone()) else { return Ok(None) };
         let start = appender.append(Kind::Dictionary, &bytes.repeat(2))?;
         self.working.apply_record(Topic::Dictionary, &[], start..appender.position()?)?;
         Ok(Some((start, bytes)))
@@ -173,6 +214,7 @@ impl<'a> Writer<'a> {
             let end = self.or_undo(|writer| writer.committer.appender.commit())?;
             if let Some((position, bytes)) = dictionary {
                 self.working.shared.packs.use_dictionary(position, bytes);
+                self.committer.carried = None;
             }
             self.working.state_mut().committed(end);
             self.store.publish(self.working.clone());

@@ -11,6 +11,7 @@ mod unreadable;
 pub use memory::MemoryDisk;
 pub use overlay::Overlay;
 pub use real::RealDisk;
+pub(crate) use small::overwrite_file;
 pub use small::{read_file, replace_file};
 pub use stand_in::StandIn;
 pub(crate) use temporary::{PREFIX as TEMPORARY_PREFIX, Temporaries, Temporary};
@@ -134,4 +135,15 @@ pub(crate) fn copy(from: &dyn File, to: &dyn File, range: std::ops::Range<u64>) 
         to.write_at(offset, &buffer)?;
     }
     Ok(())
+}
+
+/// As [`File::write_at`], for pages that cannot be read and so can only be written whole. Their lost sectors become zeros.
+pub(crate) fn write_whole_pages(file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let (first, end) = (offset - offset % PAGE_BYTES, offset + bytes.len() as u64);
+    let pages_end = end.next_multiple_of(PAGE_BYTES).min(file.size_bytes()?);
+    let mut pages = vec![0; pages_end.saturating_sub(first) as usize];
+    read_or_zeros(file, first, &mut pages)?;
+    pages.resize((pages_end.max(end) - first) as usize, 0);
+    pages[(offset - first) as usize..][..bytes.len()].copy_from_slice(bytes);
+    file.write_at(first, &pages)
 }

@@ -44,6 +44,26 @@ pub fn replace_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
     Err(error.into())
 }
 
+/// As [`replace_file`] with no need for room, one copy after the other. False unless the file is there, and as long as it
+/// is to be.
+pub(crate) fn overwrite_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<bool> {
+    // This also mends the second copy, which is all that a torn first one leaves.
+    let old = match read_file(disk, name) {
+        Ok(None) => return Ok(false),
+        Err(Error::DamagedFile(_)) => None,
+        old => old?,
+    };
+    let (file, new) = (disk.open(name)?, encode(bytes));
+    if file.size_bytes()? != 2 * new.len() as u64 {
+        return Ok(false);
+    }
+    let write = |offset: usize, copy: &[u8]| file.write_at(offset as u64, copy).and_then(|()| file.sync());
+    // The first copy is the one that is read, so it is put back if the caller is told that nothing has changed.
+    let written = write(0, &new).and_then(|()| write(new.len(), &new));
+    written.inspect_err(|_| old.iter().for_each(|old| drop(write(0, &encode(old)))))?;
+    Ok(true)
+}
+
 fn put(disk: &dyn Disk, name: &str, fill: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
     let draft = format!("{name}.new");
     let file = disk.create(&draft)?;

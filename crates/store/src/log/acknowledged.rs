@@ -1,9 +1,10 @@
-//! A note, in a file of its own, of how far a log has been acknowledged.
+//! The note of how far a log has been acknowledged. It is in the last file's [head](super::head), or else in a file of its own.
 //!
 //! Damage that reaches the end of a log looks just like a write that a crash cut short. This note tells the two apart. It
 //! is written after each commit's sync, and is synced before the commit is acknowledged. So it is never ahead of the log,
 //! and nothing past it was acknowledged. Without it, an end that damage could explain counts as a loss.
 
+use super::Log;
 use crate::checksum::checksum;
 use crate::disk::{is_unreadable, read_or_zeros};
 use crate::{Disk, File, Result};
@@ -41,25 +42,65 @@ impl Note {
     }
 }
 
-/// The writing side.
+impl Log {
+    /// The latest note, which goes with the last file in which a batch was acknowledged.
+    pub(super) fn noted_end(&self) -> Result<Note> {
+        let starts = self.starts();
+        for &start in starts.iter().rev() {
+            let Some(head) = self.whole_file_at(start)?.and_then(|(_, file)| file.head) else { break };
+            match head.noted_end()? {
+                noted if head.is_cut_short()? => {
+                    return Ok(Note { position: noted.unwrap_or(0).max(start + 1), is_synced: false });
+                }
+                Some(0) if start > starts[0] => {}
+                noted => return Ok(Note { position: noted.unwrap_or(0), is_synced: noted.is_some() }),
+            }
+        }
+        Note::read(&*self.disk, &self.name)
+    }
+}
+
+/// The writing side of a note that has a file of its own.
 pub(super) struct Acknowledged {
     disk: Arc<dyn Disk>,
     name: String,
     file: Option<Arc<dyn File>>,
-    /// The last try to save it failed, so the disk may have either end.
+    /// The disk may have another end than the last commit's: a try to save it has failed, or a head has had the notes since.
     pub is_unsure: bool,
 }
 
 impl Acknowledged {
+    pub fn new(disk: &Arc<dyn Disk>, log: &str) -> Acknowledged {
+        let name = file_name(log);
+        Acknowledged { file: disk.open(&name).ok(), disk: disk.clone(), name, is_unsure: true }
+    }
+
     /// Takes over the note for a log that now ends at `end`, and is durable up to there.
-    pub fn open(disk: &Arc<dyn Disk>, log: &str, end: u64) -> Result<Acknowledged> {
-        let (name, is_ahead) = (file_name(log), Note::read(&**disk, log)?.position > end);
-        let mut note = Acknowledged { file: disk.open(&name).ok(), disk: disk.clone(), name, is_unsure: false };
-        match note.save(end) {
+    pub fn take_over(&mut self, log: &str, end: u64) -> Result<()> {
+        let is_ahead = Note::read(&*self.disk, log)?.position > end;
+        match self.save(end) {
             // The loss has been dealt with. If the old note came back, a later torn tail would be taken for damage.
             Err(error) if is_ahead => Err(error.into()),
-            _ => Ok(note),
+            _ => Ok(()),
         }
+    }
+
+    /// For when a head has a note.
+    pub fn retire(&mut self) {
+        self.is_unsure = true;
+        if self.file.take().is_some() {
+            // While the last file has a head, no start reads it.
+            let _ = self.disk.remove(&self.name);
+        }
+    }
+
+    /// Writes it anew if it does not read back.
+    pub fn renew(&mut self, log: &str, end: u64) -> Result<()> {
+        if Note::read(&*self.disk, log)? != (Note { position: end, is_synced: true }) {
+            self.file = self.disk.open(&self.name).ok();
+            self.save(end)?;
+        }
+        Ok(())
     }
 
     /// Durably notes a new end, or else removes the note, since an old one would deny what is acknowledged next.

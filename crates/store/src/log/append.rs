@@ -2,9 +2,12 @@
 
 use super::acknowledged::Acknowledged;
 use super::frame::{self, Kind};
+use super::head::{Head, LogFile};
+use super::protect::HeadSync;
 use super::{End, Header, Log, Scan};
 use crate::disk::{self, COPY_BYTES, File, Temporary};
 use crate::{Error, Result};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,36 +22,49 @@ const ARREARS_BYTES_MAX: u64 = 8 << 20;
 #[derive(Default)]
 pub(crate) struct Framed {
     bytes: Vec<u8>,
-    summaries: Vec<u64>,
+    pub(super) summaries: Vec<u64>,
+    is_abridged: bool,
 }
 
 impl Framed {
     pub fn with_capacity(size_bytes: usize) -> Framed {
-        Framed { bytes: Vec::with_capacity(size_bytes), summaries: Vec::new() }
+        Framed { bytes: Vec::with_capacity(size_bytes), ..Framed::default() }
     }
 
     pub fn push(&mut self, kind: Kind, payload: &[u8]) {
         frame::encode(kind, 0, payload, &mut self.bytes);
         self.summaries.push(frame::summary(kind, payload));
+        self.is_abridged |= kind == Kind::Abridged;
+    }
+
+    /// Whether any of them names a dictionary.
+    pub fn is_abridged(&self) -> bool {
+        self.is_abridged
     }
 }
 
 /// The same, written and synced in a file of their own.
 pub(crate) struct Staged {
-    temporary: Temporary,
-    written_bytes: u64,
+    pub(super) temporary: Temporary,
+    pub(super) file: LogFile,
+    pub(super) written_bytes: u64,
     /// With only the bytes that are not yet written.
-    framed: Framed,
+    pub(super) framed: Framed,
 }
 
 impl Staged {
-    pub fn new(temporary: Temporary) -> Staged {
-        Staged { temporary, written_bytes: 0, framed: Framed::default() }
+    pub fn new(temporary: Temporary, log: &Log) -> Result<Staged> {
+        let file = LogFile::begin(temporary.file.clone(), log.wants_head())?;
+        Ok(Staged { temporary, file, written_bytes: 0, framed: Framed::default() })
     }
 
     pub fn push(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
         self.framed.push(kind, payload);
         if self.framed.bytes.len() >= COPY_BYTES { self.write() } else { Ok(()) }
+    }
+
+    pub fn is_abridged(&self) -> bool {
+        self.framed.is_abridged
     }
 
     /// Its file, and the bytes that are in that so far.
@@ -57,7 +73,7 @@ impl Staged {
     }
 
     pub fn write(&mut self) -> Result<()> {
-        self.temporary.file.write_at(self.written_bytes, &self.framed.bytes)?;
+        self.file.records.write_at(self.written_bytes, &self.framed.bytes)?;
         self.written_bytes += self.framed.bytes.len() as u64;
         self.framed.bytes.clear();
         Ok(())
@@ -71,26 +87,41 @@ impl Staged {
     }
 }
 
+/// Writes bytes that nothing of the log follows. So a lost sector after them in their last page held nothing, and the page
+/// is filled up, since the system can write a part of it only if it can read the rest.
+fn write_last(file: &dyn File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+    match file.write_at(offset, bytes) {
+        Err(error) if disk::is_unreadable(&error) => {
+            let end = offset + bytes.len() as u64;
+            let zeros = end.next_multiple_of(disk::PAGE_BYTES).min(file.size_bytes()?).saturating_sub(end);
+            file.write_at(offset, &[bytes, &vec![0; zeros as usize]].concat())
+        }
+        written => written,
+    }
+}
+
 /// After any error, the caller must [`Appender::abort`] the batch.
 pub(crate) struct Appender {
     pub(super) log: Arc<Log>,
     pub(super) committed: End,
-    pub(super) acknowledged: Acknowledged,
+    acknowledged: Mutex<Acknowledged>,
+    /// The last file's head and parity may speak of bytes past the last commit, or not be on disk as they read.
+    is_head_unsure: bool,
     /// Parity covers the log up to here.
     protected: u64,
     /// The end of the open batch.
-    end: End,
+    pub(super) end: End,
     /// Bytes that are not this batch's may lie past the last commit. They must be gone for good before it starts:
     /// else a power loss could mix two batches' records into one that looks whole.
     pub(super) littered: bool,
     /// The last file as the disk has it, while the log goes on in memory.
-    pub(super) on_disk: Option<Arc<dyn File>>,
+    pub(super) on_disk: Option<LogFile>,
     /// The open batch is to stay in memory.
     pub(super) is_in_memory: bool,
     /// Something may have been done for the open batch.
-    has_begun: bool,
+    pub(super) has_begun: bool,
     /// The last file may reach this far, with zeros after the records.
-    room_end: u64,
+    pub(super) room_end: u64,
     /// The bytes of small batches since the last large one, and between the two before.
     small_bytes: [u64; 2],
     buffer: Vec<u8>,
@@ -108,13 +139,20 @@ impl Appender {
             }
         }
         let (end, buffer) = (scan.end, Vec::new());
-        let acknowledged = Acknowledged::open(&log.disk, &log.name, end.position)?;
+        let mut acknowledged = Acknowledged::new(&log.disk, &log.name);
+        let has_head = log.whole_file_at(end.position)?.map_or_else(|| log.wants_head(), |(_, it)| it.head.is_some());
+        if !has_head {
+            acknowledged.take_over(&log.name, end.position)?;
+        }
+        // These can only waste room.
+        let _ = log.remove_dropped_files();
         let protected = log.take_over_parity(end.position)?;
         let mut appender = Appender {
             log,
             protected,
             committed: end,
-            acknowledged,
+            acknowledged: Mutex::new(acknowledged),
+            is_head_unsure: has_head,
             end,
             littered: true,
             on_disk: None,
@@ -126,7 +164,7 @@ impl Appender {
         };
         match appender.clear_litter() {
             // The first batch will try again.
-            Ok(()) | Err(Error::Full(_)) => appender.log.protect_more(&mut appender.protected, end.position, u64::MAX),
+            Ok(()) | Err(Error::Full(_)) => appender.protect(u64::MAX),
             Err(error) => return Err(error),
         }
         Ok(appender)
@@ -134,7 +172,7 @@ impl Appender {
 
     /// Covers this many more of the log's bytes with parity. They stand without it, and the next commit tries again.
     pub(super) fn protect(&mut self, size_bytes: u64) {
-        self.log.protect_more(&mut self.protected, self.committed.position, size_bytes);
+        self.log.protect_more(&mut self.protected, self.committed.position, size_bytes, HeadSync::Now);
     }
 
     /// What is committed, and has not been dropped.
@@ -175,23 +213,27 @@ impl Appender {
     }
 
     pub(super) fn clear_litter(&mut self) -> Result<()> {
-        let (log, end) = (&self.log, self.committed.position);
+        let (log, end) = (self.log.clone(), self.committed.position);
         // No file can be cut or continued within a page that cannot be read.
-        log.restore(end.saturating_sub(1)..end)?;
+        log.restore(end.saturating_sub(1).max(log.start())..end.max(log.start()))?;
         *log.lost_writes.lock() = false;
-        for start in log.starts().into_iter().rev().filter(|&start| start > end) {
-            log.remove_file(start)?;
+        if self.is_head_unsure && self.on_disk.is_none() {
+            self.protected = log.take_over_parity(end)?;
         }
-        if log.file_at(end)?.is_none() {
-            log.remember(end, log.disk.create(&log.file_name(end))?);
-        }
-        // The cut comes before any sync, since it hides a refused batch from the next process even if those fail.
+        self.cut_files()?;
         let (start, file) = self.last_file()?;
+        // The note goes back first, or a power loss could leave it ahead of the log.
+        let withdrawn =
+            self.withdraw_head().and_then(|has_written| Ok(has_written.then(|| file.sync()).transpose()?));
+        // The cut is made even if every sync fails, since it hides a refused batch from the next process.
         file.truncate(end - start)?;
+        withdrawn?;
         log.disk.sync_folder()?;
         file.sync()?;
-        if self.acknowledged.is_unsure && self.on_disk.is_none() {
-            self.acknowledged.save(end)?;
+        if self.on_disk.is_none() {
+            self.is_head_unsure = false;
+            self.list_last_file()?;
+            if log.has_head(start) { self.acknowledged.get_mut().retire() } else { self.renew_plain_note()? }
         }
         log.has_refused_batch.store(false, Relaxed);
         (self.end, self.room_end) = (self.committed, 0);
@@ -206,11 +248,52 @@ impl Appender {
         Ok(())
     }
 
+    /// Leaves a last file that starts at or before the last commit's end.
+    fn cut_files(&mut self) -> Result<()> {
+        let (log, end) = (self.log.clone(), self.committed.position);
+        let kept = log.starts().into_iter().rfind(|start| *start <= end);
+        let (first, last) = (log.start().max(log.floor().position).min(end), kept.unwrap_or(end));
+        // The manifest goes first, or a start would miss a file.
+        if self.on_disk.is_none() {
+            log.change_extent(|extent| {
+                extent.floor.position = first;
+                extent.closed.retain(|closed| first < closed.position && closed.position <= last);
+                extent.last_start = extent.last_start.and_then(|start| Some(start.min(kept?)));
+            })?;
+        }
+        for start in log.starts().into_iter().rev().filter(|&start| start > end) {
+            log.remove_file(start)?;
+        }
+        if kept.is_none() { self.make_file(end) } else { Ok(()) }
+    }
+
+    fn last_head(&self) -> Result<Option<Head>> {
+        Ok(self.log.whole_file_at(u64::MAX)?.and_then(|(_, file)| file.head))
+    }
+
+    /// Takes all that is past the last commit out of the last file's head. Says whether it wrote anything.
+    fn withdraw_head(&self) -> Result<bool> {
+        let is_due = self.is_head_unsure && self.on_disk.is_none();
+        if is_due { self.log.rewrite_head(self.committed.position) } else { Ok(false) }
+    }
+
+    /// Must come before a plain file takes a batch.
+    pub(super) fn renew_plain_note(&mut self) -> Result<()> {
+        let note = self.acknowledged.get_mut();
+        Ok(if note.is_unsure { note.save(self.committed.position) } else { Ok(()) }?)
+    }
+
+    /// Writes the note of a plain log's end again, if it is damaged.
+    pub fn mend_note(&self) -> Result<()> {
+        let is_plain = !self.log.has_head(self.log.last_start()) && self.on_disk.is_none();
+        if is_plain { self.acknowledged.lock().renew(&self.log.name, self.committed.position) } else { Ok(()) }
+    }
+
     pub(super) fn last_file(&self) -> Result<(u64, Arc<dyn File>)> {
         Ok(self.log.file_at(u64::MAX)?.expect("recovery made a file"))
     }
 
-    fn sync(&self) -> Result<()> {
+    pub(super) fn sync(&self) -> Result<()> {
         let mut lost_writes = self.log.lost_writes.lock();
         self.last_file()?.1.sync()?;
         if std::mem::take(&mut *lost_writes) {
@@ -220,19 +303,19 @@ impl Appender {
         }
     }
 
-    fn write(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
+    pub(super) fn write(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
         let (start, file) = self.last_file()?;
         self.buffer.clear();
         self.buffer.shrink_to(COPY_BYTES / 16);
         frame::encode(kind, self.end.position, payload, &mut self.buffer);
-        file.write_at(self.end.position - start, &self.buffer)?;
+        write_last(&*file, self.end.position - start, &self.buffer)?;
         self.end.position += self.buffer.len() as u64;
         Ok(())
     }
 
     /// A mark only helps to tell damage from a torn tail, so it is neither synced nor required. If part of one was
     /// written, the next record, which is no shorter, covers it.
-    fn mark(&mut self) {
+    pub(super) fn mark(&mut self) {
         if self.log.require_saved(self.committed.position).is_ok() {
             let _ = self.write(Kind::Mark, &[]);
         }
@@ -247,88 +330,16 @@ impl Appender {
     }
 
     /// Writes all these records with one call.
-    pub fn append_all(&mut self, Framed { bytes, summaries }: Framed) -> Result<()> {
+    pub fn append_all(&mut self, Framed { bytes, summaries, .. }: Framed) -> Result<()> {
         let (position, (start, file)) = (self.position()?, self.last_file()?);
-        file.write_at(position - start, &bytes)?;
+        write_last(&*file, position - start, &bytes)?;
         self.pass(bytes.len() as u64, summaries);
         Ok(())
     }
 
-    fn pass(&mut self, written_bytes: u64, summaries: Vec<u64>) {
+    pub(super) fn pass(&mut self, written_bytes: u64, summaries: Vec<u64>) {
         self.end.position += written_bytes;
         self.end.digest = summaries.into_iter().fold(self.end.digest, frame::extend_digest);
-    }
-
-    /// Makes a file the log's last. The one before must be whole on disk first, and no commit in the new one may be
-    /// acknowledged before its name is durable.
-    fn continue_in(&mut self, name_it: impl FnOnce(&str) -> std::io::Result<Arc<dyn File>>) -> Result<()> {
-        let position = self.position()?;
-        if std::mem::take(&mut self.room_end) > position {
-            let (start, file) = self.last_file()?;
-            file.truncate(position - start)?;
-        }
-        self.sync()?;
-        self.log.remember(position, name_it(&self.log.file_name(position))?);
-        Ok(self.log.disk.sync_folder()?)
-    }
-
-    /// Appends staged records without copying them.
-    pub fn adopt(&mut self, staged: Staged) -> Result<()> {
-        self.continue_in(|name| staged.temporary.keep_as(name))?;
-        self.pass(staged.written_bytes, staged.framed.summaries);
-        Ok(())
-    }
-
-    /// As [`Appender::roll`], for a file that already has these batches. It gets its name last, so a crash leaves all or none.
-    pub fn roll_with<'a>(&mut self, batches: impl Iterator<Item = Vec<(Kind, &'a [u8])>>) -> Result<u64> {
-        // The next start removes a file of this name.
-        let (disk, draft) = (self.log.disk.clone(), format!("{}{}", disk::TEMPORARY_PREFIX, self.log.name));
-        let start = self.position()?;
-        let rolled = (|| {
-            let (file, mut end, mut bytes) = (disk.create(&draft)?, self.end, Vec::new());
-            let mut batches = batches.peekable();
-            while let Some(batch) = batches.next() {
-                for (kind, payload) in batch {
-                    frame::encode(kind, 0, payload, &mut bytes);
-                    end.digest = frame::extend_digest(end.digest, frame::summary(kind, payload));
-                }
-                frame::encode(Kind::Commit, 0, &end.digest.to_le_bytes(), &mut bytes);
-                frame::encode(Kind::Mark, end.position + bytes.len() as u64, &[], &mut bytes);
-                if bytes.len() >= COPY_BYTES || batches.peek().is_none() {
-                    file.write_at(end.position - start, &bytes)?;
-                    end.position += bytes.len() as u64;
-                    bytes.clear();
-                }
-            }
-            file.sync()?;
-            self.continue_in(|name| disk.rename(&draft, name).map(|()| file))?;
-            self.end = end;
-            Ok(start)
-        })();
-        rolled.inspect_err(|_| drop(disk.remove(&draft)))
-    }
-
-    /// Starts a new file and returns its position, so that what came before can be dropped after the next commit.
-    pub fn roll(&mut self) -> Result<u64> {
-        let disk = self.log.disk.clone();
-        self.continue_in(|name| disk.create(name))?;
-        Ok(self.end.position)
-    }
-
-    /// Removes the files before the one that holds `position`: oldest first, so that a crash leaves no gap.
-    pub fn drop_before(&mut self, position: u64) -> Result<()> {
-        let starts = self.log.starts();
-        let dropped = Vec::from_iter(starts.windows(2).filter(|pair| pair[1] <= position).map(|pair| pair[0]));
-        if !dropped.is_empty() {
-            // Parity that has no file would mean that the file was lost.
-            dropped.iter().try_for_each(|start| self.log.drop_parity(*start))?;
-            self.log.disk.sync_folder()?;
-        }
-        for start in dropped {
-            self.log.remove_file(start)?;
-            self.log.disk.sync_folder()?;
-        }
-        Ok(())
     }
 
     /// A sync that lengthens a file must also wait for the file system's journal, which costs about three times as much.
@@ -359,7 +370,9 @@ impl Appender {
         self.committed = self.end;
         if !std::mem::take(&mut self.is_in_memory) {
             self.mark();
-            self.protect(batch_bytes + ARREARS_BYTES_MAX);
+            if !self.log.has_head(self.log.last_start()) {
+                self.protect(batch_bytes + ARREARS_BYTES_MAX);
+            }
         }
         Ok(self.committed)
     }
@@ -367,11 +380,25 @@ impl Appender {
     fn make_durable(&mut self) -> Result<()> {
         self.make_room()?;
         self.sync()?;
-        if self.is_in_memory { Ok(()) } else { Ok(self.acknowledged.save(self.end.position)?) }
+        if self.is_in_memory { Ok(()) } else { self.note_end(self.end.position) }
+    }
+
+    /// Durably notes that the log, which is durable up to `end`, may be acknowledged so far.
+    pub(super) fn note_end(&mut self, end: u64) -> Result<()> {
+        let Some(head) = self.last_head()? else { return Ok(self.acknowledged.get_mut().save(end)?) };
+        self.is_head_unsure = true;
+        let size_bytes = end - self.committed.position + ARREARS_BYTES_MAX;
+        self.log.protect_more(&mut self.protected, end, size_bytes, HeadSync::ByCaller);
+        head.note(end)?;
+        self.sync()?;
+        self.is_head_unsure = false;
+        self.acknowledged.get_mut().retire();
+        Ok(())
     }
 
     /// This hides a refused batch from the next process, should the disk then refuse to cut or remove its file.
     fn erase_commit(&self, position: u64) {
+        let _ = self.withdraw_head();
         if let Ok((start, file)) = self.last_file() {
             let _ = file.write_at(position - start, &vec![0; Header::COMMIT.record_bytes() as usize]);
         }

@@ -58,6 +58,10 @@ fn common_len(a: &[u8], b: &[u8]) -> usize {
 }
 
 impl Dictionary {
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+
     pub fn new(position: u64, bytes: Vec<u8>) -> Dictionary {
         assert_eq!(bytes.len(), DICTIONARY_BYTES, "a dictionary is padded to its size");
         let mut places = vec![[0; BUCKET_PLACES]; 1 << BUCKET_BITS];

@@ -2,17 +2,21 @@
 //! [`RecordFile`] are each one of these.
 //!
 //! A log is a row of files, each named for the position of its first byte. No record spans two files.
+//! Only the last is appended to.
 
 mod abridged;
 mod acknowledged;
 mod ahead;
 mod append;
 mod dictionary;
+mod files;
 mod frame;
+mod head;
 mod parity;
 mod protect;
 mod read;
 mod record_file;
+mod roll;
 mod scan;
 mod split;
 mod unsaved;
@@ -20,7 +24,10 @@ mod unsaved;
 pub(crate) use ahead::ReadAhead;
 pub(crate) use append::{Appender, Framed, Staged};
 pub(crate) use dictionary::{DICTIONARY_BYTES, Dictionary, text_of};
+pub(crate) use files::{Layout, parse_name};
 pub(crate) use frame::{Header, Kind};
+pub(crate) use head::SLOTS_IN_HEAD;
+pub use head::records_offset;
 pub use record_file::{Gap, RecordFile};
 pub(crate) use scan::{Batch, Ending, Record, Scan};
 
@@ -31,10 +38,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-
-/// Stands in each file's name, where no damage to the bytes can change it.
-const FORMAT: &str = "v1";
-const MAX_OPEN_FILES: usize = 64;
 
 /// A byte offset in a node's pack log. It means nothing at another node. Log order is a causal order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default)]
@@ -54,8 +57,10 @@ type Piece = (Arc<dyn File>, Range<u64>);
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
     name: String,
-    /// By first position; with a handle, if it is open.
-    files: RwLock<BTreeMap<u64, Option<Arc<dyn File>>>>,
+    layout: Option<Layout>,
+    files: RwLock<files::Files>,
+    /// As the manifest has it.
+    floor_position: AtomicU64,
     /// Held while a file is opened or removed, so that a reader cannot list one again that has gone. It is taken before `files`.
     listing: Mutex<()>,
     /// The files that were opened, oldest first. It is taken inside `files`.
@@ -65,6 +70,8 @@ pub(crate) struct Log {
     lost_writes: Mutex<bool>,
     /// Held while parity is written or used. It is taken before `lost_writes`.
     protecting: Mutex<()>,
+    /// The latest end that parity has been asked to cover. It says which stripe the last file's head is for.
+    newest_end: AtomicU64,
     pub repaired_bits: AtomicU64,
     /// How many stretches it has had to set aside.
     pub losses: AtomicU64,
@@ -90,24 +97,20 @@ fn digest_of(file: &dyn File) -> Result<u64> {
     Ok(crate::checksum::checksum(&start, [size_bytes, 0]))
 }
 
+fn record(loss: &Loss, disk: &dyn Disk, layout: Option<&Layout>) -> Result<()> {
+    layout.map_or_else(|| loss.record(disk), |layout| layout.manifest.record(loss))
+}
+
 impl Log {
-    fn open(disk: Arc<dyn Disk>, name: &str) -> Result<Arc<Log>> {
-        let mut files = BTreeMap::new();
-        for file in disk.list()? {
-            let Some((format, start)) = file.strip_prefix(&format!("{name}.")).and_then(|rest| rest.split_once('.'))
-            else {
-                continue;
-            };
-            match u64::from_str_radix(start, 16) {
-                Ok(start) if format == FORMAT => files.insert(start, None),
-                Ok(_) => return Err(Error::Format(file)),
-                Err(_) => continue,
-            };
-        }
-        let note = acknowledged::Note::read(&*disk, name)?;
+    fn open(disk: Arc<dyn Disk>, name: &str, layout: Option<Layout>) -> Result<Arc<Log>> {
+        let extent = layout.as_ref().and_then(|layout| layout.manifest.extent(name)).unwrap_or_default();
+        let files = files::list(&*disk, name, extent.floor.position)?;
         let mut log = Log {
-            acknowledged: note.position,
-            has_unknown_end: !note.is_synced,
+            acknowledged: 0,
+            has_unknown_end: false,
+            layout,
+            floor_position: extent.floor.position.into(),
+            newest_end: AtomicU64::new(0),
             doubtful_from: OnceLock::new(),
             saved_end: AtomicU64::new(u64::MAX),
             disk,
@@ -122,102 +125,33 @@ impl Log {
             has_refused_batch: Arc::default(),
             dictionaries: RwLock::default(),
         };
-        log.acknowledged = log.acknowledged.max(log.protected_end(u64::MAX)?);
+        let note = log.noted_end()?;
+        let lost_file = extent.last_start.filter(|start| log.files.read().range(start..).next().is_none());
+        log.acknowledged = note.position.max(log.protected_end(u64::MAX)?).max(lost_file.map_or(0, |start| start + 1));
+        log.has_unknown_end = !note.is_synced;
         log.check_readable().map(|()| Arc::new(log))
     }
 
     /// As [`Log::open`], but a file in which nothing can be read becomes the record of its own loss, if `may_lose`.
     /// Also gives the names of those records.
-    pub fn open_past_losses(disk: &Arc<dyn Disk>, name: &str, may_lose: bool) -> Result<(Arc<Log>, Vec<String>)> {
+    pub fn open_past_losses(
+        disk: &Arc<dyn Disk>,
+        name: &str,
+        layout: Option<Layout>,
+        may_lose: bool,
+    ) -> Result<(Arc<Log>, Vec<String>)> {
         let mut copies = Vec::new();
         loop {
-            match Log::open(disk.clone(), name) {
+            match Log::open(disk.clone(), name, layout.clone()) {
                 Err(Error::Unreadable(file)) if may_lose => {
                     let loss = Loss::named(&format!("{file}-{:016x}", digest_of(&*disk.open(&file)?)?));
-                    loss.record(&**disk)?;
+                    record(&loss, &**disk, layout.as_ref())?;
                     disk.rename(&file, &loss.file).and_then(|()| disk.sync_folder())?;
                     copies.push(loss.file);
                 }
                 log => return Ok((log?, copies)),
             }
         }
-    }
-
-    fn file_name(&self, start: u64) -> String {
-        format!("{}.{FORMAT}.{start:012x}", self.name)
-    }
-
-    fn starts(&self) -> Vec<u64> {
-        self.files.read().keys().copied().collect()
-    }
-
-    /// The first position that has not been dropped.
-    pub fn start(&self) -> u64 {
-        self.files.read().first_key_value().map_or(0, |(&start, _)| start)
-    }
-
-    pub fn next_start(&self, position: u64) -> Option<u64> {
-        self.files.read().range(position + 1..).next().map(|(&start, _)| start)
-    }
-
-    /// The last file that starts at or before `position`, with its start.
-    fn file_at(&self, position: u64) -> Result<Option<(u64, Arc<dyn File>)>> {
-        match self.files.read().range(..=position).next_back() {
-            None => return Ok(None),
-            Some((&start, Some(file))) => return Ok(Some((start, file.clone()))),
-            Some((_, None)) => {}
-        }
-        let _no_change = self.listing.lock();
-        let found = self.files.read().range(..=position).next_back().map(|(start, file)| (*start, file.clone()));
-        let Some((start, file)) = found else { return Ok(None) };
-        let file = file.map_or_else(|| self.disk.open(&self.file_name(start)), Ok)?;
-        self.keep_open(start, file.clone());
-        Ok(Some((start, file)))
-    }
-
-    fn remove_file(&self, start: u64) -> Result<()> {
-        let _no_opening = self.listing.lock();
-        self.disk.remove(&self.file_name(start))?;
-        self.files.write().remove(&start);
-        Ok(())
-    }
-
-    fn remember(&self, start: u64, file: Arc<dyn File>) {
-        let _no_opening = self.listing.lock();
-        self.keep_open(start, file);
-    }
-
-    fn keep_open(&self, start: u64, file: Arc<dyn File>) {
-        let (mut files, mut opened) = (self.files.write(), self.opened.lock());
-        files.insert(start, Some(file));
-        opened.retain(|other| *other != start);
-        opened.push_back(start);
-        if opened.len() > MAX_OPEN_FILES {
-            // The last stays open: only a handle that was open during a failed write-back is sure to report it.
-            let is_last = files.last_key_value().is_some_and(|(last, _)| *last == opened[0]);
-            let oldest = opened.remove(usize::from(is_last)).expect("there are many");
-            files.entry(oldest).and_modify(|file| *file = None);
-        }
-    }
-
-    /// Copies the log up to `end` into a folder that holds no log of this name.
-    pub fn copy_to(&self, target: &dyn Disk, End { position: end, .. }: End) -> Result<()> {
-        if target.list()?.iter().any(|name| name.starts_with(&format!("{}.", self.name))) {
-            return Err(std::io::Error::new(std::io::ErrorKind::AlreadyExists, "the folder already holds a log").into());
-        }
-        for start in self.starts().into_iter().filter(|&start| start < end) {
-            let (_, file) = self.file_at(start)?.expect("committed files stay");
-            let copy = target.create(&self.file_name(start))?;
-            let file_end = self.next_start(start).map_or(end, |next| next.min(end));
-            // The copy gets a parity of its own, which could not undo damage that came with it.
-            for from in (start..file_end).step_by(disk::COPY_BYTES) {
-                let to = file_end.min(from + disk::COPY_BYTES as u64);
-                self.restore(from..to)?;
-                disk::copy(&*file, &*copy, from - start..to - start)?;
-            }
-            copy.sync()?;
-        }
-        Ok(target.sync_folder()?)
     }
 
     /// The parts of `range` in each file. Bytes that no file holds are left out.
@@ -238,15 +172,19 @@ impl Log {
         if self.doubtful_from.get() == Some(&position) { loss.in_doubt() } else { loss }
     }
 
+    pub fn record_loss(&self, loss: &Loss) -> Result<()> {
+        record(loss, &*self.disk, self.layout.as_ref())
+    }
+
     /// Puts a stretch that could not be read on record as lost, with a copy for a person to look at, and names that file.
     pub fn set_aside(&self, range: Range<u64>) -> Result<String> {
         let loss = self.loss_at(range.start);
         self.losses.fetch_add(1, Ordering::SeqCst);
-        loss.record(&*self.disk)?;
+        self.record_loss(&loss)?;
         match self.copy_out(&loss.file, range) {
             // The copy is only for a person, and a full disk must not keep the node from starting.
             Err(Error::Full(_)) => {
-                loss.record(&*self.disk)?;
+                self.record_loss(&loss)?;
                 self.disk.open(&loss.file)?.truncate(0)?;
             }
             copied => copied?,

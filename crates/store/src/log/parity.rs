@@ -6,7 +6,10 @@
 //!
 //! A slot says how far it covers the file, and has a checksum of its own. So one that is behind is still of use, and one
 //! that is torn is made again. It covers only committed bytes, which never change.
+//!
+//! The slots are in a file beside it. But if the file has a [`Head`], that has the slots of its last stripe until the stripe is full.
 
+use super::head::Head;
 use crate::checksum::checksum;
 use crate::disk::{File, PAGE_BYTES, read_or_zeros};
 use std::io::{self, ErrorKind};
@@ -15,11 +18,11 @@ use std::sync::Arc;
 
 const BLOCK_BYTES: u64 = PAGE_BYTES;
 /// This many blocks in a row can be lost at once.
-const GROUPS: u64 = 8;
+pub(super) const GROUPS: u64 = 8;
 const GROUP_BLOCKS: u64 = 64;
 const STRIPE_BLOCKS: u64 = GROUPS * GROUP_BLOCKS;
-const STRIPE_BYTES: u64 = STRIPE_BLOCKS * BLOCK_BYTES;
-const SLOT_BYTES: u64 = BLOCK_BYTES + 4 * GROUP_BLOCKS + 8 + 8;
+pub(super) const STRIPE_BYTES: u64 = STRIPE_BLOCKS * BLOCK_BYTES;
+pub(super) const SLOT_BYTES: u64 = BLOCK_BYTES + 4 * GROUP_BLOCKS + 8 + 8;
 
 /// The blocks that hold any of these bytes.
 pub(super) fn blocks_of(bytes: Range<u64>) -> Range<u64> {
@@ -80,6 +83,13 @@ impl Slot {
         Some(Slot { xor: xor.to_vec(), sums, end: u64::from_le_bytes(*end) })
     }
 
+    /// With its number. A head's slot may be of any stripe.
+    fn decode_in_head(bytes: &[u8], group: u64) -> Option<(u64, Slot)> {
+        let end = u64::from_le_bytes(*bytes[..bytes.len() - 8].last_chunk()?);
+        let number = end.checked_sub(1)? / STRIPE_BYTES * GROUPS + group;
+        Some((number, Slot::decode(bytes, number)?))
+    }
+
     /// Whether a block starts with what was covered of it.
     fn agrees(&self, block: u64, bytes: &[u8]) -> bool {
         let covered = &bytes[..length_before(block, self.end)];
@@ -94,10 +104,20 @@ pub(super) struct Remade {
     pub changed_bits: u64,
 }
 
-/// A file of a log, and the file of its slots.
+/// How far a slot covers, and its bytes.
+type StoredSlot = (u64, Vec<u8>);
+
+/// A file of a log, and its slots.
 pub(super) struct Parity {
     pub data: Arc<dyn File>,
-    pub slots: Arc<dyn File>,
+    pub head: Option<Head>,
+    pub beside: Option<Arc<dyn File>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    Head,
+    Beside,
 }
 
 /// Whatever is lost, or past the file's end, is zeros. Also says whether the disk failed to read any of it.
@@ -115,9 +135,33 @@ fn read_padded(file: &dyn File, offset: u64, size_bytes: usize) -> io::Result<(V
 }
 
 impl Parity {
+    fn slot_in(&self, place: Place, number: u64) -> io::Result<Option<Slot>> {
+        let bytes = match (place, &self.head, &self.beside) {
+            (Place::Head, Some(head), _) => head.slot(number % GROUPS)?,
+            (Place::Beside, _, Some(file)) => read_padded(&**file, number * SLOT_BYTES, SLOT_BYTES as usize)?.0,
+            _ => return Ok(None),
+        };
+        Ok(Slot::decode(&bytes, number))
+    }
+
+    /// The one that covers most, and its place if it has one.
+    fn find_slot(&self, number: u64) -> io::Result<(Slot, Option<Place>)> {
+        let [beside, head] = [Place::Beside, Place::Head].map(|it| Ok(self.slot_in(it, number)?.zip(Some(it))));
+        let found = [beside, head].into_iter().collect::<io::Result<Vec<_>>>()?;
+        let best = found.into_iter().flatten().max_by_key(|(slot, _)| slot.end);
+        Ok(best.map_or_else(|| (Slot::empty(), None), |(slot, place)| (slot, Some(place))))
+    }
+
     fn slot(&self, number: u64) -> io::Result<Slot> {
-        let (bytes, _) = read_padded(&*self.slots, number * SLOT_BYTES, SLOT_BYTES as usize)?;
-        Ok(Slot::decode(&bytes, number).unwrap_or_else(Slot::empty))
+        Ok(self.find_slot(number)?.0)
+    }
+
+    fn write_slot(&self, place: Place, number: u64, slot: &Slot) -> io::Result<()> {
+        match (place, &self.head, &self.beside) {
+            (Place::Head, Some(head), _) => head.write_slot(number % GROUPS, &slot.encode(number)),
+            (Place::Beside, _, Some(file)) => file.write_at(number * SLOT_BYTES, &slot.encode(number)),
+            _ => unreachable!("a place is made before a slot is put there"),
+        }
     }
 
     fn block(&self, block: u64, end: u64) -> io::Result<(Vec<u8>, bool)> {
@@ -126,8 +170,16 @@ impl Parity {
 
     /// The file was once committed up to here, at least. No slot that can be read covers more.
     pub fn end(&self) -> io::Result<u64> {
-        for stripe in (0..self.slots.size_bytes()?.div_ceil(GROUPS * SLOT_BYTES)).rev() {
-            let ends = (stripe * GROUPS..(stripe + 1) * GROUPS).map(|number| Ok(self.slot(number)?.end));
+        let in_head = self.head_slots()?.into_iter().flatten().map(|(end, _)| end).max();
+        Ok(self.end_beside()?.max(in_head.unwrap_or(0)))
+    }
+
+    /// The same by the file of slots alone.
+    pub fn end_beside(&self) -> io::Result<u64> {
+        let size_bytes = self.beside.as_ref().map_or(Ok(0), |file| file.size_bytes())?;
+        for stripe in (0..size_bytes.div_ceil(GROUPS * SLOT_BYTES)).rev() {
+            let end_of = |number| Ok(self.slot_in(Place::Beside, number)?.map_or(0, |slot| slot.end));
+            let ends = (stripe * GROUPS..(stripe + 1) * GROUPS).map(end_of);
             if let Some(end @ 1..) = ends.collect::<io::Result<Vec<_>>>()?.into_iter().max() {
                 return Ok(end);
             }
@@ -135,20 +187,34 @@ impl Parity {
         Ok(0)
     }
 
+    /// Each group's slot in the head, if that is sound.
+    pub fn head_slots(&self) -> io::Result<[Option<StoredSlot>; GROUPS as usize]> {
+        let mut slots = [const { None }; GROUPS as usize];
+        for (head, (group, slot)) in self.head.iter().cycle().zip((0..).zip(&mut slots)) {
+            let bytes = head.slot(group)?;
+            *slot = Slot::decode_in_head(&bytes, group).map(|(_, slot)| (slot.end, bytes));
+        }
+        Ok(slots)
+    }
+
     /// Covers these committed bytes, and whatever else their slots lack before them. Says whether it wrote anything.
-    pub fn extend(&self, bytes: Range<u64>) -> io::Result<bool> {
-        let (blocks, mut has_written) = (blocks_of(bytes.clone()), false);
+    pub fn extend(&self, bytes: Range<u64>, place: Place) -> io::Result<bool> {
+        let (mut blocks, mut has_written) = (blocks_of(bytes.clone()), false);
+        if self.head.is_some() && place == Place::Beside {
+            // All of a stripe's slots leave the head, also those that these bytes do not change.
+            blocks.start -= blocks.start % STRIPE_BLOCKS;
+        }
         for stripe in bytes.start / STRIPE_BYTES..bytes.end.div_ceil(STRIPE_BYTES) {
             let in_stripe = blocks.start.max(stripe * STRIPE_BLOCKS)..blocks.end.min((stripe + 1) * STRIPE_BLOCKS);
             for block in in_stripe.take(GROUPS as usize) {
-                has_written |= self.extend_slot(slot_of(block), bytes.end)?;
+                has_written |= self.extend_slot(slot_of(block), bytes.end, place)?;
             }
         }
         Ok(has_written)
     }
 
-    fn extend_slot(&self, number: u64, end: u64) -> io::Result<bool> {
-        let mut slot = self.slot(number)?;
+    fn extend_slot(&self, number: u64, end: u64, place: Place) -> io::Result<bool> {
+        let (mut slot, found_in) = self.find_slot(number)?;
         let covered = slot.end;
         for block in blocks_in(number).filter(|block| length_before(*block, covered) < length_before(*block, end)) {
             let (mut bytes, _) = self.block(block, end)?;
@@ -163,10 +229,11 @@ impl Parity {
             (slot.sums[place_of(block)], slot.end) =
                 (block_sum(block, &bytes), block * BLOCK_BYTES + bytes.len() as u64);
         }
-        if slot.end > covered {
-            self.slots.write_at(number * SLOT_BYTES, &slot.encode(number))?;
+        let is_due = slot.end > covered || (found_in, place) == (Some(Place::Head), Place::Beside);
+        if is_due {
+            self.write_slot(place, number, &slot)?;
         }
-        Ok(slot.end > covered)
+        Ok(is_due)
     }
 
     /// Takes in bytes that are about to be written over damage. The slots may have been made from that damage, and would
@@ -192,7 +259,9 @@ impl Parity {
                 }
                 None => slot = Slot::empty(),
             }
-            self.slots.write_at(number * SLOT_BYTES, &slot.encode(number))?;
+            for place in [Place::Head, Place::Beside] {
+                self.slot_in(place, number)?.map_or(Ok(()), |_| self.write_slot(place, number, &slot))?;
+            }
             has_written = true;
         }
         Ok(has_written)
@@ -201,8 +270,10 @@ impl Parity {
     /// Whether the disk cannot read a sector among the slots of the stripes that hold these bytes.
     pub fn has_bad_slot(&self, bytes: Range<u64>) -> bool {
         let mut numbers = bytes.start / STRIPE_BYTES * GROUPS..bytes.end.div_ceil(STRIPE_BYTES) * GROUPS;
-        numbers
-            .any(|number| matches!(read_padded(&*self.slots, number * SLOT_BYTES, SLOT_BYTES as usize), Ok((_, true))))
+        let is_bad = |file: &dyn File, number| {
+            matches!(read_padded(file, number * SLOT_BYTES, SLOT_BYTES as usize), Ok((_, true)))
+        };
+        self.beside.as_ref().is_some_and(|file| numbers.any(|number| is_bad(&**file, number)))
     }
 
     /// None if the block is sound, is not covered, or is not the only one of its group that is damaged.

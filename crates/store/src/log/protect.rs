@@ -4,15 +4,24 @@
 //! file and stretch by stretch, each synced before the next begins. So only the last stretch can be unfinished.
 
 use super::Log;
-use super::parity::{Parity, Remade, blocks_of};
+use super::files::parse_name;
+use super::parity::{Parity, Place, Remade, STRIPE_BYTES, blocks_of};
 use crate::disk::is_unreadable;
 use crate::{Error, Result};
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 
 const PREFIX: &str = "parity-";
 const STRETCH_BYTES: u64 = 64 << 20;
+
+/// When the last file's head is synced, after slots have been written to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum HeadSync {
+    Now,
+    ByCaller,
+}
 
 impl Log {
     fn parity_name(&self, start: u64) -> String {
@@ -21,11 +30,31 @@ impl Log {
 
     /// Of the file that holds this position, with that file's start.
     fn parity_at(&self, position: u64) -> Result<Option<(u64, Parity)>> {
-        let Some((start, data)) = self.file_at(position)? else { return Ok(None) };
-        match self.disk.open(&self.parity_name(start)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            slots => Ok(Some((start, Parity { data, slots: slots? }))),
-        }
+        let Some((start, file)) = self.whole_file_at(position)? else { return Ok(None) };
+        let beside = match self.disk.open(&self.parity_name(start)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            beside => Some(beside?),
+        };
+        let parity = Parity { data: file.records, head: file.head, beside };
+        Ok((parity.head.is_some() || parity.beside.is_some()).then_some((start, parity)))
+    }
+
+    /// A failure may have lost the open batch's writes to the same file.
+    fn sync_head(&self, parity: &Parity) -> Result<()> {
+        let mut lost_writes = self.lost_writes.lock();
+        Ok(parity.data.sync().inspect_err(|_| *lost_writes = true)?)
+    }
+
+    /// Writes the last file's head anew, for a log that ends at `end`. False if that file has none.
+    pub(super) fn rewrite_head(&self, end: u64) -> Result<bool> {
+        let _no_restoring = self.protecting.lock();
+        let Some((start, parity @ Parity { head: Some(head), .. })) = &self.parity_at(u64::MAX)? else {
+            return Ok(false);
+        };
+        let slots = parity.head_slots()?;
+        let kept = slots.each_ref().map(|slot| slot.as_ref().filter(|(covered, _)| start + covered <= end));
+        head.rewrite(end, kept.map(|slot| slot.map(|(_, bytes)| &bytes[..])))?;
+        Ok(true)
     }
 
     /// How far the parity of the file that holds this position shows the log to have been committed.
@@ -34,11 +63,13 @@ impl Log {
         Ok(Some(parity.end()?).filter(|end| *end > 0).map_or(0, |end| start + end))
     }
 
-    /// The positions before the first file, if a file that held them has gone and has left its parity.
+    /// The positions before the first file, if the manifest or a file of parity shows that a file held them.
     pub fn lost_start(&self) -> Result<Option<Range<u64>>> {
-        let prefix = format!("{PREFIX}{}.{}.", self.name, super::FORMAT);
-        let start_of = |name: &String| u64::from_str_radix(name.strip_prefix(&prefix)?, 16).ok();
-        let first = self.disk.list()?.iter().filter_map(start_of).min();
+        let start_of = |name: &String| Some(parse_name(&self.name, name.strip_prefix(PREFIX)?).ok()??.0);
+        let first = match self.layout.as_ref().and_then(|layout| layout.manifest.extent(&self.name)) {
+            Some(extent) => Some(extent.floor.position),
+            None => self.disk.list()?.iter().filter_map(start_of).min(),
+        };
         Ok(first.map(|first| first..self.start()).filter(|lost| !lost.is_empty()))
     }
 
@@ -75,65 +106,89 @@ impl Log {
     pub(super) fn correct_parity(&self, position: u64, good: &[u8]) -> Result<()> {
         let _no_restoring = self.protecting.lock();
         let Some((start, parity)) = self.parity_at(position)? else { return Ok(()) };
-        if parity.correct(position - start, good)? { Ok(parity.slots.sync()?) } else { Ok(()) }
+        if parity.correct(position - start, good)? {
+            parity.beside.iter().try_for_each(|file| file.sync())?;
+            parity.head.iter().try_for_each(|_| self.sync_head(&parity))?;
+        }
+        Ok(())
     }
 
     /// For a log that is about to be cut at `end`. Returns how far it is protected.
     ///
-    /// Other bytes will take the place of those that go. So any parity of those must be gone for good first.
+    /// Other bytes will take the place of those that go. So any parity of those must be gone for good first. That in
+    /// a head is left to [`Log::rewrite_head`].
     pub(super) fn take_over_parity(&self, end: u64) -> Result<u64> {
         let mut kept = self.starts();
         kept.retain(|start| *start < end);
-        if !kept.is_empty() && self.protected_end(end - 1)? > end {
-            kept.pop();
-        }
         let prefix = format!("{PREFIX}{}.", self.name);
         let mut names = BTreeSet::from_iter(self.disk.list()?);
         names.retain(|name| name.starts_with(&prefix));
-        let is_there: Vec<_> = kept.iter().map(|start| names.remove(&self.parity_name(*start))).collect();
+        let mut is_there = Vec::new();
+        for (&start, &file_end) in kept.iter().zip(kept.iter().skip(1).chain([&end])) {
+            let is_ahead = match (file_end == end).then(|| self.parity_at(start)).transpose()?.flatten() {
+                Some((_, parity)) => start + parity.end_beside()? > end,
+                None => false,
+            };
+            let needs_none = self.has_head(start) && file_end - start < STRIPE_BYTES;
+            is_there.push((!is_ahead && names.remove(&self.parity_name(start))) || needs_none);
+        }
         if !names.is_empty() {
             names.iter().try_for_each(|name| self.disk.remove(name))?;
             self.disk.sync_folder()?;
         }
-        let Some(last) = is_there.iter().take_while(|is_there| **is_there).count().checked_sub(1) else {
-            return Ok(self.start());
-        };
-        let covered_bytes = self.protected_end(kept[last])?.saturating_sub(kept[last] + 1);
-        Ok(kept[last] + covered_bytes / STRETCH_BYTES * STRETCH_BYTES)
+        kept.truncate(is_there.iter().take_while(|is_there| **is_there).count());
+        for &start in kept.iter().rev() {
+            let covered_end = self.protected_end(start)?.min(end);
+            // A head is there before any of its slots is.
+            if covered_end > 0 || !self.has_head(start) {
+                return Ok(start + covered_end.saturating_sub(start + 1) / STRETCH_BYTES * STRETCH_BYTES);
+            }
+        }
+        Ok(self.start())
     }
 
-    /// As [`Log::protect`], for this many bytes at most, and as far as the disk allows.
-    pub(super) fn protect_more(&self, protected: &mut u64, end: u64, size_bytes: u64) {
+    /// As [`Log::protect`], for this many bytes at most, and as far as the disk allows. Only the appender may call it.
+    pub(super) fn protect_more(&self, protected: &mut u64, end: u64, size_bytes: u64, head_sync: HeadSync) {
+        self.newest_end.store(end, SeqCst);
         let end = end.min(self.start().max(*protected).saturating_add(size_bytes));
         if !self.disk.is_overlay()
-            && let Err(error) = self.protect(protected, end)
+            && let Err(error) = self.protect(protected, end, head_sync)
         {
             tracing::debug!(%error, log = self.name, "the parity is behind its log");
         }
     }
 
     /// Durably covers the committed bytes from `protected` up to `end`, and moves it as far as that has been done.
-    fn protect(&self, protected: &mut u64, end: u64) -> Result<()> {
+    fn protect(&self, protected: &mut u64, end: u64, head_sync: HeadSync) -> Result<()> {
         *protected = self.start().max(*protected);
         while *protected < end {
-            let (start, parity) = self.parity_at(*protected)?.map_or_else(|| self.new_parity(*protected), Ok)?;
-            let from = *protected - start;
-            let file_end = self.next_start(start).map_or(end, |next| next.min(end));
-            let to = (file_end - start).min((from + 1).next_multiple_of(STRETCH_BYTES));
-            let extended = {
-                let _no_restoring = self.protecting.lock();
-                parity.extend(from..to)
-            };
-            match extended {
-                Ok(true) => parity.slots.sync()?,
-                Ok(false) => {}
+            let no_restoring = self.protecting.lock();
+            let (start, file) = self.whole_file_at(*protected)?.expect("committed files stay");
+            let (from, next) = (*protected - start, self.next_start(start));
+            let file_bytes = next.unwrap_or(self.newest_end.load(SeqCst).max(end)) - start;
+            let bytes_beside = if file.head.is_some() { file_bytes - file_bytes % STRIPE_BYTES } else { file_bytes };
+            let (place, to) =
+                if from < bytes_beside { (Place::Beside, bytes_beside) } else { (Place::Head, file_bytes) };
+            let to = to.min(end - start).min((from + 1).next_multiple_of(STRETCH_BYTES));
+            let mut parity =
+                self.parity_at(start)?.map_or(Parity { data: file.records, head: None, beside: None }, |it| it.1);
+            if place == Place::Beside && parity.beside.is_none() {
+                parity.beside = Some(self.disk.create(&self.parity_name(start))?);
+                self.disk.sync_folder()?;
+            }
+            let extended = parity.extend(from..to, place);
+            drop(no_restoring);
+            match (extended, place) {
+                (Ok(true), Place::Beside) => parity.beside.iter().try_for_each(|file| file.sync())?,
+                (Ok(true), Place::Head) if next.is_some() || head_sync == HeadSync::Now => self.sync_head(&parity)?,
+                (Ok(_), _) => {}
                 // A slot cannot be written over a part of a bad page, so the next try begins a new file.
-                Err(error) if is_unreadable(&error) && parity.has_bad_slot(from..to) => {
+                (Err(error), _) if is_unreadable(&error) && parity.has_bad_slot(from..to) => {
                     self.drop_parity(start)?;
                     *protected = start;
                     return Err(error.into());
                 }
-                Err(error) => return Err(error.into()),
+                (Err(error), _) => return Err(error.into()),
             }
             *protected = start + to;
         }
@@ -148,18 +203,11 @@ impl Log {
         // A try that meets an unreadable slot removes that file, and the next goes on from its start.
         let (mut protected, mut failed_at) = (0, None);
         loop {
-            match self.protect(&mut protected, end) {
+            match self.protect(&mut protected, end, HeadSync::Now) {
                 Err(Error::Io(_)) if failed_at.replace(protected) != Some(protected) => {}
                 done => return done,
             }
         }
-    }
-
-    fn new_parity(&self, position: u64) -> Result<(u64, Parity)> {
-        let (start, data) = self.file_at(position)?.expect("committed files stay");
-        let slots = self.disk.create(&self.parity_name(start))?;
-        self.disk.sync_folder()?;
-        Ok((start, Parity { data, slots }))
     }
 
     pub(super) fn drop_parity(&self, start: u64) -> Result<()> {

@@ -3,7 +3,7 @@
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, STRIDE_BYTES};
 use super::{End, Header, Kind, Log};
 use crate::Result;
-use crate::disk::{PAGE_BYTES, is_unreadable, read_or_zeros};
+use crate::disk::{is_unreadable, read_or_zeros, write_whole_pages};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -27,17 +27,11 @@ impl Log {
     /// Durably writes bytes over what is there. Readers may run meanwhile: they see the good bytes, or fail a checksum.
     pub(super) fn overwrite(&self, position: u64, bytes: &[u8], lost_writes: &mut bool) -> Result<()> {
         let (start, file) = self.file_at(position)?.ok_or(std::io::Error::from(ErrorKind::NotFound))?;
-        let (from, to) = (position - start, position - start + bytes.len() as u64);
-        match file.write_at(from, bytes) {
-            // A page that cannot be read can only be written whole, and the rest of it may be an open batch's.
+        match file.write_at(position - start, bytes) {
+            // The rest of a page that cannot be read may be an open batch's.
             Err(error) if is_unreadable(&error) => {
-                let (first, end) = (from - from % PAGE_BYTES, to.next_multiple_of(PAGE_BYTES).min(file.size_bytes()?));
-                let mut pages = vec![0; end.saturating_sub(first) as usize];
-                read_or_zeros(&*file, first, &mut pages)?;
-                pages.resize((end.max(to) - first) as usize, 0);
-                pages[(from - first) as usize..][..bytes.len()].copy_from_slice(bytes);
                 *lost_writes = true;
-                file.write_at(first, &pages)?;
+                write_whole_pages(&*file, position - start, bytes)?;
             }
             written => written?,
         }
@@ -178,8 +172,10 @@ impl Log {
 
     /// Whether a commit ends here with this digest: if so, this is the log that `end` was taken from, or grew from it.
     pub fn reaches(&self, end: End) -> Result<bool> {
-        let Some(position) = end.position.checked_sub(Header::COMMIT.record_bytes()) else {
-            return Ok(end == End::default());
+        let floor = self.floor();
+        let commit = end.position.checked_sub(Header::COMMIT.record_bytes());
+        let Some(position) = commit.filter(|commit| *commit >= floor.position) else {
+            return Ok(end == floor);
         };
         Ok(self
             .repaired_chunks(position, Header::COMMIT, 0..1)?

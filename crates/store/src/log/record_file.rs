@@ -69,7 +69,7 @@ impl RecordFile {
     /// acknowledged, and is damaged beyond a flipped bit, is left out and listed in [`RecordFile::gaps`].
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(RecordFile, Vec<Vec<u8>>)> {
         let damaged = || Error::DamagedFile(name.to_owned());
-        let (log, copies) = Log::open_past_losses(&disk, name, true)?;
+        let (log, copies) = Log::open_past_losses(&disk, name, None, true)?;
         let mut gaps = Vec::from_iter(copies.into_iter().map(|copy| Gap::new(0, copy)));
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut records, mut cancelled_end, mut damage, mut is_damaged) = (Vec::new(), 0, Vec::new(), false);
@@ -134,6 +134,7 @@ impl RecordFile {
     pub fn mend(&self) -> Result<()> {
         let (log, end) = (self.appender.log(), self.appender.committed().position);
         let mut scan = Scan::new(log, End { position: log.start(), digest: 0 }).until(end);
+        self.appender.mend_note()?;
         while scan.next_batch()?.is_ok() {}
         if scan.end.position == end { log.renew_parity(end) } else { Ok(()) }
     }

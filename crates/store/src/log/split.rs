@@ -1,6 +1,8 @@
 //! Giving up the end of a log a piece at a time, so that it can move elsewhere on a disk with little room.
 
 use super::Log;
+use super::files::name_of;
+use super::head::LogFile;
 use crate::Result;
 use crate::disk::{COPY_BYTES, Disk, Overlay, Temporary, read_or_zeros};
 use std::ops::Range;
@@ -9,8 +11,8 @@ use std::sync::Arc;
 impl Log {
     /// Reads a copy that was set aside from `position` on as a log of its own.
     pub fn of_copy(overlay: Arc<Overlay>, file: &str, position: u64) -> Result<Arc<Log>> {
-        overlay.rename(file, &format!("copy.{}.{position:012x}", super::FORMAT))?;
-        Log::open(overlay, "copy")
+        overlay.rename(file, &name_of("copy", position, false))?;
+        Log::open(overlay, "copy", None)
     }
 
     /// Makes a file start at each of these ascending positions, which lie between records. The log reads the same at
@@ -27,7 +29,7 @@ impl Log {
                 copy.file.write_at(offset - from, &bytes)?;
             }
             copy.file.sync()?;
-            self.remember(position, copy.keep_as(&self.file_name(position))?);
+            self.remember(position, LogFile::new(copy.keep_as(&name_of(&self.name, position, false))?, false));
             self.disk.sync_folder()?;
             self.end_file(start..position)?;
         }

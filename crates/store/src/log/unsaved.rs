@@ -3,6 +3,7 @@
 //! The log's last file is put under an [`Overlay`]. So readers see such batches as any other, and a start finds a log
 //! that ends before them. No later batch reaches the disk until they have.
 
+use super::head::LogFile;
 use super::{Appender, Header};
 use crate::Result;
 use crate::disk::{self, Disk, File, Overlay};
@@ -35,8 +36,11 @@ impl Appender {
             {
                 return Err(error);
             }
-            let (start, file) = self.log.file_at(u64::MAX)?.ok_or_else(no_room)?;
-            self.log.remember(start, Overlay::new(self.log.disk.clone()).open(&self.log.file_name(start))?);
+            let (start, file) = self.log.whole_file_at(u64::MAX)?.ok_or_else(no_room)?;
+            let memory = Overlay::new(self.log.disk.clone()).open(&self.log.file_name(start))?;
+            // The head is written only once the records are on disk.
+            let records = LogFile::new(memory, file.head.is_some()).records;
+            self.log.remember(start, LogFile { records, head: file.head.clone() });
             self.log.saved_end.store(self.committed.position, SeqCst);
             (self.on_disk, self.littered) = (Some(file), true);
         }
@@ -46,7 +50,8 @@ impl Appender {
 
     /// Makes the batches that are only in memory durable.
     pub fn save(&mut self) -> Result<()> {
-        let Some(file) = self.on_disk.clone() else { return Ok(()) };
+        let Some(whole) = self.on_disk.clone() else { return Ok(()) };
+        let file = whole.records.clone();
         let ((start, memory), end) = (self.last_file()?, self.committed.position);
         let from = self.log.saved_end.load(SeqCst);
         if self.log.disk.free_bytes().is_some_and(|free| free < end - from) {
@@ -57,14 +62,22 @@ impl Appender {
         let second = Header::MARK.record_bytes().clamp(from, end);
         let write = |from: u64, to: u64| copy_and_sync(&memory, &file, from - start..to - start);
         cut().and_then(|()| write(from, second)).and_then(|()| write(second, end)).inspect_err(|_| drop(cut()))?;
-        self.acknowledged.save(end)?;
-        self.log.remember(start, file);
+        self.note_saved_end(&whole)?;
+        self.log.remember(start, whole);
         self.log.saved_end.store(u64::MAX, SeqCst);
         (self.on_disk, self.littered) = (None, true);
         // This writes the mark. If it fails, the next batch tries again.
         let _ = self.clear_litter();
         self.protect(end - from);
         Ok(())
+    }
+
+    fn note_saved_end(&mut self, file: &LogFile) -> Result<()> {
+        let end = self.committed.position;
+        match &file.head {
+            Some(head) => Ok(head.note(end).and_then(|()| file.records.sync())?),
+            None => self.note_end(end),
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 
 use crate::Result;
 use crate::disk::{Syncing, Temporary};
-use crate::log::{Kind, Staged};
+use crate::log::{Kind, Log, Staged};
 
 pub(crate) struct WrittenAhead {
     staged: Staged,
@@ -14,8 +14,8 @@ pub(crate) struct WrittenAhead {
 }
 
 impl WrittenAhead {
-    pub fn new(temporary: Temporary) -> WrittenAhead {
-        WrittenAhead { staged: Staged::new(temporary), syncing: None, synced_bytes: 0 }
+    pub fn new(temporary: Temporary, log: &Log) -> Result<WrittenAhead> {
+        Ok(WrittenAhead { staged: Staged::new(temporary, log)?, syncing: None, synced_bytes: 0 })
     }
 
     /// Adds an unsealed pack, which the log never abridges.

@@ -97,7 +97,7 @@ impl Gathering {
     }
 
     fn write_ahead(&self) -> Result<WrittenAhead> {
-        let mut ahead = WrittenAhead::new(self.temporaries.create()?);
+        let mut ahead = WrittenAhead::new(self.temporaries.create()?, &self.verifier.held.shared.packs.log)?;
         self.spool.packs().try_for_each(|pack| ahead.push(&pack?)).map(|()| ahead)
     }
 

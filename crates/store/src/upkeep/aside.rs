@@ -4,16 +4,12 @@ use super::remains::Remains;
 use crate::disk::Temporaries;
 use crate::log::Log;
 use crate::packs::Packs;
-use crate::{Disk, Error, Loss, Options, Overlay, Result, Shelf, Spool};
+use crate::{Disk, Error, Loss, Manifest, Options, Overlay, Result, Shelf, Sign, Spool};
 use std::sync::Arc;
 
-/// Before a loss's name, it names an empty file which says that all that could be read of it has been kept.
-const PREFIX: &str = "salvaged-";
-
-fn unsalvaged(disk: &dyn Disk) -> Result<Vec<Loss>> {
-    let (files, mut losses) = (disk.list()?, Loss::all(disk)?);
-    losses
-        .retain(|loss| *loss == Loss::at("log", loss.position()) && !files.contains(&format!("{PREFIX}{}", loss.file)));
+fn unsalvaged(disk: &dyn Disk, manifest: &Manifest) -> Result<Vec<Loss>> {
+    let mut losses = Loss::all(disk)?;
+    losses.retain(|loss| *loss == Loss::at("log", loss.position()) && !manifest.has_sign(Sign::Salvaged(loss)));
     Ok(losses)
 }
 
@@ -21,14 +17,14 @@ fn unsalvaged(disk: &dyn Disk) -> Result<Vec<Loss>> {
 /// start tries again.
 pub(crate) fn after_earlier_losses<T>(
     (disk, temporaries): (&Arc<dyn Disk>, &Arc<Temporaries>),
-    (shelf, options): (&Shelf, &Options),
+    (manifest, shelf, options): (&Manifest, &Shelf, &Options),
     salvage: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     if !options.is_tablet {
         return salvage();
     }
     let mut left = Vec::new();
-    for loss in unsalvaged(&**disk)? {
+    for loss in unsalvaged(&**disk, manifest)? {
         match shelve(disk, &loss, shelf, options, &|| Spool::new(temporaries.clone(), options.large_suffix_bytes)) {
             Err(Error::Full(_)) => left.push(loss),
             Err(Error::Unreadable(_)) => {}
@@ -36,9 +32,9 @@ pub(crate) fn after_earlier_losses<T>(
         }
     }
     let salvaged = salvage()?;
-    for loss in unsalvaged(&**disk)?.iter().filter(|loss| !left.contains(loss)) {
+    for loss in unsalvaged(&**disk, manifest)?.iter().filter(|loss| !left.contains(loss)) {
         // Without this sign, the same packs are only found again.
-        let _ = disk.create(&format!("{PREFIX}{}", loss.file)).and_then(|_| disk.sync_folder());
+        let _ = manifest.set_sign(Sign::Salvaged(loss), true);
     }
     Ok(salvaged)
 }

@@ -107,6 +107,11 @@ impl Maintainer {
             .try_for_each(|name| self.disk.remove(name))?)
     }
 
+    /// How much of the log the checkpoint on disk covers.
+    pub fn saved_position(&self) -> Option<u64> {
+        (!self.unsaved && !self.abandoned).then_some(self.flushed.commit.position)
+    }
+
     fn number(&mut self) -> u64 {
         self.next_number += 1;
         self.next_number - 1

@@ -2,6 +2,7 @@
 
 mod aside;
 mod checkpoint;
+mod dropping;
 mod maintainer;
 mod remains;
 mod replay;

@@ -67,7 +67,7 @@ impl Salvage {
     ) -> Result<Salvage> {
         let (log, mut salvage, mut waiting) = (&*packs.log, Salvage::default(), Vec::new());
         let spool = || Spool::new(temporaries.clone(), options.large_suffix_bytes / 16);
-        log.loss_at(damage.start).record(disk)?;
+        log.record_loss(&log.loss_at(damage.start))?;
         let mut steps = Survey::new(packs, damage.start, u64::MAX, options)?;
         if disk.free_bytes().is_none_or(|free| steps.fits_twice(free)) {
             steps = Survey::default();

@@ -86,8 +86,8 @@ impl Survey {
         growth_bytes + kept_bytes + STEP_COPIES * self.largest_step_bytes + SPARE_BYTES
     }
 
-    /// Whether the log can stay whole until all of this is on the shelf.
+    /// Whether the log can stay whole until all of this is on the shelf. On its way there it may all be in spools too.
     pub fn fits_twice(&self, free_bytes: u64) -> bool {
-        free_bytes >= self.log_bytes + self.needed_bytes()
+        free_bytes >= 2 * self.log_bytes + self.needed_bytes()
     }
 }

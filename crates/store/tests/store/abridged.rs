@@ -72,7 +72,7 @@ fn so_do_those_of_a_suffix_that_is_staged() {
     assert_eq!(offer(&store, &ticks[..20]), Outcome::Ready);
     let before_bytes = store.snapshot().log_bytes();
     assert_eq!(offer(&store, &ticks[20..]), Outcome::Ready);
-    assert_eq!(names(&disk, "log.").len(), 3);
+    assert_eq!(names(&disk, "log.v").len(), 3);
     let raw_bytes: u64 = ticks[20..].iter().map(|tick| tick.bytes().len() as u64).sum();
     assert!(store.snapshot().log_bytes() - before_bytes - DICTIONARY_RECORD_BYTES < raw_bytes * 3 / 4);
     check(&store, &ticks).unwrap();
@@ -82,7 +82,7 @@ fn so_do_those_of_a_suffix_that_is_staged() {
 #[test]
 fn a_lost_sector_of_a_dictionary_is_written_again_from_its_twin() {
     let scene = scene();
-    let (name, start) = (&names(&scene.disk, "log.")[0], scene.records[5].end);
+    let (name, start) = (&names(&scene.disk, "log.v")[0], scene.records[5].end);
     // Any start cuts off the zeros after the last record.
     let undamaged = scene.disk.snapshot();
     open(&undamaged).unwrap();
@@ -102,7 +102,7 @@ fn a_flipped_bit_in_each_copy_of_a_dictionary_is_repaired() {
     let Scene { disk, ticks, records } = scene();
     [100, 100 + 2 * 8200]
         .iter()
-        .for_each(|offset| disk.flip_bit(&names(&disk, "log.")[0], 8 * (records[5].end + offset)));
+        .for_each(|offset| disk.flip_bit(&names(&disk, "log.v")[0], 8 * (records[5].end + offset)));
     check(&open(&disk).unwrap(), &ticks).unwrap();
 }
 
@@ -113,7 +113,7 @@ fn a_dictionary_with_one_copy_lost_and_a_flipped_bit_in_the_other_is_repaired() 
     for lost in [0, 100] {
         let disk = without_index(&disk);
         scribble(&disk, "log", records[5].end + lost);
-        disk.flip_bit(&names(&disk, "log.")[0], 8 * (records[5].end + 100 + 2 * 8200));
+        disk.flip_bit(&names(&disk, "log.v")[0], 8 * (records[5].end + 100 + 2 * 8200));
         let store = open(&disk).unwrap();
         assert_eq!(store.recovery().cut_at, None);
         check(&store, &ticks).unwrap();

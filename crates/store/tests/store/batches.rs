@@ -64,8 +64,7 @@ fn no_zeros_are_written_ahead_for_shifts_to_overwrite() {
         let runs: Vec<_> = (0..200).map(|part| tablet.patches(&format!("{number}-{part}"), &[], 125)).collect();
         admit(&store, &tablet.seal(runs));
         store.admit(&tick.unwrap()).unwrap();
-        let ahead_bytes =
-            disk.open(&names(&disk, "log.")[0]).unwrap().size_bytes().unwrap() - store.snapshot().log_bytes();
+        let ahead_bytes = records_in(&disk, &names(&disk, "log.v")[0]).len() as u64 - store.snapshot().log_bytes();
         assert!(number < 2 || ahead_bytes < 100, "{ahead_bytes} after shift {number}");
     }
 }

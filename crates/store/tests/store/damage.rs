@@ -10,9 +10,13 @@ struct Scene {
 }
 
 fn scene(patches: usize, checkpoint: bool) -> Scene {
+    scene_with(patches, checkpoint, options())
+}
+
+fn scene_with(patches: usize, checkpoint: bool, options: Options) -> Scene {
     let (disk, mut authors) = (MemoryDisk::new(1), [tablet(1), tablet(2)]);
     let checkpoint_bytes = if checkpoint { 1 } else { 1 << 30 };
-    let store = Store::open(Arc::new(disk.clone()), Options { checkpoint_bytes, ..options() }).unwrap();
+    let store = Store::open(Arc::new(disk.clone()), Options { checkpoint_bytes, ..options }).unwrap();
     let mut packs = Vec::new();
     for part in 0..5 {
         let author = &mut authors[part / 4];
@@ -35,10 +39,11 @@ impl Scene {
         Ok(())
     }
 
-    /// A copy of the disk for each of some bits of these files, with that bit flipped.
+    /// A copy of the disk for each of some bits of these files after any head, with that bit flipped.
     fn flips(&self, prefix: &str, step_bits: usize) -> impl Iterator<Item = MemoryDisk> {
         names(&self.disk, prefix).into_iter().flat_map(move |name| {
-            (0..self.disk.map(&name).unwrap().len() as u64 * 8).step_by(step_bits).map(move |bit| {
+            let bits = 8 * records_offset(&name)..8 * self.disk.map(&name).unwrap().len() as u64;
+            bits.step_by(step_bits).map(move |bit| {
                 let disk = self.disk.snapshot();
                 disk.flip_bit(&name, bit);
                 disk
@@ -50,11 +55,11 @@ impl Scene {
 #[test]
 fn a_flipped_bit_in_any_byte_of_the_log_is_repaired() {
     for (scene, step_bits) in [(scene(1, false), 7), (scene(1, true), 7), (scene(3000, true), 25_013)] {
-        for disk in scene.flips("log.", step_bits) {
+        for disk in scene.flips("log.v", step_bits) {
             let store = open(&disk);
             scene.check(&store).unwrap();
             assert_eq!(store.snapshot().scan().map(Result::unwrap).count(), 5);
-            for name in names(&disk, "log.") {
+            for name in names(&disk, "log.v") {
                 assert!(disk.map(&name).unwrap() == scene.disk.map(&name).unwrap());
             }
         }
@@ -110,7 +115,7 @@ fn a_damaged_pack_is_named_and_mended_by_a_copy() {
 #[test]
 fn a_copy_mends_a_pack_that_fills_only_a_part_of_an_unreadable_sector() {
     let scene = scene(3000, true);
-    let (store, name) = (open(&scene.disk), names(&scene.disk, "log.").pop().unwrap());
+    let (store, name) = (open(&scene.disk), names(&scene.disk, "log.v").pop().unwrap());
     // The last pack's last bytes, and its commit.
     let end = scene.disk.map(&name).unwrap().len();
     scene.disk.lose(&name, end - 100..end, true);
@@ -198,7 +203,7 @@ fn a_cut_that_is_interrupted_shelves_no_shift_twice() {
         let has_finished = open().is_ok();
         disk.power_loss();
         let store = open().unwrap();
-        let file_bytes: usize = names(&disk, "shelf.v1").iter().map(|name| disk.map(name).unwrap().len()).sum();
+        let file_bytes: usize = names(&disk, "shelf.v").iter().map(|name| records_in(&disk, name).len()).sum();
         assert_eq!(store.shelf().list().len(), 100);
         assert!((file_bytes as u64) < store.shelf().size_bytes() * 3 / 2);
         if has_finished {
@@ -263,7 +268,8 @@ fn a_spool_that_changes_after_it_was_verified_is_not_logged() {
 fn a_log_that_ends_before_its_checkpoint_is_reported() {
     let scene = scene(5, true);
     scene.disk.lose_parity();
-    scene.disk.open(&names(&scene.disk, "log.")[0]).unwrap().truncate(scene.positions[2].0 + 9).unwrap();
+    let name = &names(&scene.disk, "log.v")[0];
+    scene.disk.open(name).unwrap().truncate(records_offset(name) + scene.positions[2].0 + 9).unwrap();
     let store = open(&scene.disk);
     assert_eq!((store.snapshot().entries(), store.recovery().cut_at), (10, Some(store.snapshot().position())));
     assert_eq!(offer(&store, &scene.packs), Outcome::Ready);
@@ -274,7 +280,7 @@ fn a_log_that_ends_before_its_checkpoint_is_reported() {
 fn a_log_with_no_readable_record_is_left_alone() {
     for scene in [scene(5, true), scene(5, false)] {
         scene.disk.lose_parity();
-        for name in names(&scene.disk, "log.") {
+        for name in names(&scene.disk, "log.v") {
             let noise: Vec<u8> = scene.disk.map(&name).unwrap().iter().map(|byte| byte ^ 0x55).collect();
             scene.disk.open(&name).unwrap().write_at(0, &noise).unwrap();
         }
@@ -286,14 +292,16 @@ fn a_log_with_no_readable_record_is_left_alone() {
 
 #[test]
 fn what_looks_like_a_torn_tail_is_reported_and_kept() {
-    let scene = scene(5, false);
+    let plain = || Options { has_heads: false, ..options() };
+    let open = |disk: &MemoryDisk| Store::open(Arc::new(disk.clone()), plain()).unwrap();
+    let scene = scene_with(5, false, plain());
     assert_eq!((open(&scene.disk).recovery().torn_bytes, names(&scene.disk, "torn-")), (0, vec![]));
-    let size_bytes = scene.disk.map(&names(&scene.disk, "log.")[0]).unwrap().len() as u64;
+    let size_bytes = scene.disk.map(&names(&scene.disk, "log.v")[0]).unwrap().len() as u64;
     scribble(&scene.disk, "log", size_bytes - 14);
     // A write that is cut short is never noted as acknowledged, and gets no parity.
     names(&scene.disk, "parity-").iter().for_each(|name| scene.disk.remove(name).unwrap());
     let (earlier, unnoted) = (scene.disk.snapshot(), scene.disk.snapshot());
-    earlier.open(&names(&earlier, "log.")[0]).unwrap().truncate(scene.positions[4].0).unwrap();
+    earlier.open(&names(&earlier, "log.v")[0]).unwrap().truncate(scene.positions[4].0).unwrap();
     drop(open(&earlier));
     scene.disk.create("end-of-log").unwrap().write_at(0, &earlier.map("end-of-log").unwrap()).unwrap();
     let has_kept = |disk: &MemoryDisk, prefix| {
@@ -313,9 +321,9 @@ fn what_looks_like_a_torn_tail_is_reported_and_kept() {
 #[test]
 fn damage_to_the_very_end_of_the_log_is_not_taken_for_a_torn_tail() {
     let scene = scene(5, false);
-    let name = &names(&scene.disk, "log.")[0];
+    let name = &names(&scene.disk, "log.v")[0];
     let size_bytes = scene.disk.map(name).unwrap().len() as u64;
-    for end in [size_bytes - 14, scene.positions[4].0] {
+    for end in [size_bytes - 14, records_offset(name) + scene.positions[4].0] {
         let disk = scene.disk.snapshot();
         disk.lose_parity();
         disk.open(name).unwrap().write_at(end, &vec![0; (size_bytes - end) as usize]).unwrap();

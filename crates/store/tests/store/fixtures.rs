@@ -110,20 +110,37 @@ pub fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
 }
 
-/// What the disk holds besides parity. Each file of that must belong to a file of a log, with at most a slot for each page.
+/// What the disk holds besides the manifest and parity, which includes heads. Each file of parity must belong to a file of a
+/// log, with at most a slot for each page.
 pub fn bytes_without_parity(disk: &MemoryDisk) -> u64 {
     let parity_bytes = names(disk, "parity-").into_iter().map(|name| {
         let [parity, log] = [&name, &name["parity-".len()..]].map(|name| disk.map(name).unwrap().len() as u64);
         assert!(parity <= log.div_ceil(4096) * 4368);
         parity
     });
-    disk.used_bytes() - parity_bytes.sum::<u64>()
+    let head_bytes = names(disk, "").into_iter().map(|name| records_offset(&name));
+    disk.used_bytes()
+        - parity_bytes.chain(head_bytes).sum::<u64>()
+        - disk.map("manifest").map_or(0, |it| it.len() as u64)
 }
 
 /// Overwrites eight bytes of a log, which is more than a checksum can repair, and takes the parity that could.
 pub fn scribble(disk: &MemoryDisk, log: &str, position: u64) {
-    disk.lose_parity();
-    let start = |name: &String| u64::from_str_radix(name.rsplit('.').next().unwrap(), 16).unwrap();
-    let name = names(disk, &format!("{log}.")).into_iter().rfind(|name| start(name) <= position).unwrap();
-    (0..64).for_each(|bit| disk.flip_bit(&name, (position - start(&name)) * 8 + bit));
+    disk.scribble(log, position..position + 8);
+}
+
+/// The bytes of a file of a log that follow its head.
+pub fn records_in(disk: &MemoryDisk, name: &str) -> bytes::Bytes {
+    disk.map(name).unwrap().slice(records_offset(name) as usize..)
+}
+
+/// Logs one batch, whose memo has this key and this many bytes.
+pub fn try_log_memo(store: &Store, key: usize, size_bytes: usize) -> Result<()> {
+    let (mut writer, mut value) = (store.writer(), vec![0; size_bytes]);
+    fastrand::Rng::with_seed(key as u64).fill(&mut value);
+    writer.memo(&key.to_le_bytes(), &value).and_then(|()| writer.commit()).map(drop)
+}
+
+pub fn has_memo(store: &Store, key: usize) -> bool {
+    store.snapshot().memo(&key.to_le_bytes()).unwrap().is_some()
 }

@@ -230,8 +230,13 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
     let first_dictionary_packs = if seed % 2 == 1 { 2 } else { options().first_dictionary_packs };
     // Only suffixes that are not large are joined.
     let large_suffix_bytes = if seed % 4 < 2 { 1 << 20 } else { options().large_suffix_bytes };
+    let (file_bytes, has_heads) =
+        (if seed.is_multiple_of(3) { 3000 } else { options().file_bytes }, !seed.is_multiple_of(5));
     let open = |disk: &MemoryDisk| {
-        Store::open(Arc::new(disk.clone()), Options { first_dictionary_packs, large_suffix_bytes, ..options() })
+        Store::open(
+            Arc::new(disk.clone()),
+            Options { first_dictionary_packs, large_suffix_bytes, file_bytes, has_heads, ..options() },
+        )
     };
     let (rng, disk) = (&mut Rng::with_seed(seed), MemoryDisk::new(seed));
     let suffixes = history(rng);
@@ -243,7 +248,7 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
         let near = first.saturating_sub(2)..suffixes.len().min(first + 7);
         let chosen: Vec<_> = (0..rng.usize(1..9)).map(|_| &suffixes[rng.usize(near.clone())]).collect();
         if rng.u8(..10) == 0 {
-            disk.fail_next_sync();
+            disk.fail_sync_after(if rng.bool() { 0 } else { rng.u64(..8) });
         }
         match batch(&store, &model, &chosen, rng) {
             Ok(next) => model = next,
@@ -283,9 +288,9 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
                 }
             }
             8 => {
-                let (name, bit) = disk.flip_random_bit("log.").unwrap();
+                let (name, bit) = disk.flip_random_bit("log.v").unwrap();
                 flips += 1;
-                first_mark_flips += u32::from(name == names(&disk, "log.")[0] && bit < 64);
+                first_mark_flips += u32::from(name == names(&disk, "log.v")[0] && bit - 8 * records_offset(&name) < 64);
             }
             _ => {}
         }

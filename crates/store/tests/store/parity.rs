@@ -181,17 +181,20 @@ fn a_lost_last_sector_is_reported_where_nothing_says_how_far_the_log_went_and_a_
 
 #[test]
 fn lost_parity_is_made_again_also_for_a_file_that_is_no_longer_written_to() {
-    for is_unreadable in [false, true] {
-        let (disk, store) = fresh();
+    for (is_unreadable, has_heads) in [(false, false), (true, false), (false, true), (true, true)] {
+        let disk = MemoryDisk::new(1);
+        let store = Store::open(Arc::new(disk.clone()), Options { has_heads, ..options() }).unwrap();
         let mut tablet = tablet(1);
         ["a", "b", "c"].iter().for_each(|part| {
             let run = tablet.patches(part, &[], 3000);
             admit(&store, &tablet.seal([run]))
         });
-        let name = names(&disk, "log.").remove(1);
-        disk.lose(&format!("parity-{name}"), 0..512, is_unreadable);
+        let name = names(&disk, "log.v").remove(1);
+        let (slots, first) = if has_heads { (name.clone(), PAGE) } else { (format!("parity-{name}"), 0) };
+        disk.lose(&slots, first..first + 512, is_unreadable);
         store.renew_parity(&store.snapshot()).unwrap();
-        disk.lose(&name, 0..512, false);
+        let first = records_offset(&name) as usize;
+        disk.lose(&name, first..first + 512, false);
         assert_eq!(store.snapshot().scan().map(Result::unwrap).count(), 3);
     }
 }
@@ -324,4 +327,20 @@ fn damage_to_records_that_were_dropped_is_no_loss_and_does_not_stay() {
     disk.lose(&name, 1024..1536, false);
     assert_whole(&disk, &[b"later".to_vec()]);
     assert!(Loss::all(&disk).unwrap().is_empty() && file(&disk) != name);
+}
+
+#[test]
+fn a_lost_sector_among_the_zeros_ahead_fails_no_batch() {
+    let (sound, records) = written(&[20_000, 100]);
+    for size in (0..5000).step_by(97) {
+        let (disk, mut records) = (sound.snapshot(), records.clone());
+        let mut opened = journal(&disk).0;
+        records.extend([vec![1; 100], vec![2; size]]);
+        opened.append(&records[2..3]).unwrap();
+        assert!(disk.map(&file(&disk)).unwrap()[20_480..].iter().take(2 * PAGE / 3).eq(&[0; 2 * PAGE / 3]));
+        disk.lose(&file(&disk), 20_992..21_504, true);
+        opened.append(&records[3..]).unwrap();
+        disk.power_loss();
+        assert_whole(&disk, &records);
+    }
 }

@@ -5,7 +5,7 @@ use crate::harness::{Answer, Node, Site, converge, encoded, eventually, hold, js
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 const ONE_BIT: &[u8] = &[0x10];
 const WIDE: &[u8] = &[0xa5; 300];
@@ -15,12 +15,29 @@ fn files(site: &Site, node: &str, prefix: &str) -> Vec<PathBuf> {
     entries.filter(|entry| entry.file_name().to_str().unwrap().starts_with(prefix)).map(|entry| entry.path()).collect()
 }
 
+/// Takes all parity of a node's logs, in files and in heads.
+pub(super) fn lose_parity(site: &Site, node: &str) {
+    files(site, node, "parity-").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    for path in files(site, node, "").into_iter().filter(|path| head_bytes(path) > 0) {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 8 * 4368], 4096).unwrap();
+    }
+}
+
+fn head_bytes(path: &Path) -> u64 {
+    if path.file_name().unwrap().to_str().unwrap().contains(".v2.") { 40_960 } else { 0 }
+}
+
+/// The middle of what follows the file's head, if it has one.
+pub(super) fn middle_of(path: &Path) -> u64 {
+    head_bytes(path).midpoint(path.metadata().unwrap().len())
+}
+
 /// Flips these bits in the middle of the node's largest file of a kind, and takes the parity that could undo that.
 fn scribble(site: &Site, node: &str, prefix: &str, bits: &[u8]) {
-    files(site, node, "parity-").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    lose_parity(site, node);
     let path = files(site, node, prefix).into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    let file = fs::File::options().read(true).write(true).open(path).unwrap();
-    let (middle, mut bytes) = (file.metadata().unwrap().len() / 2, bits.to_vec());
+    let file = fs::File::options().read(true).write(true).open(&path).unwrap();
+    let (middle, mut bytes) = (middle_of(&path), bits.to_vec());
     file.read_exact_at(&mut bytes, middle).unwrap();
     bytes.iter_mut().zip(bits).for_each(|(byte, bits)| *byte ^= bits);
     file.write_all_at(&bytes, middle).unwrap();
@@ -94,7 +111,7 @@ fn a_torn_tail_is_dropped_and_reported() {
     plant.accept("k", hold("P", "H-1"));
     let reading = plant.reading("P");
     plant.stop();
-    let log = files(&site, "lyon", "log").remove(0);
+    let log = files(&site, "lyon", "log.v").remove(0);
     fs::write(&log, [fs::read(&log).unwrap(), vec![0x11; 500]].concat()).unwrap();
     let plant = site.serve("lyon", "");
     assert_eq!((plant.reading("P"), plant.status()["recovery"]["torn_bytes"].take()), (reading, json!(500)));

@@ -1,5 +1,6 @@
 //! Commands on a node that does not run leave its folder as it is, and hide nothing.
 
+use super::damage::{lose_parity, middle_of};
 use super::noise;
 use crate::harness::{Site, hold};
 use std::collections::BTreeMap;
@@ -20,8 +21,8 @@ fn files(site: &Site, node: &str, prefix: &str) -> Vec<PathBuf> {
 }
 
 fn lose_sector(site: &Site, node: &str, place: &str) {
-    let file = fs::File::options().write(true).open(files(site, node, &format!("{place}.")).pop().unwrap()).unwrap();
-    file.write_all_at(&[0; 512], file.metadata().unwrap().len() / 2).unwrap();
+    let path = files(site, node, &format!("{place}.v")).pop().unwrap();
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0; 512], middle_of(&path)).unwrap();
 }
 
 /// Both have been killed. The plant has 20 patches in its log, and the tablet 20 more in its journal.
@@ -52,7 +53,7 @@ fn a_sound_folder_and_its_backup_are_verified_and_stay_as_they_are() {
 fn damage_fails_both_commands_and_a_backup_waits_until_the_loss_is_accepted() {
     for (node, place) in [("lyon", "log"), ("bay-1", "journal")] {
         let site = stopped();
-        files(&site, node, "parity-").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+        lose_parity(&site, node);
         lose_sector(&site, node, place);
         let (before, backup) = (contents(&site.path(node)), format!("backup --data {node} --output backup"));
         assert_eq!(site.run(&format!("verify --data {node}")).code, Some(3));

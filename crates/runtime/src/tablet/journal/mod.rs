@@ -13,11 +13,9 @@ use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_history::Identity;
 use twinlaw_history::cbor::Codec;
-use twinlaw_store::{Disk, LogPosition, Loss, Overlay, RecordFile, Snapshot, Store};
+use twinlaw_store::{Disk, LogPosition, Loss, Manifest, Overlay, RecordFile, Sign, Snapshot, Store};
 
 const FILE: &str = "journal";
-/// An empty file. It says that a plant may have the journal's patches, though the log has no seal of them.
-const OFFERED: &str = "offered";
 /// With this, no shift can pass the limits of a suffix. One call of the greatest size fits in an empty journal.
 const SIZE_BYTES_MAX: u64 = 384 << 20;
 /// A run's header costs as much disk as 300 bytes of patches do.
@@ -26,8 +24,7 @@ const EARLY_RUN_BYTES: u64 = 4 << 10;
 pub(crate) struct Journal {
     pub(super) file: RecordFile,
     pub(super) reserve: Reserve,
-    disk: Arc<dyn Disk>,
-    is_offered: bool,
+    manifest: Arc<Manifest>,
     pub unsealed: Unsealed,
     batches: Batches,
     entries: u64,
@@ -49,10 +46,6 @@ fn encoded(records: &[Record]) -> Vec<Vec<u8>> {
     records.iter().map(Record::to_cbor).collect()
 }
 
-fn leave_sign(disk: &dyn Disk) -> twinlaw_store::Result<()> {
-    Ok(disk.create(OFFERED).and_then(|_| disk.sync_folder())?)
-}
-
 /// A later seal drops them, and until then a start passes over them.
 fn warn_if_kept(dropped: twinlaw_store::Result<()>) {
     if let Err(error) = dropped {
@@ -69,7 +62,7 @@ impl Journal {
         may_move: bool,
     ) -> Result<(Journal, Vec<String>)> {
         let mut reserve = Reserve::new(disk.clone());
-        let is_offered = disk.open(OFFERED).is_ok();
+        let is_offered = store.manifest().has_sign(Sign::Offered);
         let is_log_whole = Loss::all(&*disk)?.iter().all(|loss| loss.place() != "log");
         let read = || {
             let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
@@ -104,8 +97,7 @@ impl Journal {
             Journal {
                 file,
                 reserve,
-                disk,
-                is_offered,
+                manifest: store.manifest().clone(),
                 unsealed,
                 batches,
                 entries,
@@ -184,7 +176,7 @@ impl Journal {
 
     /// For a seal that is only in memory. The patches must be delivered even if the disk has no room for the sign.
     pub(super) fn note_offered(&mut self) {
-        self.is_offered = self.is_offered || leave_sign(&*self.disk).is_ok();
+        let _ = self.manifest.set_sign(Sign::Offered, true);
     }
 
     /// Forgets everything, now that the store has it. The file keeps it until [`Journal::drop_sealed`].
@@ -202,8 +194,8 @@ impl Journal {
             self.reserve.release();
             emptied = self.file.clear();
         }
-        if emptied.is_ok() && self.is_offered {
-            self.is_offered = self.disk.remove(OFFERED).is_err();
+        if emptied.is_ok() {
+            let _ = self.manifest.set_sign(Sign::Offered, false);
         }
         warn_if_kept(emptied);
     }
@@ -213,7 +205,7 @@ impl Journal {
         let batches = self.batches.encode(&self.unsealed)?;
         Ok(move |disk: Arc<dyn Disk>| {
             // This life goes on, and may deliver them.
-            (!batches.is_empty()).then(|| leave_sign(&*disk)).transpose()?;
+            Manifest::read(disk.clone())?.set_sign(Sign::Offered, !batches.is_empty())?;
             Ok(RecordFile::open(disk, FILE)?.0.replace(&batches)?)
         })
     }

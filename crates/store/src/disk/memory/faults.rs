@@ -1,6 +1,7 @@
 //! What a test can do to a [`MemoryDisk`].
 
 use super::{Inode, MemoryDisk, Names, Relink};
+use crate::log::{SLOTS_IN_HEAD, parse_name, records_offset};
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +11,11 @@ impl MemoryDisk {
     /// How many operations have tried to change the disk: writes, truncations, syncs and changes to the folder.
     pub fn operations(&self) -> u64 {
         self.0.lock().operations
+    }
+
+    /// How many of those were syncs, of a file or of the folder.
+    pub fn syncs(&self) -> u64 {
+        self.0.lock().syncs
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -23,7 +29,13 @@ impl MemoryDisk {
     }
 
     pub fn fail_next_sync(&self) {
-        self.0.lock().fail_next_sync = true;
+        self.fail_sync_after(0);
+    }
+
+    /// Lets this many more syncs succeed, and fails only the next.
+    pub fn fail_sync_after(&self, syncs: u64) {
+        let mut folder = self.0.lock();
+        folder.failing_sync = Some(folder.syncs + syncs + 1);
     }
 
     /// No file can be truncated any more.
@@ -39,7 +51,7 @@ impl MemoryDisk {
     /// Ends all failures, and any limit on size.
     pub fn heal(&self) {
         let mut folder = self.0.lock();
-        (folder.fail_from, folder.fail_next_sync, folder.capacity_bytes) = (None, false, None);
+        (folder.fail_from, folder.failing_sync, folder.capacity_bytes) = (None, None, None);
         folder.fails_cuts = false;
     }
 
@@ -92,21 +104,49 @@ impl MemoryDisk {
         let folder = self.0.lock();
         let files = folder.visible.iter().filter(|(name, _)| name.starts_with("parity-"));
         files.for_each(|(_, inode)| inode.lock().lose(0..usize::MAX, false));
+        let with_heads = folder.visible.iter().filter(|(name, _)| records_offset(name) > 0);
+        with_heads.for_each(|(_, inode)| inode.lock().lose(SLOTS_IN_HEAD, false));
     }
 
-    /// Flips a bit drawn evenly from the files whose names start with `prefix`, and says which.
+    /// The file of a log that has this position, and the offset of that in it.
+    pub fn locate(&self, log: &str, position: u64) -> (String, u64) {
+        let folder = self.0.lock();
+        let start_of = |name: &String| Some((parse_name(log, name).ok()??.0, name.clone()));
+        let found = folder.visible.keys().filter_map(start_of).filter(|(start, _)| *start <= position).max();
+        found.map(|(start, name)| (name.clone(), records_offset(&name) + position - start)).expect("the log has a file")
+    }
+
+    /// Flips every bit of these positions of a log, and takes the parity that could undo that.
+    pub fn scribble(&self, log: &str, positions: Range<u64>) {
+        self.lose_parity();
+        for (name, offset) in positions.map(|position| self.locate(log, position)) {
+            (0..8).for_each(|bit| self.flip_bit(&name, 8 * offset + bit));
+        }
+    }
+
+    /// Makes zeros of a sector's worth of a log from this position on, and takes the parity that could undo that.
+    pub fn lose_sector_of(&self, log: &str, position: u64) {
+        self.lose_parity();
+        let (name, offset) = self.locate(log, position);
+        self.lose(&name, offset as usize..offset as usize + 512, false);
+    }
+
+    /// Flips a bit drawn evenly from the files whose names start with `prefix`, and says which. A log's head is spared,
+    /// since it would take most flips from a short file's records.
     pub fn flip_random_bit(&self, prefix: &str) -> Option<(String, u64)> {
         let folder = &mut *self.0.lock();
         let files = || folder.visible.iter().filter(|(name, _)| name.starts_with(prefix));
-        let bits = |inode: &Inode| inode.lock().visible.len() as u64 * 8;
-        let total: u64 = files().map(|(_, inode)| bits(inode)).sum();
+        let bits =
+            |name: &str, inode: &Inode| (inode.lock().visible.len() as u64).saturating_sub(records_offset(name)) * 8;
+        let total: u64 = files().map(|(name, inode)| bits(name, inode)).sum();
         let mut bit = folder.rng.u64(..total.max(1));
         for (name, inode) in files() {
-            if bit < bits(inode) {
+            if bit < bits(name, inode) {
+                bit += 8 * records_offset(name);
                 inode.lock().flip(bit);
                 return Some((name.clone(), bit));
             }
-            bit -= bits(inode);
+            bit -= bits(name, inode);
         }
         None
     }

@@ -42,7 +42,8 @@ struct Folder {
     life: u64,
     operations: u64,
     fail_from: Option<u64>,
-    fail_next_sync: bool,
+    syncs: u64,
+    failing_sync: Option<u64>,
     fails_cuts: bool,
     capacity_bytes: Option<u64>,
     reserved_bytes: u64,
@@ -66,7 +67,8 @@ impl Folder {
 
     fn begin_sync(&mut self) -> io::Result<()> {
         self.operate().and(self.check_names())?;
-        if std::mem::take(&mut self.fail_next_sync) { Err(io::Error::other("simulated fsync failure")) } else { Ok(()) }
+        self.syncs += 1;
+        if self.failing_sync == Some(self.syncs) { Err(io::Error::other("simulated fsync failure")) } else { Ok(()) }
     }
 
     fn relink(&mut self, change: Relink) -> io::Result<()> {
@@ -99,7 +101,8 @@ impl MemoryDisk {
             life: 0,
             operations: 0,
             fail_from: None,
-            fail_next_sync: false,
+            syncs: 0,
+            failing_sync: None,
             fails_cuts: false,
             capacity_bytes: None,
             reserved_bytes: 0,

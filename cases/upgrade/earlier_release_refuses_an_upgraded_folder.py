@@ -1,0 +1,44 @@
+"""An earlier release must refuse a folder that the present build has started on, and leave it as it is.
+
+It would take the notes for lost, and would not see the files that have a head. CONTROL=1 leaves the present build's start out, and
+expects the earlier release to start.
+"""
+
+# needs: earlier releases
+
+from collections.abc import Iterator
+
+import _upgrade
+from _upgrade import CONTROL, FIRST, PREVIOUS, Release, crack, stop
+
+import twin
+from entries import hold
+from nodes import serve
+
+
+def contents(node: twin.Node) -> dict[str, bytes]:
+    return {file.name: file.read_bytes() for file in node.data.glob("store/*")}
+
+
+def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
+    with earlier.running():
+        plant, tablet = fleet.plants(1)[0], fleet.tablet()
+        plant.order(hold("P"))
+        tablet.record([crack("P")])
+    for node in (plant, tablet):
+        stop(node)
+        if not CONTROL:
+            if words := serve(node):
+                yield f"{node.data.name} does not start: {words}"
+                continue
+            stop(node)
+        before = contents(node)
+        with earlier.running():
+            words = serve(node)
+        if CONTROL != (words is None) or (words and "format" not in words):
+            yield f"the earlier release says {words!r} of {node.data.name}"
+        if words and contents(node) != before:
+            yield f"the earlier release has changed the store of {node.data.name}"
+
+
+_upgrade.check(scenario, "each refused both folders", FIRST, PREVIOUS, Release("7f7db13", "TWINLAW_LAST", 3))
