@@ -21,7 +21,7 @@ def case(shop: sheets.Shop) -> None:
     load(shop, "cmm.qif", document(gauge, characteristic(), results("S1")))
     [value] = [it for it in values(shop, "S1") if not it.get("sample")]
     shop.tablet.record([{"kind": "correct", "part": "S1", "target": value["id"], "text": "the wrong piece"}])
-    load(shop, "again.csv", "Serial,Char,Value\nS1,C1,10.04\n")
+    load(shop, "again.csv", "Serial,Char,Value\nS1,C1,10.04\n", "--again")
     shop.release("S1")
     form = sheets.command("form3", "--data", shop.plant.data, "S1").stdout.decode("utf-8-sig")
     [row] = csv.DictReader(form.splitlines())

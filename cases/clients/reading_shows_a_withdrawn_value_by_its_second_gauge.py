@@ -19,7 +19,7 @@ def case(shop: sheets.Shop) -> None:
     load(shop, "cmm.qif", document(gauge, characteristic(), results("S1")))
     [value] = [it for it in values(shop, "S1") if not it.get("sample")]
     shop.tablet.record([{"kind": "correct", "part": "S1", "target": value["id"], "text": "the wrong piece"}])
-    load(shop, "again.csv", "Serial,Char,Value\nS1,C1,10.04\n")
+    load(shop, "again.csv", "Serial,Char,Value\nS1,C1,10.04\n", "--again")
     shop.release("S1")
     least = shop.plant.reading("S1")["measurements"]["C1"]["min"]
     sheets.expect(least == "10.04", f"the least value is {least}")

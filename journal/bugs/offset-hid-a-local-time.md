@@ -10,4 +10,4 @@
 
 **Test.** `a_local_time_is_known_again_with_another_offset_or_without_its_seconds` in `crates/files`. `a_local_time_needs_an_offset` now expects the longer source.
 
-**Cost.** Such sources are longer. Values that an earlier release loaded with an offset are known again only at their own instant. [Rounded times](../../cases/clients/rewritten_time_revives_a_value.py) are still taken for new ones.
+**Cost.** Such sources are longer. Values that an earlier release loaded with an offset are known again only at their own instant. Rounded times are still taken for new ones.

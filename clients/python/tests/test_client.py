@@ -83,6 +83,24 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         assert set(types.Measured.__annotations__) == set(tablet.reading(PART)["measurements"]["bore"])
 
 
+def test_a_file_is_loaded_once_and_its_correction_needs_a_mode(site: Path) -> None:
+    sheet = site / "sheet.csv"
+    with node(site, "tablet") as tablet:
+        sheet.write_text("Char;Ist\nbore;10,01\n")
+        options: types.FileOptions = {"part": PART, "columns": ["value=Ist"], "decimal": "comma"}
+        loaded = tablet.load(sheet, **options)
+        assert types.Loaded.__required_keys__ == set(loaded)
+        assert tablet.load(sheet, **options)["repeated"]
+
+        sheet.write_text("Char;Ist\nbore;10,03\n")
+        with pytest.raises(Problem, match="may-be-recorded"):
+            tablet.load(sheet, **options)
+        assert tablet.load(sheet, mode="replace", **options)["withdrawn"] == loaded["ids"]
+        assert [tablet.load(sheet, mode="again", key="k", **options)["repeated"] for _ in range(2)] == [False, True]
+        bore = tablet.reading(PART)["measurements"]["bore"]
+        assert (bore["count"], bore["min"]) == (2, "10.03")
+
+
 def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:
     with node(site, "plant") as plant:
         assert plant.recall("G-3", key="r", by="ana", text="dropped")["verdict"] == "accepted"

@@ -42,8 +42,7 @@ fn run() -> Result<(), Box<dyn Error>> {
     } else {
         let patches = twinlaw_files::patches(&name, &bytes, &options, &beside)?;
         patches.check_serials(|_| Ok::<_, twinlaw_files::Error>(false))?;
-        let further = patches.warnings_of(&patches.json_lines);
-        (patches.json_lines, [patches.warnings, further].concat())
+        (patches.json_lines, patches.warnings)
     };
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(std::io::stdout().write_all(output.as_bytes())?)

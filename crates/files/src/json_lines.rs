@@ -1,66 +1,27 @@
 //! JSON Lines, which the node validates. They pass through with their line numbers unchanged.
 
-use std::collections::BTreeMap;
-
 use serde::Deserialize;
-use serde_json::value::RawValue;
 
 use crate::report::quoted;
-use crate::{Error, MAX_JSON_LINES_BYTES, Options, Patches};
+use crate::{Clock, Error, MAX_JSON_LINES_BYTES, Options, Outline, Place};
 
 #[derive(Deserialize)]
 struct Named {
     #[serde(rename = "kind")]
     _kind: String,
     part: Option<String>,
+    at: Option<serde_json::Value>,
 }
 
-impl Patches {
-    /// Gives the time `unknown` to each value by a gauge that has none, as the other formats do. A node would take it to be
-    /// measured just now, and so after any recall. The keys stay as they are.
-    ///
-    /// The `events` of a script may still answer a rework.
-    pub fn mark_undated(&mut self, events: bool) {
-        let at = if events { AFTER_REWORK } else { UNKNOWN };
-        if !self.is_converted {
-            self.are_events = events;
-            let marked = redated(&self.json_lines, at, |fields, own| {
-                own == "null" && fields.get("gauge").is_some_and(|gauge| gauge.get() != "null")
-            });
-            let lines = (1..).zip(marked.lines().zip(self.json_lines.lines()));
-            self.hints.undated = lines.filter(|(_, (new, old))| new != old).map(|(line, _)| line).collect();
-            self.json_lines = marked;
-        }
-    }
-
-    /// The same lines, for a user who says that their undated values were measured after the rework.
-    pub fn after_rework(json_lines: &str) -> String {
-        redated(json_lines, AFTER_REWORK, |_, own| own == UNKNOWN)
-    }
-}
-
-const UNKNOWN: &str = "\"unknown\"";
-const AFTER_REWORK: &str = "\"after-rework\"";
-
-/// Gives `at` to the patches that are picked by their fields and their own `at`. Both are JSON.
-fn redated(json_lines: &str, at: &str, picks: impl Fn(&BTreeMap<String, &RawValue>, &str) -> bool) -> String {
-    let changed = |patch: &str| {
-        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(patch).ok()?;
-        match fields.get("at").map(|own| own.get()) {
-            own if !picks(&fields, own.unwrap_or("null")) => None,
-            None => Some(format!("{},\"at\":{at}}}", patch.strip_suffix('}')?)),
-            Some(own) => {
-                let (before, rest) = patch.split_at(own.as_ptr().addr() - patch.as_ptr().addr());
-                Some(format!("{before}{at}{}", &rest[own.len()..]))
-            }
-        }
-    };
-    json_lines.lines().map(|line| changed(line).unwrap_or_else(|| line.to_owned()) + "\n").collect()
+/// For a time in RFC 3339, or one of the words that stand for none.
+fn clock(at: &str) -> Clock {
+    let time = at.get("2026-03-02T".len()..).and_then(|rest| rest.split(['Z', 'z', '+', '-']).next());
+    if time.is_some_and(|time| time.contains(|c| matches!(c, '1'..='9'))) { Clock::Own } else { Clock::None }
 }
 
 /// Gives `--part` to each patch that has none.
-pub(crate) fn read(text: &str, options: &Options) -> Result<String, Error> {
-    let mut out = String::with_capacity(text.len() + 1);
+pub(crate) fn read(text: &str, options: &Options) -> Result<(String, Outline), Error> {
+    let (mut out, mut places) = (String::with_capacity(text.len() + 1), Vec::new());
     for (line, patch) in (1..).zip(text.lines().map(str::trim)) {
         if !patch.is_empty() {
             let fields = patch.strip_prefix('{').ok_or_else(|| Error::at(line, "expected a JSON object"))?;
@@ -74,11 +35,13 @@ pub(crate) fn read(text: &str, options: &Options) -> Result<String, Error> {
                 }
                 (Some(_), _) => out += patch,
             }
+            let clock = named.at.as_ref().and_then(|at| at.as_str()).map_or(Clock::None, clock);
+            places.push(Place { line, clock, number: None });
         }
         out.push('\n');
         if out.len() > MAX_JSON_LINES_BYTES {
             return Err(crate::sheet::too_large(line, MAX_JSON_LINES_BYTES));
         }
     }
-    Ok(out)
+    Ok((out, Outline { places, ..Outline::default() }))
 }

@@ -1,15 +1,17 @@
-//! What a user can say about a file. Each type parses from its command-line form.
+//! What a user can say about a file. Each type parses from its command-line form, which is also its form in JSON.
 
 use std::str::FromStr;
 
 use jiff::fmt::strtime;
 use jiff::tz::Offset;
+use serde::{Deserialize, Deserializer};
 
 use crate::Loading;
 use crate::report::quoted;
 use crate::table::{self, Field};
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Options {
     /// `--part`. `{serial}` and `{number}` in it stand for the file's serial number and part number.
     pub part: Option<String>,
@@ -26,6 +28,7 @@ pub struct Options {
     /// `--date-order`, for files that do not show which day `03/04/2026` is.
     pub date_order: Option<DateOrder>,
     /// Gives the zone of local times, and shows which times have not come yet. Without it, local times are unknown.
+    #[serde(skip)]
     pub loading: Option<Loading>,
     /// `--blank-tolerance`, for CSV that gives a size a tolerance on one side and an empty cell on the other.
     pub blank_tolerance: Option<BlankTolerance>,
@@ -219,3 +222,24 @@ impl FromStr for UtcOffset {
         offset.map(Self).ok_or("expected an offset such as +01:00 or -05:00")
     }
 }
+
+macro_rules! deserialize_from_text {
+    ($($type:ty),*) => {$(
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    )*};
+}
+
+deserialize_from_text!(
+    BlankGauge,
+    BlankTolerance,
+    Column,
+    DateOrder,
+    DecimalMark,
+    GaugeList,
+    LowerTolerance,
+    UtcOffset
+);

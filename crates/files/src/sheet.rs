@@ -1,19 +1,20 @@
 //! Where each format's reader puts its results, and how they become patches.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
 use crate::descriptions::Descriptions;
 use crate::kept::{self, Kept};
-use crate::key::{Content, Keyed};
 use crate::number::{Decimal, Limits, as_text};
 use crate::parts::{InDoubt, Parts};
 use crate::report::{Warnings, quoted};
 use crate::time::{Times, When};
 use crate::words::Verdict;
-use crate::{Error, MAX_FILE_BYTES, MAX_JSON_LINES_BYTES, Options, asides, gauges, time};
+use crate::{
+    Clock, EmptyRow, Error, MAX_FILE_BYTES, MAX_JSON_LINES_BYTES, Options, Outline, Place, asides, gauges, time,
+};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
@@ -124,22 +125,6 @@ pub(crate) struct Sampling {
     pub number: Option<usize>,
 }
 
-/// What a reader knows of its patches, and they do not say.
-#[derive(Debug, Default)]
-pub(crate) struct Hints {
-    /// One for each line.
-    pub samplings: Vec<Option<Sampling>>,
-    /// The flags of descriptions that other parts have in other words. Those say nothing new of a row that is recorded.
-    /// Each has its line in the file, and its warning.
-    pub reworded: BTreeMap<usize, (usize, String)>,
-    /// For each part, the characteristic of each row that has no result, with the line of the first.
-    pub blanks: BTreeMap<String, HashMap<String, usize>>,
-    /// The lines of JSON Lines that gave no `at` of their own, and were given one.
-    pub undated: HashSet<usize>,
-    /// The lines whose time of day is that of their table, job or inspection.
-    pub inherited_times: HashSet<usize>,
-}
-
 impl Sampling {
     pub fn sample(&self) -> Option<String> {
         joined([self.name.as_deref(), self.number.filter(|&it| it > 1).map(|it| it.to_string()).as_deref()])
@@ -174,7 +159,7 @@ pub(crate) struct Sheet<'a> {
     /// The gauges that all of each part's values rest on.
     common_gauges: HashMap<usize, Vec<String>>,
     /// The rows as the [key](crate::key) has them.
-    keyed: Vec<Keyed>,
+    keyed: Vec<(Row, Option<String>)>,
     is_keying: bool,
     /// Where the patches of the last two measurements start in `rows`. Each has its extremes after it.
     latest: [usize; 2],
@@ -443,8 +428,8 @@ impl<'a> Sheet<'a> {
         Ok(())
     }
 
-    /// Writes the patches, and returns them with what their key covers and what a second load must know of them.
-    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Hints), Error> {
+    /// Writes the patches, and returns them with what a second load must know of them.
+    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Outline), Error> {
         let empty_rows = self.blanks.clone();
         self.settle_blanks();
         for (line, part, text) in &self.naming_gauges {
@@ -455,16 +440,20 @@ impl<'a> Sheet<'a> {
         }
         let has_repeats = self.repeats.values().any(|&count| count > 1);
         let names = self.parts.names(has_repeats, self.options, self.warnings)?;
-        let (parts, mut blanks) = (Vec::from_iter(names.iter().map(json)), BTreeMap::<_, HashMap<_, _>>::new());
-        for (line, part, characteristic) in empty_rows {
-            blanks.entry(names[part].clone()).or_default().entry(characteristic).or_insert(line);
-        }
+        let parts = Vec::from_iter(names.iter().map(json));
+        let empty_row =
+            |(line, part, characteristic): (_, usize, _)| EmptyRow { line, part: names[part].clone(), characteristic };
+        let empty_rows = empty_rows.into_iter().map(empty_row).collect();
         let times = self.times.settle(self.options)?;
-        let (mut out, mut samplings, mut inherited_times) = (String::new(), Vec::new(), HashSet::new());
+        let (mut out, mut places) = (String::new(), Vec::new());
         for (row, when, sampling) in self.rows {
-            samplings.push(sampling);
-            inherited_times.extend(when.is_some_and(|it| it.is_inherited).then_some(samplings.len()));
             let dated = when.map(|when| times.get(when));
+            let clock = match when.filter(|_| dated.is_some_and(|it| it.has_time_of_day)) {
+                None => Clock::None,
+                Some(when) if when.is_inherited => Clock::Inherited,
+                Some(_) => Clock::Own,
+            };
+            places.push(Place { line: row.line, clock, number: sampling.and_then(|it| it.number) });
             let local = dated.map(|it| &*it.text).filter(|text| time::rfc3339(text, None).is_none());
             check_names(row.line, [local])?;
             // A value with no `at` would count as measured just now.
@@ -474,7 +463,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, blanks, inherited_times, ..Hints::default() }))
+        Ok((out, Outline { places, empty_rows, ..Outline::default() }))
     }
 }
 

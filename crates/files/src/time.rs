@@ -3,8 +3,7 @@
 //! A value is dated at the earliest instant that its file can mean. Dated later, it could pass for one that was taken
 //! after its gauge's recall had ended.
 
-use std::borrow::Cow;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use jiff::civil::{Date, DateTime, Time};
@@ -180,49 +179,6 @@ fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, 
     })
 }
 
-pub(crate) fn is_midnight(text: &str) -> bool {
-    Written::parse(text, None).and_then(|it| it.clock).is_some_and(|(clock, _)| clock == Time::midnight())
-}
-
-/// Each time of day in the joined texts of a value's time.
-fn clocks(text: &str) -> impl Iterator<Item = Captures<'_>> {
-    std::iter::successors(CLOCK.captures(text), |last| {
-        CLOCK.captures_at(text, last.get_match().start() + last.get_match().as_str().trim_end().len())
-    })
-}
-
-/// Leaves out the midnight of a date that has another time of day beside it.
-pub(crate) fn without_filler(text: &str) -> Cow<'_, str> {
-    let filler = text.contains(":00").then(|| clocks(text).find(|it| clock(it) == Some(FILLER))).flatten();
-    let rest = filler.map(|it| format!("{} {}", &text[..it.get_match().start()], &text[it.get_match().end()..]));
-    rest.filter(|rest| has_clock(rest)).map_or(text.into(), Cow::from)
-}
-
-/// The hour and minute of the first time of day, which stay when a spreadsheet writes it anew.
-pub(crate) fn minute_of(text: &str) -> Option<(i8, i8)> {
-    clock(&CLOCK.captures(text)?).map(|(time, _)| (time.hour(), time.minute()))
-}
-
-/// Whether both give several times of day, such as a job's and a row's, and not the same ones.
-pub(crate) fn differ_in_a_clock(text: &str, other: &str) -> bool {
-    let minutes = |text| BTreeSet::from_iter(clocks(text).filter_map(|it| minute_of(it.get_match().as_str())));
-    text != other && {
-        let (own, others) = (minutes(text), minutes(other));
-        !own.is_subset(&others) && !others.is_subset(&own)
-    }
-}
-
-/// Whether both can mean one day. `None` if either is not one date.
-pub(crate) fn share_a_day(text: &str, other: &str) -> Option<bool> {
-    let days = |text| Some(Written::parse(&without_filler(text), None)?.days).filter(|days| !days.is_empty());
-    let (days, others) = (days(text)?, days(other)?);
-    Some(days.iter().any(|day| others.iter().any(|other| other.1 == day.1)))
-}
-
-pub(crate) fn lacks_a_day(text: &str) -> bool {
-    Written::parse(text, None).is_some_and(|it| it.days.is_empty())
-}
-
 /// A time's text, after the name by which `--ignore` leaves it out.
 pub(crate) type Stated<'a> = (&'a str, &'a str);
 
@@ -249,6 +205,8 @@ struct Claim {
 pub(crate) struct Dated {
     pub text: String,
     pub at: Option<String>,
+    /// It has one that is not midnight.
+    pub has_time_of_day: bool,
 }
 
 /// All the times of one file. They are worked out together, since one date may show the order of another's fields.
@@ -332,7 +290,8 @@ impl Times {
         let dated = self.whens.iter().map(|when| {
             let claims: Vec<_> = when.iter().map(|&at| (&self.claims[at], days[at])).collect();
             let text = claims.iter().map(|claim| &*claim.0.text).collect::<Vec<_>>().join(" ");
-            Ok(Dated { text, at: earliest(&claims, options)?.map(|instant| instant.to_string()) })
+            let has_time_of_day = claims.iter().any(|it| it.0.written.clock.is_some_and(|it| it.0 != Time::midnight()));
+            Ok(Dated { text, at: earliest(&claims, options)?.map(|instant| instant.to_string()), has_time_of_day })
         });
         dated.collect::<Result<_, _>>().map(Settled)
     }

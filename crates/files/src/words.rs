@@ -124,11 +124,6 @@ pub(crate) fn unit(text: &str) -> Option<&'static str> {
     units::usual(text.as_bytes()).or_else(|| SHORT_UNITS.into_iter().find(|&it| it == text))
 }
 
-/// A letter alone stays as it is, since `G` and `g` are two units.
-pub(crate) fn usual_spelling(text: &str) -> &str {
-    units::usual(text.as_bytes()).unwrap_or(text)
-}
-
 /// The spelling itself, in lower case, if it is that of a known unit.
 pub(crate) fn unit_as_spelled(text: &str) -> Option<&'static str> {
     let text = text.to_lowercase();

@@ -49,6 +49,8 @@ codes! {
     Exists = 409 "exists",
     BasisNotHeld = 409 "basis-not-held",
     KeyReused = 409 "key-reused",
+    /// A file has a row that may be an old one or a new one, and nothing says which.
+    MayBeRecorded = 409 "may-be-recorded",
     /// A cursor from before the data folder was restored.
     StaleCursor = 409 "stale-cursor",
     /// Another process has the data folder.

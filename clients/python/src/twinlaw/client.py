@@ -1,17 +1,21 @@
 """The calls."""
 
+import base64
 import contextlib
 import json
 import ssl
 from collections.abc import Iterable
 from http.client import HTTPConnection, HTTPSConnection, IncompleteRead
 from pathlib import Path
-from typing import Any, Self, cast
+from typing import Any, Self, Unpack, cast
 from urllib.parse import urlencode, urlsplit
 
 from .types import (
     Changes,
+    FileOptions,
     Listing,
+    Loaded,
+    LoadMode,
     OrderAnswer,
     PartStatus,
     Patch,
@@ -78,6 +82,30 @@ class Client:
         lines = "".join(json.dumps(patch) + "\n" for patch in patches).encode()
         headers = {"Content-Type": b"application/jsonl"} | ({} if key is None else {"Idempotency-Key": key.encode()})
         return cast(Recorded, json.loads(self.call("POST", "/v1/patches", lines, headers)))
+
+    def load(
+        self,
+        file: Path | str,
+        *,
+        mode: LoadMode = "plain",
+        beside: Iterable[Path | str] = (),
+        key: str | None = None,
+        **options: Unpack[FileOptions],
+    ) -> Loaded:
+        """Saves what is new in an inspection file. If a row may be old or new, it raises `may-be-recorded`.
+
+        `beside` has the plans that QIF results refer to. With a key, the call is safe to repeat in any mode.
+        """
+        path = Path(file)
+        before, content, after = path.stat(), _in_base64(path), path.stat()
+        # A pipe, or a file that changes while it is read, has no one time of writing.
+        written_at_ns = after.st_mtime_ns if path.is_file() and before.st_mtime_ns == after.st_mtime_ns else None
+        plans = {Path(plan).name: _in_base64(Path(plan)) for plan in beside}
+        body = _given(
+            name=path.name, base64=content, mode=mode, written_at_ns=written_at_ns, options=options, beside=plans
+        )
+        headers = {} if key is None else {"Idempotency-Key": key.encode()}
+        return cast(Loaded, json.loads(self.call("POST", "/v1/files", json.dumps(body).encode(), headers)))
 
     def order(
         self,
@@ -180,6 +208,10 @@ class Client:
 
     def _json(self, method: str, target: str, body: object = None) -> object:
         return json.loads(self.call(method, target, None if body is None else json.dumps(body).encode()))
+
+
+def _in_base64(file: Path) -> str:
+    return base64.b64encode(file.read_bytes()).decode()
 
 
 def _given(**fields: object) -> dict[str, object]:

@@ -79,6 +79,33 @@ class Recorded(TypedDict):
     repeated: bool
 
 
+class Loaded(Recorded):
+    left_out: int
+    withdrawn: list[str]
+
+
+LoadMode = Literal["plain", "only-new", "again", "replace"]
+
+
+class FileOptions(TypedDict, total=False):
+    """The options of `twinlaw record`. Each of `columns` is FIELD=HEADING."""
+
+    part: str
+    rename: bool
+    same_piece: bool
+    one_serial: bool
+    columns: list[str]
+    ignore: list[str]
+    decimal: Literal["point", "comma"]
+    lower_tolerance: Literal["signed", "unsigned"]
+    blank_tolerance: Literal["zero", "open"]
+    date_order: Literal["day-first", "month-first", "year-first"]
+    gauge_list: Literal["one", "several"]
+    blank_gauge: Literal["above", "none"]
+    encoding: str
+    utc_offset: str
+
+
 class OrderAnswer(TypedDict):
     order: str
     verdict: Literal["accepted", "rejected"]

@@ -12,7 +12,6 @@ pub mod recalls;
 pub mod recording;
 pub mod retiring;
 pub mod root;
-mod saving;
 mod serials;
 pub mod serve;
 mod short_ids;

@@ -1,18 +1,20 @@
 //! Patches and plans, from files.
 
-use super::saving::{Saved, Saving};
 use super::{Format, read_input};
 use crate::client::Client;
 use crate::output::{self, counted, items, words};
 use crate::progress;
 use anyhow::{Context, Result, anyhow};
 use serde_json::{Value, json};
-use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 use twinlaw_files::{
-    Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
+    Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, Patches,
+    UtcOffset,
 };
 use twinlaw_laws::{State, Warning};
+use twinlaw_runtime::{Load, Mode};
+use ureq::http::Method;
 
 /// A file, and what it may leave open about its own layout.
 #[derive(clap::Args)]
@@ -88,12 +90,15 @@ pub struct Record {
     /// Check the patches and print them as JSON Lines, and record nothing
     #[arg(long)]
     dry_run: bool,
-    /// Record the whole file, even if its values may have been recorded before
-    #[arg(long)]
-    again: bool,
-    /// Take each result that is recorded already for the old one, where the file leaves it in doubt
-    #[arg(long, conflicts_with = "again")]
+    /// Leave out the rows that equal recorded ones, and save the rest
+    #[arg(long, group = "mode")]
     only_new: bool,
+    /// Save every row, since all were measured again
+    #[arg(long, group = "mode")]
+    again: bool,
+    /// The file corrects an earlier one: withdraw the values that it lacks, and save its new rows
+    #[arg(long, group = "mode")]
+    replace: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -104,15 +109,44 @@ pub struct Record {
 const DRY_RUN_FAILURES_MAX: usize = 100;
 const ALREADY_RECORDED: &str = "this file is already recorded, so nothing changed; --again records it once more";
 
-/// Files take turns, so that each is compared with all that the last one saved. The lock is on the token, which every
-/// command reads and no node locks, so nothing is written. Where it cannot be had, the load goes ahead.
-fn take_turn(data: &Path) -> Option<File> {
-    File::open(data.join("api-token")).ok().filter(|token| token.lock().is_ok())
+/// None for a pipe, whose times say nothing of its text.
+fn written_at_ns(file: &Path) -> Option<i64> {
+    let metadata = file.metadata().ok().filter(|metadata| metadata.is_file() && file != "-")?;
+    metadata.modified().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
+}
+
+fn print_dry_run(Patches { json_lines, outline, .. }: &Patches) -> Result<()> {
+    let checked = twinlaw_laws::parse_patches(json_lines.as_bytes());
+    let drafts = checked.map_err(|bad| anyhow!(outline.locate(bad.to_string())))?;
+    // With no tablet there is no plan, so only the file's own limits and verdicts can fail a value.
+    let no_history = State::default();
+    let mut failures = drafts.iter().filter_map(|draft| match draft.check(&no_history) {
+        Ok(Some(failure @ Warning::Fails { .. })) => Some(format!("line {}: {failure}", draft.line)),
+        _ => None,
+    });
+    output::warn(failures.by_ref().take(DRY_RUN_FAILURES_MAX).map(|failure| outline.locate(failure)));
+    output::warn(Some(failures.count()).filter(|&rest| rest > 0).map(|rest| format!("and {rest} more values fail")));
+    output::exact(json_lines)
+}
+
+fn describe(loaded: &Value) -> Vec<String> {
+    let count = |field: &str, one, many| counted(items(&loaded[field]).len() as u64, one, many);
+    vec![match (loaded["repeated"] == true, items(&loaded["withdrawn"]).is_empty()) {
+        (true, _) => ALREADY_RECORDED.into(),
+        (false, true) => format!("saved {}", count("ids", "patch", "patches")),
+        (false, false) => {
+            format!(
+                "saved {}, and withdrew {}",
+                count("ids", "patch", "patches"),
+                count("withdrawn", "value", "values")
+            )
+        }
+    }]
 }
 
 impl Record {
     pub fn run(self) -> Result<()> {
-        let is_piped = self.source.file == *"-";
+        let (file, written_before) = (self.source.file.clone(), written_at_ns(&self.source.file));
         let Record { part, rename, same_piece, one_serial, date_order, gauge_list, blank_gauge, .. } = self;
         let loading = Some(twinlaw_files::Loading::here_and_now());
         let of_part = Options {
@@ -128,50 +162,32 @@ impl Record {
         };
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
         super::serials::check(&patches, self.data.as_deref())?;
-        patches.mark_undated(is_piped);
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
         let Some(data) = self.data.filter(|_| !self.dry_run) else {
-            output::warn(patches.warnings_of(&patches.json_lines));
-            let checked = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
-            let drafts = checked.map_err(|bad| anyhow!(patches.locate(bad.to_string())))?;
-            // With no tablet there is no plan, so only the file's own limits and verdicts can fail a value.
-            let no_history = State::default();
-            let mut failures = drafts.iter().filter_map(|draft| match draft.check(&no_history) {
-                Ok(Some(failure @ Warning::Fails { .. })) => Some(format!("line {}: {failure}", draft.line)),
-                _ => None,
-            });
-            output::warn(failures.by_ref().take(DRY_RUN_FAILURES_MAX).map(|failure| patches.locate(failure)));
-            output::warn(
-                Some(failures.count()).filter(|&rest| rest > 0).map(|rest| format!("and {rest} more values fail")),
-            );
-            return output::exact(&patches.json_lines);
+            return print_dry_run(&patches);
         };
+        let modes = [(self.only_new, Mode::OnlyNew), (self.again, Mode::Again), (self.replace, Mode::Replace)];
+        let mode = modes.into_iter().find(|(is_given, _)| *is_given).map_or(Mode::Plain, |(_, mode)| mode);
+        let load = Load {
+            mode,
+            // A file that changes while it is read has no one time of writing.
+            written_at_ns: written_before.filter(|before| written_at_ns(&file) == Some(*before)),
+            // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
+            are_events: file == *"-" && patches.outline.text.is_none() && matches!(mode, Mode::Plain | Mode::Again),
+            key: None,
+        };
+        let (outline, load) = (serde_json::to_string(&patches.outline)?, serde_json::to_string(&load)?);
+        let body = format!("{{\"outline\":{outline},\"load\":{load}}}\n{}", patches.json_lines);
         let node = Client::connect(&data)?;
-        // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
-        let is_keyed = patches.is_converted || !is_piped;
-        let saving = Saving { node, patches };
-        let turn = is_keyed.then(|| progress::of_step("waiting for another `twinlaw record`", || take_turn(&data)));
-        let save = || {
-            let _turn = turn;
-            if self.again { saving.again() } else { saving.once(is_keyed, self.only_new) }
-        };
-        let Saved { answer, remark } = match progress::of_step("saving", save) {
-            Ok(saved) => saved,
-            Err(error) => return self.format.print_answer(Err(error), |_| Vec::new()).map(drop),
-        };
-        let lines = |answer: &Value| match answer["repeated"].as_bool() {
-            Some(true) => vec![ALREADY_RECORDED.into()],
-            _ => vec![format!("saved {}", counted(items(&answer["ids"]).len() as u64, "patch", "patches"))],
-        };
-        if let Some(answer) = answer {
-            let answer = self.format.print_answer(Ok(answer), lines)?;
-            output::warn(items(&answer["warnings"]).iter().map(|warning| saving.patches.locate(words(warning))));
-        } else {
-            self.format.print(&json!({ "ids": [], "warnings": [], "repeated": true }), lines)?;
-        }
-        output::warn(remark?);
+        let request = node.request(Method::POST, "/v1/converted-files").header("Content-Type", "application/jsonl");
+        let loaded = self.format.print_answer(progress::of_step("saving", || node.run(request, body)), describe)?;
+        output::warn(items(&loaded["warnings"]).iter().map(words));
+        let left_out = loaded["left_out"].as_u64().filter(|count| *count > 0 && loaded["repeated"] != true);
+        output::warn(
+            left_out.map(|count| format!("left out {} as already recorded", counted(count, "patch", "patches"))),
+        );
         Ok(())
     }
 }

@@ -76,49 +76,11 @@ fn record_says_at_once_which_values_fail() {
 }
 
 #[test]
-fn a_file_counts_once_however_it_comes_and_whichever_release_loaded_it() {
-    let site = Site::new();
-    let tablet = site.tablet("bay-1", &[]);
-    let file = |part| format!("serial,characteristic,value,timestamp\n{part},bore,10.0,2026-03-02 07:05:09\n");
-    assert_eq!(site.run_with_input("record --data bay-1 -", &file("P")).ok(), "saved 1 patch\n");
-    assert!(site.run_with_input("record --data bay-1 -", &file("P")).ok().contains("already recorded"));
-    site.write("a.csv", file("P").replace('\n', "\r\n"));
-    for options in ["", " --utc-offset +01:00"] {
-        assert!(site.run(&format!("record --data bay-1 a.csv{options}")).ok().contains("already recorded"));
-    }
-    assert_eq!(tablet.reading("P")["entries"], 1);
-
-    // The last release gave this file, with this offset, this key.
-    site.write("b.csv", file("Q").replace('\n', "\r\n"));
-    let key = "file-0bf58c37ba0fcf398bca659d0f37b1b6bc8d2ca9d6925209b349d2dc5e990bfa";
-    let headers = [("Authorization", &*format!("Bearer {}", tablet.token)), ("Idempotency-Key", key)];
-    let saved = r#"{"kind":"measure","part":"Q","characteristic":"bore","value":"10.0","at":"2026-03-02T06:05:09Z","source":"b.csv:2"}"#;
-    tablet.call_with("POST", "/v1/patches", &headers, saved.as_bytes()).json();
-    assert!(site.run("record --data bay-1 b.csv --utc-offset +01:00").ok().contains("already recorded"));
-    assert_eq!(tablet.reading("Q")["entries"], 1);
-
-    // The first release read no limits in words.
-    let mut first = measure("R", "bore", "10.0");
-    first["source"] = "old.csv:2".into();
-    tablet.record(&[first]);
-    site.write("c.csv", "serial,characteristic,requirement,value\nR,bore,10 ±0.1,10.0\n");
-    for _ in 0..2 {
-        site.run("record --data bay-1 c.csv").fails(&["already recorded, from old.csv:2", "--again"]);
-    }
-    assert_eq!(site.run("record --data bay-1 c.csv --again").ok(), "saved 1 patch\n");
-
-    site.write("d.csv", "serial,characteristic,value,gauge\nS,bore,10.0,G-7\nT,bore,10.0,\n");
-    site.run("record --data bay-1 d.csv --blank-gauge none").ok();
-    site.run("record --data bay-1 d.csv --blank-gauge above").fails(&["does not have d.csv:3", "--again"]);
-    assert_eq!(tablet.reading("T")["entries"], 1);
-}
-
-#[test]
 fn a_file_or_a_key_is_recorded_once() {
     let site = Site::new();
     let tablet = site.tablet("bay-1", &[]);
     for name in ["a.csv", "b.csv"] {
-        site.write(name, "serial,characteristic,value\nP,bore,10.0\n");
+        site.write(name, "serial,characteristic,value,upper\nP,bore,10.0,11\n");
     }
     assert!(site.run("record a.csv --dry-run").ok().contains(r#""value":"10.0""#));
     assert!(site.run("record --data bay-1 a.csv").stderr.contains("warning"));

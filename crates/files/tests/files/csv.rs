@@ -184,7 +184,10 @@ fn a_plan_lists_each_characteristic_once() {
 fn a_nodes_warning_names_the_files_own_line() {
     let no_file = |_: &str| Err(std::io::ErrorKind::NotFound.into());
     let locate = |name, text: &str| {
-        twinlaw_files::patches(name, text.as_bytes(), &for_part("P"), &no_file).unwrap().locate("line 1: odd".into())
+        twinlaw_files::patches(name, text.as_bytes(), &for_part("P"), &no_file)
+            .unwrap()
+            .outline
+            .locate("line 1: odd".into())
     };
     assert_eq!(locate("a.csv", "Report\n\nChar,Value\nbore,1\n"), "a.csv:4: odd");
     assert_eq!(locate("a.jsonl", r#"{"kind":"note","text":"x","source":"b.csv:9"}"#), "line 1: odd");

@@ -2,6 +2,7 @@
 
 mod failure;
 mod heard;
+mod loading;
 mod object;
 mod order;
 mod patch;
@@ -11,9 +12,11 @@ mod timing;
 mod warning;
 
 pub use heard::{Heard, News, TurningPoint};
+pub use loading::Bearing;
 pub use order::Order;
 pub use patch::{Draft, parse_patches};
 pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
+pub use ties::tie_results;
 pub use timing::meet_recalls;
 pub use warning::Warning;
 

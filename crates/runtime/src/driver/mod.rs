@@ -149,10 +149,27 @@ impl Runtime {
 
     /// Saves a tablet's patches, all or none. It blocks until they are durable.
     pub fn record(&self, json_lines: &[u8], key: Option<&str>) -> Result<Recorded> {
-        let recorded = self.0.replica.record(json_lines, key, wall_ms())?;
+        self.0.replica.record(json_lines, key, wall_ms()).inspect(|_| self.announce_patches())
+    }
+
+    /// Saves what is new in an inspection file, or refuses it whole. It blocks until that is durable.
+    pub fn load_file(&self, file: &crate::RawFile<'_>, load: &crate::Load) -> Result<crate::Loaded> {
+        self.0.replica.load_file(file, load, wall_ms()).inspect(|_| self.announce_patches())
+    }
+
+    /// The same for a file that [`twinlaw_files::patches`] has converted.
+    pub fn load(
+        &self,
+        outline: &twinlaw_files::Outline,
+        json_lines: &str,
+        load: &crate::Load,
+    ) -> Result<crate::Loaded> {
+        self.0.replica.load(outline, json_lines, load, wall_ms()).inspect(|_| self.announce_patches())
+    }
+
+    fn announce_patches(&self) {
         self.0.listeners.read().iter().for_each(|listener| listener(&Readable::Anything));
         self.call(|_| {});
-        Ok(recorded)
     }
 
     /// Answers a repeat as [`Runtime::record`] does. It saves no patch, and leaves an unknown key unused.

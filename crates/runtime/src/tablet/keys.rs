@@ -1,9 +1,12 @@
 //! Idempotency keys: what a tablet remembers of a call, so that its repeat gets the same ids.
 
+use super::unsealed::Unsealed;
 use crate::{Code, Error, Result};
+use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::key_id;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 use twinlaw_history::{Domain, EntryId, Hash, KeyId, Lane, Nonce, Position, cbor_struct};
+use twinlaw_store::Snapshot;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Key {
@@ -28,6 +31,18 @@ impl Key {
     pub fn mark(&self) -> Nonce {
         *self.id.0.first_chunk().expect("8 of 32 bytes")
     }
+
+    /// None if the key is new. It fails if the key was used for other content.
+    pub fn memo(&self, unsealed: &Unsealed, snapshot: &Snapshot) -> Result<Option<Memo>> {
+        match Memo::find(self.id, unsealed, snapshot)? {
+            Some(memo) if memo.content != self.content => Err(key_reused()),
+            memo => Ok(memo),
+        }
+    }
+}
+
+pub(super) fn key_reused() -> Error {
+    Error::new(Code::KeyReused, "this idempotency key was already used for other patches")
 }
 
 /// It costs about 40 bytes for each run that the call wrote to, and nothing for each patch: a repeat brings the same
@@ -39,6 +54,17 @@ pub(super) struct Memo {
     pub spans: Vec<Span>,
 }
 cbor_struct!(Memo { content, spans });
+
+impl Memo {
+    pub fn find(id: KeyId, unsealed: &Unsealed, snapshot: &Snapshot) -> Result<Option<Memo>> {
+        let bytes = match unsealed.keys.get(&id) {
+            None => snapshot.memo(&id.0)?,
+            unsealed => unsealed.cloned(),
+        };
+        let memo = bytes.map(|bytes| Memo::from_cbor(&bytes)).transpose();
+        memo.map_err(|cause| Error::unreadable("the memo of a key or a loaded file", cause))
+    }
+}
 
 /// Consecutive entries of one run.
 #[derive(Debug)]

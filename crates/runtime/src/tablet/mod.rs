@@ -7,6 +7,7 @@ mod group;
 mod joined;
 mod journal;
 mod keys;
+mod load;
 mod moving;
 mod pieces;
 mod record;
@@ -21,6 +22,7 @@ mod unsent;
 pub(crate) mod withheld;
 pub(crate) mod work_list;
 
+pub use load::{Load, Loaded, Mode, RawFile};
 pub use record::{RECORD_BYTES_MAX, Recorded};
 pub use work_list::WORK_LIST_PARTS_MAX;
 

@@ -3,13 +3,14 @@
 use super::keys::Key;
 use super::seal::Occasion;
 use super::stage::Stage;
+use super::unsealed::{Record, Unsealed};
 use super::{Journal, Tablet};
 use crate::{Code, Error, Replica, Result};
 use parking_lot::MutexGuard;
 use serde::Serialize;
 use std::sync::atomic::Ordering;
-use twinlaw_history::EntryId;
 use twinlaw_history::entry::Time;
+use twinlaw_history::{EntryId, Nonce};
 use twinlaw_laws::{Draft, mark_as_keyed, parse_patches};
 
 /// The most bytes of JSON Lines in one call.
@@ -31,11 +32,35 @@ pub struct Recorded {
 pub(super) struct Call {
     pub drafts: Vec<Draft>,
     pub key: Option<Key>,
+    /// The nonce of the file's load that the drafts are marked as.
+    pub load: Option<Nonce>,
     pub now: Time,
     /// It only asks whether its key is known.
     pub is_a_question: bool,
     /// Of its JSON Lines.
     size_bytes: usize,
+}
+
+impl Call {
+    /// For a call that has a write to itself.
+    pub fn of_drafts(drafts: Vec<Draft>, load: Option<Nonce>, now: Time) -> Call {
+        Call { drafts, key: None, load, now, is_a_question: false, size_bytes: 0 }
+    }
+}
+
+/// Parses JSON Lines that are within the limits of one call.
+pub(super) fn parse_call(json_lines: &[u8]) -> Result<Vec<Draft>> {
+    if json_lines.len() > RECORD_BYTES_MAX {
+        let detail = format!("one call records at most {RECORD_BYTES_MAX} bytes, not {}", json_lines.len());
+        return Err(Error::new(Code::TooLarge, detail));
+    }
+    // They are counted before any is parsed. No patch is shorter than 16 bytes.
+    let lines = || json_lines.split(|byte| *byte == b'\n').filter(|line| !line.trim_ascii().is_empty());
+    if json_lines.len() > 16 * RECORD_PATCHES_MAX && lines().nth(RECORD_PATCHES_MAX).is_some() {
+        let detail = format!("one call records at most {RECORD_PATCHES_MAX} patches: send them in several");
+        return Err(Error::new(Code::TooLarge, detail));
+    }
+    Ok(parse_patches(json_lines)?)
 }
 
 /// Cuts calls into writes that are each within the limits of one call, which is what a journal and a seal have room for.
@@ -68,21 +93,11 @@ impl Replica {
 
     fn take_call(&self, json_lines: &[u8], key: Option<&str>, now_ms: i64, is_a_question: bool) -> Result<Recorded> {
         let tablet = self.tablet("this node is a plant, which takes orders: record patches at a tablet")?;
-        if json_lines.len() > RECORD_BYTES_MAX {
-            let detail = format!("one call records at most {RECORD_BYTES_MAX} bytes, not {}", json_lines.len());
-            return Err(Error::new(Code::TooLarge, detail));
-        }
-        // They are counted before any is parsed. No patch is shorter than 16 bytes.
-        let lines = || json_lines.split(|byte| *byte == b'\n').filter(|line| !line.trim_ascii().is_empty());
-        if json_lines.len() > 16 * RECORD_PATCHES_MAX && lines().nth(RECORD_PATCHES_MAX).is_some() {
-            let detail = format!("one call records at most {RECORD_PATCHES_MAX} patches: send them in several");
-            return Err(Error::new(Code::TooLarge, detail));
-        }
+        let mut drafts = parse_call(json_lines)?;
         let key = key.map(|key| Key::new(key, json_lines)).transpose()?;
-        let mut drafts = parse_patches(json_lines)?;
         let now = Time::saturating_from_unix_ms(now_ms);
         key.iter().for_each(|key| mark_as_keyed(&mut drafts, key.mark(), self.generation(), now));
-        let call = Call { drafts, key, now, is_a_question, size_bytes: json_lines.len() };
+        let call = Call { drafts, key, load: None, now, is_a_question, size_bytes: json_lines.len() };
         let write = |calls| writes(calls).into_iter().flat_map(|calls| self.write(tablet, calls)).collect();
         let recorded = tablet.calls.submit(call, write)?;
         if !recorded.repeated {
@@ -92,17 +107,27 @@ impl Replica {
     }
 
     fn write(&self, tablet: &Tablet, calls: Vec<Call>) -> Vec<Result<Recorded>> {
-        let mut journal = tablet.journal.lock();
+        let journal = tablet.journal.lock();
         let mut stage = Stage::new(self, &journal.unsealed);
         let answers: Vec<_> = calls.into_iter().map(|call| stage.add(call)).collect();
-        let (change, records) = stage.finish();
+        let staged = stage.finish();
+        let saved = self.commit_staged(tablet, journal, staged);
+        answers.into_iter().map(|answer| answer.and_then(|recorded| saved.clone().map(|()| recorded))).collect()
+    }
+
+    pub(super) fn commit_staged(
+        &self,
+        tablet: &Tablet,
+        mut journal: MutexGuard<'_, Journal>,
+        (change, records): (Unsealed, Vec<Record>),
+    ) -> Result<()> {
         let saved = journal.append(change, &records);
         tablet.needs_seal.fetch_or(!journal.unsealed.is_empty(), Ordering::Release);
         tablet.is_unrested.store(journal.is_worth_sealing_early(self.options.journal_bytes), Ordering::Release);
         self.seal_at_limit(tablet, &mut journal);
         // The next write follows at once, and would otherwise get in ahead of reads that are waiting.
         MutexGuard::unlock_fair(journal);
-        answers.into_iter().map(|answer| answer.and_then(|recorded| saved.clone().map(|()| recorded))).collect()
+        saved
     }
 
     /// Keeps the journal, and with it memory and the time to start, bounded on a tablet that stays offline.
@@ -124,8 +149,7 @@ mod tests {
 
     #[test]
     fn calls_share_a_write_only_within_the_limits_of_one_call() {
-        let call =
-            |size_bytes| Call { drafts: Vec::new(), key: None, now: Time::default(), is_a_question: false, size_bytes };
+        let call = |size_bytes| Call { size_bytes, ..Call::of_drafts(Vec::new(), None, Time::default()) };
         let sizes = |calls: &Vec<Call>| Vec::from_iter(calls.iter().map(|call| call.size_bytes));
         let (large, most) = (205_000_000, RECORD_BYTES_MAX);
         let cut = writes([7, large, large, 60, most, 1].map(call).into());

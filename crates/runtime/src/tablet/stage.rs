@@ -1,7 +1,7 @@
 //! Turns calls into runs and journal records, without yet changing what anyone can read.
 
 use super::desk::Desk;
-use super::keys::{Key, Memo, Span};
+use super::keys::{Key, Memo, Span, key_reused};
 use super::record::{Call, Recorded};
 use super::unsealed::{OpenRun, Record, Unsealed, UnsealedLane};
 use crate::read::extended;
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Time};
-use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, limits};
+use twinlaw_history::{Basis, EntryId, Header, KeyId, Nonce, Position, limits};
 use twinlaw_laws::{Draft, Heard, RECALLS, Warning, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
@@ -69,6 +69,16 @@ impl<'a> Stage<'a> {
         (self.change, self.records)
     }
 
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    pub fn add_memo(&mut self, key: KeyId, memo: &Memo) {
+        let memo = Bytes::from(memo.to_cbor());
+        self.change.keys.insert(key, memo.clone());
+        self.records.push(Record::Key { key, memo });
+    }
+
     fn lane(&self, part: &str) -> Option<&UnsealedLane> {
         self.change.lanes.get(part).or_else(|| self.saved.lanes.get(part))
     }
@@ -106,7 +116,8 @@ impl<'a> Stage<'a> {
             return Err(Error::new(Code::TooLarge, detail));
         }
         let mut share = Share { ids: vec![EntryId::default(); call.drafts.len()], ..Share::default() };
-        let (nonce, mut is_repeat) = (mark.unwrap_or(self.replica.nonce), mark.is_some() && !parts.is_empty());
+        let (nonce, mut is_repeat) =
+            (mark.or(call.load).unwrap_or(self.replica.nonce), mark.is_some() && !parts.is_empty());
         let mut found = BTreeMap::new();
         for (part, drafts) in parts {
             // A lane that lacks the call may have lost it for good. If not, the laws count both copies once.
@@ -132,13 +143,11 @@ impl<'a> Stage<'a> {
             return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
         self.write_photos(&mut share, &mut call.drafts);
-        if let Some(key) = call.key {
-            let memo = Bytes::from(Memo { content: key.content, spans: share.spans }.to_cbor());
-            share.change.keys.insert(key.id, memo.clone());
-            share.records.push(Record::Key { key: key.id, memo });
-        }
         self.change.absorb(share.change);
         self.records.append(&mut share.records);
+        if let Some(key) = call.key {
+            self.add_memo(key.id, &Memo { content: key.content, spans: share.spans });
+        }
         Ok(Recorded { ids: share.ids, warnings: listed(share.warnings), repeated: false })
     }
 
@@ -152,7 +161,7 @@ impl<'a> Stage<'a> {
     }
 
     /// A repeated call's patches may have outlived its photos, through a restore or damage.
-    fn keep_lost_photos(&mut self, drafts: &mut [Draft]) -> Result<()> {
+    pub fn keep_lost_photos(&mut self, drafts: &mut [Draft]) -> Result<()> {
         for draft in drafts.iter_mut() {
             let Some((id, _)) = &draft.photo else { continue };
             if self.change.photos.contains_key(id) || self.snapshot.holds_photo(*id).known()? {
@@ -203,15 +212,8 @@ impl<'a> Stage<'a> {
     }
 
     fn memo(&self, key: Key) -> Result<Option<Memo>> {
-        let bytes = match self.change.keys.get(&key.id).or_else(|| self.saved.keys.get(&key.id)) {
-            None => self.snapshot.memo(&key.id.0)?,
-            unsealed => unsealed.cloned(),
-        };
-        let memo = bytes.map(|bytes| Memo::from_cbor(&bytes)).transpose();
-        match memo.map_err(|cause| Error::unreadable("an idempotency key's memo", cause))? {
-            Some(memo) if memo.content != key.content => Err(key_reused()),
-            memo => Ok(memo),
-        }
+        let unsealed = if self.change.keys.contains_key(&key.id) { &self.change } else { self.saved };
+        key.memo(unsealed, &self.snapshot)
     }
 
     /// Finds the ids that these drafts got the first time.
@@ -281,10 +283,6 @@ fn taken_by_damage(part: &str) -> Error {
          the patches that the plant does not show"
     );
     Error::new(Code::BasisNotHeld, detail)
-}
-
-fn key_reused() -> Error {
-    Error::new(Code::KeyReused, "this idempotency key was already used for other patches")
 }
 
 /// Whether a tablet could have saved the draft as this entry.

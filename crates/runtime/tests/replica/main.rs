@@ -5,6 +5,7 @@ mod delivering;
 mod excerpts;
 mod gauges;
 mod journal;
+mod loading;
 mod losses;
 mod no_room;
 mod random;

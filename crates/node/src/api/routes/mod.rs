@@ -3,6 +3,7 @@
 
 mod exchange;
 mod export;
+mod loads;
 mod observing;
 mod orders;
 mod reads;
@@ -59,6 +60,7 @@ fn router(api: &Api) -> Router {
     let guarded = Router::new()
         .merge(exchange::routes())
         .merge(export::routes())
+        .merge(loads::routes())
         .merge(observing::routes())
         .merge(orders::routes())
         .merge(reads::routes())

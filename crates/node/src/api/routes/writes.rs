@@ -34,7 +34,7 @@ async fn patches(
     api.writes.run(record).await
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Answer<Option<String>> {
+pub(super) fn idempotency_key(headers: &HeaderMap) -> Answer<Option<String>> {
     let mut keys = headers.get_all("idempotency-key").iter().map(|key| str::from_utf8(key.as_bytes()));
     match (keys.next(), keys.next()) {
         (None, _) => Ok(None),

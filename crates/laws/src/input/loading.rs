@@ -1,0 +1,79 @@
+//! What a tablet asks of a file's drafts, and changes in them, when it compares them with what it holds.
+
+use super::timing::Taken;
+use super::{BadInput, Draft, Warning};
+use crate::State;
+use twinlaw_history::entry::{Body, Measure, Patch, Time};
+
+/// What a draft says of its part, as far as one state shows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bearing {
+    /// A value that passes or is for reference, a note or a tag.
+    Harmless,
+    /// A value that nothing here judges, a count or a correction.
+    Unknown,
+    /// It would be a finding.
+    Fails,
+}
+
+impl Draft {
+    /// The patch as it was given. Its `at` means nothing unless it has a [date](Draft::given_date).
+    pub fn given(&self) -> Patch<'_> {
+        self.decoded()
+    }
+
+    pub fn given_date(&self) -> Option<Time> {
+        if let Taken::At(at) = self.taken { Some(at) } else { None }
+    }
+
+    /// Whether it has no `at`, which says that it was taken just now.
+    pub fn is_taken_now(&self) -> bool {
+        self.taken == Taken::Now
+    }
+
+    pub fn bearing(&self, state: &State) -> Result<Bearing, BadInput> {
+        let fails = matches!(self.check(state)?, Some(Warning::Fails { .. }));
+        Ok(match self.decoded().body {
+            Body::Flag(_) => Bearing::Fails,
+            _ if fails => Bearing::Fails,
+            Body::Measure(measure) if state.trial_of(&measure).is_unjudged(state.laws()) => Bearing::Unknown,
+            Body::Count { .. } | Body::Correct(_) => Bearing::Unknown,
+            Body::Measure(_) | Body::Note { .. } | Body::Tag { .. } | Body::Untag { .. } => Bearing::Harmless,
+        })
+    }
+
+    /// Whether it is a value that, under this sample, lacks only a date to answer an open rework.
+    pub fn may_answer_a_rework(&self, sample: Option<&str>, state: &State) -> bool {
+        let Body::Measure(measure) = self.decoded().body else { return false };
+        let measure = Measure { sample, ..measure };
+        matches!(self.taken, Taken::Now | Taken::Unknown)
+            && !state.decisions.reworks.is_empty()
+            && state.trial_of(&measure).can_answer(state.laws())
+            && state.reworks_awaiting(&measure).next().is_some()
+    }
+
+    /// Keeps a value with no `at` from counting as measured just now. Returns whether it was one.
+    pub fn set_time_unknown(&mut self) -> bool {
+        let has_none = self.is_taken_now();
+        if has_none {
+            self.taken = Taken::Unknown;
+        }
+        has_none
+    }
+
+    pub fn set_sample(&mut self, sample: &str) {
+        let (mut patch, mut encoded) = (self.decoded(), Vec::new());
+        if let Body::Measure(measure) = &mut patch.body {
+            measure.sample = Some(sample);
+        }
+        patch.encode(&mut twinlaw_history::cbor::Writer::new(&mut encoded));
+        self.encoded = encoded;
+    }
+
+    /// Says of a value whose time is unknown that it was measured after its part's reworks.
+    pub fn set_after_rework(&mut self) {
+        if self.taken == Taken::Unknown {
+            self.taken = Taken::AfterRework;
+        }
+    }
+}

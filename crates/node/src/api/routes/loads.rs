@@ -1,0 +1,86 @@
+//! Inspection files, as they are on disk or as `twinlaw record` has converted them.
+
+use super::writes::idempotency_key;
+use crate::api::Api;
+use crate::api::input::{NoQuery, Upload};
+use crate::api::problem::{Answer, Problem};
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use twinlaw_files::{Loading, Options, Outline};
+use twinlaw_runtime::{Load, Mode, RECORD_BYTES_MAX, RawFile, Runtime};
+
+/// The largest JSON Lines fit, in base64 or with their outline.
+const BODY_BYTES_MAX: usize = RECORD_BYTES_MAX / 2 * 3;
+
+pub(super) fn routes() -> Router<Api> {
+    Router::new().route("/v1/files", post(file)).route("/v1/converted-files", post(converted_file))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FileBody {
+    name: String,
+    base64: String,
+    #[serde(default)]
+    mode: Mode,
+    written_at_ns: Option<i64>,
+    #[serde(default)]
+    options: Options,
+    /// The plans that QIF results refer to, in base64 by their names.
+    #[serde(default)]
+    beside: BTreeMap<String, String>,
+}
+
+async fn file(
+    State(api): State<Api>,
+    _: NoQuery,
+    headers: HeaderMap,
+    body: Upload<BODY_BYTES_MAX>,
+) -> Answer<Response> {
+    let key = idempotency_key(&headers)?;
+    let load = move |runtime: &Runtime| {
+        let FileBody { name, base64, mode, written_at_ns, options, beside } = body.json()?;
+        let bytes = STANDARD_PAD_INDIFFERENT.decode(base64);
+        let bytes = bytes.map_err(|cause| Problem::bad_input(format!("the body: bad base64: {cause}")))?;
+        let beside = |name: &str| {
+            let base64 = beside.get(name).ok_or_else(|| std::io::Error::other("it is not in `beside`"))?;
+            STANDARD_PAD_INDIFFERENT.decode(base64).map_err(std::io::Error::other)
+        };
+        let options = Options { loading: Some(Loading::here_and_now()), ..options };
+        let file = RawFile { name: &name, bytes: &bytes, options: &options, beside: &beside };
+        Ok(Json(runtime.load_file(&file, &Load { mode, written_at_ns, are_events: false, key })?).into_response())
+    };
+    api.writes.run(load).await
+}
+
+/// The first line of the body. The patches follow it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Head {
+    outline: Outline,
+    #[serde(default)]
+    load: Load,
+}
+
+async fn converted_file(
+    State(api): State<Api>,
+    _: NoQuery,
+    headers: HeaderMap,
+    body: Upload<BODY_BYTES_MAX>,
+) -> Answer<Response> {
+    let key = idempotency_key(&headers)?;
+    let load = move |runtime: &Runtime| {
+        let text = str::from_utf8(body.bytes()?).map_err(|_| Problem::bad_input("the body is not UTF-8"))?;
+        let (head, json_lines) = text.split_once('\n').unwrap_or((text, ""));
+        let head = serde_json::from_str(head);
+        let Head { outline, load } = head.map_err(|cause| Problem::bad_input(format!("the first line: {cause}")))?;
+        Ok(Json(runtime.load(&outline, json_lines, &Load { key, ..load })?).into_response())
+    };
+    api.writes.run(load).await
+}

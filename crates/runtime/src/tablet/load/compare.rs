@@ -1,0 +1,234 @@
+//! Decides, part by part, which of a file's rows are old, which are new, and which may be either.
+
+use super::Mode;
+use super::file::{File, FileRow, Share};
+use super::held::{Held, Standing};
+use super::memory::{Known, Log, Start};
+use super::refusal::{Doubt, Doubts};
+use super::rivals::Rivals;
+use super::row::{measure, series};
+use super::twins::Twins;
+use crate::Result;
+use foldhash::{HashMap, HashSet};
+use std::collections::BTreeMap;
+use twinlaw_files::Clock;
+use twinlaw_history::{EntryId, Nonce, WriterId};
+use twinlaw_laws::{Bearing, State};
+
+/// The nonces that a load of one file may have. They show that it was loaded, also after a restore has taken its memos.
+pub(super) struct Nonces {
+    /// If each row has a time of day. Loads by any tablet are then copies.
+    pub shared: Nonce,
+    /// If each row with none is harmless.
+    pub own: Nonce,
+    /// Otherwise a later test may write the same text, so the time of writing counts too.
+    pub written: Option<Nonce>,
+}
+
+pub(super) struct Comparison<'a> {
+    pub file: File<'a>,
+    pub mode: Mode,
+    pub known: &'a Known,
+    pub nonces: &'a Nonces,
+    pub writer: WriterId,
+    /// A row of a loaded text that its lane lacks may have been lost. Otherwise the lane has only been let go of.
+    pub has_losses: bool,
+}
+
+/// What the parts' histories say of a file.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The indexes of the drafts that are left out.
+    pub old: Vec<usize>,
+    /// The drafts whose samples change.
+    pub samples: Vec<(usize, String)>,
+    /// The drafts with no date that would answer a rework.
+    pub early: Vec<usize>,
+    pub doubts: Doubts,
+    /// Some row has no time of day. It is also not known to be harmless.
+    pub has_untimed: bool,
+    pub has_untimed_harm: bool,
+    /// Some tablet's load of this very file is held.
+    pub is_held: bool,
+    /// The log of the loaded text that the file starts with, if it has rows of that.
+    pub grown: Option<Log>,
+    /// The logs of the values that it repeats.
+    pub repeated: HashSet<Option<Log>>,
+    /// The logs that have a standing value for one of its parts' characteristics, each with where one is from.
+    pub fitting: BTreeMap<Option<Log>, String>,
+    /// The standing values of its parts that it lacks, by log: each one's part, and what must be withdrawn.
+    pub lacking: HashMap<Option<Log>, Vec<(String, Vec<EntryId>)>>,
+}
+
+fn is_in(start: Option<Start>, line: usize) -> bool {
+    start.is_some_and(|start| line <= start.last_line)
+}
+
+impl<'a> Comparison<'a> {
+    pub fn add_part<'h>(
+        &self,
+        found: &mut Findings,
+        part: &str,
+        share: &Share<'a>,
+        held: &[Held<'h>],
+        state: &State,
+    ) -> Result<()>
+    where
+        'a: 'h,
+    {
+        let rows: Vec<FileRow<'h>> = self.file.rows(share);
+        let mut twins = Twins::new(&rows, held, self.file.outline.text.is_none(), self.mode == Mode::Replace);
+        let skipped = self.skip_loaded(found, &rows, &mut twins);
+        // A log that grows after it was corrected goes on from the correction.
+        let log = self.known.rows.map(|start| start.loaded.log);
+        let is_superseded = |held: &Held<'_>| held.standing == Standing::Replaced && log.is_some() && held.log == log;
+        let mut rivals = Rivals::new(twins.single().filter(|held| !is_superseded(held)));
+        match self.mode {
+            Mode::Again => {}
+            Mode::Replace => {
+                twins.pair(|_| true, |it| it.standing == Standing::Stands);
+                twins.pair(|_| true, |it| it.standing == Standing::Withdrawn);
+                let characteristics = rows.iter().filter_map(|it| it.row.characteristic());
+                let empty = share.empty_rows.iter().map(|it| &*it.characteristic);
+                for characteristic in HashSet::from_iter(characteristics.chain(empty)) {
+                    for held in rivals.of(characteristic).iter().filter(|it| it.standing == Standing::Stands) {
+                        found.fitting.entry(held.log).or_insert_with(|| held.origin());
+                    }
+                }
+            }
+            _ => twins.pair(|row| !self.is_remembered(row), |_| true),
+        }
+        let samples = renumber(&rows, &twins, held);
+        for (index, row) in rows.iter().enumerate() {
+            let mut bearings = row.row.patches().map(|(index, _)| self.file.drafts[*index].bearing(state));
+            let bearing = bearings.try_fold(Bearing::Harmless, |worst, it| it.map(|it| worst.max(it)))?;
+            found.has_untimed |= row.clock == Clock::None;
+            found.has_untimed_harm |= row.clock == Clock::None && bearing != Bearing::Harmless;
+            let twin = twins.of(index);
+            let doubt = match skipped[index] {
+                _ if self.mode != Mode::Plain => None,
+                true if bearing == Bearing::Harmless || self.is_surely_old(row, twin) => None,
+                true => Some(Doubt::WrittenSince),
+                false => rivals.clash(row).map(|(clash, held)| Doubt::Clash(clash, held.origin())),
+            };
+            let is_old = skipped[index] || (twin.is_some() && self.mode != Mode::Plain);
+            found.doubts.count(
+                row.line,
+                twin.is_some() || is_old,
+                bearing == Bearing::Fails && (!is_old || doubt.is_some()),
+            );
+            doubt.into_iter().for_each(|doubt| found.doubts.add(row.line, part, row.row.characteristic(), doubt));
+            found.repeated.extend(twin.filter(|it| it.row.characteristic().is_some()).map(|it| it.log));
+            for (draft, patch) in row.row.patches() {
+                let own = measure(patch).and_then(|it| it.sample);
+                let sample = samples.get(&index).map(|sample| match row.row.addition(own) {
+                    Some(addition) => format!("{sample}/{addition}"),
+                    None => sample.clone(),
+                });
+                if is_old {
+                    found.old.push(*draft);
+                } else if self.file.drafts[*draft].may_answer_a_rework(sample.as_deref().or(own), state) {
+                    found.early.push(*draft);
+                    if matches!(self.mode, Mode::Plain | Mode::OnlyNew) {
+                        found.doubts.add(row.line, part, row.row.characteristic(), Doubt::Early);
+                    }
+                }
+                found.samples.extend(sample.filter(|_| !is_old).map(|sample| (*draft, sample)));
+            }
+        }
+        if self.mode == Mode::Plain {
+            self.check_empty_rows(found, share, &mut rivals);
+        }
+        let nonces = [Some(self.nonces.shared), Some(self.nonces.own), self.nonces.written];
+        found.is_held |= held.iter().any(|it| nonces.contains(&Some(it.run().header().nonce)));
+        for held in twins.single().filter(|it| it.standing == Standing::Stands && it.row.characteristic().is_some()) {
+            found.lacking.entry(held.log).or_default().push((part.to_owned(), held.targets()));
+        }
+        Ok(())
+    }
+
+    /// Whether the memos alone show that the row was loaded.
+    fn is_remembered(&self, row: &FileRow<'_>) -> bool {
+        is_in(self.known.rows, row.line) && !self.has_losses
+    }
+
+    /// Finds the rows that this tablet has loaded from the start of this text, and pairs them.
+    fn skip_loaded<'h>(&self, found: &mut Findings, rows: &[FileRow<'h>], twins: &mut Twins<'_, 'h>) -> Vec<bool> {
+        if !matches!(self.mode, Mode::Plain | Mode::OnlyNew) {
+            return vec![false; rows.len()];
+        }
+        let Known { text, rows: read_alike, .. } = *self.known;
+        for start in [read_alike, text].into_iter().flatten() {
+            twins.pair(|row| row.line <= start.last_line, |held| held.log == Some(start.loaded.log));
+        }
+        // An option may have left them out for the rows of another log.
+        twins.pair(|row| is_in(read_alike, row.line), |_| true);
+        let nonces = [Some(self.nonces.shared), Some(self.nonces.own), self.nonces.written];
+        twins.pair(
+            |_| true,
+            |held| held.run().writer() == self.writer && nonces.contains(&Some(held.run().header().nonce)),
+        );
+        let skipped =
+            Vec::from_iter((0..).zip(rows).map(|(index, row)| twins.of(index).is_some() || self.is_remembered(row)));
+        for (index, row) in (0..).zip(rows).filter(|(index, _)| skipped[*index]) {
+            let of_memos = read_alike.filter(|_| is_in(read_alike, row.line)).map(|start| start.loaded.log);
+            found.grown = found.grown.or(of_memos).or(twins.of(index).and_then(|it| it.log));
+        }
+        skipped
+    }
+
+    /// Whether no later test can have written a skipped row again.
+    fn is_surely_old(&self, row: &FileRow<'_>, twin: Option<&Held<'_>>) -> bool {
+        let is_of = |nonce: Option<Nonce>| twin.is_some_and(|it| Some(it.run().header().nonce) == nonce);
+        match row.clock {
+            Clock::Own => true,
+            Clock::Inherited if self.known.is_whole || is_of(Some(self.nonces.shared)) => true,
+            _ => self.known.is_unwritten || is_of(self.nonces.written),
+        }
+    }
+
+    fn check_empty_rows<'h>(&self, found: &mut Findings, share: &Share<'a>, rivals: &mut Rivals<'_, 'h>)
+    where
+        'a: 'h,
+    {
+        let mut checked = HashSet::default();
+        for row in &share.empty_rows {
+            let start = self.known.rows.filter(|start| row.line <= start.last_line);
+            if !checked.insert((&row.characteristic, start.is_some())) {
+                continue;
+            }
+            // A row that was empty when it was loaded is old, unless a later load of its log has filled it.
+            let is_lost = |held: &&&Held<'_>| {
+                start.is_none_or(|Start { loaded, .. }| {
+                    held.log == Some(loaded.log)
+                        && held.loaded_at > Some(loaded.at)
+                        && held.standing == Standing::Stands
+                })
+            };
+            if let Some(held) = rivals.of(&row.characteristic).iter().find(is_lost) {
+                found.doubts.add(row.line, &row.part, Some(&row.characteristic), Doubt::Empty(held.origin()));
+            }
+        }
+    }
+}
+
+/// The new sample of each new row among repeats whose old rows have moved. Its place there says nothing, so it gets a number
+/// that no recorded row has. Otherwise it might answer the rework of another hole.
+fn renumber(rows: &[FileRow<'_>], twins: &Twins<'_, '_>, held: &[Held<'_>]) -> HashMap<usize, String> {
+    let numbered = || rows.iter().enumerate().filter(|(_, row)| row.number.is_some());
+    let moved =
+        numbered().filter(|(index, row)| twins.of(*index).is_some_and(|it| it.row.sample() != row.row.sample()));
+    let mut highest = HashMap::from_iter(moved.map(|(_, row)| ((row.row.characteristic(), row.series()), 1)));
+    for held in held.iter().filter(|_| !highest.is_empty()).collect::<Vec<_>>() {
+        let (name, number) = series(held.row.sample());
+        highest
+            .entry((held.row.characteristic(), name))
+            .and_modify(|highest: &mut usize| *highest = number.max(*highest));
+    }
+    let renumbered = numbered().filter(|(index, _)| twins.of(*index).is_none()).filter_map(|(index, row)| {
+        let number = highest.get_mut(&(row.row.characteristic(), row.series()))?;
+        *number = number.saturating_add(1);
+        Some((index, row.series().map_or_else(|| number.to_string(), |name| format!("{name}/{number}"))))
+    });
+    renumbered.collect()
+}

@@ -1,0 +1,81 @@
+//! A file's drafts as rows, by part.
+
+use super::row::{Gatherer, Row, measure, series};
+use std::collections::BTreeMap;
+use twinlaw_files::{Clock, EmptyRow, Outline};
+use twinlaw_history::cbor::{Codec, Writer};
+use twinlaw_history::entry::{Patch, Time};
+use twinlaw_laws::Draft;
+
+pub(super) struct FileRow<'a> {
+    /// With each patch's index among the drafts.
+    pub row: Row<'a, usize>,
+    pub content: Vec<u8>,
+    pub line: usize,
+    pub date: Option<Time>,
+    /// It is a value of JSON Lines that is recorded as taken just now.
+    pub is_of_now: bool,
+    pub clock: Clock,
+    /// Its place among the repeats of its [series](FileRow::series), if only that gave it its sample.
+    pub number: Option<usize>,
+}
+
+impl<'a> FileRow<'a> {
+    pub fn series(&self) -> Option<&'a str> {
+        if self.number == Some(1) { self.row.sample() } else { series(self.row.sample()).0 }
+    }
+}
+
+/// What a file has for one part.
+#[derive(Default)]
+pub(super) struct Share<'a> {
+    /// Indexes among the drafts.
+    pub patches: Vec<usize>,
+    pub empty_rows: Vec<&'a EmptyRow>,
+}
+
+pub(super) struct File<'a> {
+    pub outline: &'a Outline,
+    /// One for each of the outline's places.
+    pub drafts: &'a [Draft],
+}
+
+impl<'a> File<'a> {
+    pub fn shares(&self) -> BTreeMap<&'a str, Share<'a>> {
+        let mut shares = BTreeMap::<_, Share<'_>>::new();
+        (0..).zip(self.drafts).for_each(|(index, it)| shares.entry(&*it.part).or_default().patches.push(index));
+        self.outline.empty_rows.iter().for_each(|it| shares.entry(&*it.part).or_default().empty_rows.push(it));
+        shares
+    }
+
+    pub fn rows(&self, share: &Share<'_>) -> Vec<FileRow<'a>> {
+        let (mut gatherer, mut rows) = (Gatherer::new(), Vec::new());
+        for &index in &share.patches {
+            let patch = self.drafts[index].given();
+            let tie = measure(&patch).and_then(|it| it.tie);
+            gatherer.add(&mut rows, (index, patch), tie);
+        }
+        let row = |row: Row<'a, usize>| {
+            let (place, date) = (self.outline.places[row.head.0], self.drafts[row.head.0].given_date());
+            let line = row.patches().map(|(index, _)| self.outline.places[*index].line).fold(0, usize::max);
+            let clock = if date.is_some() { place.clock } else { Clock::None };
+            let is_of_now =
+                self.drafts[row.head.0].is_taken_now() && measure(&row.head.1).is_some_and(|it| it.gauge.is_none());
+            FileRow { content: row.content(), line, date, is_of_now, clock, number: place.number, row }
+        };
+        rows.into_iter().map(row).collect()
+    }
+
+    /// All that was read from it but its name, with the lines, in their order.
+    pub fn as_read(&self) -> Vec<(usize, Vec<u8>)> {
+        let patches = self.drafts.iter().zip(&self.outline.places).map(|(draft, place)| {
+            let mut bytes = draft.part.to_cbor();
+            Patch { source: None, ..draft.given() }.encode(&mut Writer::new(&mut bytes));
+            (place.line, bytes)
+        });
+        let empty = |it: &EmptyRow| (it.line, [it.part.to_cbor(), it.characteristic.to_cbor()].concat());
+        let mut read = Vec::from_iter(patches.chain(self.outline.empty_rows.iter().map(empty)));
+        read.sort_by_key(|(line, _)| *line);
+        read
+    }
+}

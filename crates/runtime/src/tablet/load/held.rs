@@ -1,0 +1,150 @@
+//! The rows that a part has from files, by any writer and in any state.
+
+use super::memory::{Log, Memory, name};
+use super::row::{Gatherer, Row, measure};
+use crate::Result;
+use foldhash::{HashMap, HashSet};
+use std::collections::hash_map::Entry as Slot;
+use twinlaw_files::Source;
+use twinlaw_history::entry::{Body, Correction, Decimal, Entry, Patch, Tie, Time, Verdict};
+use twinlaw_history::{EntryId, Lane, Nonce, Run, WriterId};
+use twinlaw_laws::{is_of_a_load, place_in_call};
+
+/// The text of the withdrawals that a corrected file makes. A later correction of the file goes by it.
+pub(super) const REPLACED: &str = "replaced by a corrected file";
+/// The first schema whose runs say whether they are of a load, and which values are one result.
+const STATING_SCHEMA: u64 = 4;
+
+pub(super) type Value = (Option<Decimal>, Option<Verdict>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// It may be corrected or voided.
+    Stands,
+    Withdrawn,
+    /// Withdrawn by a corrected file.
+    Replaced,
+}
+
+pub(super) struct Held<'a> {
+    pub row: Row<'a, (EntryId, &'a Run)>,
+    pub content: Vec<u8>,
+    /// None if nothing shows which file it is from, or that it is from one.
+    pub log: Option<Log>,
+    /// By this tablet's clock, if this tablet remembers the load.
+    pub loaded_at: Option<Time>,
+    pub standing: Standing,
+    /// Its values, and those that corrections gave them.
+    pub values: Vec<Value>,
+}
+
+impl<'a> Held<'a> {
+    pub fn run(&self) -> &'a Run {
+        self.row.head.0.1
+    }
+
+    pub fn at(&self) -> Time {
+        self.row.head.1.at
+    }
+
+    /// Whether an earlier release may have read less of its file than is read now.
+    pub fn is_of_an_earlier_reader(&self) -> bool {
+        !is_of_a_load(self.run())
+    }
+
+    /// What must be withdrawn to take it back. Only a stated tie is sure to take a further value along.
+    pub fn targets(&self) -> Vec<EntryId> {
+        let untied = self.row.patches().filter(|(_, patch)| measure(patch).is_some_and(|it| it.tie.is_none()));
+        untied.map(|((id, _), _)| *id).collect()
+    }
+
+    /// Where it is from, for a message.
+    pub fn origin(&self) -> String {
+        self.row.head.1.source.map_or_else(|| format!("entry {}", self.row.head.0.0), str::to_owned)
+    }
+}
+
+/// Which patches with no sign of a file count as from one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Unmarked {
+    None,
+    /// Those releases left no sign on the patches of JSON Lines.
+    OfEarlierReleases,
+    All,
+}
+
+/// Earlier releases told further values by the names of their samples.
+fn tie_by_name(sample: &str) -> Option<Tie> {
+    match sample.rsplit('/').next()? {
+        "min" | "max" | "to" | "overall" => Some(Tie::Value { back: 1 }),
+        last => last.strip_prefix("gauge ")?.parse::<usize>().ok().map(|_| Tie::Gauge { ahead: 1 }),
+    }
+}
+
+pub(super) fn file_of<'a>(patch: &Patch<'a>) -> Option<&'a str> {
+    Some(Source::parse(patch.source?)?.file)
+}
+
+/// The copies of a load count once.
+pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) -> Result<Vec<Held<'a>>> {
+    let (mut rows, mut corrections) = (Vec::new(), Vec::new());
+    let mut gatherers = HashMap::<(WriterId, Nonce), _>::default();
+    let (mut firsts, mut copies) = (HashMap::default(), HashMap::default());
+    for (run, held) in lane.runs().iter().map(|it| (&*it.run, it.held as usize)).filter(|(run, _)| !run.is_order()) {
+        let (is_loaded, is_earlier, nonce) = (is_of_a_load(run), run.schema() < STATING_SCHEMA, run.header().nonce);
+        let counts_all =
+            is_loaded || unmarked == Unmarked::All || (unmarked == Unmarked::OfEarlierReleases && is_earlier);
+        let (call, first_place) = (((!is_loaded).then(|| run.writer()), nonce), place_in_call(run));
+        for (index, (position, entry)) in (0..).zip(run.entries()).skip(held) {
+            let Entry::Patch(patch) = entry else { continue };
+            if let Body::Correct(correction) = patch.body {
+                corrections.push(correction);
+            }
+            if !counts_all && file_of(&patch).is_none() {
+                continue;
+            }
+            match first_place.map(|first| firsts.entry((call, first + index))) {
+                Some(Slot::Occupied(first)) => {
+                    copies.insert(position.id, *first.get());
+                    continue;
+                }
+                Some(Slot::Vacant(first)) => _ = first.insert(position.id),
+                None => {}
+            }
+            let by_name =
+                |sample: Option<&str>| tie_by_name(sample.filter(|_| is_earlier && file_of(&patch).is_some())?);
+            let tie = measure(&patch).and_then(|it| it.tie.or_else(|| by_name(it.sample)));
+            let gatherer = gatherers.entry((run.writer(), nonce)).or_insert_with(Gatherer::new);
+            gatherer.add(&mut rows, ((position.id, run), patch), tie);
+        }
+    }
+    let mut corrected = HashMap::<_, Vec<_>>::default();
+    corrections
+        .into_iter()
+        .for_each(|it| corrected.entry(*copies.get(&it.target).unwrap_or(&it.target)).or_default().push(it));
+    let nonces = HashSet::from_iter(gatherers.into_keys().map(|(_, nonce)| nonce));
+    let loads = nonces.into_iter().map(|nonce| Ok((nonce, memory.load(&nonce)?))).collect::<Result<HashMap<_, _>>>()?;
+    let held = |row: Row<'a, (EntryId, &'a Run)>| {
+        let of = |id: &EntryId| corrected.get(id).into_iter().flatten();
+        let ((id, run), patch) = &row.head;
+        let withdrawals = of(id).filter(|it| it.is_withdrawal());
+        let standing = withdrawals.map(|it| if it.text == REPLACED { Standing::Replaced } else { Standing::Withdrawn });
+        let fixes = row.patches().flat_map(|((id, _), _)| of(id)).filter(|it| !it.is_withdrawal());
+        let values = row.patches().filter_map(|(_, patch)| measure(patch)).map(|it| (it.value, it.verdict));
+        let (nonce, loaded) = (run.header().nonce, loads.get(&run.header().nonce).copied().flatten());
+        let by_name = |file: &str| nonce_of(name("earlier", &[&run.writer().0, &nonce, file.as_bytes()]));
+        Held {
+            content: row.content(),
+            log: if is_of_a_load(run) { Some(loaded.map_or(nonce, |it| it.log)) } else { file_of(patch).map(by_name) },
+            loaded_at: loaded.map(|it| it.at),
+            standing: standing.min().unwrap_or(Standing::Stands),
+            values: values.chain(fixes.map(|&Correction { value, verdict, .. }| (value, verdict))).collect(),
+            row,
+        }
+    };
+    Ok(rows.into_iter().map(held).collect())
+}
+
+pub(super) fn nonce_of(name: twinlaw_history::KeyId) -> Nonce {
+    *name.0.first_chunk().expect("8 of 32 bytes")
+}

@@ -1,0 +1,293 @@
+//! Loading a file: one transaction that compares its rows with what the tablet holds, and saves the new ones.
+//!
+//! It holds the journal's lock from the first look to the write, so no other call comes between them. A row is left out or
+//! saved only on a fact, or on the user's word. Where there is neither, the file is refused and nothing is saved.
+
+mod compare;
+mod file;
+mod held;
+mod memory;
+mod raw;
+mod refusal;
+mod rivals;
+mod row;
+mod twins;
+
+use super::keys::{Key, Memo};
+use super::record::{Call, Recorded, parse_call};
+use super::stage::Stage;
+use super::unsealed::Unsealed;
+use crate::read::extended;
+use crate::{Code, Error, Replica, Result};
+use compare::{Comparison, Findings, Nonces};
+use file::File;
+use held::{REPLACED, Unmarked, nonce_of};
+use memory::{Known, Log, Memory};
+use refusal::Doubt;
+use serde::{Deserialize, Serialize};
+use twinlaw_files::Outline;
+use twinlaw_history::entry::Time;
+use twinlaw_history::{EntryId, Nonce};
+use twinlaw_laws::{Draft, mark_as_loaded, parse_patches, tie_results};
+
+pub use raw::RawFile;
+
+const NOT_AT_A_PLANT: &str = "this node is a plant, which takes orders: load files at a tablet";
+const NOTHING_TO_REPLACE: &str =
+    "this tablet holds no value from an earlier file for these parts and characteristics, so none was withdrawn";
+
+/// What the user says of rows that may be recorded already.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    /// Nothing, so such a row refuses its file.
+    #[default]
+    Plain,
+    /// Those that equal recorded rows are old, and the rest are new.
+    OnlyNew,
+    /// All were measured again.
+    Again,
+    /// The file corrects the one that was loaded before.
+    Replace,
+}
+
+/// How a file is to be loaded.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    pub mode: Mode,
+    /// When the file was last written, in nanoseconds since 1970. With none, it counts as written since any earlier load.
+    pub written_at_ns: Option<i64>,
+    /// It is no file but a script's events, which are new each time.
+    pub are_events: bool,
+    /// A second load with this key and the same file saves nothing, even with [`Mode::Again`].
+    #[serde(skip)]
+    pub key: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Loaded {
+    /// Its ids are those of the patches that were saved. It is `repeated` if nothing was saved or withdrawn.
+    #[serde(flatten)]
+    pub recorded: Recorded,
+    /// How many of the file's patches were recorded already.
+    pub left_out: usize,
+    /// The measurements that [`Mode::Replace`] took back.
+    pub withdrawn: Vec<EntryId>,
+}
+
+impl Replica {
+    /// Durably saves all that is new in a converted file, or refuses it and saves nothing.
+    pub fn load(&self, outline: &Outline, json_lines: &str, load: &Load, now_ms: i64) -> Result<Loaded> {
+        let tablet = self.tablet(NOT_AT_A_PLANT)?;
+        let located = |error: Error| Error::new(error.kind(), outline.locate(error.detail().to_owned()));
+        let drafts = parse_call(json_lines.as_bytes()).map_err(located)?;
+        if drafts.len() != outline.places.len() {
+            return Err(Error::new(Code::BadInput, "the outline needs one place for each patch"));
+        }
+        let now = Time::saturating_from_unix_ms(now_ms);
+        let journal = tablet.journal.lock();
+        let mut stage = Stage::new(self, &journal.unsealed);
+        let snapshot = stage.snapshot().clone();
+        let memory = Memory { unsealed: &journal.unsealed, snapshot: &snapshot };
+        let transaction = Transaction { replica: self, memory, outline, load, now };
+        let mut loaded = transaction.run(&mut stage, json_lines, drafts).map_err(located)?;
+        let staged = stage.finish();
+        self.commit_staged(tablet, journal, staged)?;
+        tablet.ages.lock().on_saved((loaded.recorded.ids.len() + loaded.withdrawn.len()) as u64, now_ms);
+        loaded.recorded.warnings = loaded.recorded.warnings.into_iter().map(|it| outline.locate(it)).collect();
+        Ok(loaded)
+    }
+}
+
+struct Transaction<'a> {
+    replica: &'a Replica,
+    memory: Memory<'a>,
+    outline: &'a Outline,
+    load: &'a Load,
+    now: Time,
+}
+
+impl Transaction<'_> {
+    fn run(&self, stage: &mut Stage<'_>, json_lines: &str, mut drafts: Vec<Draft>) -> Result<Loaded> {
+        let Transaction { outline, load, now, .. } = *self;
+        let file = File { outline, drafts: &drafts };
+        let text = outline.text.as_deref().unwrap_or(json_lines);
+        let known = self.memory.look_up(text, &file.as_read(), load.written_at_ns)?;
+        if let Some(key) = &load.key {
+            let key = Key::new(key, &known.print.name("call", &[load.mode as u8]).0)?;
+            if key.memo(self.memory.unsealed, self.memory.snapshot)?.is_some() {
+                return Ok(Loaded::of(Recorded::default(), drafts.len(), Vec::new()));
+            }
+            stage.add_memo(key.id, &Memo { content: key.content, spans: Vec::new() });
+        }
+        if load.are_events {
+            self.check_events(&file)?;
+            self.settle_times(&mut drafts, &[]);
+            return Ok(Loaded::of(stage.add(Call::of_drafts(drafts, None, now))?, 0, Vec::new()));
+        }
+        let nonces = self.nonces(&known);
+        let found = self.compare(file, &known, &nonces)?;
+        found.doubts.check(outline)?;
+        let replaced = self.replaced_log(&found)?;
+        let (nonce, is_shared) = self.choose_nonce(&found, &known, &nonces)?;
+        let loaded = memory::Loaded { log: replaced.or(continued_log(&found)).unwrap_or(nonce), at: now };
+
+        let lacking = replaced.and_then(|log| found.lacking.get(&Some(log))).map_or(&[][..], Vec::as_slice);
+        stage.add(Call::of_drafts(self.withdrawals(lacking)?, None, now))?;
+        mark_as_loaded(&mut drafts, nonce, is_shared, self.replica.generation(), now);
+        let (new, mut old) = self.settle(drafts, &found)?;
+        let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now))?;
+        stage.keep_lost_photos(&mut old)?;
+        for name in known.names.iter().copied().chain((!recorded.ids.is_empty()).then(|| Memory::name_of_load(&nonce)))
+        {
+            if self.memory.get(name)?.is_none() {
+                stage.add_memo(name, &loaded.to_memo());
+            }
+        }
+        let is_in_vain = load.mode == Mode::Replace && replaced.is_none() && !recorded.ids.is_empty();
+        recorded.warnings.extend(is_in_vain.then(|| NOTHING_TO_REPLACE.to_owned()));
+        Ok(Loaded::of(recorded, old.len(), lacking.iter().flat_map(|(_, targets)| targets.iter().copied()).collect()))
+    }
+
+    fn nonces(&self, known: &Known) -> Nonces {
+        let writer = self.replica.identity.id().0;
+        let written = |at_ns: i64| known.print.name("written nonce", &[&writer[..], &at_ns.to_be_bytes()].concat());
+        Nonces {
+            shared: nonce_of(known.print.name("shared nonce", &[])),
+            own: nonce_of(known.print.name("own nonce", &writer)),
+            written: self.load.written_at_ns.map(written).map(nonce_of),
+        }
+    }
+
+    /// Loads with one nonce are copies, so rows that the user says are new must not get that of their earlier load.
+    fn choose_nonce(&self, found: &Findings, known: &Known, nonces: &Nonces) -> Result<(Nonce, bool)> {
+        let is_said_to_be_new = matches!(self.load.mode, Mode::Again | Mode::Replace);
+        match (found.has_untimed, found.has_untimed_harm, nonces.written) {
+            (false, ..) if !(is_said_to_be_new && (known.is_whole || found.is_held)) => {
+                return Ok((nonces.shared, true));
+            }
+            _ if is_said_to_be_new => {}
+            (_, false, _) => return Ok((nonces.own, false)),
+            (_, true, Some(written)) => return Ok((written, false)),
+            (_, true, None) => {}
+        }
+        let of_this_call = [self.replica.nonce, self.now.unix_ms().to_be_bytes()].concat();
+        let mut nonce = nonce_of(known.print.name("new nonce", &of_this_call));
+        while self.memory.load(&nonce)?.is_some() {
+            nonce = nonce_of(known.print.name("new nonce", &nonce));
+        }
+        Ok((nonce, false))
+    }
+
+    fn compare(&self, file: File<'_>, known: &Known, nonces: &Nonces) -> Result<Findings> {
+        let (mode, writer, shares) = (self.load.mode, self.replica.identity.id(), file.shares());
+        let has_losses = self.replica.losses()?.iter().any(|loss| loss.place() != "notes");
+        let unmarked = if self.outline.text.is_some() { Unmarked::None } else { Unmarked::OfEarlierReleases };
+        let (comparison, mut found) =
+            (Comparison { file, mode, known, nonces, writer, has_losses }, Findings::default());
+        for (part, share) in &shares {
+            self.with_part(part, unmarked, |held, state| comparison.add_part(&mut found, part, share, held, state))?;
+        }
+        Ok(found)
+    }
+
+    fn with_part(
+        &self,
+        part: &str,
+        unmarked: Unmarked,
+        work: impl FnOnce(&[held::Held<'_>], &twinlaw_laws::State) -> Result<()>,
+    ) -> Result<()> {
+        let Unsealed { lanes, .. } = self.memory.unsealed;
+        self.replica.with_passing_lane(part, self.memory.snapshot, |cached| {
+            cached.all.state(self.replica, lanes.get(part))?;
+            let lane = extended(cached.all.lane(), lanes.get(part))?;
+            work(&held::rows(&lane, unmarked, &self.memory)?, cached.all.current())
+        })
+    }
+
+    /// An old file that is piped in looks like a script's events, so a value that its part has had answers no rework.
+    fn check_events(&self, file: &File<'_>) -> Result<()> {
+        let mut doubts = refusal::Doubts::default();
+        for (part, share) in file.shares().iter().filter(|_| self.load.mode != Mode::Again) {
+            self.with_part(part, Unmarked::All, |held, state| {
+                let contents = foldhash::HashSet::from_iter(held.iter().map(|it| &it.content));
+                for row in file.rows(share) {
+                    let draft = &file.drafts[row.row.head.0];
+                    doubts.count(row.line, false, draft.bearing(state)? == twinlaw_laws::Bearing::Fails);
+                    if contents.contains(&row.content) && draft.may_answer_a_rework(row.row.sample(), state) {
+                        doubts.add(row.line, part, row.row.characteristic(), Doubt::Early);
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        doubts.check(self.outline)
+    }
+
+    fn replaced_log(&self, found: &Findings) -> Result<Option<Log>> {
+        let mut fitting = found.fitting.iter();
+        let cause = match (fitting.next(), fitting.next()) {
+            (None, _) => return Ok(None),
+            (Some((Some(log), _)), None) => return Ok(Some(*log)),
+            (Some((None, origin)), None) => format!("nothing shows which load {origin} is from"),
+            (Some((_, one)), Some((_, other))) => {
+                format!("several earlier loads fit, such as those of {one} and {other}")
+            }
+        };
+        let fix = "Withdraw the wrong values by their ids, and then give --only-new";
+        Err(found.doubts.refusal(self.outline, &format!("{}: {cause}", self.outline.name), fix))
+    }
+
+    fn withdrawals(&self, lacking: &[(String, Vec<EntryId>)]) -> Result<Vec<Draft>> {
+        let source = &self.outline.name;
+        let withdrawal = |part, target: &EntryId| {
+            let target = target.to_string();
+            serde_json::json!({"kind": "correct", "part": part, "target": target, "text": REPLACED, "source": source})
+        };
+        let each = lacking.iter().flat_map(|(part, targets)| targets.iter().map(move |it| withdrawal(part, it)));
+        Ok(parse_patches(String::from_iter(each.map(|patch| format!("{patch}\n"))).as_bytes())?)
+    }
+
+    /// A value with no `at` would count as measured just now: after any recall of its gauge, and after any rework.
+    fn settle_times(&self, drafts: &mut [Draft], early: &[usize]) {
+        let is_again = self.load.mode == Mode::Again;
+        for draft in drafts.iter_mut() {
+            let has_gauge = row::measure(&draft.given()).is_some_and(|it| it.gauge.is_some());
+            let had_no_time = has_gauge && draft.set_time_unknown();
+            if is_again || (had_no_time && self.load.are_events) {
+                draft.set_after_rework();
+            }
+        }
+        // A corrected value is as old as the wrong one.
+        early.iter().filter(|_| !is_again).for_each(|index| _ = drafts[*index].set_time_unknown());
+    }
+
+    /// Returns the drafts to save, as they are to be saved, and the old ones.
+    fn settle(&self, mut drafts: Vec<Draft>, found: &Findings) -> Result<(Vec<Draft>, Vec<Draft>)> {
+        found.samples.iter().for_each(|(index, sample)| drafts[*index].set_sample(sample));
+        self.settle_times(&mut drafts, &found.early);
+        let mut is_old = vec![false; drafts.len()];
+        found.old.iter().for_each(|index| is_old[*index] = true);
+        let mut is_old = is_old.into_iter();
+        let (old, mut new): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_old.next() == Some(true));
+        // An old flag may have stood between a new value and its further ones.
+        if !old.is_empty() {
+            tie_results(&mut new)?;
+        }
+        Ok((new, old))
+    }
+}
+
+/// The log that a file goes on with: the one whose text it starts with, or the only one that it repeats, if it has all of that.
+fn continued_log(found: &Findings) -> Option<Log> {
+    let only = found.repeated.iter().next().filter(|log| found.repeated.len() == 1 && !found.lacking.contains_key(log));
+    found.grown.or(only.copied().flatten())
+}
+
+impl Loaded {
+    fn of(recorded: Recorded, left_out: usize, withdrawn: Vec<EntryId>) -> Loaded {
+        let repeated = recorded.ids.is_empty() && withdrawn.is_empty();
+        Loaded { recorded: Recorded { repeated, ..recorded }, left_out, withdrawn }
+    }
+}

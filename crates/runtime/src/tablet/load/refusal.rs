@@ -1,0 +1,99 @@
+//! Why a file is refused, and the options that settle it.
+
+use super::rivals::Clash;
+use crate::{Code, Error};
+use std::collections::BTreeSet;
+use twinlaw_files::Outline;
+
+/// The most failing rows that a refusal names.
+const NAMED_ROWS_MAX: usize = 20;
+
+const OPTIONS: &str = "Give --only-new to save only the rows that are not recorded yet, --again if every row was measured \
+    again, or --replace if this file corrects the earlier one";
+const IF_REWORKED: &str = "If it was measured after the rework, date it or give --again";
+/// `--again` for the whole file would bring its old values back, also those that were withdrawn.
+const IF_REWORKED_AMONG_OLD: &str = "If it was measured after the rework, date it, or first load its row as a file of its \
+    own, with the failure's sample and --again";
+
+/// Those with a text say where the recorded row is from.
+pub(super) enum Doubt {
+    WrittenSince,
+    Clash(Clash, String),
+    Empty(String),
+    Early,
+}
+
+impl Doubt {
+    fn describe(&self, part: &str, characteristic: Option<&str>) -> String {
+        let of = characteristic.map_or_else(|| format!("part {part:?}"), |name| format!("{name:?} of part {part:?}"));
+        let recorded = |origin| format!("{of} has a result already recorded, from {origin}");
+        match self {
+            Doubt::WrittenSince => format!(
+                "this row for {of} is already recorded, but it may be a new test with the same result: it has no time of \
+                 day and is not known to pass, and the file has been written since"
+            ),
+            Doubt::Clash(Clash::Undated, origin) => format!("{}, and this row has no date", recorded(origin)),
+            Doubt::Clash(Clash::NotLater, origin) => {
+                format!("{}, and this row is not dated after it", recorded(origin))
+            }
+            Doubt::Clash(Clash::Repeats, origin) => {
+                format!("{}, and this row repeats it within 27 hours", recorded(origin))
+            }
+            Doubt::Clash(Clash::Equal, origin) => format!("an equal patch for {of} is already recorded, from {origin}"),
+            Doubt::Empty(origin) => format!("{}, and this row is empty", recorded(origin)),
+            Doubt::Early => format!("this value for {of} would answer a rework, but it has no date"),
+        }
+    }
+}
+
+/// What a refusal says. Each doubt has its line.
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// The first of those that any option settles.
+    first: Option<(usize, String)>,
+    /// The first value that only a date or `--again` lets answer its rework.
+    early: Option<(usize, String)>,
+    rows: usize,
+    recorded_rows: usize,
+    failing: BTreeSet<usize>,
+}
+
+impl Doubts {
+    /// Takes each row of the file. One that `fails` is named, since the refusal keeps a finding from its part.
+    pub fn count(&mut self, line: usize, is_recorded: bool, fails: bool) {
+        self.rows += 1;
+        self.recorded_rows += usize::from(is_recorded);
+        self.failing.extend(fails.then_some(line));
+    }
+
+    pub fn add(&mut self, line: usize, part: &str, characteristic: Option<&str>, doubt: Doubt) {
+        let first = if matches!(doubt, Doubt::Early) { &mut self.early } else { &mut self.first };
+        if first.as_ref().is_none_or(|(first, _)| line < *first) {
+            *first = Some((line, doubt.describe(part, characteristic)));
+        }
+    }
+
+    pub fn check(&self, file: &Outline) -> Result<(), Error> {
+        let Doubts { first, early, rows, recorded_rows, .. } = self;
+        let located = |(line, cause): &(usize, String)| format!("{}: {cause}", file.name_line(*line));
+        let (cause, fix) = match (first, early) {
+            (None, None) => return Ok(()),
+            (None, Some(early)) => {
+                (located(early), if *recorded_rows > 0 { IF_REWORKED_AMONG_OLD } else { IF_REWORKED })
+            }
+            (Some(first), None) => (located(first), OPTIONS),
+            (Some(first), Some(early)) => (format!("{}; also, {}", located(first), located(early)), OPTIONS),
+        };
+        Err(self.refusal(file, &format!("{cause}. Rows that equal recorded ones: {recorded_rows} of {rows}"), fix))
+    }
+
+    pub fn refusal(&self, file: &Outline, cause: &str, fix: &str) -> Error {
+        let named = Vec::from_iter(self.failing.iter().take(NAMED_ROWS_MAX).map(|line| file.name_line(*line)));
+        let failing = match self.failing.len() - named.len() {
+            _ if named.is_empty() => String::new(),
+            0 => format!(", although these rows fail: {}", named.join(", ")),
+            rest => format!(", although these rows fail: {} and {rest} more", named.join(", ")),
+        };
+        Error::new(Code::MayBeRecorded, format!("{cause}. The file is refused and nothing changed{failing}. {fix}"))
+    }
+}

@@ -1,0 +1,144 @@
+//! Whether a row may be one that its part has from another file, or a correction of one.
+
+use super::file::FileRow;
+use super::held::{Held, Value, file_of};
+use super::row::measure;
+use super::twins::When;
+use foldhash::HashMap;
+use twinlaw_history::entry::{Decimal, Verdict};
+
+/// Time zones are up to 26 hours apart, and a time may have been rounded too.
+const SAME_TIME_MS: i64 = 27 * 3_600_000;
+
+/// Why a row cannot be saved without the user's word.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Clash {
+    Undated,
+    NotLater,
+    Repeats,
+    /// It is no measurement, and an equal patch is recorded.
+    Equal,
+}
+
+/// What a value may be known by.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Sign {
+    /// With its own digits.
+    Value(i128, u8),
+    /// With fewer.
+    Rounded(i128, u8),
+    Verdict(Verdict),
+    /// The first release kept only the verdict of some values.
+    VerdictOfAValue(Verdict),
+}
+
+/// The value to each smaller number of decimals. A half may have gone either way.
+fn roundings(value: Decimal) -> impl Iterator<Item = (i128, u8)> {
+    (0..value.scale())
+        .flat_map(move |scale| {
+            let Some(unit) = 10_i128.checked_pow((value.scale() - scale).into()) else {
+                return [Some((0, scale)), None];
+            };
+            let (below, rest) = (value.integer().div_euclid(unit), value.integer().rem_euclid(unit));
+            [(rest <= unit / 2).then_some((below, scale)), (rest >= unit / 2).then_some((below + 1, scale))]
+        })
+        .flatten()
+}
+
+fn signs_of_held((value, verdict): Value, is_of_an_earlier_reader: bool) -> Vec<Sign> {
+    let Some(value) = value else {
+        let of_a_value = verdict.filter(|_| is_of_an_earlier_reader).map(Sign::VerdictOfAValue);
+        return verdict.map(Sign::Verdict).into_iter().chain(of_a_value).collect();
+    };
+    let rounded = roundings(value).map(|(integer, scale)| Sign::Rounded(integer, scale));
+    rounded.chain([Sign::Value(value.integer(), value.scale())]).collect()
+}
+
+/// The signs of the recorded values that this one repeats, to the digits of the shorter.
+fn signs_sought((value, verdict): Value) -> Vec<Sign> {
+    let Some(value) = value else { return Vec::from_iter(verdict.map(Sign::Verdict)) };
+    let own = [Sign::Value(value.integer(), value.scale()), Sign::Rounded(value.integer(), value.scale())];
+    let rounded = roundings(value).map(|(integer, scale)| Sign::Value(integer, scale));
+    rounded.chain(own).chain(verdict.map(Sign::VerdictOfAValue)).collect()
+}
+
+/// The names under which an earlier release may have recorded a characteristic, as `LOC1` for `LOC1.X` or `LOC1#7`.
+fn wider_names(name: &str) -> impl Iterator<Item = &str> {
+    let narrows = |rest: &str| rest.starts_with('#') || rest[1..].starts_with(char::is_alphabetic);
+    name.match_indices(['#', '.']).filter(move |(at, _)| narrows(&name[*at..])).map(|(at, _)| &name[..at])
+}
+
+/// The recorded results of one characteristic.
+struct Results<'t, 'a> {
+    /// Oldest first.
+    all: Vec<&'t Held<'a>>,
+    latest: &'t Held<'a>,
+    /// None is from JSON Lines.
+    are_all_converted: bool,
+    /// The latest result with each sign. It is filled when a later row comes.
+    signs: Option<HashMap<Sign, &'t Held<'a>>>,
+}
+
+pub(super) struct Rivals<'t, 'a> {
+    by_characteristic: HashMap<&'a str, Vec<&'t Held<'a>>>,
+    results: HashMap<&'a str, Option<Results<'t, 'a>>>,
+    others: HashMap<(&'t [u8], When<'a>), &'t Held<'a>>,
+}
+
+impl<'t, 'a> Rivals<'t, 'a> {
+    pub fn new(held: impl Iterator<Item = &'t Held<'a>>) -> Self {
+        let (mut by_characteristic, mut others) = (HashMap::<_, Vec<_>>::default(), HashMap::default());
+        for held in held {
+            match held.row.characteristic() {
+                Some(characteristic) => by_characteristic.entry(characteristic).or_default().push(held),
+                None => {
+                    let whens = [When::Any, When::At(held.at()), When::Text(held.row.time_text())];
+                    others.extend(whens.map(|when| ((&*held.content, when), held)));
+                }
+            }
+        }
+        Rivals { by_characteristic, results: HashMap::default(), others }
+    }
+
+    pub fn of(&mut self, characteristic: &'a str) -> &[&'t Held<'a>] {
+        self.results(characteristic).map_or(&[], |results| &results.all)
+    }
+
+    fn results(&mut self, characteristic: &'a str) -> Option<&mut Results<'t, 'a>> {
+        let find = || {
+            let named = |name| self.by_characteristic.get(name).into_iter().flatten().copied();
+            let wider = wider_names(characteristic).flat_map(named).filter(|it| it.is_of_an_earlier_reader());
+            let mut all = Vec::from_iter(named(characteristic).chain(wider));
+            all.sort_by_key(|it| it.at());
+            let are_all_converted = all.iter().all(|it| file_of(&it.row.head.1).is_some());
+            Some(Results { latest: all.last()?, are_all_converted, all, signs: None })
+        };
+        self.results.entry(characteristic).or_insert_with(find).as_mut()
+    }
+
+    pub fn clash(&mut self, row: &'t FileRow<'a>) -> Option<(Clash, &'t Held<'a>)> {
+        let Some(characteristic) = row.row.characteristic() else {
+            let text = row.row.time_text().map(|text| When::Text(Some(text)));
+            let mut whens = [row.date.map_or(When::Any, When::At)].into_iter().chain(text);
+            return whens.find_map(|when| self.others.get(&(&*row.content, when))).map(|&held| (Clash::Equal, held));
+        };
+        let Results { all, latest, signs, are_all_converted } = self.results(characteristic)?;
+        match row.date {
+            // "Just now" is later than a machine's file, but it may be the same "now" as that of other JSON Lines.
+            None if !(row.is_of_now && *are_all_converted) => return Some((Clash::Undated, latest)),
+            Some(date) if date <= latest.at() => return Some((Clash::NotLater, latest)),
+            _ => {}
+        }
+        let signs = signs.get_or_insert_with(|| {
+            let signs = |&held: &&'t Held<'a>| {
+                let signs = held.values.iter().flat_map(|value| signs_of_held(*value, held.is_of_an_earlier_reader()));
+                signs.map(move |sign| (sign, held))
+            };
+            all.iter().flat_map(signs).collect()
+        });
+        let values = row.row.patches().filter_map(|(_, patch)| measure(patch)).map(|it| (it.value, it.verdict));
+        let mut repeated = values.flat_map(signs_sought).filter_map(|sign| signs.get(&sign).copied());
+        let Some(date) = row.date else { return repeated.next().map(|held| (Clash::Undated, held)) };
+        repeated.find(|held| date.unix_ms() - held.at().unix_ms() <= SAME_TIME_MS).map(|held| (Clash::Repeats, held))
+    }
+}

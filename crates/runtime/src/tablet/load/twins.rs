@@ -1,0 +1,91 @@
+//! Pairs a file's rows with the recorded rows that they equal exactly, each once.
+
+use super::file::FileRow;
+use super::held::{Held, Standing};
+use super::row::{Details, series};
+use foldhash::HashMap;
+use std::collections::VecDeque;
+use twinlaw_history::entry::Time;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum When<'a> {
+    At(Time),
+    /// As the file wrote it. A recorded row does not say whether its date is its own, so it has this form too.
+    Text(Option<&'a str>),
+    Any,
+}
+
+pub(super) struct Twins<'t, 'a> {
+    rows: &'t [FileRow<'a>],
+    held: &'t [Held<'a>],
+    has_own_sources: bool,
+    is_replacing: bool,
+    /// For each row, its twin's index.
+    of_row: Vec<Option<usize>>,
+    is_taken: Vec<bool>,
+}
+
+impl<'t, 'a> Twins<'t, 'a> {
+    pub fn new(rows: &'t [FileRow<'a>], held: &'t [Held<'a>], has_own_sources: bool, is_replacing: bool) -> Self {
+        let (of_row, is_taken) = (vec![None; rows.len()], vec![false; held.len()]);
+        Twins { rows, held, has_own_sources, is_replacing, of_row, is_taken }
+    }
+
+    pub fn of(&self, row: usize) -> Option<&'t Held<'a>> {
+        self.of_row[row].map(|twin| &self.held[twin])
+    }
+
+    /// The recorded rows that have no twin in the file so far.
+    pub fn single(&self) -> impl Iterator<Item = &'t Held<'a>> {
+        self.held.iter().zip(&self.is_taken).filter(|(_, is_taken)| !**is_taken).map(|(held, _)| held)
+    }
+
+    /// Pairs those of the chosen rows that are still single.
+    ///
+    /// A sample that is only a row's place among its repeats changes when rows move, so it decides only among equal rows.
+    pub fn pair(&mut self, is_chosen: impl Fn(&FileRow<'a>) -> bool, may_be_twin: impl Fn(&Held<'a>) -> bool) {
+        for ignores_number in [false, true] {
+            let is_open = |(index, row): &(usize, &FileRow<'a>)| {
+                self.of_row[*index].is_none() && (row.number.is_some() || !ignores_number) && is_chosen(row)
+            };
+            let rows = Vec::from_iter(self.rows.iter().enumerate().filter(is_open));
+            if rows.is_empty() {
+                return;
+            }
+            let mut free = HashMap::<_, VecDeque<_>>::default();
+            for (index, held) in self.held.iter().enumerate().filter(|(at, it)| !self.is_taken[*at] && may_be_twin(it))
+            {
+                let sample = if ignores_number { series(held.row.sample()).0 } else { held.row.sample() };
+                let (whens, details) = self.forms(held);
+                for when in whens {
+                    free.entry((&*held.content, sample, when, details.clone())).or_default().push_back(index);
+                }
+            }
+            for (index, row) in rows.into_iter().filter(|_| !free.is_empty()).collect::<Vec<_>>() {
+                let sample = if ignores_number { row.series() } else { row.row.sample() };
+                let when = row.date.map_or(When::Text(row.row.time_text()), When::At);
+                let forms = [(when, Some(row.row.details(self.has_own_sources))), (when, None), (When::Any, None)];
+                self.of_row[index] = forms.into_iter().find_map(|(when, details)| {
+                    let equal = free.get_mut(&(&*row.content, sample, when, details))?;
+                    std::iter::from_fn(|| equal.pop_front()).find(|twin| !self.is_taken[*twin])
+                });
+                self.of_row[index].into_iter().for_each(|twin| self.is_taken[twin] = true);
+            }
+        }
+    }
+
+    /// The times that a row may have to be its twin, and the details unless any will do.
+    fn forms(&self, held: &Held<'a>) -> ([When<'a>; 2], Option<Details<'a>>) {
+        let stands = held.standing == Standing::Stands;
+        // Only a value can be withdrawn, so a flag with a corrected date would stand beside the old one.
+        if self.is_replacing && held.row.characteristic().is_none() && !self.has_own_sources {
+            return ([When::Any; 2], None);
+        }
+        // Earlier releases dropped a file's fields. That makes no new row, unless the new one is to replace the old.
+        let has_details = !held.is_of_an_earlier_reader() || (self.is_replacing && stands);
+        (
+            [When::At(held.at()), When::Text(held.row.time_text())],
+            has_details.then(|| held.row.details(self.has_own_sources)),
+        )
+    }
+}

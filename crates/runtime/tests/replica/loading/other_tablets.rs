@@ -1,0 +1,81 @@
+//! One file at several tablets.
+
+use super::*;
+
+const TIMED: &str = "Serial,Char,Value,Timestamp\nS1,C1,10.01,2026-03-02 07:00:01\n";
+
+impl Shop {
+    /// Goes on at a tablet that holds nothing.
+    fn change_tablet(&mut self) {
+        self.sync();
+        self.tablet = self.site.tablet();
+    }
+}
+
+#[test]
+fn a_tablet_that_holds_another_tablets_load_refuses_it() {
+    let mut shop = Shop::new();
+    shop.plan_nothing("S1");
+    let file = text(TIMED_VERDICTS, "S1,Leak,FAIL,2026-03-02 07:00:01;S1,Bore,PASS,2026-03-02 07:01:01");
+    shop.load("test.csv", &file);
+    shop.dispose("S1", "use-as-is");
+    shop.accept(release("S1"));
+    shop.change_tablet();
+    shop.sync();
+    shop.refuses("test.csv", &file, &["2 of 2", "--only-new"]);
+    assert_eq!(
+        (shop.load_with("test.csv", &file, Mode::OnlyNew), &shop.reading("S1")["status"]),
+        (0, &json!("released"))
+    );
+    assert_eq!((shop.load_with("test.csv", &file, Mode::Again), &shop.reading("S1")["status"]), (2, &json!("escape")));
+}
+
+#[test]
+fn loads_of_one_timed_text_are_copies_and_those_of_an_untimed_one_both_count() {
+    for (file, verdict) in [(TIMED.to_owned(), "missing-measurement"), (text(VALUES, "S1,C1,10.01"), "accepted")] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        shop.load("test.csv", &file);
+        shop.withdraw("S1", "10.01");
+        shop.change_tablet();
+        assert_eq!(shop.load("copy.csv", &file.replace('\n', "\r\n")), 1);
+        assert_eq!(shop.order(release("S1")), verdict);
+    }
+}
+
+#[test]
+fn a_failure_that_two_tablets_load_offline_needs_one_disposition() {
+    for mode in [Mode::Plain, Mode::Again] {
+        let (mut shop, file) = (Shop::with_plans(&["S1"]), TIMED.replace("10.01", "10.20"));
+        shop.load_with("test.csv", &file, mode);
+        shop.dispose("S1", "use-as-is");
+        shop.accept(release("S1"));
+        shop.change_tablet();
+        shop.load("test.csv", &file);
+        shop.sync();
+        assert_eq!(shop.reading("S1")["status"], "released");
+    }
+}
+
+#[test]
+fn the_new_rows_of_a_grown_log_are_copies_of_those_that_another_tablet_loads_with_the_rest() {
+    let (mut shop, grown) = (Shop::with_plans(&["S1"]), format!("{TIMED}S1,C2,5,2026-03-02 07:01:01\n"));
+    shop.load("log.csv", TIMED);
+    shop.load("log.csv", &grown);
+    shop.withdraw("S1", "5");
+    shop.change_tablet();
+    shop.load("log.csv", &grown);
+    shop.sync();
+    assert_eq!(shop.counting("S1", "C2").0, 0);
+}
+
+#[test]
+fn a_corrected_file_replaces_the_copies_of_a_load_as_one() {
+    let (mut shop, file) = (Shop::with_plans(&["S1"]), format!("{TIMED}S1,C2,5,2026-03-02 07:01:01\n"));
+    for _ in 0..2 {
+        shop.load("test.csv", &file);
+        shop.change_tablet();
+    }
+    shop.sync();
+    shop.load_with("test.csv", &file.replace("10.01", "10.03"), Mode::Replace);
+    assert_eq!([shop.counting("S1", "C1"), shop.counting("S1", "C2")], [(1, "10.03".into()), (1, "5".into())]);
+}
