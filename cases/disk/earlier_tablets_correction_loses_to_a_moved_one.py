@@ -1,13 +1,11 @@
-"""A later correction wins over one that damage has moved, also if an earlier release saves it (B8, O12; rank 2).
+"""No tablet of an earlier release can correct a value whose correction damage has moved, and a later correction wins.
 
 A tablet saves 20 notes in one batch, and corrects a value to 10.00. The notes lose a sector, with its parity, so the correction is moved, and keeps its
-first height. All that goes by file to a plant that still runs 0.2.0-dev. A tablet of that release fetches it, and corrects the value to 11.
-Then the plant is upgraded.
+first height. All that goes by file to a plant that still runs 0.2.0-dev. Then the plant is upgraded, and another tablet corrects the value to 11.
 
-Right: the value is 11. Wrong: that release lists no correction, so the moved one wins by its first height. With CONTROL=1 no sector is lost.
+Right: the earlier release refuses the file, as it has schema 4. After the upgrade the value is 11. With CONTROL=1 no sector is lost.
 """
 
-# expect: fail
 # needs: earlier releases
 
 from _disk import CONTROL, lose_sector, records, stop
@@ -29,12 +27,17 @@ with twin.fleet() as fleet:
     twin.cli("send", "--data", tablet.start().data, "--output", suffix)
     with earlier_release("TWINLAW_PREVIOUS"):
         plant, other = fleet.plants(1)[0], fleet.tablet()
-        twin.cli("receive", "--data", plant.data, suffix)
-    other.follow("P")
+        old = twin.cli("receive", "--data", plant.data, suffix, check=False)
+    stop(plant)
+    stop(other)
+    twin.cli("receive", "--data", plant.start().data, suffix)
+    other.start().follow("P")
     other.sync(plant)
-    given(other.reading("P")["measurements"]["C1"]["value"] == "10.00", "the old tablet does not show the correction")
+    given(other.reading("P")["measurements"]["C1"]["value"] == "10.00", "the other tablet does not show the correction")
     other.record([fix | {"value": "11"}])
     other.sync(plant)
-    stop(plant)
-    value = plant.start().reading("P")["measurements"]["C1"]["value"]
-    verdict(value == "11", f"the value reads {value}")
+    value = plant.reading("P")["measurements"]["C1"]["value"]
+    is_refused = old.returncode != 0 and b"unknown schema 4" in old.stderr
+    verdict(
+        is_refused and value == "11", f"the earlier release refuses the file: {is_refused}; the value reads {value}"
+    )

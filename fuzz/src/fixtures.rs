@@ -72,6 +72,9 @@ pub fn patches() -> Vec<String> {
         json!({ "kind": "note", "text": "see", "attachment": photo, "source": "a.csv:2" }),
         json!({ "kind": "measure", "characteristic": "bore", "value": "10", "gauge": "G", "at": "unknown" }),
         json!({ "kind": "measure", "characteristic": "bore", "value": "10", "at": "after-rework" }),
+        json!({ "kind": "measure", "characteristic": "bore", "value": "10", "gauge": "H", "further": "gauge" }),
+        json!({ "kind": "measure", "characteristic": "bore", "value": "10", "fields": { "operation": 20, "lot": "é" } }),
+        json!({ "kind": "measure", "characteristic": "bore", "value": "10.1", "sample": "max", "further": "value" }),
         json!({ "kind": "tag", "tag": "rush" }),
         json!({ "kind": "untag", "tag": "rush" }),
         json!({ "kind": "count", "counter": "n", "delta": -3 }),
@@ -82,12 +85,12 @@ pub fn patches() -> Vec<String> {
 
 pub fn orders() -> Vec<String> {
     let plan = json!([
-        { "characteristic": "bore", "nominal": "10", "lower": "9.9", "upper": "10.1", "unit": "mm" },
-        { "characteristic": "face", "requirement": "no burrs", "required": false },
+        { "characteristic": "bore", "nominal": "10", "lower": "9.9", "upper": "10.1", "unit": "mm", "demands": { "operation": "60" } },
+        { "characteristic": "face", "requirement": "no burrs", "required": false, "fields": { "zone": "B4" } },
     ]);
     let steps = [
-        json!({ "kind": "revise", "revision": "A", "characteristics": plan }),
-        json!({ "kind": "hold", "ref": "H-1", "text": "wait" }),
+        json!({ "kind": "revise", "revision": "A", "characteristics": plan, "demands": { "part_number": "PN-1" } }),
+        json!({ "kind": "hold", "ref": "H-1", "text": "wait", "fields": { "heat": "H-9" } }),
         json!({ "kind": "lift", "hold": "H-1" }),
         json!({ "kind": "dispose", "finding": "F-1", "verdict": "rework", "text": "deburr" }),
         json!({ "kind": "void", "gauge": "G", "text": "dropped" }),

@@ -81,7 +81,7 @@ pub fn rebuilt(run: &Run, header: &Header) -> RunBuilder {
 }
 
 pub fn run_seeds() -> Vec<Vec<u8>> {
-    let random = History::random(1, 200).whole.log.into_iter().map(|run| run.bytes().to_vec());
+    let random = History::rich(1, 200).whole.log.into_iter().map(|run| run.bytes().to_vec());
     items(&plant()).iter().filter_map(Item::run).map(|run| run.bytes().to_vec()).chain(random).collect()
 }
 

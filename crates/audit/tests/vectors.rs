@@ -12,6 +12,8 @@ static VALID_2: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2
 static INVALID_2: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/invalid");
 static VALID_3: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-3/valid");
 static INVALID_3: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-3/invalid");
+static VALID_4: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-4/valid");
+static INVALID_4: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-4/invalid");
 static OF_VERSION_1: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/of-version-1");
 
 fn names(folder: &'static Dir<'_>) -> Vec<&'static str> {
@@ -26,7 +28,7 @@ fn contents(folder: &'static Dir<'_>, name: &str, extension: &str) -> Bytes {
 #[test]
 fn each_valid_export_gives_its_published_bytes() {
     for (folder, other_readings, least) in
-        [(&VALID, &OF_VERSION_1, 16), (&VALID_2, &VALID_2, 13), (&VALID_3, &VALID_3, 6)]
+        [(&VALID, &OF_VERSION_1, 16), (&VALID_2, &VALID_2, 13), (&VALID_3, &VALID_3, 6), (&VALID_4, &VALID_4, 7)]
     {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
@@ -69,7 +71,7 @@ fn each_invalid_export_is_refused_for_its_published_reason() {
         let run = format!("the run of part \"PN-48213/SN-0012345\" that ends at height {height}");
         format!("pack 1, item 0 ({run}): a run has no proof, and no proven run by its writer descends from it\n").into()
     };
-    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5), (&INVALID_3, 4)] {
+    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5), (&INVALID_3, 4), (&INVALID_4, 4)] {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
             let Err(fault) = Dossier::open(contents(folder, name, "export"), None) else { panic!("{name} passed") };

@@ -60,6 +60,13 @@ def _call(entry: Entry, mark: Id) -> Hashable:
     return None if mark[27] == SHARED_LOAD else entry.writer, mark[27], mark[:16]
 
 
+def spot(entry: Entry, distance: int = 0) -> Hashable:
+    """Its own, or the one that is this far from it."""
+    if (mark := entry.call_mark) is None:
+        return first_life(entry), first_height(entry) + distance
+    return _call(entry, mark), _place(entry, mark) + distance
+
+
 def _is_of_a_load(entry: Entry) -> bool:
     return entry.call_mark is not None and entry.call_mark[27] != KEYED
 

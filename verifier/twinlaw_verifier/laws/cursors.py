@@ -12,6 +12,7 @@ from .bags import Bags
 from .calls import Calls
 from .effects import Copy, Effects, copies
 from .thinning import Thinning
+from .ties import Ties
 
 
 def accepted_receipt(entry: Entry) -> Receipt | None:
@@ -30,6 +31,7 @@ class Cursor:
         self.patches: dict[Id, Entry] = {}
         self.effects = Effects(part)
         self.calls = Calls()
+        self.ties = Ties(self.patches)
         self.thinning = Thinning(self.patches)
         self.by_height = Bags[tuple[Id, int], Id]()
         self._cut = Cut(lane)
@@ -67,6 +69,7 @@ class Cursor:
             else:
                 del self.patches[entry.id]
             self.calls.change(entry, sign)
+            self.ties.change(entry, sign)
             self.by_height.change((entry.writer, entry.height), entry.id, sign)
             is_copy = self.calls.is_mixed(entry) or len(self.calls.copies(entry, laws=4)) > 1
             self.thinning.patch_changed(entry, sign, is_copy=is_copy)

@@ -17,7 +17,7 @@ from ..format.receipts import (
     Released,
     Revised,
 )
-from ..format.records import Disposition
+from ..format.records import Disposition, Fields
 from ..format.submissions import (
     Clear,
     Dispose,
@@ -88,6 +88,7 @@ class Effects:
         self.gauges = Gauges()
         self.changes = Bag[Id]()
         self.needs_answer = Bag[Id]()
+        self._fields = Bags[Id, Fields]()
         self._pieces = Bag[Piece]()
         self.cleared = Bag[Id]()
         self._dispositions = defaultdict[Id, Register[Disposition]](Register)
@@ -104,6 +105,8 @@ class Effects:
 
     def change(self, copy: Copy, sign: int) -> None:
         step, action, outcome = copy.step, copy.step.action, copy.outcome
+        if step.fields is not None and step.part == self.part:
+            self._fields.change(step.id, step.fields, sign)
         if isinstance(action, Revise) and isinstance(outcome, Revised):
             self.revisions.change(step.id, (action.revision, action.plan), outcome.replaces, sign)
             self._count_as_change(step.id, outcome.ends, sign)
@@ -191,6 +194,10 @@ class Effects:
     def revision(self, effect: Id) -> tuple[str, Id]:
         """Its name and its plan's id."""
         return min(self.revisions.copies[effect])
+
+    def fields(self) -> dict[Id, Fields]:
+        """Of each step about this part that has any."""
+        return {id: min(self._fields[id]) for id in self._fields}
 
     def plans_named(self, ids: Iterable[Id]) -> set[Id]:
         return {self.revision(id)[1] for id in ids if id in self.revisions.copies}

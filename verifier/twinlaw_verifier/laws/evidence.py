@@ -13,6 +13,7 @@ from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
 from .calls import first_height, is_late
 from .cursors import Cursor
+from .demands import Mismatch, mismatches
 from .effects import NEEDS_ANSWER
 from .gauges import Voiding
 from .measurements import (
@@ -25,12 +26,13 @@ from .measurements import (
     is_extreme,
     repeated,
 )
+from .ties import is_tied, tie
 
 T = TypeVar("T")
 
 EXTREME_REACH = 160
 COMPANION_REACH = 31
-VOIDED = (Fate.VOIDED_BY_ID, Fate.VOIDED_BY_GAUGE)
+VOIDED = (Fate.VOIDED_BY_ID, Fate.VOIDED_BY_GAUGE, Fate.INCOMPLETE)
 
 
 def patches_of(entries: Iterable[Entry], kind: type[T]) -> Iterator[tuple[Entry, T]]:
@@ -61,10 +63,14 @@ def _by_characteristic(measurements: Iterable[Measurement]) -> dict[str, list[Me
     return found
 
 
+def _patch(entry: Entry) -> Patch:
+    assert isinstance(entry.body, Patch)
+    return entry.body
+
+
 def _taking(entry: Entry, own: Measure) -> Hashable:
     """What a result and its extremes have in common."""
-    assert isinstance(entry.body, Patch)
-    return own.gauge, entry.body.at
+    return own.gauge, _patch(entry).at
 
 
 class Evidence:
@@ -112,8 +118,13 @@ class Evidence:
         def rank(fix: Entry) -> tuple[int, Id]:
             return first_height(fix) if self._laws >= 3 else fix.height, fix.id
 
+        def place(id: Id) -> tuple[int, tuple[int, Id]]:
+            originals = fixes[id][0]
+            number = min(_patch(it).number for it in originals) if self._laws >= 4 else 0
+            return number, max(map(rank, originals))
+
         last = {id: max(originals, key=rank).id for id, (originals, _) in fixes.items()}
-        waiting = sorted(set(last.values()), key=lambda id: max(map(rank, fixes[id][0])))
+        waiting = sorted(set(last.values()), key=place)
         ordered = list[Id]()
 
         def is_free(id: Id) -> bool:
@@ -153,11 +164,26 @@ class Evidence:
     def measurements(self) -> list[Measurement]:
         return [self._corrected(entry, own) for entry, own in patches_of(self._entries, Measure)]
 
+    def _states_its_ties(self, entry: Entry) -> bool:
+        return self._laws >= 4 and entry.schema >= 4
+
+    def _is_companion(self, entry: Entry, own: Measure) -> bool:
+        if self._states_its_ties(entry):
+            return tie(entry) > 0
+        return self._laws >= 3 and is_companion(own)
+
+    def _near(self, entry: Entry, step: int) -> list[tuple[Entry, Measure]]:
+        """The measurements of its writer this far above it, among which ties go by names."""
+        ids = self._cursor.by_height[entry.writer, entry.height + step]
+        there = patches_of((self._cursor.patches[id] for id in ids), Measure)
+        return [it for it in there if not self._states_its_ties(it[0])]
+
     def _value_of(self, companion: Entry, own: Measure) -> tuple[Entry, Measure] | None:
         """The measurement that a companion is tied to."""
+        if self._states_its_ties(companion):
+            return next(patches_of(self._cursor.ties.named_by(companion), Measure), None)
         for step in range(1, COMPANION_REACH + 1):
-            ids = self._cursor.by_height[companion.writer, companion.height + step]
-            above = patches_of((self._cursor.patches[id] for id in ids), Measure)
+            above = self._near(companion, step)
             alike = (it for it in above if repeated(it[1]) == repeated(own))
             found = min(alike, key=lambda it: it[0].position, default=None)
             if found is None or not is_companion(found[1]):
@@ -168,7 +194,7 @@ class Evidence:
     def _ties(self) -> dict[Id, Entry]:
         """The value of each companion that is tied to one."""
         measures = patches_of(self._entries, Measure) if self._laws >= 3 else ()
-        companions = [(it, own) for it, own in measures if is_companion(own)]
+        companions = [(it, own) for it, own in measures if self._is_companion(it, own)]
         values = ((it, self._value_of(it, own)) for it, own in companions)
         ties = {it.id: value[0] for it, value in values if value is not None}
         of_copies = {
@@ -184,10 +210,13 @@ class Evidence:
             yield from self._companions_below(copy, own)
 
     def _companions_below(self, value: Entry, own: Measure) -> Iterator[Entry]:
+        if self._states_its_ties(value):
+            tied = self._cursor.ties.tied_to(value) if tie(value) <= 0 else []
+            yield from (it for it in tied if tie(it) > 0)
+            return
         reach = COMPANION_REACH if self._laws >= 3 and not is_companion(own) else 0
         for step in range(1, reach + 1):
-            ids = self._cursor.by_height[value.writer, value.height - step]
-            below = patches_of((self._cursor.patches[id] for id in ids), Measure)
+            below = self._near(value, -step)
             alike = [
                 it for it, its in below if is_companion(its) and repeated(its) == repeated(own)
             ]
@@ -196,17 +225,27 @@ class Evidence:
             yield from alike
 
     def _results(self, extreme: Entry, own: Measure) -> list[Entry]:
+        if self._states_its_ties(extreme):
+            return self._cursor.ties.named_by(extreme) if tie(extreme) < 0 else []
+        source = _patch(extreme).source if self._laws >= 4 else None
         stem, slash, _ = (own.sample or "").rpartition("/")
         names = own.characteristic, own.characteristic.removesuffix(" deviation")
         wanted = {(name, stem if slash else None) for name in names}
         reach = EXTREME_REACH if self._laws >= 3 and is_extreme(own) else 0
+        found = list[tuple[Entry, Measure]]()
         for step in range(1, reach + 1):
-            ids = self._cursor.by_height[extreme.writer, extreme.height - step]
-            below = list(patches_of((self._cursor.patches[id] for id in ids), Measure))
-            found = [(it, its) for it, its in below if (its.characteristic, its.sample) in wanted]
-            if found or not any(is_extreme(its) or is_companion(its) for _, its in below):
-                return [it for it, its in found if _taking(it, its) == _taking(extreme, own)]
-        return []
+            below = self._near(extreme, -step)
+            named = (it for it in below if (it[1].characteristic, it[1].sample) in wanted)
+            found += [it for it in named if source in (None, _patch(it[0]).source)]
+            if source is None:
+                stops = bool(found) or not any(
+                    is_extreme(it) or is_companion(it) for _, it in below
+                )
+            else:
+                stops = any(it.value != Decimal(0, 0) for _, it in found)
+            if stops:
+                break
+        return [it for it, its in found if _taking(it, its) == _taking(extreme, own)]
 
     def _is_taken_back(self, entry: Entry) -> bool:
         copies = patches_of(self.copies(entry), Measure)
@@ -226,6 +265,8 @@ class Evidence:
         fate = self._shared_fate(entry, own)
         companions = (self._standing(it) for it in self._companions(entry))
         fates = (self._shared_fate(*it) for it in companions)
+        if self._laws >= 4 and self._cursor.ties.is_incomplete(entry):
+            fate = min(fate, Fate.INCOMPLETE, key=lambda fate: fate.value)
         if self._is_taken_back(entry):
             fate = min(fate, Fate.WITHDRAWN, key=lambda fate: fate.value)
         return min([fate, *(it for it in fates if it in VOIDED)], key=lambda fate: fate.value)
@@ -237,7 +278,8 @@ class Evidence:
         for fix in fixes:
             value = value if fix.value is None else fix.value
             verdict = fix.verdict
-        return Measurement(entry, own, value, verdict, self._tied_fate(entry, own), bool(fixes))
+        fate, companion = self._tied_fate(entry, own), self._is_companion(entry, own)
+        return Measurement(entry, own, value, verdict, fate, bool(fixes), companion)
 
     def _shared_fate(self, entry: Entry, own: Measure) -> Fate:
         if len(copies := self.copies(entry)) == 1:
@@ -329,38 +371,60 @@ class Evidence:
         counting = (each for found in self.counting.values() for each in found)
         return _by_characteristic(filter(self.is_unjudged, counting))
 
-    def unmeasured(self, plans: Iterable[Id]) -> set[str]:
+    def mismatches(self, measurement: Measurement, revisions: Iterable[Id]) -> list[Mismatch]:
+        """With those of the ids that are revisions."""
+        if self._laws < 4 or _patch(measurement.entry).fields is None:
+            return []
+        known = self._effects.revisions.copies
+        values = (self._effects.revision(id) for id in revisions if id in known)
+        entry = measurement.entry
+        return [it for name, plan in values for it in mismatches(entry, name, self._plans[plan])]
+
+    def mismatched(self) -> list[Mismatch]:
+        """Those of the counting measurements that leave a characteristic unmeasured, ascending."""
+        found = {
+            mismatch
+            for revision in self._effects.revisions.standing
+            for name in self.unmeasured([revision])
+            for measurement in self.counting.get(name, [])
+            for mismatch in self.mismatches(measurement, [revision])
+        }
+        return sorted(found)
+
+    def unmeasured(self, revisions: Iterable[Id]) -> set[str]:
         found: set[str] = set()
-        for lines in (self._plans[id].lines for id in plans):
-            found.update(name for name, line in lines.items() if self._is_unmet(line))
-            if self._laws >= 2:
-                found.update(filter(self._is_unreplaced, self.voided.keys() - lines.keys()))
+        for id in filter(self._effects.revisions.copies.__contains__, revisions):
+            lines = self._plans[self._effects.revision(id)[1]].lines
+            found.update(name for name, line in lines.items() if self._is_unmet(line, id))
+            unplanned = self.voided.keys() - lines.keys() if self._laws >= 2 else ()
+            found.update(name for name in unplanned if self._is_unreplaced(name, id))
         return found
 
-    def _is_unmet(self, line: Line) -> bool:
+    def _matching(self, characteristic: str, revision: Id) -> list[Measurement]:
+        counting = self.counting.get(characteristic, [])
+        return [each for each in counting if not self.mismatches(each, [revision])]
+
+    def _is_unmet(self, line: Line, revision: Id) -> bool:
         if not line.required:
             return False
-        counting = self.counting.get(line.characteristic, [])
+        counting = self._matching(line.characteristic, revision)
         voided = self.voided.get(line.characteristic, []) if self._laws >= 2 else []
         met = {each.own.sample for each in counting if each.meets(line)}
-        is_met = any(each.meets(line) and self._suffices(each) for each in counting)
+        is_met = any(each.meets(line) and not each.is_companion for each in counting)
         return not is_met or not all(self._is_replaced(each, met) for each in voided)
-
-    def _suffices(self, measurement: Measurement) -> bool:
-        return self._laws < 3 or not measurement.is_companion
 
     def _is_replaced(self, voided: Measurement, samples: set[str | None]) -> bool:
         """`samples` are those of the measurements that could replace it."""
         takes_any = voided.own.sample is None and self._laws < 3
         return bool(samples) if takes_any else voided.own.sample in samples
 
-    def _is_unreplaced(self, characteristic: str) -> bool:
+    def _is_unreplaced(self, characteristic: str, revision: Id) -> bool:
         """For a characteristic that the plan has no line for."""
-        samples = {each.own.sample for each in self.counting.get(characteristic, [])}
+        samples = {each.own.sample for each in self._matching(characteristic, revision)}
         return any(
             not self._is_replaced(each, samples)
             for each in self.voided[characteristic]
-            if each.fate is Fate.VOIDED_BY_GAUGE and each.judges_itself
+            if each.fate is not Fate.VOIDED_BY_ID and each.judges_itself
         )
 
     def _finding(self, entry: Entry) -> Finding | None:
@@ -386,15 +450,22 @@ class Evidence:
         """All but its value that a release can depend on, or None: see thinning.py."""
         entry, own, effects = measurement.entry, measurement.own, self._effects
         may_answer = any(map(effects.needs_answer.__contains__, entry.seen))
-        is_tied = measurement.is_companion or is_extreme(own) or any(self._companions(entry))
-        special = is_tied or measurement.is_fixed or entry.id in self.findings or may_answer
+        has_ties = measurement.is_companion or is_extreme(own) or any(self._companions(entry))
+        special = (
+            has_ties
+            or is_tied(entry)
+            or measurement.is_fixed
+            or entry.id in self.findings
+            or may_answer
+        )
         if special or len(self.copies(entry)) > 1 or measurement.fate is not Fate.COUNTS:
             return None
         plans = (self._plans[id] for id in effects.plans_named(entry.seen))
         named = filter(None, (plan.lines.get(own.characteristic) for plan in plans))
         judging = (measurement.judges_itself, frozenset(map(has_limits, named)))
         releases = entry.seen.intersection(effects.releases.standing)
-        return own.characteristic, own.sample, own.unit, own.value is None, judging, releases
+        stated = own.characteristic, own.sample, own.unit, _patch(entry).fields
+        return stated, own.value is None, judging, releases
 
     @cached_property
     def open_findings(self) -> dict[Id, Finding]:
@@ -428,7 +499,14 @@ class Evidence:
             and self.passes(measurement)
             and all(map(measurement.meets, self._own_lines(measurement)))
             and (self._laws < 2 or self.is_judged(measurement))
+            and self._fields_let_it_answer(measurement)
         )
+
+    def _fields_let_it_answer(self, measurement: Measurement) -> bool:
+        if not self.mismatches(measurement, self._effects.revisions.standing):
+            return True
+        seen = measurement.entry.seen
+        return bool(self._effects.plans_named(seen)) and not self.mismatches(measurement, seen)
 
     @cached_property
     def _answers(self) -> dict[Id, list[dict[str, list[Measurement]]]]:
@@ -451,7 +529,7 @@ class Evidence:
 
     def _is_answered(self, finding: Finding, effect: Id) -> bool:
         return finding.characteristic is not None and any(
-            self._suffices(answer)
+            not answer.is_companion
             if finding.measure is None
             else self._sample_to_answer(finding, finding.measure) == answer.own.sample
             for group in self._answers.get(effect, [])

@@ -20,6 +20,7 @@ class Fate(Enum):
     WITHDRAWN = auto()
     VOIDED_BY_ID = auto()
     VOIDED_BY_GAUGE = auto()
+    INCOMPLETE = auto()
     COUNTS = auto()
 
 
@@ -81,14 +82,11 @@ class Measurement:
     verdict: Verdict | None
     fate: Fate
     is_fixed: bool
+    is_companion: bool
 
     @property
     def judges_itself(self) -> bool:
         return self.verdict is not None or has_limits(self.own)
-
-    @property
-    def is_companion(self) -> bool:
-        return is_companion(self.own)
 
     def meets(self, line: Line) -> bool:
         return self.value is not None or not has_limits(line)

@@ -149,7 +149,9 @@ def _release(state: State, read: Read) -> Released:
         raise _Fails(Reason.OPEN_FINDING, state.evidence.open_findings)
     if not effects.revisions.standing:
         raise _Fails(Reason.NO_REVISION, [])
-    _fail_if_any(Reason.MISSING_MEASUREMENT, evidence.unmeasured(effects.plans_in_force()))
+    if unmeasured := evidence.unmeasured(effects.revisions.standing):
+        _fail_if_any(Reason.MISMATCHED_FIELD, [it.as_blocker() for it in evidence.mismatched()])
+        raise _Fails(Reason.MISSING_MEASUREMENT, unmeasured)
     _fail_if_any(Reason.UNJUDGED_VALUE, evidence.unjudged)
     components = reached(state.part, lambda part: read(part).effects.components)
     _fail_if_any(

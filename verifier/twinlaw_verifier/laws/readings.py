@@ -6,38 +6,50 @@ from dataclasses import replace
 
 from ..format import hashes, lanes
 from ..format.fields import Id, basis_text
-from ..format.patches import Correct, Count, Flag, Tag, Untag
+from ..format.patches import Correct, Count, Flag, Patch, Tag, Untag
+from ..format.records import Fields
 from ..format.runs import Entry
 from . import canonical
 from .calls import first_height, first_life, saving
+from .demands import texts
 from .evidence import Finding, patches_of
 from .measurements import Measurement
 from .states import State
+
+TEXTS_MAX = 100
 
 
 def reading(state: State) -> bytes:
     effects, evidence = state.effects, state.evidence
     heads = lanes.heads(state.entries)
     holds = effects.open_holds(state.laws).items()
-    incomplete = evidence.unmeasured(effects.plans_in_force() if state.laws >= 3 else ())
+    incomplete = evidence.unmeasured(effects.revisions.standing if state.laws >= 3 else ())
+    stated = effects.fields()
+
+    def of_step(id: Id) -> dict[str, object]:
+        return _shown(state, fields=stated.get(id))
+
     return canonical.dumps(
         {
             **(_added_by_laws_2(state) if state.laws >= 2 else {}),
+            **(_added_by_laws_4(state) if state.laws >= 4 else {}),
             "laws": state.laws,
             "part": state.part,
             "basis": basis_text(heads),
             "history_hash": hashes.of_value("h", heads),
             "entries": len(state.entries),
             "status": state.status,
-            "revisions": [_revision(state, id) for id in effects.revisions.standing],
-            "releases": [_release(state, id) for id in effects.releases.standing],
+            "revisions": [_revision(state, id) | of_step(id) for id in effects.revisions.standing],
+            "releases": [_release(state, id) | of_step(id) for id in effects.releases.standing],
             "measurements": {
                 name: _summary(state, found) | ({"incomplete": True} if name in incomplete else {})
                 for name, found in evidence.counting.items()
             },
             "open_findings": [_finding(state, found) for found in evidence.open_findings.values()],
             "scrapped": sorted(effects.scrapped),
-            "holds": [{"id": id, "ref": hold.ref, "text": hold.text} for id, hold in holds],
+            "holds": [
+                {"id": id, "ref": hold.ref, "text": hold.text} | of_step(id) for id, hold in holds
+            ],
             "contests": [contest._asdict() for contest in state.contests],
             "tags": _tags(state),
             "counters": _counters(state),
@@ -47,6 +59,31 @@ def reading(state: State) -> bytes:
             "components": sorted(effects.components),
         }
     )
+
+
+def _shown(state: State, **named: Fields | None) -> dict[str, object]:
+    """Earlier laws show no fields and no demands."""
+    return canonical.present(named) if state.laws >= 4 else {}
+
+
+def _fields_of(state: State, entry: Entry) -> dict[str, object]:
+    assert isinstance(entry.body, Patch)
+    return _shown(state, fields=entry.body.fields)
+
+
+def _added_by_laws_4(state: State) -> dict[str, object]:
+    patches = (entry.body for entry in state.entries if isinstance(entry.body, Patch))
+    found = defaultdict[str, set[str]](set)
+    for fields in {*(patch.fields for patch in patches), *state.effects.fields().values()}:
+        for name, text in texts(fields).items():
+            found[name].add(text)
+    left_out = {name: len(all) - TEXTS_MAX for name, all in found.items()}
+    added = {
+        "fields": {name: sorted(all)[:TEXTS_MAX] for name, all in found.items()},
+        "fields_left_out": {name: count for name, count in left_out.items() if count > 0},
+        "mismatched": [each._asdict() for each in state.evidence.mismatched()],
+    }
+    return {name: value for name, value in added.items() if value}
 
 
 def _added_by_laws_2(state: State) -> dict[str, object]:
@@ -88,8 +125,11 @@ def _voided(state: State, characteristic: str) -> dict[str, object]:
 
 def _revision(state: State, id: Id) -> dict[str, object]:
     name, plan = state.effects.revision(id)
-    lines = [replace(it, fields=None, demands=None) for it in state.plans[plan].lines.values()]
-    return {"id": id, "revision": name, "plan": plan, "characteristics": lines}
+    lines = list(state.plans[plan].lines.values())
+    if state.laws < 4:
+        lines = [replace(line, fields=None, demands=None) for line in lines]
+    demands = _shown(state, demands=state.plans[plan].demands)
+    return {"id": id, "revision": name, "plan": plan, "characteristics": lines, **demands}
 
 
 def _release(state: State, id: Id) -> dict[str, object]:
@@ -121,12 +161,14 @@ def _summary(state: State, measurements: list[Measurement]) -> dict[str, object]
         shown.update(sample=last.own.sample, lower=last.own.lower, upper=last.own.upper)
         failing = sum(not state.evidence.passes(each) for each in measurements)
         shown.update(result=_result(state, last), failing=failing)
-    return shown
+    return shown | _fields_of(state, last.entry)
 
 
 def _result(state: State, measurement: Measurement) -> str:
     if not state.evidence.passes(measurement):
         return "fail"
+    if state.evidence.mismatches(measurement, state.effects.revisions.standing):
+        return "mismatched"
     if state.evidence.is_judged(measurement):
         return "pass"
     return "unjudged" if state.evidence.is_unjudged(measurement) else "reference"
@@ -153,7 +195,7 @@ def _finding(state: State, finding: Finding) -> dict[str, object]:
         if state.laws >= 2:
             breaks = state.evidence.breaks(measure, patch.value, entry)
             shown.update(lower=measure.lower, upper=measure.upper, breaks=breaks)
-    return canonical.present(shown)
+    return canonical.present(shown) | _fields_of(state, entry)
 
 
 def _listed(state: State, untag: Entry) -> set[tuple[str, Id]]:

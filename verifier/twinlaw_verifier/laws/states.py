@@ -54,7 +54,7 @@ class State:
         return self.effects.plans_named(self.effects.release(release).revisions)
 
     def unmeasured_at(self, release: Id) -> set[str]:
-        return self.evidence.unmeasured(self._plans_named_by(release))
+        return self.evidence.unmeasured(self.effects.release(release).revisions)
 
     def unjudged_at(self, release: Id) -> set[str]:
         """The characteristics with a value that stands unjudged against the release."""

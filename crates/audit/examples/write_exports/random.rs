@@ -39,11 +39,13 @@ pub fn export(seed: u64) -> (Vec<u8>, bool) {
     let length = story.rng.usize(20..120);
     let upgrade = story.pick(&[0, 0, length / 2, length]);
     let newest = story.pick(&[0, 0, length * 3 / 4, length]);
+    let stated = story.pick(&[0, 0, 0, length / 2, length]);
     for done in 0..length {
         story.world.laws = match done {
             _ if done < upgrade => Laws::One,
             _ if done < newest => Laws::Two,
-            _ => Laws::Three,
+            _ if done < stated => Laws::Three,
+            _ => Laws::Four,
         };
         story.go_on(seed % 10 == 9);
     }
@@ -80,6 +82,7 @@ impl Story {
                 let patches: Vec<_> = (0..self.rng.usize(1..5)).map(|_| self.patch(tablet, part)).collect();
                 self.world.record(tablet, part, &patches);
             }
+            10 if self.world.laws >= Laws::Four => self.load(tablet, part),
             10..21 => self.order(plant, may_lie),
             21..35 => {
                 let other = self.pick(&[NORTH, SOUTH, NORTH, SOUTH, ANA, BO]);
@@ -171,7 +174,15 @@ impl Story {
         let at = self.rng.usize(..4);
         let mut extreme = measure("C1", "1.6");
         (extreme["sample"], extreme["gauge"]) = ("max".into(), if at == 0 { "G-3" } else { "G-4" }.into());
-        patches.splice(at..at, on_two_gauges.into_iter().chain([extreme]));
+        if self.world.laws >= Laws::Four && !self.one_in(4) {
+            (on_two_gauges[0]["further"], extreme["further"]) = ("gauge".into(), "value".into());
+        }
+        (on_two_gauges[1]["source"], extreme["source"]) =
+            ("a:1".into(), self.pick(&[Some("a:1"), Some("a:2"), None]).into());
+        let mut zero = on_two_gauges[1].clone();
+        zero["value"] = "0".into();
+        let between = self.pick(&[None, Some(note("between")), Some(zero)]);
+        patches.splice(at..at, on_two_gauges.into_iter().chain(between).chain([extreme]));
         let (run, lost) = (self.world.run(tablet, part, &patches), self.rng.u64(..4));
         self.world.seal(tablet, vec![twinlaw_history::Item::Run(run.clone())], false);
         if self.one_in(3) {
@@ -191,6 +202,24 @@ impl Story {
         run.entries().skip(lost as usize).take(self.rng.usize(1..6)).for_each(|(_, entry)| _ = moved.push(&entry));
         self.world.seal(tablet, vec![twinlaw_history::Item::Run(moved.finish().unwrap())], false);
         self.world.pass(tablet, plant);
+    }
+
+    /// A tablet loads a file, perhaps only in part, and then it or another does so again.
+    fn load(&mut self, tablet: &'static str, part: &str) {
+        let mut file = crate::stated::result(self.pick(&CHARACTERISTICS), self.value());
+        file.push(self.patch(tablet, part));
+        let (nonce, is_shared) = (self.rng.u64(..).to_be_bytes(), self.rng.bool());
+        for loader in [tablet, self.pick(&TABLETS)] {
+            let run = self.world.run_of_load(loader, part, &file, nonce, is_shared);
+            let count = if self.one_in(4) { self.rng.u32(1..=run.count()) } else { run.count() };
+            self.world.seal(loader, vec![twinlaw_history::Item::Run(run.prefix(count).unwrap())], false);
+        }
+    }
+
+    /// They serve as demands too.
+    fn fields(&mut self) -> Value {
+        let (name, text) = self.pick(&[("operation", "10"), ("operation", "20 "), ("revision", "A"), ("lot", "é")]);
+        if self.world.laws >= Laws::Four && self.one_in(3) { json!({name: text}) } else { Value::Null }
     }
 
     /// From a backup or as a clone, and with or without a sync.
@@ -249,7 +278,7 @@ impl Story {
     fn patch(&mut self, tablet: &str, part: &str) -> Value {
         let (characteristic, tag, value) = (self.pick(&CHARACTERISTICS), self.pick(&["x", "y"]), self.value());
         let verdict = if self.is_troubled() { "fail" } else { "pass" };
-        match self.rng.u32(..20) {
+        let mut patch = match self.rng.u32(..20) {
             0 => note("seen"),
             1 => json!({"kind": "tag", "tag": tag}),
             2 => json!({"kind": "untag", "tag": tag}),
@@ -272,16 +301,19 @@ impl Story {
                 let patch = self.maybe(patch, 10, json!({"at": "unknown", "sample": "gauge 2"}));
                 self.maybe(patch, 500 / self.trouble, json!({"unit": "in", "characteristic": "unplanned"}))
             }
-        }
+        };
+        patch["fields"] = self.fields();
+        patch
     }
 
     fn revise(&mut self, part: &str) -> Value {
         let lines = CHARACTERISTICS.map(|name| {
             let upper = if self.is_troubled() { "1.4" } else { self.pick(&["2", "3.0"]) };
-            let line = json!({"characteristic": name, "required": self.one_in(3)});
+            let line = json!({"characteristic": name, "required": self.one_in(3), "demands": self.fields()});
             self.maybe(line, 2, json!({"lower": "1", "upper": upper, "unit": "mm"}))
         });
-        json!({"kind": "revise", "part": part, "revision": self.pick(&["A", "B"]), "characteristics": lines})
+        let (revision, demands) = (self.pick(&["A", "B"]), self.fields());
+        json!({"kind": "revise", "part": part, "revision": revision, "characteristics": lines, "demands": demands})
     }
 
     fn step(&mut self, plant: &str) -> Value {
@@ -310,7 +342,7 @@ impl Story {
             }
             _ => self.maybe(json!({"kind": "release"}), 2, json!({"certificate": "CoC"})),
         };
-        step["part"] = part.into();
+        (step["part"], step["fields"]) = (part.into(), self.fields());
         if self.one_in(8) {
             let heads = self.world.lane(plant, part).heads();
             step["expect"] = if self.rng.bool() { heads } else { self.basis(plant, part) }.to_string().into();

@@ -8,8 +8,8 @@ use twinlaw_audit::Sighting;
 use twinlaw_history::entry::{Entry, Plan, Time};
 use twinlaw_history::*;
 use twinlaw_laws::{
-    Heard, Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, mark_as_keyed, meet_recalls,
-    parse_patches, seen_for,
+    Draft, Heard, Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, mark_as_keyed, mark_as_loaded,
+    meet_recalls, parse_patches, seen_for,
 };
 
 pub const NORTH: &str = "plant-north";
@@ -121,18 +121,36 @@ impl World {
 
     /// The same, with the nonce of a key if the call has one.
     pub fn run_of_call(&mut self, name: &str, part: &str, patches: &[Value], key: Option<Nonce>) -> Run {
+        self.marked_run(name, part, patches, key, mark_as_keyed)
+    }
+
+    /// The same for a file, whose text gives the nonce.
+    pub fn run_of_load(&mut self, name: &str, part: &str, patches: &[Value], nonce: Nonce, is_shared: bool) -> Run {
+        self.marked_run(name, part, patches, Some(nonce), |drafts, nonce, generation, now| {
+            mark_as_loaded(drafts, nonce, is_shared, generation, now);
+        })
+    }
+
+    fn marked_run(
+        &mut self,
+        name: &str,
+        part: &str,
+        patches: &[Value],
+        key: Option<Nonce>,
+        mark: impl Fn(&mut [Draft], Nonce, u16, Time),
+    ) -> Run {
         let (lane, now, node) = (self.lane(name, part), self.tick(), &self.nodes[name]);
         let state = self.state(&lane);
-        let draft = |patch: &Value| {
+        let line = |patch: &Value| {
             let mut patch = patch.clone();
             patch["part"] = part.into();
-            parse_patches(patch.to_string().as_bytes()).unwrap().remove(0)
+            format!("{patch}\n")
         };
-        let mut drafts: Vec<_> = patches.iter().map(draft).collect();
+        let mut drafts = parse_patches(String::from_iter(patches.iter().map(line)).as_bytes()).unwrap();
         if self.laws >= Laws::Three {
             meet_recalls(&mut drafts, &self.state(&self.lane(name, RECALLS)), &Heard::all_at(Time::default()), now);
         }
-        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce, node.generation, now));
+        key.into_iter().for_each(|nonce| mark(&mut drafts, nonce, node.generation, now));
         let seen = seen_for(&state, &drafts);
         let header = Header { part: part.into(), nonce: key.unwrap_or(node.nonce), parents: lane.heads(), seen };
         let mut run = RunBuilder::in_schema(self.laws.schema_of_patches(), node.identity.id(), &header);

@@ -1,7 +1,7 @@
 //! What one entry says, in a line.
 
 use super::optional;
-use twinlaw_history::entry::{Action, Body, Receipt, Step, Submission, Voided};
+use twinlaw_history::entry::{Action, Body, FieldsRef, Receipt, Step, Submission, Voided};
 
 pub(super) fn patch(body: &Body<'_>) -> String {
     let said = match body {
@@ -66,7 +66,13 @@ fn step(step: &Step) -> String {
             format!(" gauge {} for recall {recall:.12}: {}", gauge.escape_debug(), quote(text))
         }
     };
-    format!("{}{}{asked}", step.action.kind(), optional(" ", step.part.as_ref()))
+    format!("{}{}{asked}{}", step.action.kind(), optional(" ", step.part.as_ref()), fields(step.fields.borrowed()))
+}
+
+/// It is empty, or starts with a space.
+pub(super) fn fields(fields: FieldsRef<'_>) -> String {
+    let each = Vec::from_iter(fields.iter().map(|(name, text)| format!("{} {}", name.escape_debug(), quote(text))));
+    if each.is_empty() { String::new() } else { format!(" ({})", each.join(", ")) }
 }
 
 /// Free text can be a megabyte long. The trail has all of it.

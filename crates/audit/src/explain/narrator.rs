@@ -42,7 +42,10 @@ impl<'a> Narrator<'a> {
         let (what, origin) = match (entry, twinlaw_laws::order_of(run)) {
             (Entry::Patch(patch), _) => {
                 let (by, at, source) = (optional(" by ", patch.by), time(patch.at.unix_ms()), patch.source);
-                (entries::patch(&patch.body), format!("recorded on {writer}{by} at {at}{}", optional(" from ", source)))
+                (
+                    entries::patch(&patch.body) + &entries::fields(patch.fields),
+                    format!("recorded on {writer}{by} at {at}{}", optional(" from ", source)),
+                )
             }
             (_, Some((submission, receipt))) => {
                 let (by, at) = (submission.by.escape_debug(), time(receipt.at.unix_ms()));

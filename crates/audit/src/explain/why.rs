@@ -157,6 +157,15 @@ impl Why<'_> {
         let measured = reading["measurements"].as_object().into_iter().flatten();
         let told: Vec<_> = measured.filter(|(_, it)| it["incomplete"] == true).map(|(name, _)| quote(name)).collect();
         self.report.list("Characteristics whose measurements are not enough for a release", told.len() as u64, told);
+        self.tell_each(
+            "Values that do not satisfy the plan, by their fields",
+            added(&reading["mismatched"]),
+            |_, it| {
+                let [name, stated, demanded] =
+                    ["characteristic", "stated", "demanded"].map(|key| quote(text(&it[key])));
+                format!("{name} states {} {stated}, and the plan demands {demanded}", text(&it["field"]).escape_debug())
+            },
+        );
         self.tell_each("Voided gauges", added(&reading["voided_gauges"]), |_, it| {
             format!("{}: {}", quote(text(&it["gauge"])), quote(text(&it["text"])))
         });
@@ -165,6 +174,19 @@ impl Why<'_> {
         let cleared = self.receipts_with(|step| matches!(step.action, Action::Clear { .. }));
         self.narrator.tell_all(&mut self.report, "Unreadable suffixes that were cleared", &cleared);
         self.tell_each("Revisions in force", items(&reading["revisions"]), by_id);
+        let fields = Vec::from_iter(reading["fields"].as_object().into_iter().flatten());
+        let told = fields.iter().map(|(name, texts)| {
+            let first = Vec::from_iter(items(texts).iter().take(LISTED_MAX).map(|it| quote(text(it))));
+            let rest =
+                (items(texts).len() - first.len()) as u64 + reading["fields_left_out"][name].as_u64().unwrap_or(0);
+            format!(
+                "{}: {}{}",
+                name.escape_debug(),
+                first.join(", "),
+                if rest > 0 { format!(" and {rest} more") } else { String::new() }
+            )
+        });
+        self.report.list("Fields", fields.len() as u64, told);
     }
 
     fn tell_finding(&self, finding: &Value) -> String {

@@ -55,6 +55,10 @@ pub fn why(reading: &Value, deep: &Value) -> Vec<String> {
         told(of_releases("unmeasured").map(|name| format!("its release now lacks a value for {}", words(name)))),
         told(unjudged.map(|name| format!("the plan of its release does not accept a value for {}", words(name)))),
         each("unjudged", &|name| format!("{} has a value with no limits and no verdict", words(name))),
+        each("mismatched", &|it| {
+            let [name, field] = ["characteristic", "field"].map(|key| words(&it[key]));
+            format!("a value of {name} states {field} {}, and the plan demands {}", it["stated"], it["demanded"])
+        }),
         told(voided.map(|(name, it)| {
             let lacking = Some(words(&it["samples"])).filter(|samples| !samples.is_empty());
             let lacking = lacking.map(|samples| format!(", and none is left for sample {samples}")).unwrap_or_default();

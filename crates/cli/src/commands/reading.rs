@@ -131,6 +131,7 @@ fn describe_reading(reading: &Value, deep: &Value) -> Vec<String> {
         ("revision", words(&revisions)),
         ("installed in", text("installed_in")),
         ("components", text("components")),
+        ("fields", text("fields")),
         ("tags", text("tags")),
         ("counters", text("counters")),
         ("history", format!("{}, hash {}", entries(&reading["entries"]), short(&reading["history_hash"]))),
@@ -177,6 +178,7 @@ fn measurements(reading: &Value) -> Vec<String> {
                 [None, upper] => upper.map(|upper| format!("at most {upper}")).unwrap_or_default(),
             },
             "result" if measured.is_null() => if line["required"] == true { "missing" } else { "optional" }.into(),
+            "result" if measured[column] == "mismatched" => "mismatched".into(),
             "result" if measured[column] != "fail" && measured["incomplete"] == true => "incomplete".into(),
             "result" if measured[column] != "fail" && number(&measured["failing"]) > 0 => {
                 format!("{}, {} failed earlier", words(&measured[column]), measured["failing"])
@@ -222,8 +224,8 @@ fn writers_names(target: &Target) -> Result<BTreeMap<String, String>> {
 }
 
 fn describe_entry(entry: &Value, names: &BTreeMap<String, String>) -> String {
-    const ELSEWHERE: [&str; 11] =
-        ["height", "id", "writer", "kind", "part", "parents", "seen", "named", "outcomes", "order", "steps"];
+    const ELSEWHERE: [&str; 12] =
+        ["height", "id", "writer", "kind", "part", "parents", "seen", "schema", "named", "outcomes", "order", "steps"];
     let step = |step: &Value| format!(" [{} {}]", words(&step["kind"]), fields(step, &["kind", "id", "index", "plan"]));
     let rest = fields(entry, &ELSEWHERE) + &items(&entry["steps"]).iter().map(step).collect::<String>();
     let (height, kind) = (words(&entry["height"]), words(&entry["kind"]));

@@ -109,17 +109,29 @@ fn every_view_shows_what_a_release_would_find_unmeasured() {
     let site = Site::new();
     let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
     let with = |part: &str, field: &str, text: &str| json!({ "kind": "measure", "part": part, "characteristic": "bore", "value": "10", "unit": "mm", field: text });
-    ["void", "further"].into_iter().for_each(|part| _ = plant.accept(part, revise(part)));
-    tablet.record(&[with("void", "gauge", "M-1"), with("void", "sample", "2"), with("further", "sample", "gauge 2")]);
+    ["void", "other"].into_iter().for_each(|part| _ = plant.accept(part, revise(part)));
+    let mut other = with("other", "sample", "1");
+    other["fields"] = json!({ "revision": "Z", "heat": "H-9" });
+    tablet.record(&[with("void", "gauge", "M-1"), with("void", "sample", "2")]);
+    site.write("other.jsonl", other.to_string());
+    site.run("record --data bay other.jsonl").ok();
     tablet.sync(&plant).json();
     plant.accept("worn", json!({ "kind": "void", "part": "void", "gauge": "M-1", "text": "worn" }));
 
     says(&site, "read --data lyon void", &["incomplete", "the one with no sample is not replaced"]);
     says(&site, "why --data lyon void", &["\"bore\", the value with no sample"]);
     says(&site, "form3 --data lyon void", &["NOT MEASURED again: the value with no sample"]);
-    says(&site, "read --data lyon further", &["incomplete"]);
-    says(&site, "why --data lyon further", &["not enough for a release"]);
-    says(&site, "form3 --data lyon further", &["NOT MEASURED in full"]);
+    says(
+        &site,
+        "read --data lyon other",
+        &["mismatched", "heat=[H-9]", "states revision \"Z\", and the plan demands \"A\""],
+    );
+    says(
+        &site,
+        "why --data lyon other",
+        &["not enough for a release", "\"bore\" states revision \"Z\", and the plan demands \"A\"", "heat: \"H-9\""],
+    );
+    says(&site, "form3 --data lyon other", &["NOT MEASURED in full"]);
 }
 
 #[test]

@@ -126,6 +126,12 @@ impl<B: AsRef<[u8]>> Fields<B> {
     }
 }
 
+impl std::borrow::Borrow<[u8]> for Fields {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl<B: AsRef<[u8]>> std::fmt::Debug for Fields<B> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_map().entries(Fields(self.as_bytes()).iter()).finish()

@@ -2,10 +2,10 @@
 
 use super::{BadInput, Draft, Fault, Place, failure};
 use crate::State;
-use crate::state::Subject;
+use crate::state::{Mismatch, Subject};
 use twinlaw_history::EntryId;
 use twinlaw_history::entry::limits::MAX_IDS;
-use twinlaw_history::entry::{Body, Correction, Flag, Measure, Verdict};
+use twinlaw_history::entry::{Body, Correction, Flag, Measure, Patch, Verdict};
 
 /// A value that fails, or a likely mistake in a patch that is kept all the same. Many patches give equal warnings.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
@@ -30,6 +30,11 @@ pub enum Warning {
         "part {part:?}: this value of {characteristic:?} is not known to have been taken after its rework was ordered, so it does not answer that"
     )]
     BeforeRework { part: String, characteristic: String },
+    #[error(
+        "part {part:?}: this value of {characteristic:?} states {field} {stated:?}, and the plan demands {demanded:?}. So it does not \
+         satisfy the plan, answer a rework or replace a voided value"
+    )]
+    Mismatched { part: String, characteristic: String, field: String, stated: String, demanded: String },
     #[error("tag {tag:?} of part {part:?} was added by more tablets than one untag can list: untag it again")]
     TagStays { part: String, tag: String },
 }
@@ -46,7 +51,7 @@ impl Draft {
     }
 
     fn warning(&self, state: &State, id: Option<&EntryId>) -> Result<Option<Warning>, BadInput> {
-        let (part, body) = (|| self.part.clone(), self.decoded().body);
+        let (part, Patch { body, fields, .. }) = (|| self.part.clone(), self.decoded());
         let saved = id.and_then(|id| state.evidence.subject(id));
         let saw = saved.map(|subject| &*state.evidence.views[state.evidence.origin(subject).1 as usize]);
         let measure = match &body {
@@ -59,7 +64,16 @@ impl Draft {
         let of_releases =
             saved.map(|it| &*state.evidence.views[state.evidence.view_of_releases(state.laws(), it) as usize]);
         let sight = [saw.unwrap_or_default(), of_releases.unwrap_or(&ended)];
-        if let Some(failure) = measure.and_then(|measure| failure::describe(&measure, state, sight)) {
+        let mismatch = match &body {
+            Body::Measure(measure) => state.decisions.mismatch(measure.characteristic, fields),
+            _ => None,
+        };
+        if let Some(mut failure) = measure.and_then(|measure| failure::describe(&measure, state, sight)) {
+            failure.extend(mismatch.map(|Mismatch { field, stated, demanded, .. }| {
+                format!(
+                    ". It states {field} {stated:?} where the plan demands {demanded:?}, and is a finding all the same"
+                )
+            }));
             return Ok(Some(Warning::Fails { part: part(), failure }));
         }
         if let Body::Measure(measure @ Measure { gauge: Some(gauge), .. }) = &body {
@@ -71,6 +85,11 @@ impl Draft {
             if let Some(why) = why {
                 return Ok(Some(Warning::VoidedGauge { part: part(), gauge: (*gauge).to_owned(), why }));
             }
+        }
+        if let Some(Mismatch { characteristic, field, stated, demanded }) = mismatch {
+            let [characteristic, field, stated, demanded] =
+                [characteristic, field, stated, demanded].map(str::to_owned);
+            return Ok(Some(Warning::Mismatched { part: part(), characteristic, field, stated, demanded }));
         }
         if let Body::Measure(measure) = &body
             && self.reads_dates(state)

@@ -4,7 +4,7 @@ use super::cycle::would_make_cycle;
 use crate::deep::walk;
 use crate::state::ascending;
 use crate::{Laws, Order, State, Status};
-use twinlaw_history::entry::limits::{MAX_BLOCKERS, MAX_IDS};
+use twinlaw_history::entry::limits::{MAX_BLOCKERS, MAX_IDS, MAX_NAME_BYTES};
 use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Rejection, Step, Voided};
 use twinlaw_history::{Basis, EffectId, EntryId};
 
@@ -209,11 +209,14 @@ fn fit_for_release(state: &State) -> Result<(), Blocked> {
     unless_any(Reason::Contested, ascending(state.contests().flat_map(|contest| contest.sides)).map(|id| effect(&id)))?;
     unless_any(Reason::OpenHold, decisions.open_holds.iter().map(|(id, _)| effect(id)))?;
     unless_any(Reason::OpenFinding, state.assessment().open.iter().map(|(id, _)| entry(id)))?;
-    let plans = decisions.plans_in_force();
-    if plans.is_empty() {
+    let revisions = decisions.revisions.standing_ids();
+    if revisions.is_empty() {
         return Err(blocked(Reason::NoRevision, names([])));
     }
-    unless_any(Reason::MissingMeasurement, names(state.unmeasured(plans)))?;
+    let mismatched = Vec::from_iter(state.mismatched().iter().map(ToString::to_string));
+    let cut = mismatched.iter().map(|text| &text[..text.floor_char_boundary(MAX_NAME_BYTES)]);
+    unless_any(Reason::MismatchedField, names(cut))?;
+    unless_any(Reason::MissingMeasurement, names(state.unmeasured(&revisions)))?;
     unless_any(Reason::UnjudgedValue, names(state.unjudged().map(|(name, _)| name)))
 }
 

@@ -1,10 +1,29 @@
-//! What a reading of laws 2 adds, so that a view can say why a part has its status.
+//! What a reading of laws 2 or later adds, so that a view can say why a part has its status.
 
 use super::json::{Fields, Json, fields, list, sparse};
-use crate::state::{Limits, Subject, ascending, has_other_unit};
+use crate::state::{Limits, Mismatch, Subject, ascending, has_other_unit};
 use crate::{Laws, State};
 use std::collections::BTreeMap;
 use twinlaw_history::entry::Decimal;
+
+/// The most texts of one field that a reading lists. A field may differ in each of a million measurements.
+const TEXTS_MAX: usize = 100;
+
+pub(super) fn of_fields(state: &State) -> Fields<'_> {
+    let (mut texts, mut cut) = (Fields::new(), Fields::new());
+    for (name, all) in state.fields() {
+        cut.extend((all.len() > TEXTS_MAX).then(|| (name, Json::from((all.len() - TEXTS_MAX) as u64))));
+        texts.push((name, list(all.into_iter().take(TEXTS_MAX))));
+    }
+    let mismatched = state.mismatched();
+    let mismatched = (!mismatched.is_empty()).then(|| {
+        list(mismatched.into_iter().map(|Mismatch { characteristic, field, stated, demanded }| {
+            fields! { "characteristic": characteristic, "demanded": demanded, "field": field, "stated": stated }
+        }))
+    });
+    let [texts, cut] = [texts, cut].map(|fields| Some(fields).filter(|fields| !fields.is_empty()));
+    fields! { "fields": texts, "fields_left_out": cut, "mismatched": mismatched }
+}
 
 pub(super) fn of_the_part(state: &State) -> Fields<'_> {
     let gauges: BTreeMap<_, _> = state.decisions.voided_gauges.iter().collect();

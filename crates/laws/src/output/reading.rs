@@ -9,9 +9,12 @@ use twinlaw_history::entry::Characteristic;
 /// The reading of `part`, as canonical JSON. `state` holds the entries under `basis`, whose positions are their heads.
 pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
     let decisions = &state.decisions;
+    let with_fields = |shown, id| with_laws_4(state, shown, || fields! { "fields": decisions.fields.get(&id) });
     let revisions = decisions.revisions.standing().into_iter().map(|(id, revision)| {
-        let characteristics = written(*b"[]", revision.plan.characteristics().iter().collect(), write_line);
-        fields! { "id": id, "revision": &revision.name, "plan": revision.plan_id, "characteristics": characteristics }
+        let lines = revision.plan.characteristics().iter().collect();
+        let characteristics = written(*b"[]", lines, |line, out| write_line(state.laws(), line, out));
+        let shown = fields! { "id": id, "revision": &revision.name, "plan": revision.plan_id, "characteristics": characteristics };
+        with_fields(with_laws_4(state, shown, || fields! { "demands": revision.plan.demands() }), id)
     });
     let releases = decisions.releases.standing().into_iter().map(|(id, release)| {
         let mut shown = fields! {
@@ -19,16 +22,18 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
             "certificate": release.certificate.as_ref(),
             "ended": decisions.ended.contains(&id),
             "revisions": &release.revisions,
-            "unmeasured": list(ascending(state.unmeasured(decisions.plans_of(&release.revisions)))),
+            "unmeasured": list(ascending(state.unmeasured(&release.revisions))),
         };
         shown.extend(added_by_laws_2(
             state,
             || fields! { "unjudged": list(ascending(state.unjudged_against(id, release))) },
         ));
-        shown
+        with_fields(shown, id)
     });
-    let holds =
-        decisions.open_holds.iter().map(|(id, hold)| fields! { "id": *id, "ref": &hold.reference, "text": &hold.text });
+    let holds = decisions
+        .open_holds
+        .iter()
+        .map(|(id, hold)| with_fields(fields! { "id": *id, "ref": &hold.reference, "text": &hold.text }, *id));
     let contests = state
         .contests()
         .map(|contest| fields! { "kind": contest.kind, "finding": contest.finding, "sides": list(contest.sides) });
@@ -57,7 +62,7 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         [fields! { "scrapped_findings": findings(state, scrapped) }, grounds::of_the_part(state)].concat()
     }));
     let mut out = Vec::with_capacity(4096);
-    Json::Object(reading).write(&mut out);
+    Json::Object(with_laws_4(state, reading, || grounds::of_fields(state))).write(&mut out);
     out
 }
 
@@ -65,9 +70,19 @@ fn added_by_laws_2<'a>(state: &State, fields: impl FnOnce() -> Fields<'a>) -> Fi
     if state.laws() > Laws::One { fields() } else { Vec::new() }
 }
 
-fn write_line(line: &Characteristic, out: &mut Vec<u8>) {
+/// What laws 4 add is left out where it is absent.
+fn with_laws_4<'a>(state: &State, mut shown: Fields<'a>, added: impl FnOnce() -> Fields<'a>) -> Fields<'a> {
+    if state.laws() >= Laws::Four {
+        shown.extend(added().into_iter().filter(|(_, value)| !matches!(value, Json::Null)));
+    }
+    shown
+}
+
+fn write_line(laws: Laws, line: &Characteristic, out: &mut Vec<u8>) {
     let fields = pairs! {
         "characteristic": &line.name,
+        "demands": (laws >= Laws::Four).then_some(&line.demands),
+        "fields": (laws >= Laws::Four).then_some(&line.fields),
         "lower": line.lower,
         "nominal": line.nominal,
         "required": line.required,
@@ -86,20 +101,23 @@ fn measurements(state: &State) -> Json<'static> {
     });
     let mut measured: Vec<_> = measured.collect();
     measured.sort_unstable_by(|(a, ..), (b, ..)| by_utf16(a, b));
-    let plans = if state.laws() >= Laws::Three { state.decisions.plans_in_force() } else { Vec::new() };
-    let incomplete: BTreeSet<_> = state.unmeasured(plans).collect();
+    let in_force = if state.laws() >= Laws::Three { state.decisions.revisions.standing_ids() } else { Vec::new() };
+    let incomplete: BTreeSet<_> = state.unmeasured(&in_force).collect();
     written(*b"{}", measured, |(name, index, last, range), out| {
         let ((value, verdict), (min, max)) = (evidence.corrected(state.laws(), last), range.unzip());
         let (tally, (lower, upper)) = (assessment.tally(index), evidence.limits_of(last));
+        let (trial, stated) = (examiner.examine_corrected(last), evidence.statements.get(last.fields));
+        let is_mismatched = !trial.fails && state.decisions.mismatch(name, stated).is_some();
         let summary = pairs! {
             "count": tally.counts.counting,
             "failing": tally.failing,
+            "fields": stated,
             "id": last.position.id,
             "incomplete": true,
             "lower": lower,
             "max": max,
             "min": min,
-            "result": examiner.examine_corrected(last).result(),
+            "result": if is_mismatched { "mismatched" } else { trial.result() },
             "sample": evidence.label(last.sample),
             "unit": evidence.label(last.unit),
             "upper": upper,
@@ -111,6 +129,7 @@ fn measurements(state: &State) -> Json<'static> {
         out.push(b':');
         let is_shown = |key| match key {
             "incomplete" => incomplete.contains(name),
+            "fields" => state.laws() >= Laws::Four && !stated.is_empty(),
             _ => state.laws() > Laws::One || is_in_laws_1(key),
         };
         write_in_order(out, summary.into_iter().filter(|(key, _)| is_shown(*key)));
@@ -136,7 +155,7 @@ fn findings(state: &State, subjects: impl Iterator<Item = Subject>) -> Json<'_> 
         };
         finding.extend(own_fields(evidence, subject));
         finding.extend(added_by_laws_2(state, || grounds::of_a_finding(state, subject)));
-        sparse(finding)
+        sparse(with_laws_4(state, finding, || fields! { "fields": evidence.fields_of(subject) }))
     }))
 }
 

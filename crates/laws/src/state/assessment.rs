@@ -122,12 +122,7 @@ impl Assessment {
                 examined = examiner.examine(row, value, verdict, row.view);
             }
             let (fate, tally) = (examiner.fate(row), &mut tallies[row.characteristic as usize]);
-            let counts = Counts {
-                counting: (fate == Fate::Counts).into(),
-                valued: (fate == Fate::Counts && value.is_some()).into(),
-                voided: matches!(fate, Fate::VoidedById | Fate::VoidedByGauge).into(),
-                lapsed: (fate == Fate::VoidedByGauge && examined.judges_itself).into(),
-            };
+            let counts = Counts::of(fate, &examined);
             tally.counts.adjust(counts, step);
             if !examiner.is_companion(row) {
                 tally.sufficient.adjust(counts, step);

@@ -169,13 +169,35 @@ pub(super) struct Placed {
     place: u64,
     height: Height,
     pub saving: Saving,
-    /// It has a call mark or a move mark.
-    pub is_marked: bool,
     /// The nonce in its move mark.
     pub moved_from: Option<Nonce>,
 }
 
+/// A place in a call, or else a first height in a life. Both are by their indexes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Spot {
+    call: Option<u32>,
+    life: Option<u32>,
+    place: i64,
+}
+
+impl Spot {
+    pub fn moved_by(self, distance: i64) -> Spot {
+        Spot { place: self.place + distance, ..self }
+    }
+}
+
 impl Placed {
+    pub fn is_of_a_call(&self) -> bool {
+        self.call.is_some()
+    }
+
+    #[inline]
+    pub fn spot(&self, position: Position) -> Spot {
+        let place = (self.place + (position.height.0 - self.height.0)) as i64;
+        Spot { call: self.call, life: self.life.filter(|_| self.call.is_none()), place }
+    }
+
     /// The height that the run's patch at `position` was first saved at, as far as a move mark tells.
     pub fn first_height(&self, position: Position) -> Height {
         Height(self.call.map_or(self.place + (position.height.0 - self.height.0), |_| position.height.0))
@@ -252,8 +274,7 @@ impl Evidence {
         let call = marked.map(|marked| self.calls.calls.insert_full(marked.call).0 as u32);
         let (place, saving) =
             marked.map_or((first.height.0, Saving::default()), |marked| (marked.place, marked.saving));
-        let placed =
-            Placed { life: None, call, place, height, saving, is_marked, moved_from: moved.map(|moved| moved.nonce) };
+        let placed = Placed { life: None, call, place, height, saving, moved_from: moved.map(|moved| moved.nonce) };
         if marked.is_some_and(|marked| marked.is_load()) {
             return placed;
         }

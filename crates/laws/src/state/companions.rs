@@ -2,6 +2,8 @@
 //!
 //! A measurement has one gauge, so such a value is recorded once more for each further one, just before itself. Under laws 3
 //! those *companions* are tied to it: what voids one of them voids the value, and they last no longer than it does.
+//!
+//! Schema 4 [states](super::ties) such ties. In earlier runs, and under laws 3, they are told by samples' names and by heights.
 
 mod extremes;
 
@@ -10,6 +12,7 @@ use crate::Laws;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use twinlaw_history::WriterId;
+use twinlaw_history::entry::Tie;
 
 /// The most heights between a companion and its value.
 const REACH: u64 = 31;
@@ -63,16 +66,37 @@ impl Evidence {
         if self.companions.writers.last().is_none_or(|(_, known)| known != writer) {
             self.companions.writers.push((last, *writer));
         }
-        if !self.companions.is_empty() || self.is_companion(self.row(last)) || self.is_extreme(self.row(last)) {
+        if !self.companions.is_empty() || self.is_named_companion(self.row(last)) || self.is_extreme(self.row(last)) {
             for row in self.companions.rows.len() as u32..=last {
                 self.companions.rows.insert((self.companions.writer_of(row), self.row(row).position.height.0, row));
             }
         }
     }
 
+    /// Whether any row may have a tie, by any laws.
     #[inline]
-    pub fn is_companion(&self, row: &Row) -> bool {
+    pub fn has_ties(&self) -> bool {
+        !self.companions.is_empty() || !self.ties.is_empty()
+    }
+
+    /// Laws 1 and 2 know of none.
+    #[inline]
+    pub fn is_companion(&self, laws: Laws, row: &Row) -> bool {
+        match self.states_its_ties(laws, row) {
+            true => matches!(self.stated_tie(row), Some(Tie::Gauge { .. })),
+            false => laws >= Laws::Three && self.is_named_companion(row),
+        }
+    }
+
+    #[inline]
+    fn is_named_companion(&self, row: &Row) -> bool {
         self.label(row.sample).is_some_and(|sample| is_companion(sample.as_bytes()))
+    }
+
+    /// Those among which ties go by names.
+    fn rows_at(&self, laws: Laws, writer: WriterId, height: u64) -> impl Iterator<Item = &Row> {
+        let rows = self.companions.at(writer, height..=height).map(|row| self.row(row));
+        rows.filter(move |row| !self.states_its_ties(laws, row))
     }
 
     fn writer_of(&self, row: &Row) -> WriterId {
@@ -82,8 +106,8 @@ impl Evidence {
     /// The measurement that a companion is tied to. Laws 1 and 2 know of none.
     #[inline]
     pub fn value_of(&self, laws: Laws, row: &Row) -> Option<&Row> {
-        let is_possible = laws >= Laws::Three && !self.companions.is_empty() && self.is_companion(row);
-        is_possible.then(|| self.tie(row).or_else(|| self.tie_of_a_copy(laws, row)))?
+        let is_possible = self.has_ties() && self.is_companion(laws, row);
+        is_possible.then(|| self.tie(laws, row).or_else(|| self.tie_of_a_copy(laws, row)))?
     }
 
     /// Damage can move a companion without its value, or a value without its companions. Another copy then has the tie.
@@ -94,8 +118,8 @@ impl Evidence {
     }
 
     fn tie_of_a_copy(&self, laws: Laws, row: &Row) -> Option<&Row> {
-        let copies = self.other_copies(laws, row).filter(|copy| self.is_companion(copy));
-        copies.filter_map(|copy| self.tie(copy)).min_by_key(|value| value.position)
+        let copies = self.other_copies(laws, row).filter(|copy| self.is_companion(laws, copy));
+        copies.filter_map(|copy| self.tie(laws, copy)).min_by_key(|value| value.position)
     }
 
     /// The sample that answers a finding's rework. `None` for a flag, which any answers.
@@ -109,12 +133,15 @@ impl Evidence {
         (row.characteristic, row.value, row.verdict, sample.and_then(sample_of_value).unwrap_or(sample))
     }
 
-    fn tie(&self, companion: &Row) -> Option<&Row> {
+    fn tie(&self, laws: Laws, companion: &Row) -> Option<&Row> {
+        if self.states_its_ties(laws, companion) {
+            return self.named_by(companion).min_by_key(|value| value.position);
+        }
         let (writer, height) = (self.writer_of(companion), companion.position.height.0);
         for height in height + 1..=height + REACH {
-            let alike = self.companions.at(writer, height..=height).map(|row| self.row(row));
+            let alike = self.rows_at(laws, writer, height);
             let next = alike.filter(|row| self.said(row) == self.said(companion)).min_by_key(|row| row.position)?;
-            if !self.is_companion(next) {
+            if !self.is_named_companion(next) {
                 return Some(next);
             }
         }
@@ -125,16 +152,22 @@ impl Evidence {
     /// companion then strikes both values.
     pub fn companions_of<'a>(&'a self, laws: Laws, value: &'a Row) -> Vec<&'a Row> {
         let copies = self.other_copies(laws, value).chain([value]);
-        let values = copies.filter(|copy| laws >= Laws::Three && !self.is_companion(copy));
-        values.flat_map(|value| self.companions_below(value)).collect()
+        let values = copies.filter(|copy| laws >= Laws::Three && !self.is_companion(laws, copy));
+        values.flat_map(|value| self.companions_below(laws, value)).collect()
     }
 
-    fn companions_below(&self, value: &Row) -> Vec<&Row> {
+    fn companions_below(&self, laws: Laws, value: &Row) -> Vec<&Row> {
+        if self.states_its_ties(laws, value) {
+            return self.tied_to(value).filter(|row| self.is_companion(laws, row)).collect();
+        }
+        if self.companions.is_empty() {
+            return Vec::new();
+        }
         let mut found = Vec::new();
         let (writer, height) = (self.writer_of(value), value.position.height.0);
         for height in (height.saturating_sub(REACH)..height).rev() {
-            let (known, below) = (found.len(), self.companions.at(writer, height..=height).map(|row| self.row(row)));
-            found.extend(below.filter(|row| self.is_companion(row) && self.said(row) == self.said(value)));
+            let (known, below) = (found.len(), self.rows_at(laws, writer, height));
+            found.extend(below.filter(|row| self.is_named_companion(row) && self.said(row) == self.said(value)));
             if found.len() == known {
                 break;
             }
@@ -145,7 +178,7 @@ impl Evidence {
     /// Every row whose meaning may rest on a measurement by `writer` at `height`, and a few more.
     pub(super) fn near(&self, writer: WriterId, height: u64) -> impl Iterator<Item = u32> {
         let has_companion =
-            |at: &u64| self.companions.at(writer, *at..=*at).any(|row| self.is_companion(self.row(row)));
+            |at: &u64| self.companions.at(writer, *at..=*at).any(|row| self.is_named_companion(self.row(row)));
         let below = (height.saturating_sub(REACH)..height).rev().take_while(has_companion).last();
         let above = (height + 1..height + REACH).take_while(has_companion).last();
         self.companions.at(writer, below.unwrap_or(height)..=above.unwrap_or(height) + 1)
@@ -153,6 +186,6 @@ impl Evidence {
 
     /// The same for a row, with itself.
     pub(super) fn near_row(&self, row: u32) -> impl Iterator<Item = u32> {
-        self.near(self.companions.writer_of(row), self.row(row).position.height.0).chain([row])
+        self.near(self.companions.writer_of(row), self.row(row).position.height.0).chain([row]).chain(self.kin_of(row))
     }
 }

@@ -10,7 +10,7 @@ use super::voids::GaugeVoids;
 use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Disposition, Outcome, Plan, RecallEnd, Step, Time, Voided};
+use twinlaw_history::entry::{Action, Disposition, Fields, Outcome, Plan, RecallEnd, Step, Time, Voided};
 use twinlaw_history::{EffectId, EntryId, PlanId};
 
 /// One step that passed, as one lane holds it.
@@ -106,13 +106,20 @@ pub(crate) struct Decisions {
     /// The components with a standing install that some move has replaced.
     doubtful: SortedSet<String>,
 
+    /// Of each step about this part that has any.
+    pub fields: SortedMap<EffectId, Fields>,
+
     pub notices: Notices,
     pub recalls: Recalls,
 }
 
 impl Decisions {
     pub fn apply(&mut self, lane: &str, effect: &Effect) {
-        let id = effect.id;
+        let (id, Step { part, fields, .. }) = (effect.id, &effect.step);
+        let is_least = || self.fields.get(&id).is_none_or(|known| fields.iter().lt(known.iter()));
+        if !fields.is_empty() && part.is_none() && is_least() {
+            self.fields.insert(id, fields.clone());
+        }
         match (&effect.step.action, &effect.outcome) {
             (Action::Revise { revision, plan: plan_id }, Outcome::Revised { replaces, ends }) => {
                 let plan = effect.plan.clone().expect("a revise comes with its plan");

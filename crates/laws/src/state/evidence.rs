@@ -1,18 +1,20 @@
 //! What a lane's patches say, before any order or plan is applied to it.
 
-use super::calls::{Calls, Marked, Placed, Saved};
+use super::calls::{Calls, Marked, Placed, Saved, Spot};
 use super::companions::Companions;
 use super::fixes::LastFixes;
 use super::patches::RunHead;
 use super::sieve::Passed;
+use super::statements::Statements;
 use super::tags::{Life, Tags};
+use super::ties::Ties;
 use crate::Laws;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
-use twinlaw_history::entry::{Body, Correction, Decimal, Flag, Measure, Patch, Time, Verdict};
+use twinlaw_history::entry::{Body, Correction, Decimal, FieldsRef, Flag, Measure, Patch, Time, Verdict};
 use twinlaw_history::{EffectId, EntryId, Height, Position};
 
 pub(crate) type IndexMap<K, V> = indexmap::IndexMap<K, V, FixedState>;
@@ -39,6 +41,12 @@ pub(crate) struct Row {
     pub unit: u32,
     pub sample: u32,
     pub limits: u32,
+    pub fields: u32,
+    /// Kept only before schema 4, where it ties an extreme to its result.
+    pub source: u32,
+    /// Its index among the [`Ties`].
+    pub tied: u32,
+    pub is_of_schema_4: bool,
 }
 
 /// A correction that gives a value or a verdict.
@@ -54,6 +62,7 @@ pub(crate) struct Fix {
     pub view: u32,
     /// 0 before schema 4.
     pub number: u32,
+    pub fields: u32,
 }
 
 /// All the corrections of one measurement.
@@ -62,8 +71,9 @@ pub(crate) struct Amendment {
     pub fixes: Vec<u32>,
     pub withdrawn: bool,
     pub greatest_number: u32,
-    pub last: Option<LastFixes>,
-    /// One is of a keyed call or was moved, so it may come again under another id.
+    /// By position alone, as before laws 4, and by number first.
+    pub last: [Option<LastFixes>; 2],
+    /// One is of a keyed call, or was moved and has no number. It may come again with another rank.
     pub has_keyed_fix: bool,
     /// The latest fixes that no other has listed.
     pub unlisted: Vec<EffectId>,
@@ -88,6 +98,7 @@ pub(crate) struct Flagged {
     pub text: Box<str>,
     pub reference: Option<Box<str>>,
     pub severity: Option<Box<str>>,
+    pub fields: u32,
 }
 
 /// An entry that can be a finding, by its index among its kind.
@@ -111,6 +122,8 @@ pub(crate) struct Evidence {
     /// Units and samples.
     labels: IndexSet<Box<str>>,
     limits: IndexSet<Limits>,
+    pub(super) sources: IndexSet<Box<str>>,
+    pub statements: Statements,
     /// The distinct `seen` lists of the runs.
     pub views: IndexSet<Box<[EffectId]>>,
     /// Everything in any view.
@@ -126,6 +139,7 @@ pub(crate) struct Evidence {
     pub counters: BTreeMap<Box<str>, i128>,
     pub calls: Calls,
     pub companions: Companions,
+    pub ties: Ties,
     /// Only in a sifted state.
     pub passed: Passed,
     /// About how much memory all but the rows hold.
@@ -138,16 +152,23 @@ pub(super) struct Origin {
     life: Life,
     view: u32,
     placed: Placed,
+    schema: u64,
+}
+
+impl Origin {
+    pub fn spot(&self, position: Position) -> Spot {
+        self.placed.spot(position)
+    }
 }
 
 impl Evidence {
-    pub(super) fn begin(&mut self, head @ &RunHead { life, seen, .. }: &RunHead<'_>) -> Origin {
+    pub(super) fn begin(&mut self, head @ &RunHead { life, seen, schema, .. }: &RunHead<'_>) -> Origin {
         // With its mark, each keyed run would have a view of its own.
         let view = match Marked::find(head) {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
             None => self.view(seen),
         };
-        Origin { life, view, placed: self.place_run(head) }
+        Origin { life, view, placed: self.place_run(head), schema }
     }
 
     fn view(&mut self, seen: &[EffectId]) -> u32 {
@@ -162,15 +183,16 @@ impl Evidence {
     /// Returns the patch as a subject, if it is one.
     #[inline]
     pub(super) fn add(&mut self, position: Position, patch: &Patch<'_>, origin: &Origin) -> Option<Subject> {
-        let view = origin.view;
+        let fields = self.statements.intern(patch.fields);
         let saved = match &patch.body {
             Body::Measure(measure) => {
-                let subject = self.measure(position, patch.at, measure, view);
+                let subject = self.measure(position, patch, measure, fields, origin);
+                self.place_among_ties(origin.spot(position), measure);
                 self.place_among_companions(&origin.life.0);
                 Saved::Subject(subject)
             }
-            Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, view)),
-            Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, origin)?),
+            Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, fields, origin.view)),
+            Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, fields, origin)?),
             Body::Note { .. } => return None,
             Body::Tag { tag } => {
                 if let Some(nonce) = origin.placed.moved_from {
@@ -199,8 +221,15 @@ impl Evidence {
     }
 
     #[inline]
-    fn measure(&mut self, position: Position, at: Time, measure: &Measure<'_>, view: u32) -> Subject {
-        let index = self.rows.len() as u32;
+    fn measure(
+        &mut self,
+        position: Position,
+        patch: &Patch<'_>,
+        measure: &Measure<'_>,
+        fields: u32,
+        origin: &Origin,
+    ) -> Subject {
+        let (index, at, view, is_of_schema_4) = (self.rows.len() as u32, patch.at, origin.view, origin.schema >= 4);
         let characteristic = self.characteristic(measure.characteristic);
         let gauge = intern(&mut self.gauges, measure.gauge, &mut self.other_bytes);
         if gauge != NONE {
@@ -211,6 +240,9 @@ impl Evidence {
                 Some((_, latest)) => *latest = at.max(*latest),
                 None => stretches.push((view, at)),
             }
+        }
+        if fields != NONE {
+            self.statements.note(characteristic, fields);
         }
         self.rows.push(Row {
             position,
@@ -227,6 +259,10 @@ impl Evidence {
                 (None, None) => NONE,
                 limits => self.limits.insert_full(limits).0 as u32,
             },
+            fields,
+            source: intern(&mut self.sources, patch.source.filter(|_| !is_of_schema_4), &mut self.other_bytes),
+            tied: NONE,
+            is_of_schema_4,
         });
         if let Some(table) = self.rows_by_id.get_mut() {
             index_row(table, &self.rows, index);
@@ -244,7 +280,7 @@ impl Evidence {
         }) as u32
     }
 
-    fn flag(&mut self, position: Position, at: Time, flag: &Flag<'_>, view: u32) -> Subject {
+    fn flag(&mut self, position: Position, at: Time, flag: &Flag<'_>, fields: u32, view: u32) -> Subject {
         self.other_bytes += 512 + flag.code.len() + flag.text.len();
         if let Some(reference) = flag.reference {
             self.flags_by_reference.entry(reference.into()).or_default().insert(position.id);
@@ -258,6 +294,7 @@ impl Evidence {
             text: flag.text.into(),
             reference: flag.reference.map(Box::from),
             severity: flag.severity.map(Box::from),
+            fields,
         };
         Subject::Flag(self.flags.insert_full(position.id, flagged).0 as u32)
     }
@@ -267,6 +304,7 @@ impl Evidence {
         position: Position,
         at: Time,
         correction: &Correction<'_>,
+        fields: u32,
         origin: &Origin,
     ) -> Option<Subject> {
         let Correction { target, value, verdict, number, .. } = *correction;
@@ -285,13 +323,19 @@ impl Evidence {
             verdict,
             view: origin.view,
             number,
+            fields,
         };
         let (index, seen) = (self.fixes.insert_full(position.id, fix).0 as u32, &self.views[fix.view as usize]);
         // Only a fix that was moved is below one that it lists, or is folded before it.
-        if self.mentioned.contains(&EffectId(position.id.0)) || amendment.has_any_above(position, seen, &self.fixes) {
+        if self.mentioned.contains(&EffectId(position.id.0)) || amendment.has_any_above(&fix, seen, &self.fixes) {
             self.calls.note_move();
         }
-        amendment.add(index, &fix, seen, origin.placed.is_marked);
+        amendment.add(
+            index,
+            &fix,
+            seen,
+            origin.placed.is_of_a_call() || (origin.placed.moved_from.is_some() && number == 0),
+        );
         Some(Subject::Fix(index))
     }
 
@@ -317,6 +361,15 @@ impl Evidence {
             Subject::Fix(index) => (self.fixes[index as usize].position, self.fixes[index as usize].view),
             Subject::Flag(index) => (self.flags[index as usize].position, self.flags[index as usize].view),
         }
+    }
+
+    /// A subject's own.
+    pub fn fields_of(&self, subject: Subject) -> FieldsRef<'_> {
+        self.statements.get(match subject {
+            Subject::Measurement(index) => self.row(index).fields,
+            Subject::Fix(index) => self.fixes[index as usize].fields,
+            Subject::Flag(index) => self.flags[index as usize].fields,
+        })
     }
 
     /// The measurement that a subject is, or corrects.
@@ -385,6 +438,8 @@ impl Evidence {
             + self.tags.size_bytes()
             + self.calls.size_bytes()
             + self.companions.size_bytes()
+            + self.ties.size_bytes()
+            + self.statements.size_bytes()
             + self.other_bytes
     }
 }

@@ -3,7 +3,6 @@
 use super::decisions::Decisions;
 use super::evidence::{Evidence, IndexMap, NONE, Row, Subject};
 use super::trial::{Trial, breaks};
-use crate::Laws;
 use twinlaw_history::entry::{Characteristic, Decimal, Plan, Verdict};
 use twinlaw_history::{EffectId, EntryId, Position};
 
@@ -44,6 +43,8 @@ pub(crate) enum Fate {
     Withdrawn,
     VoidedById,
     VoidedByGauge,
+    /// Its result lacks a measurement, which may have failed or have rested on a voided gauge.
+    Incomplete,
     Counts,
 }
 
@@ -59,13 +60,13 @@ impl<'a> Examiner<'a> {
 
     #[inline]
     pub fn is_companion(&self, row: &Row) -> bool {
-        self.decisions.laws >= Laws::Three && self.evidence.is_companion(row)
+        self.evidence.is_companion(self.decisions.laws, row)
     }
 
     #[inline]
     pub fn fate(&self, row: &Row) -> Fate {
         let fate = self.fate_of_copies(row);
-        if self.evidence.companions.is_empty() || fate <= Fate::Withdrawn { fate } else { self.tied_fate(row, fate) }
+        if !self.evidence.has_ties() || fate <= Fate::Withdrawn { fate } else { self.tied_fate(row, fate) }
     }
 
     /// A value is void if one of its companions is, and they count only while it does. An extreme is withdrawn with its result.
@@ -77,7 +78,8 @@ impl<'a> Examiner<'a> {
             return Fate::Withdrawn;
         }
         let of_all = |row| self.fate_of_copies(evidence.standing(laws, row));
-        let with_companions = |value, own| {
+        let with_companions = |value, own: Fate| {
+            let own = if evidence.is_incomplete(laws, value) { own.min(Fate::Incomplete) } else { own };
             evidence
                 .companions_of(laws, value)
                 .into_iter()
@@ -207,8 +209,16 @@ impl<'a> Examiner<'a> {
             copies.clone().all(|copy| evidence.views[evidence.origin(copy).1 as usize].binary_search(effect).is_ok())
         };
         let reworks = self.sights[sight].reworks.get(&row.characteristic).into_iter().flatten();
+        let (decisions, Row { characteristic, fields, view, .. }) = (self.decisions, *row);
+        let matches = move || {
+            decisions.lets_answer(
+                evidence.name(characteristic),
+                evidence.statements.get(fields),
+                &evidence.views[view as usize],
+            )
+        };
         reworks.filter(move |rework| {
-            rework.sample.map_or(answers_a_flag, |wanted| wanted == sample) && all_saw(&rework.effect)
+            rework.sample.map_or(answers_a_flag, |wanted| wanted == sample) && matches() && all_saw(&rework.effect)
         })
     }
 

@@ -1,9 +1,11 @@
 //! What a measurement's fixes make of it.
 //!
-//! The last by position wins. But a keyed call that is repeated after a restore saves an old fix again, perhaps above
-//! the one that replaced it. So a fix's run lists the fixes that it replaces, and it comes after all of their copies.
-//! A fix that damage has moved goes by the height that it had, since what was lost below it may come back. One of a keyed
-//! call cannot, so it always lists those that it replaces.
+//! The one with the greatest number wins, and then the last by position. Before laws 4 and schema 4 there are no numbers, and a
+//! fix that damage has moved goes by the height that it had, since what was lost below it may come back.
+//!
+//! A keyed call that is repeated at a clone saves a fix again, with a number and a height that may be too low or too high. Those
+//! cannot say which copy to believe. So where keys are used, a fix's run lists the fixes that it replaces, and it comes after all
+//! of their copies.
 
 use super::evidence::{Amendment, Evidence, Fix, IndexMap, Row};
 use crate::Laws;
@@ -16,17 +18,30 @@ const REPLACED_MAX: usize = 32;
 /// It also lists this many of the first and of the latest, since damage may take those that have listed them.
 const LISTED_AGAIN: usize = 8;
 
+/// A number and a position.
+type Rank = (u32, Position);
+
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct LastFixes {
     /// Of the last that has a value.
-    value: Option<(Position, Decimal)>,
+    value: Option<(Rank, Decimal)>,
     /// Of the last.
-    verdict: (Position, Option<Verdict>),
+    verdict: (Rank, Option<Verdict>),
+}
+
+/// The laws that each of an [`Amendment`]'s last fixes go by.
+const RANKINGS: [Laws; 2] = [Laws::Three, Laws::Four];
+
+impl Fix {
+    fn rank(&self, laws: Laws) -> Rank {
+        (if laws >= Laws::Four { self.number } else { 0 }, self.position)
+    }
 }
 
 impl LastFixes {
-    fn with(known: Option<LastFixes>, fix: &Fix) -> Option<LastFixes> {
-        let (value, verdict) = (fix.value.map(|value| (fix.position, value)), (fix.position, fix.verdict));
+    fn with(known: Option<LastFixes>, laws: Laws, fix: &Fix) -> Option<LastFixes> {
+        let rank = fix.rank(laws);
+        let (value, verdict) = (fix.value.map(|value| (rank, value)), (rank, fix.verdict));
         let known = known.unwrap_or(LastFixes { value, verdict });
         Some(LastFixes { value: known.value.max(value), verdict: known.verdict.max(verdict) })
     }
@@ -34,16 +49,18 @@ impl LastFixes {
 
 impl Amendment {
     /// Whether a new fix, whose run has `seen`, lists one of these that is above it.
-    pub(super) fn has_any_above(&self, position: Position, seen: &[EffectId], all: &IndexMap<EntryId, Fix>) -> bool {
-        let is_above = |id: &EffectId| all.get(&EntryId(id.0)).is_some_and(|fix| fix.position > position);
-        self.last.is_some_and(|last| last.verdict.0 > position) && seen.iter().any(is_above)
+    pub(super) fn has_any_above(&self, new: &Fix, seen: &[EffectId], all: &IndexMap<EntryId, Fix>) -> bool {
+        RANKINGS.into_iter().zip(self.last).any(|(laws, last)| {
+            let is_above = |id: &EffectId| all.get(&EntryId(id.0)).is_some_and(|fix| fix.rank(laws) > new.rank(laws));
+            last.is_some_and(|last| last.verdict.0 > new.rank(laws)) && seen.iter().any(is_above)
+        })
     }
 
     /// Takes in the fix with this index, whose run has `seen`.
     pub(super) fn add(&mut self, index: u32, fix: &Fix, seen: &[EffectId], is_keyed: bool) {
         self.fixes.push(index);
         self.greatest_number = self.greatest_number.max(fix.number);
-        self.last = LastFixes::with(self.last, fix);
+        self.last = std::array::from_fn(|at| LastFixes::with(self.last[at], RANKINGS[at], fix));
         self.has_keyed_fix |= is_keyed;
         self.unlisted.retain(|id| seen.binary_search(id).is_err());
         self.unlisted.drain(..self.unlisted.len().saturating_sub(REPLACED_MAX - 1));
@@ -75,7 +92,7 @@ impl Evidence {
             let fixes = self.fixes_in_order(laws, &row.position.id).into_iter();
             return fixes.fold(uncorrected, |(value, _), fix| (fix.value.or(value), fix.verdict));
         }
-        let last = self.amendments.get(&row.position.id).and_then(|amendment| amendment.last);
+        let last = self.amendments.get(&row.position.id).and_then(|it| it.last[usize::from(laws >= Laws::Four)]);
         last.map_or(uncorrected, |last| (last.value.map(|(_, value)| value).or(row.value), last.verdict.1))
     }
 
@@ -83,18 +100,17 @@ impl Evidence {
     #[cold]
     fn fixes_in_order(&self, laws: Laws, target: &EntryId) -> Vec<&Fix> {
         let all = self.amendments_of(laws, target).flat_map(|it| &it.fixes).map(|index| &self.fixes[*index as usize]);
-        let rank = |fix: &Fix| match laws >= Laws::Three {
+        let first_position = |fix: &Fix| match laws >= Laws::Three {
             true => Position { height: fix.first_height, ..fix.position },
             false => fix.position,
         };
-        // Copies go by the last of them that is not late.
-        let last_original = |fix: &Fix| {
-            self.originals(laws, &fix.position.id)
-                .map(|copy| rank(&self.fixes[&self.origin(copy).0.id]))
-                .max()
-                .unwrap_or(rank(fix))
+        // Copies have the least number and the last position of those that are not late.
+        let rank = |fix: &Fix| {
+            let originals = self.originals(laws, &fix.position.id).map(|copy| &self.fixes[&self.origin(copy).0.id]);
+            let number = originals.clone().map(|copy| copy.rank(laws).0).min();
+            number.zip(originals.map(first_position).max()).unwrap_or((fix.rank(laws).0, first_position(fix)))
         };
-        let places: BTreeMap<_, _> = all.map(|fix| (fix.position.id, last_original(fix))).collect();
+        let places: BTreeMap<_, _> = all.map(|fix| (fix.position.id, rank(fix))).collect();
         let mut replaced: BTreeMap<_, _> = places.values().map(|place| (*place, BTreeSet::new())).collect();
         if laws >= Laws::Three && replaced.len() > 1 {
             for (id, place) in &places {
@@ -104,10 +120,10 @@ impl Evidence {
                 replaced.entry(*place).or_default().extend(others);
             }
         }
-        Vec::from_iter(in_order(replaced).into_iter().map(|place| &self.fixes[&place.id]))
+        Vec::from_iter(in_order(replaced).into_iter().map(|(_, place)| &self.fixes[&place.id]))
     }
 
-    /// What the run of a new fix of `target` must list. It is nothing unless it or one of them is keyed or was moved.
+    /// What the run of a new fix of `target` must list. It is nothing unless it or one of them is keyed, or was moved and has no number.
     pub fn fixes_to_replace(&self, laws: Laws, target: &EntryId, is_keyed: bool) -> Vec<EffectId> {
         let is_needed = is_keyed || self.amendments_of(laws, target).any(|it| it.has_keyed_fix);
         let mut ids = BTreeSet::new();
@@ -122,7 +138,7 @@ impl Evidence {
 }
 
 /// Takes the least that waits for none of the rest, again and again. If all wait, it takes the least.
-fn in_order(mut waiting: BTreeMap<Position, BTreeSet<Position>>) -> Vec<Position> {
+fn in_order(mut waiting: BTreeMap<Rank, BTreeSet<Rank>>) -> Vec<Rank> {
     let (mut order, mut waiters) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (later, earlier) in &waiting {
         earlier.iter().for_each(|earlier| waiters.entry(*earlier).or_default().push(*later));

@@ -180,15 +180,17 @@ impl State {
                 assessment.take_if(|_| !evidence.calls.copies_of(decisions.laws, &correction.target).is_empty());
             }
             let had_companions = !evidence.companions.is_empty();
-            if assessment.is_some() && (had_companions || matches!(patch.body, Body::Correct(_))) {
+            let is_tied = matches!(&patch.body, Body::Measure(it) if it.tie.is_some() || it.further_count > 0);
+            if assessment.is_some() && (had_companions || is_tied || matches!(patch.body, Body::Correct(_))) {
                 let mut rows = match &patch.body {
                     Body::Correct(it) => {
                         let near = |row| evidence.near_row(row).chain(evidence.extremes_above_row(row));
                         evidence.row_of(&it.target).into_iter().flat_map(near).collect()
                     }
-                    Body::Measure(_) => {
-                        let height = position.height.0;
-                        evidence.near(head.life.0, height).chain(evidence.extremes_above(head.life.0, height)).collect()
+                    Body::Measure(measure) => {
+                        let (writer, height) = (head.life.0, position.height.0);
+                        let near = evidence.near(writer, height).chain(evidence.extremes_above(writer, height));
+                        near.chain(evidence.kin_of_new(origin.spot(position), measure)).collect()
                     }
                     _ => Vec::new(),
                 };
@@ -288,6 +290,10 @@ impl State {
         }
         let in_force = after.plans_in_force();
         let mut rows = match &effect.step.action {
+            // Its demands can change which values answer a rework.
+            Action::Revise { .. } if evidence.statements.has_measurements() && !after.reworks.is_empty() => {
+                return None;
+            }
             Action::Revise { .. } => self.rows_between(assessment, [&before.plans_in_force(), &in_force]),
             Action::Void { what: Voided::Measurements(ids), .. } => {
                 ids.iter().filter_map(|id| evidence.row_of(id)).collect()
@@ -308,7 +314,7 @@ impl State {
                     return None;
                 }
                 // A companion that does not count may still strike a value that does.
-                if !evidence.companions.is_empty() {
+                if evidence.has_ties() {
                     let rows = evidence.gauge_uses[gauge].rows.iter();
                     return Some(ascending(rows.flat_map(|row| evidence.near_row(*row))).collect());
                 }

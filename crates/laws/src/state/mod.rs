@@ -10,6 +10,7 @@ mod collections;
 mod companions;
 mod copies;
 mod decisions;
+mod demands;
 mod early;
 mod evidence;
 mod examiner;
@@ -26,9 +27,11 @@ mod samples;
 mod shipped;
 mod sieve;
 mod sight;
+mod statements;
 mod status;
 mod support;
 mod tags;
+mod ties;
 mod trial;
 mod values;
 mod voids;
@@ -36,6 +39,7 @@ mod voids;
 pub(crate) use calls::{CallKind, CallMark, Saving};
 pub use calls::{is_of_a_load, place_in_call};
 pub(crate) use decisions::{Effect, Release};
+pub(crate) use demands::Mismatch;
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
@@ -55,6 +59,7 @@ use decisions::Decisions;
 use examiner::Examiner;
 use patches::Patches;
 use sieve::{Derived, Sifted};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What a set of one lane's entries amounts to.
@@ -130,13 +135,22 @@ impl State {
     }
 
     /// Each counter's total, by name.
-    pub(crate) fn counters(&self) -> std::collections::BTreeMap<&str, i128> {
-        let mut totals: std::collections::BTreeMap<_, _> =
-            self.evidence.counters.iter().map(|(name, total)| (&**name, *total)).collect();
+    pub(crate) fn counters(&self) -> BTreeMap<&str, i128> {
+        let mut totals: BTreeMap<_, _> = self.evidence.counters.iter().map(|(name, total)| (&**name, *total)).collect();
         for (counter, delta) in self.evidence.calls.repeated_counts(self.laws()) {
             totals.entry(counter).and_modify(|total| *total -= i128::from(delta));
         }
         totals
+    }
+
+    /// Each text that its patches and its own accepted steps give a field, by the field's name.
+    pub fn fields(&self) -> BTreeMap<&str, BTreeSet<&str>> {
+        let mut texts = BTreeMap::<_, BTreeSet<_>>::new();
+        let of_steps = self.decisions.fields.iter().map(|(_, fields)| fields);
+        for (name, text) in self.evidence.statements.sets().chain(of_steps).flat_map(|fields| fields.iter()) {
+            texts.entry(name).or_default().insert(text.trim_ascii());
+        }
+        texts
     }
 
     /// Both, for less than asking for each.

@@ -85,6 +85,11 @@ impl<V: Merge> Register<V> {
         self.effects.get(effect).map(|node| &node.value)
     }
 
+    /// Of every effect, standing or not.
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.effects.keys().map(|id| &self.effects[id].value)
+    }
+
     /// Whether any effect lists it in `replaces`. It may stand all the same.
     pub fn is_replaced(&self, effect: &EffectId) -> bool {
         self.replaced.contains(effect)

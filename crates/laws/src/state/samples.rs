@@ -1,7 +1,10 @@
 //! Which samples of a characteristic a void has left with no measurement.
 
+use super::examiner::Fate;
+use super::trial::{Trial, has_limits};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use twinlaw_history::entry::Characteristic;
 
 /// How many measurements of one characteristic, or of one sample of it, are of each sort.
 #[derive(Debug, Clone, Copy, Default)]
@@ -9,9 +12,9 @@ pub(crate) struct Counts {
     pub counting: u32,
     /// Those that count and have a value.
     pub valued: u32,
-    /// Those that a void struck, and that are not withdrawn.
+    /// Those that a void struck or that are incomplete, and that are not withdrawn.
     pub voided: u32,
-    /// Those of them that only their gauge's void struck, and that have a verdict or a limit of their own.
+    /// Those of them that no void struck by id, and that have a verdict or a limit of their own.
     pub lapsed: u32,
 }
 
@@ -28,9 +31,26 @@ pub(crate) enum Demand {
 
 impl Demand {
     pub const ALL: [Demand; 3] = [Demand::Measurement, Demand::Value, Demand::Replacement];
+
+    /// Of a required line.
+    pub fn of(line: &Characteristic) -> Demand {
+        if has_limits(line) { Demand::Value } else { Demand::Measurement }
+    }
 }
 
 impl Counts {
+    /// Of one measurement, as its corrections left it.
+    #[inline]
+    pub fn of(fate: Fate, trial: &Trial) -> Counts {
+        let has_lapsed = matches!(fate, Fate::VoidedByGauge | Fate::Incomplete);
+        Counts {
+            counting: (fate == Fate::Counts).into(),
+            valued: (fate == Fate::Counts && trial.has_value()).into(),
+            voided: (fate == Fate::VoidedById || has_lapsed).into(),
+            lapsed: (has_lapsed && trial.judges_itself).into(),
+        }
+    }
+
     #[inline]
     pub fn adjust(&mut self, share: Counts, step: i32) {
         adjust(&mut self.counting, share.counting, step);

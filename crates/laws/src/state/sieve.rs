@@ -49,6 +49,12 @@ impl Mesh<'_> {
         !gauge.is_some_and(|gauge| self.decisions.voids(&String::from_utf8_lossy(gauge), self.seen, measure.at()))
     }
 
+    /// A release may name any revision.
+    fn is_matched_by(&self, measure: &Sketch<'_>) -> bool {
+        let characteristic = String::from_utf8_lossy(measure.characteristic);
+        self.decisions.revisions.values().all(|revision| revision.is_matched_by(&characteristic, measure.fields))
+    }
+
     /// Whether it may be what a void took from a release, or what replaces that, in a way that a mark cannot show.
     #[inline]
     fn bears_on_a_void(&self, measure: &Sketch<'_>) -> bool {
@@ -82,7 +88,11 @@ impl Passed {
     #[inline]
     fn takes(&mut self, measure: &Sketch<'_>, mesh: &Mesh<'_>) -> bool {
         let Mesh { places, reworked, .. } = mesh;
-        if measure.value.is_none() || measure.fails_itself || reworked.binary_search(&measure.characteristic).is_ok() {
+        if measure.value.is_none()
+            || measure.is_tied
+            || measure.fails_itself
+            || reworked.binary_search(&measure.characteristic).is_ok()
+        {
             return false;
         }
         // With no revision in the lane, nothing asks what was measured.
@@ -94,6 +104,9 @@ impl Passed {
             .iter()
             .filter_map(|plan| Some(&plan.characteristics()[plan.index_of(measure.characteristic)?]));
         if shipped.any(|line| breaks(mesh.decisions.laws, line, measure.value, measure.unit)) {
+            return false;
+        }
+        if !measure.fields.is_empty() && !mesh.is_matched_by(measure) {
             return false;
         }
         let mut met = None;
@@ -232,8 +245,11 @@ impl State {
     /// A state with the same status, tags and findings, and as fit for release. It is good for nothing else.
     pub(crate) fn sifted(&self) -> Cow<'_, State> {
         match (!self.evidence.is_folded()).then(|| self.derived.sifted.get_or_init(|| self.sift()).clone()).flatten() {
-            Some(sifted) => Cow::Owned(sifted.with(&self.decisions)),
-            None => Cow::Borrowed(self),
+            // What replaces an incomplete result may have been sifted out.
+            Some(sifted) if !sifted.evidence.has_an_incomplete_result(self.laws()) => {
+                Cow::Owned(sifted.with(&self.decisions))
+            }
+            _ => Cow::Borrowed(self),
         }
     }
 

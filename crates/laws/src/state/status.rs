@@ -91,7 +91,7 @@ impl State {
     fn is_belied(&self, id: &EffectId, release: &Release) -> bool {
         let mut views = self.assessment().open_by_view.keys().map(|view| &self.evidence.views[*view as usize]);
         views.any(|seen| self.counts_against(id, seen))
-            || self.unmeasured(self.decisions.plans_of(&release.revisions)).next().is_some()
+            || self.unmeasured(&release.revisions).next().is_some()
             || self.unjudged_against(*id, release).next().is_some()
     }
 

@@ -2,27 +2,30 @@
 
 use super::assessment::Tally;
 use super::samples::Demand;
-use super::trial::{Trial, has_limits};
+use super::trial::Trial;
 use super::{Release, State};
 use crate::Laws;
 use twinlaw_history::EffectId;
 use twinlaw_history::entry::Plan;
 
 impl State {
-    /// The characteristics that a release by `plans` needs, and that lack a measurement. One may come more than once.
-    pub(crate) fn unmeasured<'a>(&'a self, plans: Vec<&'a Plan>) -> impl Iterator<Item = &'a str> {
+    /// The characteristics that a release under `revisions` needs, and that lack a measurement. One may come more than once.
+    pub(crate) fn unmeasured<'a>(&'a self, revisions: &[EffectId]) -> impl Iterator<Item = &'a str> + use<'a> {
+        let plans = self.decisions.plans_of(revisions);
+        let by_fields = self.unmeasured_by_fields(revisions).into_iter().map(|(_, index)| self.evidence.name(index));
         let required = plans.clone().into_iter().flat_map(Plan::characteristics).filter(|line| line.required);
         let unmet = required.filter(|line| {
-            let demand = if has_limits(line) { Demand::Value } else { Demand::Measurement };
+            let demand = Demand::of(line);
             let index = self.evidence.characteristics.get_index_of(line.name.as_str());
             let tally = index.map(|index| self.assessment().tally(index as u32)).unwrap_or_default();
             !(tally.sufficient.meet(demand) || self.evidence.passed.contains(&line.name))
                 || (self.laws() > Laws::One && self.has_lost(&line.name, &tally, demand))
         });
-        let may_have_lapsed = self.laws() > Laws::One && !self.decisions.voided_gauges.is_empty();
+        let may_have_lapsed =
+            self.laws() > Laws::One && !(self.decisions.voided_gauges.is_empty() && self.evidence.ties.is_empty());
         let lapsed = may_have_lapsed.then(|| self.lapsed()).into_iter().flatten();
         let unplanned = lapsed.filter(move |name| plans.iter().any(|plan| plan.get(name).is_none()));
-        unmet.map(|line| line.name.as_str()).chain(unplanned)
+        unmet.map(|line| line.name.as_str()).chain(unplanned).chain(by_fields)
     }
 
     /// The characteristics that lost a measurement with its own verdict or limits to a gauge's void.

@@ -45,6 +45,11 @@ impl Trial {
         self.has_line_with_limits |= has_limits(line);
     }
 
+    #[inline]
+    pub fn has_value(&self) -> bool {
+        self.value.is_some()
+    }
+
     /// Whether a verdict or a limit says anything of it.
     #[inline]
     pub fn is_judged(&self) -> bool {

@@ -23,6 +23,8 @@ pub struct History {
     /// Of each patch that a tablet was given.
     pub circumstances: BTreeMap<EntryId, Circumstances>,
     rng: Rng,
+    /// It also has fields, demands, extremes, sources and loads.
+    is_rich: bool,
     /// Each order with the plant that took it.
     orders: Vec<(OrderId, String, usize)>,
     /// Bases that some plant read, with the plant and the part.
@@ -38,23 +40,43 @@ pub struct Circumstances {
     pub recalls: Basis,
 }
 
+fn ids(first: u8) -> [WriterId; 3] {
+    [0, 1, 2].map(|index| WriterId([first + index; 32]))
+}
+
 impl History {
     /// Three plants and three tablets, with made-up ids.
     pub fn random(seed: u64, actions: usize) -> History {
-        let ids = |first: u8| [0, 1, 2].map(|index| WriterId([first + index; 32]));
         History::random_by(seed, actions, &ids(1), &ids(101))
+    }
+
+    /// The same, with all that schema 4 can state.
+    pub fn rich(seed: u64, actions: usize) -> History {
+        History::make(seed, actions, [&ids(1), &ids(101)], true)
     }
 
     /// The same seed, count and writers give the same history.
     pub fn random_by(seed: u64, actions: usize, plants: &[WriterId], tablets: &[WriterId]) -> History {
+        History::make(seed, actions, [plants, tablets], false)
+    }
+
+    fn make(seed: u64, actions: usize, [plants, tablets]: [&[WriterId]; 2], is_rich: bool) -> History {
         let sites = plants.iter().chain(tablets).map(|writer| Site::new(*writer)).collect();
         let (whole, rng) = (Site::default(), Rng::with_seed(seed));
-        let mut history =
-            History { whole, sites, circumstances: BTreeMap::new(), rng, orders: Vec::new(), bases: Vec::new() };
+        let mut history = History {
+            whole,
+            sites,
+            circumstances: BTreeMap::new(),
+            rng,
+            is_rich,
+            orders: Vec::new(),
+            bases: Vec::new(),
+        };
         // How busy the parts and how frequent the syncs are differs from seed to seed.
         let (parts, syncs) = (history.rng.usize(1..=PARTS.len()), history.rng.u32(2..12));
         // In some, one plant has not been upgraded.
         history.sites[0].laws = Laws::ALL[history.rng.usize(..5).min(3)];
+        history.sites[plants.len()].has_earlier_patches = history.rng.bool();
         for _ in 0..actions {
             let part = history.pick(&PARTS[..parts]);
             let (plant, tablet) =
@@ -115,20 +137,52 @@ impl History {
     }
 
     fn record(&mut self, tablet: usize, patches: &[Value]) {
+        let is_earlier = self.sites[tablet].has_earlier_patches;
         // Some values rest on both gauges.
         let with_companion = |patch: &Value| {
             let mut companion = patch.clone();
             (companion["gauge"], companion["sample"]) = ("G2".into(), "gauge 2".into());
+            companion["further"] = (!is_earlier).then_some("gauge").into();
             let has_one = patch["gauge"] == "G1" && patch["sample"].is_null() && patch["unit"].is_null();
             has_one.then_some(companion).into_iter().chain([patch.clone()])
         };
-        let patches = Vec::from_iter(patches.iter().flat_map(with_companion));
+        let mut patches = Vec::from_iter(patches.iter().flat_map(with_companion));
+        if self.is_rich {
+            patches = patches.into_iter().flat_map(|patch| self.enrich(patch, is_earlier)).collect();
+        }
         let lines: Vec<_> = patches.iter().map(Value::to_string).collect();
         let (mut ids, recalls) = (Vec::new(), self.sites[tablet].heads(RECALLS));
-        self.write(tablet, |site| ids = site.record(&lines.join("\n")));
+        if self.is_rich && !is_earlier && self.rng.u8(..8) == 0 {
+            let (nonce, last) = (self.rng.u64(..).to_be_bytes(), self.sites.len() - 1);
+            [last, tablet]
+                .into_iter()
+                .for_each(|it| self.write(it, |site| ids = site.load(&lines.join("\n"), nonce, true)));
+        } else {
+            self.write(tablet, |site| ids = site.record(&lines.join("\n")));
+        }
         let of =
             |patch: &Value| Circumstances { at: patch["at"].as_str().map(str::to_owned), recalls: recalls.clone() };
         self.circumstances.extend(ids.into_iter().zip(patches.iter().map(of)));
+    }
+
+    /// The patch, perhaps with fields or a source, and perhaps with an extreme after it.
+    fn enrich(&mut self, mut patch: Value, is_earlier: bool) -> Vec<Value> {
+        let (source, fields) = (self.pick(&["a:1", "a:2"]), self.fields());
+        patch["source"] = self.rarely(2, source);
+        patch["fields"] = if is_earlier { Value::Null } else { fields };
+        if patch["kind"] != "measure" || patch["further"] == "gauge" || self.rng.u8(..4) > 0 {
+            return vec![patch];
+        }
+        let mut extreme = patch.clone();
+        (extreme["sample"], extreme["further"]) = ("max".into(), (!is_earlier).then_some("value").into());
+        let note = self.rng.bool().then(|| json!({"kind": "note", "part": patch["part"], "text": "between"}));
+        [patch].into_iter().chain(note).chain([extreme]).collect()
+    }
+
+    /// They serve as demands too.
+    fn fields(&mut self) -> Value {
+        let (name, text) = self.pick(&[("operation", "10"), ("operation", " 20"), ("revision", "A"), ("lot", "7")]);
+        if self.is_rich { self.rarely(3, json!({name: text})) } else { Value::Null }
     }
 
     fn order(&mut self, plant: usize, steps: Vec<Value>) {
@@ -245,6 +299,8 @@ impl History {
         let (verdict, reference) = (self.pick(&["pass", "pass", "fail"]), self.pick(&["N1", "N2", "N3"]));
         let at = self.pick(&["2020-12-01T08:00:00Z", "2020-12-01T08:00:00Z", "after-rework", "unknown"]);
         let sample = self.pick(&[json!(2), json!(2), json!("gauge 2")]);
+        // The model of the tests ties by that name.
+        let sample = if self.is_rich || self.sites[tablet].has_earlier_patches { sample } else { json!(2) };
         let mut patch = match self.rng.u8(..16) {
             0..7 => json!({
                 "kind": "measure", "characteristic": name, "value": value, "verdict": self.rarely(5, verdict),
@@ -286,7 +342,10 @@ impl History {
             1 => json!({"characteristic": name, "requirement": "no burrs", "required": is_visual_required}),
             _ => json!({"characteristic": name, "lower": lower, "upper": upper, "unit": unit, "required": index != 3}),
         });
-        json!({"kind": "revise", "part": part, "revision": self.pick(&["A", "B"]), "characteristics": lines.collect::<Vec<_>>()})
+        let mut lines = Vec::from_iter(lines);
+        lines[0]["demands"] = self.fields();
+        let (revision, demands) = (self.pick(&["A", "B"]), self.fields());
+        json!({"kind": "revise", "part": part, "revision": revision, "characteristics": lines, "demands": demands})
     }
 
     fn step(&mut self, plant: usize, part: &'static str) -> Value {
@@ -316,6 +375,7 @@ impl History {
         let read_here = self.bases.iter().rev().filter(|(reader, read, _)| (*reader, *read) == (plant, part));
         let recent: Vec<_> = read_here.take(3).map(|(_, _, basis)| basis.clone()).collect();
         let expect = self.pick(&recent);
+        step["fields"] = if self.sites[0].laws == Laws::Four { self.fields() } else { Value::Null };
         step["expect"] = self.rarely(8, expect);
         step["part"] = part.into();
         step

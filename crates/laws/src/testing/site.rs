@@ -1,6 +1,6 @@
 use crate::{
     Answer, Archive, Draft, Heard, Lanes, Laws, Order, RECALLS, Since, Stamp, State, Status, judge_by, mark_as_keyed,
-    meet_recalls, parse_patches, reading, seen_for, since,
+    mark_as_loaded, meet_recalls, parse_patches, reading, seen_for, since,
 };
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -19,6 +19,8 @@ pub struct Site {
     pub ahead_ms: i64,
     /// What it reads and judges by. It must be set before the site holds anything.
     pub laws: Laws,
+    /// It writes patches as the release with laws 3 did, whatever it reads by.
+    pub has_earlier_patches: bool,
     /// Every run that it holds, in a causal order. An order's runs are next to each other.
     pub log: Vec<Arc<Run>>,
     pub plans: BTreeMap<PlanId, Arc<Plan>>,
@@ -59,21 +61,33 @@ impl Site {
 
     /// The same, in runs with the nonce of a key if there is one. Unlike a tablet, it does not look for the key first.
     pub fn record_call(&mut self, json_lines: &str, key: Option<Nonce>) -> Vec<EntryId> {
+        let (generation, now) = (self.generation, self.now());
+        self.write(json_lines, key, |drafts, nonce| mark_as_keyed(drafts, nonce, generation, now))
+    }
+
+    /// The same for a file, whose text gives the nonce.
+    pub fn load(&mut self, json_lines: &str, nonce: Nonce, is_shared: bool) -> Vec<EntryId> {
+        let (generation, now) = (self.generation, self.now());
+        self.write(json_lines, Some(nonce), |drafts, nonce| mark_as_loaded(drafts, nonce, is_shared, generation, now))
+    }
+
+    fn write(&mut self, json_lines: &str, key: Option<Nonce>, mark: impl Fn(&mut [Draft], Nonce)) -> Vec<EntryId> {
+        let laws = if self.has_earlier_patches { self.laws.min(Laws::Three) } else { self.laws };
         let (mut drafts, mut ids) = (parse_patches(json_lines.as_bytes()).expect("well-formed patches"), Vec::new());
         // It takes itself to have heard of each recall's end at once.
         meet_recalls(&mut drafts, &self.state(RECALLS), &Heard::all_at(Time::default()), self.now());
-        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce, self.generation, self.now()));
+        key.into_iter().for_each(|nonce| mark(&mut drafts, nonce));
         self.photos.extend(drafts.iter().filter_map(|draft| draft.photo.clone()));
         let mut rest = &drafts[..];
         while let Some(first) = rest.first() {
-            let (part, state) = (&first.part, self.state(&first.part));
+            let (part, state) = (&first.part, self.state(&first.part).under(laws));
             let seen = seen_for(&state, rest.iter().take_while(|draft| draft.part == *part));
             let goes_on = |draft: &&Draft| draft.part == *part && !draft.reads_state() && draft.fits(&state, &seen);
             let drafts;
             (drafts, rest) =
                 rest.split_at(1 + rest[1..].iter().take(limits::RUN_ENTRIES - 1).take_while(goes_on).count());
             let mut run = RunBuilder::in_schema(
-                self.laws.schema_of_patches(),
+                laws.schema_of_patches(),
                 self.writer,
                 &Header { seen, nonce: key.unwrap_or(self.nonce), ..self.header(part) },
             );

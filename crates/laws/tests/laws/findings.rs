@@ -301,7 +301,7 @@ fn a_voided_value_with_no_sample_is_not_replaced_by_one_with_a_sample() {
 #[test]
 fn what_is_recorded_for_a_further_gauge_supports_nothing_by_itself() {
     for (sample, further) in [(None, "gauge 2"), (Some("hole A"), "hole A/gauge 10")] {
-        let mut site = revised();
+        let mut site = revised_with_earlier_patches();
         let flag = site.patch(json!({"kind": "flag", "code": "burr", "text": "edge", "characteristic": "C1"}));
         site.accept(dispose(flag, "rework"));
         site.patch(with(measure("1.5"), "sample", further));
@@ -321,7 +321,7 @@ fn on_two_gauges(site: &mut Site, value: &str, [first, second]: [&str; 2]) -> En
 
 #[test]
 fn a_companion_shares_the_withdrawal_the_fix_and_the_void_of_its_value() {
-    let mut site = revised();
+    let mut site = revised_with_earlier_patches();
     let ids =
         [("1.1", "G"), ("1.2", "G"), ("1.3", "W")].map(|(value, gauge)| on_two_gauges(&mut site, value, [gauge, "H"]));
     site.patch(json!({"kind": "correct", "target": ids[0], "text": "another piece"}));
@@ -333,7 +333,7 @@ fn a_companion_shares_the_withdrawal_the_fix_and_the_void_of_its_value() {
 
 #[test]
 fn a_void_of_a_further_gauge_strikes_the_value_and_one_gauge_can_replace_that() {
-    let mut site = revised();
+    let mut site = revised_with_earlier_patches();
     let old = on_two_gauges(&mut site, "1.1", ["A", "B"]);
     site.patch(json!({"kind": "correct", "target": old, "text": "another piece"}));
     on_two_gauges(&mut site, "1.2", ["G", "H"]);
@@ -348,7 +348,7 @@ fn a_void_of_a_further_gauge_strikes_the_value_and_one_gauge_can_replace_that() 
 
 #[test]
 fn a_value_by_one_gauge_answers_the_rework_of_a_value_by_two() {
-    let mut site = revised();
+    let mut site = revised_with_earlier_patches();
     on_two_gauges(&mut site, "3", ["G", "H"]);
     site.open_findings().into_iter().for_each(|finding| site.accept(dispose(finding, "rework")));
     site.patch(measure("1.5"));
@@ -357,7 +357,7 @@ fn a_value_by_one_gauge_answers_the_rework_of_a_value_by_two() {
 
 #[test]
 fn a_void_of_a_further_gauge_strikes_what_both_lives_of_a_tablet_wrote_at_one_height() {
-    let (mut site, mut restored) = (revised(), revised());
+    let (mut site, mut restored) = (revised_with_earlier_patches(), revised_with_earlier_patches());
     restored.nonce = [7; 8];
     [&mut site, &mut restored].into_iter().for_each(|life| _ = on_two_gauges(life, "1.5", ["G", "H"]));
     site.learn(&restored);
@@ -369,7 +369,7 @@ fn a_void_of_a_further_gauge_strikes_what_both_lives_of_a_tablet_wrote_at_one_he
 /// A value on gauges G and H that has come back from a backup, beside a moved copy of the patches at `kept`, which stands for them.
 /// Returns the value's first id.
 fn moved_and_restored(kept: &[u64]) -> (Site, EntryId) {
-    let (mut site, mut damaged) = (revised(), revised());
+    let (mut site, mut damaged) = (revised_with_earlier_patches(), revised_with_earlier_patches());
     (0..3).for_each(|_| _ = site.patch(json!({"kind": "count", "counter": "lost", "delta": 1})));
     let lines = [with(with(measure("1.5"), "gauge", "H"), "sample", "gauge 2"), with(measure("1.5"), "gauge", "G")];
     let ids = site.record(&lines.map(|line| about_p(line).to_string()).join("\n"));
@@ -414,7 +414,7 @@ fn a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others() {
             id
         };
         let shown = |site: &Site| ["count", "max"].map(|field| site.reading(P)["measurements"]["C1"][field].clone());
-        let mut site = revised();
+        let mut site = revised_with_earlier_patches();
         let ids = ["1.9", "1.5"].map(|value| result(&mut site, value));
         site.accept(release());
         assert_eq!(shown(&site), [json!(10), json!("1.9")]);
@@ -440,7 +440,7 @@ fn a_withdrawal_takes_back_the_worst_deviations_of_its_value() {
     for (name, sample, is_left) in
         [("C1 deviation", "max", false), ("C2 deviation", "max", true), ("C1 deviation", "a", true)]
     {
-        let mut site = revised();
+        let mut site = revised_with_earlier_patches();
         let id = site.patch(dated());
         site.patch(with(with(dated(), "characteristic", name), "sample", sample));
         let mut kept = site.state(P);

@@ -3,6 +3,7 @@
 mod assemblies;
 mod calls;
 mod corrections;
+mod fields;
 mod findings;
 mod graphs;
 mod input;
@@ -14,6 +15,7 @@ mod properties;
 mod recalls;
 mod receipts;
 mod releases;
+mod results;
 mod sight;
 
 use serde_json::{Value, json};
@@ -139,6 +141,13 @@ impl Work for Site {
 fn revised() -> Site {
     let mut site = site(1);
     site.accept(revise("2"));
+    site
+}
+
+/// The same, whose patches state no ties and no numbers.
+fn revised_with_earlier_patches() -> Site {
+    let mut site = revised();
+    site.has_earlier_patches = true;
     site
 }
 

@@ -64,6 +64,13 @@ impl<'a> Model<'a> {
                     past.insert(twin);
                     continue;
                 }
+                if let Some(Patch { body: Body::Correct(fix), .. }) = patch.as_ref().filter(|_| run.schema() >= 4) {
+                    let seen = model.patches(&past).into_iter().map(|(_, body)| match body {
+                        Body::Correct(it) if it.target == fix.target => it.number,
+                        _ => 0,
+                    });
+                    assert_eq!(fix.number, if fix.is_withdrawal() { 0 } else { seen.max().unwrap_or(0) + 1 });
+                }
                 let given = history.circumstances.get(&position.id);
                 for step in steps {
                     model.events.push(Event {
@@ -319,7 +326,8 @@ impl<'a> Model<'a> {
         };
         let tied = untied.iter().filter_map(|it @ &(event, m, own)| {
             let Some(id) = is_companion(it).then(|| self.value_of(event, view)).flatten() else {
-                return Some((event, m, voids(it)));
+                let is_incomplete = self.laws >= Laws::Four && m.tie.is_some();
+                return Some((event, m, [voids(it)[0], voids(it)[1] || is_incomplete]));
             };
             let (_, value, _) = untied.iter().find(|it| it.0.position.id == id && voids(it) == [false; 2])?;
             let fixes_it =
@@ -333,9 +341,14 @@ impl<'a> Model<'a> {
     /// Those that are not withdrawn, as if none were a companion.
     fn untied_measurements(&self, view: &View) -> Vec<(&Event<'a>, Measure<'a>, [bool; 2])> {
         let patches = self.patches(view);
+        let mut by_number = patches.clone();
+        by_number.sort_by_key(|(_, body)| match body {
+            Body::Correct(c) if self.laws >= Laws::Four => c.number,
+            _ => 0,
+        });
         let counting = patches.iter().filter_map(|(event, body)| {
             let Body::Measure(mut m) = **body else { return None };
-            for (_, body) in &patches {
+            for (_, body) in &by_number {
                 match body {
                     Body::Correct(c) if c.target == event.position.id => {
                         c.value.map(drop).or(c.verdict.map(drop))?;

@@ -19,6 +19,11 @@ fn seeds(count: u64) -> Range<u64> {
     0..std::env::var("LAWS_SEEDS").map_or(count, |count| count.parse().unwrap())
 }
 
+/// Every other one has all that schema 4 can state.
+fn history(seed: u64, actions: usize) -> History {
+    if seed.is_multiple_of(2) { History::random(seed, actions) } else { History::rich(seed, actions) }
+}
+
 fn lanes(whole: &Site) -> impl Iterator<Item = (&str, Arc<Lane>)> {
     whole.parts().map(|part| (part, whole.lane(part).unwrap()))
 }
@@ -74,7 +79,7 @@ fn any_basis(lane: &Lane, rng: &mut Rng) -> Basis {
 #[test]
 fn any_order_of_folding_or_arrival_gives_the_same_reading_and_trail() {
     for seed in seeds(150) {
-        let (whole, mut rng) = (History::random(seed, 120).whole, Rng::with_seed(seed));
+        let (whole, mut rng) = (history(seed, 120).whole, Rng::with_seed(seed));
         for (part, lane) in lanes(&whole) {
             let expected = text(whole.reading_bytes(part));
             assert_eq!(
@@ -102,7 +107,7 @@ const SAMPLED_LAWS: [Laws; 7] = [Laws::One, Laws::Two, Laws::Two, Laws::Three, L
 #[test]
 fn a_sifted_state_has_the_status_and_the_verdicts_of_a_folded_one() {
     for seed in seeds(375) {
-        let whole = History::random(seed, 60).whole;
+        let whole = history(seed, 60).whole;
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
             for basis in lane.runs().iter().map(|held| Basis::from_iter([held.run.last()])).chain([lane.heads()]) {
@@ -136,7 +141,7 @@ fn a_sifting_that_is_kept_up_agrees_with_the_full_fold_after_every_run() {
         })
     };
     for seed in seeds(400) {
-        let (whole, mut rng) = (History::random(seed, 100).whole, Rng::with_seed(seed));
+        let (whole, mut rng) = (history(seed, 100).whole, Rng::with_seed(seed));
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
             let lane = if seed % 5 < 2 { Arc::new(with_lies(&lane, &mut rng)) } else { lane };
@@ -189,7 +194,7 @@ fn verdict(step: &Value, state: State) -> Receipt {
 #[test]
 fn what_a_writer_read_is_what_anyone_replays_at_that_basis() {
     for seed in seeds(150) {
-        let history = History::random(seed, 120);
+        let history = history(seed, 120);
         for (site, part) in history.sites.iter().flat_map(|site| site.parts().map(move |part| (site, part))) {
             let lane = history.whole.lane(part).unwrap();
             let (state, heads) = replay_at(&lane, &site.heads(part), &|id: &_| history.whole.plan(id)).unwrap();
@@ -205,7 +210,7 @@ fn what_a_writer_read_is_what_anyone_replays_at_that_basis() {
 #[test]
 fn a_state_that_trails_its_readers_gives_what_a_replay_does() {
     for seed in seeds(60) {
-        let (whole, mut rng) = (History::random(seed, 120).whole, Rng::with_seed(seed));
+        let (whole, mut rng) = (history(seed, 120).whole, Rng::with_seed(seed));
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
             let (mut past, mut tops) = (Past::default(), Vec::new());
@@ -273,7 +278,9 @@ fn the_kernel_agrees_with_the_model() {
             }
         }
     }
-    reasons.insert(Reason::MismatchedField);
+    // The model knows no demands.
+    let rich = (0..).flat_map(|seed| History::rich(seed, 70).whole.log).take(20_000);
+    reasons.extend(rich.filter_map(|run| Answer::of(&run)?.reason()).find(|it| *it == Reason::MismatchedField));
     assert_eq!((statuses.len(), reasons.len(), contests.len()), (Status::ALL.len(), Reason::ALL.len(), 5));
 }
 
@@ -290,7 +297,7 @@ fn plain_release(run: &Run) -> Option<(Laws, &Basis, Option<Reason>)> {
 #[test]
 fn false_references_change_nothing_about_the_order_of_folding() {
     for seed in seeds(150) {
-        let (whole, mut rng) = (History::random(seed, 100).whole, Rng::with_seed(seed));
+        let (whole, mut rng) = (history(seed, 100).whole, Rng::with_seed(seed));
         for (part, lane) in lanes(&whole) {
             let lane = with_lies(&lane, &mut rng);
             let expected = text(reading(&replay(&lane, &|id: &_| whole.plan(id)).unwrap(), part, &lane.heads()));

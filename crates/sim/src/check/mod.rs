@@ -14,6 +14,7 @@
 //! | `blind` | P9: a release is judged against what most plants held 5 s before |
 //! | `releases` | a plant never releases a part while it holds a failure or a hold for it |
 //! | `recalls` | no value counts that was taken before its gauge's recall ended |
+//! | `stated` | a result counts whole, by its last correction, and only for its own operation |
 //! | `pieces` | no piece of a shift or an order is shown until the whole is gone for good |
 //! | `delivery` | a status claims no delivery that has not happened, and a backup restores |
 //! | `convergence` | in the end every node has all that it should |
@@ -36,6 +37,7 @@ mod recalls;
 mod refusal;
 mod releases;
 mod saved;
+pub(crate) mod stated;
 mod trail;
 mod whole;
 

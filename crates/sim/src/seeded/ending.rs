@@ -57,6 +57,7 @@ impl Run {
         self.find_flipped_bits();
         self.check_promptness();
         self.check.check_recalls(&self.world);
+        self.check.check_stated(&self.world);
         for node in self.nodes() {
             self.check.check_reads(&self.world, node);
             self.check.check_log(&self.world, node);

@@ -12,6 +12,7 @@ mod overflow;
 mod patches;
 mod prompt;
 mod recalls;
+mod results;
 mod returning;
 mod shape;
 mod theme;

@@ -2,6 +2,7 @@
 
 use super::Run;
 use crate::NodeId;
+use crate::check::stated::OF_RESULTS;
 use crate::check::{Saved, demand};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -18,7 +19,7 @@ pub(super) struct Batch {
     patches: Vec<Value>,
     photos: Vec<PhotoId>,
     /// The ids that it was given, if it has been acknowledged.
-    ids: Option<Vec<EntryId>>,
+    pub ids: Option<Vec<EntryId>>,
     /// Only calls that are sent without their key share runs.
     pub has_key: bool,
     /// The tablet has lost a disk since, or never had the key.
@@ -216,7 +217,9 @@ impl Run {
                 self.check.add_failure(id, &part, (number, place), patch["ref"].as_str().map(str::to_owned));
             }
             patch["gauge"].as_str().inspect(|gauge| self.check.recalls.add_measurement(id, gauge));
-            self.work.measurements.extend((patch["kind"] == "measure").then(|| (part.clone(), id)));
+            // A result's checker knows only the corrections that come with it.
+            let is_of_a_result = patch["characteristic"].as_str().is_some_and(|name| name.starts_with(OF_RESULTS));
+            self.work.measurements.extend((patch["kind"] == "measure" && !is_of_a_result).then(|| (part.clone(), id)));
             // It may have answered with the ids that another disk gave, which are then that disk's to deliver.
             saved.patches.extend((!given.contains(&id)).then_some((part, id)));
         }

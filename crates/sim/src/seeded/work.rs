@@ -13,6 +13,7 @@ const RETURN_MS: u64 = 9_000;
 /// Each with its weight.
 pub(super) const ACTIONS: &[(usize, Action)] = &[
     (14, ("work: record", Run::record)),
+    (2, ("work: record a result", Run::record_a_result)),
     (1, ("work: record again", Run::record_again)),
     (4, ("work: record again at another disk", Run::record_at_another_disk)),
     (14, ("work: order", Run::order)),
