@@ -72,13 +72,24 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         assert types.Recorded.__required_keys__ == set(recorded)
         assert types.OrderAnswer.__required_keys__ == set(rejected)
         assert types.Synced.__required_keys__ == set(synced)
-        assert set(types.Reading.__annotations__) == set(reading)
-        assert set(types.Measured.__annotations__) - {"incomplete"} == set(reading["measurements"]["bore"])
+        assert set(types.Reading.__annotations__) - {"fields", "fields_left_out", "mismatched"} == set(reading)
+        assert set(types.Measured.__annotations__) - {"incomplete", "fields"} == set(reading["measurements"]["bore"])
 
         plant.order(
             [{"kind": "void", "part": PART, "measurements": recorded["ids"], "text": "-"}], key="k3", by="quality"
         )
-        tablet.record([{"kind": "measure", "part": PART, "characteristic": "bore", "value": "10", "sample": "2"}])
+        tablet.record(
+            [
+                {
+                    "kind": "measure",
+                    "part": PART,
+                    "characteristic": "bore",
+                    "value": "10",
+                    "sample": "2",
+                    "fields": {"lot": "7"},
+                }
+            ]
+        )
         tablet.sync(json.loads((site / "plant/node.json").read_text())["listen"])
         assert set(types.Measured.__annotations__) == set(tablet.reading(PART)["measurements"]["bore"])
 

@@ -20,6 +20,8 @@ class Patch(TypedDict, total=False):
     by: str
     at: str
     source: str
+    fields: dict[str, str]
+    further: Literal["gauge", "value"]
     characteristic: str
     value: str
     verdict: Verdict
@@ -47,6 +49,8 @@ class Characteristic(TypedDict, total=False):
     unit: str
     requirement: str
     required: bool
+    fields: dict[str, str]
+    demands: dict[str, str]
 
 
 class Step(TypedDict, total=False):
@@ -59,6 +63,8 @@ class Step(TypedDict, total=False):
     ]
     part: str
     expect: str
+    fields: dict[str, str]
+    demands: dict[str, str]
     revision: str
     characteristics: list[Characteristic]
     ref: str
@@ -144,7 +150,8 @@ class Measured(TypedDict):
     sample: NotRequired[str | None]
     failing: NotRequired[int]
     incomplete: NotRequired[bool]
-    result: NotRequired[Literal["pass", "fail", "unjudged", "reference"]]
+    result: NotRequired[Literal["pass", "fail", "mismatched", "unjudged", "reference"]]
+    fields: NotRequired[dict[str, str]]
 
 
 class Finding(TypedDict):
@@ -159,12 +166,14 @@ class Finding(TypedDict):
     lower: NotRequired[str]
     upper: NotRequired[str]
     breaks: NotRequired[list[dict[str, str]]]
+    fields: NotRequired[dict[str, str]]
 
 
 class Hold(TypedDict):
     id: str
     ref: str
     text: str
+    fields: NotRequired[dict[str, str]]
 
 
 class Revision(TypedDict):
@@ -172,6 +181,8 @@ class Revision(TypedDict):
     revision: str
     plan: str
     characteristics: list[Characteristic]
+    fields: NotRequired[dict[str, str]]
+    demands: NotRequired[dict[str, str]]
 
 
 class Reading(TypedDict):
@@ -199,6 +210,9 @@ class Reading(TypedDict):
     pieces: NotRequired[list[dict[str, str]]]
     cleared: NotRequired[list[str]]
     recalls: NotRequired[list[dict[str, Any]]]
+    fields: NotRequired[dict[str, list[str]]]
+    fields_left_out: NotRequired[dict[str, int]]
+    mismatched: NotRequired[list[dict[str, str]]]
 
 
 class Component(TypedDict):

@@ -112,9 +112,7 @@ fn every_view_shows_what_a_release_would_find_unmeasured() {
     ["void", "other"].into_iter().for_each(|part| _ = plant.accept(part, revise(part)));
     let mut other = with("other", "sample", "1");
     other["fields"] = json!({ "revision": "Z", "heat": "H-9" });
-    tablet.record(&[with("void", "gauge", "M-1"), with("void", "sample", "2")]);
-    site.write("other.jsonl", other.to_string());
-    site.run("record --data bay other.jsonl").ok();
+    tablet.record(&[with("void", "gauge", "M-1"), with("void", "sample", "2"), other]);
     tablet.sync(&plant).json();
     plant.accept("worn", json!({ "kind": "void", "part": "void", "gauge": "M-1", "text": "worn" }));
 
@@ -132,6 +130,33 @@ fn every_view_shows_what_a_release_would_find_unmeasured() {
         &["not enough for a release", "\"bore\" states revision \"Z\", and the plan demands \"A\"", "heat: \"H-9\""],
     );
     says(&site, "form3 --data lyon other", &["NOT MEASURED in full"]);
+}
+
+#[test]
+fn fields_reach_the_reading_the_trail_and_an_export_and_a_rejection_names_the_one_that_differs() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let (mut plan, heat) = (revise("P"), json!({ "heat": "H-9" }));
+    (plan["fields"], plan["demands"]) = (heat.clone(), json!({ "part_number": "PN-100" }));
+    plan["characteristics"][0]["demands"] = json!({ "operation": 60 });
+    plant.accept("plan", plan);
+    site.run("follow --data bay P").ok();
+    tablet.sync(&plant).json();
+    let (mut value, mut greatest) = (measure("P", "bore", "10.0"), measure("P", "bore", "10.0"));
+    [&mut value, &mut greatest].into_iter().for_each(|it| it["fields"] = json!({ "operation": "20" }));
+    greatest["further"] = "value".into();
+    let warnings = tablet.call("POST", "/v1/patches", format!("{value}\n{greatest}")).json()["warnings"].to_string();
+    assert!(warnings.contains(r#"states operation \"20\", and the plan demands \"60\""#), "{warnings}");
+    tablet.sync(&plant).json();
+
+    let answer = plant.call("POST", "/v1/orders", order("ship", release("P"))).json();
+    let why = json!(["mismatched-field", [r#"bore: operation is "20", not "60""#]]);
+    assert_eq!(json!([answer["reason"], answer["blocked_by"]]), why);
+    plant.accept("hold", json!({ "kind": "hold", "part": "P", "ref": "H", "text": "wait", "fields": heat }));
+    assert_eq!(plant.reading("P")["fields"], json!({ "heat": ["H-9"], "operation": ["20"] }));
+    says(&site, "trail --data lyon P", &["fields=[heat=H-9]", "fields=[operation=20]", "further=value"]);
+    site.run("export --data lyon P --output P.export").ok();
+    says(&site, "replay --why P.export", &["(heat \"H-9\")", "states operation \"20\""]);
 }
 
 #[test]
