@@ -11,4 +11,5 @@ If only the companion was moved, it outlived the withdrawal of its value.
 
 **Test.** `a_value_and_its_companion_stay_tied_whichever_of_them_damage_has_moved`. The random histories that the verifier is compared on now move such pairs too.
 
-**What is left.** If no copy of a companion survives, nothing says that the value rested on its gauge.
+**What that left.** If no copy of a companion survived, nothing said that the value rested on its gauge. In [schema 4](../schema-4.md) a result says how many further values it has, and
+does not count without them: `a_result_that_lacks_a_value_does_not_count_until_that_comes_back_or_is_measured_again`. Earlier runs never wrote that down.

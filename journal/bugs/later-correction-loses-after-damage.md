@@ -16,7 +16,8 @@ and the scripts `moved_correction_wins_after_a_second_loss` and `lost_correction
 
 **What went wrong.** The first form listed the latest 8 and the highest. It failed when ten corrections were lost after a keyed one.
 
-**What is left.** A moved fix that is not among the first 8 can still win, if damage takes the 8 or more that follow it and no other lists it.
+**What that left.** A moved fix that was not among the first 8 could still win, if damage took the 8 or more that followed it. And a tablet of an earlier release listed nothing, so its later
+fix lost to a moved one with a greater first height.
 
-A tablet of an earlier release lists nothing, so its later fix loses to a moved one with a greater first height. It can see that one only if a new tablet's file goes to an old plant.
-The script `earlier_tablets_correction_loses_to_a_moved_one` shows it. No fix was tried. The laws would have to know which fix descends from which, and they know only heights and lists.
+**The cause removed.** In [schema 4](../schema-4.md#numbers-did-not-replace-the-lists-of-corrections) a fix has a number, and the greatest wins. The test is `the_later_fix_wins_however_many_between_are_lost`.
+An earlier release refuses schema 4, so it never corrects on top of such a fix: `earlier_tablets_correction_loses_to_a_moved_one`.

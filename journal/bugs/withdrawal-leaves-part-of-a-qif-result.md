@@ -14,6 +14,5 @@ Under laws 3 the extremes of `C1 deviation` are also tied to a value of `C1`. Th
 
 **Cost.** A part whose plan requires `C1 deviation` needs that again after such a withdrawal.
 
-**What is still open.** What an earlier release wrote keeps its order, so its extremes after a flag or a 0 count until they are withdrawn too, as under laws 2:
-`cases/clients/withdrawal_leaves_an_earlier_releases_overall.py`. Two rules were thought through, and not built. To pass over every height that has no measurement would
-also take a `max` that was recorded after the withdrawal. To pass over flags alone, the fold would need an index of flags by writer and height, which is no small change.
+**What that left.** What an earlier release wrote keeps its order, so its extremes after a flag or a 0 went on counting. [Laws 4](../schema-4.md#a-tie-is-a-distance) tie those by their `source`:
+`cases/clients/withdrawal_leaves_an_earlier_releases_overall.py`, and `an_earlier_releases_extreme_goes_by_its_source_across_flags`.
