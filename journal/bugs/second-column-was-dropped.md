@@ -11,4 +11,7 @@ for any other field is refused, and so is a displaced one that holds anything. A
 **Choices.** A row's fail goes to each of its readings, since the sheet does not say which one it meant. An empty cell before a filled reading is flagged. Empty cells at the end
 are not: a column is made for the whole table, so a check with one reading would be flagged in every such sheet.
 
+**What went wrong.** The first form took a reading's sample from the order of the columns. A variant of a sheet with its columns shuffled showed it: a later sheet with only
+`Measured 2` would have answered the rework of the first reading. The heading's number is now the sample.
+
 **Tests.** `columns.rs` in the tests of `twinlaw-files`.

@@ -349,8 +349,8 @@ impl<'a> Sheet<'a> {
 
     /// Leaves out places among the repeats of a characteristic, so that those after them keep their samples.
     pub fn skip(&mut self, origin: Origin, of: Measure, places: usize) -> Result<(), Error> {
-        let part = self.part_index(origin)?;
-        if of.sample.is_none() {
+        if places > 0 && of.sample.is_none() {
+            let part = self.part_index(origin)?;
             let key = (part, of.characteristic.to_owned(), of.feature.map(str::to_owned));
             *self.repeats.entry(key).or_default() += places;
         }

@@ -17,6 +17,8 @@ pub(super) struct Headings {
     fields: Vec<Option<Field>>,
     /// Each field's columns.
     columns: Vec<Vec<usize>>,
+    /// For each column of values, its place among a row's readings, from 1.
+    pub places: Vec<usize>,
     /// The fields that `--column` names.
     given: Vec<Field>,
     /// The columns whose text is kept, each with its field and any usual name.
@@ -37,6 +39,7 @@ impl Headings {
             fields: vec![None; cells.len()],
             columns: vec![Vec::new(); FIELDS.len()],
             given: options.columns.iter().map(|column| column.field).collect(),
+            places: Vec::new(),
             kept: Vec::new(),
             unit: None,
             missing: Vec::new(),
@@ -48,13 +51,13 @@ impl Headings {
                 this.missing.push(heading.clone());
             }
         }
-        this.columns[Value as usize].sort_unstable();
         let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(&this.title(at)));
         this.take(Ignored, ignored.collect());
         for (field, ..) in FIELDS {
             this.find(field, options);
         }
         this.read_min_and_max_as_limits();
+        this.place_readings();
         let kept = |(at, field): (usize, &Option<Field>)| {
             Some((at, (*field)?, belonging::kept_as(&this.headings[at], (*field)?, options)?))
         };
@@ -116,6 +119,19 @@ impl Headings {
     /// The field that this column would have had, if `--column` had not given it another.
     pub fn displaced_from(&self, column: usize) -> Option<Field> {
         self.given.iter().copied().find(|&field| self.headings[column].rank(field).is_some())
+    }
+
+    /// A reading's number says which sample it is, wherever its column stands. Headings with no numbers of their own go by
+    /// their order.
+    fn place_readings(&mut self) {
+        let number = |at: usize| self.headings[at].reading().map_or(1, |(_, number)| usize::from(number));
+        let mut numbered = Vec::from_iter(self.columns(Value).iter().map(|&at| (number(at), at)));
+        numbered.sort_unstable();
+        if numbered.windows(2).any(|pair| pair[0].0 == pair[1].0) || numbered.first().is_some_and(|it| it.0 == 0) {
+            numbered.sort_unstable_by_key(|it| it.1);
+            (1..).zip(&mut numbered).for_each(|(place, it)| it.0 = place);
+        }
+        (self.places, self.columns[Value as usize]) = numbered.into_iter().unzip();
     }
 
     /// With no other limits, and nothing that was found, a bare `Min` and `Max` are a plan's limits.

@@ -187,12 +187,12 @@ pub(super) fn record(
     let keyed_gauges = row.keyed(Field::Gauge).map(gauges::plain_list).unwrap_or_default();
     let keyed_limits = Some((keyed_limits, row.unit([written, required.keyed.1])?));
     let (gauges, keyed_gauges) = (&gauges[..], &keyed_gauges[..]);
-    let mut results = Vec::new();
-    for (place, cell) in (1..).zip(&readings) {
-        let Some(cell) = cell else {
-            sheet.skip(origin, named, 1)?;
-            continue;
-        };
+    // A row with no reading has only a verdict, or extremes.
+    let places = if row.stated(Field::Value).is_some() { &row.headings.places[..] } else { &[1] };
+    let (mut results, mut taken) = (Vec::new(), 0);
+    for (&place, cell) in places.iter().zip(&readings) {
+        let Some(cell) = cell else { continue };
+        sheet.skip(origin, named, place - 1 - std::mem::replace(&mut taken, place))?;
         let is_a_gap = readings.len() > 1 && cell.text.is_none() && cell.verdict.is_none();
         let verdict = if cell.value.is_some_and(is_too_wide) { Some(Verdict::Fail) } else { verdict };
         let measure = Measure { gauges, keyed_gauges, keyed_limits, ..result(cell, verdict.filter(|_| !is_a_gap)) };
@@ -210,10 +210,7 @@ pub(super) fn record(
         }
         results.extend((!is_a_gap).then_some(Measure { value, ..measure }));
     }
-    let unused = row.headings.columns(Field::Value).len().saturating_sub(readings.len());
-    if unused > 0 && row.stated(Field::Value).is_some() {
-        sheet.skip(origin, named, unused)?;
-    }
+    sheet.skip(origin, named, places[places.len() - 1] - taken)?;
 
     // What the row says in words is held against its worst reading.
     let is_not_zero = |it: &Measure| it.value.is_some_and(|value| number::sign(value).is_ne());

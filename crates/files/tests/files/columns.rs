@@ -25,6 +25,9 @@ fn numbered_readings_are_samples_as_rows_of_their_own_would_be() {
         let expected = ["_ 10.01 10.05", "2 10.02 10.05", "3 10.31 10.05"];
         assert_eq!(read(headings, "10.01,10.02,10.31", "sample value upper"), expected, "{headings}");
     }
+    // So a later sheet answers the rework of the same reading, however its columns stand.
+    assert_eq!(read("Meas 3,Meas 1", "10.03,10.01", "sample value"), ["_ 10.01", "3 10.03"]);
+    assert_eq!(read("Meas 2", "10.02", "sample"), ["2"]);
     assert_eq!(read("Sample,Meas 1,Meas 2", "A,10.01,10.02", "sample"), ["A", "A/2"]);
     assert_eq!(read("Hole,Meas 1,Meas 2", "A,10.01,10.02", "sample"), ["A", "A/2"]);
     assert_eq!(read("Reading 1,Reading 2,Result", "10.01,10.02,NOK", "verdict"), ["fail", "fail"]);
