@@ -66,6 +66,7 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         assert (rejected["verdict"], rejected["blocked_by"]) == ("rejected", recorded["ids"])
         kinds = [entry["kind"] for entry in plant.trail(PART, basis=revised["bases"][PART])]
         assert kinds == ["submission", "receipt"]
+        assert [value["id"] for value in plant.values(PART)] == recorded["ids"]
 
         assert types.Status.__required_keys__ <= set(plant.status())
         assert types.Finding.__required_keys__ <= set(reading["open_findings"][0])

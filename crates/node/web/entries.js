@@ -1,6 +1,6 @@
 // Entries and runs in words.
 
-import { clipped, counted, joined, shortId, signed } from "./words.js";
+import { clipped, counted, joined, shortId, signed, stated } from "./words.js";
 
 /** @import { Entry, Run, Step } from "./shapes.js" */
 
@@ -19,6 +19,12 @@ const NOUNS = new Map([
 
 /** @type {(step: Step, part: string) => string} */
 export function describeStep(step, part) {
+  const about = joined("; ", stated(step.fields), step.demands && `demands ${stated(step.demands)}`);
+  return joined(" ", action(step, part), about && `(${about})`);
+}
+
+/** @type {(step: Step, part: string) => string} */
+function action(step, part) {
   const other = step.part === part ? undefined : step.part;
   switch (step.kind) {
     case "revise":

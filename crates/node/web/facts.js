@@ -4,7 +4,7 @@ import { el, facts, pill, table } from "./dom.js";
 import { describe } from "./entries.js";
 import { broken } from "./grounds.js";
 import { partLink } from "./place.js";
-import { clipped, counted, joined, number, shortId } from "./words.js";
+import { clipped, counted, joined, label, number, shortId, stated } from "./words.js";
 
 /** @import { Component, Reading } from "./shapes.js" */
 /** @import { Child, Tone } from "./dom.js" */
@@ -92,17 +92,19 @@ export function meaning(reading) {
     : STATUSES.get(reading.status)?.[1];
 }
 
-/** @type {<Item>(items: Item[], show: (item: Item) => Child) => Child} */
-function listed(items, show) {
-  const rest = items.length > LISTED_MAX && el("span", "quiet", `and ${number(items.length - LISTED_MAX)} more`);
+/** @type {<Item>(items: Item[], show: (item: Item) => Child, leftOut?: number) => Child} */
+function listed(items, show, leftOut = 0) {
+  const more = Math.max(items.length - LISTED_MAX, 0) + leftOut;
+  const rest = more > 0 && el("span", "quiet", `and ${number(more)} more`);
   return items.length > 0 && el("span", "listed", ...items.slice(0, LISTED_MAX).map(show), rest);
 }
 
 const text = (/** @type {string} */ words) => el("bdi", "", words);
+const short = (/** @type {string} */ words) => text(clipped(words, 200));
 const link = (/** @type {string} */ part) => el("a", { href: partLink(part) }, text(part));
 
 /** @param {Reading} reading */
-export function identity({ revisions, releases, installed_in, tags, counters, entries, history_hash }) {
+export function identity({ revisions, releases, installed_in, tags, counters, entries, history_hash, fields }) {
   /** @param {Reading["releases"][number]} release */
   const release = ({ certificate, ended, unmeasured }) => {
     const lacking = unmeasured.length > 0 && `now lacks ${clipped(unmeasured.join(", "), 200)}`;
@@ -110,6 +112,9 @@ export function identity({ revisions, releases, installed_in, tags, counters, en
   };
   return facts([
     ["Revision", listed(revisions, ({ revision }) => text(revision)) || "none"],
+    ["Demands", listed([...new Set(revisions.map(({ demands }) => stated(demands)))].filter(Boolean), text)],
+    ["Lot", listed(fields?.lot ?? [], short)],
+    ["Heat", listed(fields?.heat ?? [], short)],
     ["Release", listed(releases, release)],
     ["Installed in", listed(installed_in, link)],
     ["Tags", listed(tags, text)],
@@ -132,7 +137,10 @@ export function openMatters(reading) {
     SETTLED_BY.get(kind),
   ];
   /** @param {Reading["holds"][number]} hold */
-  const hold = ({ ref, text }) => [el("b", "name", ref), el("div", "prose", text)];
+  const hold = ({ ref, text, fields }) => [
+    el("b", "name", ref),
+    el("div", "prose", text, fields && el("small", "", stated(fields))),
+  ];
   /** @param {Reading["open_findings"][number]} finding */
   const finding = (finding) => {
     const verdicts = [...new Set(finding.dispositions.map(({ verdict }) => verdict))];
@@ -163,6 +171,23 @@ export function openMatters(reading) {
       table({ title: "Open findings", columns, size: 8, cells: finding, text: searched }, open_findings.toReversed())
         .element,
   ];
+}
+
+/**
+ * What the part's patches and orders say that they belong to.
+ * @param {Reading} reading
+ */
+export function fieldsCard({ fields = {}, fields_left_out = {} }) {
+  const leftOut = new Map(Object.entries(fields_left_out));
+  const cells = (/** @type {[string, string[]]} */ [name, texts]) => [
+    el("b", "name", label(name)),
+    el("div", "prose", listed(texts, short, leftOut.get(name))),
+  ];
+  const [all, searched] = [Object.entries(fields), (/** @type {[string, string[]]} */ it) => it.flat().join(" ")];
+  return (
+    all.length > 0 &&
+    table({ title: "Fields", columns: ["Field", "Stated as"], size: 15, cells, text: searched }, all).element
+  );
 }
 
 /**

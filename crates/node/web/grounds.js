@@ -2,7 +2,7 @@
 
 import { el, table } from "./dom.js";
 import { describe } from "./entries.js";
-import { clipped, counted, joined, shortId } from "./words.js";
+import { clipped, counted, joined, label, shortId } from "./words.js";
 
 /** @import { Finding, Reading } from "./shapes.js" */
 
@@ -40,6 +40,10 @@ export function groundsCard(reading) {
     ...voided_gauges.map(({ gauge, recalled, text }) => [
       `${recalled ? "Recalled" : "Voided"} gauge`,
       `${gauge}: ${text}`,
+    ]),
+    ...(reading.mismatched ?? []).map(({ characteristic, field, stated, demanded }) => [
+      "Not for this plan",
+      `A value of ${characteristic} is for ${label(field)} ${clipped(stated, 200)}, and the plan demands ${demanded}`,
     ]),
     ...unjudged.map((name) => ["Not judged", `${name} has a value with no limits and no verdict`]),
     ...Object.entries(voided).map(([name, { count, samples, no_sample }]) => [

@@ -1,7 +1,7 @@
 // Measurements against their limits. Results compare exact decimals; floats only place marks in a picture.
 
 import { el, pill, svg, table } from "./dom.js";
-import { counted, joined, number } from "./words.js";
+import { counted, joined, number, stated } from "./words.js";
 
 /** @import { Finding, Line, Measured, Reading } from "./shapes.js" */
 /** @import { Tone } from "./dom.js" */
@@ -45,6 +45,7 @@ function result(row) {
   if (ownSide) return ["bad", `${ownSide} own limit`];
   if (measured?.result === "fail") return ["bad", "Failed"];
   if (findings.length) return ["bad", counted(findings.length, "open finding")];
+  if (measured?.result === "mismatched") return ["warn", "Not for this plan"];
   if (doubt) return ["warn", doubt];
   if (!measured) return line?.required ? ["warn", "Not measured"] : ["plain", "Optional"];
   if (measured.incomplete && (measured.value || !limits(line))) return ["warn", "Incomplete"];
@@ -100,7 +101,7 @@ function picture(row) {
 }
 
 /** @param {Reading} reading */
-function rows({ revisions, releases, measurements, open_findings, unjudged, voided }) {
+function rows({ revisions, releases, measurements, open_findings, unjudged, voided, mismatched = [] }) {
   /** @type {(names: string[], doubt: string) => [string, string][]} */
   const doubted = (names, doubt) => names.map((name) => [name, doubt]);
   const lacking = Object.entries(voided).filter(
@@ -111,6 +112,10 @@ function rows({ revisions, releases, measurements, open_findings, unjudged, void
     ...doubted(
       lacking.map(([name]) => name),
       "Voided",
+    ),
+    ...doubted(
+      mismatched.map((it) => it.characteristic),
+      "Not for this plan",
     ),
   ]);
   const measured = new Map(Object.entries(measurements));
@@ -141,7 +146,12 @@ export function measurementsCard(reading) {
   /** @param {ReturnType<typeof rows>[number]} judged */
   const cells = ({ row, result }) => {
     const { name, line, revision, measured } = row;
-    const about = joined(" · ", revision && `revision ${revision}`, line?.requirement);
+    const about = joined(
+      " · ",
+      revision && `revision ${revision}`,
+      line?.requirement ?? measured?.fields?.description,
+      stated(line?.demands),
+    );
     const own = limits(measured) !== limits(line) && limits(measured);
     return [
       el("div", "", el("bdi", "name", name), about && el("small", "clamped", about)),

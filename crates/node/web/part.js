@@ -6,6 +6,7 @@ import { describe, describeStep } from "./entries.js";
 import {
   badComponents,
   componentsCard,
+  fieldsCard,
   identity,
   meaning,
   openMatters,
@@ -19,7 +20,7 @@ import { measurementsCard } from "./measurements.js";
 import { partLink, place, position } from "./place.js";
 import { reach, UNFOLLOWED, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
-import { joined, number, shortId, time } from "./words.js";
+import { joined, label, number, shortId, time } from "./words.js";
 
 /** @import { Entry, Position, Reading, Step } from "./shapes.js" */
 
@@ -60,6 +61,9 @@ function pastCard(latest, entries, page) {
       ["Gauge", entry.gauge],
       ["Own lower limit", entry.lower],
       ["Own upper limit", entry.upper],
+      ...Object.entries(entry.fields ?? {}).map(
+        ([name, text]) => /** @type {[string, string]} */ ([label(name), text]),
+      ),
       ["Source", entry.source],
       ["Order", entry.key],
       ["Height", number(entry.height)],
@@ -160,6 +164,7 @@ export function partPage(main, part, page) {
       ...openMatters(reading),
       groundsCard(reading),
       measurementsCard(reading),
+      fieldsCard(reading),
       !isBad && components,
     ];
   };

@@ -2,7 +2,11 @@
 
 export type Position = { height: number; id: string };
 
+export type Fields = Record<string, string>;
+
 export type Line = {
+  fields?: Fields;
+  demands?: Fields;
   characteristic: string;
   required: boolean;
   lower?: string;
@@ -22,7 +26,8 @@ export type Measured = {
   max: string | null;
   lower: string | null;
   upper: string | null;
-  result: "pass" | "fail" | "unjudged" | "reference";
+  result: "pass" | "fail" | "unjudged" | "reference" | "mismatched";
+  fields?: Fields;
   failing: number;
   incomplete?: true;
 };
@@ -42,11 +47,14 @@ export type Reading = {
   entries: number;
   history_hash: string;
   status: string;
-  revisions: { revision: string; plan: string; characteristics: Line[] }[];
+  revisions: { revision: string; plan: string; characteristics: Line[]; demands?: Fields }[];
   releases: { certificate: string | null; ended: boolean; unmeasured: string[]; unjudged: string[] }[];
   measurements: Record<string, Measured>;
   open_findings: Finding[];
-  holds: { id: string; ref: string; text: string }[];
+  holds: { id: string; ref: string; text: string; fields?: Fields }[];
+  fields?: Record<string, string[]>;
+  fields_left_out?: Record<string, number>;
+  mismatched?: { characteristic: string; field: string; stated: string; demanded: string }[];
   contests: { kind: string; finding: string | null; sides: string[] }[];
   tags: string[];
   counters: Record<string, string>;
@@ -64,7 +72,7 @@ export type Reading = {
 
 type Texts<Name extends string> = { [name in Name]?: string };
 
-export type Step = { kind: string; part: string; measurements?: string[] } & Texts<
+export type Step = { kind: string; part: string; measurements?: string[]; fields?: Fields; demands?: Fields } & Texts<
   "revision" | "ref" | "text" | "hold" | "finding" | "verdict" | "gauge" | "certificate" | "assembly"
 >;
 
@@ -73,6 +81,7 @@ export type Entry = Position & {
   kind: string;
   writer: string;
   delta?: number;
+  fields?: Fields;
   steps?: Step[];
   blocked_by?: string[];
   attachment?: { name: string; photo: string; length: number };

@@ -18,6 +18,13 @@ export const signed = (/** @type {string} */ value) => (value.startsWith("-") ? 
 /** @type {(separator: string, ...pieces: (string | null | undefined | false)[]) => string} */
 export const joined = (separator, ...pieces) => pieces.filter(Boolean).join(separator);
 
+/** A field's name as a label: `work_order` is "work order". */
+export const label = (/** @type {string} */ name) => name.replaceAll("_", " ");
+
+/** As in "lot L-77, heat H-9". */
+export const stated = (/** @type {Record<string, string>} */ fields = {}) =>
+  joined(", ", ...Object.entries(fields).map(([name, text]) => `${label(name)} ${clipped(text, 80)}`));
+
 /** A claimed time, in UTC like every time on the pages. */
 export const time = (/** @type {string | number} */ at) =>
   `${new Date(at).toISOString().slice(0, -8).replace("T", " ")} UTC`;

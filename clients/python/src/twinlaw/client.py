@@ -138,6 +138,11 @@ class Client:
         lines = self.call("POST", "/v1/trail", json.dumps(_given(part=part, basis=basis)).encode())
         return [json.loads(line) for line in lines.splitlines()]
 
+    def values(self, part: str, *, basis: str | None = None) -> list[dict[str, Any]]:
+        """The measurements that count, each with its `id`, its corrected `value`, and whether it is `mismatched`."""
+        answer = self.call("POST", "/v1/values", json.dumps(_given(part=part, basis=basis)).encode())
+        return list(json.loads(answer)["values"])
+
     def parts(
         self,
         *statuses: PartStatus,

@@ -310,10 +310,12 @@ impl Form3 {
         let components: Vec<_> =
             components.iter().map(|(status, part)| (&**part, grounds::standing(*status))).collect();
         self.at.warn_if_unfollowed()?;
-        let trail = PartAt { basis, frontier: None, ..self.at }.post("/v1/trail", json!({}))?.text()?;
+        let at = PartAt { basis, frontier: None, ..self.at };
+        let [trail, values] = ["/v1/trail", "/v1/values"].map(|path| at.post(path, json!({}))?.text());
         output::exact(&twinlaw_files::form3(
             &reading.to_string(),
-            &trail,
+            &trail?,
+            &values?,
             Some(&Assembly { status: &status, components: &components }),
         )?)
     }

@@ -118,6 +118,8 @@ fn every_view_shows_what_a_release_would_find_unmeasured() {
 
     says(&site, "read --data lyon void", &["incomplete", "the one with no sample is not replaced"]);
     says(&site, "why --data lyon void", &["\"bore\", the value with no sample"]);
+    assert_eq!(plant.get("/v1/values?part=void").json()["values"].as_array().unwrap().len(), 1);
+    assert_eq!(plant.get("/v1/values?part=other").json()["values"][0]["mismatched"], true);
     says(&site, "form3 --data lyon void", &["NOT MEASURED again: the value with no sample"]);
     says(
         &site,
@@ -129,7 +131,7 @@ fn every_view_shows_what_a_release_would_find_unmeasured() {
         "why --data lyon other",
         &["not enough for a release", "\"bore\" states revision \"Z\", and the plan demands \"A\"", "heat: \"H-9\""],
     );
-    says(&site, "form3 --data lyon other", &["NOT MEASURED in full"]);
+    says(&site, "form3 --data lyon other", &["NOT MEASURED for revision A: a value is for Z"]);
 }
 
 #[test]

@@ -2,11 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use jiff::Timestamp;
 use serde::Deserialize;
 
 use crate::Error;
-use crate::extremes::{self, Measured};
 
 #[derive(Deserialize)]
 pub(super) struct Reading {
@@ -14,7 +12,6 @@ pub(super) struct Reading {
     pub basis: String,
     pub status: String,
     pub entries: usize,
-    laws: u32,
     pub revisions: Vec<Revision>,
     pub measurements: BTreeMap<String, Summary>,
     pub open_findings: Vec<Entry>,
@@ -26,6 +23,8 @@ pub(super) struct Reading {
     pub voided: BTreeMap<String, Voided>,
     #[serde(default)]
     voided_gauges: Vec<VoidedGauge>,
+    #[serde(default)]
+    pub mismatched: Vec<Mismatch>,
 }
 
 impl Reading {
@@ -35,9 +34,16 @@ impl Reading {
 }
 
 #[derive(Deserialize)]
+pub(super) struct Mismatch {
+    pub characteristic: String,
+    pub field: String,
+    pub stated: String,
+    pub demanded: String,
+}
+
+#[derive(Deserialize)]
 struct VoidedGauge {
     gauge: String,
-    before: Option<String>,
     recalled: bool,
 }
 
@@ -103,9 +109,6 @@ pub(super) struct Entry {
     pub verdict: Option<String>,
     pub unit: Option<String>,
     kind: String,
-    writer: Option<String>,
-    height: u64,
-    at: Option<String>,
     pub sample: Option<String>,
     target: Option<String>,
     order: Option<String>,
@@ -120,10 +123,6 @@ struct Step {
     id: String,
     kind: String,
     verdict: Option<String>,
-    gauge: Option<String>,
-    recall: Option<String>,
-    #[serde(default)]
-    measurements: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -133,15 +132,29 @@ struct Outcome {
     replaces: Vec<String>,
 }
 
+/// The measurements that the laws count.
+#[derive(Deserialize)]
+pub(super) struct Counting {
+    values: Vec<Counted>,
+}
+
+#[derive(Deserialize)]
+struct Counted {
+    id: String,
+    value: Option<String>,
+    mismatched: bool,
+}
+
 pub(super) struct Trail {
     entries: Vec<Entry>,
     indexes: HashMap<String, usize>,
     by_characteristic: HashMap<String, Vec<usize>>,
-    taken_back: HashSet<usize>,
+    /// The measurements that count, by their indexes.
+    counting: HashMap<usize, Counted>,
 }
 
 impl Trail {
-    pub fn parse(json_lines: &str, reading: &Reading) -> Result<Self, Error> {
+    pub fn parse(json_lines: &str, reading: &Reading, counting: Counting) -> Result<Self, Error> {
         let entries = (1..)
             .zip(json_lines.lines())
             .map(|(line, text)| serde_json::from_str::<Entry>(text).map_err(|error| Error::at(line, error)));
@@ -150,7 +163,7 @@ impl Trail {
             return Err(other_basis());
         }
         let indexes = entries.iter().enumerate().map(|(index, entry)| (entry.id.clone(), index)).collect();
-        let mut trail = Self { entries, indexes, by_characteristic: HashMap::new(), taken_back: HashSet::new() };
+        let mut trail = Self { entries, indexes, by_characteristic: HashMap::new(), counting: HashMap::new() };
         let mut by_characteristic: HashMap<_, Vec<_>> = HashMap::new();
         for (index, name) in
             trail.entries.iter().enumerate().filter_map(|(at, it)| Some((at, trail.characteristic(it)?)))
@@ -158,8 +171,8 @@ impl Trail {
             by_characteristic.entry(name.to_owned()).or_default().push(index);
         }
         trail.by_characteristic = by_characteristic;
-        if reading.laws >= 3 {
-            trail.taken_back = trail.find_taken_back();
+        for counted in counting.values {
+            trail.counting.insert(*trail.indexes.get(&counted.id).ok_or_else(other_basis)?, counted);
         }
         Ok(trail)
     }
@@ -174,126 +187,33 @@ impl Trail {
         target.unwrap_or(finding).characteristic.as_deref()
     }
 
-    /// A characteristic's measurements that count, each with its corrected value. Where the trail alone does not show
-    /// which those are, there are more than the reading has.
-    pub fn counting(&self, name: &str, summary: &Summary, reading: &Reading) -> Vec<(&Entry, Option<&str>)> {
-        let own = || self.by_characteristic.get(name).into_iter().flatten().map(|&at| (at, &self.entries[at]));
-        let (mut values, mut fixed) = (BTreeMap::new(), HashSet::new());
-        for (at, entry) in own() {
-            let target = entry.target.as_ref().and_then(|id| self.indexes.get(id));
-            match (target, &entry.value, &entry.verdict) {
-                (None, value, _) if entry.kind == "measure" => _ = values.insert(at, value.as_deref()),
-                (Some(target), None, None) => _ = values.remove(target),
-                (Some(target), Some(value), _) => _ = values.entry(*target).and_modify(|it| *it = Some(value)),
-                _ => {}
-            }
-            fixed.extend(target.copied());
-        }
-        values.retain(|at, _| !self.taken_back.contains(at));
-        let ties = if reading.laws >= 3 { self.ties(name) } else { Vec::new() };
-        // Where two lives wrote the same at one height, a companion goes by the first value.
-        let mut tied = BTreeMap::new();
-        ties.iter().for_each(|&(companion, value)| _ = tied.insert(companion, value));
-        for (companion, value) in tied {
-            match values.get(&value).copied() {
-                None => _ = values.remove(&companion),
-                Some(value) if !fixed.contains(&companion) => _ = values.insert(companion, value),
-                Some(_) => {}
-            }
-        }
-        if values.len() as u64 > summary.count {
-            let unvoided = values.clone();
-            let accepted = self.entries.iter().filter(|it| it.verdict.as_deref() == Some("accepted"));
-            let orders: HashSet<_> = accepted.map(|receipt| &receipt.order).collect();
-            let submissions = self.entries.iter().enumerate().filter(|(_, it)| orders.contains(&it.order));
-            let steps = submissions.flat_map(|(at, it)| it.steps.iter().map(move |step| (at, step)));
-            for (voided_at, void) in steps.filter(|(_, step)| step.kind == "void") {
-                values.retain(|&at, _| {
-                    let Entry { id, gauge, .. } = &self.entries[at];
-                    // The void of a recall may be written long after values that count.
-                    let is_by_its_gauge =
-                        void.recall.is_none() && at < voided_at && gauge.is_some() && *gauge == void.gauge;
-                    *id == summary.id || !is_by_its_gauge && !void.measurements.contains(id)
-                });
-            }
-            let instant = |text: &Option<String>| text.as_ref()?.parse::<Timestamp>().ok();
-            for void in &reading.voided_gauges {
-                values.retain(|&at, _| {
-                    let Entry { id, gauge, at, .. } = &self.entries[at];
-                    let is_old = void.recalled || instant(at) < instant(&void.before);
-                    *id == summary.id || gauge.as_ref() != Some(&void.gauge) || !is_old
-                });
-            }
-            // A void of any of a value's gauges strikes all that was recorded of it.
-            let is_struck = |at: &usize| unvoided.contains_key(at) && !values.contains_key(at);
-            let struck = ties.iter().filter(|(companion, value)| is_struck(companion) || is_struck(value));
-            let struck = HashSet::<_>::from_iter(struck.map(|(_, value)| *value));
-            for (companion, value) in ties.iter().filter(|(_, value)| struck.contains(value)) {
-                values.remove(companion);
-                values.remove(value);
-            }
-            if (values.len() as u64) < summary.count {
-                values = unvoided;
-            }
-        }
-        values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()
+    /// A characteristic's measurements that count, each with its corrected value.
+    pub fn counting(&self, name: &str) -> Vec<(&Entry, Option<&str>)> {
+        let own = self.by_characteristic.get(name).into_iter().flatten();
+        own.filter_map(|at| Some((&self.entries[*at], self.counting.get(at)?.value.as_deref()))).collect()
     }
 
-    /// The extremes that are withdrawn with their results.
-    fn find_taken_back(&self) -> HashSet<usize> {
-        let withdrawals = self.entries.iter().filter(|it| it.value.is_none() && it.verdict.is_none());
-        let withdrawn = HashSet::<_>::from_iter(withdrawals.filter_map(|it| it.target.as_ref()));
-        let measurements = self.entries.iter().enumerate().filter(|(_, it)| it.kind == "measure");
-        extremes::taken_back(measurements.map(|(index, it)| Measured {
-            index,
-            writer: it.writer.as_deref(),
-            height: it.height,
-            characteristic: it.characteristic.as_deref().unwrap_or_default(),
-            sample: it.sample.as_deref(),
-            taking: [it.gauge.as_deref(), it.at.as_deref()],
-            is_withdrawn: withdrawn.contains(&it.id),
-        }))
-    }
-
-    /// Each of a characteristic's companions that is tied to a value, with that value. A companion repeats it for a
-    /// further gauge, and stands just before it.
-    fn ties(&self, name: &str) -> Vec<(usize, usize)> {
-        let (mut values, mut ties) = (HashMap::<_, Vec<usize>>::new(), Vec::new());
-        for &at in self.by_characteristic.get(name).into_iter().flatten().rev() {
-            let it = &self.entries[at];
-            let sample = it.sample.as_deref();
-            let (of, last) =
-                sample.and_then(|it| it.rsplit_once('/')).map_or((None, sample), |(a, b)| (Some(a), Some(b)));
-            let number = last.and_then(|it| it.strip_prefix("gauge ")?.parse::<u32>().ok());
-            let is_companion = number.is_some_and(|number| number != 1);
-            let key = |height| (&it.writer, height, &it.value, &it.verdict, if is_companion { of } else { sample });
-            let value =
-                if is_companion { values.get(&key(it.height + 1)).cloned().unwrap_or_default() } else { vec![at] };
-            if it.kind == "measure" {
-                ties.extend(value.iter().filter(|_| is_companion).map(|value| (at, *value)));
-                let known = values.entry(key(it.height)).or_default();
-                known.extend(Vec::from_iter(value.into_iter().filter(|value| !known.contains(value))));
-            }
-        }
-        ties
+    /// How many of those state another operation, part number or the like than the plan demands.
+    pub fn mismatched(&self, name: &str) -> usize {
+        let own = self.by_characteristic.get(name).into_iter().flatten();
+        own.filter(|at| self.counting.get(at).is_some_and(|it| it.mismatched)).count()
     }
 
     /// A characteristic's measurements and their values, without those of a sample up to its finding in `reworked`.
     ///
-    /// `None` where the trail alone does not show which values count: if any is voided or corrected.
+    /// `None` if any is voided or corrected, since the trail does not show which of the rest a rework was for.
     pub fn since_rework(
         &self,
-        summary: &Summary,
         reworked: &[&Entry],
         findings: &[&str],
         reading: &Reading,
     ) -> Option<Vec<(&Entry, Option<&str>)>> {
         let name = reworked.first()?.characteristic.as_ref().filter(|name| !reading.voided.contains_key(*name))?;
         let own = self.by_characteristic.get(name)?.iter().map(|&index| (index, &self.entries[index]));
-        let own: Vec<_> = own.filter(|(_, entry)| entry.kind != "flag").collect();
-        if own.len() as u64 != summary.count || own.iter().any(|(_, entry)| entry.kind != "measure") {
+        if own.clone().any(|(_, entry)| entry.kind == "correct") {
             return None;
         }
+        let own = Vec::from_iter(own.filter(|(index, _)| self.counting.contains_key(index)));
         let mut cuts = HashMap::new();
         for finding in reworked.iter().filter(|finding| finding.kind == "measure") {
             let cut = cuts.entry(&finding.sample).or_default();

@@ -1,6 +1,6 @@
 //! A part's results with the columns of AS9102 Form 3.
 //!
-//! What counts and what is open come from the reading. Nothing is judged again here.
+//! What counts and what is open come from the laws. Nothing is judged again here.
 
 mod cell;
 mod json;
@@ -8,7 +8,7 @@ mod json;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use csv::{QuoteStyle, Terminator, WriterBuilder};
-use json::{Entry, Reading, Requirement, Summary, Trail};
+use json::{Counting, Entry, Reading, Requirement, Summary, Trail};
 
 use crate::Error;
 use crate::number::{self, Decimal};
@@ -45,12 +45,15 @@ pub struct Assembly<'a> {
     pub components: &'a [(&'a str, &'a str)],
 }
 
-/// Makes the CSV from a part's reading, and its trail at the same basis. With no `assembly`, components are unknown.
-pub fn form3(reading: &str, trail: &str, assembly: Option<&Assembly>) -> Result<String, Error> {
+/// Makes the CSV from a part's reading, and its trail and counting values at the same basis. With no `assembly`,
+/// components are unknown.
+pub fn form3(reading: &str, trail: &str, values: &str, assembly: Option<&Assembly>) -> Result<String, Error> {
     let reading: Reading = serde_json::from_str(reading).map_err(|error| Error::new(error).in_file("the reading"))?;
+    let values: Counting = serde_json::from_str(values).map_err(|error| Error::new(error).in_file("the values"))?;
     let unknown: Vec<_> = reading.components.iter().map(|part| (&**part, "unknown")).collect();
     let alone = Assembly { status: &reading.status, components: &unknown };
-    let table = Trail::parse(trail, &reading).and_then(|trail| table(&reading, &trail, assembly.unwrap_or(&alone)));
+    let table =
+        Trail::parse(trail, &reading, values).and_then(|trail| table(&reading, &trail, assembly.unwrap_or(&alone)));
     table.map_err(|error| error.in_file("the trail"))
 }
 
@@ -109,15 +112,14 @@ fn cells(
     trail: &Trail,
     states: &HashMap<&str, Vec<&str>>,
 ) -> Result<[String; 8], Error> {
-    let counting =
-        name.zip(row.summary).map(|(name, summary)| trail.counting(name, summary, reading)).unwrap_or_default();
+    let counting = name.map(|name| trail.counting(name)).unwrap_or_default();
     let (counting, summary) = (&counting, row.summary);
     let last = summary.map(|summary| trail.entry(&summary.id)).transpose()?;
     // A rework that is still open has the state `OPEN` too.
     let is_answered = |id: &str| states[id].iter().all(|state| matches!(*state, "rework" | "repair"));
     let reworked = row.findings.iter().filter(|id| is_answered(id)).map(|id| trail.entry(id));
     let reworked = reworked.collect::<Result<Vec<_>, _>>()?;
-    let current = summary.and_then(|it| trail.since_rework(it, &reworked, &row.findings, reading));
+    let current = summary.and_then(|_| trail.since_rework(&reworked, &row.findings, reading));
     let by_unit = by_unit(current.as_ref().unwrap_or(counting));
     let mut comments = Vec::new();
     let requirement = match &row.requirements[..] {
@@ -134,11 +136,8 @@ fn cells(
         let planned = row.requirements.first().and_then(|(_, line)| line.unit.as_ref());
         let unit = summary.unit.iter().filter(|&unit| Some(unit) != planned && by_unit.is_none());
         comments.extend(unit.map(|unit| format!("measured in {unit}")));
-        if counting.len() as u64 > summary.count
-            && (by_unit.is_some() || counting.iter().any(|it| it.0.gauge.is_some()))
-        {
-            comments.push("the results or the tooling may include measurements that do not count".to_owned());
-        }
+        let mismatched = name.map(|name| trail.mismatched(name)).filter(|&count| count > 0);
+        comments.extend(mismatched.map(|count| format!("{count} of the results not for this plan")));
         let is_shared =
             |last: &Entry| counting.iter().all(|it| (&it.0.lower, &it.0.upper) == (&last.lower, &last.upper));
         let whose = if last.is_some_and(is_shared) { "its" } else { "the last one's" };
@@ -230,7 +229,10 @@ fn doubts(name: Option<&str>, reading: &Reading) -> Vec<String> {
         voided.map(|voided| format!("{} voided", voided.count)),
         lacking.map(|voided| format!("NOT MEASURED on sample {}", voided.samples.join(", "))),
     ];
-    doubts.into_iter().flatten().collect()
+    let mismatched = reading.mismatched.iter().filter(|it| it.characteristic == name).map(|it| {
+        format!("NOT MEASURED for {} {}: a value is for {}", it.field.replace('_', " "), it.demanded, it.stated)
+    });
+    doubts.into_iter().flatten().chain(mismatched).collect()
 }
 
 /// One value stays a number. Several are given by their extremes, so no later value hides an earlier one. Nor does a

@@ -67,9 +67,13 @@ impl Part {
         String::from_utf8(twinlaw_laws::trail(&self.lane)).unwrap()
     }
 
+    fn values(&self) -> String {
+        String::from_utf8(self.state().counting_values()).unwrap()
+    }
+
     /// The table's rows, with only those columns.
     fn table(&self, columns: &[usize]) -> Vec<String> {
-        let table = twinlaw_files::form3(&self.reading(), &self.trail(), None).unwrap();
+        let table = twinlaw_files::form3(&self.reading(), &self.trail(), &self.values(), None).unwrap();
         assert!(table.starts_with("\u{feff}\"Char No.\","));
         let rows = ::csv::Reader::from_reader(table.as_bytes()).into_records().map(Result::unwrap);
         rows.map(|row| columns.iter().map(|&column| &row[column]).collect::<Vec<_>>().join("|")).collect()
@@ -100,7 +104,7 @@ fn each_planned_characteristic_has_a_row_with_what_counts() {
     let earlier = part.trail();
     assert!(part.order(vec![json!({"kind": "void", "gauge": "G-1", "text": "worn"})]));
     assert_eq!(part.table(&[0, 4, 7])[0], "C2||NOT MEASURED; 1 voided");
-    let error = twinlaw_files::form3(&part.reading(), &earlier, None).unwrap_err();
+    let error = twinlaw_files::form3(&part.reading(), &earlier, &part.values(), None).unwrap_err();
     assert_eq!(error.to_string(), "the trail: it is not at the reading's basis");
 }
 
@@ -154,8 +158,8 @@ fn the_form_has_the_extremes_that_the_reading_has() {
         json!({"kind": "measure", "characteristic": name, "sample": sample, "value": "8", "gauge": gauge}).to_string()
     };
     let of_its_own = [measure("C2", None, "G-1"), measure("C10", None, "G-1"), measure("C2", Some("max"), "G-1")];
-    let tied =
-        [measure("C2", None, "G-2"), measure("C2", Some("max"), "G-2"), measure("C2 deviation", Some("max"), "G-2")];
+    let further = |name| measure(name, Some("max"), "G-2").replacen('{', r#"{"further":"value","#, 1);
+    let tied = [measure("C2", None, "G-2"), further("C2"), further("C2 deviation")];
     let mut part = planned();
     let ids = [of_its_own, tied].map(|lines| part.record(&lines.join("\n")).remove(0));
     part.record(&[measure("C2", Some("a"), "G-3"), measure("C2 deviation", Some("a"), "G-3")].join("\n"));
@@ -260,7 +264,11 @@ fn the_form_names_a_recalled_gauge_and_the_status_of_a_part_with_no_results() {
     assert_eq!(part.table(&[7, 8, 10]), ["the part as a whole|P|in-work"]);
     let mut reading: Value = serde_json::from_str(&part.reading()).unwrap();
     reading["voided_gauges"] = json!([{"gauge": "G-1", "before": null, "recalled": true, "text": "worn"}]);
-    assert!(twinlaw_files::form3(&reading.to_string(), &part.trail(), None).unwrap().contains("G-1 is RECALLED"));
+    assert!(
+        twinlaw_files::form3(&reading.to_string(), &part.trail(), &part.values(), None)
+            .unwrap()
+            .contains("G-1 is RECALLED")
+    );
 }
 
 #[test]

@@ -147,3 +147,48 @@ fn form_3_leaves_out_a_reworked_value_although_only_its_file_states_a_unit() {
     assert!(shop.is_released("P"));
     assert_eq!(shop.form3("P")[0], "10.01");
 }
+
+#[test]
+fn a_value_for_another_operation_part_number_or_revision_releases_nothing_in_any_format() {
+    let files = [
+        "Part Number,Rev,Op,Serial,Char,Value\nPN-1,C,60,S1,C1,10.01\n".to_owned(),
+        "Part Number: PN-1\nSerial Number: S1\nChar No.,Results\nC1,10.01\n\nPart Revision: C\nOperation: 60\n"
+            .to_owned(),
+        "K0100 1\nK1001 PN-1\nK1004 C\nK1086 60\nK1014 S1\nK2001/1 C1\nK0001/1 10.01\n".to_owned(),
+        qif(
+            "<Attributes><AttributeStr name='Operation' value='60'/><AttributeStr name='Revision' value='C'/></Attributes>\
+             <Product><PartSet><Part id='20'><ModelNumber>PN-1</ModelNumber></Part></PartSet></Product>",
+            "S1",
+            "10.01",
+        ),
+    ];
+    let planned = || {
+        let mut shop = Shop::of(&[]);
+        shop.plan_from("S1", "C", "Part Number,Operation,Char,Lower,Upper\nPN-1,60,C1,9.95,10.05\n");
+        shop
+    };
+    let revisions = [",C,", ": C\n", "4 C\n", "'C'"];
+    for (file, revision) in files.iter().zip(revisions) {
+        for (wrong, said) in [
+            (file.replace("60", "20"), "operation 60: a value is for 20"),
+            (file.replace("PN-1", "PN-2"), "part number PN-1: a value is for PN-2"),
+            (file.replace(revision, &revision.replace('C', "A")), "revision C: a value is for A"),
+        ] {
+            let mut shop = planned();
+            shop.record(&wrong).unwrap();
+            assert!(!shop.is_released("S1"), "{wrong}");
+            assert!(shop.form3("S1")[2].contains(&format!("NOT MEASURED for {said}")), "{:?}", shop.form3("S1"));
+            assert!(!shop.is_stopped_by("S1", file), "{file}");
+            assert!(shop.form3("S1")[2].contains("1 of the results not for this plan"), "{:?}", shop.form3("S1"));
+        }
+    }
+    assert!(!planned().is_stopped_by("S1", "Serial,Char,Value\nS1,C1,10.01\n"));
+}
+
+#[test]
+fn form_3_keeps_a_sample_named_max_when_the_value_before_it_is_withdrawn() {
+    let mut shop = Shop::of(&["P"]);
+    shop.record("Serial,Char,Sample,Value,Gauge\nP,C1,,10.01,G-1\nP,C1,max,10.02,G-1\n").unwrap();
+    shop.withdraw("P", &shop.values("P")[0]["id"].clone());
+    assert_eq!(shop.form3("P"), ["10.02", "G-1", ""]);
+}

@@ -132,7 +132,8 @@ impl Shop {
     /// The results, the tooling and the comments in the first row of the part's Form 3.
     pub fn form3(&self, part: &str) -> [String; 3] {
         let reading = self.plant.reading(part).to_string();
-        let table = twinlaw_files::form3(&reading, &self.trail(part), None).unwrap();
+        let values = String::from_utf8(self.plant.state(part).counting_values()).unwrap();
+        let table = twinlaw_files::form3(&reading, &self.trail(part), &values, None).unwrap();
         let row = ::csv::Reader::from_reader(table.as_bytes()).into_records().next().unwrap().unwrap();
         [4, 5, 7].map(|column| row[column].to_owned())
     }

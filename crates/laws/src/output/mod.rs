@@ -6,6 +6,7 @@ mod json;
 mod parsed;
 mod reading;
 mod trail;
+mod values;
 
 pub use graph::graph;
 pub use json::time_text;

@@ -208,6 +208,31 @@ test("a characteristic that a release would find unmeasured is never green", asy
   });
 });
 
+test("a part shows what its values belong to, and a value from another operation is never green", async () => {
+  const line = { characteristic: "bore", lower: "12.690", upper: "12.710", demands: { operation: "60" } };
+  await lyon.order("traced", {
+    kind: "revise",
+    revision: "C",
+    characteristics: [line],
+    demands: { part_number: "PN-1" },
+  });
+  const fields = { operation: "20", lot: "L-77", heat: "H-9", work_order: "WO-1", description: "Bore, honed" };
+  await bay.sync(lyon, "traced");
+  await bay.record("traced", [{ kind: "measure", characteristic: "bore", value: "12.701", fields }]);
+  await bay.sync(lyon);
+  await visit(partLink("traced"), async (page) => {
+    await hasRow(page, "Measurements", "Bore, honed · operation 60", "Not for this plan");
+    await hasRow(page, "Why", "bore is for operation 20, and the plan demands 60");
+    await hasRow(page, "Fields", "work order", "WO-1");
+    assert.match(await card(page, "Part").innerText(), /part number PN-1.*L-77.*H-9/s);
+    assert.equal(await page.locator(".pill.good").count(), 0);
+    await settled(page);
+    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-fields.png` });
+    await page.getByRole("link", { name: "bore: 12.701" }).click();
+    await card(page, "As it stood at this entry").getByText("WO-1").waitFor();
+  });
+});
+
 test("an assembly names the bad part deep inside it, also one that goes bad while the page is open", async () => {
   const plan = { kind: "revise", revision: "A", characteristics: [] };
   await lyon.order("pin", plan, { kind: "release" }, { kind: "install", assembly: "hinge" });
@@ -266,8 +291,9 @@ test("each page says that it is out of date while its node hangs, and no longer"
 test("users' text stays text", async () => {
   const text = `<img src=x><b id="made">&amp; #at=1&part=+% \u202e`;
   const attachment = { name: "../a.html", type: "text/html", base64: btoa("<p>hello") };
-  await lyon.order(text, { kind: "hold", ref: text, text });
-  const measure = { kind: "measure", characteristic: text, value: "1", unit: text, by: text };
+  await lyon.order(text, { kind: "hold", ref: text, text, fields: { [text]: text } });
+  const fields = { [text]: text, lot: text, description: text, constructor: text };
+  const measure = { kind: "measure", characteristic: text, value: "1", unit: text, by: text, fields };
   await bay.record(text, [{ kind: "tag", tag: text }, measure, { kind: "flag", code: text, text, attachment }]);
   await bay.sync(lyon);
   const use = async (/** @type {Page} */ page) => {
@@ -277,6 +303,7 @@ test("users' text stays text", async () => {
     assert.equal(readFileSync(await (await saving).path(), "utf8"), "<p>hello");
     await page.getByRole("button", { name: "Entries of this run" }).click();
     await page.locator("li.entry").first().waitFor();
+    await hasRow(page, "Fields", "constructor", "<img src=x>");
     assert.equal(await page.locator("h1").textContent(), text.replace("\u202e", "\\u{202e}"));
     assert.equal(await page.locator("main img, #made").count(), 0);
     assert.ok(!(await page.locator("body").innerText()).includes("\u202e"));

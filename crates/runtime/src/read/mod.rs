@@ -52,6 +52,13 @@ impl Replica {
         reading.ok_or_else(|| no_such_part(part))
     }
 
+    /// The measurements of a part that count, as JSON.
+    pub fn counting_values(&self, part: &str, at: &At) -> Result<Vec<u8>> {
+        let reader = self.reader_for(part, at)?;
+        let basis = reader.basis(part, at)?;
+        reader.state(part, basis.as_ref(), |state, _| state.counting_values())?.ok_or_else(|| no_such_part(part))
+    }
+
     /// A part's entries by position, as JSON Lines. For a long one, [`Replica::trail_after`] takes less memory.
     pub fn trail(&self, part: &str, at: &At) -> Result<Vec<u8>> {
         let lane = self.reader_for(part, at)?.lane_at(part, at)?;

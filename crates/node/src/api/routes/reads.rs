@@ -18,6 +18,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/reading", by_query_or_body(View::Reading))
         .route("/v1/trail", by_query_or_body(View::Trail))
         .route("/v1/graph", by_query_or_body(View::Graph))
+        .route("/v1/values", by_query_or_body(View::Values))
         .route("/v1/frontier", get(frontier))
         .route("/v1/changes", get(changes))
         .route("/v1/photo", get(photo))
@@ -28,6 +29,7 @@ enum View {
     Reading,
     Trail,
     Graph,
+    Values,
 }
 
 #[derive(serde::Deserialize)]
@@ -64,7 +66,7 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
         (asked.laws.is_some() && view != View::Reading, "laws goes only with a reading"),
         (asked.after.is_some() && view != View::Trail, "after goes only with a trail"),
         (skip.is_some() && view != View::Graph, "skip goes only with a graph"),
-        (limit.is_some() && view == View::Reading, "a reading takes no limit"),
+        (limit.is_some() && !matches!(view, View::Trail | View::Graph), "limit goes only with a trail or a graph"),
         (
             asked.as_held && (deep || asked.basis.is_some() || asked.frontier.is_some()),
             "as_held does not go with deep, a basis or a frontier",
@@ -82,6 +84,7 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
             let read = if deep { Replica::deep_reading_by } else { Replica::reading_by };
             fetch_once_held(&api, asked, move |replica, part, at| read(replica, laws, part, at)).await.map(json)
         }
+        View::Values => fetch_once_held(&api, asked, Replica::counting_values).await.map(json),
         View::Graph => {
             let (skip, limit) = (skip.unwrap_or(0), limit.unwrap_or(limits::GRAPH_PAGE_DEFAULT));
             if limit > limits::GRAPH_PAGE {
