@@ -235,7 +235,7 @@ pub(crate) fn check_title(text: &str, may_be_a_name: bool) -> Result<(), String>
         && trouble::is_adverse(text);
     let is_mute = !text.contains(char::is_alphanumeric);
     let may_bear = text.contains('±') || has(BEARING) || has(NUMBERED) && text.contains(char::is_numeric);
-    if !words::is_keyed_trouble(text) && (may_bear || !(is_title || is_mute || may_be_a_name)) {
+    if !words::has_plain_trouble(text) && (may_bear || !(is_title || is_mute || may_be_a_name)) {
         let fix = "write it as a label and a value, such as Serial:, Gauge:, Date:, Unit: or Note:";
         return Err(format!("{} may bear on the results; {fix}; {}", quoted(text), or_ignore(text)));
     }

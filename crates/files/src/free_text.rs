@@ -9,7 +9,7 @@ use crate::sheet::{Measure, Origin, Sheet};
 use crate::{Error, asides, phrases, remarks, trouble, words};
 
 const ADVERSE_REMARK: &str = "adverse-remark";
-pub(crate) const UNREAD_REMARK: &str = "unread-remark";
+const UNREAD_REMARK: &str = "unread-remark";
 const IF_A_DEFECT: &str = "if it reports one, move it to a comment";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,9 +60,10 @@ impl Sheet<'_> {
         };
         let other_value = result.filter(|it| !it.fails()).and_then(|result| remarks::other_value(text, result));
         let has_value = result.is_none() && remarks::any_value(text).is_some();
-        let is_keyed = words::is_keyed_trouble(text);
+        let is_plain_trouble = words::has_plain_trouble(text);
         if matches!(kind, Text::Name | Text::Title) {
-            let is_in_doubt = other_value.is_some() || has_value || !is_understood || is_keyed && kind == Text::Name;
+            let is_in_doubt =
+                other_value.is_some() || has_value || !is_understood || is_plain_trouble && kind == Text::Name;
             if is_in_doubt && !self.options.ignores(text) {
                 let value = other_value.or_else(|| remarks::any_value(text)).map(|value| value.to_string());
                 return Err(refusal(origin.line, text, value.or_else(|| trouble::word_in(text, trouble::is_adverse))));
@@ -70,18 +71,15 @@ impl Sheet<'_> {
             // What the user has vouched for is still kept.
             return if is_in_doubt { self.note_remark(origin, text) } else { Ok(()) };
         }
+        // A remark that is understood may list what is absent, as `no cracks, burrs or dents` does.
+        let is_plainly_adverse = is_plain_trouble && !(is_understood && kind == Text::Remark);
         let mut is_flagged = true;
         if let Some(value) = other_value {
             self.flag(origin, ADVERSE_REMARK, about, &format!("{said}, and {value} is not recorded"))?;
-        } else if is_keyed && is_understood && kind == Text::Remark && !has_value {
-            // Earlier releases flagged a list such as `no cracks, burrs or dents`.
-            self.flag_in_key_only(origin, ADVERSE_REMARK, about, &said)?;
-            is_flagged = false;
-        } else if is_keyed || has_value || !is_understood && trouble::is_adverse(text) {
-            self.keyed_if(is_keyed, |sheet| sheet.flag(origin, ADVERSE_REMARK, about, &said))?;
+        } else if is_plainly_adverse || has_value || !is_understood && trouble::is_adverse(text) {
+            self.flag(origin, ADVERSE_REMARK, about, &said)?;
         } else if !is_understood && !self.options.ignores(text) {
-            let said = format!("{said}, which is not known to be harmless");
-            self.keyed_if(false, |sheet| sheet.flag(origin, UNREAD_REMARK, about, &said))?;
+            self.flag(origin, UNREAD_REMARK, about, &format!("{said}, which is not known to be harmless"))?;
             self.warnings.at(origin.line, format_args!("another time, {}", or_ignore(text)));
         } else {
             is_flagged = false;

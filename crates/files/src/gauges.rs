@@ -16,7 +16,7 @@ fn has_digit(text: &str) -> bool {
 }
 
 /// `G-3, G-7` is plainly two gauges. Any other text is left whole.
-pub(crate) fn plain_list(text: &str) -> Vec<&str> {
+fn plain_list(text: &str) -> Vec<&str> {
     let is_code = |piece: &str| piece.starts_with(char::is_alphabetic) && piece.ends_with(char::is_numeric);
     if pieces(text).all(is_code) { pieces(text).collect() } else { vec![text] }
 }

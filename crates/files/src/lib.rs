@@ -7,7 +7,6 @@ mod asides;
 mod callout;
 mod descriptions;
 mod dfq;
-mod extremes;
 mod fits;
 mod form3;
 mod free_text;

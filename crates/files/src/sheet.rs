@@ -22,6 +22,9 @@ pub(crate) const UNREADABLE_VALUE: &str = "unreadable-value";
 pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
 pub(crate) const NOT_MEASURED: &str = "not-measured";
 
+/// The room that a call to a node leaves for fields, beside the rest of the patches.
+const MAX_KEPT_BYTES: usize = MAX_JSON_LINES_BYTES - MAX_FILE_BYTES;
+
 /// Where a result stands in the file, and what the file says it is about.
 #[derive(Default, Clone, Copy)]
 pub(crate) struct Origin<'a> {
@@ -31,8 +34,6 @@ pub(crate) struct Origin<'a> {
     pub by: Option<&'a str>,
     pub when: Option<When>,
     pub fields: Option<FieldsId>,
-    /// The text that stands for the time in the [key](crate::key).
-    pub keyed_time: Option<&'a str>,
 }
 
 /// Stands for fields that the [sheet has taken](Sheet::keep).
@@ -70,12 +71,6 @@ pub(crate) struct Measure<'a> {
     /// Each text that names gauges which the value rests on.
     #[serde(skip)]
     pub gauges: &'a [&'a str],
-    /// The gauges that stand for it in the [key](crate::key).
-    #[serde(skip)]
-    pub keyed_gauges: &'a [&'a str],
-    /// The limits and unit that stand for it there, if they are not its own.
-    #[serde(skip)]
-    pub keyed_limits: Option<(Limits, Option<&'a str>)>,
 }
 
 /// A patch has one gauge.
@@ -106,7 +101,7 @@ impl Measure<'_> {
 }
 
 /// A patch whose part has no name yet, since that depends on what else the file holds.
-pub(crate) struct Row {
+struct Row {
     line: usize,
     kind: &'static str,
     /// An index into `Sheet::parts`.
@@ -115,31 +110,15 @@ pub(crate) struct Row {
     fields: String,
 }
 
-/// Which of a file's results a measurement belongs to. One result has a patch for each extreme and each further gauge.
-#[derive(Debug, Clone)]
-pub(crate) struct Sampling {
-    pub result: usize,
-    /// The sample as far as the file names it.
-    pub name: Option<String>,
-    /// Its place among the repeats of that name, if the file gives it no sample.
-    pub number: Option<usize>,
-}
-
-impl Sampling {
-    pub fn sample(&self) -> Option<String> {
-        joined([self.name.as_deref(), self.number.filter(|&it| it > 1).map(|it| it.to_string()).as_deref()])
-    }
-}
-
 impl Row {
-    pub fn up_to_source(&self, parts: &[String], at: Option<&str>) -> String {
+    fn up_to_source(&self, parts: &[String], at: Option<&str>) -> String {
         let Self { kind, part, fields, .. } = self;
         let at = at.map(|at| format!(",\"at\":\"{at}\"")).unwrap_or_default();
         format!("{{\"kind\":\"{kind}\",\"part\":{},{fields}{at},\"source\":", parts[*part])
     }
 
     /// The line, and a time that does not give its own offset.
-    pub fn place(&self, local: Option<&str>) -> String {
+    fn place(&self, local: Option<&str>) -> String {
         local.map_or_else(|| self.line.to_string(), |time| format!("{} ({time})", self.line))
     }
 }
@@ -148,19 +127,16 @@ pub(crate) struct Sheet<'a> {
     pub options: &'a Options,
     pub warnings: &'a mut Warnings,
     pub times: Times,
-    rows: Vec<(Row, Option<When>, Option<Sampling>)>,
+    rows: Vec<(Row, Option<When>, Option<usize>)>,
     /// The notes of remarks.
-    notes: Vec<(Row, Option<When>, Option<Sampling>)>,
+    notes: Vec<(Row, Option<When>, Option<usize>)>,
     pub descriptions: Descriptions,
-    /// That of the latest result.
-    sampling: Option<Sampling>,
+    /// The [number](Place::number) of the latest result.
+    number: Option<usize>,
     /// The line, part and text of each remark about a whole part that names a gauge.
     pub naming_gauges: Vec<(usize, usize, String)>,
     /// The gauges that all of each part's values rest on.
     common_gauges: HashMap<usize, Vec<String>>,
-    /// The rows as the [key](crate::key) has them.
-    keyed: Vec<(Row, Option<String>)>,
-    is_keying: bool,
     /// Where the patches of the last two measurements start in `rows`. Each has its extremes after it.
     latest: [usize; 2],
     /// The latest result gave a measurement, which is the last of those.
@@ -176,25 +152,25 @@ pub(crate) struct Sheet<'a> {
     kept: Vec<String>,
     /// How much of the patches is their fields. A file may state once what each patch then repeats.
     kept_bytes: usize,
+    /// The same for the rows of the file, of which some give no patch.
+    taken_bytes: usize,
 }
 
 impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
-        let (rows, keyed, latest, parts, repeats, measured, blanks) = Default::default();
-        let (times, is_keying, size_bytes) = (Times::in_order(options.date_order), true, 0);
-        let (notes, descriptions, sampling, naming_gauges, common_gauges) = Default::default();
+        let (rows, latest, parts, repeats, measured, blanks) = Default::default();
+        let (times, size_bytes) = (Times::in_order(options.date_order), 0);
+        let (notes, descriptions, number, naming_gauges, common_gauges) = Default::default();
         Self {
             options,
             warnings,
             times,
             notes,
             descriptions,
-            sampling,
+            number,
             naming_gauges,
             common_gauges,
             rows,
-            keyed,
-            is_keying,
             latest,
             is_recorded: false,
             parts,
@@ -204,6 +180,7 @@ impl<'a> Sheet<'a> {
             size_bytes,
             kept: Vec::new(),
             kept_bytes: 0,
+            taken_bytes: 0,
         }
     }
 
@@ -214,19 +191,14 @@ impl<'a> Sheet<'a> {
             return Ok(None);
         }
         let text = format!(",\"fields\":{}", json(&fields));
+        self.taken_bytes += text.len();
+        if self.taken_bytes > MAX_KEPT_BYTES {
+            return Err(too_large(line, MAX_JSON_LINES_BYTES));
+        }
         if self.kept.last() != Some(&text) {
             self.kept.push(text);
         }
         Ok(Some(FieldsId(self.kept.len() - 1)))
-    }
-
-    /// Adds patches that the [key](crate::key) may not cover.
-    pub fn keyed_if<T>(&mut self, is_keyed: bool, add: impl FnOnce(&mut Self) -> T) -> T {
-        let was_keying = self.is_keying;
-        self.is_keying &= is_keyed;
-        let added = add(self);
-        self.is_keying = was_keying;
-        added
     }
 
     /// Adds a measurement whose value is `text`, which reads as `measure.value`. If it does not, that is flagged.
@@ -239,9 +211,9 @@ impl<'a> Sheet<'a> {
             let key = (part, measure.characteristic.to_owned(), measure.feature.map(str::to_owned));
             *self.repeats.entry(key).and_modify(|count| *count += 1).or_insert(1)
         });
-        let result = self.sampling.as_ref().map_or(0, |last| last.result + 1);
-        let sample =
-            self.sampling.insert(Sampling { result, name: joined([measure.feature, measure.sample]), number }).sample();
+        self.number = number;
+        let repeat = number.filter(|&it| it > 1).map(|it| it.to_string());
+        let sample = joined([measure.feature, measure.sample, repeat.as_deref()]);
         let start = self.add_sample(origin, text, measure, sample.as_deref())?;
         self.is_recorded = start.is_some();
         self.latest = start.map_or(self.latest, |start| [self.latest[1], start]);
@@ -283,9 +255,7 @@ impl<'a> Sheet<'a> {
         let common = self.common_gauges.entry(part).or_insert_with(|| gauges.iter().map(|&it| it.to_owned()).collect());
         common.retain(|gauge| gauges.contains(&&**gauge));
         let start = self.rows.len();
-        let (limits, unit) = measure.keyed_limits.unwrap_or((measure.limits, measure.unit));
-        let keyed = Measure { limits, unit, ..measure }.for_each_of(measure.keyed_gauges);
-        self.push(origin, "measure", measure.for_each_of(&gauges), keyed)?;
+        measure.for_each_of(&gauges).into_iter().try_for_each(|fields| self.push(origin, "measure", fields))?;
         Ok(Some(start))
     }
 
@@ -301,9 +271,8 @@ impl<'a> Sheet<'a> {
         text: &str,
         value: Option<Decimal>,
     ) -> Result<(), Error> {
-        let keyed_gauges = of.keyed_gauges.get(..1).unwrap_or_default();
         let further = self.is_recorded.then_some(Further::Value);
-        let measure = Measure { value, verdict: None, further, keyed_gauges, ..of };
+        let measure = Measure { value, verdict: None, further, ..of };
         let start = self.add_sample(origin, Some(text), measure, joined([of.sample, Some(which)]).as_deref())?;
         if self.is_recorded {
             self.rows[self.latest[1]..].sort_by_key(|(row, ..)| row.kind != "measure");
@@ -313,9 +282,9 @@ impl<'a> Sheet<'a> {
         Ok(())
     }
 
-    /// Adds a note of a remark, after all other patches. The [key](crate::key) does not cover it.
+    /// Adds a note of a remark, after all other patches.
     pub fn note_remark(&mut self, origin: Origin, text: &str) -> Result<(), Error> {
-        self.keyed_if(false, |sheet| sheet.note(origin, text))?;
+        self.note(origin, text)?;
         self.notes.extend(self.rows.pop());
         Ok(())
     }
@@ -327,8 +296,7 @@ impl<'a> Sheet<'a> {
             let key = (part, characteristic);
             if self.measured.contains(&key) {
                 self.warnings.at(line, format_args!("flagged as {NOT_MEASURED}: {text}"));
-                let fields = fields(&serde_json::json!({"code": NOT_MEASURED, "text": text, "characteristic": key.1}));
-                self.keyed.push((Row { line, kind: "flag", part, fields: fields.clone() }, None));
+                let fields = flag_fields(NOT_MEASURED, Some(&key.1), &text);
                 self.rows.push((Row { line, kind: "flag", part, fields }, None, None));
             } else {
                 self.warnings.at(line, format_args!("{text}, and is not recorded"));
@@ -359,24 +327,11 @@ impl<'a> Sheet<'a> {
 
     pub fn flag(&mut self, origin: Origin, code: &str, characteristic: Option<&str>, text: &str) -> Result<(), Error> {
         self.warnings.at(origin.line, format_args!("flagged as {code}: {text}"));
-        let flag = flag_fields(code, characteristic, text);
-        self.push(origin, "flag", vec![flag.clone()], vec![flag])
-    }
-
-    /// Records nothing, and leaves the file the [key](crate::key) that it had with this flag.
-    pub fn flag_in_key_only(
-        &mut self,
-        origin: Origin,
-        code: &str,
-        about: Option<&str>,
-        text: &str,
-    ) -> Result<(), Error> {
-        self.push(origin, "flag", Vec::new(), vec![flag_fields(code, about, text)])
+        self.push(origin, "flag", flag_fields(code, characteristic, text))
     }
 
     pub fn note(&mut self, origin: Origin, text: &str) -> Result<(), Error> {
-        let note = fields(&serde_json::json!({"text": text}));
-        self.push(origin, "note", vec![note.clone()], vec![note])
+        self.push(origin, "note", fields(&serde_json::json!({"text": text})))
     }
 
     /// Puts the latest measurement before the one before it. A reading shows the last value of a characteristic.
@@ -384,9 +339,6 @@ impl<'a> Sheet<'a> {
         let [before, last] = self.latest;
         self.rows[before..].rotate_left(last - before);
         self.latest = [before, self.rows.len() - (last - before)];
-        if let [.., before, last] = &mut self.keyed[..] {
-            std::mem::swap(before, last);
-        }
     }
 
     /// The gauges that all of the part's values so far rest on.
@@ -399,32 +351,22 @@ impl<'a> Sheet<'a> {
         Ok(self.parts.index(origin.line, origin.serial, origin.number))
     }
 
-    /// Adds a patch for each of `recorded`, which are their fields. `keyed` stand for them in the key.
-    fn push(
-        &mut self,
-        origin: Origin,
-        kind: &'static str,
-        recorded: Vec<String>,
-        keyed: Vec<String>,
-    ) -> Result<(), Error> {
+    /// Adds a patch with these `fields`, which are JSON.
+    fn push(&mut self, origin: Origin, kind: &'static str, mut fields: String) -> Result<(), Error> {
         let part = self.part_index(origin)?;
-        let by = origin.by.map(|by| format!(",\"by\":{}", json(&by))).unwrap_or_default();
+        fields.extend(origin.by.map(|by| format!(",\"by\":{}", json(&by))));
+        self.size_bytes += fields.len() + origin.serial.map_or(0, str::len);
         let kept = origin.fields.map_or("", |id| &self.kept[id.0]);
-        let row = |fields| Row { line: origin.line, kind, part, fields: fields + by.as_str() + kept };
-        self.kept_bytes += kept.len() * recorded.len();
-        let beside_bytes = by.len() + origin.keyed_time.map_or(0, str::len) + origin.serial.map_or(0, str::len);
-        self.size_bytes += recorded.iter().map(|fields| fields.len() + beside_bytes).sum::<usize>();
+        fields += kept;
+        self.kept_bytes += kept.len();
         if self.size_bytes > MAX_FILE_BYTES {
             return Err(too_large(origin.line, MAX_FILE_BYTES));
         }
-        if self.kept_bytes > MAX_JSON_LINES_BYTES - MAX_FILE_BYTES {
+        if self.kept_bytes > MAX_KEPT_BYTES {
             return Err(too_large(origin.line, MAX_JSON_LINES_BYTES));
         }
-        let sampling = self.sampling.as_ref().filter(|_| kind == "measure");
-        self.rows.extend(recorded.into_iter().map(|fields| (row(fields), origin.when, sampling.cloned())));
-        if self.is_keying {
-            self.keyed.extend(keyed.into_iter().map(|fields| (row(fields), origin.keyed_time.map(str::to_owned))));
-        }
+        let number = self.number.filter(|_| kind == "measure");
+        self.rows.push((Row { line: origin.line, kind, part, fields }, origin.when, number));
         Ok(())
     }
 
@@ -446,15 +388,15 @@ impl<'a> Sheet<'a> {
         let empty_rows = empty_rows.into_iter().map(empty_row).collect();
         let times = self.times.settle(self.options)?;
         let (mut out, mut places) = (String::new(), Vec::new());
-        for (row, when, sampling) in self.rows {
+        for (row, when, number) in self.rows {
             let dated = when.map(|when| times.get(when));
             let clock = match when.filter(|_| dated.is_some_and(|it| it.has_time_of_day)) {
                 None => Clock::None,
                 Some(when) if when.is_inherited => Clock::Inherited,
                 Some(_) => Clock::Own,
             };
-            places.push(Place { line: row.line, clock, number: sampling.and_then(|it| it.number) });
-            let local = dated.map(|it| &*it.text).filter(|text| time::rfc3339(text, None).is_none());
+            places.push(Place { line: row.line, clock, number });
+            let local = dated.map(|it| &*it.text).filter(|text| !time::has_its_own_offset(text));
             check_names(row.line, [local])?;
             // A value with no `at` would count as measured just now.
             let at = dated.and_then(|it| it.at.as_deref()).or((row.kind == "measure").then_some("unknown"));

@@ -6,13 +6,13 @@
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use jiff::civil::{Date, DateTime, Time};
+use jiff::civil::{Date, Time};
 use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 use regex::{Captures, Regex};
 
 use crate::report::{or_ignore, quoted};
-use crate::{DateOrder, Error, Options, UtcOffset, words};
+use crate::{DateOrder, Error, Options, words};
 
 /// How far a measuring machine's clock may be ahead of this one.
 const CLOCK_LEAD_MAX: SignedDuration = SignedDuration::from_secs(60);
@@ -20,7 +20,6 @@ const CLOCK_LEAD_MAX: SignedDuration = SignedDuration::from_secs(60);
 const FIRST_YEAR: i16 = 1901;
 /// And they write a bare date with this time of day.
 const FILLER: (Time, Option<Offset>) = (Time::midnight(), None);
-const LOCAL_FORMATS: [&str; 4] = ["%d.%m.%Y/%H:%M:%S", "%d.%m.%Y %H:%M:%S", "%d.%m.%Y/%H:%M", "%d.%m.%Y %H:%M"];
 
 static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let clock = r"(?:^|[\sT/,_-])(?<h>[0-9]{1,2}):(?<m>[0-9]{1,2})(?::(?<s>[0-9]{1,2})(?:[.,](?<part>[0-9]{1,9}))?)?";
@@ -37,16 +36,9 @@ static PACKED: LazyLock<Regex> = LazyLock::new(|| {
 static JOINED: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"^([0-9]{1,4})([A-Za-z]{3})([0-9]{2,4})$").expect("the pattern is fixed"));
 
-/// The RFC 3339 form of a whole time, if the text or `offset` gives its offset.
-pub(crate) fn rfc3339(text: &str, offset: Option<UtcOffset>) -> Option<String> {
-    if let Ok(instant) = text.parse::<Timestamp>() {
-        return Some(instant.to_string());
-    }
-    let UtcOffset(offset) = offset?;
-    let iso = text.parse::<DateTime>().ok().filter(|_| text.contains(':'));
-    let local = iso.or_else(|| LOCAL_FORMATS.iter().find_map(|format| DateTime::strptime(format, text).ok()))?;
-    // A year of two digits parses as one in the first century.
-    offset.to_timestamp(local).ok().filter(|_| local.year() >= 1900).map(|instant| instant.to_string())
+/// Whether the text names one instant, whatever the time zone.
+pub(crate) fn has_its_own_offset(text: &str) -> bool {
+    text.parse::<Timestamp>().is_ok()
 }
 
 /// Where and when a file is loaded.

@@ -149,5 +149,5 @@ pub(crate) fn may_be_a_statement(text: &str) -> bool {
 /// Whether a remark has a word of trouble. One that has none is not therefore harmless.
 pub(crate) fn is_adverse(text: &str) -> bool {
     let has_trouble = |words: &Vec<String>| has_phrase(words) || words.iter().any(|word| is_trouble(word));
-    words::is_keyed_trouble(text) || condemns(text) || clauses(text).iter().any(has_trouble)
+    words::has_plain_trouble(text) || condemns(text) || clauses(text).iter().any(has_trouble)
 }

@@ -86,8 +86,8 @@ fn is_excused(words: &[String], at: usize) -> bool {
         || words.get(at + 1).is_some_and(|word| word == "free")
 }
 
-/// Whether the [key](crate::key) covers a remark's flag. [`is_adverse`](crate::trouble::is_adverse) finds more.
-pub(crate) fn is_keyed_trouble(text: &str) -> bool {
+/// Whether the text has a word of trouble that no word just before it excuses. [`is_adverse`](crate::trouble::is_adverse) finds more.
+pub(crate) fn has_plain_trouble(text: &str) -> bool {
     let text = text.to_lowercase().replace("go/no", "").replace("n.i.o", "nio").replace("i.o.", "io");
     text.split([',', ';', '.', '\n']).map(split).any(|words| {
         let clause = format!(" {} ", words.join(" "));

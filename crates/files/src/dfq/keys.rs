@@ -28,9 +28,8 @@ pub(super) const PART_GAUGE: [u16; 4] = [1201, 1202, 1208, 1211];
 /// The start and the end of the test.
 pub(super) const PART_TIMES: [u16; 2] = [1204, 1205];
 pub(super) const INSPECTOR: u16 = 1222;
-/// The contents of the shop's own fields, and the remark. The [key](crate::key) covers only the first seven.
-pub(super) const PART_REMARKS: [u16; 11] = [1802, 1812, 1822, 1832, 1842, 1852, 1900, 1862, 1872, 1882, 1892];
-pub(super) const KEYED_PART_REMARKS: usize = 7;
+/// The contents of the shop's own fields, and the remark.
+pub(super) const PART_REMARKS: [u16; 11] = [1802, 1812, 1822, 1832, 1842, 1852, 1862, 1872, 1882, 1892, 1900];
 
 pub(super) const NAME: [u16; 2] = [2001, 2002];
 pub(super) const TYPE: u16 = 2004;

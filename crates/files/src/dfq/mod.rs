@@ -19,7 +19,7 @@ use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
-use crate::words::{self, Verdict};
+use crate::words::Verdict;
 use crate::{Error, Options, asides, callout, phrases, trouble};
 
 /// DFQ has no thousands separators, so a comma is a decimal mark.
@@ -70,8 +70,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let (number, by) = (file.text(PART_NUMBER, part), file.text(INSPECTOR, part));
         let trace = tracing.next(&file, value, options, sheet)?;
         let fields = sheet.keep(value.line, belonging::of(&file, value, &serial_keys, options))?;
-        let origin =
-            Origin { line: value.line, serial, number, by, when: trace.when, fields, keyed_time: value.get(TIME) };
+        let origin = Origin { line: value.line, serial, number, by, when: trace.when, fields };
         if let Some(event) = value.get(EVENT).filter(|&event| event != "0") {
             let cause = format!("the value has the event {}, which only a catalogue explains", quoted(event));
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(EVENT)))));
@@ -95,7 +94,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let in_words = value.get(VALUE).and_then(filled).filter(|&text| decimal(text).is_none());
         let has_none = value.get(DEFECTS).and_then(decimal).is_some_and(|count| number::sign(count).is_eq());
         if let Some(text) = in_words.filter(|_| file.is_counted(value.characteristic) && has_none) {
-            sheet.keyed_if(false, |sheet| sheet.remark_on(origin, result, Text::Remark, text))?;
+            sheet.remark_on(origin, result, Text::Remark, text)?;
         }
         if let Some(text) = value.get(TEXT).filter(|&text| text != "0") {
             sheet.remark_on(origin, result, Text::Remark, text)?;
@@ -103,16 +102,11 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let remarks = CHARACTERISTIC_REMARKS.into_iter().filter_map(|key| remark(&file, key, value.characteristic));
         for (kind, remark) in remarks.filter(|(_, remark)| remarked.insert((value.characteristic, serial, remark.line)))
         {
-            let add =
-                |sheet: &mut Sheet| sheet.remark_on(Origin { line: remark.line, ..origin }, result, kind, remark.text);
-            sheet.keyed_if(words::is_keyed_trouble(remark.text), add)?;
+            sheet.remark_on(Origin { line: remark.line, ..origin }, result, kind, remark.text)?;
         }
         if pieces.insert((part, serial)) {
-            for (place, (kind, remark)) in
-                (0..).zip(PART_REMARKS).filter_map(|(at, key)| Some((at, remark(&file, key, part)?)))
-            {
-                let add = |sheet: &mut Sheet| sheet.remark(Origin { line: remark.line, ..origin }, kind, remark.text);
-                sheet.keyed_if(place < KEYED_PART_REMARKS, add)?;
+            for (kind, remark) in PART_REMARKS.into_iter().filter_map(|key| remark(&file, key, part)) {
+                sheet.remark(Origin { line: remark.line, ..origin }, kind, remark.text)?;
             }
         }
     }
@@ -174,7 +168,6 @@ fn record(
         characteristic: &required.name,
         limits: required.limits,
         gauges: &trace.gauges,
-        keyed_gauges: &trace.keyed_gauges,
         ..Measure::default()
     };
     let mut unclear = |cause: &str| {

@@ -14,8 +14,6 @@ use crate::{Error, Options};
 pub(super) struct Trace<'a> {
     pub when: Option<When>,
     pub gauges: Vec<&'a str>,
-    /// Those that stand for them in the [key](crate::key).
-    pub keyed_gauges: Vec<&'a str>,
 }
 
 /// The last text of [`TIME`] and of [`GAUGE`], by key and characteristic. Index 0 is for the whole file.
@@ -60,10 +58,6 @@ impl<'a> Tracing<'a> {
         let listed = own.and_then(|number| number.parse().ok()).map(|at| names(file, &CATALOGUE_GAUGE, at));
         let gauges = [Vec::from_iter(own), described, listed.unwrap_or_default(), names(file, &PART_GAUGE, part)];
 
-        let first_of = |keys: &[u16], index| keys[..2].iter().find_map(|&key| file.text(key, index));
-        let first = value.get(GAUGE).filter(is_set).or(first_of(&CHARACTERISTIC_GAUGE, index));
-        let second = first_of(&PART_GAUGE, part).filter(|&of_part| Some(of_part) != first);
-
         let time = taken_over(TIME).or(last(TIME, 0).filter(|_| value.is_in_a_line)).map(|text| (TIME, text));
         let of = |keys: &[u16], index| keys.iter().filter_map(|&key| Some((key, file.text(key, index)?))).collect();
         let levels: [Vec<_>; 3] = [Vec::from_iter(time), of(&CHARACTERISTIC_TIMES, index), of(&PART_TIMES, part)];
@@ -74,6 +68,6 @@ impl<'a> Tracing<'a> {
         });
         let levels = levels.each_ref().map(|level| Vec::from_iter(level.iter().map(|(name, text)| (&**name, *text))));
         let when = sheet.times.add(value.line, &levels.each_ref().map(Vec::as_slice))?;
-        Ok(Trace { when, gauges: gauges.concat(), keyed_gauges: first.into_iter().chain(second).collect() })
+        Ok(Trace { when, gauges: gauges.concat() })
     }
 }

@@ -57,16 +57,9 @@ impl<'a> Measurement<'a, '_> {
             )));
         }
 
-        let (gauges, keyed_gauges) = self.trace.gauges(element, &required.devices, self.options)?;
-        let (feature, gauges, keyed_gauges) = (self.feature(), &gauges[..], &keyed_gauges[..]);
-        let measure = Measure {
-            characteristic,
-            feature: feature.as_deref(),
-            verdict,
-            gauges,
-            keyed_gauges,
-            ..Measure::default()
-        };
+        let gauges = &self.trace.gauges(element, &required.devices, self.options)?;
+        let feature = self.feature();
+        let measure = Measure { characteristic, feature: feature.as_deref(), verdict, gauges, ..Measure::default() };
         // An attribute's value is a word, such as a colour.
         let reading = reading.filter(|_| required.quantity != "Attribute");
         let (sample, result) = self.values(element, reading, required.zone.as_ref(), measure, sheet)?;
@@ -76,7 +69,7 @@ impl<'a> Measurement<'a, '_> {
 
         let word = element.text_at("Value").filter(|_| required.quantity == "Attribute" && !result.fails());
         if let Some(word) = word.filter(|_| self.verdict_in_words().is_none()) {
-            sheet.keyed_if(false, |sheet| sheet.remark_on(origin, result, Text::Remark, word))?;
+            sheet.remark_on(origin, result, Text::Remark, word)?;
         }
 
         let overall = self.one_of(&OVERALL_VALUES)?;
@@ -134,7 +127,7 @@ impl<'a> Measurement<'a, '_> {
             {
                 let (text, about) =
                     ("the measurement has a value, but its status is NOT_MEASURED", &*self.required.characteristic);
-                sheet.keyed_if(false, |sheet| sheet.flag(self.origin, UNCLEAR_STATUS, Some(about), text))?;
+                sheet.flag(self.origin, UNCLEAR_STATUS, Some(about), text)?;
             }
             Status::Unjudged | Status::NotMeasured => {}
             Status::Unclear(word) => {

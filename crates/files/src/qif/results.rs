@@ -11,15 +11,11 @@ use super::requirement::Requirement;
 use super::status::{self, Status};
 use super::tracing::{Inspection, Trace};
 use super::{asides, belonging, schema};
-use crate::free_text::Text;
 use crate::kept::Kept;
 use crate::report::quoted;
-use crate::sheet::{Origin, PART_FAILED, Sheet, UNCLEAR_STATUS};
+use crate::sheet::{NOT_MEASURED, Origin, PART_FAILED, Sheet, UNCLEAR_STATUS};
 use crate::words::Verdict;
 use crate::{Error, Options};
-
-/// The key does not cover the flag of this status.
-const UNKEYED: &str = "not measured";
 
 struct Reader<'a, 's, 'o> {
     sheet: &'s mut Sheet<'o>,
@@ -47,12 +43,10 @@ struct Said<'a> {
 }
 
 impl<'a> Said<'a> {
-    /// `None` if it is no news. Otherwise whether it is said for the first time, which the key covers.
-    fn add(&mut self, origin: Origin<'a>, what: &'a str) -> Option<bool> {
-        match self.things.insert(((origin.serial, origin.number), what), self.inspection) {
-            None => Some(true),
-            Some(last) => (self.is_its_own && last != self.inspection).then_some(false),
-        }
+    /// Returns whether it is news.
+    fn add(&mut self, origin: Origin<'a>, what: &'a str) -> bool {
+        let last = self.things.insert(((origin.serial, origin.number), what), self.inspection);
+        last.is_none_or(|last| self.is_its_own && last != self.inspection)
     }
 }
 
@@ -80,8 +74,7 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
         reader.part_remarks(component, origin)?;
         if let Some(trace) = component.at("Traceability") {
             schema::TRACEABILITY.check(trace, options)?;
-            let remarks = new_remarks(&mut reader.said, trace, origin, options);
-            reader.sheet.keyed_if(false, |sheet| flag_remarks(remarks, sheet))?;
+            reader.part_remarks(trace, origin)?;
         }
     }
     reader.coverage.flag_gaps(options, reader.sheet)?;
@@ -123,9 +116,7 @@ impl<'a> Reader<'a, '_, '_> {
             pieces.push((self.components.unnamed(results, self.options)?, None));
         }
         let traces = [results.at("InspectionTraceability"), shared];
-        let trace = |path| traces.iter().find_map(|trace| trace.as_ref()?.text_at(path));
-        let (by, keyed_time) =
-            (trace("InspectionOperator/Name"), trace("InspectionEnd").or_else(|| trace("InspectionStart")));
+        let by = traces.iter().find_map(|trace| trace.as_ref()?.text_at("InspectionOperator/Name"));
         for trace in traces.into_iter().flatten() {
             schema::TRACEABILITY.check(trace, self.options)?;
         }
@@ -146,7 +137,7 @@ impl<'a> Reader<'a, '_, '_> {
                 }
             };
             let trace = inspection.trace(measurement, component, self.sheet)?;
-            let origin = Origin { by, when: trace.when, keyed_time, ..components::origin(piece) };
+            let origin = Origin { by, when: trace.when, ..components::origin(piece) };
             let kept = of_components.entry(component.map(Element::identity));
             let kept = kept.or_insert_with(|| self.kept(component, &of_inspection));
             self.measurement(measurement, origin, &trace, kept, &mut previous)?;
@@ -154,7 +145,7 @@ impl<'a> Reader<'a, '_, '_> {
         for (piece, component) in pieces {
             let when = inspection.when(results.line(), &[], component, self.sheet)?;
             let fields = self.sheet.keep(results.line(), self.kept(component, &of_inspection))?;
-            let origin = Origin { by, when, fields, keyed_time, ..components::origin(piece) };
+            let origin = Origin { by, when, fields, ..components::origin(piece) };
             self.said.is_its_own = true;
             self.part_status(results.at("InspectionStatus"), origin)?;
             for group in results.list("MeasuredCharacteristics/CharacteristicGroupStatuses") {
@@ -178,22 +169,34 @@ impl<'a> Reader<'a, '_, '_> {
                 (UNCLEAR_STATUS, Some(UNCLEAR_STATUS), format!("the inspection's status is {}", quoted(word)))
             }
             Status::NotMeasured if is_measured => {
-                (UNKEYED, Some(UNCLEAR_STATUS), "the part has measurements, but its status is NOT_MEASURED".into())
+                (NOT_MEASURED, Some(UNCLEAR_STATUS), "the part has measurements, but its status is NOT_MEASURED".into())
             }
             Status::Judged(Verdict::Pass) if !is_measured => {
                 ("passed", None, "the part passed inspection; the file gives no measurements".into())
             }
             _ => return Ok(()),
         };
-        let Some(is_first) = self.said.add(origin, what) else { return Ok(()) };
-        self.sheet.keyed_if(is_first && what != UNKEYED, |sheet| match code {
-            Some(code) => sheet.flag(origin, code, None, &text),
-            None => sheet.note(origin, &text),
-        })
+        match code {
+            _ if !self.said.add(origin, what) => Ok(()),
+            Some(code) => self.sheet.flag(origin, code, None, &text),
+            None => self.sheet.note(origin, &text),
+        }
     }
 
+    /// Takes an element's first error and its remarks, unless they have been said of the part already.
     fn part_remarks(&mut self, element: Element<'a>, origin: Origin<'a>) -> Result<(), Error> {
-        flag_remarks(new_remarks(&mut self.said, element, origin, self.options), self.sheet)
+        let origin = Origin { line: element.line(), ..origin };
+        if let Some(error) = element.list("Errors").find_map(Element::text).filter(|text| self.said.add(origin, text)) {
+            self.sheet.flag(
+                origin,
+                UNCLEAR_STATUS,
+                None,
+                &format!("the inspection had the error {}", quoted(error)),
+            )?;
+        }
+        let mut news =
+            status::remarks(element, self.options).into_iter().filter(|(_, text)| self.said.add(origin, text));
+        news.try_for_each(|(kind, text)| self.sheet.remark(origin, kind, text))
     }
 
     /// `previous` is the part and item of the measurement before, if that had a value.
@@ -205,8 +208,7 @@ impl<'a> Reader<'a, '_, '_> {
         of_component: &[Kept],
         previous: &mut Option<(Piece<'a>, (&'a str, usize))>,
     ) -> Result<(), Error> {
-        let keyed_time = element.text_at("TimeStamp").or(origin.keyed_time);
-        let origin = Origin { line: element.line(), keyed_time, ..origin };
+        let origin = Origin { line: element.line(), ..origin };
         let piece = (origin.serial, origin.number);
         self.measured.insert(piece);
         let item = element.follow("CharacteristicItemId", "CharacteristicItem")?;
@@ -241,29 +243,4 @@ impl<'a> Reader<'a, '_, '_> {
         }
         Ok(())
     }
-}
-
-/// An element's first error and its remarks, unless they have been said of the part already.
-struct Remarks<'a> {
-    origin: Origin<'a>,
-    /// Each with whether it is said for the first time.
-    error: Option<(&'a str, bool)>,
-    texts: Vec<(Text, &'a str, bool)>,
-}
-
-fn new_remarks<'a>(said: &mut Said<'a>, element: Element<'a>, origin: Origin<'a>, options: &Options) -> Remarks<'a> {
-    let error = element.list("Errors").find_map(Element::text).and_then(|text| Some((text, said.add(origin, text)?)));
-    let texts = status::remarks(element, options).into_iter();
-    let texts = texts.filter_map(|(kind, text)| Some((kind, text, said.add(origin, text)?))).collect();
-    Remarks { origin: Origin { line: element.line(), ..origin }, error, texts }
-}
-
-fn flag_remarks(Remarks { origin, error, texts }: Remarks, sheet: &mut Sheet) -> Result<(), Error> {
-    if let Some((error, is_first)) = error {
-        let text = format!("the inspection had the error {}", quoted(error));
-        sheet.keyed_if(is_first, |sheet| sheet.flag(origin, UNCLEAR_STATUS, None, &text))?;
-    }
-    texts
-        .into_iter()
-        .try_for_each(|(kind, text, is_first)| sheet.keyed_if(is_first, |it| it.remark(origin, kind, text)))
 }

@@ -123,18 +123,17 @@ impl<'a, 'o> Inspection<'a, 'o> {
 }
 
 impl<'a> Trace<'a> {
-    /// The names and serial numbers of a measurement's devices, and the names that stand for them in the
-    /// [key](crate::key). `allowed` are its item's devices, which stand for a measurement that names none.
+    /// The names and serial numbers of a measurement's devices. `allowed` are its item's devices, which stand for a
+    /// measurement that names none.
     pub fn gauges(
         &self,
         measurement: Element<'a>,
         allowed: &[Element<'a>],
         options: &Options,
-    ) -> Result<(Vec<&'a str>, Vec<&'a str>), Error> {
+    ) -> Result<Vec<&'a str>, Error> {
         let own: Vec<_> = measurement.list(DEVICES).take(GAUGES_MAX + 1).collect();
         let devices = if own.is_empty() { allowed } else { &own }.iter().map(|id| id.target());
         let mut devices = devices.collect::<Result<Vec<_>, _>>()?;
-        let keyed = devices.iter().filter_map(|device| device.text_at("Name")).collect();
         devices.extend(&self.devices);
         if let Some(resources) = self.resources.filter(|_| devices.is_empty()) {
             devices.extend(resources.children().take(2));
@@ -146,7 +145,7 @@ impl<'a> Trace<'a> {
         let names = devices.iter().flat_map(|device| [device.text_at("Name"), device.text_at("SerialNumber")]);
         let names = Vec::from_iter(names.flatten().filter(|name| !words::is_nothing(name)));
         devices.iter().try_for_each(|&device| check_device(device, &names, options))?;
-        Ok((names, keyed))
+        Ok(names)
     }
 }
 

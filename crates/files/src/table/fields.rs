@@ -264,11 +264,6 @@ impl Heading {
         Some((stem.strip_suffix("no").or(stem.strip_suffix("nr")).unwrap_or(stem), number))
     }
 
-    /// For a gauge or a time, whether the [key](crate::key) covers it. It does not cover the last tier of headings.
-    pub fn is_keyed(&self, field: Field) -> bool {
-        exact_rank(&self.name, field).is_some_and(|rank| rank < FIELDS[field as usize].2.matches('>').count())
-    }
-
     /// For a text under one of the headings of [`Other`]. A method or a machine may be a gauge.
     pub fn check_harmless(&self, title: &str, text: &str) -> Result<(), String> {
         let is_measuring = || words::split(text).iter().any(|word| words::listed("cmm gauge gage g", word));

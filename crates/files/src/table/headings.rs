@@ -82,7 +82,7 @@ impl Headings {
             .any(|column| column.field == field || (column.field, field) == (Tolerance, ToleranceText));
         let mut free = self.free(|heading| heading.rank(field).is_some());
         if matches!(field, Gauge | At) {
-            free.sort_by_key(|&at| (!self.headings[at].is_keyed(field), self.headings[at].rank(field)));
+            free.sort_by_key(|&at| self.headings[at].rank(field));
         }
         if is_declined {
             self.take(Ignored, free);
@@ -156,11 +156,6 @@ impl Headings {
         Some(format!(
             "{title} may be a limit or a measured value; give --column {limit}={title} or --column {extreme}={title}"
         ))
-    }
-
-    /// The column of a gauge or a time that the [key](crate::key) covers.
-    pub fn keyed(&self, field: Field) -> Option<usize> {
-        self.column(field).filter(|&at| self.given.contains(&field) || self.headings[at].is_keyed(field))
     }
 
     pub fn fields_are_known(&self) -> bool {

@@ -60,8 +60,6 @@ pub(super) struct Label {
 pub(super) struct Labels {
     /// Those in force. Only gauges and times may be several.
     values: Vec<Label>,
-    /// The gauge and the time that stand for these in the [key](crate::key).
-    keyed: Vec<Label>,
     /// The bare times that may be a signature's. They can only make a value's time earlier.
     pub signed: Vec<Label>,
     /// The labels that name a piece, such as its lot, with their values.
@@ -109,7 +107,7 @@ pub(crate) fn field_of_label(label: &str) -> Option<Field> {
 }
 
 /// Whether it is one of the harmless labels, which are no headings of columns.
-pub(super) fn is_only_a_label(label: &str) -> bool {
+fn is_only_a_label(label: &str) -> bool {
     let name = Heading::of(label).name;
     [HARMLESS, TITLES, DESIGNS].iter().any(|list| words::listed(list, &name))
 }
@@ -175,10 +173,6 @@ impl Labels {
         self.all(field).next().map(|label| &*label.value)
     }
 
-    pub fn keyed(&self, field: Field) -> Option<&str> {
-        self.keyed.iter().find(|label| label.field == field).map(|label| &*label.value)
-    }
-
     pub fn kept(&self) -> impl Iterator<Item = &Kept> {
         self.kept.iter().map(|(kept, _)| kept)
     }
@@ -222,7 +216,7 @@ impl Labels {
     pub fn a_row_follows(&mut self) {
         self.has_time_within |= self.has_rows && self.all(At).any(|label| label.is_fresh);
         (self.has_rows, self.is_signing, self.is_approving) = (true, false, false);
-        self.values.iter_mut().chain(&mut self.keyed).chain(&mut self.signed).for_each(|label| label.is_fresh = false);
+        self.values.iter_mut().chain(&mut self.signed).for_each(|label| label.is_fresh = false);
         self.kept.iter_mut().for_each(|(_, is_fresh)| *is_fresh = false);
     }
 
@@ -329,9 +323,6 @@ impl Labels {
                     is_bare,
                     is_of_an_approval: is_bare && follows_an_approval,
                 };
-                if matches!(field, Gauge | At) && (is_given || heading.is_keyed(field)) {
-                    keep_first(&mut self.keyed, &label);
-                }
                 if is_bare && self.is_signing {
                     asides::check_name(&label.name, value)?;
                     // It may as well head the next page, which the date above is then not for.

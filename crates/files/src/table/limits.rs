@@ -38,8 +38,6 @@ pub(super) struct Required {
     pub is_reference: bool,
     /// Its words name a geometric tolerance or a roughness.
     pub is_zone: bool,
-    /// The limits and unit that stand for these in the [key](crate::key).
-    pub keyed: (Limits, Option<&'static str>),
 }
 
 /// Which values the limits have to be right for. A doubt that cannot change their verdict refuses nothing.
@@ -144,7 +142,6 @@ impl<'o> Numbers<'o> {
             self.add_words(row, Field::Remark, &mut required, judging)?;
         }
         self.fill_blank_side(row, &mut required, judging)?;
-        required.keyed = (required.limits, required.unit);
         self.add_qualifier(row, &mut required, judging)?;
         self.add_names(row, &mut required, judging)?;
         required.limits = required.limits.checked().map_err(|cause| row.error(cause))?;
@@ -228,18 +225,10 @@ impl<'o> Numbers<'o> {
                 Some(Named::Plain(it))
                     if is_a_name && !required.is_reference && required.limits.agreed(it.limits).is_some() =>
                 {
-                    let is_keyed = field == Field::Characteristic
-                        && required.limits.is_open()
-                        && text.contains([' ', '±'])
-                        && (text.contains(['±', '+'])
-                            || it.is_zone && it.limits.upper.is_some_and(number::is_below_one));
                     required.limits = required.limits.agreed(it.limits).expect("they agree");
                     required.nominal = required.nominal.or(it.nominal);
                     required.unit = required.unit.or(it.unit);
                     required.is_zone |= it.is_zone;
-                    if is_keyed {
-                        required.keyed = (required.limits, required.unit);
-                    }
                     continue;
                 }
                 Some(named) if is_a_name || field == Field::Description || matches!(named, Named::Plain(_)) => named,

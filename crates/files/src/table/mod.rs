@@ -44,7 +44,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let (serial, number) = (row.serial(options)?, row.of_part(Field::PartNumber)?);
         let serial = serial.as_deref();
         let when = dates.next(row, options, sheet)?;
-        let (by, keyed_time) = (row.or_label(Field::By), row.keyed(Field::At));
+        let by = row.or_label(Field::By);
         let (characteristic, feature, sample) = (row.characteristic()?, row.feature(), row.get(Field::Sample));
         let named =
             Measure { characteristic: &characteristic, feature: feature.as_deref(), sample, ..Measure::default() };
@@ -70,15 +70,14 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             "feature",
         )?;
         let fields = sheet.keep(row.line, belonging.next(row, [serial, number])?)?;
-        let origin = Origin { line: row.line, serial, number, by, when, fields, keyed_time };
+        let origin = Origin { line: row.line, serial, number, by, when, fields };
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
         }
-        sheet.keyed_if(row.is_keyed, |sheet| results::record(row, &numbers, origin, named, &mut above, options, sheet))
+        results::record(row, &numbers, origin, named, &mut above, options, sheet)
     })?;
 
     sheet.check_descriptions()?;
-    let mut has_failed = false;
     let only = parts.first().filter(|_| parts.len() == 1);
     // Other labels say the same of one report. The same label again is that of a further report.
     let fails = labels.fails.iter().filter(|it| it.1 == labels.fails[0].1).map(|&(line, _)| (line, None));
@@ -102,9 +101,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let origin = Origin { line, serial: serial.as_deref(), number: number.as_deref(), ..Origin::default() };
         match remark {
             Some((kind, text)) => sheet.remark(origin, kind, text)?,
-            None => sheet.keyed_if(!std::mem::replace(&mut has_failed, true), |sheet| {
-                sheet.flag(origin, PART_FAILED, None, "the part failed inspection")
-            })?,
+            None => sheet.flag(origin, PART_FAILED, None, "the part failed inspection")?,
         }
     }
     Ok(())

@@ -15,7 +15,7 @@ use crate::report::quoted;
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, Options, callout, gauges};
+use crate::{Error, Options, callout};
 
 /// A value as a first article form has it: `Ø10.02 mm`, or the range of several, `10.01 - 10.03`.
 static WRITTEN: LazyLock<Regex> = LazyLock::new(|| {
@@ -135,7 +135,7 @@ pub(super) fn record(
     let extremes = [numbers.number(row, Field::Min)?, numbers.number(row, Field::Max)?];
     let values: Vec<_> = cells().flat_map(|cell| [cell.value, cell.last]).chain(extremes).flatten().collect();
     let required = numbers.required(row, Judging::These(&values))?;
-    let (limits, keyed_limits) = with_bonus(row, numbers, &required, &values)?;
+    let limits = with_bonus(row, numbers, &required, &values)?;
     let mut verdict = row.verdict()?;
     let written = words::one_unit(cells().map(|cell| cell.unit));
     let written = written.map_err(|cause| row.error(format_args!("the row has {cause}")))?;
@@ -183,10 +183,7 @@ pub(super) fn record(
 
     let is_judged = verdict.is_some() || cells().any(|cell| cell.verdict.is_some());
     let may_have_a_gauge = !values.is_empty() || is_judged && (options.blank_gauge.is_some() || !is_by_eye(row));
-    let gauges = above.gauges(row, may_have_a_gauge, options)?;
-    let keyed_gauges = row.keyed(Field::Gauge).map(gauges::plain_list).unwrap_or_default();
-    let keyed_limits = Some((keyed_limits, row.unit([written, required.keyed.1])?));
-    let (gauges, keyed_gauges) = (&gauges[..], &keyed_gauges[..]);
+    let gauges = &above.gauges(row, may_have_a_gauge, options)?;
     // A row with no reading has only a verdict, or extremes.
     let places = if row.stated(Field::Value).is_some() { &row.headings.places[..] } else { &[1] };
     let (mut results, mut taken) = (Vec::new(), 0);
@@ -195,7 +192,7 @@ pub(super) fn record(
         sheet.skip(origin, named, place - 1 - std::mem::replace(&mut taken, place))?;
         let is_a_gap = readings.len() > 1 && cell.text.is_none() && cell.verdict.is_none();
         let verdict = if cell.value.is_some_and(is_too_wide) { Some(Verdict::Fail) } else { verdict };
-        let measure = Measure { gauges, keyed_gauges, keyed_limits, ..result(cell, verdict.filter(|_| !is_a_gap)) };
+        let measure = Measure { gauges, ..result(cell, verdict.filter(|_| !is_a_gap)) };
         // The row's extremes go with its first reading.
         let [min, max] = if is_a_gap { [None; 2] } else { std::mem::take(&mut extremes) };
         let others = [("to", cell.last), ("min", min), ("max", max)];
@@ -257,35 +254,23 @@ fn is_zone(nominal: Option<Decimal>, limits: Limits) -> bool {
     limits.upper.is_some() && nominal.map_or(limits.lower.is_none(), |nominal| number::sign(nominal).is_eq())
 }
 
-/// The limits, and those that stand for them in the [key](crate::key).
-///
 /// A bonus widens a zone. Machines also print it beside the size that earned it, whose limits stay.
-fn with_bonus(
-    row: &Row,
-    numbers: &Numbers,
-    required: &Required,
-    values: &[Decimal],
-) -> Result<(Limits, Limits), Error> {
-    let Some(bonus) = numbers.number(row, Field::Bonus)? else { return Ok((required.limits, required.keyed.0)) };
-    let widened = |limits: Limits| {
-        let upper = limits.upper.filter(|_| is_zone(required.nominal, limits)).map(|upper| number::add(upper, bonus));
-        Ok::<_, Error>(Limits {
-            upper: upper.transpose().map_err(|cause| row.error(cause))?.or(limits.upper),
-            ..limits
-        })
-    };
-    let (wide, keyed) = (widened(required.limits)?, widened(required.keyed.0)?);
+fn with_bonus(row: &Row, numbers: &Numbers, required: &Required, values: &[Decimal]) -> Result<Limits, Error> {
+    let Some(bonus) = numbers.number(row, Field::Bonus)? else { return Ok(required.limits) };
+    let limits = required.limits;
+    let upper = limits.upper.filter(|_| is_zone(required.nominal, limits)).map(|upper| number::add(upper, bonus));
+    let wide = Limits { upper: upper.transpose().map_err(|cause| row.error(cause))?.or(limits.upper), ..limits };
     let names = [Field::Characteristic, Field::Description, Field::Requirement, Field::Axis, Field::Detail];
     let is_named = names.into_iter().flat_map(|field| row.all(field)).any(|(_, text)| callout::names_a_zone(text));
     let is_from_zero = required.nominal.is_some() && required.limits.lower.is_none_or(|it| number::sign(it).is_eq());
     if is_named || is_from_zero {
-        return Ok((wide, keyed));
+        return Ok(wide);
     }
     if values.iter().any(|&value| required.limits.exclude(value) != wide.exclude(value)) {
         let cause = "the bonus decides this value, but it widens only a zone, and the row names none";
         return Err(row.error_in(Field::Bonus, cause));
     }
-    Ok((required.limits, keyed))
+    Ok(required.limits)
 }
 
 /// A deviation is not recorded, so it must tell of nothing that the result hides.

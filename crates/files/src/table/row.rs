@@ -21,8 +21,6 @@ pub(super) struct Row<'a> {
     pub cells: &'a StringRecord,
     pub headings: &'a Headings,
     pub labels: &'a Labels,
-    /// Whether the [key](crate::key) covers it. It does not cover a row that resembles a header or a label.
-    pub is_keyed: bool,
 }
 
 impl<'a> Row<'a> {
@@ -61,11 +59,6 @@ impl<'a> Row<'a> {
 
     pub fn or_label(&self, field: Field) -> Option<&'a str> {
         self.stated(field).or_else(|| self.labels.get(field))
-    }
-
-    /// The gauge or time that stands for the row's in the [key](crate::key).
-    pub fn keyed(&self, field: Field) -> Option<&'a str> {
-        self.headings.keyed(field).and_then(|_| self.stated(field)).or_else(|| self.labels.keyed(field))
     }
 
     /// The serial number. Where `--column` names several columns or labels, it is made of them all.

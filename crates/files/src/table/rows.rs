@@ -105,11 +105,9 @@ impl<'a> Table<'a> {
                 continue;
             }
             let follows_the_table = !std::mem::replace(&mut is_apart, true);
-            let row =
-                current.as_ref().map(|headings| Row { line, cells: &cells, headings, labels: &labels, is_keyed: true });
+            let row = current.as_ref().map(|headings| Row { line, cells: &cells, headings, labels: &labels });
             let may_be_header = end == self.body_offset || end > self.body_offset && !cells.iter().any(is_number);
             let mut headings = may_be_header.then(|| header(&cells, self.options, self.needs)).flatten();
-            let is_like_a_header = headings.is_some();
             if let Some((row, other)) = row.as_ref().zip(headings.as_ref())
                 && sorting::has_a_result(row, other)
             {
@@ -135,7 +133,7 @@ impl<'a> Table<'a> {
                 self.check_quotes(raw, &cells, row.headings).map_err(at_line)?;
                 let shape = self.check_shape(raw, &cells, row.headings).map_err(at_line);
                 match sorting::sort(&row, shape.is_ok(), self.needs, self.options) {
-                    sort @ (Sort::Result | Sort::LikeALabel) => {
+                    Sort::Result => {
                         stray.take().map_or(shape, Err)?;
                         if let Some((line, label)) = &labels.blank {
                             let cause = "is empty here, and the one above may not be for these rows; fill it in";
@@ -145,7 +143,7 @@ impl<'a> Table<'a> {
                             ));
                         }
                         row.check_columns()?;
-                        visit(&Row { is_keyed: matches!(sort, Sort::Result) && !is_like_a_header, ..row })?;
+                        visit(&row)?;
                         labels.a_row_follows();
                         (bare_header, is_apart) = (None, false);
                         continue;

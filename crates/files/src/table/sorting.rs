@@ -14,8 +14,6 @@ const FINDINGS: [Field; 7] =
 
 pub(super) enum Sort {
     Result,
-    /// A row of the table that starts with a label which is also a heading, and has no value or verdict in the usual columns.
-    LikeALabel,
     /// One text, which may be a section's title or a characteristic with no result.
     Title,
     Labels,
@@ -52,7 +50,6 @@ pub(super) fn sort(row: &Row, is_whole: bool, needs: &[Field], options: &Options
         return if is_whole && is_named { Sort::Title } else { Sort::Labels };
     };
     let (has_colon, is_pair) = (labels::split(text).is_some(), second == first + 1);
-    let row_of_the_table = if is_usual || labels::is_only_a_label(text) { Sort::Result } else { Sort::LikeALabel };
     if is_result {
         // Under two columns, `Serial,S2` has the shape of a result. `Serial,OK` is the check of a marking.
         let is_an_answer = row.headings.field_at(second).is_some_and(|it| it == Field::Conforms || it == Field::Failed);
@@ -65,7 +62,7 @@ pub(super) fn sort(row: &Row, is_whole: bool, needs: &[Field], options: &Options
             (Field::Verdict, verdict) => verdict == Some(words::Verdict::Fail),
             _ => false,
         };
-        return if is_label { Sort::Labels } else { row_of_the_table };
+        return if is_label { Sort::Labels } else { Sort::Result };
     }
     if has_colon || !is_named || verdicts::FIELDS.contains(&label) || label == Field::Remark || label == Field::Ignored
     {
@@ -78,7 +75,7 @@ pub(super) fn sort(row: &Row, is_whole: bool, needs: &[Field], options: &Options
     };
     match (rest.iter().all(fits), is_pair) {
         (false, _) => Sort::Labels,
-        (true, false) if is_whole => row_of_the_table,
+        (true, false) if is_whole => Sort::Result,
         (true, _) => Sort::LabelOrResult,
     }
 }

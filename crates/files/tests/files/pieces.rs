@@ -113,3 +113,12 @@ fn a_serial_that_gets_only_a_note_is_not_in_doubt() {
     assert_eq!(refusal(&file("PASS"), &Options::default(), ""), None);
     assert!(refusal(&file("FAIL"), &Options::default(), "").is_some());
 }
+
+#[test]
+fn a_placeholder_names_no_part() {
+    let file = |rows| format!("Serial,Char,Value\n{rows}\n");
+    for rows in ["0,A,1", "tbd,A,1", "S1,A,1\n000,A,1"] {
+        assert_refused("a.csv", file(rows), &Options::default(), "stands in place of a serial");
+    }
+    assert_eq!(fields(&convert("a.csv", file("0,A,1\n1,A,1"), &Options::default()), "part"), ["0", "1"]);
+}
