@@ -1,17 +1,16 @@
-"""An upgrade makes an escape of a sound part, since a value on another part is dated in the future (P8, L18).
+"""An upgrade must make no escape of a sound part because a value on another part is dated in the future (P8, L18).
 
-Under e3b2326 a tablet whose clock is a day fast measures Q. The gauge is recalled, and that is ended. Another tablet measures P, which is
-released. After the upgrade, the plant takes Q's value as a sign that its own clock was slow. It needs `cc` and TWINLAW_PREVIOUS.
+Under e3b2326 a tablet whose clock is a day fast measures Q. The gauge is recalled, and that is ended. Another tablet measures P and R, and
+P is released. Then the plant is upgraded. It needs `cc` and TWINLAW_PREVIOUS.
 
-Right: P stays released. Wrong: it is an escape. With CONTROL=1 the first tablet's clock is right.
+Right: P stays released, and Q's value is void. R can be released once the end is confirmed, and Q still cannot.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import _faults
 from _clock import Clock
-from _faults import CONTROL
+from _old_ends import outcome, resolve
 
 import twin
 from entries import release
@@ -23,19 +22,23 @@ with _faults.fleet() as fleet:
     with earlier_release("TWINLAW_PREVIOUS"):
         plant, tablet = fleet.lone_plant(), fleet.tablet()
         fast = fleet.enrol("tablet").start(env=clock.env)
-        clock.set(0 if CONTROL else 86_400)
-        plant.order(*map(twin.plan, "PQ"))
+        clock.set(86_400)
+        plant.order(*map(twin.plan, "PQR"))
         fast.record([twin.measure("Q", "C1", "10.00") | {"gauge": "G-3"}])
         fast.sync(plant)
         recall = ("recall", "--data", plant.data, "--gauge", "G-3", "--by", "quality-1", "--text", "worn")
         twin.cli(*recall, "--key", "R-1")
         twin.cli(*recall, "--key", "R-1-end", "--end")
-        tablet.record([twin.measure("P", "C1", "10.00") | {"gauge": "G-3"}])
+        tablet.record([twin.measure(part, "C1", "10.00") | {"gauge": "G-3"} for part in "PR"])
         tablet.sync(plant)
         given(plant.order(release("P"))["verdict"] == "accepted", "P is not released")
     plant.kill()
     plant.start()
-    given(plant.order(release("Q"))["verdict"] == "rejected", "Q's recalled value counts")
-    within(5, lambda: plant.reading("P")["status"] != "released")
-    status = plant.reading("P")["status"]
-    verdict(status == "released", f"after the upgrade, P reads {status}")
+    is_void = within(10, lambda: not plant.reading("Q")["measurements"])
+    found = [plant.reading("P")["status"], outcome(plant, "R")]
+    resolve(plant)
+    found += [plant.reading("P")["status"], outcome(plant, "R"), outcome(plant, "Q")]
+    verdict(
+        is_void and found == ["released", "recall-in-doubt", "released", "accepted", "missing-measurement"],
+        f"Q's value is {'void' if is_void else 'not void'}. P, R, and after the resolve P, R and Q: {found}",
+    )

@@ -4,14 +4,16 @@ Under e3b2326 a value is delivered, its gauge is recalled, and the recall is end
 tablet delivers an old value only after that. The plant is upgraded. Nothing is measured again. This is done with a void between the two
 orders, and with one order that has both steps. It needs `cc` and TWINLAW_PREVIOUS.
 
-Right: both releases are rejected. With CONTROL=1 the plant's clock is right.
+Right: the first value is void. A release on the second is rejected and names the recall, and that value is void once the end is corrected.
 """
 
 # needs: earlier releases
 
+from datetime import UTC, datetime
+
 import _faults
 from _clock import Clock
-from _faults import CONTROL
+from _old_ends import outcome, resolve
 
 import twin
 from entries import release
@@ -29,7 +31,7 @@ def verdicts(is_one_order: bool) -> list[str]:
             tablet.sync(plant)
             offline.record([twin.measure("Q", "C1", "10.00") | {"gauge": "G-3"}])
             recall = ("recall", "--data", plant.data, "--gauge", "G-3", "--by", "quality-1", "--text", "worn")
-            clock.set(0 if CONTROL else -3600)
+            clock.set(-3600)
             if is_one_order:
                 plant.order(*({"kind": kind, "gauge": "G-3", "text": "worn"} for kind in ["recall", "end-recall"]))
             else:
@@ -39,8 +41,13 @@ def verdicts(is_one_order: bool) -> list[str]:
             offline.sync(plant)
         plant.kill()
         plant.start()
-        return [plant.order(release(part))["verdict"] for part in "PQ"]
+        found = [outcome(plant, part) for part in "PQ"]
+        resolve(plant, datetime.now(UTC))
+        return [*found, outcome(plant, "Q")]
 
 
 answers = verdicts(False) + verdicts(True)
-verdict(answers == ["rejected"] * 4, f"on values from before the recall, the releases are {answers}")
+verdict(
+    answers == ["missing-measurement", "recall-in-doubt", "missing-measurement"] * 2,
+    f"on values from before the recall, the releases are {answers}",
+)

@@ -1,20 +1,20 @@
-"""L18. A value from before a recall counts, if e3b2326 ended that by a slow clock and no plant held a value that shows it.
+"""L18. A value from before a recall must support no release, even if e3b2326 ended that by a slow clock and no plant held a value that shows it.
 
 Under e3b2326 a tablet measures P and stays offline. A plant whose clock is an hour slow recalls the gauge and ends that. The tablet then
 delivers, and the plant is upgraded. It needs `cc` and TWINLAW_PREVIOUS.
 
-Right: the release is rejected. With CONTROL=1 the plant's clock is right.
+Right: the release is rejected and names the recall. Once the end is corrected, the value is void.
 """
 
-# expect: fail
 # needs: earlier releases
+
+from datetime import UTC, datetime
 
 import _faults
 from _clock import Clock
-from _faults import CONTROL
+from _old_ends import outcome, resolve
 
 import twin
-from entries import release
 from outcome import verdict
 from releases import earlier_release
 
@@ -24,12 +24,14 @@ with _faults.fleet() as fleet:
         plant, tablet = fleet.enrol("plant").start(env=clock.env), fleet.tablet()
         plant.order(twin.plan("P"))
         tablet.record([twin.measure("P", "C1", "10.00") | {"gauge": "G-3"}])
-        clock.set(0 if CONTROL else -3600)
+        clock.set(-3600)
         recall = ("recall", "--data", plant.data, "--gauge", "G-3", "--by", "quality-1", "--text", "worn")
         twin.cli(*recall, "--key", "R-1")
         twin.cli(*recall, "--key", "R-1-end", "--end")
         tablet.sync(plant)
     plant.kill()
     plant.start()
-    answer = plant.order(release("P"))["verdict"]
-    verdict(answer == "rejected", f"on a value from before the recall, the release is {answer}")
+    answers = [outcome(plant, "P")]
+    resolve(plant, datetime.now(UTC))
+    answers.append(outcome(plant, "P"))
+    verdict(answers == ["recall-in-doubt", "missing-measurement"], f"before and after the resolve: {answers}")

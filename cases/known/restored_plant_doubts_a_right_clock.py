@@ -4,7 +4,7 @@ Under e3b2326 a gauge is recalled, and that is ended. P is measured again and re
 Q. The plant is restored from a backup that is older than the recall. That tablet syncs first, and a whole-history tablet then gives the
 plant its orders back. So Q's value lies before the end in its log. It needs TWINLAW_PREVIOUS.
 
-Right: P stays released. Wrong: it is an escape. With CONTROL=1 the whole-history tablet syncs first.
+Right: P stays released, and Q can be released once the end is confirmed. With CONTROL=1 the whole-history tablet syncs first.
 """
 
 # needs: earlier releases
@@ -12,6 +12,8 @@ Right: P stays released. Wrong: it is an escape. With CONTROL=1 the whole-histor
 import os
 import shutil
 import time
+
+from _old_ends import outcome, resolve
 
 import twin
 from entries import release
@@ -53,5 +55,7 @@ with twin.fleet() as fleet:
     for tablet in [whole, other] if os.environ.get("CONTROL") == "1" else [other, whole]:
         tablet.sync(plant)
     within(5, lambda: plant.reading("P")["status"] != "released")
-    status = plant.reading("P")["status"]
-    verdict(status == "released", f"after the restore, P reads {status}")
+    found = [plant.reading("P")["status"], outcome(plant, "Q")]
+    resolve(plant)
+    found.append(outcome(plant, "Q"))
+    verdict(found == ["released", "recall-in-doubt", "accepted"], f"P, Q, and Q after the resolve: {found}")

@@ -1,13 +1,12 @@
-"""An upgrade makes an escape of a sound part, since a plant was cut off when a recall ended. All clocks are right (P8, L18; rank 2).
+"""An upgrade must make no escape of a sound part because a plant was cut off when a recall ended. All clocks are right (P8, L18; rank 2).
 
 Under e3b2326 a gauge is recalled. One plant of three is cut off, and another ends the recall. P is measured again and released. A value
-for Q then reaches the cut-off plant, which voids it. The split heals, and both values count. After the upgrade, the plants move the end to
-the time of that void, on every part. It needs `cc` and TWINLAW_PREVIOUS.
+for Q then reaches the cut-off plant, which voids it. The split heals, and both values count. That void is no sign of a slow
+clock. It needs `cc` and TWINLAW_PREVIOUS.
 
-Right: P stays released. Wrong: it is an escape. With CONTROL=1 the split heals before Q is measured.
+Right: after the upgrade P stays released, and Q's value counts. Wrong: it is an escape. With CONTROL=1 the split heals before Q is measured.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import time
@@ -57,5 +56,5 @@ with _starts.fleet() as fleet:
         wires.start(plant, *plants, ready=False)
     twin.until(lambda: all(plant.status()["ready"] for plant in plants), "the plants are ready")
     within(8, lambda: near.reading("P")["status"] != "released")
-    status = near.reading("P")["status"]
-    verdict(status == "released", f"after the upgrade, P reads {status}")
+    status, counting = near.reading("P")["status"], list(near.reading("Q")["measurements"])
+    verdict((status, counting) == ("released", ["C1"]), f"after the upgrade, P reads {status} and Q has {counting}")

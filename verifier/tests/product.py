@@ -56,8 +56,8 @@ class Twinlaw:
     write_exports: str
     folder: Path
 
-    def random_export(self, seed: int) -> bytes:
-        arguments = [self.write_exports, "random", str(self.folder), str(seed), "1"]
+    def random_export(self, seed: int, kind: str = "random") -> bytes:
+        arguments = [self.write_exports, kind, str(self.folder), str(seed), "1"]
         subprocess.run(arguments, check=True, capture_output=True)
         return (self.folder / f"{seed}.export").read_bytes()
 

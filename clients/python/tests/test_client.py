@@ -121,6 +121,9 @@ def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:
         assert types.Recall.__required_keys__ == set(recall)
         assert plant.end_recall("G-3", key="e", by="ana", text="calibrated")["verdict"] == "accepted"
         assert plant.recalls()[0]["ended"] is not None
+        of_end = plant.resolve_recall(recall["id"], ended="2027-01-01T00:00:00Z", key="x", by="ana", text="log")
+        of_part = plant.resolve(PART, "after", key="y", by="ana", text="asked")
+        assert [of_end["reason"], of_part["reason"]] == ["nothing-in-doubt"] * 2
 
 
 def test_a_tablet_that_follows_everything_is_asked_about_parts_that_it_never_listed(site: Path) -> None:

@@ -11,8 +11,8 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    auditing, backup, enrolling, exchange, gauges, ordering, reading, recalls, recording, retiring, root, serve,
-    status, tokens,
+    auditing, backup, enrolling, exchange, gauges, ordering, reading, recalls, recording, resolving, retiring, root,
+    serve, status, tokens,
 };
 use std::process::ExitCode;
 
@@ -44,6 +44,7 @@ enum Command {
     Uses(recalls::Uses),
     Recall(gauges::Recall),
     Recalls(gauges::Recalls),
+    Resolve(resolving::Resolve),
     Frontier(reading::Frontier),
     Photo(reading::Photo),
     Form3(reading::Form3),
@@ -85,6 +86,7 @@ impl Command {
             Command::Uses(command) => command.run(),
             Command::Recall(command) => command.run(),
             Command::Recalls(command) => command.run(),
+            Command::Resolve(command) => command.run(),
             Command::Frontier(command) => command.run(),
             Command::Photo(command) => command.run(),
             Command::Form3(command) => command.run(),

@@ -47,6 +47,9 @@ function action(step, part) {
       return `Recall gauge ${step.gauge}: ${step.text}`;
     case "end-recall":
       return `End the recall of gauge ${step.gauge}: ${step.text}`;
+    case "resolve":
+      if (step.taken) return `Resolve what was in doubt, as taken ${step.taken} the order: ${step.text}`;
+      return `${step.ended ? `Set the end of a recall to ${step.ended}` : "Confirm the end of a recall"}: ${step.text}`;
     default:
       return joined(": ", step.kind, step.text);
   }

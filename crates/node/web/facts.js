@@ -13,7 +13,7 @@ import { clipped, counted, joined, label, number, shortId, stated } from "./word
 const STATUSES = new Map([
   ["escape", ["bad", "It was released, and what is known now calls that release into question."]],
   ["scrapped", ["bad", "It was scrapped. That is final."]],
-  ["contested", ["warn", "Plants accepted orders that clash. A later order must settle it."]],
+  ["contested", ["warn", "Orders clash, or it is in doubt which came first. A later order must settle it."]],
   ["held", ["warn", "It cannot be released until each hold is lifted."]],
   ["nonconforming", ["bad", "It cannot be released until each finding is disposed of."]],
   ["in-work", ["info", "Nothing is open against it, and it has no release in force."]],
@@ -26,6 +26,8 @@ const SETTLED_BY = new Map([
   ["cycle", "A removal of one part from the other"],
   ["release", "A change, and then a new release"],
   ["disposition", "A new disposition"],
+  ["copies", "A resolve step or a new value. A patch was saved twice, and only one copy saw this order."],
+  ["age", "A resolve step. No plant knew whether this order came before a value's date."],
 ]);
 
 const LISTED_MAX = 20;

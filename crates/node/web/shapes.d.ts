@@ -73,7 +73,7 @@ export type Reading = {
 type Texts<Name extends string> = { [name in Name]?: string };
 
 export type Step = { kind: string; part: string; measurements?: string[]; fields?: Fields; demands?: Fields } & Texts<
-  "revision" | "ref" | "text" | "hold" | "finding" | "verdict" | "gauge" | "certificate" | "assembly"
+  "revision" | "ref" | "text" | "hold" | "finding" | "verdict" | "gauge" | "certificate" | "assembly" | "taken" | "ended"
 >;
 
 /** A line of a trail. */

@@ -65,8 +65,38 @@ class RecallsEnded:
     recalls: tuple[Id, ...]
 
 
+@dataclass(frozen=True, order=True)
+class Doubt:
+    """A patch, and an id that it may or may not follow."""
+
+    entry: Id
+    side: Id
+
+
+@dataclass(frozen=True)
+class Resolved:
+    doubts: tuple[Doubt, ...]
+
+
+@dataclass(frozen=True)
+class EndResolved:
+    gauge: str
+    ended: int
+    round: int
+
+
 Outcome: TypeAlias = (
-    Revised | Held | Lifted | Disposed | Voided | Released | Moved | Noted | RecallsEnded
+    Revised
+    | Held
+    | Lifted
+    | Disposed
+    | Voided
+    | Released
+    | Moved
+    | Noted
+    | RecallsEnded
+    | Resolved
+    | EndResolved
 )
 Blocker: TypeAlias = Id | str
 
@@ -84,6 +114,12 @@ _OUTCOME_OF: dict[type, type] = {
     submissions.Recall: Noted,
     submissions.EndRecall: RecallsEnded,
 }
+
+
+def _outcome_of(action: submissions.Action) -> type:
+    if isinstance(action, submissions.Resolve):
+        return Resolved if action.recall is None else EndResolved
+    return _OUTCOME_OF[type(action)]
 
 
 class Reason(Word):
@@ -105,6 +141,8 @@ class Reason(Word):
     CYCLE = 15
     NO_SUCH_RECALL = 16
     MISMATCHED_FIELD = 17
+    NOTHING_IN_DOUBT = 18
+    RECALL_IN_DOUBT = 19
 
 
 @dataclass(frozen=True)
@@ -160,7 +198,7 @@ def parse(record: Record, submission: Submission, schema: int) -> Receipt:
     if receipt.rejection is not None and receipt.rejection.reason > Reason.NO_SUCH_RECALL:
         require(schema >= 4, f"schema {schema} has no reason above 16")
     wanted = [
-        _OUTCOME_OF[type(step.action)]
+        _outcome_of(step.action)
         for step in submission.steps
         if receipt.rejection is None or step.index < receipt.rejection.step
     ]
@@ -189,6 +227,13 @@ def _outcome(value: Value) -> Outcome:
             return Noted()
         case 8, (recalls,):
             return RecallsEnded(ids(recalls))
+        case 9, (doubts,):
+            pairs = fields.each(lambda it: tuple(map(fields.b32, fields.array(it, 2))), doubts)
+            fields.require_ascending(pairs, "the doubts")
+            return Resolved(tuple(Doubt(*pair) for pair in pairs))
+        case 10, (gauge, ended, round):
+            require(round != 0, "a resolved end has round 0")
+            return EndResolved(name(gauge), time(ended), fields.u32(round))
         case kind, rest:
             raise Refusal(f"no outcome is of kind {kind} with {len(rest)} fields")
 

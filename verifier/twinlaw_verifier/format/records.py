@@ -54,6 +54,11 @@ class Verdict(Word):
     FAIL = 1
 
 
+class Taken(Word):
+    BEFORE = 0
+    AFTER = 1
+
+
 class Disposition(Word):
     USE_AS_IS = 0
     REWORK = 1
@@ -112,6 +117,10 @@ def time(value: Value) -> int:
 
 def verdict(value: Value) -> Verdict:
     return Verdict(fields.integer(value, 0, max(Verdict)))
+
+
+def taken(value: Value) -> Taken:
+    return Taken(fields.integer(value, 0, max(Taken)))
 
 
 def disposition(value: Value) -> Disposition:

@@ -12,11 +12,13 @@ from .records import (
     Disposition,
     Fields,
     Record,
+    Taken,
     disposition,
     entry_ids,
     name,
     prose,
     stated_fields,
+    taken,
     time,
 )
 
@@ -53,6 +55,7 @@ class Void:
     recall: Id | None = None
     before: int | None = None
     must_be_seen: bool | None = None
+    round: int | None = None
 
 
 @dataclass(frozen=True)
@@ -95,6 +98,17 @@ class EndRecall:
     text: str
 
 
+@dataclass(frozen=True)
+class Resolve:
+    """It has `taken` for patches, or `recall` for a recall's end."""
+
+    text: str
+    taken: Taken | None
+    entries: tuple[Id, ...] | None
+    recall: Id | None
+    ended: int | None
+
+
 Action: TypeAlias = (
     Revise
     | Hold
@@ -108,6 +122,7 @@ Action: TypeAlias = (
     | Clear
     | Recall
     | EndRecall
+    | Resolve
 )
 
 
@@ -227,5 +242,20 @@ def _action(record: Record, schema: int) -> Action:
             return Void(take(prose), None, take(name), take(fields.b32), maybe(time))
         case 13 if schema >= 3:
             return Void(take(prose), None, take(name), take(fields.b32), take(time), True)
+        case 14 if schema >= 4:
+            void = Void(
+                take(prose), None, take(name), take(fields.b32), take(time), None, take(fields.u32)
+            )
+            require(void.round != 0, "a resolved end has round 0")
+            return void
+        case 15 if schema >= 4:
+            it = Resolve(
+                take(prose), maybe(taken), maybe(entry_ids), maybe(fields.b32), maybe(time)
+            )
+            of_patches = it.taken is not None and it.entries != ()
+            of_patches = of_patches and (it.recall, it.ended) == (None, None)
+            of_an_end = it.recall is not None and (it.taken, it.entries) == (None, None)
+            require(of_patches or of_an_end, "a resolve is of either patches or a recall")
+            return it
         case kind:
             raise Refusal(f"schema {schema} has no step of kind {kind}")

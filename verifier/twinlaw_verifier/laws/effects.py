@@ -8,6 +8,7 @@ from typing import NamedTuple
 from ..format.fields import Id
 from ..format.receipts import (
     Disposed,
+    EndResolved,
     Held,
     Lifted,
     Moved,
@@ -15,6 +16,7 @@ from ..format.receipts import (
     RecallsEnded,
     Receipt,
     Released,
+    Resolved,
     Revised,
 )
 from ..format.records import Disposition, Fields
@@ -28,11 +30,13 @@ from ..format.submissions import (
     Recall,
     Release,
     Remove,
+    Resolve,
     Revise,
     Step,
     Void,
 )
 from .bags import Bag, Bags, keep_if
+from .doubts import Resolutions
 from .gauges import RECALLS, End, Gauges
 from .registers import Register
 
@@ -86,6 +90,7 @@ class Effects:
         self.scrapped = Bag[Id]()
         self.voided = Bag[Id]()
         self.gauges = Gauges()
+        self.resolutions = Resolutions()
         self.changes = Bag[Id]()
         self.needs_answer = Bag[Id]()
         self._fields = Bags[Id, Fields]()
@@ -129,8 +134,7 @@ class Effects:
                 self._count_as_change(step.id, outcome.ends, sign)
         elif isinstance(action, Void):
             self.voided.change(action.measurements or (), sign)
-            if action.gauge is not None:
-                self.gauges.voids.change(action.gauge, (step.id, action, copy.at, copy.laws), sign)
+            self.gauges.void((step.id, action, copy.at, copy.laws), sign)
             if self.part == RECALLS and copy.laws >= 3:
                 self.gauges.put_back(action, sign)
         elif isinstance(action, Release) and isinstance(outcome, Released):
@@ -146,11 +150,19 @@ class Effects:
         elif isinstance(action, EndRecall) and isinstance(outcome, RecallsEnded):
             self.gauges.compare_copy(step.id, action, outcome.recalls, copy.laws, sign)
             self.gauges.end_recalls(outcome.recalls, End(copy.at, copy.laws >= 3), sign)
+        elif isinstance(action, Resolve):
+            self._resolve(step.id, action, outcome, sign)
         else:
             assert isinstance(action, Install | Remove) and isinstance(outcome, Moved)
             self._move(
                 step, action.assembly if isinstance(action, Install) else None, outcome, sign
             )
+
+    def _resolve(self, id: Id, action: Resolve, outcome: Outcome, sign: int) -> None:
+        if isinstance(outcome, Resolved) and action.taken is not None:
+            self.resolutions.change(id, action.taken, outcome.doubts, sign)
+        elif isinstance(outcome, EndResolved) and action.recall is not None:
+            self.gauges.end_recalls([action.recall], End(outcome.ended, False, outcome.round), sign)
 
     def _move(self, step: Step, assembly: str | None, outcome: Moved, sign: int) -> None:
         if step.part == self.part:
@@ -215,6 +227,12 @@ class Effects:
 
     def live_releases(self) -> tuple[Id, ...]:
         return tuple(id for id in self.releases.standing if id not in self._ended)
+
+    def has_ended(self, release: Id) -> bool:
+        return release in self._ended
+
+    def findings_disposed_by(self, effect: Id) -> Collection[Id]:
+        return self._disposed[effect]
 
     def ended_releases(self) -> tuple[Id, ...]:
         return tuple(id for id in self.releases.standing if id in self._ended)

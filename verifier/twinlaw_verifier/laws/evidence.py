@@ -9,11 +9,12 @@ from typing import TypeVar
 from ..format.fields import Id
 from ..format.patches import Correct, Flag, Measure, Patch, Tag, is_fix
 from ..format.plans import Line
-from ..format.records import Decimal, Verdict
+from ..format.records import Decimal, Taken, Verdict
 from ..format.runs import Entry
 from .calls import first_height, is_late
 from .cursors import Cursor
 from .demands import Mismatch, mismatches
+from .doubts import UNSURE, Pooled, Stance, pool
 from .effects import NEEDS_ANSWER
 from .gauges import Voiding
 from .measurements import (
@@ -76,7 +77,10 @@ def _taking(entry: Entry, own: Measure) -> Hashable:
 class Evidence:
     """It holds until the cursor moves. Its collections are by position, and made when asked for."""
 
-    def __init__(self, cursor: Cursor, laws: int, patches: Mapping[Id, Entry]) -> None:
+    def __init__(
+        self, cursor: Cursor, laws: int, patches: Mapping[Id, Entry], stance: Stance = Stance.PLAIN
+    ) -> None:
+        self._stance = stance
         self._patches = patches
         self._cursor = cursor
         self._effects = cursor.effects
@@ -140,8 +144,56 @@ class Evidence:
         """What says which releases it saw end. A fix goes by its target."""
         targets = (self._cursor.patches.get(fix.target) for _, fix in patches_of([entry], Correct))
         for target, _ in patches_of(filter(None, targets), Measure) if self._laws >= 3 else ():
-            return self._originals(target)[0].seen
-        return entry.seen
+            return self.followed(self._originals(target)[0])[0]
+        return self.followed(entry)[0]
+
+    def pooled(self, entry: Entry) -> Pooled | None:
+        """None for a patch whose own run says it all."""
+        if self._laws < 4 or any(patches_of([entry], Correct)):
+            return None
+        copies = self.copies(entry)
+        is_plain = len(copies) == 1 and UNSURE not in entry.seen
+        return None if is_plain else pool(copies, self._effects.resolutions)
+
+    def _demanded(self, entry: Entry) -> frozenset[Id]:
+        """What the voids of its gauge demand that it has seen."""
+        gauges = (own.gauge for _, own in patches_of([entry], Measure))
+        voidings = (self.voidings[gauge] for gauge in gauges if gauge in self.voidings)
+        return next((voiding.demanded for voiding in voidings), frozenset())
+
+    def followed(self, entry: Entry) -> tuple[frozenset[Id], int]:
+        """The ids that a patch follows, and the date that a cut-off is held against."""
+        assert isinstance(entry.body, Patch)
+        if (pooled := self.pooled(entry)) is None:
+            return entry.seen, entry.body.at
+        granted = pooled.granted(self._stance)
+        return pooled.sure | granted, (max if granted & self._demanded(entry) else min)(
+            pooled.dates
+        )
+
+    def doubts(self, entry: Entry) -> dict[Id, Taken | None]:
+        """The ids in doubt that can bear on a reading, each with what a `resolve` said of it."""
+        effects, pooled = self._effects, self.pooled(entry)
+        if pooled is None or not any(patches_of([entry], Measure)) | any(patches_of([entry], Flag)):
+            return {}
+        names = [own.characteristic for _, own in patches_of([entry], Measure)]
+
+        def is_its_rework(id: Id) -> bool:
+            ids = effects.findings_disposed_by(id) if id in effects.needs_answer else ()
+            findings = (self._finding(self._patches[it]) for it in ids if it in self._patches)
+            return any(it.characteristic in names for it in findings if it is not None)
+
+        return {
+            id: said
+            for id, said in pooled.open.items()
+            if effects.has_ended(id) or id in self._demanded(entry) or is_its_rework(id)
+        }
+
+    def may_have_doubts(self) -> bool:
+        return any(map(self.pooled, self._entries))
+
+    def stands_for_its_copies(self, entry: Entry) -> bool:
+        return self._originals(entry)[0].id == entry.id
 
     def measure(self, id: Id) -> Measure | None:
         found = patches_of(filter(None, [self._patches.get(id)]), Measure)
@@ -300,8 +352,11 @@ class Evidence:
             return Fate.WITHDRAWN
         if entry.id in self._effects.voided:
             return Fate.VOIDED_BY_ID
-        if own.gauge in self.voidings and self.voidings[own.gauge].strikes(entry, entry.body.at):
-            return Fate.VOIDED_BY_GAUGE
+        if own.gauge in self.voidings:
+            voiding, (seen, at) = self.voidings[own.gauge], self.followed(entry)
+            missed_an_old_end = self._stance is Stance.WARY and not voiding.ends_in_doubt <= seen
+            if voiding.strikes(seen, at) or missed_an_old_end:
+                return Fate.VOIDED_BY_GAUGE
         return Fate.COUNTS
 
     @cached_property
@@ -457,6 +512,7 @@ class Evidence:
             or measurement.is_fixed
             or entry.id in self.findings
             or may_answer
+            or UNSURE in entry.seen
         )
         if special or len(self.copies(entry)) > 1 or measurement.fate is not Fate.COUNTS:
             return None
@@ -514,7 +570,12 @@ class Evidence:
         by_sight = defaultdict[frozenset[Id], list[Measurement]](list)
         for measurement in filter(self._can_answer, self.measurements):
             sights = (copy.seen for copy in self._originals(measurement.entry))
-            by_sight[frozenset.intersection(*sights)].append(measurement)
+            seen = (
+                self.followed(measurement.entry)[0]
+                if self._laws >= 4
+                else frozenset.intersection(*sights)
+            )
+            by_sight[seen].append(measurement)
         found: dict[Id, list[dict[str, list[Measurement]]]] = {}
         for seen, measurements in by_sight.items():
             group = _by_characteristic(measurements)

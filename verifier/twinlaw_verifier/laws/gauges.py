@@ -8,9 +8,8 @@ from typing import NamedTuple
 
 from ..format import hashes
 from ..format.fields import Id
-from ..format.runs import Entry
 from ..format.submissions import EndRecall, Recall, Void
-from .bags import Bags, keep_if
+from .bags import Bag, Bags, keep_if
 
 RECALLS = "twinlaw/recalls"
 UNDATED = b"\xff" * 32
@@ -19,14 +18,19 @@ UNDATED = b"\xff" * 32
 class End(NamedTuple):
     at: int
     must_be_seen: bool
+    round: int = 0
 
 
 def _ends(void: Void) -> list[End]:
-    return [] if void.before is None else [End(void.before, bool(void.must_be_seen))]
+    return (
+        [] if void.before is None else [End(void.before, bool(void.must_be_seen), void.round or 0)]
+    )
 
 
 def _end(ends: Collection[End]) -> End:
     """The one that holds among several of one recall."""
+    if resolved := [end for end in ends if end.round > 0]:
+        return max(resolved, key=lambda end: (end.round, end.at))
     return min((end for end in ends if end.must_be_seen), default=max(ends))
 
 
@@ -35,15 +39,18 @@ class Voiding(NamedTuple):
 
     mark: Id | None
     ends_to_see: frozenset[Id]
+    ends_in_doubt: frozenset[Id]
     strikes_undated: bool
     recalled: bool
     cut_off: int | None
     text: str
 
-    def strikes(self, measurement: Entry, at: int) -> bool:
-        unseen = self.mark is not None and self.mark not in measurement.seen
-        unseen = unseen or not self.ends_to_see <= measurement.seen
-        unseen = unseen or (self.strikes_undated and UNDATED in measurement.seen)
+    @property
+    def demanded(self) -> frozenset[Id]:
+        return self.ends_to_see | ({self.mark} if self.mark is not None else set())
+
+    def strikes(self, seen: frozenset[Id], at: int) -> bool:
+        unseen = not self.demanded <= seen or (self.strikes_undated and UNDATED in seen)
         return unseen or self.recalled or (self.cut_off is not None and at < self.cut_off)
 
 
@@ -54,7 +61,10 @@ class RecallValue(NamedTuple):
 
 
 class Gauges:
-    """`voids` has each copy's effect id, step, time and laws, by gauge."""
+    """`voids` has each copy's effect id, step, time and laws, by gauge.
+
+    `old_ends` has the voids that give an end which is in doubt unless another holds.
+    """
 
     def __init__(self) -> None:
         self.voids = Bags[str, tuple[Id, Void, int, int]]()
@@ -62,6 +72,7 @@ class Gauges:
         self._ends = Bags[Id, End]()
         self._end_copies = Bags[Id, tuple[frozenset[Id], tuple[str, str], int]]()
         self._open: set[Id] = set()
+        self.old_ends = Bag[Void]()
 
     def voiding(self, gauge: str, laws: int) -> Voiding:
         """The gauge must have a void."""
@@ -86,11 +97,21 @@ class Gauges:
             ends_to_see=frozenset(
                 id for id, end in ended.items() if end.must_be_seen and laws >= 3
             ),
+            ends_in_doubt=frozenset(
+                id for id, end in ended.items() if not end.must_be_seen and end.round == 0
+            ),
             strikes_undated=laws >= 3 and bool(ended),
             recalled=len(ended) < len(ends),
             cut_off=max(times, default=None),
             text=max((at, void.text) for _, void, at, _ in voids)[1],
         )
+
+    def void(self, copy: tuple[Id, Void, int, int], sign: int) -> None:
+        void = copy[1]
+        if void.gauge is not None:
+            self.voids.change(void.gauge, copy, sign)
+        if any(not end.must_be_seen and end.round == 0 for end in _ends(void)):
+            self.old_ends.change([void], sign)
 
     def put_back(self, void: Void, sign: int) -> None:
         """What a void that was made under laws 3 does in the lane of the recalls."""
@@ -136,6 +157,12 @@ class Gauges:
 
     def recalls(self) -> dict[Id, RecallValue]:
         return {id: self._recall(id) for id in sorted(self._recalls)}
+
+    def resolvable(self, id: Id) -> tuple[str, End] | None:
+        """The gauge and the end of a recall that has been given an end that need not be seen."""
+        if id not in self._recalls or all(end.must_be_seen for end in self._ends[id]):
+            return None
+        return self._recall(id).gauge, _end(self._ends[id])
 
     def open_recalls(self, gauge: str) -> tuple[Id, ...]:
         return tuple(id for id in sorted(self._open) if self._recall(id).gauge == gauge)

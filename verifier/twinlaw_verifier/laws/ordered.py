@@ -12,6 +12,8 @@ from ..format.receipts import (
     BLOCKERS_MAX,
     Blocker,
     Disposed,
+    Doubt,
+    EndResolved,
     Held,
     Lifted,
     Moved,
@@ -21,11 +23,12 @@ from ..format.receipts import (
     RecallsEnded,
     Rejection,
     Released,
+    Resolved,
     Revised,
     Voided,
     blocker_order,
 )
-from ..format.records import LIST_ITEMS_MAX
+from ..format.records import LIST_ITEMS_MAX, Taken
 from ..format.submissions import (
     Clear,
     Dispose,
@@ -37,6 +40,7 @@ from ..format.submissions import (
     Recall,
     Release,
     Remove,
+    Resolve,
     Revise,
     Step,
     Void,
@@ -111,6 +115,10 @@ def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
             if not ended:
                 raise _Fails(Reason.NO_SUCH_RECALL, [action.gauge])
             return RecallsEnded(ended)
+        case Resolve(recall=bytes(recall)):
+            return _resolve_end(recall, action.ended, state)
+        case Resolve():
+            return _resolve_patches(action, state)
         case _:
             assert_never(action)
 
@@ -140,6 +148,31 @@ def _dispose(action: Dispose, state: State) -> Disposed:
     return Disposed(finding, tuple(state.effects.standing_dispositions(finding)), ends)
 
 
+def _resolve_end(recall: Id, ended: int | None, state: State) -> EndResolved:
+    if (found := state.effects.gauges.resolvable(recall)) is None:
+        raise _Fails(Reason.NOTHING_IN_DOUBT, [recall])
+    gauge, end = found
+    return EndResolved(gauge, end.at if ended is None else ended, min(end.round + 1, 2**32 - 1))
+
+
+def _resolve_patches(action: Resolve, state: State) -> Resolved:
+    def changed(id: Id) -> list[Doubt]:
+        entry = state.cursor.patches.get(id)
+        doubts = {} if entry is None else state.evidence.doubts(entry)
+        overruled = Taken.AFTER if action.taken is Taken.BEFORE else None
+        return [Doubt(id, side) for side, said in doubts.items() if said in (None, overruled)]
+
+    if action.entries is None:
+        doubts = state.contested_doubts(between_copies=True)
+        doubts += state.contested_doubts(between_copies=False)
+    else:
+        _fail_if_any(Reason.NOTHING_IN_DOUBT, [id for id in action.entries if not changed(id)])
+        doubts = [doubt for id in action.entries for doubt in changed(id)]
+    if not doubts:
+        raise _Fails(Reason.NOTHING_IN_DOUBT, [])
+    return Resolved(tuple(sorted(doubts)[:LIST_ITEMS_MAX]))
+
+
 def _release(state: State, read: Read) -> Released:
     effects, evidence = state.effects, state.thin_evidence
     _fail_if_any(Reason.SCRAPPED, effects.scrapped)
@@ -158,6 +191,8 @@ def _release(state: State, read: Read) -> Released:
         Reason.COMPONENT_NOT_RELEASED,
         [part for part in components if part == state.part or read(part).status != "released"],
     )
+    relied_on = (read(part).doubted_recalls_relied_on() for part in [state.part, *components])
+    _fail_if_any(Reason.RECALL_IN_DOUBT, set[Id]().union(*relied_on))
     return Released(
         replaces=effects.releases.standing,
         revisions=effects.revisions.standing,

@@ -14,7 +14,7 @@ from .calls import first_height, first_life, saving
 from .demands import texts
 from .evidence import Finding, patches_of
 from .measurements import Measurement
-from .states import State
+from .states import Contest, State
 
 TEXTS_MAX = 100
 
@@ -50,7 +50,7 @@ def reading(state: State) -> bytes:
             "holds": [
                 {"id": id, "ref": hold.ref, "text": hold.text} | of_step(id) for id, hold in holds
             ],
-            "contests": [contest._asdict() for contest in state.contests],
+            "contests": list(map(_contest, state.contests)),
             "tags": _tags(state),
             "counters": _counters(state),
             "installed_in": sorted(
@@ -84,6 +84,10 @@ def _added_by_laws_4(state: State) -> dict[str, object]:
         "mismatched": [each._asdict() for each in state.evidence.mismatched()],
     }
     return {name: value for name, value in added.items() if value}
+
+
+def _contest(contest: Contest) -> dict[str, object]:
+    return {name: it for name, it in contest._asdict().items() if name != "entries" or it}
 
 
 def _added_by_laws_2(state: State) -> dict[str, object]:

@@ -2,9 +2,9 @@
 
 from ..format.fields import basis_text
 from ..format.patches import Measure, Patch
-from ..format.receipts import Receipt
+from ..format.receipts import EndResolved, Outcome, Receipt
 from ..format.runs import Entry
-from ..format.submissions import Step, Submission, Void
+from ..format.submissions import Resolve, Step, Submission, Void
 from .canonical import dumps, kind, own_fields, present, time
 from .states import State
 
@@ -49,11 +49,18 @@ def _step(step: Step) -> dict[str, object]:
     shown.update(id=step.id, index=step.index, kind=kind(step.action), part=step.part)
     if isinstance(step.action, Void) and step.action.before is not None:
         shown.update(before=time(step.action.before))
+    if isinstance(step.action, Resolve) and step.action.ended is not None:
+        shown.update(ended=time(step.action.ended))
     if step.fields is not None:
         shown.update(fields=step.fields)
     if step.expect is not None:
         shown.update(expect=basis_text(step.expect))
     return shown
+
+
+def _outcome(outcome: Outcome) -> dict[str, object]:
+    times = {"ended": time(outcome.ended)} if isinstance(outcome, EndResolved) else {}
+    return own_fields(outcome) | times
 
 
 def _receipt(receipt: Receipt) -> dict[str, object]:
@@ -66,7 +73,7 @@ def _receipt(receipt: Receipt) -> dict[str, object]:
         "verdict": "accepted",
         "laws": receipt.laws if receipt.laws >= 2 else None,
         "allow_stale": receipt.allow_stale,
-        "outcomes": receipt.outcomes,
+        "outcomes": list(map(_outcome, receipt.outcomes)),
         "named": [own_fields(lane) | {"basis": basis_text(lane.basis)} for lane in receipt.named],
     }
     if (rejection := receipt.rejection) is not None:

@@ -7,7 +7,7 @@ import ssl
 from collections.abc import Iterable
 from http.client import HTTPConnection, HTTPSConnection, IncompleteRead
 from pathlib import Path
-from typing import Any, Self, Unpack, cast
+from typing import Any, Literal, Self, Unpack, cast
 from urllib.parse import urlencode, urlsplit
 
 from .types import (
@@ -173,6 +173,15 @@ class Client:
     def end_recall(self, gauge: str, *, key: str, by: str, text: str) -> OrderAnswer:
         """Lets the gauge's values count again, if they are dated from now on."""
         return self.order([{"kind": "end-recall", "gauge": gauge, "text": text}], key=key, by=by)
+
+    def resolve(self, part: str, taken: Literal["before", "after"], *, key: str, by: str, text: str) -> OrderAnswer:
+        """Says when the patches of a part's contests were taken, against the orders that they may or may not follow."""
+        return self.order([{"kind": "resolve", "part": part, "taken": taken, "text": text}], key=key, by=by)
+
+    def resolve_recall(self, recall: str, *, key: str, by: str, text: str, ended: str | None = None) -> OrderAnswer:
+        """Confirms the end of a recall that is in doubt, or corrects it to `ended`, which is in RFC 3339."""
+        step: Step = {"kind": "resolve", "recall": recall, "text": text}
+        return self.order([step if ended is None else step | {"ended": ended}], key=key, by=by)
 
     def recalls(self) -> list[Recall]:
         return cast(dict[str, list[Recall]], self._json("GET", "/v1/recalls"))["recalls"]

@@ -58,7 +58,18 @@ class Step(TypedDict, total=False):
 
     kind: Required[
         Literal[
-            "revise", "hold", "lift", "dispose", "void", "release", "install", "remove", "clear", "recall", "end-recall"
+            "revise",
+            "hold",
+            "lift",
+            "dispose",
+            "void",
+            "release",
+            "install",
+            "remove",
+            "clear",
+            "recall",
+            "end-recall",
+            "resolve",
         ]
     ]
     part: str
@@ -77,6 +88,10 @@ class Step(TypedDict, total=False):
     certificate: str
     assembly: str
     suffix: str
+    taken: Literal["before", "after"]
+    entries: list[str]
+    recall: str
+    ended: str
 
 
 class Recorded(TypedDict):
@@ -265,6 +280,7 @@ class Recall(TypedDict):
     gauge: str
     text: str
     ended: str | None
+    in_doubt: bool
     applied: bool
 
 

@@ -3,8 +3,10 @@
 //! - `vectors FOLDER` writes the published vectors. It never touches one that is already there, since every later
 //!   build must open what an earlier one wrote.
 //! - `random FOLDER FIRST_SEED COUNT` writes `SEED.export` for seeded random histories. A few are invalid.
+//! - `doubts FOLDER FIRST_SEED COUNT` does so for histories in which it is in doubt which came first.
 
 mod corrected;
+mod doubted;
 mod draft;
 mod invalid;
 mod random;
@@ -22,13 +24,14 @@ fn main() -> io::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match &arguments[..] {
         [kind, folder] if kind == "vectors" => write_vectors(Path::new(folder)),
-        [kind, folder, first, count] if kind == "random" => {
+        [kind, folder, first, count] if kind == "random" || kind == "doubts" => {
             let [first, count] = [first, count].map(|number| number.parse::<u64>().map_err(io::Error::other));
             fs::create_dir_all(folder)?;
             let path = |seed| Path::new(folder).join(format!("{seed}.export"));
-            (first?..).take(count? as usize).try_for_each(|seed| fs::write(path(seed), random::export(seed).0))
+            let export = |seed| if kind == "random" { random::export(seed).0 } else { doubted::export(seed) };
+            (first?..).take(count? as usize).try_for_each(|seed| fs::write(path(seed), export(seed)))
         }
-        _ => Err(io::Error::other("give `vectors FOLDER` or `random FOLDER FIRST_SEED COUNT`")),
+        _ => Err(io::Error::other("give `vectors FOLDER`, or `random` or `doubts` with `FOLDER FIRST_SEED COUNT`")),
     }
 }
 

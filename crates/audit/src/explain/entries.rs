@@ -1,7 +1,7 @@
 //! What one entry says, in a line.
 
 use super::optional;
-use twinlaw_history::entry::{Action, Body, FieldsRef, Receipt, Step, Submission, Voided};
+use twinlaw_history::entry::{Action, Body, FieldsRef, Receipt, Resolved, Step, Submission, Voided};
 
 pub(super) fn patch(body: &Body<'_>) -> String {
     let said = match body {
@@ -64,6 +64,13 @@ fn step(step: &Step) -> String {
         }
         Action::Void { what: Voided::Recalled { gauge, recall, .. }, text } => {
             format!(" gauge {} for recall {recall:.12}: {}", gauge.escape_debug(), quote(text))
+        }
+        Action::Resolve { what: Resolved::Patches { taken, .. }, text } => {
+            format!(" what was in doubt, as taken {taken} the order: {}", quote(text))
+        }
+        Action::Resolve { what: Resolved::End { recall, ended }, text } => {
+            let when = ended.map_or("confirmed".to_owned(), |at| format!("set to {}", super::time(at.unix_ms())));
+            format!(" the end of recall {recall:.12}, {when}: {}", quote(text))
         }
     };
     format!("{}{}{asked}{}", step.action.kind(), optional(" ", step.part.as_ref()), fields(step.fields.borrowed()))

@@ -106,7 +106,7 @@ fn meaning(status: Status) -> &'static str {
     match status {
         Status::Escape => "it was released, and what is known now counts against that release",
         Status::Scrapped => "a finding was disposed of as scrap, which is final",
-        Status::Contested => "orders that did not see each other clash, and no later order has settled them",
+        Status::Contested => "orders clash, or it is in doubt which came first, and no later order has settled that",
         Status::Held => "a hold is open",
         Status::Nonconforming => "a finding is open",
         Status::InWork => "nothing is open against it, and no release is in force",
@@ -138,6 +138,10 @@ impl Why<'_> {
         let scraps = self.receipts_with(is_scrap);
         self.narrator.tell_all(&mut self.report, "Scrapped by", &scraps);
         for contest in items(&reading["contests"]).iter().take(LISTED_MAX) {
+            if let Some(entries) = contest["entries"].as_array() {
+                self.tell_doubts(contest, entries);
+                continue;
+            }
             let finding = optional(" of finding ", contest["finding"].as_str().map(|id| &id[..12]));
             let heading = format!("Sides of the contested {}{finding}", text(&contest["kind"]));
             self.tell_each(&heading, items(&contest["sides"]), Self::tell_effect);
@@ -187,6 +191,29 @@ impl Why<'_> {
             )
         });
         self.report.list("Fields", fields.len() as u64, told);
+    }
+
+    fn tell_doubts(&mut self, contest: &Value, entries: &[Value]) {
+        let heading = match text(&contest["kind"]) {
+            "copies" => "Saved twice, and only one copy saw the order. A resolve step says which came first",
+            _ => {
+                "Dated before the tablet heard of the order, whose age no plant knew. A resolve step says which came first"
+            }
+        };
+        let listed = BTreeSet::from_iter(entries.iter().map(text));
+        let all = self.narrator.view.lane.runs().iter().flat_map(|held| held.run.entries().skip(held.held as usize));
+        let positions = Vec::from_iter(all.map(|(it, _)| it).filter(|it| listed.contains(&*it.id.to_string())));
+        self.narrator.tell_all(&mut self.report, heading, &positions);
+        self.tell_each("The order that it may or may not follow", items(&contest["sides"]), |why, side| {
+            let id = text(side).parse().expect("a side is an id");
+            let is_an_end = why.narrator.list("releases").iter().any(|release| release["id"] == *side);
+            match why.receipts.contains_key(&id) {
+                true => {
+                    format!("{}{}", if is_an_end { "the end of the release in " } else { "" }, why.tell_effect(side))
+                }
+                false => format!("the voids of its gauge, or the end of that gauge's recall ({id:.12})"),
+            }
+        });
     }
 
     fn tell_finding(&self, finding: &Value) -> String {

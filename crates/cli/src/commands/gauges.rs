@@ -28,7 +28,7 @@ pub struct Recall {
     /// The reason, which each part will show
     #[arg(long, value_name = "WHY")]
     text: String,
-    /// End the gauge's recall. A tablet's values count again once it has synced, and earlier ones stay void
+    /// End the gauge's recall. Values that are known to be taken later count again, and earlier ones stay void
     #[arg(long)]
     end: bool,
     /// Return with the receipt, while the plants are still writing the voids
@@ -47,7 +47,7 @@ impl Recall {
         if no_wait {
             return Ok(());
         }
-        let is_open = progress::of_step("the plants are writing the voids", || await_voids(&node, &gauge))
+        let is_open = progress::of_step("the plants are writing the voids", || await_voids(&node, ("gauge", &gauge)))
             .context("the order stands, and `twinlaw recalls` shows when it has reached every part")?;
         // A repeated order gets its old receipt, whatever has happened since.
         if is_open == end {
@@ -59,11 +59,11 @@ impl Recall {
     }
 }
 
-/// Says whether the gauge has an open recall.
-fn await_voids(node: &Client, gauge: &str) -> Result<bool> {
+/// Waits for the recalls that have this value in this field, and says whether any is open.
+pub fn await_voids(node: &Client, (field, value): (&str, &str)) -> Result<bool> {
     loop {
         let answer = node.get("/v1/recalls")?.json()?;
-        let recalls: Vec<_> = items(&answer["recalls"]).iter().filter(|recall| recall["gauge"] == gauge).collect();
+        let recalls: Vec<_> = items(&answer["recalls"]).iter().filter(|recall| recall[field] == value).collect();
         if recalls.iter().all(|recall| recall["applied"] == true) {
             return Ok(recalls.iter().any(|recall| recall["ended"].is_null()));
         }
@@ -85,10 +85,18 @@ impl Recalls {
             let voids = if recall["applied"] == true { "written" } else { "being written" };
             [words(&recall["gauge"]), state, voids.into(), words(&recall["text"])]
         };
+        let doubt = |recall: &Value| {
+            let (gauge, id) = (words(&recall["gauge"]), words(&recall["id"]));
+            format!(
+                "the end of a recall of {gauge} is in doubt: confirm or correct it with `twinlaw resolve --recall {id}`"
+            )
+        };
         let describe = |answer: &Value| match items(&answer["recalls"]) {
             [] => vec!["no gauge has been recalled".into()],
             all => {
-                table([["gauge", "recall", "voids", "reason"].map(String::from)].into_iter().chain(all.iter().map(row)))
+                let heading = ["gauge", "recall", "voids", "reason"].map(String::from);
+                let doubts = all.iter().filter(|recall| recall["in_doubt"] == true).map(doubt);
+                table([heading].into_iter().chain(all.iter().map(row))).into_iter().chain(doubts).collect()
             }
         };
         self.target.format.print_answer(self.target.connect()?.get("/v1/recalls"), describe).map(drop)

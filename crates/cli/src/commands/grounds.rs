@@ -41,6 +41,15 @@ fn told(lines: impl IntoIterator<Item = String>) -> Vec<String> {
     first
 }
 
+fn contest(contest: &Value) -> String {
+    let cause = match contest["kind"].as_str() {
+        Some("copies") => "was saved twice, and only one copy saw the order",
+        Some("age") => "is dated before its tablet heard of the order, whose age no plant knew",
+        _ => return format!("orders clash over its {}", words(&contest["kind"])),
+    };
+    format!("it is in doubt whether a patch follows an order: the patch {cause}. `twinlaw resolve` settles that")
+}
+
 pub fn why(reading: &Value, deep: &Value) -> Vec<String> {
     let each = |name: &str, tell: &dyn Fn(&Value) -> String| told(items(&reading[name]).iter().map(tell));
     let of_releases = |name: &'static str| items(&reading["releases"]).iter().flat_map(move |it| items(&it[name]));
@@ -48,7 +57,7 @@ pub fn why(reading: &Value, deep: &Value) -> Vec<String> {
     let voided = reading["voided"].as_object().into_iter().flatten();
     [
         each("scrapped_findings", &|it| format!("scrapped: {}", finding(reading, it))),
-        each("contests", &|it| format!("orders clash over its {}", words(&it["kind"]))),
+        each("contests", &contest),
         told(items(&deep["cycle"]).iter().map(|part| format!("installs have put {} inside itself", words(part)))),
         each("holds", &|it| format!("hold {}: {}", words(&it["ref"]), words(&it["text"]))),
         each("open_findings", &|it| finding(reading, it)),

@@ -10,6 +10,7 @@ pub mod ordering;
 pub mod reading;
 pub mod recalls;
 pub mod recording;
+pub mod resolving;
 pub mod retiring;
 pub mod root;
 mod serials;

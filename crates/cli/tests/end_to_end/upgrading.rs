@@ -1,6 +1,6 @@
 //! Fleets of earlier releases are upgraded. That of version 0.1.0 has history that laws 2 read worse than laws 1 did.
 
-use crate::harness::{Node, Site};
+use crate::harness::{Node, Site, order};
 use crate::stored::stored;
 use serde_json::{Value, json};
 
@@ -104,8 +104,16 @@ fn go_on_from_laws_2(site: &Site, plant_name: &str, tablet_name: &str) {
     tablet.sync(&plant).json();
     let keyed = plant.reading("keyed");
     assert_eq!((&keyed["counters"]["cycles"], &keyed["tags"]), (&json!("11"), &json!(["sealed"])));
-    // A value that was taken after a recall had ended under laws 2 still supports a release.
-    plant.accept("ship-once-more", json!({"kind": "release", "part": "again"}));
+    // A value that was taken after a recall had ended under laws 2 supports a release once that end is confirmed.
+    let release = json!({"kind": "release", "part": "again"});
+    let rejected = plant.call("POST", "/v1/orders", order("too-soon", release.clone())).json();
+    let recall = rejected["blocked_by"][0].as_str().unwrap();
+    assert_eq!(rejected["reason"], "recall-in-doubt");
+    let is_listed = || site.run(&format!("recalls --data {plant_name}")).ok().contains(&format!("--recall {recall}"));
+    assert!(is_listed());
+    site.run(&format!("resolve --data {plant_name} --recall {recall} --key fine --by ana --text checked")).ok();
+    assert!(!is_listed());
+    plant.accept("ship-once-more", release);
     [plant_name, tablet_name].into_iter().for_each(|node| assert_all_receipts_true(site, node));
 }
 

@@ -29,13 +29,18 @@ impl Telling {
             return Err("the ages of orders were asked of a tablet, twice at once, or past a limit");
         }
         let log = node.view().clone();
-        // An index that cannot be read gives no age, which is never wrong.
-        let find = move |(part, end): &OrderRun| Some(log.run_ending_with(part, *end).ok()??.position);
+        let find = move |(part, end): &OrderRun| Ok(log.run_ending_with(part, *end)?.map(|place| place.position));
+        let count = runs.len();
         node.job(
             Class::Hurried,
-            move |_| Vec::from_iter(runs.iter().map(find)),
+            move |_| runs.iter().map(find).collect::<twinlaw_store::Result<Vec<_>>>(),
             move |telling: &mut Telling, node, positions| {
                 telling.asked.remove(&link);
+                // To give no age is never wrong, and lets the sync end.
+                let positions = positions.unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot tell a tablet the ages of orders");
+                    vec![None; count]
+                });
                 let ages = positions.into_iter().map(|position| telling.timeline.age(position?, node.now_ms()));
                 node.send(link, &Message::Ages(ages.collect()));
             },

@@ -22,15 +22,15 @@ mod words;
 
 pub use decimal::{BadDecimal, Decimal};
 pub use fields::{BadFields, Fields, FieldsRef};
-pub use order::{Action, RecallEnd, Share, Step, Submission, Voided, effect_id, key_id, order_id};
+pub use order::{Action, RecallEnd, Resolved, Share, Step, Submission, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};
 pub use plan::{BadPlan, Characteristic, Plan};
-pub use receipt::{Blocker, Named, Outcome, Receipt, Rejection};
+pub use receipt::{Blocker, Doubt, Named, Outcome, Receipt, Rejection};
 pub use scan::{Law, Summary, scan};
 pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
 pub use tie::Tie;
-pub use words::{Disposition, Reason, Verdict};
+pub use words::{Disposition, Reason, Taken, Verdict};
 
 use crate::cbor::{Malformed, Reader, Writer};
 use record::Record;

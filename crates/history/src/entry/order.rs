@@ -1,6 +1,6 @@
 use super::limits::{MAX_IDS, MAX_STEPS};
-use super::record::{self, Field, Maybe, Record, maybe, owned_name, owned_text, set};
-use super::{Disposition, Fields, Time};
+use super::record::{self, Field, Maybe, Record, maybe, owned_name, owned_text, set, unless_empty};
+use super::{Disposition, Fields, Taken, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Basis, Domain, EffectId, EntryId, Hash, KeyId, OrderId, PlanId, WriterId};
 use sha2::Digest;
@@ -87,6 +87,20 @@ pub enum Action {
         gauge: String,
         text: String,
     },
+    /// Gives a person's word on which came first, where the history does not say.
+    Resolve {
+        what: Resolved,
+        text: String,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Resolved {
+    /// When some patches were taken, against the orders that they may or may not follow. `entries` ascend. With none, the
+    /// patches are those of the part's contests.
+    Patches { taken: Taken, entries: Vec<EntryId> },
+    /// When a recall really ended. With no time, it ended when the history says.
+    End { recall: EffectId, ended: Option<Time> },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -109,6 +123,24 @@ pub struct RecallEnd {
     pub at: Time,
     /// So do those whose writers had not seen the end. A recall that was ended under laws 2 goes by dates alone.
     pub must_be_seen: bool,
+    /// How many times a person has resolved it. Such an end goes by its date too.
+    pub round: u32,
+}
+
+impl RecallEnd {
+    /// The end that a plant's clock gave.
+    pub fn new(at: Time, must_be_seen: bool) -> RecallEnd {
+        RecallEnd { at, must_be_seen, round: 0 }
+    }
+
+    pub fn resolved(at: Time, round: u32) -> RecallEnd {
+        RecallEnd { at, must_be_seen: false, round }
+    }
+
+    /// Whether it rests on a plant's clock alone.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.must_be_seen && self.round == 0
+    }
 }
 
 /// The hash of an order's key and content. Each step comes with its part.
@@ -180,7 +212,7 @@ impl Submission {
 impl Action {
     /// The `kind` that users type.
     pub fn kind(&self) -> &'static str {
-        const KINDS: [&str; 14] = [
+        const KINDS: [&str; 16] = [
             "revise",
             "hold",
             "lift",
@@ -195,6 +227,8 @@ impl Action {
             "end-recall",
             "void",
             "void",
+            "void",
+            "resolve",
         ];
         KINDS[self.number() as usize]
     }
@@ -204,7 +238,8 @@ impl Action {
         match self.number() {
             ..8 => 1,
             8..13 => 2,
-            _ => 3,
+            13 => 3,
+            _ => 4,
         }
     }
 
@@ -222,6 +257,7 @@ impl Action {
             Action::Hold { .. } => 1,
             Action::Lift { .. } => 2,
             Action::Dispose { .. } => 3,
+            Action::Void { what: Voided::Recalled { end: Some(end), .. }, .. } if end.round > 0 => 14,
             Action::Void { what: Voided::Recalled { end, .. }, .. } => {
                 12 + u64::from(end.is_some_and(|end| end.must_be_seen))
             }
@@ -233,6 +269,7 @@ impl Action {
             Action::Clear { .. } => 9,
             Action::Recall { .. } => 10,
             Action::EndRecall { .. } => 11,
+            Action::Resolve { .. } => 15,
         }
     }
 }
@@ -274,9 +311,31 @@ impl Step {
             Action::Piece { writer, runs, text } => write(&[writer, runs, text]),
             Action::Clear { suffix, text } => write(&[suffix, text]),
             Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => write(&[gauge, text]),
+            Action::Resolve { what: Resolved::Patches { taken, entries }, text } => {
+                write(&[text, taken, &unless_empty(entries), &Maybe::<EffectId>(None), &Maybe::<Time>(None)]);
+            }
+            Action::Resolve { what: Resolved::End { recall, ended }, text } => {
+                write(&[text, &Maybe::<Taken>(None), &Maybe::<EntryId>(None), recall, &maybe(ended)]);
+            }
+            Action::Void { what: Voided::Recalled { gauge, recall, end: Some(end) }, text } if end.round > 0 => {
+                write(&[text, gauge, recall, &end.at, &end.round]);
+            }
             Action::Void { what: Voided::Recalled { gauge, recall, end }, text } => {
                 write(&[text, gauge, recall, &maybe(&end.map(|end| end.at))]);
             }
+        }
+    }
+}
+
+impl Resolved {
+    fn read(f: &mut Record<'_, '_>) -> Result<Resolved, Malformed> {
+        let (taken, entries) = (f.optional(Taken::decode)?, f.optional(|r| set(r, MAX_IDS))?);
+        match (taken, entries, f.optional(EffectId::decode)?, f.optional(Time::decode)?) {
+            (Some(taken), entries, None, None) if entries.as_ref().is_none_or(|ids| !ids.is_empty()) => {
+                Ok(Resolved::Patches { taken, entries: entries.unwrap_or_default() })
+            }
+            (None, None, Some(recall), ended) => Ok(Resolved::End { recall, ended }),
+            _ => Err(f.expected("a resolve of either patches or a recall")),
         }
     }
 }
@@ -319,17 +378,22 @@ impl Codec for Step {
             9 => Action::Clear { suffix: f.required(Hash::decode)?, text: f.required(owned_text)? },
             10 => Action::Recall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
             11 => Action::EndRecall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
-            kind @ (12 | 13) => Action::Void {
+            kind @ 12..=14 => Action::Void {
                 text: f.required(owned_text)?,
                 what: Voided::Recalled {
                     gauge: f.required(owned_name)?,
                     recall: f.required(EffectId::decode)?,
                     end: match kind {
-                        12 => f.optional(Time::decode)?.map(|at| RecallEnd { at, must_be_seen: false }),
-                        _ => Some(RecallEnd { at: f.required(Time::decode)?, must_be_seen: true }),
+                        12 => f.optional(Time::decode)?.map(|at| RecallEnd::new(at, false)),
+                        13 => Some(RecallEnd::new(f.required(Time::decode)?, true)),
+                        _ => match (f.required(Time::decode)?, f.required(u32::decode)?) {
+                            (_, 0) => return Err(f.expected("a round of 1 or more")),
+                            (at, round) => Some(RecallEnd::resolved(at, round)),
+                        },
                     },
                 },
             },
+            15 => Action::Resolve { text: f.required(owned_text)?, what: Resolved::read(&mut f)? },
             _ => return Err(f.expected("a known kind of step")),
         };
         let (part, expect) = (f.optional(owned_name)?, f.optional(Basis::decode)?);

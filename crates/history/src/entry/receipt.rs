@@ -1,6 +1,6 @@
-use super::limits::{MAX_BLOCKERS, MAX_STEPS};
+use super::limits::{MAX_BLOCKERS, MAX_NAME_BYTES, MAX_STEPS};
 use super::record::{self, Record, ascends, maybe, owned_name, set, unless_empty};
-use super::{Action, Reason, Submission, Time};
+use super::{Action, Reason, Resolved, Submission, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Basis, EffectId, EntryId, SealNumber, cbor_enum};
 
@@ -64,6 +64,15 @@ pub enum Outcome {
     RecallEnded {
         recalls: Vec<EffectId>,
     },
+    Resolved {
+        doubts: Vec<Doubt>,
+    },
+    /// The recall's gauge, and the end that it now has.
+    EndResolved {
+        gauge: String,
+        ended: Time,
+        round: u32,
+    },
 }
 cbor_enum!(Outcome, "a known outcome" {
     0 => Revised { replaces, ends },
@@ -75,7 +84,12 @@ cbor_enum!(Outcome, "a known outcome" {
     6 => Moved { replaces, ends },
     7 => Noted,
     8 => RecallEnded { recalls },
+    9 => Resolved { doubts },
+    10 => EndResolved { gauge, ended, round },
 });
+
+/// A patch, and an id that it may or may not follow.
+pub type Doubt = (EntryId, EffectId);
 
 /// Another lane that a step read.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -132,6 +146,10 @@ impl Outcome {
             }
             (Outcome::Noted, Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. }) => true,
             (Outcome::RecallEnded { recalls }, Action::EndRecall { .. }) => ascends(recalls),
+            (Outcome::Resolved { doubts }, Action::Resolve { what: Resolved::Patches { .. }, .. }) => ascends(doubts),
+            (Outcome::EndResolved { gauge, round, .. }, Action::Resolve { what: Resolved::End { .. }, .. }) => {
+                *round > 0 && gauge.len() <= MAX_NAME_BYTES
+            }
             _ => false,
         }
     }

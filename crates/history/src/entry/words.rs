@@ -82,6 +82,14 @@ words! {
         15 Cycle "cycle",
         16 NoSuchRecall "no-such-recall",
         17 MismatchedField "mismatched-field",
+        18 NothingInDoubt "nothing-in-doubt",
+        19 RecallInDoubt "recall-in-doubt",
+    }
+
+    /// When a `resolve` says that a patch was taken, against an order.
+    Taken, "before or after" {
+        0 Before "before",
+        1 After "after",
     }
 }
 

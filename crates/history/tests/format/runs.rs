@@ -102,7 +102,7 @@ fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
     }
     let (gauge, text, recall) = (|| "G".to_owned(), || "why".to_owned(), EffectId([1; 32]));
     let recalled = |end| Action::Void { what: Voided::Recalled { gauge: gauge(), recall, end }, text: text() };
-    let ended = |must_be_seen| recalled(Some(RecallEnd { at: Default::default(), must_be_seen }));
+    let ended = |must_be_seen| recalled(Some(RecallEnd::new(Default::default(), must_be_seen)));
     let order = |action, outcomes, allow_stale, rejection| {
         let steps = vec![Step::new(action)];
         let (at, token) = (Default::default(), "api".into());

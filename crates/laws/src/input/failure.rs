@@ -39,8 +39,8 @@ pub(super) fn describe(measure: &Measure<'_>, state: &State, [saw, ended]: [&[Ef
     let mut judging = decisions.revisions_that_judge(saw).filter_map(|it| it.plan.get(measure.characteristic));
     if !state.trial_of(measure).fails && !judging.any(|line| breaks(state.laws(), line, measure.value, unit)) {
         text.push_str(
-            ". That is the plan that the part was released under, and the value is not known to have been taken after this \
-             tablet heard of the new one. If it was taken after the revision, dispose of its finding as no-defect",
+            ". That is the plan that the part was released under, and the value is not known to have been taken after the \
+             new one was ordered. If it was, dispose of its finding as no-defect",
         );
     }
     Some(text)

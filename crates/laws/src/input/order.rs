@@ -1,11 +1,14 @@
 use super::object::Value;
+use super::patch::instant;
 use super::{BadInput, Fault, Place, without_byte_order_mark};
 use crate::state::{RECALLS, ascending};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::{Action, Characteristic, Disposition, Fields, Plan, Step, Voided, key_id, order_id};
-use twinlaw_history::{Domain, KeyId, OrderId, PlanId};
+use twinlaw_history::entry::{
+    Action, Characteristic, Disposition, Fields, Plan, Resolved, Step, Taken, Voided, key_id, order_id,
+};
+use twinlaw_history::{Domain, EntryId, KeyId, OrderId, PlanId};
 
 /// The encoded size of one plan.
 const MAX_PLAN_BYTES: usize = 8 << 20;
@@ -23,6 +26,7 @@ const KINDS: &[(&str, &[&str])] = &[
     ("clear", &["suffix", "text"]),
     ("recall", &["gauge", "text"]),
     ("end-recall", &["gauge", "text"]),
+    ("resolve", &["taken", "entries", "recall", "ended", "text"]),
 ];
 
 /// A well-formed order that is not yet judged.
@@ -160,13 +164,8 @@ impl Order {
                 text: o.optional("text", Value::text)?.map(str::to_owned),
             },
             "void" => Action::Void {
-                what: match (o.optional("measurements", filled_list)?, o.optional("gauge", Value::name)?) {
-                    (Some(ids), None) => {
-                        let ids: Result<Vec<_>, _> = ids.iter().map(|id| id.parsed("id", str::parse)).collect();
-                        Voided::Measurements(
-                            ascending(ids.map_err(|fault| fault.within("field \"measurements\""))?).collect(),
-                        )
-                    }
+                what: match (o.optional("measurements", entry_ids)?, o.optional("gauge", Value::name)?) {
+                    (Some(ids), None) => Voided::Measurements(ids),
                     (None, Some(gauge)) => Voided::Gauge(gauge.to_owned()),
                     _ => return Err("a void needs either \"measurements\" or \"gauge\"".into()),
                 },
@@ -176,14 +175,17 @@ impl Order {
             "install" => Action::Install { assembly: name("assembly")? },
             "remove" => Action::Remove { assembly: name("assembly")? },
             "clear" => Action::Clear { suffix: o.required("suffix", |it| it.parsed("id", str::parse))?, text: text()? },
+            "resolve" => Action::Resolve { what: resolved(value)?, text: text()? },
             "recall" => Action::Recall { gauge: name("gauge")?, text: text()? },
             _ => Action::EndRecall { gauge: name("gauge")?, text: text()? },
         };
         let part = match action {
-            Action::Recall { .. } | Action::EndRecall { .. } => match o.optional("part", Value::name)? {
-                None | Some(RECALLS) => RECALLS.to_owned(),
-                Some(_) => return Err("a recall covers every part, so it takes no \"part\"".into()),
-            },
+            Action::Recall { .. } | Action::EndRecall { .. } | Action::Resolve { what: Resolved::End { .. }, .. } => {
+                match o.optional("part", Value::name)? {
+                    None | Some(RECALLS) => RECALLS.to_owned(),
+                    Some(_) => return Err("a recall covers every part, so it takes no \"part\"".into()),
+                }
+            }
             _ => name("part")?,
         };
         let expect = o.optional("expect", |value| value.parsed("basis", str::parse))?;
@@ -194,6 +196,25 @@ impl Order {
 
 fn filled_list<'a>(value: &'a Value<'a>) -> Result<&'a [Value<'a>], Fault> {
     Some(value.list()?).filter(|list| !list.is_empty()).ok_or_else(|| "it must not be empty".into())
+}
+
+fn entry_ids(value: &Value<'_>) -> Result<Vec<EntryId>, Fault> {
+    let ids: Result<Vec<_>, _> = filled_list(value)?.iter().map(|id| id.parsed("id", str::parse)).collect();
+    Ok(ascending(ids?).collect())
+}
+
+fn resolved(step: &Value<'_>) -> Result<Resolved, Fault> {
+    let o = step.object()?;
+    let taken = o.optional("taken", |value| value.word(Taken::ALL, Taken::name))?;
+    let recall = o.optional("recall", |value| value.parsed("id", str::parse))?;
+    match (taken, o.optional("entries", entry_ids)?, recall, o.optional("ended", |it| it.parsed("time", instant))?) {
+        (Some(taken), entries, None, None) => Ok(Resolved::Patches { taken, entries: entries.unwrap_or_default() }),
+        (None, None, Some(recall), ended) => Ok(Resolved::End { recall, ended }),
+        _ => {
+            Err("a resolve needs either \"taken\", perhaps with \"entries\", or \"recall\", perhaps with \"ended\""
+                .into())
+        }
+    }
 }
 
 fn plan(value: &Value<'_>, demands: Fields) -> Result<(PlanId, Plan), Fault> {

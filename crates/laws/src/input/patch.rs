@@ -215,13 +215,16 @@ fn delta(value: &Value<'_>) -> Result<i64, Fault> {
 /// Keeps the instant, to the millisecond below.
 fn time(text: &str) -> Result<Taken, &'static str> {
     match text {
-        "unknown" => return Ok(Taken::Unknown),
-        "after-rework" => return Ok(Taken::AfterRework),
-        _ => {}
+        "unknown" => Ok(Taken::Unknown),
+        "after-rework" => Ok(Taken::AfterRework),
+        _ => instant(text).map(Taken::At),
     }
+}
+
+pub(super) fn instant(text: &str) -> Result<Time, &'static str> {
     let instant: jiff::Timestamp = text.parse().map_err(|_| "expected RFC 3339, such as \"2027-01-05T14:30:00Z\"")?;
     let ms = instant.as_nanosecond().div_euclid(1_000_000).try_into().ok();
-    ms.and_then(Time::from_unix_ms).map(Taken::At).ok_or("expected a year from 1 to 9998")
+    ms.and_then(Time::from_unix_ms).ok_or("expected a year from 1 to 9998")
 }
 
 fn attachment<'a>(value: &'a Value<'a>) -> Result<(Attachment<'a>, Vec<u8>), Fault> {

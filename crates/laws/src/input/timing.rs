@@ -37,9 +37,9 @@ pub(super) struct Recalled {
     cut_off: Option<Time>,
     /// The ends that must be seen, by their recalls' ids, each with when the tablet heard of it.
     heard: BTreeMap<EffectId, News>,
-    /// The [marks](crate::end_mark) of the orders that gave those ends, and the ids of the recalls whose ends go by dates, likewise.
+    /// The [marks](crate::end_mark) of the orders that gave those ends, and the ids of the recalls whose ends are in doubt, likewise.
     end_marks: Vec<(EffectId, News)>,
-    /// When the last of the ends that go by dates is known to have been given.
+    /// When the last of the ends that are in doubt is known to have been given.
     heard_of_the_rest: Option<Time>,
 }
 
@@ -52,6 +52,7 @@ impl Recalled {
             match recall.end {
                 None => found.is_open = true,
                 Some(end) if end.must_be_seen => _ = found.heard.insert(recall.id, heard.of(&recall.id)),
+                Some(end) if !end.is_in_doubt() => {}
                 Some(_) => {
                     let news = heard.of(&recall.id);
                     found.heard_of_the_rest = found.heard_of_the_rest.max(Some(news.given_by));

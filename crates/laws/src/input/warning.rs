@@ -61,9 +61,8 @@ impl Draft {
         };
         let mut ended = state.decisions.standing_releases(true);
         ended.retain(|release| self.follows_end_of(release, state));
-        let of_releases =
-            saved.map(|it| &*state.evidence.views[state.evidence.view_of_releases(state.laws(), it) as usize]);
-        let sight = [saw.unwrap_or_default(), of_releases.unwrap_or(&ended)];
+        let of_releases = saved.map(|it| state.evidence.followed(&state.decisions, it).ids);
+        let sight = [saw.unwrap_or_default(), of_releases.as_deref().unwrap_or(&ended)];
         let mismatch = match &body {
             Body::Measure(measure) => state.decisions.mismatch(measure.characteristic, fields),
             _ => None,

@@ -45,7 +45,8 @@ impl Answer {
             Reason::AmbiguousRef => "the ref is ambiguous: give one of these ids",
             Reason::Scrapped => "the part is scrapped, and scrap is final",
             Reason::Contested => {
-                "the part is contested: settle it with an order of the kind that clashed, or with a revise if a release did"
+                "the part is contested: settle it with an order of the kind that clashed, with a revise if a release did, or with \
+                 a resolve if it is in doubt when a value was taken"
             }
             Reason::OpenHold => "the part has an open hold",
             Reason::OpenFinding => "the part has an open finding",
@@ -60,6 +61,11 @@ impl Answer {
             Reason::AlreadyInstalled => "the part is already installed: remove it first",
             Reason::NotInstalled => "the part is not installed in this assembly",
             Reason::Cycle => "the install would make a cycle: the part would contain itself",
+            Reason::NothingInDoubt => "there is no such doubt to resolve",
+            Reason::RecallInDoubt => {
+                "a value counts only by the date on which a release with laws 2 ended this recall of its gauge, and that plant's clock may \
+                 have been slow: confirm or correct the time with `twinlaw resolve --recall ID`, or sync a tablet and measure again"
+            }
             Reason::NoSuchRecall => "this gauge has no open recall",
             Reason::MismatchedField => {
                 "a value states another operation, part number, revision or other field than the plan demands: measure it again"

@@ -5,7 +5,7 @@ use crate::deep::walk;
 use crate::state::ascending;
 use crate::{Laws, Order, State, Status};
 use twinlaw_history::entry::limits::{MAX_BLOCKERS, MAX_IDS, MAX_NAME_BYTES};
-use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Rejection, Step, Voided};
+use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Rejection, Resolved, Step, Voided};
 use twinlaw_history::{Basis, EffectId, EntryId};
 
 /// How much of a lane a step looks at. A world may give more.
@@ -82,9 +82,10 @@ fn names<'a>(names: impl IntoIterator<Item = &'a str>) -> impl ExactSizeIterator
 /// The most that a step looks at, in any lane.
 fn need(step: &Step) -> Need {
     match step.action {
-        Action::Dispose { .. } | Action::Void { what: Voided::Measurements(_), .. } | Action::Release { .. } => {
-            Need::Everything
-        }
+        Action::Dispose { .. }
+        | Action::Void { what: Voided::Measurements(_), .. }
+        | Action::Release { .. }
+        | Action::Resolve { what: Resolved::Patches { .. }, .. } => Need::Everything,
         _ => Need::Orders,
     }
 }
@@ -119,6 +120,7 @@ pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result
         Action::Remove { assembly } => return remove(world, part, &state, assembly),
         Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. } => Ok(Outcome::Noted),
         Action::EndRecall { gauge, .. } => end_recall(&state, gauge),
+        Action::Resolve { what, .. } => resolve(&state, what),
     };
     Ok(outcome.map(|outcome| Passed { outcome, assemblies: Vec::new() }))
 }
@@ -183,18 +185,43 @@ fn end_recall(state: &State, gauge: &str) -> Result<Outcome, Blocked> {
     }
 }
 
+fn resolve(state: &State, what: &Resolved) -> Result<Outcome, Blocked> {
+    match what {
+        Resolved::Patches { taken, entries } => {
+            let each = Vec::from_iter(entries.iter().map(|id| (id, state.resolvable(*id, *taken))));
+            let idle = each.iter().filter(|(_, doubts)| doubts.is_empty());
+            unless_any(Reason::NothingInDoubt, ascending(idle.map(|(id, _)| entry(id))))?;
+            let named = each.into_iter().flat_map(|(_, doubts)| doubts);
+            let doubts = if entries.is_empty() { state.contested_doubts() } else { named.collect() };
+            match Vec::from_iter(ascending(doubts).take(MAX_IDS)) {
+                doubts if doubts.is_empty() => Err(blocked(Reason::NothingInDoubt, names([]))),
+                doubts => Ok(Outcome::Resolved { doubts }),
+            }
+        }
+        Resolved::End { recall, ended } => {
+            let nothing = || blocked(Reason::NothingInDoubt, [effect(recall)].into_iter());
+            let (gauge, end) = state.decisions.recalls.resolvable(recall).ok_or_else(nothing)?;
+            let (ended, round) = (ended.unwrap_or(end.at), end.round.saturating_add(1));
+            Ok(Outcome::EndResolved { gauge: gauge.to_owned(), ended, round })
+        }
+    }
+}
+
 fn release<W: World>(world: &mut W, part: &str, state: &State) -> Result<Result<Outcome, Blocked>, W::Error> {
     if let Err(blocked) = fit_for_release(&state.sifted()) {
         return Ok(Err(blocked));
     }
+    let mut doubted_recalls = state.doubted_recalls_relied_on();
     let components = walk(state.components().map(str::to_owned), |component| {
         let state = world.state(component, Need::Everything)?;
         let is_released = component != part && state.status() == Status::Released;
+        doubted_recalls.extend(if is_released { state.doubted_recalls_relied_on() } else { Vec::new() });
         Ok((is_released, state.components().map(str::to_owned).collect()))
     })?;
     let unreleased = components.iter().filter(|(_, is_released)| !**is_released).map(|(name, _)| name.as_str());
     let decisions = &state.decisions;
-    Ok(unless_any(Reason::ComponentNotReleased, names(unreleased)).map(|()| Outcome::Released {
+    let in_doubt = unless_any(Reason::RecallInDoubt, ascending(doubted_recalls.iter().map(effect)));
+    Ok(unless_any(Reason::ComponentNotReleased, names(unreleased)).and(in_doubt).map(|()| Outcome::Released {
         replaces: decisions.releases.standing_ids(),
         revisions: decisions.revisions.standing_ids(),
         covers: decisions.uncovered.iter().take(MAX_IDS).copied().collect(),

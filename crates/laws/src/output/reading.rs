@@ -34,9 +34,11 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         .open_holds
         .iter()
         .map(|(id, hold)| with_fields(fields! { "id": *id, "ref": &hold.reference, "text": &hold.text }, *id));
-    let contests = state
-        .contests()
-        .map(|contest| fields! { "kind": contest.kind, "finding": contest.finding, "sides": list(contest.sides) });
+    let contests = state.contests().map(|contest| {
+        let mut shown = fields! { "kind": contest.kind, "finding": contest.finding, "sides": list(contest.sides) };
+        shown.extend((!contest.entries.is_empty()).then(|| ("entries", list(contest.entries))));
+        shown
+    });
     let counters = state.counters().into_iter().map(|(name, total)| (name, Json::from(total.to_string())));
     let mut reading = fields! {
         "laws": state.laws().number(),

@@ -3,7 +3,9 @@ use crate::Laws;
 use crate::state::order_of;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, Receipt, Step, Submission, Tie, Voided, effect_id};
+use twinlaw_history::entry::{
+    Action, Body, Entry, Outcome, Patch, Receipt, Resolved, Step, Submission, Tie, Voided, effect_id,
+};
 use twinlaw_history::{EntryId, Lane, LaneRun, Position, Run};
 
 /// Every entry of a lane by position, as JSON Lines. For a trail at a basis, give [`Lane::at`].
@@ -163,8 +165,15 @@ fn step_fields(step: &Step) -> Fields<'_> {
             "gauge": gauge,
             "must_be_seen": end.and_then(|end| end.must_be_seen.then_some(true)),
             "recall": *recall,
+            "round": end.map(|end| end.round).filter(|round| *round > 0),
             "text": text,
         },
+        Action::Resolve { what: Resolved::Patches { taken, entries }, text } => {
+            fields! { "entries": Some(entries).filter(|ids| !ids.is_empty()), "taken": taken.name(), "text": text }
+        }
+        Action::Resolve { what: Resolved::End { recall, ended }, text } => {
+            fields! { "ended": *ended, "recall": *recall, "text": text }
+        }
     }
 }
 
@@ -210,6 +219,10 @@ fn outcome(outcome: &Outcome) -> Json<'_> {
         }
         Outcome::Voided | Outcome::Noted => Vec::new(),
         Outcome::RecallEnded { recalls } => fields! { "recalls": recalls },
+        Outcome::Resolved { doubts } => {
+            fields! { "doubts": list(doubts.iter().map(|(entry, side)| fields! { "entry": *entry, "side": *side })) }
+        }
+        Outcome::EndResolved { gauge, ended, round } => fields! { "ended": *ended, "gauge": gauge, "round": *round },
         Outcome::Released { replaces, revisions, covers, changes } => {
             fields! { "changes": *changes, "covers": covers, "replaces": replaces, "revisions": revisions }
         }

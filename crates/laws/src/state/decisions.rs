@@ -3,6 +3,7 @@
 //! Every collection is persistent, so a clone costs nothing and an order's later steps can be judged on one.
 
 use super::collections::{Large, SharedMap};
+use super::doubts::Resolutions;
 use super::notices::Notices;
 use super::recalls::{RECALLS, Recalls};
 use super::register::{Merge, Register, differ, unite};
@@ -10,7 +11,7 @@ use super::voids::GaugeVoids;
 use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Disposition, Fields, Outcome, Plan, RecallEnd, Step, Time, Voided};
+use twinlaw_history::entry::{Action, Disposition, Fields, Outcome, Plan, RecallEnd, Resolved, Step, Time, Voided};
 use twinlaw_history::{EffectId, EntryId, PlanId};
 
 /// One step that passed, as one lane holds it.
@@ -30,7 +31,10 @@ pub(crate) struct Effect {
 
 impl Effect {
     pub fn bears_on_evidence(&self) -> bool {
-        matches!(self.outcome, Outcome::Revised { .. } | Outcome::Disposed { .. } | Outcome::Voided)
+        matches!(
+            self.outcome,
+            Outcome::Revised { .. } | Outcome::Disposed { .. } | Outcome::Voided | Outcome::Resolved { .. }
+        )
     }
 }
 
@@ -57,10 +61,22 @@ pub(crate) struct Release {
     pub changes: u32,
 }
 
+/// How a lane is read where it does not say which came first. Only [`doubted`](super::doubted) takes any but the first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Stance {
+    #[default]
+    Plain,
+    /// Each patch follows the orders that are in doubt for it.
+    Hopeful,
+    /// A value must have seen each end of a recall that is in doubt.
+    Wary,
+}
+
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Decisions {
     /// What the lane is read by. Nothing else here depends on it, but which holds are open.
     pub laws: Laws,
+    pub stance: Stance,
     pub revisions: Register<Revision>,
     pub releases: Register<Release>,
     pub ended: Set<EffectId>,
@@ -97,6 +113,9 @@ pub(crate) struct Decisions {
 
     pub voided: Set<EntryId>,
     pub voided_gauges: SortedMap<String, GaugeVoids>,
+    /// One of those has given a recall an end that was in doubt.
+    pub has_old_ends: bool,
+    pub resolutions: Resolutions,
 
     /// The moves of this part: into an assembly, or out of one.
     pub placement: Register<Option<String>>,
@@ -155,16 +174,23 @@ impl Decisions {
             }
             (Action::Void { what: Voided::Recalled { gauge, recall, end }, text }, _) => {
                 update(&mut self.voided_gauges, gauge, |voids| voids.recall(*recall, *end, effect.at, text));
+                self.has_old_ends |= end.is_some_and(|end| end.is_in_doubt());
                 if lane == RECALLS && effect.laws >= Laws::Three {
                     self.recalls.begin(*recall, gauge, text);
                     end.iter().for_each(|end| self.recalls.end(*recall, *end));
                 }
             }
-            (Action::Recall { gauge, text }, _) => self.recalls.order(effect, gauge, text),
+            (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
             (Action::EndRecall { gauge, text }, Outcome::RecallEnded { recalls }) => {
                 self.recalls.compare_copy(effect, recalls, gauge, text);
-                let end = RecallEnd { at: effect.at, must_be_seen: effect.laws >= Laws::Three };
+                let end = RecallEnd::new(effect.at, effect.laws >= Laws::Three);
                 recalls.iter().for_each(|id| self.recalls.end(*id, end));
+            }
+            (Action::Resolve { what: Resolved::Patches { taken, .. }, .. }, Outcome::Resolved { doubts }) => {
+                self.resolutions.add(id, *taken, doubts);
+            }
+            (Action::Resolve { what: Resolved::End { recall, .. }, .. }, Outcome::EndResolved { ended, round, .. }) => {
+                self.recalls.end(*recall, RecallEnd::resolved(*ended, *round));
             }
             (action, Outcome::Noted) => self.notices.apply(action),
             (Action::Release { certificate }, Outcome::Released { replaces, revisions, covers, changes }) => {
@@ -263,7 +289,9 @@ impl Decisions {
     /// Whether a gauge's voids strike a measurement that is dated `at`, in a run with `seen`.
     #[inline]
     pub fn voids(&self, gauge: &str, seen: &[EffectId], at: Time) -> bool {
-        self.voided_gauges.get(gauge).is_some_and(|voids| voids.strike(self.laws, seen, at))
+        let missed_an_old_end = |voids: &GaugeVoids| voids.ends_in_doubt().any(|id| seen.binary_search(&id).is_err());
+        let voids = self.voided_gauges.get(gauge);
+        voids.is_some_and(|it| it.strike(self.laws, seen, at) || (self.stance == Stance::Wary && missed_an_old_end(it)))
     }
 
     /// The plans of those of `effects` that are revisions, each once.

@@ -128,6 +128,8 @@ pub(crate) struct Evidence {
     pub views: IndexSet<Box<[EffectId]>>,
     /// Everything in any view.
     pub mentioned: IndexSet<EffectId>,
+    /// That has [`UNSURE`](super::UNSURE).
+    pub is_unsure: bool,
 
     pub fixes: IndexMap<EntryId, Fix>,
     /// By target, whether or not the target is here.
@@ -176,6 +178,7 @@ impl Evidence {
         known.unwrap_or_else(|| {
             self.other_bytes += 64 + size_of_val(seen);
             self.mentioned.extend(seen);
+            self.is_unsure |= seen.contains(&super::UNSURE);
             self.views.insert_full(seen.into()).0
         }) as u32
     }

@@ -1,8 +1,11 @@
 //! Holds evidence against decisions: which measurements count, and what fails.
 
 use super::decisions::Decisions;
-use super::evidence::{Evidence, IndexMap, NONE, Row, Subject};
+use super::doubts::Followed;
+use super::evidence::{Evidence, IndexMap, IndexSet, NONE, Row, Subject};
 use super::trial::{Trial, breaks};
+use crate::Laws;
+use std::borrow::Cow;
 use twinlaw_history::entry::{Characteristic, Decimal, Plan, Verdict};
 use twinlaw_history::{EffectId, EntryId, Position};
 
@@ -11,6 +14,8 @@ pub(crate) struct Examiner<'a> {
     pub evidence: &'a Evidence,
     pub decisions: &'a Decisions,
     sights: IndexMap<u32, Sight<'a>>,
+    /// What patches [follow](Evidence::followed) where that is not what one run saw. These are numbered after the views.
+    pooled_views: IndexSet<Vec<EffectId>>,
     /// By the plan's address and the characteristic.
     lines: IndexMap<(usize, u32), Option<&'a Characteristic>>,
 }
@@ -50,7 +55,13 @@ pub(crate) enum Fate {
 
 impl<'a> Examiner<'a> {
     pub fn new(evidence: &'a Evidence, decisions: &'a Decisions) -> Self {
-        Examiner { evidence, decisions, sights: IndexMap::default(), lines: IndexMap::default() }
+        Examiner {
+            evidence,
+            decisions,
+            sights: IndexMap::default(),
+            pooled_views: IndexSet::default(),
+            lines: IndexMap::default(),
+        }
     }
 
     #[inline]
@@ -135,7 +146,8 @@ impl<'a> Examiner<'a> {
             Fate::VoidedById
         } else if row.gauge != NONE
             && !decisions.voided_gauges.is_empty()
-            && decisions.voids(&evidence.gauges[row.gauge as usize], &evidence.views[row.view as usize], row.at)
+            && let Followed { ids, at } = evidence.followed_by(decisions, row)
+            && decisions.voids(&evidence.gauges[row.gauge as usize], &ids, at)
         {
             Fate::VoidedByGauge
         } else {
@@ -146,7 +158,17 @@ impl<'a> Examiner<'a> {
     /// Judges a value and verdict that a writer with `view` gave for the measurement `row`.
     #[inline]
     pub fn examine(&mut self, row: &Row, value: Option<Decimal>, verdict: Option<Verdict>, view: u32) -> Trial {
-        self.examine_as(row, (value, verdict), [view; 2])
+        let followed = self.view_followed(row);
+        self.examine_as(row, (value, verdict), [view, followed])
+    }
+
+    /// The view that says which orders a measurement follows.
+    #[inline]
+    fn view_followed(&mut self, row: &Row) -> u32 {
+        match self.evidence.followed_by(self.decisions, row).ids {
+            Cow::Borrowed(_) => row.view,
+            Cow::Owned(ids) => (self.evidence.views.len() + self.pooled_views.insert_full(ids).0) as u32,
+        }
     }
 
     /// The second view says which releases it saw end.
@@ -192,7 +214,9 @@ impl<'a> Examiner<'a> {
             }
             (Subject::Fix(index), row) => {
                 let fix = &evidence.fixes[index as usize];
-                let views = [fix.view, evidence.view_of_releases(self.decisions.laws, subject)];
+                let target = row.filter(|_| self.decisions.laws >= Laws::Three);
+                let target = target.map(|row| evidence.standing(self.decisions.laws, row));
+                let views = [fix.view, target.map_or(fix.view, |row| self.view_followed(row))];
                 fix.verdict == Some(Verdict::Fail)
                     || row.is_some_and(|row| self.examine_as(row, (fix.value, fix.verdict), views).fails)
             }
@@ -202,9 +226,11 @@ impl<'a> Examiner<'a> {
     /// The reworks that `row` answers, if it counts and passes.
     #[inline]
     pub fn reworks_seen_by(&mut self, row: &Row) -> impl Iterator<Item = &Rework> {
-        let (sight, sample, answers_a_flag) = (self.sight(row.view), row.sample, !self.is_companion(row));
+        let followed = self.view_followed(row);
+        let (sight, sample, answers_a_flag) = (self.sight(followed), row.sample, !self.is_companion(row));
         let (evidence, copies) = (self.evidence, self.evidence.originals(self.decisions.laws, &row.position.id));
-        // A copy that was saved after a rework was measured before it, if another copy was.
+        // A copy that was saved after a rework was measured before it, if another copy was. Laws 4 have pooled the copies.
+        let copies = copies.take(if self.decisions.laws >= Laws::Four { 0 } else { usize::MAX });
         let all_saw = move |effect| {
             copies.clone().all(|copy| evidence.views[evidence.origin(copy).1 as usize].binary_search(effect).is_ok())
         };
@@ -230,7 +256,8 @@ impl<'a> Examiner<'a> {
     #[cold]
     fn work_out(&self, view: u32) -> Sight<'a> {
         let Examiner { evidence, decisions, .. } = self;
-        let seen = &evidence.views[view as usize];
+        let pooled = || &self.pooled_views[view as usize - evidence.views.len()][..];
+        let seen = evidence.views.get_index(view as usize).map_or_else(pooled, Box::as_ref);
         let plans =
             decisions.revisions_that_judge(seen).map(|it| (&*it.plan, decisions.is_in_force(it.plan_id))).collect();
         let shipped = decisions.revisions_shipped(seen).map(|it| &*it.plan).collect();

@@ -285,7 +285,7 @@ impl State {
             }
             _ => evidence.calls.repeats() > 0,
         };
-        if may_reach_copies || (is_news && evidence.mentioned.contains(id)) {
+        if may_reach_copies || !after.resolutions.is_empty() || (is_news && evidence.mentioned.contains(id)) {
             return None;
         }
         let in_force = after.plans_in_force();

@@ -11,6 +11,8 @@ mod companions;
 mod copies;
 mod decisions;
 mod demands;
+mod doubted;
+mod doubts;
 mod early;
 mod evidence;
 mod examiner;
@@ -113,7 +115,7 @@ impl State {
     pub fn size_bytes(&self) -> usize {
         let assessment = self.derived.assessment.get().map_or(0, Assessment::size_bytes);
         let sifted = self.derived.sifted.get().and_then(Option::as_ref).map_or(0, Sifted::size_bytes);
-        1536 + assessment + sifted + self.evidence.size_bytes() + self.decisions_bytes
+        1536 + assessment + sifted + self.derived.stances_bytes() + self.evidence.size_bytes() + self.decisions_bytes
     }
 
     /// The ids of its open findings, ascending.

@@ -5,10 +5,10 @@
 
 mod old_ends;
 
-use super::decisions::{keep_earliest, update};
+use super::decisions::update;
 use super::evidence::NONE;
 use super::register::unite;
-use super::{Effect, Map, SortedMap, SortedSet, State, UNDATED, complement};
+use super::{Effect, Set, SortedMap, SortedSet, State, UNDATED, complement};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, RecallEnd, Time, Voided};
@@ -32,11 +32,12 @@ pub struct Recall<'a> {
     pub end: Option<RecallEnd>,
 }
 
-/// All that two say of one recall's end. One that must be seen needs no date to keep old values void, so there the
-/// earliest holds, and a retry does not make it later.
+/// All that two say of one recall's end. A person's last word holds. An end that must be seen needs no date to keep old values
+/// void, so there the earliest holds, and a retry does not make it later.
 pub(super) fn join(a: Option<RecallEnd>, b: Option<RecallEnd>) -> Option<RecallEnd> {
-    let rank =
-        |end: &RecallEnd| (end.must_be_seen, if end.must_be_seen { -end.at.unix_ms() } else { end.at.unix_ms() });
+    let rank = |end: &RecallEnd| {
+        (end.round, end.must_be_seen, if end.must_be_seen { -end.at.unix_ms() } else { end.at.unix_ms() })
+    };
     a.into_iter().chain(b).max_by_key(rank)
 }
 
@@ -51,11 +52,9 @@ pub(crate) struct Recalls {
     begun: SortedMap<EffectId, (String, String)>,
     /// By the gauge of any copy.
     by_gauge: SortedMap<String, SortedSet<EffectId>>,
-    /// The time of each `recall`'s earliest copy.
-    begun_at: Map<EffectId, Time>,
     ends: SortedMap<EffectId, RecallEnd>,
-    /// Some end was given by its date alone.
-    has_old_ends: bool,
+    /// Those that were ever given an end by its date alone.
+    ended_by_date: Set<EffectId>,
     /// The [`end_mark`]s of laws 3, by gauge.
     end_marks: SortedMap<String, SortedSet<EffectId>>,
     end_copies: SortedMap<EffectId, EndCopies>,
@@ -73,11 +72,6 @@ struct EndCopies {
 }
 
 impl Recalls {
-    pub fn order(&mut self, recall: &Effect, gauge: &str, text: &str) {
-        keep_earliest(&mut self.begun_at, recall.id, recall.at);
-        self.begin(recall.id, gauge, text);
-    }
-
     pub fn begin(&mut self, id: EffectId, gauge: &str, text: &str) {
         let new = (gauge.to_owned(), text.to_owned());
         update(&mut self.by_gauge, &new.0, |ids| ids.insert(id));
@@ -87,7 +81,9 @@ impl Recalls {
     }
 
     pub fn end(&mut self, id: EffectId, end: RecallEnd) {
-        self.has_old_ends |= !end.must_be_seen;
+        if !end.must_be_seen {
+            self.ended_by_date.insert(id);
+        }
         self.ends.insert(id, join(Some(end), self.ends.get(&id).copied()).unwrap_or(end));
     }
 
@@ -115,10 +111,17 @@ impl Recalls {
     }
 
     fn get(&self, id: &EffectId) -> Option<Recall<'_>> {
-        // An end that is dated before its recall is from a wrong clock, so it cannot go by dates.
-        let is_false = |end: &RecallEnd| Some(&end.at) < self.begun_at.get(id);
-        let end = self.ends.get(id).map(|end| RecallEnd { must_be_seen: end.must_be_seen || is_false(end), ..*end });
-        self.begun.get(id).map(|(gauge, text)| Recall { id: *id, gauge, text, end })
+        self.begun.get(id).map(|(gauge, text)| Recall { id: *id, gauge, text, end: self.ends.get(id).copied() })
+    }
+
+    fn has_old_ends(&self) -> bool {
+        !self.ended_by_date.is_empty()
+    }
+
+    /// A recall that some order or void has given an end that need not be seen, whether or not that one holds.
+    pub fn resolvable(&self, id: &EffectId) -> Option<(&str, RecallEnd)> {
+        let recall = self.get(id).filter(|_| self.ended_by_date.contains(id))?;
+        Some((recall.gauge, recall.end?))
     }
 
     pub fn end_marks(&self, gauge: &str) -> impl Iterator<Item = EffectId> {

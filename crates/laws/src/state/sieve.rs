@@ -9,12 +9,12 @@
 use super::assessment::Assessment;
 use super::calls::{Call, Marked};
 use super::companions::is_companion;
-use super::decisions::{Decisions, Effect};
+use super::decisions::{Decisions, Effect, Stance};
 use super::evidence::IndexMap;
 use super::moved::Moved;
 use super::patches::{Patches, RunHead, patch};
 use super::trial::{breaks, has_limits};
-use super::{Life, State, ascending};
+use super::{Life, State, UNSURE, ascending};
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -136,6 +136,24 @@ pub(super) struct Derived {
     pub assessment: OnceLock<Assessment>,
     /// `None` if there can be no sifted state.
     pub sifted: OnceLock<Option<Sifted>>,
+    hopeful: OnceLock<Arc<Derived>>,
+    wary: OnceLock<Arc<Derived>>,
+}
+
+impl Derived {
+    /// What is worked out from the same entries with another stance.
+    pub fn of_stance(self: &Arc<Self>, stance: Stance) -> Arc<Derived> {
+        match stance {
+            Stance::Plain => self.clone(),
+            Stance::Hopeful => self.hopeful.get_or_init(Arc::default).clone(),
+            Stance::Wary => self.wary.get_or_init(Arc::default).clone(),
+        }
+    }
+
+    pub fn stances_bytes(&self) -> usize {
+        let others = self.hopeful.get().into_iter().chain(self.wary.get());
+        others.filter_map(|other| other.assessment.get()).map(Assessment::size_bytes).sum()
+    }
 }
 
 /// A sifted state, less the decisions that it shares with the whole one.
@@ -176,7 +194,7 @@ impl Sifted {
         Some(Sifted::of(state))
     }
 
-    /// Takes in the patches of a run at `range`, unless one is a correction or may be a copy, or the run saw a rework of
+    /// Takes in the patches of a run at `range`, unless one is a correction, may be a copy or has a doubt, or the run saw a rework of
     /// something that is not here.
     pub fn add(mut self, decisions: &Arc<Decisions>, run: &Run, range: Range<usize>) -> Option<Sifted> {
         let (evidence, seen) = (Patches::to_mut(&mut self.evidence), &run.header().seen);
@@ -184,7 +202,7 @@ impl Sifted {
         let head = RunHead::of(run);
         let marked = Marked::find(&head);
         let is_mixed = passed.lives.insert(head.life, marked.is_some()) == Some(marked.is_none());
-        if is_mixed || Moved::find(seen).is_some() {
+        if is_mixed || Moved::find(seen).is_some() || seen.binary_search(&UNSURE).is_ok() {
             return None;
         }
         if let Some(Marked { call, place, .. }) = marked

@@ -41,29 +41,40 @@ impl std::fmt::Display for Status {
     }
 }
 
-/// Effects in force that clash.
+/// Effects in force that clash, or orders that a patch may or may not follow.
 #[derive(Debug, Clone)]
 pub(crate) struct Contest {
     pub kind: &'static str,
     pub finding: Option<EntryId>,
     /// Ascending.
     pub sides: Vec<EffectId>,
+    /// The patches that may or may not follow those, ascending. Only a contest of doubts has any.
+    pub entries: Vec<EntryId>,
 }
 
 impl State {
     pub fn status(&self) -> Status {
-        let releases = self.decisions.releases.standing();
-        let is_held_against = |id| self.decisions.holds_by_sight.keys().any(|saw| self.counts_against(id, saw));
-        if releases.iter().any(|(id, _)| self.is_scrapped() || is_held_against(id)) {
-            return Status::Escape;
-        }
-        self.sifted().status_by_evidence(&releases)
+        if self.is_escape_by_orders() { Status::Escape } else { self.sifted().status_by_evidence() }
     }
 
-    fn status_by_evidence(&self, releases: &[(EffectId, &Release)]) -> Status {
+    fn is_escape_by_orders(&self) -> bool {
+        let is_held_against = |id| self.decisions.holds_by_sight.keys().any(|saw| self.counts_against(id, saw));
+        self.decisions.releases.standing_ids().iter().any(|id| self.is_scrapped() || is_held_against(id))
+    }
+
+    /// Whether a standing release makes it one, even if that is in doubt.
+    pub(super) fn is_escape(&self) -> bool {
+        self.is_escape_by_orders() || self.is_any_release_belied()
+    }
+
+    fn is_any_release_belied(&self) -> bool {
+        self.decisions.releases.groups().flatten().any(|(id, release)| self.is_belied(&id, release))
+    }
+
+    fn status_by_evidence(&self) -> Status {
         let decisions = &self.decisions;
-        if releases.iter().any(|(id, release)| self.is_belied(id, release)) {
-            Status::Escape
+        if self.is_any_release_belied() {
+            if self.is_escape_in_doubt() { Status::Contested } else { Status::Escape }
         } else if self.is_scrapped() {
             Status::Scrapped
         } else if self.is_contested() {
@@ -72,7 +83,7 @@ impl State {
             Status::Held
         } else if !self.assessment().open.is_empty() {
             Status::Nonconforming
-        } else if releases.iter().any(|(id, _)| !decisions.ended.contains(id)) {
+        } else if decisions.releases.groups().flatten().any(|(id, _)| !decisions.ended.contains(&id)) {
             Status::Released
         } else {
             Status::InWork
@@ -89,8 +100,16 @@ impl State {
     }
 
     fn is_belied(&self, id: &EffectId, release: &Release) -> bool {
-        let mut views = self.assessment().open_by_view.keys().map(|view| &self.evidence.views[*view as usize]);
-        views.any(|seen| self.counts_against(id, seen))
+        let (evidence, assessment) = (&**self.evidence, self.assessment());
+        let has_finding = match evidence.may_have_doubts(self.laws()) {
+            true => {
+                assessment.open.values().any(|it| self.counts_against(id, &evidence.followed(&self.decisions, *it).ids))
+            }
+            false => {
+                assessment.open_by_view.keys().any(|view| self.counts_against(id, &evidence.views[*view as usize]))
+            }
+        };
+        has_finding
             || self.unmeasured(&release.revisions).next().is_some()
             || self.unjudged_against(*id, release).next().is_some()
     }
@@ -104,12 +123,13 @@ impl State {
             || decisions.cycle().next().is_some()
             || decisions.release_is_contested()
             || !self.assessment().disputed.is_empty()
+            || !self.contests_of_doubts().is_empty()
     }
 
     /// In the order that a reading shows them.
     pub(crate) fn contests(&self) -> impl Iterator<Item = Contest> {
         let decisions = &self.decisions;
-        let contest = |kind, sides| Contest { kind, finding: None, sides };
+        let contest = |kind, sides| Contest { kind, finding: None, sides, entries: Vec::new() };
         let release =
             || ascending(decisions.releases.standing_ids().into_iter().chain(decisions.uncovered.iter().copied()));
         let cycle = || {
@@ -125,10 +145,10 @@ impl State {
             decisions.cycle().next().map(|_| contest("cycle", cycle().collect())),
             decisions.release_is_contested().then(|| contest("release", release().collect())),
         ];
-        of_the_part.into_iter().flatten().chain(self.assessment().disputed.iter().map(|finding| Contest {
-            kind: "disposition",
+        let disputes = self.assessment().disputed.iter().map(move |finding| Contest {
             finding: Some(*finding),
-            sides: decisions.dispositions[finding].standing_ids(),
-        }))
+            ..contest("disposition", decisions.dispositions[finding].standing_ids())
+        });
+        of_the_part.into_iter().flatten().chain(disputes).chain(self.contests_of_doubts())
     }
 }

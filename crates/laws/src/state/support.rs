@@ -63,7 +63,7 @@ impl State {
                     !trial.fails && !trial.is_unjudged(Laws::Two)
                 };
                 !plans.iter().all(passes)
-                    && self.counts_against(&id, &evidence.views[row.view as usize])
+                    && self.counts_against(&id, &evidence.followed_by(&self.decisions, row).ids)
                     && examiner.counts(row)
                     && examiner.examine_corrected(row).is_unjudged(Laws::Two)
             })

@@ -25,6 +25,7 @@ pub(crate) struct GaugeVoids {
     recalled_before: Option<Time>,
     /// Those whose ends a value must have seen.
     ends_to_see: SortedSet<EffectId>,
+    ends_in_doubt: SortedSet<EffectId>,
     /// The time and text of the latest void of either kind.
     latest: Option<(Time, String)>,
 }
@@ -62,8 +63,9 @@ impl GaugeVoids {
             true => self.recalls.values().filter_map(|(end, _)| Some((*end)?.at)).max(),
             false => self.recalled_before.max(end.map(|end| end.at)),
         };
-        if end.is_some_and(|end| end.must_be_seen) {
-            self.ends_to_see.insert(recall);
+        let (must_be_seen, is_in_doubt) = end.map_or((false, false), |end| (end.must_be_seen, end.is_in_doubt()));
+        for (ids, is_among) in [(&mut self.ends_to_see, must_be_seen), (&mut self.ends_in_doubt, is_in_doubt)] {
+            if is_among { ids.insert(recall) } else { _ = ids.remove(&recall) }
         }
         self.note(at, text);
     }
@@ -89,6 +91,15 @@ impl GaugeVoids {
     /// The recalls whose ends a value must have seen, ascending.
     pub fn ends_to_see(&self) -> impl Iterator<Item = EffectId> {
         self.ends_to_see.iter().copied()
+    }
+
+    pub fn ends_in_doubt(&self) -> impl Iterator<Item = EffectId> {
+        self.ends_in_doubt.iter().copied()
+    }
+
+    /// Whether they strike a measurement that did not see `id`.
+    pub fn demands(&self, laws: Laws, id: &EffectId) -> bool {
+        self.mark(laws).is_some_and(|(mark, _)| mark == *id) || self.ends_to_see.contains(id)
     }
 
     /// Whether they void a measurement that is dated `at`, by a writer that saw `seen`.

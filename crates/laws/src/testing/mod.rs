@@ -1,7 +1,9 @@
 //! Writers that live in memory, and seeded random histories. They are for tests, and panic on bad input.
 
+mod doubting;
 mod random;
 mod site;
 
+pub use doubting::doubting;
 pub use random::{Circumstances, History, PARTS};
 pub use site::Site;

@@ -17,6 +17,8 @@ pub struct Site {
     pub generation: u16,
     /// How far its clock is ahead.
     pub ahead_ms: i64,
+    /// When it heard of orders. With none, it heard of each at once.
+    pub heard: Option<Heard>,
     /// What it reads and judges by. It must be set before the site holds anything.
     pub laws: Laws,
     /// It writes patches as the release with laws 3 did, whatever it reads by.
@@ -74,8 +76,9 @@ impl Site {
     fn write(&mut self, json_lines: &str, key: Option<Nonce>, mark: impl Fn(&mut [Draft], Nonce)) -> Vec<EntryId> {
         let laws = if self.has_earlier_patches { self.laws.min(Laws::Three) } else { self.laws };
         let (mut drafts, mut ids) = (parse_patches(json_lines.as_bytes()).expect("well-formed patches"), Vec::new());
-        // It takes itself to have heard of each recall's end at once.
-        meet_recalls(&mut drafts, &self.state(RECALLS), &Heard::all_at(Time::default()), self.now());
+        let heard = self.heard.clone().unwrap_or_else(|| Heard::all_at(Time::default()));
+        meet_recalls(&mut drafts, &self.state(RECALLS), &heard, self.now());
+        drafts.iter_mut().for_each(|draft| draft.heard.clone_from(&self.heard));
         key.into_iter().for_each(|nonce| mark(&mut drafts, nonce));
         self.photos.extend(drafts.iter().filter_map(|draft| draft.photo.clone()));
         let mut rest = &drafts[..];

@@ -3,6 +3,7 @@
 mod assemblies;
 mod calls;
 mod corrections;
+mod doubts;
 mod fields;
 mod findings;
 mod graphs;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Receipt, Share, Voided};
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
-use twinlaw_laws::testing::History;
+use twinlaw_laws::testing::{History, doubting};
 use twinlaw_laws::{
     Archive, Lanes, Laws, Order, Past, Since, Stamp, State, judge_by, reading, replay, replay_at, since, trail,
 };
@@ -281,7 +281,38 @@ fn the_kernel_agrees_with_the_model() {
     // The model knows no demands.
     let rich = (0..).flat_map(|seed| History::rich(seed, 70).whole.log).take(20_000);
     reasons.extend(rich.filter_map(|run| Answer::of(&run)?.reason()).find(|it| *it == Reason::MismatchedField));
+    // The model knows of no doubts. The next test has those, and the Python verifier is their second reading.
+    reasons.extend([Reason::NothingInDoubt, Reason::RecallInDoubt]);
     assert_eq!((statuses.len(), reasons.len(), contests.len()), (Status::ALL.len(), Reason::ALL.len(), 5));
+}
+
+#[test]
+fn doubts_read_the_same_however_they_were_folded() {
+    let mut met = BTreeSet::new();
+    for seed in seeds(600) {
+        let (whole, mut rng) = (doubting(seed, [1, 2].map(|id| site(id).writer), site(3).writer), Rng::with_seed(seed));
+        let (lane, plans) = (whole.lane(P).unwrap(), |id: &_| whole.plan(id));
+        let (mut kept, release) = (State::default(), about_p(release()));
+        for (index, held) in lane.runs().iter().enumerate() {
+            kept.fold(&held.run, held.held..held.run.count(), &plans).unwrap();
+            let mut fresh = State::default();
+            lane.runs()[..=index].iter().for_each(|held| fresh.fold_next(held, &plans).unwrap());
+            let answers = |state: &State| {
+                (state.status(), verdict(&release, state.clone()), text(reading(state, P, &Basis::default())))
+            };
+            assert_eq!(answers(&fresh), answers(&kept), "seed {seed}");
+            let contests = serde_json::from_str::<Value>(&answers(&kept).2).unwrap()["contests"].take();
+            met.extend(contests.as_array().unwrap().iter().map(|it| it["kind"].as_str().unwrap().to_owned()));
+            assert!(contests == json!([]) || kept.status() <= Status::Contested, "seed {seed}");
+        }
+        let expected = text(whole.reading_bytes(P));
+        assert_eq!(text(reading(&fold_anyhow(&lane, &whole, &mut rng), P, &lane.heads())), expected, "seed {seed}");
+        met.extend(whole.log.iter().filter_map(|run| Some(Answer::of(run)?.reason()?.name().to_owned())));
+        met.extend(text(trail(&lane)).contains("\"doubts\":").then(|| "resolved".to_owned()));
+    }
+    for wanted in ["copies", "age", "resolved", "nothing-in-doubt", "recall-in-doubt"] {
+        assert!(met.contains(wanted), "{wanted}");
+    }
 }
 
 /// The laws, parents and reason of an order that is one release with no `expect`.
@@ -355,7 +386,7 @@ fn lie(run: &Run, orders: &[OrderId], lane: &Lane, rng: &mut Rng) -> Option<Run>
                 Outcome::Held { ended } => *ended = effects(rng),
                 Outcome::Lifted { hold } => *hold = effects(rng)[0],
                 Outcome::RecallEnded { recalls } => *recalls = effects(rng),
-                Outcome::Voided | Outcome::Noted => {}
+                Outcome::Voided | Outcome::Noted | Outcome::Resolved { .. } | Outcome::EndResolved { .. } => {}
             }
         }
     })

@@ -1,20 +1,26 @@
 //! Recalls of a gauge across the fleet, carried into a lane as a plant would.
 
 use crate::*;
+use std::sync::Arc;
+use twinlaw_history::Run;
 use twinlaw_history::entry::Time;
-use twinlaw_laws::{Archive, Order, RECALLS};
+use twinlaw_laws::{Archive, Order, RECALLS, Recall};
 
 fn recall(kind: &str) -> Value {
     json!({"kind": kind, "part": null, "gauge": "G", "text": "out of calibration"})
 }
 
 /// Writes the voids that P is owed or owes, and says how many there were.
-fn settle(site: &mut Site) -> usize {
+pub fn settle(site: &mut Site) -> usize {
     let (recalls, state) = (site.state(RECALLS), site.state(P));
     let mut owed = recalls.voids_owed(P, &state);
-    if owed.is_empty() && site.laws >= Laws::Three {
-        let better = recalls.old_ends(&state).into_iter().filter_map(|it| it.0.better_end(&site.lane(P).unwrap(), 0));
-        owed.extend(better.map(|void| (RECALLS, void)));
+    if owed.is_empty() && site.laws >= Laws::Four {
+        let ends_it = |run: &&Arc<Run>| run.part() == RECALLS && run.summary().is_turning;
+        let (enders, lane) =
+            (Vec::from_iter(site.log.iter().filter(ends_it).map(|run| run.writer())), site.lane(P).unwrap());
+        let early = |it: Recall<'_>| it.void_of_early_values((&lane, &state), &enders, |_| Ok::<_, ()>(false)).unwrap();
+        let voids = recalls.old_ends(&state).into_iter().filter_map(early).chain(recalls.doubts_owed(&state));
+        owed.extend(voids.map(|void| (P, void)));
     }
     for (lane, void) in &owed {
         assert!(site.decide(&Order::of_a_plant(format!("void-{}", site.log.len()), lane, void.clone())).is_accepted());
@@ -304,18 +310,6 @@ fn an_end_of_laws_2_strikes_a_value_that_is_dated_before_its_tablet_heard_of_it(
     assert_eq!([30, 90].map(is_covered), [true, false]);
 }
 
-#[test]
-fn an_end_of_laws_2_that_is_dated_before_its_recall_must_be_seen() {
-    for (ahead_ms, must_be_seen) in [(0, false), (-3_600_000, true)] {
-        let mut site = by_laws(Laws::Two, &revised());
-        site.accept(recall("recall"));
-        site.ahead_ms = ahead_ms;
-        site.accept(recall("end-recall"));
-        let recalls = by_laws(Laws::Three, &site).state(RECALLS);
-        assert_eq!(recalls.recalls().next().unwrap().end.unwrap().must_be_seen, must_be_seen);
-    }
-}
-
 const HOUR_MS: i64 = 3_600_000;
 
 /// A site of laws 2 that holds what `site` does.
@@ -325,7 +319,7 @@ fn old_peer(site: &Site, id: u8, ahead_ms: i64) -> Site {
     peer
 }
 
-/// A plant of laws 3 that holds what these do, once it has written all that is owed.
+/// A plant of today that holds what these do, once it has written all that is owed.
 fn upgraded(sites: &[&Site]) -> Site {
     let mut plant = site(9);
     plant.ahead_ms = 2 * HOUR_MS;
@@ -334,43 +328,86 @@ fn upgraded(sites: &[&Site]) -> Site {
     plant
 }
 
+fn resolve_end(site: &Site, ended: Option<&str>) -> Value {
+    let id = site.state(RECALLS).recalls().next().unwrap().id;
+    json!({"kind": "resolve", "part": null, "recall": id, "ended": ended, "text": "from the calibration log"})
+}
+
+/// A value is taken offline at about 08:00. A plant whose clock is `slow_ms` behind then ends a recall under laws 2.
+fn after_an_old_end(slow_ms: [i64; 2]) -> Site {
+    let (mut old, mut offline) = (old_peer(&revised(), 1, 0), old_peer(&revised(), 2, 0));
+    offline.patch(by_gauge());
+    for (kind, slow_ms) in ["recall", "end-recall"].into_iter().zip(slow_ms) {
+        old.ahead_ms = -slow_ms;
+        old.accept(recall(kind));
+    }
+    upgraded(&[&old, &offline])
+}
+
 #[test]
-fn no_value_from_before_an_end_of_laws_2_counts_once_a_void_shows_that_its_clock_was_slow() {
-    for slow_ms in [10_000, HOUR_MS] {
-        for is_voided_elsewhere in [false, true] {
-            let (mut slow, mut offline) = (old_peer(&revised(), 1, -slow_ms), old_peer(&revised(), 2, -5000));
-            offline.patch(by_gauge());
-            let mut tablet = old_peer(&slow, 3, 0);
-            tablet.patch(by_gauge());
-            let mut voider = old_peer(&tablet, 4, if is_voided_elsewhere { 0 } else { -slow_ms });
-            for kind in ["recall", "end-recall"] {
-                slow.accept(recall(kind));
-                voider.learn(&slow);
-                settle(&mut voider);
-            }
-            assert_eq!(counting(&voider), 1);
-            let mut plant = upgraded(&[&voider, &offline]);
-            assert_eq!(counting(&plant), 0, "{slow_ms}, {is_voided_elsewhere}");
-            plant.patch(by_gauge());
-            assert_eq!((settle(&mut plant), counting(&plant)), (0, 1));
+fn a_release_that_rests_on_the_date_of_an_end_of_laws_2_is_rejected_until_that_is_resolved() {
+    for slow_ms in [[HOUR_MS, HOUR_MS], [0, HOUR_MS]] {
+        let mut plant = after_an_old_end(slow_ms);
+        let blockers = plant.reject(release(), Reason::RecallInDoubt);
+        assert_eq!((json!(blockers[0]), counting(&plant)), (resolve_end(&plant, None)["recall"].take(), 1));
+        by_laws(Laws::Three, &plant).accept(release());
+
+        // The time is corrected, corrected back, and confirmed.
+        for (ended, counts) in [(Some("2027-01-15T08:30:00Z"), 0), (Some("2027-01-15T07:30:00Z"), 1), (None, 1)] {
+            plant.accept(resolve_end(&plant, ended));
+            assert_eq!((settle(&mut plant), counting(&plant)), (1, counts));
+            assert_eq!(plant.submit([release()]).reason(), (counts == 0).then_some(Reason::MissingMeasurement));
         }
     }
 }
 
 #[test]
-fn a_value_that_came_while_a_recall_of_laws_2_was_open_stays_void_after_a_slow_end() {
-    for voider_ahead_ms in [0, -HOUR_MS] {
-        let (mut slow, mut voider) = (old_peer(&released(), 1, -HOUR_MS), old_peer(&released(), 2, -2 * HOUR_MS));
-        slow.accept(recall("recall"));
-        voider.learn(&slow);
+fn a_value_whose_tablet_has_seen_an_end_of_laws_2_is_enough_for_a_release() {
+    let mut plant = after_an_old_end([HOUR_MS; 2]);
+    plant.patch(by_gauge());
+    assert_eq!((settle(&mut plant), counting(&plant)), (0, 2));
+    plant.accept(release());
+}
+
+#[test]
+fn a_released_part_stays_so_but_its_assembly_waits_for_the_resolve() {
+    let mut plant = by_laws(Laws::Three, &after_an_old_end([HOUR_MS; 2]));
+    let plan = json!({"kind": "revise", "part": "A", "revision": "A", "characteristics": []});
+    assert!(plant.submit([release(), plan, json!({"kind": "install", "assembly": "A"})]).is_accepted());
+    let mut plant = upgraded(&[&plant]);
+    assert_eq!(plant.status(P), Status::Released);
+    plant.reject(with(release(), "part", "A"), Reason::RecallInDoubt);
+    plant.accept(resolve_end(&plant, None));
+    settle(&mut plant);
+    plant.accept(with(release(), "part", "A"));
+}
+
+#[test]
+fn an_open_recall_and_an_end_that_must_be_seen_have_nothing_to_resolve() {
+    let mut plant = revised();
+    for kind in ["recall", "end-recall"] {
+        plant.accept(recall(kind));
+        plant.reject(resolve_end(&plant, None), Reason::NothingInDoubt);
+    }
+}
+
+#[test]
+fn a_value_that_was_held_before_an_end_of_laws_2_is_void_and_no_other_is() {
+    // The plant that writes the void is the one that ends the recall, or another whose clock agrees, or one that was cut off.
+    for (voider, voided_ms, counts) in [(1, HOUR_MS, 1), (4, -1000, 1), (4, HOUR_MS, 2)] {
+        let (mut ender, mut offline) = (old_peer(&revised(), 1, 0), old_peer(&revised(), 2, 60_000));
+        let mut fast = old_peer(&ender, 3, 24 * HOUR_MS);
+        [&mut offline, &mut fast].into_iter().for_each(|tablet| _ = tablet.patch(by_gauge()));
+        ender.accept(recall("recall"));
+        let mut voider = old_peer(&ender, voider, voided_ms);
+        voider.learn(&fast);
         settle(&mut voider);
-        let mut tablet = old_peer(&voider, 3, 0);
-        tablet.patch(with(by_gauge(), "value", "1.25"));
-        slow.accept(recall("end-recall"));
-        [&tablet, &slow].into_iter().for_each(|other| voider.learn(other));
-        voider.ahead_ms = voider_ahead_ms;
-        settle(&mut voider);
-        assert_eq!(counting(&upgraded(&[&voider])), 0, "{voider_ahead_ms}");
+        ender.accept(recall("end-recall"));
+        let mut plant = upgraded(&[&ender, &voider, &offline]);
+        assert_eq!(plant.reading(RECALLS)["recalls"], ender.reading(RECALLS)["recalls"], "no plant moves the end");
+        plant.accept(resolve_end(&plant, None));
+        settle(&mut plant);
+        assert_eq!(counting(&plant), counts, "{voided_ms}");
     }
 }
 

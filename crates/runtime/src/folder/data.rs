@@ -128,7 +128,6 @@ impl DataFolder {
         let mark = mark::read(&self.path)?;
         replica.settle_provenance(mark)?;
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;
-        replica.note_upgrade();
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)
     }

@@ -3,7 +3,7 @@
 use super::WaitingOrder;
 use crate::{Code, Error, Replica, Result};
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Action, Entry, Step, Voided, order_id};
+use twinlaw_history::entry::{Action, Entry, Resolved, Step, Voided, order_id};
 use twinlaw_laws::{Order, State};
 
 /// Stands for the person and the token in these orders.
@@ -70,13 +70,15 @@ impl WaitingOrder {
             return refuse(Code::BadInput, "this key is of a form that is kept for the orders that plants write");
         }
         let text_bytes = self.order.steps().filter_map(|(_, step)| match &step.action {
-            Action::Recall { text, .. } | Action::EndRecall { text, .. } => Some(text.len()),
+            Action::Recall { text, .. }
+            | Action::EndRecall { text, .. }
+            | Action::Resolve { what: Resolved::End { .. }, text } => Some(text.len()),
             _ => None,
         });
         match text_bytes.max() {
             Some(_) if self.releases() => refuse(
                 Code::BadInput,
-                "an order that begins or ends a recall cannot release a part: send the recall first",
+                "an order that begins, ends or resolves a recall cannot release a part: send the recall first",
             ),
             Some(bytes) if bytes > TEXT_BYTES_MAX => refuse(
                 Code::TooLarge,

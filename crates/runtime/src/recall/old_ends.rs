@@ -1,30 +1,22 @@
-//! Holding the recalls that ended under laws 2 against a lane's history, since their plant's clock may have been slow.
+//! Finding the values that a plant held before it ended their gauge's recall under laws 2, and that are dated after that end.
 
 use crate::plant::voids::Void;
 use crate::{Replica, Result};
-use twinlaw_history::Role;
 use twinlaw_history::entry::Outcome;
+use twinlaw_history::{Tip, Witness, WriterId};
 use twinlaw_laws::{RECALLS, Recall, State, order_of};
-use twinlaw_store::{LogPosition, Snapshot};
+use twinlaw_store::{RunPlace, Snapshot};
 
-/// The end of the log when a build with laws 3 first opened it.
-const UPGRADE_NOTE: &str = "upgraded-at";
+/// How many of a seal's witnesses are considered, in the order that they came.
+const WITNESSES_MAX: usize = 16;
+
+/// A plant that ended a recall, with the tick in which it did if that is known.
+type Ender = (WriterId, Option<Tip>);
 
 impl Replica {
-    /// Call this at each start of a plant, before it takes any history. An end of laws 2 that comes later was written elsewhere,
-    /// or before a restore.
-    pub(crate) fn note_upgrade(&self) {
-        if self.role() == Role::Plant && self.note(UPGRADE_NOTE).is_none() {
-            let position = self.store().snapshot().position().0;
-            if let Err(error) = self.set_note(UPGRADE_NOTE, Some(&position.to_be_bytes())) {
-                tracing::warn!(%error, "cannot note where the log ended at the upgrade");
-            }
-        }
-    }
-
-    /// The voids that the lane of the recalls is owed for what `part`, whose state is `lane`, shows against their ends. It
-    /// calls `before_loading` unless the states are enough to tell.
-    pub(crate) fn better_ends(
+    /// The voids that `part`, whose state is `lane`, is owed for such values. It calls `before_loading` unless the states are
+    /// enough to tell that there are none.
+    pub(crate) fn voids_of_early_values(
         &self,
         snapshot: &Snapshot,
         recalls: &State,
@@ -32,35 +24,47 @@ impl Replica {
         before_loading: impl Fn() -> Result<()>,
     ) -> Result<Vec<Void>> {
         let mut owed = Vec::new();
-        for (recall, is_named) in recalls.old_ends(lane) {
-            let ended = self.place_of_end(snapshot, &recall)?.unwrap_or_default();
-            let began = || Result::<_>::Ok(snapshot.lane(part, LogPosition::default())?.first().map(|it| it.position));
-            if is_named || (ended > LogPosition::default() && began()?.is_some_and(|began| began < ended)) {
-                before_loading()?;
-                let better = self.with_passing_lane(part, snapshot, |it| {
-                    Ok(recall.better_end(it.all.lane(), it.runs_before(ended)))
-                })?;
-                owed.extend(better.map(|void| (RECALLS.to_owned(), void)));
-            }
+        for recall in recalls.old_ends(lane) {
+            before_loading()?;
+            let enders = self.enders(snapshot, &recall)?;
+            let plants = Vec::from_iter(enders.iter().map(|(plant, _)| *plant));
+            let void = self.with_passing_lane(part, snapshot, |it| {
+                let was_witnessed = |run: usize| was_witnessed(snapshot, &it.places[run], &enders);
+                recall.void_of_early_values((it.all.lane(), lane), &plants, was_witnessed)
+            })?;
+            owed.extend(void.map(|void| (part.to_owned(), void)));
         }
         Ok(owed)
     }
 
-    /// Where it ended the recall, if its log has history in the order in which that came. A plant that has others may have
-    /// got it all back from them, in any order.
-    fn place_of_end(&self, snapshot: &Snapshot, recall: &Recall<'_>) -> Result<Option<LogPosition>> {
-        if snapshot.enrolments().any(|node| node.role() == Role::Plant && node.id() != self.identity.id()) {
-            return Ok(None);
-        }
+    fn enders(&self, snapshot: &Snapshot, recall: &Recall<'_>) -> Result<Vec<Ender>> {
         self.with_passing_lane(RECALLS, snapshot, |lane| {
             let ends_it = |it: &Outcome| matches!(it, Outcome::RecallEnded { recalls } if recalls.contains(&recall.id));
-            let mut runs = lane.all.lane().runs().iter().zip(&lane.places);
-            let end = runs.find(|(it, _)| {
+            let ends = lane.all.lane().runs().iter().zip(&lane.places).filter(|(it, _)| {
                 order_of(&it.run).is_some_and(|(_, it)| it.rejection.is_none() && it.outcomes.iter().any(ends_it))
             });
-            let upgraded =
-                self.note(UPGRADE_NOTE).and_then(|note| note.first_chunk().copied()).map_or(0, u64::from_be_bytes);
-            Ok(end.map(|(_, place)| place.position).filter(|position| position.0 < upgraded))
+            ends.map(|(it, place)| Ok((it.run.writer(), snapshot.proof(place)?.map(|proof| proof.seal.tip()))))
+                .collect()
         })
     }
+}
+
+/// Whether one of these plants witnessed the run at `place` in its chain, no later than the tick that ended the recall. Seals
+/// are compared by descent, since a restored plant uses their numbers again.
+fn was_witnessed(snapshot: &Snapshot, place: &RunPlace, enders: &[Ender]) -> Result<bool> {
+    let Some(seal) = snapshot.proof(place)?.map(|proof| proof.seal) else { return Ok(false) };
+    let reaches =
+        |writer, tip, earlier| Result::<_>::Ok(tip == earlier || snapshot.descends(writer, tip, earlier).known()?);
+    for found in snapshot.witnesses(seal.writer, seal.tip().number, WITNESSES_MAX)? {
+        let Witness::Suffix { writer, tip, .. } = found.witness else { continue };
+        for end in enders.iter().filter(|(plant, _)| *plant == found.seal.writer).filter_map(|(_, end)| *end) {
+            if writer == seal.writer
+                && reaches(writer, tip, seal.tip())?
+                && reaches(found.seal.writer, end, found.seal.tip())?
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

@@ -36,7 +36,8 @@ type Stage = u64;
 
 fn stage(recall: &Recall<'_>) -> Stage {
     let end = recall.end.map_or(0, |end| end.at.unix_ms() << 2 | i64::from(end.must_be_seen) << 1 | 1);
-    u64::from_be_bytes(*recall.id.0.first_chunk().expect("8 of 32 bytes")) ^ end.cast_unsigned()
+    let round = recall.end.map_or(0, |end| u64::from(end.round).reverse_bits());
+    u64::from_be_bytes(*recall.id.0.first_chunk().expect("8 of 32 bytes")) ^ end.cast_unsigned() ^ round
 }
 
 /// Ascending.
@@ -326,7 +327,7 @@ impl Sweep {
 }
 
 /// Whether a run, whose entries were checked when it was admitted, has a value that a recall covers, or a void that says
-/// more or less of a recall than this plant knows, or that may show its end's date to be false.
+/// more or less of a recall than this plant knows, or whose end goes by its date.
 fn may_be_owed(entries: &[u8], seen: &[EffectId], recalls: &State) -> bool {
     let is_recalled = |value: Sketch<'_>| {
         let gauge = value.gauge.map(String::from_utf8_lossy);
@@ -373,7 +374,7 @@ impl Moment<'_> {
         };
         match self.state_or_later(part, look)?.unwrap_or_default() {
             (owed, Some(lane)) if owed.is_empty() => {
-                self.replica.better_ends(&self.snapshot, recalls, (part, &lane), || Ok(()))
+                self.replica.voids_of_early_values(&self.snapshot, recalls, (part, &lane), || Ok(()))
             }
             (owed, _) => Ok(owed),
         }
@@ -400,6 +401,8 @@ pub struct GaugeRecall {
     pub text: String,
     /// When an order ended it, in RFC 3339.
     pub ended: Option<String>,
+    /// Its end rests on the clock of a plant with laws 2, and nobody has resolved it.
+    pub in_doubt: bool,
     /// Each part that this plant held when it learnt of the recall, or of its end, has its void.
     pub applied: bool,
 }
@@ -443,6 +446,7 @@ impl Replica {
             gauge: recall.gauge.to_owned(),
             text: recall.text.to_owned(),
             ended: recall.end.map(|end| twinlaw_laws::time_text(end.at)),
+            in_doubt: recall.end.is_some_and(|end| end.is_in_doubt()),
             applied: passed.has_listed(recall) && passed.again_until == 0 && !passed.is_stalled(),
         };
         Ok(recalls.iter().map(shown).collect())

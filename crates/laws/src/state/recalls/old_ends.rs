@@ -1,87 +1,95 @@
-//! The ends of recalls that go by dates alone, as those of laws 2 do, and what a lane shows against their dates.
+//! The ends of recalls that go by dates alone, as those of laws 2 do.
 //!
-//! A plant with a slow clock dated such an end too early, so values from before it seem to follow it. But a plant that held
-//! such a value while the recall was open has built on it. This looks for that, so that a plant can give the recall a better end.
+//! A plant with a slow clock dated such an end too early, so values from before it seem to follow it. Nothing need show that, so
+//! the end is *in doubt* until a person resolves it. Only a value that a plant is on record as holding before the end is known to be old.
 
 use super::Recall;
+use crate::state::ascending;
 use crate::{State, order_of};
-use twinlaw_history::entry::{Action, Body, Entry, Patch, RecallEnd, Time, Voided};
-use twinlaw_history::{Lane, Within};
-
-/// Times that differ by no more than this show no wrong clock.
-const AGREEING_MS_MAX: i64 = 60_000;
-
-fn is_well_after(later: Time, earlier: Time) -> bool {
-    later.unix_ms() - earlier.unix_ms() > AGREEING_MS_MAX
-}
+use std::collections::BTreeSet;
+use twinlaw_history::entry::limits::MAX_IDS;
+use twinlaw_history::entry::{Action, Body, Entry, Patch, Time, Voided};
+use twinlaw_history::{EffectId, EntryId, Lane, Run, Within, WriterId};
 
 impl State {
-    /// For the state of [`RECALLS`](crate::RECALLS): the recalls whose ends go by dates, of the gauges that `lane` has used.
-    /// Each comes with whether a void there names it.
-    pub fn old_ends<'a>(&'a self, lane: &'a State) -> Vec<(Recall<'a>, bool)> {
-        if !self.decisions.recalls.has_old_ends {
+    /// For the state of [`RECALLS`](crate::RECALLS): the recalls that spare some value in `lane` for its date alone.
+    pub fn old_ends<'a>(&'a self, lane: &'a State) -> Vec<Recall<'a>> {
+        if !self.decisions.recalls.has_old_ends() {
             return Vec::new();
         }
-        let recalls = lane.evidence.gauges.iter().flat_map(|gauge| self.recalls_of(gauge));
+        let evidence = &*lane.evidence;
+        let recalls = evidence.gauges.iter().zip(&evidence.gauge_uses).flat_map(|(gauge, used)| {
+            self.recalls_of(gauge).filter(|recall| {
+                used.stretches
+                    .iter()
+                    .any(|(view, latest)| recall.spares_by_date(*latest, &evidence.views[*view as usize]))
+            })
+        });
+        recalls.collect()
+    }
+
+    /// For the same state: the voids that `lane` is owed before its release is judged. They strike nothing, and tell the lane
+    /// which ends are in doubt.
+    pub fn doubts_owed(&self, lane: &State) -> Vec<Action> {
         let is_named = |it: &Recall<'_>| lane.decisions.voided_gauges.get(it.gauge)?.of_recall(&it.id);
-        let old = recalls.filter(|it| it.end.is_some_and(|end| !end.must_be_seen));
-        old.map(|it| (it, is_named(&it).is_some())).collect()
+        let in_doubt = self.old_ends(lane).into_iter().filter(|it| it.end.is_some_and(|end| end.is_in_doubt()));
+        in_doubt.filter(|it| is_named(it).is_none()).map(|it| it.void()).collect()
     }
 }
 
 impl Recall<'_> {
-    /// The void that gives it a better end, if `lane` has a value that seems to follow its end and may not. The first
-    /// `runs_before_end` of the lane's runs are known to have been written before that end.
-    pub fn better_end(&self, lane: &Lane, runs_before_end: usize) -> Option<Action> {
-        let end = self.end.filter(|end| !end.must_be_seen)?;
+    fn spares_by_date(&self, at: Time, seen: &[EffectId]) -> bool {
+        !self.covers(at, seen) && seen.binary_search(&self.id).is_err()
+    }
+
+    /// The void of the values in `lane`, whose state is `state`, that it spares for their dates although they were held before its end.
+    ///
+    /// `enders` are the plants that ended it. `was_witnessed` says whether one of them took the run with this index from its
+    /// tablet before it did so. It is not asked about a tablet's later runs once it has said no.
+    pub fn void_of_early_values<E>(
+        &self,
+        (lane, state): (&Lane, &State),
+        enders: &[WriterId],
+        mut was_witnessed: impl FnMut(usize) -> Result<bool, E>,
+    ) -> Result<Option<Action>, E> {
         let whole = |run: usize| Within { run, count: lane.runs()[run].run.count() };
-        // Each is a plant's time, with the date of a value that it held by then.
-        let mut held = Vec::from_iter(self.latest_under(lane, (0..runs_before_end).map(whole)).map(|it| (end.at, it)));
-        let [open, ended] = self.voids_in(lane);
-        if let Some(at) = open.iter().map(|(at, _)| *at).max() {
-            held.extend(self.latest_under(lane, open.iter().map(|(_, run)| whole(*run))).map(|value| (at, value)));
-        }
-        // In a lane that never had the recall open, good values may have come long before the old one that this is for.
-        if let Some((at, run)) = ended.into_iter().min().filter(|it| !open.is_empty() || !is_well_after(it.0, end.at)) {
-            let value = self.latest_under(lane, [whole(run)]).filter(|value| is_well_after(at.max(*value), end.at));
-            held.extend(value.map(|value| (at, value)));
-        }
-        // A clock that is shown to be wrong may be so by any amount.
-        let better = held.into_iter().map(|(at, value)| match is_well_after(value, at) {
-            true => RecallEnd { must_be_seen: true, ..end },
-            false => RecallEnd { at: at.max(Time::saturating_from_unix_ms(value.unix_ms() + 1)), ..end },
-        });
-        let better = better.map(Some).fold(self.end, super::join);
-        (better != self.end).then(|| Recall { end: better, ..*self }.void())
-    }
-
-    /// The times and runs of the voids that name it: those that give it no end, and those that do.
-    fn voids_in(&self, lane: &Lane) -> [Vec<(Time, usize)>; 2] {
-        let (mut open, mut ended) = (Vec::new(), Vec::new());
-        for (index, held) in lane.runs().iter().enumerate() {
-            let Some((submission, receipt)) = order_of(&held.run) else { continue };
-            for step in submission.steps.iter().filter(|_| receipt.rejection.is_none()) {
-                if let Action::Void { what: Voided::Recalled { recall, end, .. }, .. } = &step.action
-                    && *recall == self.id
-                {
-                    if end.is_none() { &mut open } else { &mut ended }.push((receipt.at, index));
-                }
+        let proofs = (0..lane.runs().len()).filter(|run| self.was_open_for(&lane.runs()[*run].run, enders));
+        let (mut early, mut passed_writers) = (Vec::new(), BTreeSet::new());
+        for (index, (held, built_on)) in lane.runs().iter().zip(lane.covered(proofs.map(whole))).enumerate() {
+            if built_on == 0 && passed_writers.contains(&held.run.writer()) {
+                continue;
             }
+            let spared =
+                Vec::from_iter(self.spared_in(&held.run).filter(|(_, id)| !state.decisions.voided.contains(id)));
+            let is_whole = spared.iter().any(|(place, _)| *place >= built_on) && was_witnessed(index)?;
+            passed_writers.extend((!is_whole && built_on == 0 && !spared.is_empty()).then(|| held.run.writer()));
+            early.extend(spared.into_iter().filter(|(place, _)| is_whole || *place < built_on).map(|(_, id)| id));
         }
-        [open, ended]
+        let early = Vec::from_iter(ascending(early).take(MAX_IDS));
+        let text = format!("a plant held this value before recall {} of its gauge ended", self.id);
+        Ok((!early.is_empty()).then_some(Action::Void { what: Voided::Measurements(early), text }))
     }
 
-    /// The latest date among the values of its gauge that are under `tops`, and that it does not cover.
-    fn latest_under(&self, lane: &Lane, tops: impl IntoIterator<Item = Within>) -> Option<Time> {
-        let runs = lane.runs().iter().zip(lane.covered(tops));
-        let dates = runs.flat_map(|(held, count)| {
-            held.run.decoded().take(count as usize).filter_map(|(entry, _)| match entry {
-                Entry::Patch(Patch { at, body: Body::Measure(it), .. }) if it.gauge == Some(self.gauge) => {
-                    Some(at).filter(|at| !self.covers(*at, &held.run.header().seen))
-                }
-                _ => None,
-            })
-        });
-        dates.max()
+    /// Whether `run` is a void that has it open, from before its end: by the word of a plant that ended it, or by the dates.
+    /// Any other such void may be from a plant that was cut off, and had not heard of the end.
+    fn was_open_for(&self, run: &Run, enders: &[WriterId]) -> bool {
+        let order = run.is_order().then(|| order_of(run)).flatten().filter(|(_, receipt)| receipt.rejection.is_none());
+        order.zip(self.end).is_some_and(|((submission, receipt), end)| {
+            let has_it_open = |action: &Action| {
+                matches!(action, Action::Void { what: Voided::Recalled { recall, end: None, .. }, .. } if *recall == self.id)
+            };
+            (enders.contains(&run.writer()) || receipt.at <= end.at)
+                && submission.steps.iter().any(|step| has_it_open(&step.action))
+        })
+    }
+
+    /// Each with its place in the run.
+    fn spared_in<'a>(&'a self, run: &'a Run) -> impl Iterator<Item = (u32, EntryId)> + use<'a> {
+        (0..).zip(run.entries()).filter_map(|(place, (position, entry))| match entry {
+            Entry::Patch(Patch { at, body: Body::Measure(it), .. }) if it.gauge == Some(self.gauge) => {
+                self.spares_by_date(at, &run.header().seen).then_some((place, position.id))
+            }
+            _ => None,
+        })
     }
 }

@@ -27,7 +27,7 @@ impl Bench<'_> {
             let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
             let mut owed = self.owed(&admitted, &judgement.read);
             if owed.is_empty() {
-                owed = self.better_ends(&admitted, &judgement.read)?;
+                owed = self.owed_for_old_ends(&admitted, &judgement.read)?;
             }
             if owed.is_empty() {
                 // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
@@ -64,13 +64,17 @@ impl Bench<'_> {
         is_owed_an_order(snapshot, parts.iter().map(String::as_str).chain([RECALLS]).collect())
     }
 
-    /// What the first of these lanes that shows a recall's end to be too early calls for.
-    fn better_ends(&self, recalls: &State, parts: &[String]) -> Result<Vec<Void>> {
-        let Moment { replica, snapshot, budget, .. } = &self.moment;
-        let mut owed = parts.iter().map(|part| {
-            replica.better_ends(snapshot, recalls, (part, self.lanes[part].fullest()), || budget.spend_any())
-        });
-        owed.find(|owed| !owed.as_ref().is_ok_and(Vec::is_empty)).unwrap_or(Ok(Vec::new()))
+    /// What these lanes are owed for the ends that go by dates: the voids of values that came before those, and word of the doubt.
+    fn owed_for_old_ends(&self, recalls: &State, parts: &[String]) -> Result<Vec<Void>> {
+        let (Moment { replica, snapshot, budget, .. }, mut owed) = (&self.moment, Vec::new());
+        for part in parts {
+            let lane = &self.lanes[part];
+            owed.extend(recalls.doubts_owed(&lane.settled.state).into_iter().map(|void| (part.clone(), void)));
+            owed.extend(
+                replica.voids_of_early_values(snapshot, recalls, (part, lane.fullest()), || budget.spend_any())?,
+            );
+        }
+        Ok(owed)
     }
 
     /// What these lanes, which have just been read, are owed for the recalls in `recalls`.

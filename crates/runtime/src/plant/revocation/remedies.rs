@@ -9,7 +9,7 @@ use twinlaw_laws::{Laws, Order, RECALLS, end_mark, order_of};
 /// Stands for the person and the token in these orders.
 pub(super) const AUTHORITY: &str = "revocation";
 
-/// An accepted `end-recall`.
+/// An accepted `end-recall`, or a `resolve` of a recall's end.
 pub(super) struct End {
     gauge: String,
     pub recalls: Vec<EffectId>,
@@ -29,6 +29,10 @@ pub(super) fn ends_in(run: &Run) -> Vec<End> {
         (Action::EndRecall { gauge, .. }, Outcome::RecallEnded { recalls }) => {
             let mark = (Laws::of(run) >= Laws::Three).then(|| end_mark(effect_id(&order, index), at));
             Some(End { gauge: gauge.clone(), recalls, at, mark })
+        }
+        // No other order has said the same, so it stands for a recall of its own.
+        (_, Outcome::EndResolved { gauge, .. }) => {
+            Some(End { gauge, recalls: vec![effect_id(&order, index)], at, mark: None })
         }
         _ => None,
     };
@@ -91,10 +95,10 @@ fn recalls_anew(run: &Run, ends: Vec<End>, trusted: &TrustedEnds, text: &str) ->
         let Some(ends) = recalls.iter().map(|id| trusted.get(id).copied()).collect::<Option<BTreeSet<_>>>() else {
             return vec![Action::Recall { gauge, text: text.to_owned() }];
         };
-        let marked = ends.iter().filter_map(|(at, mark)| Some(((*mark)?, RecallEnd { at: *at, must_be_seen: true })));
+        let marked = ends.iter().filter_map(|(at, mark)| Some(((*mark)?, RecallEnd::new(*at, true))));
         let by_date = ends.iter().rfind(|(at, mark)| mark.is_none() && *at > untrusted_at).map(|(at, _)| {
             let recall = EffectId(Domain::Effect.hash(&[&run.last().id.0, gauge.as_bytes()].concat()));
-            (recall, RecallEnd { at: *at, must_be_seen: false })
+            (recall, RecallEnd::new(*at, false))
         });
         let void = |(recall, end)| {
             let what = Voided::Recalled { gauge: gauge.clone(), recall, end: Some(end) };

@@ -1,0 +1,180 @@
+//! Which orders a patch follows, where its own run does not settle that. All of this is from laws 4 on.
+//!
+//! Its copies may have seen different things, or its tablet may have been [unsure](super::UNSURE). Each such id is a *doubt*. A
+//! patch does not follow an order that is in doubt, until a `resolve` says that it does.
+
+use super::decisions::{Decisions, Stance};
+use super::evidence::{Evidence, NONE, Row, Subject};
+use super::{Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement};
+use crate::Laws;
+use std::borrow::Cow;
+use std::sync::Arc;
+use twinlaw_history::entry::{Doubt, Taken, Time};
+use twinlaw_history::{EffectId, EntryId};
+
+/// What a lane's `resolve` steps say of its doubts.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Resolutions {
+    before: Set<Doubt>,
+    /// For each step that says `after`, what all of its copies list. A retry may have met doubts that nobody was shown.
+    lists: Map<EffectId, Arc<[Doubt]>>,
+    /// How many of those have each.
+    after: SortedMap<Doubt, u32>,
+}
+
+impl Resolutions {
+    pub fn add(&mut self, step: EffectId, taken: Taken, doubts: &[Doubt]) {
+        match (taken, self.lists.get(&step).cloned()) {
+            (Taken::Before, _) => doubts.iter().for_each(|doubt| self.before.insert(*doubt)),
+            (Taken::After, None) => {
+                doubts.iter().for_each(|doubt| _ = adjust(&mut self.after, *doubt, 1));
+                self.lists.insert(step, doubts.into());
+            }
+            (Taken::After, Some(known)) => {
+                let (kept, dropped): (Vec<_>, Vec<_>) = known.iter().partition(|it| doubts.binary_search(it).is_ok());
+                dropped.into_iter().for_each(|doubt| _ = adjust(&mut self.after, doubt, -1));
+                self.lists.insert(step, kept.into());
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.before.is_empty() && self.lists.is_empty()
+    }
+
+    /// Where steps differ, `before` holds, since no part reads better for it.
+    fn of(&self, copies: &[EntryId], id: EffectId) -> Option<Taken> {
+        let mut doubts = copies.iter().map(|copy| (*copy, id));
+        match doubts.clone().any(|doubt| self.before.contains(&doubt)) {
+            true => Some(Taken::Before),
+            false => doubts.any(|doubt| self.after.contains_key(&doubt)).then_some(Taken::After),
+        }
+    }
+}
+
+/// One id that a patch may or may not follow.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Open {
+    pub id: EffectId,
+    /// Some copy saw it. Otherwise a tablet did not know its order's age.
+    pub is_between_copies: bool,
+    pub resolved: Option<Taken>,
+}
+
+/// What a patch and its copies saw, taken together.
+struct Pooled {
+    /// Ascending.
+    sure: Vec<EffectId>,
+    open: Vec<Open>,
+    /// The earliest and the latest of the copies that are not late.
+    dates: (Time, Time),
+}
+
+/// The ids that a patch follows, ascending, and the date that a gauge's cut-off is held against.
+pub(crate) struct Followed<'a> {
+    pub ids: Cow<'a, [EffectId]>,
+    pub at: Time,
+}
+
+impl Evidence {
+    /// False if no patch has a doubt, or follows anything but what its own run saw.
+    #[inline]
+    pub fn may_have_doubts(&self, laws: Laws) -> bool {
+        laws >= Laws::Four && (self.calls.repeats() > 0 || self.is_unsure)
+    }
+
+    fn seen_by(&self, subject: Subject) -> &[EffectId] {
+        &self.views[self.origin(subject).1 as usize]
+    }
+
+    /// None for a patch whose own run says it all.
+    #[cold]
+    fn pooled(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
+        let (laws, (position, view)) = (decisions.laws, self.origin(subject));
+        let has = |subject, id: &EffectId| self.seen_by(subject).binary_search(id).is_ok();
+        let copies = self.copies(laws, &position.id);
+        if !has(subject, &UNSURE) && copies.clone().all(|copy| self.origin(copy).1 == view) {
+            return None;
+        }
+        let copies = Vec::from_iter(copies.filter(|copy| *copy != subject).chain([subject]));
+        let originals = Vec::from_iter(copies.iter().copied().filter(|copy| !self.is_late(laws, *copy)));
+        // A tablet holds only a measurement's date against what it saw.
+        let own_date = |it| (matches!(it, Subject::Measurement(_)) && !has(it, &STAMPED)).then(|| self.date(it));
+        let alike = |of: Subject| {
+            copies
+                .iter()
+                .copied()
+                .filter(move |it| *it == of || own_date(of).is_some_and(|at| own_date(*it) == Some(at)))
+        };
+        let heeded = || originals.iter().flat_map(|original| alike(*original));
+        let seen = Vec::from_iter(ascending(heeded().flat_map(|copy| self.seen_by(copy)).copied()));
+        let unsure = heeded().filter(|copy| has(*copy, &UNSURE)).flat_map(|copy| self.seen_by(copy)).map(complement);
+        let is_sure = |id: &EffectId| *id == UNDATED || originals.iter().all(|it| alike(*it).any(|copy| has(copy, id)));
+        let sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
+        let ids = Vec::from_iter(copies.iter().map(|copy| self.origin(*copy).0.id));
+        let others = ascending(seen.iter().copied().chain(unsure)).filter(|id| sure.binary_search(id).is_err());
+        let open = others.map(|id| Open {
+            id,
+            is_between_copies: seen.binary_search(&id).is_ok(),
+            resolved: decisions.resolutions.of(&ids, id),
+        });
+        let (open, dates) = (open.collect(), originals.iter().map(|copy| self.date(*copy)));
+        Some(Pooled { sure, open, dates: dates.clone().min().zip(dates.max())? })
+    }
+
+    /// A fix is about the part as it was when its target was measured, so it follows what that does.
+    pub fn followed(&self, decisions: &Decisions, subject: Subject) -> Followed<'_> {
+        let about = match subject {
+            Subject::Fix(index) => self.row_of(&self.fixes[index as usize].target).map(Subject::Measurement),
+            _ => Some(subject),
+        };
+        let about = about.filter(|_| self.may_have_doubts(decisions.laws));
+        let Some(Pooled { mut sure, open, dates: (earliest, latest) }) =
+            about.and_then(|it| self.pooled(decisions, it))
+        else {
+            let view = self.view_of_releases(decisions.laws, subject);
+            return Followed { ids: Cow::Borrowed(&self.views[view as usize]), at: self.date(subject) };
+        };
+        let hope = (decisions.stance == Stance::Hopeful).then_some(Taken::After);
+        let granted = open.iter().filter(|it| it.resolved.or(hope) == Some(Taken::After)).map(|it| it.id);
+        // A copy that missed a void is then the repeat, and its date says nothing.
+        let row = self.measurement(subject);
+        let is_after_void = granted.clone().any(|id| row.is_some_and(|row| self.is_of_its_gauge(decisions, row, &id)));
+        sure.extend(granted);
+        sure.sort_unstable();
+        Followed { ids: Cow::Owned(sure), at: if is_after_void { latest } else { earliest } }
+    }
+
+    /// [`Evidence::followed`], for one of the rows.
+    #[inline]
+    pub fn followed_by(&self, decisions: &Decisions, row: &Row) -> Followed<'_> {
+        match self.may_have_doubts(decisions.laws).then(|| self.row_of(&row.position.id)).flatten() {
+            Some(index) => self.followed(decisions, Subject::Measurement(index)),
+            None => Followed { ids: Cow::Borrowed(&self.views[row.view as usize]), at: row.at },
+        }
+    }
+
+    /// Whether a value must follow `id` for its gauge's voids to spare it.
+    fn is_of_its_gauge(&self, decisions: &Decisions, row: &Row, id: &EffectId) -> bool {
+        let gauge = (row.gauge != NONE).then(|| &*self.gauges[row.gauge as usize]);
+        gauge.and_then(|gauge| decisions.voided_gauges.get(gauge)).is_some_and(|it| it.demands(decisions.laws, id))
+    }
+
+    /// The doubts of a measurement or a flag that can bear on a reading, resolved or not.
+    pub fn doubts(&self, decisions: &Decisions, subject: Subject) -> Vec<Open> {
+        let may_have = self.may_have_doubts(decisions.laws) && !matches!(subject, Subject::Fix(_));
+        let Some(Pooled { mut open, .. }) = may_have.then(|| self.pooled(decisions, subject)).flatten() else {
+            return Vec::new();
+        };
+        let is_its_rework = |row: &Row, id: &EffectId| {
+            let mut findings = decisions.reworks.get(id).into_iter().flatten().filter_map(|it| self.subject(it));
+            findings.any(|finding| self.characteristic_of(finding) == Some(row.characteristic))
+        };
+        let row = self.measurement(subject);
+        open.retain(|Open { id, .. }| {
+            decisions.ended.contains(id)
+                || row.is_some_and(|row| is_its_rework(row, id) || self.is_of_its_gauge(decisions, row, id))
+        });
+        open
+    }
+}

@@ -1,0 +1,96 @@
+"""Which orders a patch follows, where its own run does not settle that: laws.md, "Doubts"."""
+
+from collections.abc import Collection, Sequence
+from enum import Enum, auto
+from typing import NamedTuple
+
+from ..format.fields import Id
+from ..format.patches import Measure, Patch
+from ..format.receipts import Doubt
+from ..format.records import Taken
+from ..format.runs import Entry
+from .bags import Bag, Bags
+from .calls import is_late
+from .gauges import UNDATED
+
+UNSURE = b"\xfd" * 32
+STAMPED = b"\xfc" * 32
+
+
+class Stance(Enum):
+    PLAIN = auto()
+    HOPEFUL = auto()
+    WARY = auto()
+
+
+class Resolutions:
+    """The copies of `resolve` steps come with the sign 1, and go with -1."""
+
+    def __init__(self) -> None:
+        self._before = Bag[Doubt]()
+        self._lists = Bags[Id, frozenset[Doubt]]()
+        self._listers = Bags[Doubt, Id]()
+
+    def change(self, step: Id, taken: Taken, doubts: Collection[Doubt], sign: int) -> None:
+        if taken is Taken.BEFORE:
+            self._before.change(doubts, sign)
+            return
+        self._lists.change(step, frozenset(doubts), sign)
+        for doubt in doubts:
+            self._listers.change(doubt, step, sign)
+
+    def of(self, copies: Collection[Entry], side: Id) -> Taken | None:
+        doubts = [Doubt(copy.id, side) for copy in copies]
+        if any(doubt in self._before for doubt in doubts):
+            return Taken.BEFORE
+        agreed = (
+            all(doubt in listed for listed in self._lists[step])
+            for doubt in doubts
+            for step in self._listers[doubt]
+        )
+        return Taken.AFTER if any(agreed) else None
+
+
+class Pooled(NamedTuple):
+    """`open` has what a `resolve` said of each id in doubt. Some copy saw those in `seen`."""
+
+    sure: frozenset[Id]
+    seen: frozenset[Id]
+    open: dict[Id, Taken | None]
+    dates: list[int]
+
+    def granted(self, stance: Stance) -> set[Id]:
+        hope = Taken.AFTER if stance is Stance.HOPEFUL else None
+        said = ((id, hope if taken is None else taken) for id, taken in self.open.items())
+        return {id for id, taken in said if taken is Taken.AFTER}
+
+
+def _date(entry: Entry) -> int:
+    assert isinstance(entry.body, Patch)
+    return entry.body.at
+
+
+def _own_date(entry: Entry) -> int | None:
+    assert isinstance(entry.body, Patch)
+    is_own = isinstance(entry.body.content, Measure) and STAMPED not in entry.seen
+    return entry.body.at if is_own else None
+
+
+def _complement(id: Id) -> Id:
+    return bytes(byte ^ 0xFF for byte in id)
+
+
+def pool(copies: Sequence[Entry], resolutions: Resolutions) -> Pooled:
+    """Takes all the copies of one measurement or flag."""
+    originals = [copy for copy in copies if not is_late(copy, copies)]
+    groups = [
+        [of] if _own_date(of) is None else [it for it in copies if _own_date(it) == _own_date(of)]
+        for of in originals
+    ]
+    sights = [frozenset[Id]().union(*(copy.seen for copy in group)) for group in groups]
+    seen = frozenset.union(*sights)
+    sure = frozenset.intersection(*sights) | (seen & {UNDATED})
+    unsure = (it.seen for group in groups for it in group if UNSURE in it.seen)
+    possible = seen.union(*(map(_complement, ids) for ids in unsure))
+    said = {id: resolutions.of(copies, id) for id in possible - sure}
+    return Pooled(sure, seen, said, [_date(copy) for copy in originals])
