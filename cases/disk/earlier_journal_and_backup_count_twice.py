@@ -1,13 +1,12 @@
 """Nothing from either life of a restored tablet counts twice (C28, O12; rank 2).
 
 A tablet of version 0.1.0 saves three calls of counts on one part, and is backed up. Its journal loses a sector of the second call. The
-upgrade's start gives the third call's patches new ids, and the tablet delivers them. To get the lost call back, the operator restores the backup.
+upgraded tablet cannot tell the third call's ids, and syncs. To get the lost call back, the operator restores the backup.
 That has the third call under its old ids.
 
 Right: the plant's counter is the sum of the three calls. Wrong: the third counts twice. With CONTROL=1 no sector is lost.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import shutil

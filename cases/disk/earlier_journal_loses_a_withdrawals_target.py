@@ -1,17 +1,16 @@
-"""A withdrawal must go on naming its measurement when an earlier batch of the journal is lost.
+"""A withdrawal must hold when an earlier batch of the journal is lost.
 
 A tablet of version 0.1.0 saves a note, a measurement and its withdrawal, and is killed. A sector of the note reads as zeros.
 That version's journal does not have the measurement's id, and the id covers the lost note. The tablet flags the part.
 
-Right: the withdrawal names the measurement. Wrong: it names nothing, and must be recorded again. CONTROL=1 loses no sector.
+Right: the withdrawn value does not count, and both patches are in the flag's attachment. CONTROL=1 loses no sector.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import random
 
-from _disk import CONTROL, log_files, lose_sector
+from _disk import CONTROL, log_files, lose_sector, set_aside
 
 import twin
 from outcome import verdict
@@ -26,6 +25,6 @@ with twin.fleet() as fleet:
     tablet.kill()
     if not CONTROL:
         lose_sector(log_files(tablet, "journal")[-1], 2048)
-    trail = {entry["kind"]: entry for entry in tablet.start().trail("P")}
-    is_named = trail["correct"]["target"] == trail["measure"]["id"]
-    verdict(is_named, f"the withdrawal names its measurement: {is_named}; the part is flagged: {'flag' in trail}")
+    values, kinds = tablet.start().reading("P")["measurements"], [patch["kind"] for patch in set_aside(tablet, "P")]
+    is_right = not values and kinds == ([] if CONTROL else ["measure", "correct"])
+    verdict(is_right, f"{len(values)} values count, and {kinds} are set aside")

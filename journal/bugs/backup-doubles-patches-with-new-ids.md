@@ -18,5 +18,5 @@ A moved `untag` also lists the last add that kept the old nonce. A tester saw by
 
 **Cost.** 34 bytes for each moved run, and for each record of the journal that continues a run. The trail shows both copies, and laws 1 and 2 count both.
 
-**Still open.** An earlier release's journal has no heights, so what follows its lost batch gets no mark: `cases/disk/earlier_journal_and_backup_count_twice.py`. Take the counts
-`a, b, c` with `b` lost, and a backup that has `a, b`. A guess that the moved `c` has the height after `a` would take it for `b`, and lose a count. The tablet cannot wait for a backup that may not exist.
+**An earlier release's journal** has no heights, so what follows its lost batch can get no mark. Take the counts `a, b, c` with `b` lost, and a backup that has `a, b`.
+A guess that the moved `c` has the height after `a` would take it for `b`, and lose a count. So such patches are [set aside](../journal-without-guesses.md).

@@ -13,5 +13,6 @@ Other sectors of a page that has a lost one get one more read.
 
 **Later.** The tries did not wait, so a sector that failed for some milliseconds was lost. They now rest, from 1 ms up to 0.8 s, and five seconds in all
 (`sectors_that_fail_for_four_seconds_are_not_lost`). A recovery reads one bad sector many times, so a file that has just lost one does not rest again for a minute.
+If a stretch of a tablet's journal or log is given up all the same, the tablet goes on with a copy, and keeps the file itself as `unread-*` (`a_record_file_that_cannot_be_read_for_a_while_is_kept_as_it_was`).
 
 An end could also answer from the system's cache while the disk read nothing, as another tester, a model, found. That has [its own file](cached-page-spoke-for-a-dead-disk.md).

@@ -15,4 +15,5 @@ leaves that gap out.
 
 **Cost.** Behind any damaged end, patches that lack a cause keep their ids and wait for that cause.
 
-**What is left.** If an operator removes that loss's file before a start has had room, the gap is forgotten. By the code, patches that lack a cause could then still get new ids. That was not tried.
+**Later.** If an operator removed that loss's file before a start had room, the gap was forgotten, and patches that lacked a cause got new ids. The gap now has a file of its own, `gap-of-*`,
+which goes when the journal is written again. The last test in `no_room.rs` removes the loss's file.

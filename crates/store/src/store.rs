@@ -112,6 +112,8 @@ impl Store {
             // The checkpoint shows that more was once committed, though no mark is left to say so.
             Ending::Tail => (held.position().0 < lost_up_to).then(|| held.position().0..u64::MAX),
         };
+        // A plant gets it all again from the others.
+        damage.iter().filter(|_| options.is_tablet).for_each(|damage| log.keep_unread(damage.start..u64::MAX));
         let torn_bytes = if damage.is_none() { log.keep_tail(scan.end)? } else { 0 };
         let shelve = |range| Salvage::shelve(&held.shared.packs, range, &shelf, &options, (&*disk, &temporaries));
         let salvage = || damage.map(shelve).transpose();

@@ -15,7 +15,7 @@ pub(super) type Moves = BTreeMap<EntryId, Position>;
 
 /// It takes one lane's runs in their order.
 pub(super) struct Mover<'a> {
-    pub joined: &'a mut Joined,
+    pub joined: &'a Joined,
     moves: &'a mut Moves,
     /// The new id of the last moved fix of each target, by the id that the target was saved under.
     fixes: BTreeMap<EntryId, EffectId>,
@@ -23,18 +23,17 @@ pub(super) struct Mover<'a> {
     lives: BTreeSet<Nonce>,
     /// The tablet's own adds that keep their ids, by tag. It is filled before the first `untag` is moved.
     kept_adds: Option<BTreeMap<String, BTreeSet<(Nonce, Position)>>>,
-    /// For a correction that has lost its target.
-    pub flag: Option<Entry<'static>>,
 }
 
+/// A fix with a number needs no list of those that it replaces.
 fn target_of_fix(entry: &Entry<'_>) -> Option<EntryId> {
     let Entry::Patch(Patch { body: Body::Correct(fix), .. }) = entry else { return None };
-    (fix.value.is_some() || fix.verdict.is_some()).then_some(fix.target)
+    ((fix.value.is_some() || fix.verdict.is_some()) && fix.number == 0).then_some(fix.target)
 }
 
 impl<'a> Mover<'a> {
-    pub fn new(joined: &'a mut Joined, moves: &'a mut Moves) -> Self {
-        Mover { joined, moves, fixes: BTreeMap::new(), lives: BTreeSet::new(), kept_adds: None, flag: None }
+    pub fn new(joined: &'a Joined, moves: &'a mut Moves) -> Self {
+        Mover { joined, moves, fixes: BTreeMap::new(), lives: BTreeSet::new(), kept_adds: None }
     }
 
     /// Whether [`Mover::note_kept`] must come before this run.
@@ -73,12 +72,11 @@ impl<'a> Mover<'a> {
         // A piece whose header is lost has been moved already.
         let first = Moved::find(&old.seen);
         let is_moved = parents != old.parents || first.is_some_and(|_| old.nonce == nonce);
-        let has_mark = is_moved && place_in_call(run).is_none() && self.joined.has_true_heights();
+        let has_mark = is_moved && place_in_call(run).is_none();
         let first = first.unwrap_or(Moved { nonce: old.nonce, height: run.first_height() });
         self.lives.extend(has_mark.then_some(first.nonce));
         // The fixes that it lists may have moved too.
-        let listed = old.seen.iter().map(|id| self.joined.id_of(EntryId(id.0)));
-        let listed = Vec::from_iter(listed.map(|id| EffectId(self.moves.get(&id).map_or(id, |new| new.id).0)));
+        let listed = Vec::from_iter(old.seen.iter().map(|id| EffectId(self.id_now(EntryId(id.0)).0)));
         let header = |parents, index: u64, fixes: Vec<EffectId>| {
             let kept = old.seen.iter().chain(&listed).copied().filter(|id| !has_mark || Moved::of_mark(id).is_none());
             let mark = has_mark.then(|| Moved { height: Height(first.height.0 + index), ..first }.mark());
@@ -97,7 +95,7 @@ impl<'a> Mover<'a> {
                 builder = RunBuilder::in_schema(run.schema(), run.writer(), &current);
                 runs.push(ended);
             }
-            self.follow(at.id, &mut entry);
+            self.follow(&mut entry);
             is_moved.then(|| self.list_kept(&mut entry, Height(first.height.0 + index)));
             let new = builder.push(&entry);
             self.moves.extend((new != at).then_some((at.id, new)));
@@ -107,10 +105,14 @@ impl<'a> Mover<'a> {
         Ok(runs)
     }
 
+    fn id_now(&self, saved: EntryId) -> EntryId {
+        let id = self.joined.id_of(saved);
+        self.moves.get(&id).map_or(id, |new| new.id)
+    }
+
     /// A patch that names a moved one, as a withdrawal does, must go on naming it.
-    fn follow(&mut self, id: EntryId, entry: &mut Entry<'_>) {
-        self.flag = self.joined.mend(id, entry).or(self.flag.take());
-        let follow = |id: &mut EntryId| *id = self.moves.get(id).map_or(*id, |new| new.id);
+    fn follow(&self, entry: &mut Entry<'_>) {
+        let follow = |id: &mut EntryId| *id = self.id_now(*id);
         match entry {
             Entry::Patch(Patch { body: Body::Correct(correction), .. }) => follow(&mut correction.target),
             Entry::Patch(Patch { body: Body::Untag { adds, .. }, .. }) => {

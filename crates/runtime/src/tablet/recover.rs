@@ -7,18 +7,20 @@
 use super::keys::Memo;
 use super::moving::{Mover, Moves};
 use super::pieces::{Joined, Piece};
-use super::remains::{begins_unsealed_run, ends_unsealed};
+use super::unproved;
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::{Error, Result};
 use sha2::{Digest, Sha256};
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{EffectId, Header, Pack, Position, Run, RunBuilder, WriterId};
+use twinlaw_history::{EffectId, Header, Pack, Position, Run, RunBuilder, SCHEMA, WriterId};
 use twinlaw_store::{Gap, LogPosition, Snapshot, Store};
 
 /// Parts that the report names.
 const NAMED_MAX: usize = 20;
+const NEW_IDS: &str = "unsent patches built on entries that are lost here, and have new ids";
+const SET_ASIDE: &str = "patches whose ids are lost are attached to a flag `lost-patches`, to be recorded again";
 
 fn unreadable(cause: impl std::fmt::Display) -> Error {
     Error::unreadable("the journal", cause)
@@ -27,8 +29,8 @@ fn unreadable(cause: impl std::fmt::Display) -> Error {
 pub(super) struct Recovered {
     /// What the store does not have yet, with all its runs closed.
     pub unsealed: Unsealed,
-    /// A line about the patches that got new ids.
-    pub moved: Option<String>,
+    /// A line about the patches that got new ids, and one about those that are set aside.
+    pub changes: Vec<String>,
     /// The journal also has runs that the store has.
     pub has_sealed: bool,
     /// Runs that lack a cause, and that a plant may have, though no seal of them is left here. They are not in `unsealed`.
@@ -52,19 +54,11 @@ pub(super) fn recover(
     let digest = || read.fold(Sha256::new(), Sha256::chain_update).finalize();
     let nonce = LazyCell::new(|| *digest().first_chunk().expect("8 of 32 bytes"));
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());
-    // A seal takes the whole journal, so nothing is sealed that follows an unsealed run.
-    let mut sealed_gaps = 0;
-    for gap in gaps {
-        let lacks_prints = |record: &Vec<u8>| matches!(Record::from_cbor(record), Ok(Record::Entries { .. }));
-        let is_worth_a_search = is_log_whole && records[gap.after_records..].iter().any(lacks_prints);
-        if begins_unsealed_run(gap, writer, snapshot, shelved)?
-            || (is_worth_a_search && ends_unsealed(gap, writer, snapshot))
-        {
-            break;
-        }
-        sealed_gaps += 1;
-    }
-    for (index, record) in records.iter().enumerate() {
+    let decoded = records.iter().map(|record| Record::from_cbor(record).map_err(unreadable));
+    let decoded = decoded.collect::<Result<Vec<_>>>()?;
+    let sealed_records = if gaps.is_empty() { 0 } else { sealed_records(writer, &decoded, snapshot)? };
+    let left_records = if is_log_whole { 0 } else { before_last_possible_seal(&decoded, gaps) };
+    for (index, record) in decoded.into_iter().enumerate() {
         let gaps_before = gaps.partition_point(|gap| gap.after_records <= index);
         let mut add = |part, has_header: bool, bytes: &[u8], prints: &[u8], (schema, seen): (u64, Vec<EffectId>)| {
             let pieces = lanes.entry(part).or_default();
@@ -83,12 +77,14 @@ pub(super) fn recover(
                     schema,
                     seen,
                     gaps_before,
-                    may_be_sealed: gaps_before <= sealed_gaps,
+                    unseen_bytes: gaps[..gaps_before].last().map_or(0, |gap| gap.unseen_bytes),
+                    is_sealed: index < sealed_records,
+                    may_have_left: index < left_records,
                 }),
             }
             Ok(())
         };
-        match Record::from_cbor(record).map_err(unreadable)? {
+        match record {
             Record::Run { part, bytes } => add(part, true, &bytes, &[], Default::default())?,
             Record::Entries { part, bytes } => add(part, false, &bytes, &[], (1, Vec::new()))?,
             Record::ContinuedEarlier { part, bytes, prints, seen } => add(part, false, &bytes, &prints, (1, seen))?,
@@ -99,13 +95,16 @@ pub(super) fn recover(
                 unsealed.photos.extend((!snapshot.holds_photo(id).known()?).then_some((id, bytes)))
             }
             Record::Key { key, memo } => unsealed.keys.extend(snapshot.memo(&key.0)?.is_none().then_some((key, memo))),
+            Record::Follows { .. } => {}
         }
     }
     let (mut moved, mut moves, mut has_sealed, mut to_shelve) = (Vec::new(), Moves::new(), false, Vec::new());
+    let mut flagged = Vec::new();
     for (part, pieces) in lanes {
-        let mut joined = Joined::new((writer, &nonce), &part, pieces, gaps, (snapshot, shelved(&part)))?;
+        let mut joined = Joined::new((writer, &nonce), &part, pieces, (snapshot, shelved(&part)))?;
         let (runs, mut lane) = (std::mem::take(&mut joined.runs), UnsealedLane::default());
-        let mut mover = Mover::new(&mut joined, &mut moves);
+        let unproved = std::mem::take(&mut joined.unproved);
+        let mut mover = Mover::new(&joined, &mut moves);
         lane.write = 1;
         for run in runs {
             if snapshot.find(&part, run.last())?.is_some() {
@@ -119,7 +118,7 @@ pub(super) fn recover(
                 continue;
             }
             // The sign says nothing of what was saved after it, and no node may ever have had a lost batch.
-            let was_offered = is_offered && (gaps.is_empty() || !mover.joined.has_true_heights());
+            let was_offered = is_offered && gaps.is_empty();
             if lacks_parent && (was_offered || mover.joined.may_have_left.contains(&run.last().id)) {
                 to_shelve.push(run);
                 continue;
@@ -138,16 +137,17 @@ pub(super) fn recover(
             let has_new_ids = lane.last != Some(run.last()) || mover.joined.has_new_ids();
             moved.extend((has_new_ids && moved.last() != Some(&part)).then(|| part.clone()));
         }
-        if let Some(flag) = mover.flag {
+        if !unproved.is_empty() {
             let header = Header {
                 part: part.clone(),
                 nonce: *nonce,
                 parents: lane.last.into_iter().collect(),
                 seen: Vec::new(),
             };
-            let mut run = RunBuilder::new(writer, &header);
-            run.push(&flag);
-            lane.add(run.finish()?);
+            let mut flags = RunBuilder::in_schema(SCHEMA, writer, &header);
+            unsealed.photos.extend(unproved::flag(unproved, &mut flags)?);
+            lane.add(flags.finish()?);
+            flagged.push(part.clone());
         }
         unsealed.lanes.extend(lane.last.is_some().then_some((part, lane)));
     }
@@ -156,7 +156,51 @@ pub(super) fn recover(
         memo.spans.iter_mut().for_each(|span| span.last = moves.get(&span.last.id).copied().unwrap_or(span.last));
         *bytes = memo.to_cbor().into();
     }
-    Ok(Recovered { unsealed, moved: (!moved.is_empty()).then(|| new_ids(&moved)), has_sealed, to_shelve })
+    if !flagged.is_empty() {
+        drop_keys_without_patches(&mut unsealed, &to_shelve)?;
+    }
+    let changes = [(NEW_IDS, moved), (SET_ASIDE, flagged)].into_iter().filter(|(_, parts)| !parts.is_empty());
+    let changes = changes
+        .map(|(what, parts)| format!("{what}, in {} parts: {:?}", parts.len(), &parts[..parts.len().min(NAMED_MAX)]));
+    Ok(Recovered { unsealed, changes: changes.collect(), has_sealed, to_shelve })
+}
+
+/// How many records come before the last one that begins a run which the store has.
+fn sealed_records(writer: WriterId, records: &[Record], snapshot: &Snapshot) -> Result<usize> {
+    for (index, record) in records.iter().enumerate().rev() {
+        if let Record::Run { part, bytes } = record
+            && snapshot.find(part, Run::parse(writer, bytes.clone())?.last())?.is_some()
+        {
+            return Ok(index);
+        }
+    }
+    Ok(0)
+}
+
+/// How many records come before the last place at which the journal may have been sealed. A gap may hide a seal, unless
+/// the batches on both sides of it follow the same one.
+fn before_last_possible_seal(records: &[Record], gaps: &[Gap]) -> usize {
+    let follows = |record: &Record| if let Record::Follows { seal } = record { Some(*seal) } else { None };
+    let (mut count, mut before) = (0, None);
+    for index in 0..=records.len() {
+        let (here, is_after_gap) =
+            (records.get(index).and_then(follows), gaps.iter().any(|gap| gap.after_records == index));
+        let differs = before.zip(here).map_or(is_after_gap, |(before, here)| before != here);
+        (count, before) = (if differs { index } else { count }, here.or(before));
+    }
+    count
+}
+
+/// A call whose patches are all set aside is saved by its repeat.
+fn drop_keys_without_patches(unsealed: &mut Unsealed, shelved: &[Run]) -> Result<()> {
+    let runs = unsealed.lanes.values().flat_map(UnsealedLane::closed).map(|run| &**run).chain(shelved);
+    let kept = BTreeSet::from_iter(runs.flat_map(Run::entries).map(|(at, _)| at));
+    for (key, memo) in std::mem::take(&mut unsealed.keys) {
+        let spans = Memo::from_cbor(&memo).map_err(unreadable)?.spans;
+        let is_kept = spans.is_empty() || spans.iter().any(|span| kept.contains(&span.last));
+        unsealed.keys.extend(is_kept.then_some((key, memo)));
+    }
+    Ok(())
 }
 
 /// The tablet's own runs that wait on its shelf for a cause, by part.
@@ -182,9 +226,4 @@ pub(super) fn held_parents(run: &Run, lane: &UnsealedLane, snapshot: &Snapshot) 
         held.extend((is_unsealed || snapshot.find(run.part(), *parent)?.is_some()).then_some(*parent));
     }
     Ok(held)
-}
-
-fn new_ids(moved: &[String]) -> String {
-    let named = &moved[..moved.len().min(NAMED_MAX)];
-    format!("unsent patches built on entries that are lost here, and have new ids, in {} parts: {named:?}", moved.len())
 }

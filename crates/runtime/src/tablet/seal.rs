@@ -88,8 +88,8 @@ impl Replica {
             in_memory.then(|| journal.note_offered());
             sealed = self.commit_journal(journal, witnesses, occasion, in_memory);
         }
-        if let Ok((_, is_open)) = sealed {
-            journal.forget();
+        if let Ok((Sealed { tip, .. }, is_open)) = sealed {
+            journal.forget(tip);
             self.save_seals(journal);
             tablet.is_unrested.store(false, Ordering::Release);
             tablet.needs_seal.store(is_open, Ordering::Release);

@@ -4,7 +4,6 @@ use crate::Result;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::cbor::{Codec, Reader};
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{
     EffectId, EntryId, Header, Height, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, SCHEMA, WriterId, cbor_enum,
@@ -56,6 +55,10 @@ pub(super) enum Record {
         prints: Bytes,
         seen: Vec<EffectId>,
     },
+    /// Begins each batch, with the start of the id of the tablet's seal before it. No seal lies between two that agree.
+    Follows {
+        seal: u64,
+    },
 }
 cbor_enum!(Record, "a kind of journal record" {
     0 => Run { part, bytes },
@@ -64,22 +67,8 @@ cbor_enum!(Record, "a kind of journal record" {
     3 => Key { key, memo },
     4 => ContinuedEarlier { part, bytes, prints, seen },
     5 => Continued { part, schema, bytes, prints, seen },
+    6 => Follows { seal },
 });
-
-impl Record {
-    /// The part and the first bytes of a `Run`, from any beginning of its record that has the part.
-    pub fn start_of_run(beginning: &[u8]) -> Option<(String, &[u8])> {
-        let mut reader = Reader::new(beginning);
-        let is_run = (reader.array().ok()?, reader.uint().ok()?) == (3, 0);
-        let part = String::decode(&mut reader).ok().filter(|_| is_run)?;
-        // The head of a byte string, whose length the reader would hold against the bytes that are there.
-        let (head, rest) = reader.rest().split_first()?;
-        let (length_bytes, short) = if head & 31 < 24 { (0, head & 31) } else { (1 << (head & 3), 0) };
-        let (length, rest) = rest.split_at_checked(length_bytes)?;
-        let length = length.iter().fold(usize::from(short), |length, byte| length << 8 | usize::from(*byte));
-        Some((part, &rest[..length.min(rest.len())]))
-    }
-}
 
 /// The start of an entry's id, which cannot be worked out again if an earlier record of its run is lost.
 pub(super) type Print = [u8; 8];

@@ -81,7 +81,10 @@ fn patches_that_left_from_memory_keep_their_ids_though_a_failed_start_then_cuts_
             &plant,
         );
         drop(RecordFile::open(Arc::new(tablet.disk.clone()), "journal").unwrap());
+        let names = tablet.disk.list().unwrap();
+        names.iter().filter(|it| it.starts_with("damaged-journal")).for_each(|it| tablet.disk.remove(it).unwrap());
         assert_eq!(deliver(&site.restart(tablet), &plant), 0);
         assert_eq!(["A", "B"].map(|part| read(&plant, part)["counters"]["n"].clone()), ["1", "1"], "{loses_header}");
+        assert_eq!(trail(&plant, "A").iter().filter(|entry| entry["kind"] == "count").count(), 1);
     }
 }

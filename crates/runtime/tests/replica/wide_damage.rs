@@ -93,6 +93,18 @@ fn a_rescue_that_is_interrupted_is_finished_by_the_next_start() {
 }
 
 #[test]
+fn a_log_that_cannot_be_read_is_kept_as_it_was() {
+    let site = Site::new();
+    let (_, tablet, middle) = following(&site);
+    let before = tablet.disk.map(LOG).unwrap();
+    tablet.disk.lose_parity();
+    tablet.disk.fail_reads(LOG, middle..middle + 512, std::time::Duration::MAX);
+    let disk = site.restart(tablet).disk.clone();
+    let kept = disk.list().unwrap().into_iter().find(|name| name.starts_with("unread-log")).unwrap();
+    assert!(disk.map(&kept).unwrap()[..middle + 512] == before[..middle + 512]);
+}
+
+#[test]
 fn a_damaged_photo_costs_only_itself() {
     let site = Site::new();
     let (plant, tablet, _) = following(&site);
@@ -324,31 +336,41 @@ fn journal_end(node: &Node) -> usize {
     node.disk.map(JOURNAL).unwrap().iter().rposition(|byte| *byte != 0).unwrap()
 }
 
-/// Writes the journal again as earlier releases did, with one record in each batch.
+/// Writes the journal again as the first two releases did, with one record in each batch.
 fn drop_prints(tablet: &Node) {
-    drop_prints_with(tablet, 1);
-}
-
-/// The same, with this many in the first.
-fn drop_prints_with(tablet: &Node, first_records: usize) {
     use twinlaw_history::cbor::{Codec, Reader, Writer};
     let open = || twinlaw_store::RecordFile::open(std::sync::Arc::new(tablet.disk.clone()), "journal").unwrap();
-    let mut records = open().1;
+    let records = open().1;
     for name in tablet.disk.list().unwrap().iter().filter(|name| name.contains("journal")) {
         tablet.disk.remove(name).unwrap();
     }
     let mut file = open().0;
-    for record in &mut records {
-        let mut r = Reader::new(record);
-        if (r.array().unwrap(), r.uint().unwrap()) == (6, 5) {
-            let (part, _schema, bytes) =
-                (String::decode(&mut r).unwrap(), r.uint(), bytes::Bytes::decode(&mut r).unwrap());
-            record.clear();
-            Writer::new(record).array(3).uint(1).put(&part).put(&bytes);
+    for record in &records {
+        let (mut r, mut old) = (Reader::new(record), Vec::new());
+        match (r.array().unwrap(), r.uint().unwrap()) {
+            (6, 5) => {
+                let (part, _schema, bytes) =
+                    (String::decode(&mut r).unwrap(), r.uint(), bytes::Bytes::decode(&mut r).unwrap());
+                Writer::new(&mut old).array(3).uint(1).put(&part).put(&bytes);
+            }
+            (2, 6) => continue,
+            _ => old.clone_from(record),
         }
+        file.append(&[old]).unwrap();
     }
-    let (first, rest) = records.split_at(first_records);
-    [first].into_iter().chain(rest.chunks(1)).for_each(|batch| file.append(batch).unwrap());
+}
+
+/// The patches that are attached to a part's flags.
+fn set_aside(node: &Replica, part: &str) -> Vec<Value> {
+    let flags = trail(node, part).into_iter().filter(|entry| entry["code"] == "lost-patches");
+    let files = flags.map(|flag| node.photo(flag["attachment"]["photo"].as_str().unwrap().parse().unwrap()).unwrap());
+    files
+        .flat_map(|file| Vec::from_iter(serde_json::Deserializer::from_slice(&file).into_iter().map(|it| it.unwrap())))
+        .collect()
+}
+
+fn kinds(patches: &[Value]) -> Vec<&str> {
+    patches.iter().map(|patch| patch["kind"].as_str().unwrap()).collect()
 }
 
 /// Records a large note in a batch of its own, and gives a place in the middle of that batch.
@@ -375,7 +397,7 @@ fn a_journal_that_was_written_again_loses_only_the_calls_that_damage_hits() {
 
 #[test]
 fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_lost_a_batch() {
-    for (lost, has_prints) in [(0, false), (0, true), (2, false), (2, true)] {
+    for lost in [0, 2] {
         let site = Site::new();
         let tablet = site.tablet();
         let mut at = 0;
@@ -385,9 +407,6 @@ fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_los
             } else {
                 record(&tablet, &[measure("A", &batch.to_string()), count("A")]);
             }
-        }
-        if !has_prints {
-            drop_prints(&tablet);
         }
         for operations in 0.. {
             let (life, plant) = (site.copy(&tablet), site.plant());
@@ -427,8 +446,13 @@ fn a_lost_batch_of_the_journal_releases_no_part_on_a_withdrawn_value_and_brings_
         assert_ne!(gists(&tick(&plant, vec![site.order(&[release("A")])])), ["accepted"]);
         let trail = trail(&plant, "A");
         let of_kind = |kind: &str| trail.iter().find(|entry| entry["kind"] == kind);
-        assert_eq!(of_kind("correct").unwrap()["target"] == of_kind("measure").unwrap()["id"], has_prints);
-        assert_eq!(of_kind("flag").is_none(), has_prints);
+        if has_prints {
+            assert_eq!(of_kind("correct").unwrap()["target"], of_kind("measure").unwrap()["id"]);
+            assert!(of_kind("flag").is_none());
+        } else {
+            assert_eq!(kinds(&set_aside(&tablet, "A")), ["tag", "measure", "correct", "untag"]);
+            assert!(of_kind("measure").is_none());
+        }
         assert_eq!(read(&plant, "A")["tags"], json!([]));
     }
 }
@@ -448,63 +472,71 @@ fn a_lost_batch_of_another_part_changes_no_id_and_raises_no_flag() {
 
 #[test]
 fn a_patch_after_a_lost_batch_is_kept_though_a_sealed_one_has_the_same_bytes() {
-    // Without prints, the twin's place in its run, the size of the lost batch or what is left of its header or its end must show that
-    // it is not sealed.
-    let (short, long) = (Some(measure("A", "1.5")), Some(note("A", 8, 5000)));
-    for (has_prints, before, loses_header) in [
-        (true, &short, true),
-        (false, &None, true),
-        (false, &short, false),
-        (false, &long, true),
-        (false, &short, true),
-    ] {
+    for (has_prints, loses_header) in [(true, true), (true, false), (false, true), (false, false)] {
         let site = Site::new();
         let tablet = site.tablet();
-        before.iter().for_each(|patch| _ = record(&tablet, std::slice::from_ref(patch)));
-        record(&tablet, &[count("A")]);
+        record(&tablet, &[measure("A", "1.5"), count("A")]);
         tablet.seal(Vec::new()).unwrap();
         let at = batch_to_lose(&tablet, "A");
         record(&tablet, &[count("A")]);
         if !has_prints {
             drop_prints(&tablet);
         }
-        let tablet = lose_sector(&site, tablet, JOURNAL, if loses_header { 8 } else { at });
+        let tablet = lose_sector(&site, tablet, JOURNAL, if loses_header { 100 } else { at });
+        let again = set_aside(&tablet, "A");
+        assert_eq!(again.len(), usize::from(!has_prints));
+        record(&tablet, &again);
         assert_eq!(read(&tablet, "A")["counters"]["n"], "2");
     }
 }
 
 #[test]
-fn sealed_patches_with_no_prints_count_once_however_their_lost_batch_ends() {
-    // The end of the batch passes the end of a chunk.
-    let kinds = [("patch", 1), ("photo", 2), ("key", 3)];
-    for (size, (kind, records_lost)) in (8080..8200).step_by(7).flat_map(|size| kinds.map(|kind| (size, kind))) {
+fn patches_with_no_prints_get_no_new_ids_so_a_backup_counts_them_once() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    record(&tablet, &[count("A")]);
+    let at = batch_to_lose(&tablet, "A");
+    record(&tablet, &[count("A"), measure("A", "1.5")]);
+    // Its run has a header, and builds on those.
+    let keyed = |tablet: &Replica| tablet.record(&lines(&[count("A")]), Some("key"), NOW_MS).unwrap();
+    keyed(&tablet);
+    drop_prints(&tablet);
+    let backup = site.copy(&tablet);
+    let tablet = site.restart(lose_sector(&site, tablet, JOURNAL, at));
+    assert_eq!(kinds(&set_aside(&tablet, "A")), ["count", "measure", "count"]);
+    assert!(!keyed(&tablet).repeated, "the key is set aside with its patch");
+    assert_eq!((deliver(&tablet, &plant), deliver(&backup, &plant)), (0, 0));
+    let reading = read(&plant, "A");
+    assert_eq!((&reading["counters"]["n"], &reading["status"]), (&"3".into(), &"nonconforming".into()));
+}
+
+#[test]
+fn patches_with_no_prints_raise_no_flag_if_a_later_run_proves_their_ids_or_their_seal() {
+    for is_sealed in [false, true] {
         let site = Site::new();
         let tablet = site.tablet();
-        let mut call = vec![note("A", 9, size), measure("A", "1.5")];
-        call.extend((kind == "photo").then(|| photo("A", 1)));
-        if kind == "key" {
-            call = vec![note("B", 9, size)];
-            record(&tablet, &[note("A", 8, 10)]);
-        }
-        tablet.record(&lines(&call), (kind == "key").then_some("key"), NOW_MS).unwrap();
-        (0..2).for_each(|_| _ = record(&tablet, &[count("A")]));
-        let kept = site.copy(&tablet);
-        drop_prints_with(&kept, records_lost);
-        tablet.seal(Vec::new()).unwrap();
-        tablet
-            .disk
-            .list()
-            .unwrap()
-            .iter()
-            .filter(|it| it.contains("journal"))
-            .for_each(|it| _ = tablet.disk.remove(it));
-        let file = tablet.disk.create(JOURNAL).unwrap();
-        file.write_at(0, &kept.disk.map(JOURNAL).unwrap()).and(file.sync()).and(tablet.disk.sync_folder()).unwrap();
-        tablet.disk.lose(JOURNAL, 0..512, false);
-        let tablet = site.restart(tablet);
-        assert_eq!(read(&tablet, "A")["counters"]["n"], "2", "{size} {kind}");
-        assert_eq!(tablet.journal_losses().unwrap().len(), 1);
+        record(&tablet, &[count("A")]);
+        let at = batch_to_lose(&tablet, if is_sealed { "A" } else { "B" });
+        record(&tablet, &[count("A")]);
+        tablet.record(&lines(&[count("A")]), Some("key"), NOW_MS).unwrap();
+        drop_prints(&tablet);
+        let (before, other_life) = (trail(&tablet, "A"), site.copy(&tablet));
+        is_sealed.then(|| send(&other_life, &tablet));
+        assert_eq!(trail(&lose_sector(&site, tablet, JOURNAL, at), "A"), before);
     }
+}
+
+#[test]
+fn a_gap_between_batches_that_follow_one_seal_leaves_no_patch_waiting_for_a_lost_one() {
+    let site = Site::new();
+    let (plant, tablet, middle) = following(&site);
+    let first = batch_to_lose(&tablet, "B");
+    tablet.record(&lines(&[count("B")]), Some("key"), NOW_MS).unwrap();
+    let second = batch_to_lose(&tablet, "C");
+    record(&tablet, &[count("D")]);
+    [first, second].into_iter().for_each(|at| tablet.disk.lose(JOURNAL, at..at + 512, false));
+    let tablet = lose_sector(&site, tablet, LOG, middle);
+    assert_eq!((deliver(&tablet, &plant), &read(&plant, "B")["counters"]["n"]), (0, &"1".into()));
 }
 
 #[test]

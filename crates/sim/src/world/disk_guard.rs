@@ -52,6 +52,10 @@ impl<T: Disk> Disk for Guarded<T> {
         self.used_to("rename a file").rename(from, to)
     }
 
+    fn link(&self, from: &str, to: &str) -> Result<()> {
+        self.used_to("link a file").link(from, to)
+    }
+
     fn remove(&self, name: &str) -> Result<()> {
         self.used_to("remove a file").remove(name)
     }

@@ -35,6 +35,11 @@ pub trait Disk: Send + Sync {
     /// Renames a file, in place of any with the new name. Open handles stay valid.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Gives a file a second name, which no file has yet, if the disk can.
+    fn link(&self, _from: &str, _to: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Removes a file. Open handles and maps stay valid.
     fn remove(&self, name: &str) -> io::Result<()>;
 

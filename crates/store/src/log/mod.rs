@@ -19,6 +19,7 @@ mod record_file;
 mod roll;
 mod scan;
 mod split;
+mod unread;
 mod unsaved;
 
 pub(crate) use ahead::ReadAhead;

@@ -1,15 +1,12 @@
-use super::frame::{CHECKSUM_BYTES, HEADER_BYTES, MAX_PAYLOAD_BYTES};
-use super::{Appender, End, Ending, Header, Kind, Log, Record, Scan};
-use crate::disk::SECTOR_BYTES;
+use super::frame::MAX_PAYLOAD_BYTES;
+use super::{Appender, End, Ending, Kind, Log, Scan};
 use crate::{Disk, Error, Loss, Result};
-use std::collections::BTreeSet;
-use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 const CANCELLED_BYTES_MAX: u64 = 32 << 10;
-/// A sector with so many different bytes is neither blank nor noise, which has 221, give or take 5.
-const WRITTEN_VALUES: RangeInclusive<usize> = 9..=160;
+/// Before the name of a loss at the file's end, it names an empty file that stands for that gap once it has been cut off.
+const GAP_PREFIX: &str = "gap-of-";
 
 /// A durable list of records, such as a tablet's journal. Its files' names start with its own and a dot.
 pub struct RecordFile {
@@ -26,42 +23,8 @@ pub struct Gap {
     pub after_records: usize,
     /// The file that keeps its bytes.
     pub copy: String,
-    /// The first bytes of its records, as far as they can be found. No checksum vouches for them.
-    pub beginnings: Vec<Vec<u8>>,
-    /// The last bytes of its last record, as far as they cannot be a lost sector's.
-    pub ending: Vec<u8>,
-    /// Its records had no more than this.
-    pub size_bytes: u64,
-    /// It may have had the note that drops all earlier records.
-    pub may_cancel: bool,
-}
-
-impl Gap {
-    /// Of which nothing is known.
-    fn new(after_records: usize, copy: String) -> Gap {
-        Gap { after_records, copy, beginnings: Vec::new(), ending: Vec::new(), size_bytes: u64::MAX, may_cancel: true }
-    }
-
-    /// Whether its last record may have ended with these bytes. The checksum of a chunk may lie among them.
-    pub fn may_end_with(&self, bytes: &[u8]) -> bool {
-        let agrees = |own: &[u8], other: &[u8]| own.ends_with(other) || other.ends_with(own);
-        let same = self.ending.iter().rev().zip(bytes.iter().rev()).take_while(|(own, other)| own == other).count();
-        let before = |last: usize| &self.ending[..self.ending.len().saturating_sub(last + CHECKSUM_BYTES)];
-        agrees(&self.ending, bytes) || (1..=same).any(|last| agrees(before(last), &bytes[..bytes.len() - last]))
-    }
-
-    fn set_aside(after_records: usize, log: &Log, damage: Range<u64>) -> Result<Gap> {
-        let (copy, records) = (log.set_aside(damage.clone())?, log.records_within(damage.clone())?);
-        let data = records.iter().filter(|record| record.kind == Kind::Data);
-        Ok(Gap {
-            beginnings: data.map(|record| beginning(log, record)).collect::<Result<_>>()?,
-            ending: ending(log, &damage)?,
-            size_bytes: damage.end - damage.start,
-            may_cancel: records.last().is_none_or(|last| last.end != damage.end)
-                || records.iter().any(|record| record.kind == Kind::Note),
-            ..Gap::new(after_records, copy)
-        })
-    }
+    /// The most that was ever written to the file before its end, and is not among the readable records.
+    pub unseen_bytes: u64,
 }
 
 impl RecordFile {
@@ -70,7 +33,8 @@ impl RecordFile {
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(RecordFile, Vec<Vec<u8>>)> {
         let damaged = || Error::DamagedFile(name.to_owned());
         let (log, copies) = Log::open_past_losses(&disk, name, None, true)?;
-        let mut gaps = Vec::from_iter(copies.into_iter().map(|copy| Gap::new(0, copy)));
+        let mut gaps =
+            Vec::from_iter(copies.into_iter().map(|copy| Gap { after_records: 0, copy, unseen_bytes: u64::MAX }));
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut records, mut cancelled_end, mut damage, mut is_damaged) = (Vec::new(), 0, Vec::new(), false);
         let mut batch_ends = Vec::new();
@@ -99,14 +63,21 @@ impl RecordFile {
             }
         }
         for (after_records, range) in damage {
-            let is_last = range.start >= scan.end.position;
-            let gap = Gap::set_aside(after_records, &log, range)?;
-            gaps.push(if is_last { Gap::new(after_records, gap.copy) } else { gap });
+            let (is_last, copy) = (range.start >= scan.end.position, log.set_aside(range.clone())?);
+            let unseen_bytes = range.end - size_of_all(&records[..after_records])?;
+            log.keep_unread(range);
+            // Damage at the end is cut off below, and the caller may get no further. Each later opening must find the same
+            // gap, also if an operator has accepted the loss.
+            if is_last && !records.is_empty() {
+                disk.create(&format!("{GAP_PREFIX}{copy}")).and_then(|_| disk.sync_folder())?;
+            }
+            gaps.push(Gap { after_records, copy, unseen_bytes });
         }
-        // Damage at the end is cut off below, and the caller may get no further. Each later opening must find the same gap.
         if !records.is_empty() && gaps.last().is_none_or(|gap| gap.after_records < records.len()) {
-            let is_here = |loss: &Loss| (loss.place(), loss.position()) == (name, scan.end.position);
-            gaps.extend(Loss::all(&*disk)?.into_iter().find(is_here).map(|loss| Gap::new(records.len(), loss.file)));
+            let files = disk.list()?;
+            let mut losses = files.iter().filter_map(|file| Loss::of_file(file.trim_start_matches(GAP_PREFIX)));
+            let here = losses.find(|loss| (loss.place(), loss.position()) == (name, scan.end.position));
+            gaps.extend(here.map(|loss| Gap { after_records: records.len(), copy: loss.file, unseen_bytes: u64::MAX }));
         }
         log.keep_tail(scan.end)?;
         let mut appender = Appender::recover(log.clone(), &scan)?;
@@ -174,6 +145,7 @@ impl RecordFile {
         self.size_bytes = size_bytes;
         // The note has already cancelled the old files. Any that stay are dropped next time.
         let _ = self.appender.drop_before(start);
+        self.gaps.iter().for_each(|gap| drop(self.appender.log().disk.remove(&format!("{GAP_PREFIX}{}", gap.copy))));
         Ok(())
     }
 
@@ -192,30 +164,6 @@ impl RecordFile {
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
     }
-}
-
-/// It is shorter than a sector, so the zeros of a lost one can only be at its end, and are left out.
-fn beginning(log: &Log, record: &Record) -> Result<Vec<u8>> {
-    let start = record.position + HEADER_BYTES as u64;
-    let mut bytes = log.raw(start..record.end.min(start + SECTOR_BYTES - 1))?.unwrap_or_default();
-    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
-    Ok(bytes)
-}
-
-fn ending(log: &Log, damage: &Range<u64>) -> Result<Vec<u8>> {
-    let commit = damage.end.saturating_sub(Header::COMMIT.record_bytes());
-    let is_sound = log.record(commit)?.is_some_and(|(header, _)| header == Header::COMMIT);
-    let Some((start, _)) = log.file_at(commit)?.filter(|_| is_sound) else { return Ok(Vec::new()) };
-    let mut sector = commit - (commit - start) % SECTOR_BYTES;
-    if let Some(before) = sector.checked_sub(SECTOR_BYTES).filter(|before| *before >= start) {
-        let values = BTreeSet::from_iter(log.raw(before..sector)?.unwrap_or_default()).len();
-        sector = if WRITTEN_VALUES.contains(&values) { before } else { sector };
-    }
-    let mut bytes = log.raw(sector.max(damage.start).min(commit)..commit)?.unwrap_or_default();
-    bytes.truncate(bytes.len().saturating_sub(CHECKSUM_BYTES));
-    // Damage need not end with a sector.
-    let lost = bytes.windows(4).rposition(|window| window == [0; 4]).map_or(0, |at| at + 4);
-    Ok(bytes.split_off(lost))
 }
 
 fn append_all(appender: &mut Appender, records: &[impl AsRef<[u8]>]) -> Result<()> {

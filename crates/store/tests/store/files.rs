@@ -48,6 +48,26 @@ fn a_record_file_repairs_a_bit_and_reports_more() {
 }
 
 #[test]
+fn a_record_file_that_cannot_be_read_for_a_while_is_kept_as_it_was() {
+    for lost in [1, 3] {
+        let (disk, records) = (MemoryDisk::new(1), [1, 2, 3, 4].map(|byte| vec![byte; 20_000]));
+        let mut file = journal(&disk).unwrap().0;
+        records.chunks(1).for_each(|batch| file.append(batch).unwrap());
+        let (name, at) = (names(&disk, "journal").remove(0), lost * 20_000 + 5000);
+        let before = disk.map(&name).unwrap();
+        disk.lose_parity();
+        disk.fail_reads(&name, at..at + 512, std::time::Duration::MAX);
+        let (mut file, found) = journal(&disk).unwrap();
+        assert_eq!((found.len(), file.gaps().len()), (3, 1));
+        file.replace(&[found]).unwrap();
+        disk.power_loss();
+        // The mark after the last commit was never synced.
+        assert!(disk.map(&names(&disk, "unread-")[0]).unwrap()[..80_000] == before[..80_000]);
+        assert_eq!(journal(&disk).unwrap().1.len(), 3);
+    }
+}
+
+#[test]
 fn a_small_file_is_old_or_new() {
     for seed in 0..60 {
         let disk = MemoryDisk::new(seed);

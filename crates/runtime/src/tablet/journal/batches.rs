@@ -7,13 +7,15 @@ use crate::tablet::unsealed::{Record, Unsealed, print};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Header, Height, KeyId, PhotoId, Run, RunBuilder, WriterId};
+use twinlaw_history::{Header, Height, KeyId, PhotoId, Run, RunBuilder, Tip, WriterId};
 use twinlaw_laws::{Moved, place_in_call};
 
 /// Entries are known by their number alone, since damage may change their ids.
 #[derive(Default)]
 pub(super) struct Batches {
     count: usize,
+    /// See [`Record::Follows`].
+    follows: u64,
     /// By part: each batch that has entries of it, and how many.
     entries: BTreeMap<String, Vec<(usize, u64)>>,
     photos: BTreeMap<PhotoId, usize>,
@@ -21,6 +23,17 @@ pub(super) struct Batches {
 }
 
 impl Batches {
+    /// None so far, after this seal.
+    pub fn after(seal: Option<Tip>) -> Batches {
+        let follows = seal.map_or(0, |seal| u64::from_be_bytes(*seal.id.0.first_chunk().expect("8 of 32 bytes")));
+        Batches { follows, ..Batches::default() }
+    }
+
+    /// The record that begins each.
+    pub fn start(&self) -> Vec<u8> {
+        Record::Follows { seal: self.follows }.to_cbor()
+    }
+
     /// It passes over what is no record, which recovery refuses.
     pub fn read(writer: WriterId, batches: &[&[Vec<u8>]]) -> Batches {
         let count = |bytes: Bytes| Run::parse(writer, bytes).map_or(0, |run| run.count().into());
@@ -37,7 +50,7 @@ impl Batches {
                     let header = Header { part: part.clone(), nonce: [0; 8], parents, seen: Vec::new() };
                     Some((part, count([RunBuilder::new(writer, &header).bytes(), &bytes[..]].concat().into())))
                 }
-                Record::Photo { .. } | Record::Key { .. } => None,
+                Record::Photo { .. } | Record::Key { .. } | Record::Follows { .. } => None,
             });
             read.push(entries, &records);
         }
@@ -51,6 +64,7 @@ impl Batches {
             match record {
                 Record::Photo { id, .. } => _ = self.photos.entry(*id).or_insert(self.count),
                 Record::Key { key, .. } => _ = self.keys.insert(*key, self.count),
+                Record::Follows { seal } => self.follows = *seal,
                 _ => {}
             }
         }
@@ -59,7 +73,7 @@ impl Batches {
 
     /// The batches from which the next start reads `unsealed` again.
     pub fn encode(&self, unsealed: &Unsealed) -> Result<Vec<Vec<Vec<u8>>>> {
-        let mut batches = vec![Vec::new(); self.count.max(1)];
+        let mut batches = vec![vec![self.start()]; self.count.max(1)];
         let mut put = |batch: Option<&usize>, record: Record| batches[*batch.unwrap_or(&0)].push(record.to_cbor());
         for (part, lane) in &unsealed.lanes {
             // What is sealed was the lane's first, so they are counted from its end.
@@ -86,7 +100,7 @@ impl Batches {
         for (key, memo) in &unsealed.keys {
             put(self.keys.get(key), Record::Key { key: *key, memo: memo.clone() });
         }
-        batches.retain(|batch| !batch.is_empty());
+        batches.retain(|batch| batch.len() > 1);
         Ok(batches)
     }
 }

@@ -42,8 +42,8 @@ pub(crate) struct Journal {
     no_twins_at: Cell<LogPosition>,
 }
 
-fn encoded(records: &[Record]) -> Vec<Vec<u8>> {
-    records.iter().map(Record::to_cbor).collect()
+fn encoded(batches: &Batches, records: &[Record]) -> Vec<Vec<u8>> {
+    [batches.start()].into_iter().chain(records.iter().map(Record::to_cbor)).collect()
 }
 
 /// A later seal drops them, and until then a start passes over them.
@@ -67,12 +67,14 @@ impl Journal {
         let read = || {
             let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
             let batches = Batches::read(identity.id(), &file.batches(&records));
-            let Recovered { unsealed, moved, has_sealed, to_shelve } =
+            let Recovered { unsealed, changes, has_sealed, to_shelve } =
                 recover(identity.id(), records, file.gaps(), store, (is_offered, is_log_whole))?;
-            if moved.is_some() && !may_move {
+            let batches =
+                if unsealed.is_empty() { Batches::after(store.snapshot().tips(identity.id()).pop()) } else { batches };
+            if !changes.is_empty() && !may_move {
                 return Err(Error::new(Code::DiskFull, rescue::NO_ROOM));
             }
-            let was_damaged = moved.is_some() || !to_shelve.is_empty() || !file.gaps().is_empty();
+            let was_damaged = !changes.is_empty() || !to_shelve.is_empty() || !file.gaps().is_empty();
             rescue::shelve(store, identity, to_shelve)?;
             if was_damaged {
                 // The new ids must be the same at every later start, since patches will build on them.
@@ -80,16 +82,16 @@ impl Journal {
             } else if has_sealed {
                 warn_if_kept(file.replace(&batches.encode(&unsealed)?));
             }
-            Result::<_>::Ok((file, unsealed, batches, moved, was_damaged))
+            Result::<_>::Ok((file, unsealed, batches, changes, was_damaged))
         };
-        let (file, unsealed, batches, moved, was_damaged) = match read() {
+        let (file, unsealed, batches, changes, was_damaged) = match read() {
             Err(error) if error.kind() == Code::DiskFull => {
                 reserve.release();
                 read()?
             }
             read => read?,
         };
-        moved.iter().for_each(|moved| tracing::error!("{moved}"));
+        changes.iter().for_each(|change| tracing::error!("{change}"));
         let entries = unsealed.lanes.values().map(|lane| lane.entries()).sum();
         let size_bytes = if unsealed.is_empty() { 0 } else { file.size_bytes() };
         reserve.fit(size_bytes);
@@ -108,7 +110,7 @@ impl Journal {
                 rested_writes: 0,
                 no_twins_at: Cell::default(),
             },
-            Vec::from_iter(moved),
+            changes,
         ))
     }
 
@@ -153,7 +155,7 @@ impl Journal {
         if records.is_empty() {
             return Ok(());
         }
-        let (batch, records) = (records, encoded(records));
+        let (batch, records) = (records, encoded(&self.batches, records));
         let size_bytes = self.size_bytes + records.iter().map(|record| record.len() as u64).sum::<u64>();
         if size_bytes > SIZE_BYTES_MAX {
             let detail =
@@ -180,8 +182,9 @@ impl Journal {
     }
 
     /// Forgets everything, now that the store has it. The file keeps it until [`Journal::drop_sealed`].
-    pub(super) fn forget(&mut self) {
-        (self.unsealed, self.batches, self.entries, self.size_bytes) = Default::default();
+    pub(super) fn forget(&mut self, seal: twinlaw_history::Tip) {
+        (self.unsealed, self.entries, self.size_bytes) = Default::default();
+        self.batches = Batches::after(Some(seal));
     }
 
     /// Empties the file, unless it has something unsealed. The store must have made the rest durable.

@@ -133,6 +133,12 @@ impl Disk for MemoryDisk {
         folder.relink(Relink { remove: Some(from.to_owned()), insert: Some((to.to_owned(), inode)) })
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut folder = self.0.lock();
+        let inode = folder.inode(from)?;
+        folder.relink(Relink { remove: None, insert: Some((to.to_owned(), inode)) })
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut folder = self.0.lock();
         folder.inode(name)?;

@@ -109,6 +109,10 @@ impl Disk for RealDisk {
         Ok(())
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.at(from, |path| fs::hard_link(path, self.path.join(to)))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut change = self.shared.names.change(&[name]);
         self.at(name, |path| fs::remove_file(path)).inspect(|()| change.set(name, None))
