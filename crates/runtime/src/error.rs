@@ -1,5 +1,6 @@
 //! What a caller is told when a request cannot be carried out.
 
+use twinlaw_archive::Cold;
 use twinlaw_history::{Invalid, Refusal};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -84,11 +85,12 @@ pub struct Error {
     kind: Code,
     detail: String,
     retry_after_ms: u64,
+    unfetched: Option<Box<Cold>>,
 }
 
 impl Error {
     pub fn new(kind: Code, detail: impl Into<String>) -> Self {
-        Error { kind, detail: detail.into(), retry_after_ms: RETRY_AFTER_MS }
+        Error { kind, detail: detail.into(), retry_after_ms: RETRY_AFTER_MS, unfetched: None }
     }
 
     /// For a 503 whose cause is expected to last this long.
@@ -110,6 +112,11 @@ impl Error {
 
     pub fn detail(&self) -> &str {
         &self.detail
+    }
+
+    /// What to [fetch](twinlaw_store::Store::fetch) from the archive before trying again, if that is all that is wrong.
+    pub fn unfetched(&self) -> Option<&Cold> {
+        self.unfetched.as_deref()
     }
 
     pub fn retry_after_ms(&self) -> Option<u64> {
@@ -150,6 +157,7 @@ impl From<twinlaw_store::Error> for Error {
         let kind = match &error {
             Store::Refused(refusal) => code_of(&refusal.reason),
             Store::Missing(_) => Code::Deferred,
+            Store::Cold(_) | Store::Archive(_) | Store::Floor(_) => Code::Storage,
             Store::Full(_) => Code::DiskFull,
             Store::Io(_) | Store::BelowFloor(_) => Code::Storage,
             Store::Damaged(_)
@@ -161,6 +169,10 @@ impl From<twinlaw_store::Error> for Error {
             Store::Limit { .. } => Code::TooLarge,
             Store::Locked(_) => Code::Locked,
         };
-        Error::new(kind, error.to_string())
+        let detail = error.to_string();
+        Error {
+            unfetched: if let Store::Cold(cold) = error { Some(cold.into()) } else { None },
+            ..Error::new(kind, detail)
+        }
     }
 }

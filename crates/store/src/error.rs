@@ -1,6 +1,7 @@
 use crate::{LogPosition, Loss, Missing};
 use std::path::PathBuf;
 use std::{fmt, io};
+use twinlaw_archive::{Cold, MaybeCold};
 use twinlaw_history::{FleetId, Invalid, Refusal, Tip, WriterId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -31,6 +32,14 @@ pub enum Error {
     Lost(Loss),
     #[error("the log has been dropped at byte {}", .0.0)]
     BelowFloor(LogPosition),
+    /// It says nothing about what is held. [Fetch](crate::Store::fetch) it, and try again.
+    #[error(transparent)]
+    Cold(Cold),
+    /// From a call that waits for the archive, or if the archive has a form that this build does not read.
+    #[error(transparent)]
+    Archive(twinlaw_archive::Error),
+    #[error("the floor stays where it is, because {0}")]
+    Floor(String),
     #[error("past the limit of {limit} {what}")]
     Limit { what: &'static str, limit: u64 },
     #[error("another process is using the folder {}", .0.display())]
@@ -50,6 +59,18 @@ impl Error {
 
     pub fn check_limit(what: &'static str, size: u64, limit: u64) -> Result<()> {
         if size <= limit { Ok(()) } else { Err(Error::Limit { what, limit }) }
+    }
+}
+
+impl From<twinlaw_archive::Error> for Error {
+    fn from(error: twinlaw_archive::Error) -> Error {
+        error.into_cold().map_or_else(Error::Archive, Error::Cold)
+    }
+}
+
+impl MaybeCold for Error {
+    fn into_cold(self) -> Result<Cold> {
+        if let Error::Cold(cold) = self { Ok(cold) } else { Err(self) }
     }
 }
 

@@ -8,11 +8,10 @@
 //! `README.md` gives the files to the byte.
 
 mod admit;
-mod cache;
-mod chain;
 mod checksum;
 mod disk;
 mod error;
+mod floor;
 mod index;
 mod log;
 mod lookup;
@@ -20,6 +19,7 @@ mod loss;
 mod manifest;
 mod options;
 mod packs;
+mod position;
 mod shelf;
 mod snapshot;
 mod state;
@@ -30,11 +30,13 @@ mod upkeep;
 pub use admit::{Admitted, Batch, Commit, Missing, Outcome, Prepared, Writer};
 pub use disk::{Disk, File, MemoryDisk, Overlay, RealDisk, StandIn, is_unreadable, read_file, replace_file};
 pub use error::{Damage, Error, Result};
-pub use log::{Gap, LogPosition, RecordFile, records_offset};
+pub use floor::NewEra;
+pub use log::{Gap, RecordFile, records_offset};
 pub use lookup::Lookup;
 pub use loss::Loss;
 pub use manifest::{Manifest, Notes, Sign};
 pub use options::{Holding, Options, limits};
+pub use position::LogPosition;
 pub use shelf::{Shelf, Shelved};
 pub use snapshot::{Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, Snapshot, Witnessed};
 pub use store::Store;

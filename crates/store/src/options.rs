@@ -51,6 +51,9 @@ pub struct Options {
     /// Memory for packs' decoded heads, and for their frames.
     pub head_cache_bytes: usize,
     pub frame_cache_bytes: usize,
+    /// Memory for what has been fetched from the archive: its name sets, and all else. Only a store with a floor uses it.
+    pub name_cache_bytes: usize,
+    pub archive_cache_bytes: usize,
     /// How many plants get a table of 172 KiB, which makes checking their signatures about twice as quick.
     pub signers: usize,
     /// A suffix larger than this is spooled in a file, and is written and synced outside the commit lock.
@@ -78,6 +81,8 @@ impl Options {
             has_heads: true,
             head_cache_bytes: 96 << 20,
             frame_cache_bytes: 32 << 20,
+            name_cache_bytes: 64 << 20,
+            archive_cache_bytes: 256 << 20,
             signers: 512,
             large_suffix_bytes: 1 << 20,
             first_dictionary_packs: 256,

@@ -1,11 +1,11 @@
 //! Taking single items out of logged packs, with a cache of decoded heads and frames.
 
-use crate::cache::Cache;
 use crate::log::{Dictionary, Header, Kind, Log};
 use crate::{LogPosition, Options, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use std::sync::Arc;
+use twinlaw_archive::Cache;
 use twinlaw_history::merkle::TREE_NODE_BYTES;
 use twinlaw_history::{BARE_MARK, FleetId, Frame, PackHead};
 

@@ -1,8 +1,8 @@
-use crate::chain::Chain;
 use crate::index::Index;
 use crate::log::End;
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 use std::sync::Arc;
+use twinlaw_archive::Chain;
 use twinlaw_history::{Decree, Enrolment, PhotoId, Tip, WriterId};
 
 /// Everything that is derived from the log up to one position. Copies share their parts, so a commit costs only what

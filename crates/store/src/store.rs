@@ -1,10 +1,10 @@
 use crate::admit::Committer;
 use crate::disk::{Temporaries, Temporary};
+use crate::floor::{self, Floor};
 use crate::index::Keys;
 use crate::log::{Appender, Ending, Layout, Log, Scan};
 use crate::packs::Packs;
 use crate::snapshot::Shared;
-use crate::state::State;
 use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Survey, Writers};
 use crate::*;
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use twinlaw_archive::Blocks;
 use twinlaw_history::{Tip, WriterId};
 
 const LOG_NAME: &str = "log";
@@ -40,6 +41,7 @@ pub struct Store {
     /// The losses that were on record, and not heeded, once it had been opened.
     unheeded_losses: u64,
     /// Locks are taken in this order.
+    pub(crate) raising: Mutex<()>,
     long_step: Mutex<()>,
     pub(crate) maintainer: Mutex<Maintainer>,
     pub(crate) committer: Mutex<Committer>,
@@ -77,7 +79,9 @@ impl Store {
             Err(error) => return Err(error),
         }
         let shelf = Shelf::open(disk.clone(), temporaries.clone(), layout, &options)?;
-        let (salt, (state, writers), lost_up_to) = match Checkpoint::read(&*disk)? {
+        let blocks = Arc::new(Blocks::new(options.fleet, options.name_cache_bytes, options.archive_cache_bytes));
+        let floor = Floor::load(&log, &blocks)?;
+        let (salt, (mut state, writers), lost_up_to) = match Checkpoint::read(&*disk)? {
             Some((checkpoint, _)) if checkpoint.fleet != options.fleet => {
                 return Err(Error::other_fleet(checkpoint.fleet));
             }
@@ -87,14 +91,21 @@ impl Store {
             }
             unusable => {
                 Checkpoint::remove(&*disk)?;
-                (options.seed, Default::default(), unusable.map_or(0, |(checkpoint, _)| checkpoint.end().position))
+                let state = floor.as_deref().map(Floor::state).unwrap_or_default();
+                (
+                    options.seed,
+                    (state, Writers::default()),
+                    unusable.map_or(0, |(checkpoint, _)| checkpoint.end().position),
+                )
             }
         };
+        state.index.floor = floor.as_ref().map_or(0, |floor| floor.position().0);
         let shared = Arc::new(Shared {
             fleet: options.fleet,
             is_tablet: options.is_tablet,
             keys: Keys { salt },
             packs: Packs::new(log.clone(), &options),
+            blocks,
             signers: twinlaw_history::Signers::new(options.signers),
             holding: Mutex::new(options.holding),
             damage: Mutex::default(),
@@ -106,7 +117,7 @@ impl Store {
         let mut maintainer =
             Maintainer::new(disk.clone(), temporaries.clone(), options.checkpoint_bytes, (state.clone(), writers))?;
         let (start, mut scan) = (state.commit.position, Scan::new(&log, state.commit));
-        let mut held = Snapshot::new(shared, state);
+        let mut held = Snapshot::new(shared, state, floor.clone());
         let damage = match upkeep::replay(&mut held, &mut scan, &mut maintainer, &options)? {
             Ending::Damage(range) => Some(range),
             // The checkpoint shows that more was once committed, though no mark is left to say so.
@@ -116,6 +127,15 @@ impl Store {
         damage.iter().filter(|_| options.is_tablet).for_each(|damage| log.keep_unread(damage.start..u64::MAX));
         let torn_bytes = if damage.is_none() { log.keep_tail(scan.end)? } else { 0 };
         let shelve = |range| Salvage::shelve(&held.shared.packs, range, &shelf, &options, (&*disk, &temporaries));
+        if let Some(floor) = floor.filter(|floor| !floor.is_settled_by(held.position())) {
+            // What was derived may be wrong, so the whole log goes by way of the shelf.
+            let (end, cut_at) = (log.floor(), Some(floor.position()));
+            let salvage = shelve(end.position..end.position)?;
+            floor::begin_again(&floor, &mut Appender::recover(log.clone(), &Scan::new(&log, end))?, &log)?;
+            let mut store = Store::recover(disk, options)?;
+            store.recovery.cut_at = cut_at;
+            return salvage.readmit(&store).map(|()| store);
+        }
         let salvage = || damage.map(shelve).transpose();
         let salvage = upkeep::after_earlier_losses((&disk, &temporaries), (&manifest, &shelf, &options), salvage)?;
         let cut_at = salvage.is_some().then(|| held.position());
@@ -136,6 +156,7 @@ impl Store {
             stalls: 0.into(),
             has_given_up: false.into(),
             cuts: Mutex::default(),
+            raising: Mutex::default(),
             long_step: Mutex::default(),
         };
         if let Some(position) = cut_at {
@@ -411,22 +432,24 @@ impl Store {
         let old = self.snapshot();
         tracing::warn!("rebuilding the damaged index from the log");
         Checkpoint::remove(&*self.disk)?;
+        let floor = Floor::load(&old.shared.packs.log, &old.shared.blocks)?;
+        let state = floor.as_deref().map(Floor::state).unwrap_or_default();
         let mut fresh = Maintainer::new(
             self.disk.clone(),
             self.temporaries.clone(),
             self.options.checkpoint_bytes,
-            Default::default(),
+            (state.clone(), Writers::default()),
         )?;
         fresh.abandoned = maintainer.abandoned;
-        let mut scan = Scan::new(&old.shared.packs.log, Default::default()).until(old.position().0);
-        let mut held = Snapshot::new(old.shared.clone(), State::default());
+        let mut scan = Scan::new(&old.shared.packs.log, state.commit).until(old.position().0);
+        let mut held = Snapshot::new(old.shared.clone(), state, floor);
         upkeep::replay(&mut held, &mut scan, &mut fresh, &self.options)?;
         if held.position() != old.position() {
             return Err(old.damaged(LogPosition(scan.stopped_at)));
         }
         *old.shared.rebuilds.lock() += 1;
         old.shared.index_damaged.store(false, Relaxed);
-        self.publish(Snapshot::new(old.shared.clone(), held.state().clone()));
+        self.publish(Snapshot::new(old.shared.clone(), held.state().clone(), old.floor.clone()));
         *maintainer = fresh;
         Ok(())
     }

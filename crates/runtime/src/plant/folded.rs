@@ -74,6 +74,8 @@ struct Pending {
 pub(crate) struct FoldedLane {
     /// It has all of the lane's runs that are before this position.
     through: LogPosition,
+    /// Its places hold only under this floor.
+    floor: LogPosition,
     /// Where its last run is, and its last one by a tablet.
     last: Option<LogPosition>,
     last_tablets: Option<LogPosition>,
@@ -148,6 +150,9 @@ impl FoldedLane {
 
     fn load(&mut self, part: &str, moment: &Moment<'_>) -> Result<()> {
         let snapshot = &moment.snapshot;
+        if self.floor != snapshot.floor_position() {
+            *self = FoldedLane { floor: snapshot.floor_position(), is_scheduled: self.is_scheduled, ..<_>::default() };
+        }
         if !moment.skips_patches {
             self.read_unread(part, moment)?;
         }

@@ -26,7 +26,7 @@ fn half_moves(log: &Snapshot, adopted: &[Item]) -> Result<BTreeSet<Move>> {
     }
     let mut halves = BTreeSet::new();
     for (id, copies) in orders {
-        let logged = log.orders(key_id(&copies[0].1.key))?;
+        let logged = log.orders(key_id(&copies[0].1.key), copies.iter().map(|(run, _)| run.part()))?;
         let is_copy = |run: &&Run| accepted(run).is_some_and(|copy| copy.order_id(run.part()) == id);
         let runs = logged.iter().map(|(run, _)| run).filter(is_copy).chain(copies.iter().map(|(run, _)| *run));
         let lanes = BTreeSet::from_iter(runs.map(Run::part));

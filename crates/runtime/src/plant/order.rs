@@ -194,7 +194,7 @@ impl Decision {
     /// The receipt that the store has for `order`. An order takes effect if any plant accepted it, so such a receipt
     /// goes before one that rejected it.
     pub(super) fn stored(snapshot: &Snapshot, order: &Order) -> Result<Option<Decision>> {
-        let runs = snapshot.orders(order.key_id())?;
+        let runs = snapshot.orders(order.key_id(), order.parts())?;
         let answers = runs.iter().filter_map(|(run, proof)| Some((twinlaw_laws::Answer::of(run)?, run, proof)));
         let copies: Vec<_> = answers.filter(|(answer, ..)| answer.order == order.id()).collect();
         // A plant decides an order once in a life, though a long tick fills several packs.

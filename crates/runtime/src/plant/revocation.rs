@@ -301,7 +301,7 @@ impl<'a> Trust<'a> {
         }
         let (trusted, mut orders) = (if may_have_twins { self.shared_entries(run)? } else { 0 }, Vec::new());
         for order in orders_about(run, trusted, is_below(self.loose), ends)? {
-            if self.snapshot.orders(order.order.key_id())?.is_empty() {
+            if self.snapshot.orders(order.order.key_id(), order.order.parts())?.is_empty() {
                 orders.push(order);
             }
         }

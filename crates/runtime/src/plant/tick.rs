@@ -113,7 +113,7 @@ impl Batch<'_> {
             return if is_same { Ok(Pending::Written(answer.clone(), runs.clone())) } else { Err(key_reused(order)) };
         }
         let unused_before = self.unused_keys.get(&order.key_id()).copied().unwrap_or_default();
-        if self.snapshot.may_have_order(order.key_id(), unused_before).known()?
+        if self.snapshot.may_have_order(order.key_id(), parts_of(order), unused_before).known()?
             && let Some(decision) = Decision::stored(self.snapshot, order)?
         {
             return Ok(Pending::Final(Answer::Decided(decision)));
@@ -271,9 +271,20 @@ impl Replica {
     }
 }
 
+/// They are listed only if they are asked for, which takes a floor.
+fn parts_of(order: &twinlaw_laws::Order) -> impl Iterator<Item = &str> {
+    [order].into_iter().flat_map(twinlaw_laws::Order::parts)
+}
+
 fn unused_keys<'a>(snapshot: &Snapshot, orders: impl Iterator<Item = &'a WaitingOrder>) -> Vec<(KeyId, LogPosition)> {
-    let is_unused = |key: &KeyId| snapshot.may_have_order(*key, LogPosition::default()).is_no();
-    orders.map(|waiting| waiting.order.key_id()).filter(is_unused).map(|key| (key, snapshot.position())).collect()
+    let if_unused = |WaitingOrder { order, .. }: &WaitingOrder| {
+        let key = order.key_id();
+        snapshot
+            .may_have_order(key, parts_of(order), LogPosition::default())
+            .is_no()
+            .then(|| (key, snapshot.position()))
+    };
+    orders.filter_map(if_unused).collect()
 }
 
 /// Gives the cached lanes a tick's runs, which saves each of them decoding the tick again.

@@ -17,6 +17,8 @@ const BATCHES_AHEAD_MAX: usize = 4;
 pub(crate) struct CachedLane {
     /// It has all of the lane's runs that are before this position.
     through: LogPosition,
+    /// Its places hold only under this floor.
+    floor: LogPosition,
     /// All that the store has of the lane.
     pub all: View,
     /// Where each run of `all` is. They ascend.
@@ -26,6 +28,9 @@ pub(crate) struct CachedLane {
 impl CachedLane {
     /// Brings the lane up to `snapshot`, unless it is already further.
     fn refresh(&mut self, part: &str, snapshot: &Snapshot) -> Result<()> {
+        if self.floor != snapshot.floor_position() {
+            *self = CachedLane { floor: snapshot.floor_position(), ..CachedLane::default() };
+        }
         if self.through >= snapshot.position() {
             return Ok(());
         }

@@ -1,13 +1,13 @@
 //! Changing the derived state for packs that have just been logged, or read back.
 
 use super::Plan;
-use crate::chain::{Branch, Chain};
 use crate::index::{MAX_ITEM, MAX_POSITION, Row, Topic};
 use crate::suffix::{Link, Mention};
 use crate::{Error, Result, Snapshot, limits};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use twinlaw_archive::{Branch, Chain};
 use twinlaw_history::WriterId;
 
 impl Plan {
@@ -18,13 +18,15 @@ impl Plan {
         check_position(end)?;
         let new_entries = self.new_entries();
         let mut chains: BTreeMap<WriterId, Chain> = BTreeMap::new();
-        let mut seal_rows = Vec::new();
+        let (mut seal_rows, mut is_guessed) = (Vec::new(), self.has_old_twins);
         for (&pack, record) in self.packs.iter().zip(records) {
             let pack = &facts.packs[pack];
             if let Some(seal) = pack.seal {
                 let chain =
                     chains.entry(seal.writer).or_insert_with(|| held.chain(seal.writer).cloned().unwrap_or_default());
+                let branches = chain.branches.len();
                 let branch = extend(chain, seal, held, &seal_rows)?;
+                is_guessed |= seal.previous.is_some() && chain.branches.len() > branches;
                 let (key, print) = (facts.keys.key(Topic::Seal, &seal.writer.0), facts.keys.print(&seal.tip.id.0));
                 seal_rows.push(Row::new(
                     key,
@@ -39,6 +41,7 @@ impl Plan {
         self.rows.iter_mut().for_each(|row| *row = row.at(records[row.position().0 as usize].start));
         seal_rows.sort_unstable();
 
+        held.needs_amendment |= is_guessed && held.floor.is_some();
         let state = held.state_mut();
         state.index.push_both(self.rows, seal_rows, end);
         (state.position, state.entries) = (end, state.entries + new_entries);
@@ -66,7 +69,13 @@ fn extend(chain: &mut Chain, seal: Link, held: &Snapshot, unindexed: &[Row]) -> 
     if let Some(previous) = seal.previous {
         let print = held.keys().print(&previous.id.0);
         let earlier = unindexed.iter().rfind(|row| row.number() == previous.number.0 && row.print() == print).copied();
-        parent = Some(earlier.or(held.seal_row(seal.writer, previous)?).ok_or(Error::IndexDamaged)?.count().into());
+        let branch = match earlier {
+            Some(row) => Some(row.count().into()),
+            None => held.branch_of(seal.writer, previous)?,
+        };
+        // An amendment follows such a guess.
+        let guess = (held.is_replaying && held.floor.is_some()).then_some(0);
+        parent = Some(branch.or(guess).ok_or(Error::IndexDamaged)? as u32);
     }
     chain.branches.push(Branch { parent, first: seal.tip.number, tip: seal.tip });
     Error::check_limit("branches of one writer's chain", chain.branches.len() as u64, limits::CHAIN_BRANCHES)?;
@@ -82,6 +91,7 @@ fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Resul
         (Mention::Decree(decree), _) => Arc::make_mut(&mut held.state_mut().decrees).push((**decree).clone()),
         (Mention::Keepers(keepers), Some(Link { writer, tip, .. })) => {
             let is_forked = held.chain(writer).is_some_and(|chain| chain.branches.len() > 1);
+            held.needs_amendment |= is_forked && held.floor.is_some();
             for earlier in Vec::from_iter(held.declarations(writer).map(|(at, _)| at).filter(|at| *at != tip)) {
                 if !is_forked || held.descends(writer, tip, earlier).known()? {
                     held.state_mut().keepers.remove_mut(&(writer, earlier));
@@ -96,7 +106,7 @@ fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Resul
             declarations.insert_mut((writer, tip), lists);
         }
         (Mention::Photo(photo), _) => held.state_mut().wanted_photos.remove(*photo),
-        (Mention::CitedPhoto(photo, writer), _) if !held.holds_photo(*photo).known()? => {
+        (Mention::CitedPhoto(photo, writer), _) if !held.logs_photo(*photo)? => {
             held.state_mut().wanted_photos.insert(*photo, *writer)
         }
         _ => {}

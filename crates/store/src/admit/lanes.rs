@@ -1,17 +1,19 @@
 //! One sorted pass over the index, which finds a suffix's parents and the runs that it may repeat.
 
+use crate::floor::place_of;
 use crate::index::{Bucket, Keys, Row, Topic};
 use crate::suffix::{Facts, Mention, RunFacts};
 use crate::{Holding, Result, RunPlace, Snapshot, Verified};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use twinlaw_history::{PlanId, Position};
+use twinlaw_archive::gather;
+use twinlaw_history::{Height, PlanId, Position};
 
 pub(super) struct Survey {
     /// For each of the facts' parents: it is the last entry of a held run.
     pub parent_held: Vec<bool>,
     /// Held runs that may have the same header as one of the suffix's, each after the index where that lane starts.
-    twins: Vec<(usize, Row)>,
+    twins: Vec<(usize, Row, RunPlace)>,
 }
 
 /// What is new in a suffix's runs.
@@ -20,6 +22,7 @@ pub(super) struct Novelty {
     pub entries: Vec<u64>,
     /// For each pack: it has a run that is not held in just this form.
     pub packs: Vec<bool>,
+    pub has_old_twins: bool,
 }
 
 /// Runs can share entries only if this is the same for both.
@@ -64,7 +67,31 @@ impl Survey {
             classes.sort_unstable();
             survey.find_twins(bucket, lanes[lane].start, &classes)
         })?;
+        if held.floor.is_some() {
+            survey.twins.retain(|(_, _, place)| place.position >= held.floor_position());
+            gather(lanes.into_iter().map(|lane| survey.look_below_floor(held, facts, wanted, lane)))?;
+        }
         Ok(survey)
+    }
+
+    /// A run that builds on the archive's highest heads, or on the log above them, needs no page of the book.
+    fn look_below_floor(&mut self, held: &Snapshot, facts: &Facts, wanted: &[bool], lane: Range<usize>) -> Result<()> {
+        let runs = facts.runs[lane.clone()].iter().filter(|run| wanted[run.pack()]);
+        let Some(part) = runs.clone().next().map(|run| facts.part(run)) else { return Ok(()) };
+        let Some(heads) = held.old_heads(part)? else { return Ok(()) };
+        let slots = runs.clone().flat_map(|run| run.parents.start as usize..run.parents.end as usize);
+        let slots = Vec::from_iter(slots.filter(|slot| !self.parent_held[*slot]));
+        let ends = held.old_ends(part, &heads, slots.iter().map(|slot| facts.parents[*slot]));
+        let classes = BTreeSet::from_iter(runs.map(|run| class(&run.row)).filter(|it| it.0 <= heads.top().0));
+        let twins = held.visit_old_at(part, classes.iter().map(|(height, _)| Height(*height)), |old| {
+            let place = place_of(old);
+            let row = Row::new(0, place.last_height.0, 0, 0, place.entries as u16, facts.keys.print_of(&old.run));
+            self.twins.extend(classes.contains(&class(&row)).then_some((lane.start, row, place)));
+        });
+        let parents = ends.map(|ends| {
+            slots.into_iter().for_each(|slot| self.parent_held[slot] = ends.contains(&facts.parents[slot]));
+        });
+        gather([parents, twins]).map(drop)
     }
 
     /// Each of the sorted `slots` has a parent's height and print. A row is read once, however many have its height.
@@ -96,7 +123,9 @@ impl Survey {
             }
             let near = rest.split_off(..count).expect("counted");
             let is_twin = |row: &&Row| near.binary_search_by_key(&class(row), |(class, _)| *class).is_ok();
-            self.twins.extend(bucket.rows(lowest..=highest)?.iter().filter(is_twin).map(|row| (lane, *row)));
+            self.twins.extend(
+                bucket.rows(lowest..=highest)?.iter().filter(is_twin).map(|row| (lane, *row, RunPlace::of(row))),
+            );
         }
         Ok(())
     }
@@ -108,8 +137,10 @@ impl Survey {
         let mut turns = vec![0; facts.members().count()];
         order.iter().enumerate().for_each(|(turn, member)| turns[*member] = turn);
         let logged_at = |run: &RunFacts| (turns[facts.packs[run.pack()].member], run.place());
-        let mut novelty = Novelty { entries: vec![0; facts.packs.len()], packs: vec![false; facts.packs.len()] };
-        self.twins.sort_unstable_by_key(|(lane, row)| (*lane, class(row), *row));
+        let has_old_twins = self.twins.iter().any(|(_, _, place)| place.position.archived().is_some());
+        let mut novelty =
+            Novelty { entries: vec![0; facts.packs.len()], packs: vec![false; facts.packs.len()], has_old_twins };
+        self.twins.sort_unstable_by_key(|(lane, row, _)| (*lane, class(row), *row));
         let mut twins = &self.twins[..];
         let mut siblings = Vec::new();
         for lane in lanes(facts) {
@@ -119,22 +150,22 @@ impl Survey {
             let class_of = |&index: &usize| class(&facts.runs[index].row);
             siblings.sort_unstable_by_key(|index| (class_of(index), logged_at(&facts.runs[*index])));
             let in_lane =
-                twins.split_off(..twins.iter().take_while(|(start, _)| *start < lane.end).count()).expect("counted");
+                twins.split_off(..twins.iter().take_while(|(start, ..)| *start < lane.end).count()).expect("counted");
             // Loaded together, since each load reads whole packs.
             let (mut earlier, mut doubtful) = (Vec::new(), Vec::new());
             for siblings in siblings.chunk_by(|a, b| class_of(a) == class_of(b)) {
-                let from = &in_lane[in_lane.partition_point(|(_, row)| class(row) < class_of(&siblings[0]))..];
-                let logged = &from[..from.partition_point(|(_, row)| class(row) == class_of(&siblings[0]))];
+                let from = &in_lane[in_lane.partition_point(|(_, row, _)| class(row) < class_of(&siblings[0]))..];
+                let logged = &from[..from.partition_point(|(_, row, _)| class(row) == class_of(&siblings[0]))];
                 if let ([index], []) = (siblings, logged) {
                     novelty.packs[facts.runs[*index].pack()] = true;
                     novelty.entries[facts.runs[*index].pack()] += u64::from(facts.runs[*index].row.count());
                     continue;
                 }
-                let mut seen: BTreeSet<_> = logged.iter().map(|(_, row)| (row.number(), row.print())).collect();
+                let mut seen: BTreeSet<_> = logged.iter().map(|(_, row, _)| (row.number(), row.print())).collect();
                 let (runs, before) = (siblings.iter().map(|index| &facts.runs[*index]), doubtful.len());
                 doubtful.extend(runs.filter(|run| seen.insert((run.row.number(), run.row.print()))));
                 if doubtful.len() > before {
-                    earlier.extend(logged.iter().map(|(_, row)| RunPlace::of(row)));
+                    earlier.extend(logged.iter().map(|(.., place)| *place));
                 }
             }
             doubtful.iter().for_each(|run| novelty.packs[run.pack()] = true);
@@ -195,7 +226,28 @@ impl Citations {
             Ok(())
         })?;
         found.held.sort_unstable();
+        if held.floor.is_some() {
+            found.look_below_floor(held, facts, wanted)?;
+        }
         Ok(found)
+    }
+
+    fn look_below_floor(&mut self, held: &Snapshot, facts: &Facts, wanted: &[bool]) -> Result<()> {
+        let mut lanes = BTreeMap::<_, Vec<_>>::new();
+        for (_, mention) in facts.packs.iter().zip(wanted).filter(|it| *it.1).flat_map(|(pack, _)| &pack.mentions) {
+            let Mention::NamedBasis(part, basis) = mention else { continue };
+            let lacking = basis.positions().iter().filter(|entry| !self.has_entry(part, entry));
+            lacking.for_each(|entry| lanes.entry(part).or_default().push(*entry));
+        }
+        gather(lanes.into_iter().map(|(part, sought)| -> Result<()> {
+            let Some(heads) = held.old_heads(part)? else { return Ok(()) };
+            for end in held.old_ends(part, &heads, sought.into_iter())? {
+                self.held.push(self.entry(part, &end));
+            }
+            Ok(())
+        }))?;
+        self.held.sort_unstable();
+        Ok(())
     }
 
     fn plan(&self, plan: &PlanId) -> (u64, u64, u64) {

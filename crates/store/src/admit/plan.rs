@@ -2,7 +2,7 @@
 
 use super::Outcome;
 use super::causes::{self, Causes};
-use super::lanes::Survey;
+use super::lanes::{Novelty, Survey};
 use super::seals::Seals;
 use crate::index::{Row, Topic};
 use crate::log::{Header, Kind};
@@ -20,6 +20,8 @@ pub(crate) struct Plan {
     pub(super) rows: Vec<Row>,
     /// Those that have packs to log, in that order.
     pub(super) members: Vec<Member>,
+    /// Its count of new entries took runs below the floor.
+    pub(super) has_old_twins: bool,
 }
 
 pub(super) struct Member {
@@ -60,7 +62,7 @@ impl Plan {
             wanted[index] = novelty.packs[index] || carries_news(held, pack)?;
         }
         Ok(match wanted.contains(&true) {
-            true => (outcomes, Some(Plan::new(suffix, &wanted, &order, &novelty.entries))),
+            true => (outcomes, Some(Plan::new(suffix, &wanted, &order, &novelty))),
             false => (vec![Outcome::Known], None),
         })
     }
@@ -69,15 +71,15 @@ impl Plan {
     pub fn replayed(held: &Snapshot, suffix: &Verified) -> Result<Plan> {
         let wanted = vec![true; suffix.facts().packs.len()];
         let novelty = Survey::take(held, suffix.facts(), &wanted)?.novelty(held, suffix, &wanted, &[0])?;
-        Ok(Plan::new(suffix, &wanted, &[0], &novelty.entries))
+        Ok(Plan::new(suffix, &wanted, &[0], &novelty))
     }
 
     pub fn new_entries(&self) -> u64 {
         self.members.iter().map(|member| member.new_entries).sum()
     }
 
-    /// `order` has the members to log, and `entries` what is new in each pack.
-    fn new(suffix: &Verified, wanted: &[bool], order: &[usize], entries: &[u64]) -> Plan {
+    /// `order` has the members to log.
+    fn new(suffix: &Verified, wanted: &[bool], order: &[usize], novelty: &Novelty) -> Plan {
         let (facts, all) = (suffix.facts(), Vec::from_iter(suffix.facts().members()));
         let (mut packs, mut places, mut size_bytes) = (Vec::with_capacity(wanted.len()), vec![0; wanted.len()], 0);
         let mut members = Vec::with_capacity(order.len());
@@ -91,7 +93,7 @@ impl Plan {
             members.push(Member {
                 index,
                 places: start..packs.len(),
-                new_entries: entries[all[index].clone()].iter().sum(),
+                new_entries: novelty.entries[all[index].clone()].iter().sum(),
             });
         }
         let mut rows = Vec::with_capacity(facts.runs.len());
@@ -114,7 +116,7 @@ impl Plan {
         if rows.len() > run_rows || !order.is_sorted() {
             rows.sort();
         }
-        Plan { suffix: suffix.clone(), packs, size_bytes, rows, members }
+        Plan { suffix: suffix.clone(), packs, size_bytes, rows, members, has_old_twins: novelty.has_old_twins }
     }
 }
 
@@ -123,7 +125,7 @@ fn carries_news(held: &Snapshot, pack: &PackFacts) -> Result<bool> {
     for (_, mention) in &pack.mentions {
         let is_held = match mention {
             Mention::Plan(plan) => held.holds(&Missing::Plan(*plan)).known()?,
-            Mention::Photo(photo) => held.holds_photo(*photo).known()?,
+            Mention::Photo(photo) => held.logs_photo(*photo)?,
             Mention::Enrolment(enrolment) => held.enrolment(enrolment.id()).is_some(),
             _ => true,
         };

@@ -9,6 +9,8 @@ use std::ops::Range;
 pub struct Prepared {
     pub(super) suffix: Verified,
     pub(super) as_of: LogPosition,
+    /// Its plan says what rests on the archive only under this floor.
+    pub(super) floor: LogPosition,
     /// Some of its records name a dictionary.
     pub(super) is_abridged: bool,
     /// One for each member.
@@ -72,7 +74,14 @@ impl Prepared {
         };
         let plan = plan.map(write).transpose()?;
         let is_abridged = plan.as_ref().is_some_and(|(_, written, _)| written.is_abridged());
-        Ok(Prepared { suffix: suffix.clone(), as_of: held.position(), is_abridged, plan, outcomes })
+        Ok(Prepared {
+            suffix: suffix.clone(),
+            as_of: held.position(),
+            floor: held.floor_position(),
+            is_abridged,
+            plan,
+            outcomes,
+        })
     }
 
     pub fn suffix(&self) -> &Verified {

@@ -4,6 +4,7 @@ use super::plan::Member;
 use super::prepared::Written;
 use super::sampler::Sampler;
 use super::{Outcome, Prepared};
+use crate::floor::AMENDMENT_MEMO;
 use crate::index::Topic;
 use crate::log::{Appender, Kind};
 use crate::packs::Packs;
@@ -155,6 +156,7 @@ impl<'a> Writer<'a> {
         let moved_since = |author| self.committer.touched.get(author).is_some_and(|&end| end > prepared.as_of.0);
         Ok(match (&prepared.plan, &prepared.outcomes[..]) {
             _ if prepared.is_abridged && prepared.as_of.0 <= self.committer.closed_at => false,
+            _ if prepared.floor != self.working.floor_position() => false,
             _ if prepared.as_of == self.working.position() => true,
             (Some(_), _) => !prepared.suffix.facts().authors.iter().any(moved_since),
             (None, [Outcome::Deferred(missing)]) => !self.working.holds(missing).known()?,
@@ -198,6 +200,14 @@ impl<'a> Writer<'a> {
         })
     }
 
+    /// Adds the state as it now is, for a replay that cannot work it out without the archive.
+    pub(crate) fn amend(&mut self) -> Result<()> {
+        self.close_if_due();
+        (self.open, self.working.needs_amendment) = (true, false);
+        let position = self.or_undo(|writer| writer.committer.appender.position())?;
+        self.memo(AMENDMENT_MEMO, &self.working.amendment(position))
+    }
+
     /// Adds a dictionary if one is due, and returns it with its position.
     fn append_dictionary(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
         let Committer { appender, sampler, carried, .. } = &mut *self.committer;
@@ -210,6 +220,9 @@ impl<'a> Writer<'a> {
     /// Makes the batch durable, and only then visible. An empty batch costs nothing. The lock stays held.
     pub fn commit(&mut self) -> Result<Commit> {
         if self.open {
+            if self.working.needs_amendment {
+                self.amend()?;
+            }
             let dictionary = self.or_undo(Writer::append_dictionary)?;
             let end = self.or_undo(|writer| writer.committer.appender.commit())?;
             if let Some((position, bytes)) = dictionary {

@@ -1,6 +1,7 @@
 //! What the index's rows are filed under.
 
 use siphasher::sip::SipHasher13;
+use twinlaw_history::Run;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What a row is about. All rows also have the position of their record in the log.
@@ -62,8 +63,8 @@ impl Keys {
     }
 
     /// Runs can share entries only if they agree in the bits that this adds to the print of their last id.
-    pub fn run_print(self, last: &[u8; 32], writer: &[u8; 32], header: &[u8]) -> u64 {
-        self.print(last) | xxh3_64_with_seed(header, self.print(writer)) & HEADER_PRINT
+    pub fn print_of(self, run: &Run) -> u64 {
+        self.print(&run.last().id.0) | xxh3_64_with_seed(run.header_bytes(), self.print(&run.writer().0)) & HEADER_PRINT
     }
 
     pub fn same_id(print: u64, other: u64) -> bool {

@@ -36,6 +36,8 @@ pub struct Index {
     pub memory: Vec<Arc<MemoryLayer>>,
     /// How many of the layers in memory are being written to a segment, and so must stay as they are.
     pub frozen: usize,
+    /// The log has been dropped before this, so rows for that are of no use.
+    pub floor: u64,
 }
 
 /// Where one layer may have rows of one key.

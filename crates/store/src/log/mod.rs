@@ -40,10 +40,6 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-/// A byte offset in a node's pack log. It means nothing at another node. Log order is a causal order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default)]
-pub struct LogPosition(pub u64);
-
 /// Where a commit ends, and a hash of all the records up to there.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Default)]
 pub(crate) struct End {
@@ -56,7 +52,7 @@ type Piece = (Arc<dyn File>, Range<u64>);
 
 /// The reading side of a log, shared by threads.
 pub(crate) struct Log {
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     name: String,
     layout: Option<Layout>,
     files: RwLock<files::Files>,

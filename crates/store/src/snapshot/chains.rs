@@ -1,12 +1,13 @@
 //! Seal chains: what is held of them, and what a peer lacks.
 
-use crate::chain::Chain;
 use crate::index::{Row, Topic};
 use crate::log::ReadAhead;
 use crate::{Error, LogPosition, Lookup, Result, Snapshot};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use twinlaw_archive::Chain;
+use twinlaw_archive::gather;
 use twinlaw_history::{FleetId, PackHead, Refusal, SealNumber, Tip, WriterId};
 
 /// How many of a branch's seals are taken from the index at a time.
@@ -58,23 +59,27 @@ impl Snapshot {
     pub(crate) fn seal_row(&self, writer: WriterId, tip: Tip) -> Result<Option<Row>> {
         let (key, print) = (self.keys().key(Topic::Seal, &writer.0), self.keys().print(&tip.id.0));
         // Nearly every seal that is asked about is a moment old, and each segment would cost a search.
-        if let Some(row) = self.state.index.find_recent(key, tip.number.0, |row| row.print() == print) {
+        if let Some(row) = self
+            .state
+            .index
+            .find_recent(key, tip.number.0, |row| row.print() == print && row.position() >= self.floor_position())
+        {
             return Ok(Some(row));
         }
         Ok(self.seal_rows(writer, tip.number.0, tip.number.0)?.into_iter().find(|row| row.print() == print))
     }
 
-    pub(super) fn seal_rows(&self, writer: WriterId, first: u64, last: u64) -> Result<Vec<Row>> {
+    fn seal_rows(&self, writer: WriterId, first: u64, last: u64) -> Result<Vec<Row>> {
         self.rows(Topic::Seal, &writer.0, first..=last, LogPosition(0))
     }
 
     /// The branch that holds a seal. A tip, or a seal past all tips, needs no look at the index.
-    fn branch_of(&self, writer: WriterId, tip: Tip) -> Result<Option<usize>> {
+    pub(crate) fn branch_of(&self, writer: WriterId, tip: Tip) -> Result<Option<usize>> {
         let Some(chain) = self.chain(writer) else { return Ok(None) };
         match chain.branch_ending_at(tip) {
-            None if chain.branches.iter().any(|branch| branch.tip.number > tip.number) => {
-                Ok(self.seal_row(writer, tip)?.map(|row| row.count().into()))
-            }
+            None if chain.branches.iter().any(|branch| branch.tip.number > tip.number) => self
+                .seal_row(writer, tip)?
+                .map_or_else(|| self.old_branch(writer, tip), |row| Ok(Some(row.count().into()))),
             branch => Ok(branch),
         }
     }
@@ -85,7 +90,10 @@ impl Snapshot {
 
     /// Where the pack under a seal is, if it is held.
     pub fn seal_position(&self, writer: WriterId, tip: Tip) -> Result<Option<LogPosition>> {
-        Ok(self.seal_row(writer, tip)?.map(|row| row.position()))
+        match self.seal_row(writer, tip)? {
+            Some(row) => Ok(Some(row.position())),
+            None => Ok(self.old_seal(writer, tip)?.map(|(_, position)| position)),
+        }
     }
 
     /// Whether both seals are held, and `ancestor` is `tip` or comes before it on its line of descent.
@@ -100,28 +108,35 @@ impl Snapshot {
     }
 
     /// The positions of the seals of one branch from `first` to `last`, all of which it has.
-    pub(super) fn branch_positions(
+    pub(crate) fn branch_positions(
         &self,
         writer: WriterId,
         branch: usize,
         first: u64,
         last: u64,
     ) -> Result<Vec<LogPosition>> {
+        let dropped = first..=last.min(self.dropped_tip(writer, branch).map_or(0, |tip| tip.number.0));
+        let old = gather(dropped.map(|number| self.old_seal_on(writer, branch, SealNumber(number))))?;
         let rows = self.seal_rows(writer, first, last)?;
-        let positions: Vec<_> =
-            rows.iter().filter(|row| usize::from(row.count()) == branch).map(Row::position).collect();
+        let logged = rows.iter().filter(|row| usize::from(row.count()) == branch).map(Row::position);
+        let positions = Vec::from_iter(old.into_iter().flatten().map(|(_, position)| position).chain(logged));
         self.watch(if positions.len() as u64 == last - first + 1 { Ok(positions) } else { Err(Error::IndexDamaged) })
     }
 
     /// The tips, and their ancestors 1, 2, 4 and so on back, in ascending order. From these a peer can tell nearly all
-    /// that the two have in common, also across a fork.
+    /// that the two have in common, also across a fork. Below a floor it has only the last seals, so it is never cold.
     pub fn locator(&self, writer: WriterId) -> Result<Vec<Tip>> {
         let Some(chain) = self.chain(writer) else { return Ok(Vec::new()) };
         let mut locator = chain.tips();
-        for branch in &chain.branches {
+        for (index, branch) in chain.branches.iter().enumerate() {
+            locator.extend(self.dropped_tip(writer, index));
+            let is_logged = |number: &u64| {
+                let dropped = self.dropped_tip(writer, chain.ancestor_branch(index, SealNumber(*number)));
+                dropped.is_none_or(|tip| *number > tip.number.0)
+            };
             let behind =
                 (0..u64::BITS).map_while(|power| branch.tip.number.0.checked_sub(1 << power).filter(|&n| n > 0));
-            for number in behind {
+            for number in behind.take_while(is_logged) {
                 locator.extend(self.ancestor(writer, branch.tip, SealNumber(number))?);
             }
         }
@@ -136,6 +151,9 @@ impl Snapshot {
         let branch = self.branch_of(writer, tip)?.filter(|_| (1..=tip.number.0).contains(&number.0));
         let Some((chain, branch)) = self.chain(writer).zip(branch) else { return Ok(None) };
         let branch = chain.ancestor_branch(branch, number);
+        if let Some((tip, _)) = self.old_seal_on(writer, branch, number)? {
+            return Ok(Some(tip));
+        }
         match self.seal_at(self.branch_positions(writer, branch, number.0, number.0)?[0]) {
             Err(Error::Damaged(_)) => Ok(None),
             seal => Ok(seal?.map(|seal| seal.tip())),
@@ -144,9 +162,7 @@ impl Snapshot {
 
     /// The pack under a seal, if it is held.
     pub fn pack(&self, writer: WriterId, tip: Tip) -> Result<Option<LoggedPack>> {
-        self.seal_row(writer, tip)?
-            .map(|row| self.sealed_pack(row.position(), self.pack_at(row.position())?))
-            .transpose()
+        self.seal_position(writer, tip)?.map(|position| self.sealed_pack(position, self.pack_at(position)?)).transpose()
     }
 
     fn sealed_pack(&self, position: LogPosition, bytes: Bytes) -> Result<LoggedPack> {
@@ -190,15 +206,21 @@ struct Walk {
     stretches: Vec<Stretch>,
     heads: BinaryHeap<Reverse<(LogPosition, usize)>>,
     ahead: ReadAhead,
+    /// Some are below the floor. Only the archive's order is then causal, for all that it has.
+    is_archived: bool,
 }
 
 impl Walk {
     fn start(held: Snapshot, chains: &[(WriterId, Vec<Tip>)]) -> Result<Walk> {
         let mut theirs: BTreeMap<WriterId, Vec<(usize, SealNumber)>> = BTreeMap::new();
+        let mut cold = BTreeMap::<_, Vec<_>>::new();
         for (writer, tips) in chains {
             let seals = theirs.entry(*writer).or_default();
             for tip in tips {
-                seals.extend(held.branch_of(*writer, *tip)?.map(|branch| (branch, tip.number)));
+                match held.branch_of(*writer, *tip) {
+                    Err(error @ Error::Cold(_)) => cold.entry(*writer).or_default().push((tip.number.0, error)),
+                    branch => seals.extend(branch?.map(|branch| (branch, tip.number))),
+                }
             }
         }
         let mut stretches = Vec::new();
@@ -209,8 +231,19 @@ impl Walk {
                 stretches.push(Stretch { writer, branch, numbers, positions: Vec::new().into_iter() });
             }
         }
-        let mut walk = Walk { held, stretches, heads: BinaryHeap::new(), ahead: ReadAhead::default() };
-        (0..walk.stretches.len()).try_for_each(|index| walk.advance(index))?;
+        // A locator reaches far back. Its old seals matter only where its newer ones leave something to be sent.
+        let matters = |writer, number| {
+            let own = stretches[stretches.partition_point(|it| it.writer < writer)..].iter();
+            own.take_while(|it| it.writer == writer).any(|it| it.numbers.contains(&number))
+        };
+        let cold =
+            cold.into_iter().flat_map(|(writer, seals)| seals.into_iter().filter(move |it| matters(writer, it.0)));
+        gather(cold.map(|(_, error)| Err::<(), _>(error)))?;
+        let is_archived = stretches.iter().any(|Stretch { writer, branch, numbers, .. }| {
+            held.dropped_tip(*writer, *branch).is_some_and(|tip| numbers.start <= tip.number.0)
+        });
+        let mut walk = Walk { held, stretches, heads: BinaryHeap::new(), ahead: ReadAhead::default(), is_archived };
+        gather((0..walk.stretches.len()).map(|index| walk.advance(index)))?;
         Ok(walk)
     }
 
@@ -218,7 +251,11 @@ impl Walk {
         let Stretch { writer, branch, numbers, positions } = &mut self.stretches[index];
         if positions.len() == 0 && numbers.start < numbers.end {
             let end = numbers.end.min(numbers.start + SEALS_PER_LOOKUP);
-            *positions = self.held.branch_positions(*writer, *branch, numbers.start, end - 1)?.into_iter();
+            let mut found = self.held.branch_positions(*writer, *branch, numbers.start, end - 1)?;
+            for (position, number) in found.iter_mut().zip(numbers.start..).filter(|_| self.is_archived) {
+                *position = self.held.archived_position(*writer, *branch, number)?.unwrap_or(*position);
+            }
+            *positions = found.into_iter();
             numbers.start = end;
         }
         self.heads.extend(positions.next().map(|position| Reverse((position, index))));
@@ -228,7 +265,10 @@ impl Walk {
     fn next(&mut self) -> Result<Option<LoggedPack>> {
         let Some(Reverse((position, index))) = self.heads.pop() else { return Ok(None) };
         self.advance(index)?;
-        let (_, bytes) = self.held.record_ahead(&mut self.ahead, position)?;
-        self.held.sealed_pack(position, bytes.into()).map(Some)
+        let bytes = match position.archived() {
+            Some(at) => self.held.old_pack(at)?,
+            None => self.held.record_ahead(&mut self.ahead, position)?.1.into(),
+        };
+        self.held.sealed_pack(position, bytes).map(Some)
     }
 }

@@ -1,5 +1,6 @@
 //! Reading the log itself, in order and with no cache.
 
+use super::in_log;
 use crate::index::{MAX_NUMBER, Topic};
 use crate::log::{End, Header, ReadAhead};
 use crate::{LogPosition, Result, Snapshot};
@@ -57,20 +58,21 @@ pub struct Changes {
 
 impl Snapshot {
     pub(super) fn record(&self, position: LogPosition) -> Result<(Header, Vec<u8>)> {
-        self.shared.packs.log.record(position.0)?.ok_or_else(|| self.damaged(position))
+        self.shared.packs.log.record(in_log(position)?.0)?.ok_or_else(|| self.damaged(position))
     }
 
     /// The same, for one who reads on through the log.
     pub(super) fn record_ahead(&self, ahead: &mut ReadAhead, position: LogPosition) -> Result<(Header, Vec<u8>)> {
-        ahead.record(&self.shared.packs.log, position.0)?.ok_or_else(|| self.damaged(position))
+        ahead.record(&self.shared.packs.log, in_log(position)?.0)?.ok_or_else(|| self.damaged(position))
     }
 
     /// The bytes of the pack at a position that this store gave out.
     pub fn pack_at(&self, position: LogPosition) -> Result<Bytes> {
-        Ok(self.record(position)?.1.into())
+        position.archived().map_or_else(|| Ok(self.record(position)?.1.into()), |at| self.old_pack(at))
     }
 
-    /// Every pack in log order, read from disk and checked against the log's checksums.
+    /// Every pack in log order, read from disk and checked against the log's checksums. It begins at the start of
+    /// history, so with a floor it gives [`Error::BelowFloor`](crate::Error::BelowFloor).
     pub fn scan(&self) -> impl Iterator<Item = Result<(LogPosition, Bytes)>> + Send + use<> {
         self.packs_between(LogPosition(0)..self.position())
     }

@@ -1,9 +1,11 @@
 //! Finding and loading runs.
 
+use crate::floor::place_of;
 use crate::index::{ALL_NUMBERS, Keys, Row, Topic};
 use crate::{Error, LogPosition, Lookup, Result, Snapshot};
 use foldhash::HashSet;
 use std::collections::BTreeMap;
+use twinlaw_archive::{BookRun, ItemAt};
 use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
 
 const MAX_ABSENT_ENTRIES: usize = 4096;
@@ -35,6 +37,14 @@ pub(crate) fn inside(run: &Run, sought: &[Position]) -> impl Iterator<Item = Pos
 }
 
 impl RunPlace {
+    pub(super) fn archived(&self) -> Option<ItemAt> {
+        self.position.archived().map(|pack| ItemAt { pack, item: self.item })
+    }
+
+    fn first_height(&self) -> u64 {
+        (self.last_height.0 + 1).saturating_sub(self.entries.into())
+    }
+
     pub(crate) fn of(row: &Row) -> RunPlace {
         RunPlace {
             position: row.position(),
@@ -49,8 +59,27 @@ impl Snapshot {
     /// The places of a lane's runs at or after a position, in log order, from the index alone. A restored writer's
     /// twins and prefixes are all there. So are the runs of any part whose name has the same 64-bit hash, which
     /// [`Snapshot::load`] leaves out.
+    ///
+    /// Position 0 is the start of history, and so takes in what is below the floor. A position in the dropped log is an error.
     pub fn lane(&self, part: &str, after: LogPosition) -> Result<Vec<RunPlace>> {
-        Ok(self.rows(Topic::Run, part.as_bytes(), ALL_NUMBERS, after)?.iter().map(RunPlace::of).collect())
+        self.list_lane(part, after, |place, _| place)
+    }
+
+    /// The same, with `make` given each place and its run's print.
+    fn list_lane<T>(&self, part: &str, after: LogPosition, make: impl Fn(RunPlace, u64) -> T) -> Result<Vec<T>> {
+        let mut listed = Vec::new();
+        if after < self.floor_position() {
+            if after > LogPosition(0) {
+                return Err(Error::BelowFloor(after));
+            }
+            let is_after = |place: &RunPlace| after == LogPosition(0) || place.position >= after;
+            self.visit_old_lane(part, |old| {
+                listed.extend(Some(place_of(old)).filter(is_after).map(|it| make(it, self.keys().print_of(&old.run))));
+            })?;
+        }
+        let rows = self.rows(Topic::Run, part.as_bytes(), ALL_NUMBERS, after)?;
+        listed.extend(rows.iter().map(|row| make(RunPlace::of(row), row.print())));
+        Ok(listed)
     }
 
     /// Whether [`Snapshot::lane`] has any place for this part.
@@ -60,31 +89,31 @@ impl Snapshot {
 
     /// As [`Snapshot::lane`] from the start, with only the first place of a run that is in the log twice.
     pub fn distinct_lane(&self, part: &str) -> Result<Vec<RunPlace>> {
-        let (rows, mut seen) =
-            (self.rows(Topic::Run, part.as_bytes(), ALL_NUMBERS, LogPosition(0))?, HashSet::default());
-        Ok(rows.iter().filter(|row| seen.insert((row.number(), row.print()))).map(RunPlace::of).collect())
+        let (runs, mut seen) =
+            (self.list_lane(part, LogPosition(0), |place, print| (place, print))?, HashSet::default());
+        Ok(runs.iter().filter(|(place, print)| seen.insert((place.last_height, *print))).map(|it| it.0).collect())
     }
 
     /// As [`Snapshot::lane`] from the start, less the first runs as far as the index alone shows that a holder of
     /// `theirs` (ascending) has them. An entry has an ancestor at every lower height. So while the lane has one entry at each
     /// height, whoever holds one holds all below it.
     pub fn lane_beyond(&self, part: &str, theirs: &[Position]) -> Result<Vec<RunPlace>> {
-        let rows = self.rows(Topic::Run, part.as_bytes(), ALL_NUMBERS, LogPosition(0))?;
+        let runs = self.list_lane(part, LogPosition(0), |place, print| (place, print))?;
         let top = theirs.last().map_or(0, |held| held.height.0);
-        let mut rising: Vec<_> = rows.iter().filter(|row| row.first_height() <= top).collect();
-        rising.sort_unstable_by_key(|row| row.first_height());
-        let mut shared_height = 0;
-        for (index, row) in rising.iter().enumerate() {
-            if rising.get(index + 1).is_some_and(|next| next.first_height() <= row.number()) {
+        let mut rising: Vec<_> = runs.iter().filter(|(place, _)| place.first_height() <= top).collect();
+        rising.sort_unstable_by_key(|(place, _)| place.first_height());
+        let mut shared_height = Height(0);
+        for (index, &&(RunPlace { last_height, .. }, print)) in rising.iter().enumerate() {
+            if rising.get(index + 1).is_some_and(|(next, _)| next.first_height() <= last_height.0) {
                 break;
             }
-            let level = &theirs[theirs.partition_point(|held| held.height.0 < row.number())..];
-            let mut level = level.iter().take_while(|held| held.height.0 == row.number());
-            if level.any(|held| Keys::same_id(row.print(), self.keys().print(&held.id.0))) {
-                shared_height = row.number();
+            let level = &theirs[theirs.partition_point(|held| held.height < last_height)..];
+            let mut level = level.iter().take_while(|held| held.height == last_height);
+            if level.any(|held| Keys::same_id(print, self.keys().print(&held.id.0))) {
+                shared_height = last_height;
             }
         }
-        Ok(rows.iter().filter(|row| row.number() > shared_height).map(RunPlace::of).collect())
+        Ok(runs.iter().map(|(place, _)| *place).filter(|place| place.last_height > shared_height).collect())
     }
 
     /// The part's runs at these places, in their order.
@@ -103,8 +132,12 @@ impl Snapshot {
 
     /// As [`Snapshot::load`], each with its [`Snapshot::proof`].
     pub fn load_proven(&self, part: &str, places: &[RunPlace]) -> Result<Vec<(Run, Option<Proof>)>> {
-        let mut runs = Vec::with_capacity(places.len());
+        let (mut runs, mut page) = (Vec::with_capacity(places.len()), None);
         for place in places {
+            if let Some(at) = place.archived() {
+                runs.extend(self.old_run(part, at, &mut page)?.map(|old| (old.run, old.proof.map(|proof| *proof))));
+                continue;
+            }
             // In this order the pack is read once.
             let proof = self.proof(place)?;
             runs.extend(self.load(part, &[*place])?.pop().map(|run| (run, proof)));
@@ -115,6 +148,9 @@ impl Snapshot {
     /// A run's proof, with its writer's seal: made from its pack or, for a run that came without its pack, the one
     /// that it came with, if any.
     pub fn proof(&self, place: &RunPlace) -> Result<Option<Proof>> {
+        if let Some(at) = place.archived() {
+            return Ok(self.old_item(at)?.proof);
+        }
         let pack = self.open(place.position)?;
         Ok(pack.head.proof(&*self.frame_in(&pack, place.item)?, place.item))
     }
@@ -130,6 +166,14 @@ impl Snapshot {
     /// For each of these ascending entries that is in the middle of a run: the first such run, and whether it is an order's.
     pub(crate) fn find_inside(&self, part: &str, sought: &[Position]) -> Result<BTreeMap<Position, (RunPlace, bool)>> {
         let (higher, mut reader, mut found) = (self.unsearched(part, sought)?, self.run_reader(), BTreeMap::new());
+        self.visit_old_at(part, sought.iter().map(|entry| entry.height), |old: &BookRun| {
+            let (first, last) = (old.run.first_height(), old.run.last().height);
+            if sought.get(sought.partition_point(|entry| entry.height < first)).is_some_and(|it| it.height < last) {
+                for entry in inside(&old.run, sought) {
+                    found.entry(entry).or_insert((place_of(old), old.run.summary().key.is_some()));
+                }
+            }
+        })?;
         for place in higher.iter().filter(|row| spans(row, sought)).map(RunPlace::of) {
             if found.len() == sought.len() {
                 break;
@@ -175,18 +219,26 @@ impl Snapshot {
     fn may_hold_entry(&self, part: &str, entry: Position) -> Result<bool> {
         Ok(self.run_ending_with(part, entry)?.is_some()
             || self.is_known_false(entry)
-            || self.unsearched(part, &[entry])?.iter().any(|row| spans(row, &[entry])))
+            || self.unsearched(part, &[entry])?.iter().any(|row| spans(row, &[entry]))
+            || (self.floor.is_some() && !self.find_inside(part, &[entry])?.is_empty()))
     }
 
-    /// The index of the first of a suffix's runs, from `from` on, that is an order which this log lacks. It reads the
-    /// index alone, and one that cannot be read has nothing.
+    /// The index of the first of a suffix's runs, from `from` on, that is an order which is not known to be held. It
+    /// reads nothing from the log.
     pub fn first_lacked_order(&self, suffix: &crate::Verified, from: usize) -> Option<usize> {
         let facts = suffix.facts();
         (from..facts.runs.len()).filter(|index| facts.runs[*index].is_ordered()).find(|index| {
             let (part, own) = (facts.part(&facts.runs[*index]), facts.runs[*index].row);
-            let rows = self.rows(Topic::Run, part.as_bytes(), own.number()..=own.number(), LogPosition(0));
-            !rows.is_ok_and(|rows| rows.iter().any(|row| Keys::same_id(row.print(), own.print())))
+            !Lookup::from(self.has_run_like(part, own)).is_yes()
         })
+    }
+
+    fn has_run_like(&self, part: &str, own: Row) -> Result<bool> {
+        let rows = self.rows(Topic::Run, part.as_bytes(), own.number()..=own.number(), LogPosition(0))?;
+        let mut is_held = rows.iter().any(|row| Keys::same_id(row.print(), own.print()));
+        let heights = (!is_held).then_some(Height(own.number())).into_iter();
+        self.visit_old_at(part, heights, |old| is_held |= Keys::same_id(self.keys().print_of(&old.run), own.print()))?;
+        Ok(is_held)
     }
 
     /// Reads a lane's runs at or after a position, and looks for these missing entries at other heights. An id covers its

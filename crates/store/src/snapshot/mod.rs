@@ -15,6 +15,7 @@ pub use reader::RunReader;
 pub use things::Witnessed;
 
 use crate::admit::Plan;
+use crate::floor::Floor;
 use crate::index::{Bucket, Keys, Row, Topic};
 use crate::packs::{Opened, Packs};
 use crate::state::State;
@@ -25,7 +26,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use twinlaw_history::{FleetId, Frame, Position, Seal, Signers, Tip, WriterId};
+use twinlaw_archive::Blocks;
+use twinlaw_history::{FleetId, Frame, PackHead, Position, Refusal, Seal, Signers, Tip, WriterId};
 
 /// What all snapshots of one store have in common.
 pub(crate) struct Shared {
@@ -33,6 +35,7 @@ pub(crate) struct Shared {
     pub is_tablet: bool,
     pub keys: Keys,
     pub packs: Packs,
+    pub blocks: Arc<Blocks>,
     pub signers: Signers,
     pub holding: Mutex<Holding>,
     pub damage: Mutex<BTreeMap<LogPosition, Damage>>,
@@ -54,12 +57,25 @@ pub struct Snapshot {
     rebuilds: u64,
     /// Read from in place of the store's.
     own_packs: Option<Arc<Packs>>,
+    pub(crate) floor: Option<Arc<Floor>>,
+    /// The log is being indexed again, which never asks the archive.
+    pub(crate) is_replaying: bool,
+    /// The open batch has added something that such a replay would have to guess.
+    pub(crate) needs_amendment: bool,
 }
 
 impl Snapshot {
-    pub(crate) fn new(shared: Arc<Shared>, state: State) -> Snapshot {
+    pub(crate) fn new(shared: Arc<Shared>, state: State, floor: Option<Arc<Floor>>) -> Snapshot {
         let rebuilds = *shared.rebuilds.lock();
-        Snapshot { shared, state: Arc::new(state), rebuilds, own_packs: None }
+        Snapshot {
+            shared,
+            state: Arc::new(state),
+            rebuilds,
+            own_packs: None,
+            floor,
+            is_replaying: false,
+            needs_amendment: false,
+        }
     }
 
     /// The same view with small caches of its own, for one pass over thousands of packs. It pushes nothing out of the
@@ -120,7 +136,7 @@ impl Snapshot {
         match cause {
             Missing::Seal { writer, tip } => self.holds_seal(*writer, *tip),
             Missing::Entry { part, position } => Lookup::of(self.find(part, *position), |place| place.is_some()),
-            Missing::Plan(plan) => Lookup::of(self.rows_of(Topic::Plan, &plan.0), |rows| !rows.is_empty()),
+            Missing::Plan(plan) => Lookup::of(self.plan_at(*plan), |found| found.is_some()),
             Missing::Enrolment(writer) => Ok(self.enrolment(*writer).is_some()).into(),
         }
     }
@@ -129,10 +145,12 @@ impl Snapshot {
     /// enrolment it is the writer's own first pack.
     pub fn holder(&self, cause: &Missing) -> Result<Option<(WriterId, Tip)>> {
         let position = match cause {
-            Missing::Seal { writer, tip } => self.seal_row(*writer, *tip)?.map(|row| row.position()),
+            Missing::Seal { writer, tip } => self.seal_position(*writer, *tip)?,
             Missing::Entry { part, position } => self.find(part, *position)?.map(|place| place.position),
-            Missing::Plan(plan) => self.rows_of(Topic::Plan, &plan.0)?.first().map(Row::position),
-            Missing::Enrolment(writer) => self.seal_rows(*writer, 1, 1)?.first().map(Row::position),
+            Missing::Plan(plan) => self.plan_at(*plan)?.map(|(position, _)| position),
+            Missing::Enrolment(writer) => {
+                self.chain(*writer).map(|_| self.branch_positions(*writer, 0, 1, 1)).transpose()?.map(|first| first[0])
+            }
         };
         Ok(position.map(|position| self.seal_at(position)).transpose()?.flatten().map(|seal| (seal.writer, seal.tip())))
     }
@@ -149,13 +167,23 @@ impl Snapshot {
 
     /// The seal of the pack at a position that this store gave out; none if it is unsealed.
     pub fn seal_at(&self, pack: LogPosition) -> Result<Option<Seal>> {
-        Ok(self.open(pack)?.head.seal().cloned())
+        match pack.archived() {
+            Some(at) => Ok(PackHead::parse(&self.old_pack(at)?, self.fleet()).map_err(Refusal::from)?.seal().cloned()),
+            None => Ok(self.open(pack)?.head.seal().cloned()),
+        }
     }
 
     /// Those of a writer's tips whose seals say that more follows.
     pub fn open_tips(&self, writer: WriterId) -> Result<Vec<Tip>> {
         let mut open = Vec::new();
-        for tip in self.tips(writer) {
+        // No era ends with such a seal.
+        let is_logged = |tip: &Tip| {
+            self.chain(writer)
+                .and_then(|chain| chain.branch_ending_at(*tip))
+                .and_then(|branch| self.dropped_tip(writer, branch))
+                != Some(*tip)
+        };
+        for tip in self.tips(writer).into_iter().filter(is_logged) {
             let row = self.watch(self.seal_row(writer, tip)?.ok_or(Error::IndexDamaged))?;
             open.extend(self.seal_at(row.position())?.is_some_and(|seal| seal.more).then_some(tip));
         }
@@ -164,7 +192,7 @@ impl Snapshot {
 
     /// Copies the log as of this snapshot into an empty folder, while the store runs. The copy opens as a store.
     pub fn copy_to(&self, target: &dyn Disk) -> Result<()> {
-        self.shared.packs.log.copy_to(target, self.state.commit)
+        Floor::copy_log(&self.shared.packs.log, self.state.commit, &self.shared.blocks, target)
     }
 
     /// Has the index rebuilt if `result` says that it is damaged, unless that has been done since this snapshot.
@@ -179,8 +207,16 @@ impl Snapshot {
         self.watch(self.state.index.probe(keys, visit))
     }
 
-    /// In log order.
+    /// 0 if there is no floor.
+    pub fn floor_position(&self) -> LogPosition {
+        self.floor.as_ref().map_or(LogPosition(0), |floor| floor.position())
+    }
+
+    /// In log order, from the floor up.
     fn rows(&self, topic: Topic, name: &[u8], numbers: RangeInclusive<u64>, after: LogPosition) -> Result<Vec<Row>> {
+        // The archive does not have these, so they count until the log has really been dropped.
+        let is_own = matches!(topic, Topic::Memo | Topic::Dictionary);
+        let after = after.max(if is_own { LogPosition(self.state.index.floor) } else { self.floor_position() });
         let mut rows = self.watch(self.state.index.find(self.keys().key(topic, name), numbers, after))?;
         rows.sort_by_key(|row| (row.position(), row.item()));
         Ok(rows)
@@ -193,7 +229,7 @@ impl Snapshot {
     }
 
     fn open(&self, pack: LogPosition) -> Result<Arc<Opened>> {
-        self.packs().open(pack)?.ok_or_else(|| self.damaged(pack))
+        self.packs().open(in_log(pack)?)?.ok_or_else(|| self.damaged(pack))
     }
 
     /// The frame that holds an item.
@@ -206,6 +242,11 @@ impl Snapshot {
         self.shared.packs.forget();
         self.shared.absent.lock().clear();
     }
+}
+
+/// For a read that only the log can serve.
+fn in_log(position: LogPosition) -> Result<LogPosition> {
+    if position.archived().is_some() { Err(Error::BelowFloor(position)) } else { Ok(position) }
 }
 
 impl std::fmt::Debug for Snapshot {

@@ -1,9 +1,11 @@
 //! Reading many runs and their proofs, one after another.
 
+use crate::floor::place_of;
 use crate::index::{Keys, Topic};
 use crate::packs::Opened;
 use crate::{LogPosition, Result, RunPlace, Snapshot};
 use std::sync::Arc;
+use twinlaw_archive::{BookRun, Page};
 use twinlaw_history::{Frame, Position, Proof, Run};
 
 /// It keeps the last frame, so the runs and proofs of one tick take one read of the log.
@@ -12,6 +14,8 @@ pub struct RunReader<'a> {
     last: Option<(LogPosition, Arc<Frame>)>,
     /// The last whose head a proof needed.
     pack: Option<Arc<Opened>>,
+    /// The last that a run below the floor was in.
+    page: Option<Page>,
 }
 
 impl RunReader<'_> {
@@ -29,11 +33,17 @@ impl RunReader<'_> {
     /// None if the run is about another part whose name has the same hash.
     pub fn run(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
         let snapshot = self.snapshot;
+        if let Some(at) = place.archived() {
+            return Ok(snapshot.old_run(part, at, &mut self.page)?.map(|old| old.run));
+        }
         Ok(Some(snapshot.run_in(self.frame(place)?, place)?).filter(|run| run.part() == part))
     }
 
     /// As [`RunReader::run`], but quicker for a run that is only passed on. The log's checksums are its only check here.
     pub fn run_to_send(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
+        if place.archived().is_some() {
+            return self.run(part, place);
+        }
         let run = self.frame(place)?.own_run(place.item, place.entries);
         match run.filter(|run| run.last().height == place.last_height && run.part() == part) {
             None => self.run(part, place),
@@ -44,6 +54,9 @@ impl RunReader<'_> {
     /// As [`Snapshot::proof`].
     pub fn proof(&mut self, place: &RunPlace) -> Result<Option<Proof>> {
         let snapshot = self.snapshot;
+        if place.archived().is_some() {
+            return snapshot.proof(place);
+        }
         if let Some(proof) = self.frame(place)?.proof_in_bare(place.item, snapshot.fleet()) {
             return Ok(Some(proof));
         }
@@ -58,13 +71,18 @@ impl RunReader<'_> {
 
 impl Snapshot {
     pub fn run_reader(&self) -> RunReader<'_> {
-        RunReader { snapshot: self, last: None, pack: None }
+        RunReader { snapshot: self, last: None, pack: None, page: None }
     }
 
-    /// The run that ends with an entry, from the index alone.
+    /// The run that ends with an entry, from the index alone unless it is below the floor.
     pub fn run_ending_with(&self, part: &str, entry: Position) -> Result<Option<RunPlace>> {
         let (height, print) = (entry.height.0, self.keys().print(&entry.id.0));
         let level = self.rows(Topic::Run, part.as_bytes(), height..=height, LogPosition(0))?;
-        Ok(level.iter().find(|row| Keys::same_id(row.print(), print)).map(RunPlace::of))
+        let mut found = level.iter().find(|row| Keys::same_id(row.print(), print)).map(RunPlace::of);
+        if found.is_none() {
+            let note = |old: &BookRun| found = found.or((old.run.last() == entry).then(|| place_of(old)));
+            self.visit_old_at(part, [entry.height].into_iter(), note)?;
+        }
+        Ok(found)
     }
 }

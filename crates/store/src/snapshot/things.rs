@@ -4,6 +4,7 @@ use crate::index::{MAX_NUMBER, Row, Topic};
 use crate::{LogPosition, Lookup, Result, Snapshot};
 use bytes::Bytes;
 use std::collections::BTreeSet;
+use twinlaw_archive::ItemAt;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
     Decree, Enrolment, Item, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealId, SealNumber, Tip, Witness,
@@ -20,13 +21,44 @@ pub struct Witnessed {
     pub item: u32,
 }
 
+/// A pack, and the index of an item in it.
+type Spot = (LogPosition, u32);
+
+fn spot(row: &Row) -> Spot {
+    (row.position(), row.item())
+}
+
 impl Snapshot {
-    fn item(&self, row: &Row) -> Result<Item> {
-        Ok(self.frame_in(&*self.open(row.position())?, row.item())?.item(row.item()).map_err(Refusal::from)?)
+    fn item(&self, (position, item): Spot) -> Result<Item> {
+        match position.archived() {
+            Some(pack) => Ok(self.old_item(ItemAt { pack, item })?.item),
+            None => Ok(self.frame_in(&*self.open(position)?, item)?.item(item).map_err(Refusal::from)?),
+        }
     }
 
-    fn blob(&self, topic: Topic, id: &[u8; 32]) -> Result<Option<Bytes>> {
-        Ok(match self.rows_of(topic, id)?.first().map(|row| self.item(row)).transpose()? {
+    /// A copy in the log, or else the one that `old` finds.
+    fn blob_at(
+        &self,
+        topic: Topic,
+        id: &[u8; 32],
+        old: impl FnOnce() -> Result<Option<ItemAt>>,
+    ) -> Result<Option<Spot>> {
+        match self.rows_of(topic, id)?.first() {
+            Some(row) => Ok(Some(spot(row))),
+            None => Ok(old()?.map(|at| (at.pack.into(), at.item))),
+        }
+    }
+
+    pub(super) fn plan_at(&self, id: PlanId) -> Result<Option<Spot>> {
+        self.blob_at(Topic::Plan, &id.0, || self.old_plan(id))
+    }
+
+    fn photo_at(&self, id: PhotoId) -> Result<Option<Spot>> {
+        self.blob_at(Topic::Photo, &id.0, || self.old_photo(id))
+    }
+
+    fn blob(&self, found: Option<Spot>) -> Result<Option<Bytes>> {
+        Ok(match found.map(|spot| self.item(spot)).transpose()? {
             Some(Item::Plan(bytes) | Item::Photo(bytes)) => Some(bytes),
             _ => None,
         })
@@ -34,15 +66,21 @@ impl Snapshot {
 
     /// A plan's encoded bytes.
     pub fn plan(&self, id: PlanId) -> Result<Option<Bytes>> {
-        self.blob(Topic::Plan, &id.0)
+        self.blob(self.plan_at(id)?)
     }
 
     pub fn photo(&self, id: PhotoId) -> Result<Option<Bytes>> {
-        self.blob(Topic::Photo, &id.0)
+        self.blob(self.photo_at(id)?)
     }
 
     pub fn holds_photo(&self, id: PhotoId) -> Lookup {
-        Lookup::of(self.rows_of(Topic::Photo, &id.0), |rows| !rows.is_empty())
+        Lookup::of(self.photo_at(id), |found| found.is_some())
+    }
+
+    /// Admission asks only this, or each new photo would cost a fetch. One that is only below the floor is so wanted, and
+    /// logged, again.
+    pub(crate) fn logs_photo(&self, id: PhotoId) -> Result<bool> {
+        Ok(!self.rows_of(Topic::Photo, &id.0)?.is_empty())
     }
 
     /// The photos that held entries cite, but whose bytes are not held, in ascending order from `first` on.
@@ -64,8 +102,9 @@ impl Snapshot {
     /// The runs of `writer` that plants have adopted, in log order, each with its proof if it has one.
     pub fn adopted(&self, writer: WriterId) -> Result<Vec<(Run, Option<Box<Proof>>)>> {
         let mut runs = Vec::new();
-        for row in self.rows_of(Topic::Adoption, &writer.0)? {
-            if let Item::Foreign { run, proof } = self.item(&row)? {
+        let logged = self.rows_of(Topic::Adoption, &writer.0)?.into_iter().map(|row| self.item(spot(&row)));
+        for item in self.old_adoptions(writer)?.into_iter().map(Ok).chain(logged) {
+            if let Item::Foreign { run, proof } = item? {
                 runs.push((run, proof));
             }
         }
@@ -74,7 +113,13 @@ impl Snapshot {
 
     /// The runs, in all lanes and by all plants, of the orders submitted under a key, in log order. Each has its
     /// proof, whose seal is its tick's, unless it was adopted or came in a lane without one.
-    pub fn orders(&self, key: KeyId) -> Result<Vec<(Run, Option<Proof>)>> {
+    ///
+    /// An order below the floor is found only if it has a run in one of `parts`.
+    pub fn orders<'a>(
+        &self,
+        key: KeyId,
+        parts: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Vec<(Run, Option<Proof>)>> {
         let mut runs = Vec::new();
         for row in self.rows(Topic::Order, &key.0, 0..=0, LogPosition(0))? {
             let pack = self.open(row.position())?;
@@ -83,12 +128,24 @@ impl Snapshot {
                 frame.item(row.item()).map_err(Refusal::from)?.into_run().filter(|run| run.summary().key == Some(key));
             runs.extend(run.map(|run| (run, pack.head.proof(&frame, row.item()))));
         }
+        let logged = runs.iter().map(|(run, _)| run.part().to_owned());
+        runs.splice(..0, self.old_orders(key, parts.into_iter().map(str::to_owned).chain(logged))?);
         Ok(runs)
     }
 
-    /// Whether an order under this key may have been logged at or after `after`.
-    pub fn may_have_order(&self, key: KeyId, after: LogPosition) -> Lookup {
-        Lookup::of(self.rows(Topic::Order, &key.0, 0..=0, after), |rows| !rows.is_empty())
+    /// Whether an order under this key may have been logged at or after `after`. `parts` are as in [`Snapshot::orders`].
+    pub fn may_have_order<'a>(
+        &self,
+        key: KeyId,
+        parts: impl IntoIterator<Item = &'a str>,
+        after: LogPosition,
+    ) -> Lookup {
+        match Lookup::of(self.rows(Topic::Order, &key.0, 0..=0, after), |rows| !rows.is_empty()) {
+            Lookup::No if after < self.floor_position() => {
+                Lookup::of(self.eras_of_order(key, parts.into_iter()), |eras| !eras.is_empty())
+            }
+            logged => logged,
+        }
     }
 
     /// Makes [`Snapshot::may_have_order`] quick for new keys, in this and later snapshots. It takes some 40 ms for each
@@ -145,9 +202,9 @@ impl Snapshot {
         let mut rows = self.rows(Topic::Witness, &writer.0, from.0..=MAX_NUMBER, LogPosition(0))?;
         rows.retain(|row| row.print() == self.keys().print(&writer.0));
         rows.dedup_by_key(|row| (row.position(), row.item()));
-        let mut found = Vec::new();
-        for row in rows.iter().take(limit) {
-            if let (Item::Witness(witness), Some(seal)) = (self.item(row)?, self.seal_at(row.position())?) {
+        let mut found = self.old_witnesses(writer, from, limit)?;
+        for row in rows.iter().take(limit - found.len()) {
+            if let (Item::Witness(witness), Some(seal)) = (self.item(spot(row))?, self.seal_at(row.position())?) {
                 found.push(Witnessed { witness, seal, position: row.position(), item: row.item() });
             }
         }

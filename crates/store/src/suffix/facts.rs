@@ -243,7 +243,7 @@ impl Facts {
     fn add_run(&mut self, item: u32, run: &Run) {
         let (pack, summary) = (self.packs.len() - 1, run.summary());
         let key = self.keys.key(Topic::Run, run.part().as_bytes());
-        let print = self.keys.run_print(&run.last().id.0, &run.writer().0, run.header_bytes());
+        let print = self.keys.print_of(run);
         let row = Row::new(key, run.last().height.0, item, pack as u64, run.count() as u16, print);
         let (part, parents) = (self.parts.len() as u32, self.parents.len() as u32);
         self.parts.push_str(run.part());

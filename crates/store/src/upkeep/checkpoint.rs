@@ -1,12 +1,12 @@
 //! The file that names the index's segments, the log position that they cover, and all else derived up to there.
 
 use super::Writers;
-use crate::chain::Chain;
 use crate::index::{Index, Keys, Segment, SegmentInfo};
 use crate::log::End;
 use crate::state::{State, WantedPhotos};
 use crate::{Disk, Error, Result, read_file, replace_file};
 use std::sync::Arc;
+use twinlaw_archive::Chain;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Decree, Enrolment, FleetId, PhotoId, Tip, WriterId, cbor_struct};
 

@@ -28,18 +28,24 @@ fn size_bytes(segments: &[Arc<Segment>]) -> u64 {
     segments.iter().map(|segment| segment.info.size_bytes() as u64).sum()
 }
 
+/// How many segments are wholly below the floor.
+fn expired(index: &Index) -> usize {
+    index.segments.partition_point(|segment| index.floor > 0 && segment.info.end <= index.floor)
+}
+
 /// The oldest segments of the lowest level that has enough. Levels never rise along the list, and this keeps it so.
 fn merge_inputs(index: &Index) -> Option<&[Arc<Segment>]> {
     let fits = |group: &&[Arc<Segment>]| size_bytes(group) <= MAX_SEGMENT_BYTES;
-    index
-        .segments
+    // One that reaches below the floor is left to expire, which bounds the index as the floor bounds the log.
+    let straddling = if index.floor == 0 { 0 } else { expired(index) + 1 };
+    (index.segments.get(straddling..)?)
         .chunk_by(|a, b| a.info.level == b.info.level)
         .rev()
         .find_map(|level| level.windows(FAN_IN).find(fits))
 }
 
 pub(crate) fn is_due(state: &State, checkpoint_bytes: u64) -> bool {
-    unflushed_share(state, checkpoint_bytes) > 0 || merge_inputs(&state.index).is_some()
+    unflushed_share(state, checkpoint_bytes) > 0 || expired(&state.index) > 0 || merge_inputs(&state.index).is_some()
 }
 
 /// Applies a change to the latest state between commits, and returns the result.
@@ -121,6 +127,13 @@ impl Maintainer {
     pub fn step(&mut self, held: &Snapshot, edit: Edit<'_>) -> Result<()> {
         if unflushed_share(held.state(), self.checkpoint_bytes) > 0 {
             self.flush(edit)?;
+        } else if let count @ 1.. = expired(&held.state().index) {
+            edit(&|state| drop(state.index.segments.drain(..count)));
+            self.flushed.index.segments.drain(..count);
+            // Their inputs may have gone, or be left to expire.
+            let kept = &self.flushed.index.segments;
+            self.merges.retain(|first, _| kept.iter().skip(1).any(|segment| segment.info.number == *first));
+            self.unsaved = true;
         } else if let Some(inputs) = merge_inputs(&held.state().index) {
             held.watch(self.merge(inputs, edit))?;
         }

@@ -2,6 +2,7 @@
 
 use super::{Maintainer, is_due};
 use crate::admit::Plan;
+use crate::floor::AMENDMENT_MEMO;
 use crate::index::Topic;
 use crate::log::{Ending, Kind, Record, Scan};
 use crate::suffix::Facts;
@@ -22,6 +23,7 @@ pub(crate) fn replay(
     maintainer: &mut Maintainer,
     options: &Options,
 ) -> Result<Ending> {
+    held.is_replaying = true;
     let mut can_save = true;
     loop {
         // A plant's batches are of a few ticks, and a pass over the index for each would cost far more.
@@ -48,6 +50,7 @@ pub(crate) fn replay(
         apply(held, records)?;
         held.state_mut().committed(scan.end);
         if let Some(ending) = ending {
+            (held.is_replaying, held.needs_amendment) = (false, false);
             return Ok(ending);
         }
     }
@@ -76,7 +79,10 @@ fn apply(held: &mut Snapshot, records: Vec<Record>) -> Result<()> {
             full.apply(held)?;
         }
         if kind == Kind::Note {
-            let (key, _) = <(Bytes, Bytes)>::from_cbor(&payload).map_err(|_| unreadable(held))?;
+            let (key, value) = <(Bytes, Bytes)>::from_cbor(&payload).map_err(|_| unreadable(held))?;
+            if key == AMENDMENT_MEMO {
+                held.amend(range.start, &value)?;
+            }
             held.apply_record(Topic::Memo, &key, range)?;
             continue;
         }

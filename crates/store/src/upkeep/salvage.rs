@@ -10,6 +10,7 @@
 use super::Survey;
 use super::remains::Remains;
 use crate::disk::Temporaries;
+use crate::floor::AMENDMENT_MEMO;
 use crate::log::{Batch, Ending, Kind, Record, Scan};
 use crate::packs::Packs;
 use crate::suffix::SuffixId;
@@ -145,7 +146,7 @@ impl Salvage {
     /// Admits again what does not descend from anything lost, so that above all the node's own chain goes on.
     pub fn readmit(self, store: &Store) -> Result<()> {
         let mut writer = store.writer();
-        let mut memos = self.memos.iter().filter(|(key, _)| key != TOKENS_MEMO);
+        let mut memos = self.memos.iter().filter(|(key, _)| key != TOKENS_MEMO && key != AMENDMENT_MEMO);
         memos.try_for_each(|(key, value)| writer.memo(key, value))?;
         writer.commit()?;
         drop(writer);
@@ -164,7 +165,11 @@ impl Salvage {
                 }
                 (size_bytes, batch_bytes) = (size_bytes + spool.len(), batch_bytes + spool.len());
                 let outcome = match crate::suffix::verify(writer.snapshot(), spool.into(), source, None) {
-                    Ok(suffix) => writer.add(&suffix)?,
+                    Ok(suffix) => match writer.add(&suffix) {
+                        // A start does not wait for the archive. The batch is undone, and stays on the shelf with the rest.
+                        Err(Error::Cold(_)) => return Ok(()),
+                        outcome => outcome?,
+                    },
                     Err(Error::Missing(missing)) => Outcome::Deferred(missing),
                     Err(Error::Refused(refusal)) => Outcome::Refused(refusal),
                     Err(error) => return Err(error),

@@ -3,10 +3,10 @@
 //! With thousands of tablets they take megabytes, and few of them change from one checkpoint to the next. So a checkpoint
 //! names such a file and has only what differs from it. A new file is written once those differences have cost as much.
 
-use crate::chain::Chain;
 use crate::state::State;
 use crate::{Disk, Error, Result, read_file, replace_file};
 use rpds::RedBlackTreeMapSync as Map;
+use twinlaw_archive::Chain;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, WriterId};
 

@@ -28,9 +28,9 @@ fn each_kind_of_missing_cause_is_named_and_then_held() {
     }
     admit(&store, &tick);
     assert_eq!(offer(&store, [&hello, &tick]), Outcome::Known);
-    let orders = store.snapshot().orders(entry::key_id("k")).unwrap();
+    let orders = store.snapshot().orders(entry::key_id("k"), []).unwrap();
     assert_eq!((orders.len(), orders[0].1.as_ref().unwrap().seal.tip()), (1, tip(&tick)));
-    assert!(store.snapshot().orders(entry::key_id("other")).unwrap().is_empty());
+    assert!(store.snapshot().orders(entry::key_id("other"), []).unwrap().is_empty());
     assert_eq!(Domain::Plan.hash(&store.snapshot().plan(plan).unwrap().unwrap()), plan.0);
 }
 

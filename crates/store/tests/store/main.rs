@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod files;
 mod fixtures;
+mod floor;
 mod heads;
 mod interruptions;
 mod lanes_alone;

@@ -8,6 +8,15 @@ use twinlaw_history::entry::Named;
 const PARTS: [&str; 4] = ["a", "b", "c", "d"];
 
 fn history(rng: &mut Rng) -> Vec<Vec<Pack>> {
+    history_with(rng, 40, |_, _, _, _| Vec::new())
+}
+
+/// `extras` gives further items for each pack, from its author and the runs and suffixes so far.
+pub fn history_with(
+    rng: &mut Rng,
+    count: usize,
+    extras: impl Fn(&mut Rng, &mut Author, &[Run], &[Vec<Pack>]) -> Vec<Item>,
+) -> Vec<Vec<Pack>> {
     let mut authors = [tablet(1), tablet(2), tablet(3), plant(1), plant(2)];
     let mut backups = authors.clone();
     let (mut runs, mut plans, mut suffixes) = (Vec::<Run>::new(), Vec::new(), Vec::new());
@@ -15,7 +24,7 @@ fn history(rng: &mut Rng) -> Vec<Vec<Pack>> {
         let run = rng.choice(runs.iter().rev().filter(|run| run.part() == part).take(4).collect::<Vec<_>>())?;
         Some(if rng.u8(..4) == 0 { run.entries().nth(rng.usize(..run.count() as usize))?.0 } else { run.last() })
     };
-    for _ in 0..40 {
+    for _ in 0..count {
         let who = rng.usize(..authors.len());
         match rng.u8(..10) {
             0 => authors[who].tip = backups[who].tip,
@@ -63,6 +72,9 @@ fn history(rng: &mut Rng) -> Vec<Vec<Pack>> {
                 items.push(Item::Run(run.clone()));
                 runs.push(run);
             }
+            let more = extras(rng, author, &runs, &suffixes);
+            runs.extend(more.iter().filter_map(Item::run).cloned());
+            items.extend(more);
             suffix.push(author.seal_items(items, packs_left > 0));
         }
         suffixes.push(suffix);

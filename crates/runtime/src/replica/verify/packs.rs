@@ -108,7 +108,7 @@ impl<'a> Packs<'a> {
         }
         // An order on many parts would load all its runs for each of them.
         if let Some(key) = run.summary().key.filter(|_| !is_shared(run)) {
-            let is_indexed = self.snapshot.orders(key)?.iter().any(|(other, _)| other.last() == run.last());
+            let is_indexed = self.snapshot.orders(key, [part])?.iter().any(|(other, _)| other.last() == run.last());
             require(is_indexed, || format!("the index lacks the key of receipt {id:.12} of part {part:?}"))?;
         }
         Ok(())

@@ -1,10 +1,10 @@
-//! The shape of one writer's seal chain. The seals themselves are in the index, each with its branch's number.
+//! The shape of one writer's seal chain. The seals themselves are in an index or a side table, each with its branch's number.
 
 use twinlaw_history::{SealNumber, Tip, cbor_struct};
 
 /// Seals `first..=tip.number` of one line of descent.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Branch {
+pub struct Branch {
     /// The branch that holds the seal before `first`. It is earlier in the list, and goes on past that seal.
     pub parent: Option<u32>,
     pub first: SealNumber,
@@ -14,7 +14,7 @@ cbor_struct!(Branch { parent, first, tip });
 
 /// One branch, unless the writer was restored or cloned.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub(crate) struct Chain {
+pub struct Chain {
     pub branches: Vec<Branch>,
 }
 cbor_struct!(Chain { branches });

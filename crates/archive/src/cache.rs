@@ -14,7 +14,7 @@ struct Generations<K, V> {
 
 /// What is used moves to the young generation, and when that is full the old one is dropped. So what it holds never
 /// depends on a map's order.
-pub(crate) struct Cache<K, V> {
+pub struct Cache<K, V> {
     generations: Mutex<Generations<K, V>>,
     generation_bytes: usize,
 }

@@ -1,0 +1,130 @@
+//! An object is blocks, end to end. A block is what is fetched, checked and cached at once.
+
+use crate::table::Node;
+use crate::volume::Packs;
+use crate::{Archive, Error, Page, Result};
+use sha2::{Digest, Sha256};
+use twinlaw_history::cbor::{Reader, Writer};
+use twinlaw_history::{FleetId, Hash, cbor_struct, compact, limits};
+
+/// No block is larger before compression. It leaves room for the largest pack behind a block's worth of others.
+const RAW_BYTES_MAX: usize = 2 * limits::PACK_BYTES;
+
+/// Plain SHA-256, so that `sha256sum` gives an object's name.
+pub(crate) fn hash(bytes: &[u8]) -> Hash {
+    Hash(Sha256::digest(bytes).into())
+}
+
+/// Where a block is, and what shows that it is the right one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BlockRef {
+    pub object: Hash,
+    pub offset: u64,
+    pub size_bytes: u32,
+    pub hash: Hash,
+}
+cbor_struct!(BlockRef { object, offset, size_bytes, hash });
+
+impl BlockRef {
+    pub fn end(&self) -> u64 {
+        self.offset + u64::from(self.size_bytes)
+    }
+}
+
+/// A block's first byte. A new encoding takes a new one, since what is archived is never written again.
+pub(crate) mod kind {
+    pub const LEAF: u8 = b'l';
+    pub const INDEX: u8 = b'i';
+    pub const PAGE: u8 = b'b';
+    pub const PACKS: u8 = b'v';
+    pub const MANIFEST: u8 = b'm';
+}
+
+/// A block of this kind, with the rest compressed.
+pub(crate) fn squeezed(kind: u8, raw: &[u8]) -> Vec<u8> {
+    let mut bytes = vec![kind];
+    compact::squeeze(raw, &mut Writer::new(&mut bytes));
+    bytes
+}
+
+/// What [`squeezed`] was given, from the bytes after the kind.
+pub(crate) fn expanded(body: &[u8]) -> Result<Vec<u8>> {
+    let mut r = Reader::new(body);
+    let raw = compact::expand(&mut r, RAW_BYTES_MAX)?.into_owned();
+    r.finish()?;
+    Ok(raw)
+}
+
+pub(crate) enum Block {
+    Node(Node),
+    Page(Page),
+    Packs(Packs),
+}
+
+impl Block {
+    pub fn parse(bytes: &[u8], fleet: FleetId) -> Result<Block> {
+        Ok(match bytes.split_first() {
+            Some((&kind @ (kind::LEAF | kind::INDEX), body)) => Block::Node(Node::parse(kind == kind::LEAF, body)?),
+            Some((&kind::PAGE, body)) => Block::Page(Page::parse(body, fleet)?),
+            Some((&kind::PACKS, body)) => Block::Packs(Packs::parse(body)?),
+            _ => return Err(unexpected()),
+        })
+    }
+
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        let own_bytes = match self {
+            Block::Node(node) => node.size_bytes(),
+            Block::Page(page) => page.size_bytes(),
+            Block::Packs(packs) => packs.size_bytes(),
+        };
+        2 * size_of::<Block>() + own_bytes
+    }
+
+    pub fn node(&self) -> Result<&Node> {
+        if let Block::Node(node) = self { Ok(node) } else { Err(unexpected()) }
+    }
+
+    pub fn page(&self) -> Result<Page> {
+        if let Block::Page(page) = self { Ok(page.clone()) } else { Err(unexpected()) }
+    }
+
+    pub fn packs(&self) -> Result<&Packs> {
+        if let Block::Packs(packs) = self { Ok(packs) } else { Err(unexpected()) }
+    }
+}
+
+fn unexpected() -> Error {
+    Error::Format("a block is of an unexpected kind".to_owned())
+}
+
+/// Fills one object after another. A block can be named only once its object is whole, so each waits with a label.
+pub(crate) struct ObjectWriter<Label> {
+    bytes: Vec<u8>,
+    blocks: Vec<(Label, u32, Hash)>,
+}
+
+impl<Label> ObjectWriter<Label> {
+    pub fn new() -> Self {
+        ObjectWriter { bytes: Vec::new(), blocks: Vec::new() }
+    }
+
+    pub fn push(&mut self, label: Label, block: &[u8]) {
+        self.bytes.extend_from_slice(block);
+        self.blocks.push((label, block.len() as u32, hash(block)));
+    }
+
+    /// Writes the object if it has this many bytes, and then returns its blocks. An empty one is never written.
+    pub fn close(&mut self, size_bytes_min: u32, archive: &Archive) -> Result<Vec<(Label, BlockRef)>> {
+        if self.bytes.len() < size_bytes_min.max(1) as usize {
+            return Ok(Vec::new());
+        }
+        let (object, mut offset) = (archive.put(std::mem::take(&mut self.bytes).into())?, 0);
+        let placed = self.blocks.drain(..).map(|(label, size_bytes, hash)| {
+            let block = BlockRef { object, offset, size_bytes, hash };
+            offset = block.end();
+            (label, block)
+        });
+        Ok(placed.collect())
+    }
+}

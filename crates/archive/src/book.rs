@@ -1,0 +1,95 @@
+//! A book: an era's runs with their proofs, sorted by part, so that a lane takes a few reads and not one for each tick.
+
+use crate::block::kind;
+use crate::{Error, ItemAt, PackAt, Result};
+use std::sync::Arc;
+use twinlaw_history::cbor::{Codec, Reader, Writer};
+use twinlaw_history::compact::{self, Proven};
+use twinlaw_history::{FleetId, Proof, Run, Tip, WriterId, cbor_struct};
+
+/// A run, and where the archive has it.
+#[derive(Debug, Clone)]
+pub struct BookRun {
+    pub at: ItemAt,
+    pub run: Run,
+    /// An adopted run has the one that it came with, if any.
+    pub proof: Option<Box<Proof>>,
+    /// The seal of its pack, if that is not the one in its proof.
+    pub(crate) adopter: Option<(WriterId, Tip)>,
+}
+
+impl BookRun {
+    /// The seal of the pack that it is in.
+    pub fn holder(&self) -> (WriterId, Tip) {
+        let own = || self.proof.as_ref().map(|proof| (proof.seal.writer, proof.seal.tip()));
+        self.adopter.or_else(own).expect("a page has only runs of sealed packs")
+    }
+}
+
+/// What a page has besides its runs in compact form.
+struct Margin {
+    era: u32,
+    writers: Vec<WriterId>,
+    packs: Vec<u32>,
+    items: Vec<u32>,
+    adopters: Vec<Option<(WriterId, Tip)>>,
+}
+cbor_struct!(Margin { era, writers, packs, items, adopters });
+
+/// One block of a book. Its runs ascend by part, and then by where they are.
+#[derive(Clone)]
+pub struct Page(Arc<[BookRun]>);
+
+impl Page {
+    /// The runs of one part.
+    pub fn lane(&self, part: &str) -> &[BookRun] {
+        let from = &self.0[self.0.partition_point(|it| it.run.part() < part)..];
+        &from[..from.partition_point(|it| it.run.part() == part)]
+    }
+
+    pub fn run(&self, part: &str, at: ItemAt) -> Option<&BookRun> {
+        Some(&self.0[self.0.binary_search_by(|it| (it.run.part(), it.at).cmp(&(part, at))).ok()?])
+    }
+
+    /// A block with some of one era's runs. It has been decoded again, since a plant may drop its packs on its strength.
+    pub(crate) fn block(runs: &[BookRun], fleet: FleetId) -> Result<Vec<u8>> {
+        let proven: Vec<Proven> = runs.iter().map(|it| (it.run.clone(), it.proof.clone())).collect();
+        let compact::Body { bytes: body, writers, .. } = compact::encode(&proven);
+        let (packs, items) = runs.iter().map(|it| (it.at.pack.index, it.at.item)).unzip();
+        let adopters = runs.iter().map(|it| it.adopter).collect();
+        let mut bytes = vec![kind::PAGE];
+        let margin = Margin { era: runs[0].at.pack.era, writers, packs, items, adopters };
+        compact::squeeze(&margin.to_cbor(), &mut Writer::new(&mut bytes));
+        bytes.extend(body);
+        fn facts(it: &BookRun) -> impl PartialEq {
+            (it.at, it.run.last(), &it.proof, it.adopter)
+        }
+        let is_same = Page::parse(&bytes[1..], fleet)?.0.iter().map(facts).eq(runs.iter().map(facts));
+        if is_same { Ok(bytes) } else { Err(Error::NotAnEra("its runs do not read back from their page")) }
+    }
+
+    pub(crate) fn parse(body: &[u8], fleet: FleetId) -> Result<Page> {
+        let mut r = Reader::new(body);
+        let margin = Margin::from_cbor(&compact::expand(&mut r, compact::CHUNK_BYTES_MAX)?)?;
+        let Margin { era, writers, packs, items, adopters } = margin;
+        let runs = compact::decode(r.rest(), &writers, fleet)?;
+        let is_sealed = runs.iter().zip(&adopters).all(|((_, proof), adopter)| proof.is_some() || adopter.is_some());
+        if [packs.len(), items.len(), adopters.len()] != [runs.len(); 3] || !is_sealed {
+            return Err(r.expected("a place and a seal for each run").into());
+        }
+        let places = packs.into_iter().zip(items).map(|(index, item)| ItemAt { pack: PackAt { era, index }, item });
+        let runs = runs.into_iter().zip(places.zip(adopters));
+        Ok(Page(runs.map(|((run, proof), (at, adopter))| BookRun { at, run, proof, adopter }).collect()))
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        // A run's header is also kept decoded.
+        self.0.iter().map(|it| size_of::<BookRun>() + it.run.header_bytes().len() + raw_bytes(it)).sum()
+    }
+}
+
+/// As [`compact::size_bytes`], but the same on every machine, since it decides where pages end.
+pub(crate) fn raw_bytes(it: &BookRun) -> usize {
+    const PROOF_BYTES: usize = 256;
+    it.run.bytes().len() + it.proof.as_ref().map_or(0, |proof| PROOF_BYTES + 32 * proof.path.len())
+}

@@ -1,0 +1,253 @@
+//! Looking things up in an era and all before it. No call waits for a place: each gives [`Cold`](crate::Cold) instead.
+
+use crate::block::BlockRef;
+use crate::blocks::Use;
+use crate::manifest::Span;
+use crate::names::Name;
+use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
+use crate::table::Table;
+use crate::{Blocks, BookRun, Chain, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, gather};
+use bytes::Bytes;
+use std::cmp::Ordering;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Hash, Height, KeyId, PhotoId, PlanId, SealId, SealNumber, Tip, WriterId};
+
+#[derive(Clone)]
+pub struct Eras {
+    manifest: Manifest,
+    blocks: Arc<Blocks>,
+}
+
+/// The pages that have some of a lane.
+pub struct OldLane<'a> {
+    part: &'a str,
+    pages: Vec<Page>,
+}
+
+impl OldLane<'_> {
+    /// In the archive's order.
+    pub fn runs(&self) -> impl Iterator<Item = &BookRun> {
+        self.pages.iter().flat_map(|page| page.lane(self.part))
+    }
+}
+
+/// One table names what another lacks.
+fn inconsistent() -> Error {
+    Error::Format("its tables do not agree".to_owned())
+}
+
+fn flattened<T>(found: Vec<impl IntoIterator<Item = T>>) -> Vec<T> {
+    found.into_iter().flatten().collect()
+}
+
+fn era_in(key: &[u8], _: &[u8]) -> Result<u32> {
+    rows::ending(key).map(u32::from_be_bytes)
+}
+
+fn item_in(key: &[u8], _: &[u8]) -> Result<ItemAt> {
+    ItemAt::ending(key)
+}
+
+impl Eras {
+    pub fn new(manifest: Manifest, blocks: Arc<Blocks>) -> Eras {
+        Eras { manifest, blocks }
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    fn spans(&self) -> &[Span] {
+        &self.manifest.content.spans
+    }
+
+    fn table<'a>(&'a self, root: &'a BlockRef) -> Table<'a> {
+        Table { blocks: &self.blocks, root, used: Use::Other }
+    }
+
+    fn name_set<'a>(&'a self, span: &'a Span) -> Table<'a> {
+        Table { blocks: &self.blocks, root: &span.names, used: Use::Names }
+    }
+
+    fn directories(&self) -> impl Iterator<Item = Table<'_>> {
+        self.spans().iter().map(|span| self.table(&span.directory))
+    }
+
+    fn directory_of(&self, era: u32) -> Result<Table<'_>> {
+        let span = self.spans().iter().find(|span| (span.first_era..=span.last_era).contains(&era));
+        Ok(self.table(&span.ok_or_else(inconsistent)?.directory))
+    }
+
+    fn era(&self, era: u32) -> Result<EraRow> {
+        let key = key(topic::ERA, &[&era.to_be_bytes()]);
+        self.directory_of(era)?.first((&key, &[]), |_, row| Ok(EraRow::from_cbor(row)?))?.ok_or_else(inconsistent)
+    }
+
+    /// The id of the manifest of this era or an earlier one.
+    pub fn manifest_of(&self, era: u32) -> Result<Option<Hash>> {
+        match era.cmp(&self.manifest.era()) {
+            Ordering::Greater => Ok(None),
+            Ordering::Equal => Ok(Some(self.manifest.id())),
+            Ordering::Less => Ok(self.era(era + 1)?.previous),
+        }
+    }
+
+    /// Cold until the name sets are at hand, as far as they fit in their cache, the newest first.
+    pub fn touch_names(&self) -> Result<()> {
+        let mut room_bytes = self.blocks.kept_name_bytes;
+        gather(self.spans().iter().rev().map(|span| self.name_set(span).touch(&mut room_bytes))).map(drop)
+    }
+
+    /// Reads each directory whose name set has the part, the oldest first.
+    fn in_lane<T>(&self, part: &str, read: impl Fn(Table<'_>, &[u8]) -> Result<Vec<T>>) -> Result<Vec<T>> {
+        let name = Name::of(part);
+        let found = self.spans().iter().filter_map(|span| {
+            match self.name_set(span).first((&name.key, &[]), |_, row| name.is_in(row)) {
+                Ok(None | Some(false)) => None,
+                named => Some(named.and_then(|_| read(self.table(&span.directory), &lane_key(part)))),
+            }
+        });
+        gather(found).map(flattened)
+    }
+
+    /// None if the archive has no run of this part. That reads no page.
+    pub fn heads(&self, part: &str) -> Result<Option<Heads>> {
+        let read =
+            |table: Table<'_>, key: &[u8]| Ok(Vec::from_iter(table.first((key, &[]), |_, it| Heads::parse(it))?));
+        Ok(Heads::among(self.in_lane(part, read)?.iter().flat_map(|heads| heads.ends().iter().copied())))
+    }
+
+    /// At least those runs of a lane that have an entry at one of these heights.
+    pub fn lane<'a>(&self, part: &'a str, heights: RangeInclusive<Height>) -> Result<OldLane<'a>> {
+        let read = |table: Table<'_>, key: &[u8]| {
+            if table.first((key, &[]), |_, it| Heads::parse(it))?.is_none_or(|heads| heads.top() < *heights.start()) {
+                return Ok(Vec::new());
+            }
+            let rows = table.all((key, &[0]), &|_, row| Ok(PageRow::from_cbor(row)?))?;
+            let rows = rows.iter().filter(|row| row.highest >= *heights.start() && row.lowest <= *heights.end());
+            gather(rows.map(|row| self.blocks.get(&row.page, Use::Other)?.page()))
+        };
+        Ok(OldLane { part, pages: self.in_lane(part, read)? })
+    }
+
+    /// The page that has this run of a part, if it is one.
+    pub fn page(&self, part: &str, at: ItemAt) -> Result<Option<Page>> {
+        let read = |_: &[u8], row: &[u8]| self.blocks.get(&PageRow::from_cbor(row)?.page, Use::Other)?.page();
+        self.directory_of(at.pack.era)?.first((&lane_key(part), &at.key()), read)
+    }
+
+    pub fn chain(&self, writer: WriterId) -> Option<&Chain> {
+        let chains = &self.manifest.standing().chains;
+        Some(&chains[chains.binary_search_by_key(&writer, |(writer, _)| *writer).ok()?].1)
+    }
+
+    /// The seal with this number on a branch of the archive's own [chain](Eras::chain), which must have one.
+    pub fn seal(&self, writer: WriterId, branch: usize, number: SealNumber) -> Result<(Tip, PackAt)> {
+        let (prefix, from) = (key(topic::SEAL, &[&writer.0, &(branch as u16).to_be_bytes()]), number.0.to_be_bytes());
+        // The first era that reaches the number has it.
+        let eras = flattened(gather(self.directories().map(|table| table.first((&prefix, &from), era_in)))?);
+        let era = *eras.first().ok_or_else(inconsistent)?;
+        let read = |_: &[u8], row: &[u8]| Ok(<(SealId, u32)>::from_cbor(row)?);
+        let found = self.table(&self.era(era)?.side_table).first((&[&prefix[..], &from].concat(), &[]), read)?;
+        found.map(|(id, index)| (Tip { number, id }, PackAt { era, index })).ok_or_else(inconsistent)
+    }
+
+    /// The branch and the pack of a seal, if the archive has it. One past every tip is never cold.
+    pub fn find_seal(&self, writer: WriterId, tip: Tip) -> Result<Option<(usize, PackAt)>> {
+        let branches = self.chain(writer).into_iter().flat_map(|chain| chain.branches.iter().enumerate());
+        let branches = branches.filter(|(_, branch)| (branch.first..=branch.tip.number).contains(&tip.number));
+        let seals =
+            gather(branches.map(|(branch, _)| Ok::<_, Error>((branch, self.seal(writer, branch, tip.number)?))))?;
+        Ok(seals.into_iter().find(|(_, (found, _))| *found == tip).map(|(branch, (_, at))| (branch, at)))
+    }
+
+    /// How many packs one of the eras has.
+    pub fn packs_in(&self, era: u32) -> Result<u32> {
+        Ok(self.era(era)?.packs)
+    }
+
+    pub fn pack(&self, at: PackAt) -> Result<Bytes> {
+        let read = |_: &[u8], row: &[u8]| {
+            let (first, block) = <(u32, BlockRef)>::from_cbor(row)?;
+            let block = self.blocks.get(&block, Use::Other)?;
+            Ok(block.packs()?.0.get(at.index.wrapping_sub(first) as usize).cloned())
+        };
+        let found = self.table(&self.era(at.era)?.side_table).first((&[topic::VOLUME], &at.index.to_be_bytes()), read);
+        found?.flatten().ok_or_else(inconsistent)
+    }
+
+    fn first_copy(&self, topic: u8, id: &[u8; 32]) -> Result<Option<ItemAt>> {
+        let find = |table: Table<'_>| table.first((&key(topic, &[id]), &[]), |_, at| Ok(ItemAt::from_cbor(at)?));
+        Ok(gather(self.directories().map(find))?.into_iter().flatten().next())
+    }
+
+    pub fn plan(&self, id: PlanId) -> Result<Option<ItemAt>> {
+        self.first_copy(topic::PLAN, &id.0)
+    }
+
+    pub fn photo(&self, id: PhotoId) -> Result<Option<ItemAt>> {
+        self.first_copy(topic::PHOTO, &id.0)
+    }
+
+    /// The runs of `writer` that plants have adopted, in the archive's order.
+    pub fn adoptions(&self, writer: WriterId) -> Result<Vec<ItemAt>> {
+        let prefix = key(topic::ADOPTION, &[&writer.0]);
+        gather(self.directories().map(|table| table.all((&prefix, &[]), &item_in))).map(flattened)
+    }
+
+    /// The runs of one era that may be under this key, in the archive's order. Only its lanes tell an order's era.
+    pub fn orders(&self, era: u32, order: KeyId) -> Result<Vec<ItemAt>> {
+        let prefix = key(topic::ORDER, &[&order.0[..ORDER_KEY_BYTES]]);
+        self.table(&self.era(era)?.side_table).all((&prefix, &[]), &item_in)
+    }
+
+    /// The eras that have a witness of a seal of `writer` numbered `from` or higher, in ascending order.
+    pub fn witnessing_eras(&self, writer: WriterId, from: SealNumber) -> Result<Vec<u32>> {
+        let (prefix, from) = (key(topic::WITNESS, &[&writer.0]), from.0.to_be_bytes());
+        let mut eras = flattened(gather(self.directories().map(|table| table.all((&prefix, &from), &era_in)))?);
+        eras.sort_unstable();
+        Ok(eras)
+    }
+
+    /// Those witnesses in one era, in the archive's order.
+    pub fn witnesses(&self, era: u32, writer: WriterId, from: SealNumber) -> Result<Vec<ItemAt>> {
+        let prefix = key(topic::WITNESS, &[&writer.0]);
+        let mut found = self.table(&self.era(era)?.side_table).all((&prefix, &from.0.to_be_bytes()), &item_in)?;
+        found.sort_unstable();
+        found.dedup();
+        Ok(found)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manifest::Content;
+    use crate::names::{self, ROW_SERIALS};
+    use crate::table::TableWriter;
+    use crate::{Archive, MemoryPlace, Shape};
+
+    #[test]
+    fn a_million_new_serial_numbers_cause_no_fetch_against_a_billion_old_ones() {
+        const OLD: u64 = 1_000_000_000;
+        let (place, shape) = (Arc::new(MemoryPlace::new(1)), Shape::default());
+        let (archive, part) = (Archive::new(vec![place.clone()]), |serial: u64| format!("SN-{serial:010}"));
+        let row = |first| (Name::of(&part(first)).key, names::row(vec![(0, ROW_SERIALS.min(OLD - first) as u32)]));
+        let names = TableWriter::new(&archive, shape).write((0..OLD).step_by(ROW_SERIALS as usize).map(row)).unwrap();
+        let directory = TableWriter::new(&archive, shape).finish().unwrap();
+        let (spans, (fleet, standing)) = (vec![Span { first_era: 1, last_era: 1, directory, names }], <_>::default());
+        let manifest = Manifest::new(Content { fleet, era: 1, previous: None, shape, spans, standing });
+        let blocks = Arc::new(Blocks::new(fleet, 32 << 20, 0));
+        let eras = Eras::new(manifest, blocks.clone());
+
+        assert!(matches!(eras.heads(&part(OLD)), Err(Error::Cold(_))), "with no name set, no part is known to be new");
+        blocks.warm(&archive, || eras.touch_names()).unwrap();
+        assert!(place.objects().values().map(Bytes::len).sum::<usize>() < 1 << 20 && place.round_trips() < 20);
+        assert!((OLD..OLD + 1_000_000).all(|serial| matches!(eras.heads(&part(serial)), Ok(None))));
+        for serial in [0, 4095, 4096, OLD / 2, OLD - 1] {
+            assert!(matches!(eras.heads(&part(serial)), Err(Error::Cold(_))), "an old part is looked up");
+        }
+    }
+}

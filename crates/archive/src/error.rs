@@ -1,0 +1,39 @@
+use crate::Cold;
+use std::io;
+use twinlaw_history::{Hash, Invalid, Refusal, cbor::Malformed};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// None of these says anything about what the history holds.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Cold(#[from] Cold),
+    #[error("the archive {place} failed on {name}: {cause}")]
+    Place { place: String, name: String, cause: io::Error },
+    #[error("the archive {place} gave other bytes for object {object:.12} than were written")]
+    Damaged { place: String, object: Hash },
+    /// The bytes are the ones that were written, so no other place has better ones.
+    #[error("the archive was written in a form that this build does not read: {0}")]
+    Format(String),
+    #[error("these packs cannot be an era: {0}")]
+    NotAnEra(&'static str),
+}
+
+impl From<Malformed> for Error {
+    fn from(cause: Malformed) -> Error {
+        Error::Format(cause.to_string())
+    }
+}
+
+impl From<Invalid> for Error {
+    fn from(cause: Invalid) -> Error {
+        Error::Format(cause.to_string())
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(cause: Refusal) -> Error {
+        Error::Format(cause.to_string())
+    }
+}

@@ -1,0 +1,35 @@
+//! Old history, as immutable objects that a whole fleet shares.
+//!
+//! An [`EraWriter`] puts one era into an [`Archive`], and gives its [`Manifest`]. Whoever trusts a manifest's id can read
+//! that era and all before it through [`Eras`]. Such a read never waits for a [`Place`]: it gives [`Cold`], which names
+//! the blocks that it lacks. [`Blocks::fetch`] gets those and checks them, and the caller tries again.
+//!
+//! `README.md` gives the objects to the byte.
+
+mod archive;
+mod block;
+mod blocks;
+mod book;
+mod cache;
+mod chain;
+mod eras;
+mod error;
+mod manifest;
+mod names;
+mod place;
+mod rows;
+mod table;
+mod volume;
+mod write;
+
+pub use archive::Archive;
+pub use blocks::{Blocks, Cold, MaybeCold, Pins, gather};
+pub use book::{BookRun, Page};
+pub use cache::Cache;
+pub use chain::{Branch, Chain};
+pub use eras::{Eras, OldLane};
+pub use error::{Error, Result};
+pub use manifest::{Manifest, Shape, Standing};
+pub use place::{Fault, Folder, MemoryPlace, Place};
+pub use rows::{Heads, ItemAt, PackAt};
+pub use write::EraWriter;

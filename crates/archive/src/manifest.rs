@@ -1,0 +1,136 @@
+//! A manifest: the one object from which an era and all before it are found and checked.
+
+use crate::block::{self, BlockRef, kind};
+use crate::{Chain, Error, Result};
+use bytes::Bytes;
+use std::sync::Arc;
+use twinlaw_history::cbor::{Codec, Reader};
+use twinlaw_history::{Decree, Enrolment, FleetId, Hash, PhotoId, Tip, WriterId, cbor_struct};
+
+const FORMAT: u64 = 1;
+
+/// The sizes at which blocks and objects end. An era's manifest has them, so that any plant can write that era again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Shape {
+    /// Each of these three is before compression.
+    pub node_bytes: u32,
+    pub page_bytes: u32,
+    pub volume_block_bytes: u32,
+    pub object_bytes: u32,
+}
+cbor_struct!(Shape { node_bytes, page_bytes, volume_block_bytes, object_bytes });
+
+impl Default for Shape {
+    fn default() -> Shape {
+        Shape { node_bytes: 32 << 10, page_bytes: 256 << 10, volume_block_bytes: 128 << 10, object_bytes: 16 << 20 }
+    }
+}
+
+/// A plant's seal, and the lists of keepers in its pack.
+type Declaration = ((WriterId, Tip), Vec<Vec<WriterId>>);
+
+/// What a store keeps in memory about all its history. It grows with the writers, and no reading is made from it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// How many distinct entries there are.
+    pub entries: u64,
+    /// By ascending writer, as are the enrolments.
+    pub chains: Vec<(WriterId, Chain)>,
+    pub enrolments: Vec<Enrolment>,
+    pub decrees: Vec<Decree>,
+    /// The lists in each plant's latest declarations.
+    pub keepers: Vec<Declaration>,
+    /// The photos that are cited but not held, each with a writer that cited it.
+    pub wanted_photos: Vec<(PhotoId, WriterId)>,
+}
+cbor_struct!(Standing { entries, chains, enrolments, decrees, keepers, wanted_photos });
+
+/// The directory and the name set of some eras in a row.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Span {
+    pub first_era: u32,
+    pub last_era: u32,
+    pub directory: BlockRef,
+    pub names: BlockRef,
+}
+cbor_struct!(Span { first_era, last_era, directory, names });
+
+pub(crate) struct Content {
+    pub fleet: FleetId,
+    pub era: u32,
+    pub previous: Option<Hash>,
+    pub shape: Shape,
+    /// Oldest first.
+    pub spans: Vec<Span>,
+    pub standing: Standing,
+}
+cbor_struct!(Content { fleet, era, previous, shape, spans, standing });
+
+/// It is cheap to clone.
+#[derive(Clone)]
+pub struct Manifest {
+    id: Hash,
+    bytes: Bytes,
+    pub(crate) content: Arc<Content>,
+}
+
+impl Manifest {
+    pub(crate) fn new(content: Content) -> Manifest {
+        let bytes = Bytes::from(block::squeezed(kind::MANIFEST, &[FORMAT.to_cbor(), content.to_cbor()].concat()));
+        Manifest { id: block::hash(&bytes), bytes, content: Arc::new(content) }
+    }
+
+    /// Nothing here shows that it is true. That takes the word of plants for its [id](Manifest::id).
+    pub fn parse(bytes: Bytes) -> Result<Manifest> {
+        let body =
+            bytes.strip_prefix(&[kind::MANIFEST]).ok_or_else(|| Error::Format("this is no manifest".to_owned()))?;
+        let raw = block::expanded(body)?;
+        let mut r = Reader::new(&raw);
+        match r.uint()? {
+            FORMAT => Ok(Manifest { id: block::hash(&bytes), content: Content::from_cbor(r.rest())?.into(), bytes }),
+            format => Err(Error::Format(format!("its format is {format}, and not {FORMAT}"))),
+        }
+    }
+
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn fleet(&self) -> FleetId {
+        self.content.fleet
+    }
+
+    /// The first is 1.
+    pub fn era(&self) -> u32 {
+        self.content.era
+    }
+
+    /// The id of the manifest of the era before.
+    pub fn previous(&self) -> Option<Hash> {
+        self.content.previous
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.content.shape
+    }
+
+    /// As of the end of its era.
+    pub fn standing(&self) -> &Standing {
+        &self.content.standing
+    }
+
+    /// How many directories a look-up may have to read: at most eight for each eightfold of eras.
+    pub fn directories(&self) -> usize {
+        self.content.spans.len()
+    }
+}
+
+impl std::fmt::Debug for Manifest {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Manifest({:.12} of era {})", self.id, self.era())
+    }
+}

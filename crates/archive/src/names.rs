@@ -1,0 +1,100 @@
+//! A name set: which parts a directory may have. It is small enough to keep at hand, so a new part costs no fetch.
+//!
+//! A name is taken as a *serial*, which is its last digits, and a *stem*, which is the rest. A row has the serials of one
+//! stem that share their high bits. Only a stem's hash is kept, so two stems may be mistaken for each other, which costs a
+//! fetch and nothing else.
+
+use crate::Result;
+use std::collections::BTreeMap;
+use twinlaw_history::cbor::{Codec, Reader, Writer};
+
+/// Any more might not fit in 64 bits.
+const DIGITS_MAX: usize = 18;
+const STEM_HASH_BYTES: usize = 5;
+/// A row stands for this many serials.
+pub(crate) const ROW_SERIALS: u64 = 4096;
+
+pub(crate) struct Name {
+    /// Of its row.
+    pub key: Vec<u8>,
+    /// Its place in that row.
+    low: u32,
+}
+
+impl Name {
+    pub fn of(part: &str) -> Name {
+        let bytes = part.as_bytes();
+        let end = bytes.iter().rposition(u8::is_ascii_digit).map_or(0, |last| last + 1);
+        let digits = bytes[..end].iter().rev().take(DIGITS_MAX).take_while(|byte| byte.is_ascii_digit()).count();
+        let serial = bytes[end - digits..end].iter().fold(0, |serial, digit| serial * 10 + u64::from(digit - b'0'));
+        let mut key = bytes.to_vec();
+        key[end - digits..end].fill(b'0');
+        let stem = xxhash_rust::xxh3::xxh3_64(&key).to_be_bytes();
+        key.clear();
+        key.extend_from_slice(&stem[..STEM_HASH_BYTES]);
+        Writer::new(&mut key).uint(serial / ROW_SERIALS);
+        Name { key, low: (serial % ROW_SERIALS) as u32 }
+    }
+
+    /// Whether a row with its key has it.
+    pub fn is_in(&self, row: &[u8]) -> Result<bool> {
+        let reaching = stretches(row).find(|it| it.as_ref().map_or(true, |(_, end)| *end > self.low));
+        Ok(reaching.transpose()?.is_some_and(|(start, _)| start <= self.low))
+    }
+}
+
+/// A row's serials, as starts and ends. It stores how many are absent, how many present, and so on by turns.
+fn stretches(row: &[u8]) -> impl Iterator<Item = Result<(u32, u32)>> {
+    let (mut r, mut end) = (Reader::new(row), 0_u32);
+    std::iter::from_fn(move || {
+        (!r.is_done()).then(|| {
+            let start = end.saturating_add(u32::decode(&mut r)?);
+            end = start.saturating_add(u32::decode(&mut r)?);
+            Ok((start, end))
+        })
+    })
+}
+
+pub(crate) fn row(mut stretches: Vec<(u32, u32)>) -> Vec<u8> {
+    stretches.sort_unstable();
+    stretches.dedup_by(|next, last| (next.0 <= last.1).then(|| last.1 = last.1.max(next.1)).is_some());
+    let (mut row, mut last_end) = (Vec::new(), 0);
+    for (start, end) in stretches {
+        Writer::new(&mut row).put(&(start - std::mem::replace(&mut last_end, end))).put(&(end - start));
+    }
+    row
+}
+
+pub(crate) fn union(_key: &[u8], a: &[u8], b: &[u8]) -> Result<Vec<u8>> {
+    stretches(a).chain(stretches(b)).collect::<Result<_>>().map(row)
+}
+
+/// In the order of their keys.
+pub(crate) fn rows<'a>(parts: impl Iterator<Item = &'a str>) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    parts.map(Name::of).for_each(|Name { key, low }| rows.entry(key).or_default().push((low, low + 1)));
+    rows.into_iter().map(|(key, stretches)| (key, row(stretches)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_union_has_exactly_the_names_of_both_sets() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let forms = |n: u64| [format!("SN-{n}"), format!("SN-{n:06}"), format!("{n}-é"), format!("9{n:020}")];
+        let odd = ["A", "0", "é", "SN-", "SN-7-", "00"].map(str::to_owned);
+        let names = Vec::from_iter((4000..4200).flat_map(forms).chain(odd).map(|name| (name, rng.u8(..4))));
+        let set = |bit| rows(names.iter().filter(move |(_, sets)| sets & bit != 0).map(|(name, _)| &name[..]));
+        let mut both = BTreeMap::from_iter(set(1));
+        for (key, second) in set(2) {
+            let first = both.entry(key).or_default();
+            *first = union(&[], first, &second).unwrap();
+        }
+        assert_eq!(both, BTreeMap::from_iter(set(3)));
+        for (name, sets) in names.iter().map(|(name, sets)| (Name::of(name), sets)) {
+            assert_eq!(both.get(&name.key).is_some_and(|row| name.is_in(row).unwrap()), *sets != 0);
+        }
+    }
+}

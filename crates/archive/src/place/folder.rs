@@ -1,0 +1,81 @@
+use super::Place;
+use bytes::Bytes;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+/// A folder, which several plants may share. Each object is a file.
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// The folder must exist by the first write. It is never made, since a share that is not mounted would then fill the
+    /// plant's own disk, and pass for a second copy.
+    pub fn new(path: impl Into<PathBuf>) -> Folder {
+        Folder(path.into())
+    }
+
+    /// Writes the bytes beside where they belong, and has `publish` give them their name.
+    fn write(
+        &self,
+        name: &str,
+        bytes: &[u8],
+        publish: impl FnOnce(NamedTempFile, &Path) -> io::Result<File>,
+    ) -> io::Result<bool> {
+        let mut folders = vec![self.0.clone()];
+        for word in Path::new(name).parent().into_iter().flatten() {
+            let folder = folders[folders.len() - 1].join(word);
+            unless_taken(fs::create_dir(&folder))?;
+            folders.push(folder);
+        }
+        // As any other file, so that the user's mask decides who reads it.
+        let create = |path: &Path| File::create_new(path);
+        let mut draft = tempfile::Builder::new().prefix(".draft").make_in(&folders[folders.len() - 1], create)?;
+        draft.write_all(bytes)?;
+        // The name must never reach the disk before the bytes do.
+        draft.as_file().sync_all()?;
+        let is_new = unless_taken(publish(draft, &self.0.join(name)))?;
+        // Also if another plant made the name or a folder, since that one may not have synced it yet.
+        folders.iter().rev().try_for_each(|folder| File::open(folder)?.sync_all())?;
+        Ok(is_new)
+    }
+
+    fn get_range(&self, name: &str, range: &Range<u64>) -> io::Result<Bytes> {
+        let (mut file, mut bytes) = (File::open(self.0.join(name))?, vec![0; (range.end - range.start) as usize]);
+        file.seek(SeekFrom::Start(range.start))?;
+        file.read_exact(&mut bytes)?;
+        Ok(bytes.into())
+    }
+}
+
+fn unless_taken<T>(made: io::Result<T>) -> io::Result<bool> {
+    match made {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+        made => made.map(|_| true),
+    }
+}
+
+impl Place for Folder {
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        fs::read(self.0.join(name)).map(Bytes::from)
+    }
+
+    fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        ranges.iter().map(|(name, range)| self.get_range(name, range)).collect()
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.write(name, &bytes, |draft, path| Ok(draft.persist(path)?)).map(drop)
+    }
+
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        self.write(name, &bytes, |draft, path| Ok(draft.persist_noclobber(path)?))
+    }
+}
+
+impl std::fmt::Display for Folder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.display().fmt(f)
+    }
+}

@@ -1,0 +1,27 @@
+//! Where objects are kept.
+
+mod folder;
+mod memory;
+
+pub use folder::Folder;
+pub use memory::{Fault, MemoryPlace};
+
+use bytes::Bytes;
+use std::ops::Range;
+use std::{fmt, io};
+
+/// What an object store such as S3 offers, less listing and deleting. Each call may block for long, and nothing that it
+/// returns is trusted. A name is a few words of lower-case letters and digits, with `/` between them.
+pub trait Place: fmt::Display + Send + Sync {
+    /// A whole object. It fails with [`io::ErrorKind::NotFound`] if there is none.
+    fn get(&self, name: &str) -> io::Result<Bytes>;
+
+    /// One result for each range, in their order. A place that is far away should ask for all at once.
+    fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>>;
+
+    /// Durably makes an object, whole or not at all, in place of any with this name.
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+
+    /// The same, but false if the name is taken. Of several callers at once, one gets true.
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
+}

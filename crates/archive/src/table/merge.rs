@@ -1,0 +1,65 @@
+use super::TableWriter;
+use crate::block::{Block, BlockRef};
+use crate::{Archive, Result, Shape};
+use std::collections::VecDeque;
+
+/// How many blocks of one table are asked for at once.
+const BLOCKS_AHEAD: usize = 64;
+
+/// Goes through a table's rows in order, past any cache.
+struct Cursor<'a> {
+    archive: &'a Archive,
+    /// The blocks that are still to come, in order, with their bytes if those have been fetched.
+    ahead: VecDeque<(BlockRef, Option<bytes::Bytes>)>,
+    leaf: Option<(Block, usize)>,
+}
+
+impl Cursor<'_> {
+    fn row(&self) -> Option<(&[u8], &[u8])> {
+        let (Block::Node(leaf), index) = self.leaf.as_ref()? else { return None };
+        leaf.row(*index)
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        self.leaf.iter_mut().for_each(|(_, index)| *index += 1);
+        while self.row().is_none() {
+            if let Some((_, None)) = self.ahead.front() {
+                let unfetched = || self.ahead.iter().take(BLOCKS_AHEAD).take_while(|(_, bytes)| bytes.is_none());
+                let (found, outcome) = self.archive.read(&Vec::from_iter(unfetched().map(|(block, _)| *block)));
+                outcome?;
+                let count = unfetched().count();
+                self.ahead.iter_mut().take(count).for_each(|(block, bytes)| *bytes = found.get(block).cloned());
+            }
+            let Some((_, bytes)) = self.ahead.pop_front() else { break };
+            let block = Block::parse(&bytes.expect("it has been fetched"), Default::default())?;
+            let children = &block.node()?.children;
+            children.iter().rev().for_each(|child| self.ahead.push_front((*child, None)));
+            self.leaf = children.is_empty().then_some((block, 0));
+        }
+        Ok(())
+    }
+}
+
+/// Writes one table with the rows of all these. `combine` gets a key that several have, with two of its values: the one
+/// so far, and the one from the next table.
+pub(crate) fn merge(
+    archive: &Archive,
+    shape: Shape,
+    roots: impl Iterator<Item = BlockRef>,
+    combine: impl Fn(&[u8], &[u8], &[u8]) -> Result<Vec<u8>>,
+) -> Result<BlockRef> {
+    let mut cursors = Vec::from_iter(roots.map(|root| Cursor { archive, ahead: [(root, None)].into(), leaf: None }));
+    cursors.iter_mut().try_for_each(Cursor::advance)?;
+    let (mut writer, mut key) = (TableWriter::new(archive, shape), Vec::new());
+    while let Some(least) = cursors.iter().filter_map(|cursor| Some(cursor.row()?.0)).min() {
+        least.clone_into(&mut key);
+        let mut value: Option<Vec<u8>> = None;
+        for cursor in &mut cursors {
+            let Some((_, next)) = cursor.row().filter(|(own, _)| *own == key) else { continue };
+            value = Some(value.map_or_else(|| Ok(next.to_vec()), |value| combine(&key, &value, next))?);
+            cursor.advance()?;
+        }
+        writer.push(&key, &value.expect("one of them had the least key"))?;
+    }
+    writer.finish()
+}

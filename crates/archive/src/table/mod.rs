@@ -1,0 +1,14 @@
+//! Sorted rows of bytes, as a tree of blocks. Each block has the hashes of those below it, so its root checks them all.
+
+mod merge;
+mod node;
+mod read;
+mod write;
+
+pub(crate) use merge::merge;
+pub(crate) use node::Node;
+pub(crate) use read::Table;
+pub(crate) use write::TableWriter;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,58 @@
+use crate::block::BlockRef;
+use crate::blocks::Use;
+use crate::{Blocks, Result, gather};
+
+/// Reads one table from the blocks at hand. `read` is given a row's key after the prefix, and its value.
+#[derive(Clone, Copy)]
+pub(crate) struct Table<'a> {
+    pub blocks: &'a Blocks,
+    pub root: &'a BlockRef,
+    pub used: Use,
+}
+
+impl Table<'_> {
+    /// The first row whose key is not below `prefix` and `from` together, if it has that prefix. That takes one leaf.
+    pub fn first<T>(
+        self,
+        (prefix, from): (&[u8], &[u8]),
+        read: impl FnOnce(&[u8], &[u8]) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let joined = if from.is_empty() { Vec::new() } else { [prefix, from].concat() };
+        let (key, mut block) = (if from.is_empty() { prefix } else { &joined }, self.blocks.get(self.root, self.used)?);
+        loop {
+            let node = block.node()?;
+            let index = node.seek(key);
+            let Some(child) = node.children.get(index) else {
+                let row = node.row(index).and_then(|(key, value)| Some((key.strip_prefix(prefix)?, value)));
+                return row.map(|(rest, value)| read(rest, value)).transpose();
+            };
+            block = self.blocks.get(child, self.used)?;
+        }
+    }
+
+    /// As [`Table::first`], with all the later rows that have the prefix.
+    pub fn all<T>(self, (prefix, from): (&[u8], &[u8]), read: &impl Fn(&[u8], &[u8]) -> Result<T>) -> Result<Vec<T>> {
+        let block = self.blocks.get(self.root, self.used)?;
+        let node = block.node()?;
+        let first = node.seek(&[prefix, from].concat());
+        let rows = (first..).map_while(|index| node.row(index));
+        let rows = rows.map_while(|(key, value)| Some((key.strip_prefix(prefix)?, value)));
+        if node.children.is_empty() {
+            return rows.map(|(rest, value)| read(rest, value)).collect();
+        }
+        // The first child whose last key is past the prefix may still begin with it.
+        let children = node.children[first..].iter().take(rows.count() + 1);
+        let found = gather(children.map(|root| Table { root, ..self }.all((prefix, from), read)))?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    /// Cold unless all its blocks are at hand, as far as they fit in `room_bytes`. Those with the highest keys go first.
+    pub fn touch(self, room_bytes: &mut usize) -> Result<()> {
+        let block = self.blocks.get(self.root, self.used);
+        // One that is cold counts as it is stored, which is less. The next try knows better.
+        let size_bytes = block.as_ref().map_or(self.root.size_bytes as usize, |block| block.size_bytes());
+        let Some(left_bytes) = room_bytes.checked_sub(size_bytes) else { return Ok(()) };
+        *room_bytes = left_bytes;
+        gather(block?.node()?.children.iter().rev().map(|root| Table { root, ..self }.touch(room_bytes))).map(drop)
+    }
+}

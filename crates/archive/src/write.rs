@@ -1,0 +1,209 @@
+//! Writing one era. Its objects follow from the manifest before it, its packs in their order, and its shape.
+
+use crate::block::{BlockRef, ObjectWriter};
+use crate::manifest::{Content, Span};
+use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
+use crate::table::{self, TableWriter};
+use crate::volume::Packs;
+use crate::{Archive, BookRun, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, Shape, Standing, book, names};
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Domain, FleetId, Item, Pack, Witness, WriterId, compact};
+
+/// This many spans of one size become one.
+const FAN_IN: usize = 8;
+/// A page is kept this far within what the compact form takes, which leaves room for the largest run behind it.
+const PAGE_BYTES_MAX: u32 = 4 << 20;
+
+type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// It keeps the era's runs in memory until the end. After an error it must be dropped: what it wrote harms nothing.
+pub struct EraWriter<'a> {
+    archive: &'a Archive,
+    fleet: FleetId,
+    previous: Option<&'a Manifest>,
+    shape: Shape,
+    next: PackAt,
+    /// The packs of the volume's block that is being filled.
+    suffix: Vec<u8>,
+    /// Each block with its first and last pack.
+    volume: ObjectWriter<(u32, u32)>,
+    runs: Vec<BookRun>,
+    block_start: u32,
+    directory: Rows,
+    side_table: Rows,
+    /// The last seal number so far, by the key of its branch, and the highest that is witnessed, by that of its writer.
+    highest: BTreeMap<Vec<u8>, u64>,
+}
+
+impl<'a> EraWriter<'a> {
+    pub fn new(archive: &'a Archive, fleet: FleetId, previous: Option<&'a Manifest>, shape: Shape) -> Self {
+        assert!(previous.is_none_or(|previous| previous.fleet() == fleet), "an archive is one fleet's");
+        let (suffix, runs, directory, side_table, highest) = Default::default();
+        let (next, volume) = (PackAt { era: previous.map_or(0, Manifest::era) + 1, index: 0 }, ObjectWriter::new());
+        let block_start = 0;
+        EraWriter {
+            archive,
+            fleet,
+            previous,
+            shape,
+            next,
+            suffix,
+            volume,
+            runs,
+            block_start,
+            directory,
+            side_table,
+            highest,
+        }
+    }
+
+    /// Adds a verified pack whose causes have been added or are in earlier eras. If it is sealed, `branch` is the one that
+    /// it lies on in its writer's chain, as the [`Standing`] will number them.
+    pub fn push(&mut self, pack: &Pack, branch: u16) -> Result<()> {
+        let (at, sealer) = (self.next, pack.seal().map(|seal| seal.writer).zip(pack.tip()));
+        if let Some((writer, tip)) = sealer {
+            let prefix = key(topic::SEAL, &[&writer.0, &branch.to_be_bytes()]);
+            self.side_table.insert([&prefix[..], &tip.number.0.to_be_bytes()].concat(), (tip.id, at.index).to_cbor());
+            self.highest.insert(prefix, tip.number.0);
+        }
+        let mut index = 0;
+        for frame in (0..pack.head().spans().len()).map(|frame| pack.frame(frame)) {
+            let frame = frame?;
+            while frame.has(index) {
+                let (item, at) = (frame.item(index)?, ItemAt { pack: at, item: index });
+                self.note(&item, at);
+                let is_adopted = matches!(item, Item::Foreign { .. });
+                if let Some(run) = item.into_run() {
+                    let sealer = sealer.ok_or(Error::NotAnEra("a run is in no sealed pack"))?;
+                    let proof = pack.head().proof(&frame, index).map(Box::new);
+                    self.runs.push(BookRun { at, run, proof, adopter: is_adopted.then_some(sealer) });
+                }
+                index += 1;
+            }
+        }
+        self.next.index = at.index.checked_add(1).ok_or(Error::NotAnEra("it has too many"))?;
+        pack.append_to(&mut self.suffix);
+        if self.suffix.len() < self.shape.volume_block_bytes.min(PAGE_BYTES_MAX) as usize {
+            return Ok(());
+        }
+        self.close_volume(self.shape.object_bytes)
+    }
+
+    fn note(&mut self, item: &Item, at: ItemAt) {
+        if let Some(order) = item.run().and_then(|run| run.summary().key) {
+            self.side_table.insert(key(topic::ORDER, &[&order.0[..ORDER_KEY_BYTES], &at.key()]), Vec::new());
+        }
+        let mut first_copy = |topic, id: [u8; 32]| _ = self.directory.entry(key(topic, &[&id])).or_insert(at.to_cbor());
+        match item {
+            Item::Plan(bytes) => first_copy(topic::PLAN, Domain::Plan.hash(bytes)),
+            Item::Photo(bytes) => first_copy(topic::PHOTO, Domain::Photo.hash(bytes)),
+            Item::Foreign { run, .. } => {
+                self.directory.insert(key(topic::ADOPTION, &[&run.writer().0, &at.key()]), Vec::new());
+            }
+            Item::Witness(Witness::Suffix { writer, tip, .. }) => self.note_witness(writer, tip.number.0, at),
+            Item::Witness(Witness::History { tips, .. }) => {
+                tips.iter().for_each(|(writer, tip)| self.note_witness(writer, tip.number.0, at));
+            }
+            Item::Run(_) | Item::Enrolment(_) | Item::Keepers(_) | Item::Decree(_) => {}
+        }
+    }
+
+    fn note_witness(&mut self, writer: &WriterId, number: u64, at: ItemAt) {
+        self.side_table.insert(key(topic::WITNESS, &[&writer.0, &number.to_be_bytes(), &at.key()]), Vec::new());
+        let highest = self.highest.entry(key(topic::WITNESS, &[&writer.0])).or_default();
+        *highest = number.max(*highest);
+    }
+
+    /// Ends the volume's block, and its object if that has this many bytes.
+    fn close_volume(&mut self, object_bytes: u32) -> Result<()> {
+        if !self.suffix.is_empty() {
+            let first = std::mem::replace(&mut self.block_start, self.next.index);
+            self.volume.push((first, self.next.index - 1), &Packs::block(&std::mem::take(&mut self.suffix)));
+        }
+        for ((first, last), block) in self.volume.close(object_bytes, self.archive)? {
+            self.side_table.insert(key(topic::VOLUME, &[&last.to_be_bytes()]), (first, block).to_cbor());
+        }
+        Ok(())
+    }
+
+    /// Writes the book, and returns its name set.
+    fn write_book(&mut self) -> Result<BlockRef> {
+        let mut runs = std::mem::take(&mut self.runs);
+        runs.sort_unstable_by(|a, b| (a.run.part(), a.at).cmp(&(b.run.part(), b.at)));
+        let (mut rest, mut object) = (&runs[..], ObjectWriter::new());
+        while !rest.is_empty() {
+            let mut room_bytes = Some(self.shape.page_bytes.min(PAGE_BYTES_MAX) as usize);
+            let fitting = rest.iter().take(compact::CHUNK_RUNS_MAX).take_while(|run| {
+                let has_room = room_bytes.is_some();
+                room_bytes = room_bytes.and_then(|left| left.checked_sub(book::raw_bytes(run)));
+                has_room
+            });
+            let count = fitting.count();
+            let page = rest.split_off(..count).expect("they were counted");
+            object.push(page, &Page::block(page, self.fleet)?);
+            let object_bytes = if rest.is_empty() { 0 } else { self.shape.object_bytes };
+            object.close(object_bytes, self.archive)?.into_iter().for_each(|(runs, page)| self.note_page(runs, page));
+        }
+        for lane in lanes(&runs) {
+            let parents = BTreeSet::from_iter(lane.iter().flat_map(|it| it.run.parents()));
+            let heads = Heads::among(lane.iter().map(|it| it.run.last()).filter(|end| !parents.contains(end)));
+            let heads = heads.expect("nothing builds on the highest end").ends().to_vec();
+            self.directory.insert(lane_key(lane[0].run.part()), heads.to_cbor());
+        }
+        TableWriter::new(self.archive, self.shape).write(names::rows(lanes(&runs).map(|lane| lane[0].run.part())))
+    }
+
+    fn note_page(&mut self, runs: &[BookRun], page: BlockRef) {
+        for lane in lanes(runs) {
+            let lowest = lane.iter().map(|it| it.run.first_height()).min().expect("a lane has a run");
+            let highest = lane.iter().map(|it| it.run.last().height).max().expect("a lane has a run");
+            let key = [&lane_key(lane[0].run.part())[..], &lane[lane.len() - 1].at.key()].concat();
+            self.directory.insert(key, PageRow { lowest, highest, page }.to_cbor());
+        }
+    }
+
+    /// Returns once every place has given back each new object. `standing` is as of the last pack.
+    pub fn finish(mut self, standing: Standing) -> Result<Manifest> {
+        let (archive, shape, PackAt { era, index: packs }) = (self.archive, self.shape, self.next);
+        if packs == 0 {
+            return Err(Error::NotAnEra("none of them is new"));
+        }
+        self.close_volume(0)?;
+        let names = self.write_book()?;
+        let side_table = TableWriter::new(archive, shape).write(self.side_table)?;
+        let previous = self.previous.map(Manifest::id);
+        self.directory.insert(key(topic::ERA, &[&era.to_be_bytes()]), EraRow { side_table, packs, previous }.to_cbor());
+        for (prefix, number) in self.highest {
+            self.directory.insert([&prefix[..], &number.to_be_bytes(), &era.to_be_bytes()].concat(), Vec::new());
+        }
+        let directory = TableWriter::new(archive, shape).write(self.directory)?;
+        let mut spans = self.previous.map_or(Vec::new(), |previous| previous.content.spans.clone());
+        spans.push(Span { first_era: era, last_era: era, directory, names });
+        merge_spans(&mut spans, archive, shape)?;
+        let manifest = Manifest::new(Content { fleet: self.fleet, era, previous, shape, spans, standing });
+        archive.put(manifest.bytes().clone())?;
+        Ok(manifest)
+    }
+}
+
+fn lanes(runs: &[BookRun]) -> impl Iterator<Item = &[BookRun]> {
+    runs.chunk_by(|a, b| a.run.part() == b.run.part())
+}
+
+/// Eight spans of one size are merged when a ninth comes. So their merge is known long before a manifest needs it, and
+/// the newest eras, which most look-ups need, stay in small tables.
+fn merge_spans(spans: &mut Vec<Span>, archive: &Archive, shape: Shape) -> Result<()> {
+    let eras = |span: &Span| span.last_era - span.first_era;
+    while let Some(first) = spans.windows(FAN_IN + 1).position(|row| eras(&row[0]) == eras(&row[FAN_IN])) {
+        let inputs = &spans[first..first + FAN_IN];
+        let merged = Span {
+            first_era: inputs[0].first_era,
+            last_era: inputs[FAN_IN - 1].last_era,
+            directory: table::merge(archive, shape, inputs.iter().map(|span| span.directory), rows::combine)?,
+            names: table::merge(archive, shape, inputs.iter().map(|span| span.names), names::union)?,
+        };
+        spans.splice(first..first + FAN_IN, [merged]);
+    }
+    Ok(())
+}

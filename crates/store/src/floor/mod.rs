@@ -1,0 +1,165 @@
+//! A store whose log begins above a *floor*. What is below the floor is read from the archive's eras.
+//!
+//! The eras may have more than was dropped, since each plant's log has an order of its own. Whatever the log has is read
+//! from the log. So history is the dropped packs in the archive's order and then the log. In each lane that is a causal
+//! order, as long as no two runs that share entries lie on both sides of the floor in the other order than in the archive.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | this one | the floor, and its file |
+//! | `reading` | look-ups below it |
+//! | `amendment` | what lets a start index the log with no archive |
+//! | `begin` | beginning from an era, with nothing else |
+//! | `raise` | dropping what eras have |
+//! | `era` | writing an era |
+
+mod amendment;
+mod begin;
+mod era;
+mod raise;
+mod reading;
+
+pub(crate) use amendment::AMENDMENT_MEMO;
+pub(crate) use begin::begin_again;
+pub use era::NewEra;
+pub(crate) use reading::place_of;
+
+use crate::log::{End, Log};
+use crate::state::State;
+use crate::{Disk, Error, LogPosition, Result, Snapshot, Store, read_file, replace_file};
+use bytes::Bytes;
+use std::sync::Arc;
+use twinlaw_archive::{Archive, Blocks, Chain, Cold, Eras, Manifest as EraManifest, Pins, Standing};
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
+
+/// Before a floor's hash, it names that floor's file. The log has the hash, so a floor rises in one atomic step.
+const FILE_PREFIX: &str = "floor.";
+
+/// What a floor's file has besides the era's manifest.
+struct Footing {
+    /// The chains as far as they were dropped, and the enrolments. The rest is exact only if nothing needs settling.
+    base: Standing,
+    /// What is derived from the log is exact from here on. See [`amendment`].
+    settled_at: u64,
+    /// For each forked chain, the branch here of each of the archive's tips. Nodes number branches as they meet them.
+    homes: Vec<(WriterId, Vec<u32>)>,
+}
+cbor_struct!(Footing { base, settled_at, homes });
+
+pub(crate) struct Floor {
+    /// Never 0, which so always means "from the start of history".
+    end: End,
+    eras: Eras,
+    footing: Footing,
+}
+
+fn file_name(id: Hash) -> String {
+    format!("{FILE_PREFIX}{id:.16}")
+}
+
+fn id_of(bytes: &[u8]) -> Hash {
+    Hash(Domain::Key.hash(bytes))
+}
+
+fn of_writer<T>(sorted: &[(WriterId, T)], writer: WriterId) -> Option<&T> {
+    Some(&sorted[sorted.binary_search_by_key(&writer, |(writer, _)| *writer).ok()?].1)
+}
+
+impl Footing {
+    /// Writes a floor's file, and returns what the log must keep in order to name it.
+    fn save(&self, manifest: &EraManifest, disk: &dyn Disk) -> Result<Bytes> {
+        let bytes = [manifest.bytes().to_cbor(), self.to_cbor()].concat();
+        replace_file(disk, &file_name(id_of(&bytes)), &bytes)?;
+        Ok(Bytes::copy_from_slice(&id_of(&bytes).0))
+    }
+}
+
+impl Floor {
+    /// The floor that the log names, if any. It needs no archive.
+    pub fn load(log: &Log, blocks: &Arc<Blocks>) -> Result<Option<Arc<Floor>>> {
+        let Ok(id) = log.extent().floor_value[..].try_into().map(Hash) else { return Ok(None) };
+        let bytes = read_file(&*log.disk, &file_name(id))?.filter(|bytes| id_of(bytes) == id);
+        let bytes = bytes.ok_or_else(|| Error::DamagedFile(file_name(id)))?;
+        let (mut r, unknown) = (twinlaw_history::cbor::Reader::new(&bytes), |_| Error::Format(file_name(id)));
+        let manifest = EraManifest::parse(Bytes::decode(&mut r).map_err(unknown)?)?;
+        let footing = Footing::from_cbor(r.rest()).map_err(unknown)?;
+        Ok(Some(Arc::new(Floor { end: log.floor(), eras: Eras::new(manifest, blocks.clone()), footing })))
+    }
+
+    /// Removes the files of floors other than the log's.
+    fn remove_others(log: &Log) -> Result<()> {
+        let own = log.extent().floor_value[..].try_into().map(|id| file_name(Hash(id))).unwrap_or_default();
+        let (disk, names) = (&log.disk, log.disk.list()?);
+        Ok(names
+            .iter()
+            .filter(|name| name.starts_with(FILE_PREFIX) && **name != own)
+            .try_for_each(|it| disk.remove(it))?)
+    }
+
+    /// Copies the log up to `end`, with the floor that it names. That is not a snapshot's own while a floor is rising.
+    pub fn copy_log(log: &Log, end: End, blocks: &Arc<Blocks>, target: &dyn Disk) -> Result<()> {
+        let before = log.floor();
+        if let Some(floor) = Floor::load(log, blocks)? {
+            floor.footing.save(floor.eras.manifest(), target)?;
+        }
+        log.copy_to(target, end)?;
+        let is_whole = log.floor() == before && before.position <= end.position;
+        if is_whole { Ok(()) } else { Err(Error::BelowFloor(LogPosition(before.position.min(end.position)))) }
+    }
+
+    pub fn position(&self) -> LogPosition {
+        LogPosition(self.end.position)
+    }
+
+    /// Whether a state that was derived from the log as far as this can be relied on.
+    pub fn is_settled_by(&self, position: LogPosition) -> bool {
+        position.0 >= self.footing.settled_at
+    }
+
+    /// What a replay of the whole log starts from.
+    pub fn state(&self) -> State {
+        let mut state = State { flushed: (self.end.position, self.footing.base.entries), ..State::default() };
+        state.committed(self.end);
+        state.index.floor = self.end.position;
+        state.set(&self.footing.base);
+        state
+    }
+
+    /// One writer's chain, as far as it is below the floor. Its branches have the numbers that they have in the store.
+    fn dropped(&self, writer: WriterId) -> Option<&Chain> {
+        of_writer(&self.footing.base.chains, writer)
+    }
+
+    /// The branch in the store that has the tip of this one of the archive's.
+    fn home(&self, writer: WriterId, branch: usize) -> usize {
+        of_writer(&self.footing.homes, writer).map_or(0, |homes| homes[branch] as usize)
+    }
+}
+
+impl Snapshot {
+    /// Where the log begins, and the era that has all that is below. What was read under another floor must not be mixed
+    /// with what is read under this one, since dropped runs have other places.
+    pub fn floor(&self) -> Option<(LogPosition, &EraManifest)> {
+        self.floor.as_ref().map(|floor| (floor.position(), floor.eras.manifest()))
+    }
+
+    /// Cold until the name sets are at hand. From then on, a part that the archive does not have causes no fetch, unless
+    /// they take more than half of [`Options::name_cache_bytes`](crate::Options::name_cache_bytes).
+    pub fn touch_names(&self) -> Result<()> {
+        self.below().map_or(Ok(()), |floor| Ok(floor.eras.touch_names()?))
+    }
+}
+
+impl Store {
+    /// Gets what a read has found cold. It waits for the archive, so never call it while holding a [`Writer`](crate::Writer).
+    pub fn fetch(&self, cold: &Cold, archive: &Archive, pins: &mut Pins) -> Result<()> {
+        Ok(self.snapshot().shared.blocks.fetch(cold, archive, pins)?)
+    }
+
+    /// Tries something until nothing that it needs is cold, and [fetches](Store::fetch) between the tries.
+    pub fn warm<T>(&self, archive: &Archive, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let blocks = self.snapshot().shared.blocks.clone();
+        blocks.warm(archive, attempt)
+    }
+}

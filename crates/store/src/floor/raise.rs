@@ -1,0 +1,187 @@
+//! Raising the floor, which drops history. Nothing goes that the era does not have.
+
+use super::{Floor, Footing};
+use crate::log::End;
+use crate::{Error, LogPosition, Result, Snapshot, Store};
+use bytes::Bytes;
+use foldhash::quality::FixedState;
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use twinlaw_archive::{Branch, Chain, Eras, Manifest as EraManifest, Standing, gather};
+use twinlaw_history::{Domain, Header, Item, Pack, PackHead, PhotoId, PlanId, Refusal, SealNumber, WriterId};
+
+fn refused<T>(why: String) -> Result<T> {
+    Err(Error::Floor(why))
+}
+
+impl Snapshot {
+    /// A chain as it was at a position at or above the floor. Branches are numbered in log order, so it has the first ones.
+    fn chain_before(&self, writer: WriterId, chain: &Chain, position: LogPosition) -> Result<Chain> {
+        let mut before = Chain::default();
+        for (index, branch) in chain.branches.iter().enumerate() {
+            let dropped = self.dropped_tip(writer, index);
+            let (mut low, mut high) = (dropped.map_or(branch.first.0, |tip| tip.number.0 + 1), branch.tip.number.0 + 1);
+            while low < high {
+                let middle = low.midpoint(high);
+                let is_before = self.branch_positions(writer, index, middle, middle)?[0] < position;
+                (low, high) = if is_before { (middle + 1, high) } else { (low, middle) };
+            }
+            if low == branch.first.0 {
+                break;
+            }
+            let last = SealNumber(low - 1);
+            let tip = match [Some(branch.tip), dropped].into_iter().flatten().find(|tip| tip.number == last) {
+                None => self.seal_at(self.branch_positions(writer, index, last.0, last.0)?[0])?.map(|seal| seal.tip()),
+                known => known,
+            };
+            before.branches.push(Branch { tip: self.watch(tip.ok_or(Error::IndexDamaged))?, ..branch.clone() });
+        }
+        Ok(before)
+    }
+
+    /// The branch here of each of an era's tips. All must be held, or a lane would show more than the frontier says.
+    fn homes(&self, writer: WriterId, archived: &Chain) -> Result<Vec<u32>> {
+        gather(archived.branches.iter().map(|Branch { tip, .. }| match self.branch_of(writer, *tip)? {
+            Some(branch) => Ok(branch as u32),
+            None => refused(format!("the era has pack {} of writer {writer:.12}, and this store does not", tip.number)),
+        }))
+    }
+
+    /// The floor that an era would give at `end`, if it has every sealed pack before that.
+    fn floor_at(&self, end: End, manifest: &EraManifest) -> Result<Floor> {
+        let chains = manifest.standing().chains.iter();
+        let mut homes = gather(chains.map(|(writer, chain)| Ok::<_, Error>((*writer, self.homes(*writer, chain)?))))?;
+        homes.retain(|(writer, _)| self.chain(*writer).is_some_and(|chain| chain.branches.len() > 1));
+        let mut base = Standing { enrolments: self.enrolments().cloned().collect(), ..Standing::default() };
+        for (writer, chain) in &self.state().chains {
+            let before = self.chain_before(*writer, chain, LogPosition(end.position))?;
+            base.chains.extend((!before.branches.is_empty()).then_some((*writer, before)));
+        }
+        let eras = Eras::new(manifest.clone(), self.shared.blocks.clone());
+        let floor = Floor { end, eras, footing: Footing { base, settled_at: u64::MAX, homes } };
+        for (writer, dropped) in &floor.footing.base.chains {
+            for (index, Branch { tip, .. }) in dropped.branches.iter().enumerate() {
+                if self.archived_branch(&floor, *writer, index, tip.number).is_none() {
+                    return refused(format!("the era lacks pack {} of writer {writer:.12}", tip.number));
+                }
+            }
+        }
+        Ok(floor)
+    }
+
+    /// Fails unless the new floor's era has all that came without a seal, from the present floor up to it.
+    fn require_unsealed_in(&self, floor: &Floor) -> Result<()> {
+        let (eras, start) = (&floor.eras, self.floor_position());
+        let has = |item: &Item| -> Result<bool> {
+            Ok(match item {
+                Item::Photo(bytes) => eras.photo(PhotoId(Domain::Photo.hash(bytes)))?.is_some(),
+                Item::Plan(bytes) => eras.plan(PlanId(Domain::Plan.hash(bytes)))?.is_some(),
+                Item::Enrolment(own) => eras.manifest().standing().enrolments.iter().any(|it| it.id() == own.id()),
+                _ => false,
+            })
+        };
+        let checks = self.packs_between(start..floor.position()).map(|pack| {
+            let (position, bytes) = pack?;
+            let is_sealed = PackHead::sealer(&bytes, self.fleet()).map_err(Refusal::from)?.is_some();
+            if is_sealed || !gather(Pack::parse(bytes, self.fleet())?.items()?.iter().map(has))?.contains(&false) {
+                return Ok(());
+            }
+            refused(format!("the era lacks a photo, a plan or an enrolment in the pack at byte {}", position.0))
+        });
+        gather(checks).map(drop)
+    }
+
+    /// Calls `visit` with a hash of each run's writer and header. Runs can share entries only if those are the same.
+    fn skim_headers(&self, pack: Bytes, mut visit: impl FnMut(u64)) -> Result<()> {
+        Ok(Pack::parse(pack, self.fleet())?.skim_with_headers(|writer, Header { part, nonce, parents, .. }, _| {
+            visit(FixedState::with_seed(self.keys().salt).hash_one((writer, part, nonce, parents.positions())));
+        })?)
+    }
+
+    /// A dropped run may build on an entry that two packs have. If the archive's first copy stayed in the log, the lane
+    /// would have that run before both. Such a floor must wait until it can take the two together.
+    fn require_twins_in_order(&self, floor: &Floor) -> Result<()> {
+        let mut staying = Vec::new();
+        for (writer, archived) in &floor.eras.manifest().standing().chains {
+            for (index, branch) in self.chain(*writer).into_iter().flat_map(|chain| chain.branches.iter().enumerate()) {
+                let dropped = floor.dropped(*writer).and_then(|chain| chain.branches.get(index));
+                let first = dropped.map_or(branch.first.0, |dropped| dropped.tip.number.0 + 1);
+                let numbers = first..=branch.tip.number.0.min(archived.tips().last().map_or(0, |tip| tip.number.0));
+                for number in
+                    numbers.take_while(|it| self.archived_branch(floor, *writer, index, SealNumber(*it)).is_some())
+                {
+                    let position = self.branch_positions(*writer, index, number, number)?[0];
+                    self.skim_headers(self.pack_at(position)?, |header| staying.push((header, position)))?;
+                }
+            }
+        }
+        staying.sort_unstable();
+        let mut pairs = BTreeSet::new();
+        for pack in self.packs_between(self.floor_position()..floor.position()).take_while(|_| !staying.is_empty()) {
+            let (position, bytes) = pack?;
+            self.skim_headers(bytes, |header| {
+                let twins = staying[staying.partition_point(|it| it.0 < header)..].iter();
+                pairs.extend(twins.take_while(|it| it.0 == header).map(|(_, twin)| (position, *twin)));
+            })?;
+        }
+        let in_archive = |position| -> Result<_> {
+            let seal = self.seal_at(position)?.expect("a run is in a sealed pack");
+            Ok(floor.eras.find_seal(seal.writer, seal.tip())?.map(|(_, at)| at))
+        };
+        let checks = pairs.into_iter().map(|(going, twin)| match gather([going, twin].map(in_archive))?.is_sorted() {
+            true => Ok(()),
+            false => refused(format!("the era has the packs at bytes {} and {} the other way round", going.0, twin.0)),
+        });
+        gather(checks).map(drop)
+    }
+}
+
+impl Store {
+    /// Drops the log and the index below the end of a [closed](Store::closed) stretch, and reads that from an era instead.
+    /// The caller must know that the era is attested and safely kept, and should give the oldest that will do, since
+    /// all that it has above the floor is read. Never call it while holding a [`Writer`](crate::Writer).
+    ///
+    /// It fails with [`Error::Floor`] unless the era has all that would go, and nothing that is not held. It is false, and
+    /// may be called again, while the saved checkpoint does not cover the stretch. After a crash the store has either floor.
+    pub fn raise_floor(&self, position: LogPosition, manifest: &EraManifest) -> Result<bool> {
+        self.require_fit_for(manifest)?;
+        let _one_at_a_time = self.raising.lock();
+        let held = self.snapshot();
+        let log = &*held.shared.packs.log;
+        let end = log.extent().closed.into_iter().find(|end| end.position == position.0);
+        let Some(end) = end.filter(|_| held.floor_position() <= position) else {
+            return refused(format!("no closed stretch above the floor ends at byte {}", position.0));
+        };
+        // What came without a seal below the present floor is not looked at again.
+        if let Some((_, present)) = held.floor() {
+            let eras = Eras::new(manifest.clone(), held.shared.blocks.clone());
+            if eras.manifest_of(present.era())? != Some(present.id()) {
+                return refused(format!("era {} does not follow era {} of the floor", manifest.era(), present.era()));
+            }
+        }
+        if self.maintainer.lock().saved_position().is_none_or(|saved| saved < position.0) {
+            return Ok(false);
+        }
+        let mut floor = held.floor_at(end, manifest)?;
+        held.require_unsealed_in(&floor)?;
+        held.require_twins_in_order(&floor)?;
+
+        // Admissions go by the new floor from the amendment on. A start can do with either until the log has been dropped.
+        let mut writer = self.writer();
+        writer.amend()?;
+        let mut amended = writer.commit()?.snapshot;
+        floor.footing.settled_at = amended.position().0;
+        let floor = amended.floor.insert(Arc::new(floor)).clone();
+        self.publish(amended);
+        drop(writer);
+        if !self.drop_below(position, floor.footing.save(manifest, &*log.disk)?)? {
+            return Ok(false);
+        }
+        let (_no_upkeep, _between_commits) = (self.maintainer.lock(), self.committer.lock());
+        let mut held = self.snapshot();
+        held.state_mut().index.floor = position.0;
+        self.publish(held);
+        Floor::remove_others(log).map(|()| true)
+    }
+}

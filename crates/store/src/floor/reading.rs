@@ -1,0 +1,252 @@
+//! Look-ups below the floor. With no floor, each finds nothing at once. None waits: each may give [`Error::Cold`].
+
+use super::Floor;
+use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Witnessed};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use twinlaw_archive::{BookRun, Heads, ItemAt, PackAt, Page, gather};
+use twinlaw_history::{
+    Height, Item, KeyId, Pack, PhotoId, PlanId, Position, Proof, Refusal, Run, Seal, SealNumber, Tip, WriterId,
+};
+
+/// Heights that are further apart than this are looked up apart, so that the pages between them are not fetched.
+const NEAR_HEIGHTS: u64 = 1024;
+
+pub(crate) fn place_of(old: &BookRun) -> RunPlace {
+    let (position, item) = (old.at.pack.into(), old.at.item);
+    RunPlace { position, item, last_height: old.run.last().height, entries: old.run.count() }
+}
+
+/// An item of a dropped pack.
+pub(crate) struct OldItem {
+    pub item: Item,
+    pub proof: Option<Proof>,
+    seal: Option<Seal>,
+}
+
+impl Snapshot {
+    /// None also during a replay.
+    pub(super) fn below(&self) -> Option<&Floor> {
+        self.floor.as_deref().filter(|_| !self.is_replaying)
+    }
+
+    fn floor_over(&self, at: PackAt) -> Result<&Floor> {
+        self.below().ok_or(Error::BelowFloor(at.into()))
+    }
+
+    /// The last seal below the floor on a branch.
+    pub(crate) fn dropped_tip(&self, writer: WriterId, branch: usize) -> Option<Tip> {
+        Some(self.floor.as_ref()?.dropped(writer)?.branches.get(branch)?.tip)
+    }
+
+    /// Whether a seal that the archive has is below the floor, and so not in the log.
+    fn is_dropped(&self, (writer, tip): (WriterId, Tip)) -> Result<bool> {
+        Ok(match self.chain(writer).map_or(0, |chain| chain.branches.len()) {
+            1 => self.dropped_tip(writer, 0).is_some_and(|last| tip.number <= last.number),
+            _ => self.seal_row(writer, tip)?.is_none(),
+        })
+    }
+
+    /// The branch here of the seal with this number on one of the archive's.
+    fn own_branch(&self, floor: &Floor, writer: WriterId, archived: usize, number: SealNumber) -> usize {
+        self.chain(writer).map_or(0, |chain| chain.ancestor_branch(floor.home(writer, archived), number))
+    }
+
+    /// The other way round. None if the archive lacks that seal.
+    pub(super) fn archived_branch(
+        &self,
+        floor: &Floor,
+        writer: WriterId,
+        own: usize,
+        number: SealNumber,
+    ) -> Option<usize> {
+        floor.eras.chain(writer)?.branches.iter().enumerate().position(|(index, branch)| {
+            (branch.first..=branch.tip.number).contains(&number) && self.own_branch(floor, writer, index, number) == own
+        })
+    }
+
+    /// The branch and the place of a seal that the log does not have, if it was dropped.
+    pub(crate) fn old_seal(&self, writer: WriterId, tip: Tip) -> Result<Option<(usize, LogPosition)>> {
+        let reaches = |floor: &&Floor| {
+            floor.dropped(writer).is_some_and(|chain| chain.branches.iter().any(|it| it.tip.number >= tip.number))
+        };
+        let Some(floor) = self.below().filter(reaches) else { return Ok(None) };
+        let found = floor.eras.find_seal(writer, tip)?;
+        Ok(found.map(|(branch, at)| (self.own_branch(floor, writer, branch, tip.number), at.into())))
+    }
+
+    /// As [`Snapshot::old_seal`], but never cold for the last seal below the floor, which many peers and packs name.
+    pub(crate) fn old_branch(&self, writer: WriterId, tip: Tip) -> Result<Option<usize>> {
+        match self.floor.as_ref().and_then(|floor| floor.dropped(writer)?.branch_ending_at(tip)) {
+            None => Ok(self.old_seal(writer, tip)?.map(|(branch, _)| branch)),
+            branch => Ok(branch),
+        }
+    }
+
+    /// The seal with this number on a branch, unless it is above the floor.
+    pub(crate) fn old_seal_on(
+        &self,
+        writer: WriterId,
+        branch: usize,
+        number: SealNumber,
+    ) -> Result<Option<(Tip, LogPosition)>> {
+        let is_dropped = self.dropped_tip(writer, branch).is_some_and(|last| number <= last.number);
+        let Some(floor) = self.below().filter(|_| is_dropped) else { return Ok(None) };
+        let archived = self.archived_branch(floor, writer, branch, number).expect("the era has all that was dropped");
+        let (tip, at) = floor.eras.seal(writer, archived, number)?;
+        Ok(Some((tip, at.into())))
+    }
+
+    /// Where the archive has the seal with this number on a branch, even if the log has it too.
+    pub(crate) fn archived_position(
+        &self,
+        writer: WriterId,
+        branch: usize,
+        number: u64,
+    ) -> Result<Option<LogPosition>> {
+        let (Some(floor), number) = (self.below(), SealNumber(number)) else { return Ok(None) };
+        let seal = self.archived_branch(floor, writer, branch, number).map(|it| floor.eras.seal(writer, it, number));
+        Ok(seal.transpose()?.map(|(_, at)| at.into()))
+    }
+
+    pub(crate) fn old_pack(&self, at: PackAt) -> Result<bytes::Bytes> {
+        Ok(self.floor_over(at)?.eras.pack(at)?)
+    }
+
+    pub(crate) fn old_item(&self, at: ItemAt) -> Result<OldItem> {
+        let pack = Pack::parse(self.old_pack(at.pack)?, self.fleet())?;
+        let frame = pack.frame(pack.head().frame_of(at.item).ok_or(Error::BelowFloor(at.pack.into()))?)?;
+        let (item, proof) = (frame.item(at.item).map_err(Refusal::from)?, pack.head().proof(&frame, at.item));
+        Ok(OldItem { item, proof, seal: pack.seal().cloned() })
+    }
+
+    /// Those of these items whose sealed packs are not in the log.
+    fn dropped_items(&self, places: Vec<ItemAt>) -> Result<Vec<(ItemAt, OldItem)>> {
+        let read = |at| -> Result<_> {
+            let old = self.old_item(at)?;
+            let is_dropped = old.seal.as_ref().map_or(Ok(false), |seal| self.is_dropped((seal.writer, seal.tip())))?;
+            Ok(is_dropped.then_some((at, old)))
+        };
+        Ok(gather(places.into_iter().map(read))?.into_iter().flatten().collect())
+    }
+
+    pub(crate) fn old_plan(&self, id: PlanId) -> Result<Option<ItemAt>> {
+        self.below().map_or(Ok(None), |floor| Ok(floor.eras.plan(id)?))
+    }
+
+    pub(crate) fn old_photo(&self, id: PhotoId) -> Result<Option<ItemAt>> {
+        self.below().map_or(Ok(None), |floor| Ok(floor.eras.photo(id)?))
+    }
+
+    pub(crate) fn old_adoptions(&self, writer: WriterId) -> Result<Vec<Item>> {
+        let Some(floor) = self.below() else { return Ok(Vec::new()) };
+        Ok(self.dropped_items(floor.eras.adoptions(writer)?)?.into_iter().map(|(_, old)| old.item).collect())
+    }
+
+    /// The first `limit`, or all there are.
+    pub(crate) fn old_witnesses(&self, writer: WriterId, from: SealNumber, limit: usize) -> Result<Vec<Witnessed>> {
+        let (Some(floor), mut found) = (self.below(), Vec::new()) else { return Ok(Vec::new()) };
+        for era in floor.eras.witnessing_eras(writer, from)? {
+            let mut places = floor.eras.witnesses(era, writer, from)?;
+            while found.len() < limit && !places.is_empty() {
+                for (at, old) in self.dropped_items(places.drain(..places.len().min(limit - found.len())).collect())? {
+                    if let (Item::Witness(witness), Some(seal)) = (old.item, old.seal) {
+                        found.push(Witnessed { witness, seal, position: at.pack.into(), item: at.item });
+                    }
+                }
+            }
+            if found.len() == limit {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// The eras in which one of these lanes has a dropped order under this key.
+    pub(crate) fn eras_of_order<'a>(&self, key: KeyId, parts: impl Iterator<Item = &'a str>) -> Result<BTreeSet<u32>> {
+        let mut eras = BTreeSet::new();
+        let mut note = |old: &BookRun| eras.extend((old.run.summary().key == Some(key)).then_some(old.at.pack.era));
+        if self.below().is_some() {
+            gather(parts.map(|part| self.visit_old_lane(part, &mut note)))?;
+        }
+        Ok(eras)
+    }
+
+    /// The dropped runs under this key in all lanes, if one of them is in one of these.
+    pub(crate) fn old_orders(
+        &self,
+        key: KeyId,
+        parts: impl Iterator<Item = String>,
+    ) -> Result<Vec<(Run, Option<Proof>)>> {
+        let Some(floor) = self.below() else { return Ok(Vec::new()) };
+        let mut parts = BTreeSet::from_iter(parts);
+        loop {
+            let eras = self.eras_of_order(key, parts.iter().map(String::as_str))?;
+            let items =
+                self.dropped_items(gather(eras.into_iter().map(|era| floor.eras.orders(era, key)))?.concat())?;
+            let runs = items.into_iter().filter_map(|(_, old)| Some((old.item.into_run()?, old.proof)));
+            let runs = Vec::from_iter(runs.filter(|(run, _)| run.summary().key == Some(key)));
+            // Another era may have an adoption of just one of the order's other lanes.
+            if runs.iter().filter(|(run, _)| parts.insert(run.part().to_owned())).count() == 0 {
+                return Ok(runs);
+            }
+        }
+    }
+
+    /// Some ends of a lane in the archive, with the highest. None if it has no run there.
+    pub(crate) fn old_heads(&self, part: &str) -> Result<Option<Heads>> {
+        self.below().map_or(Ok(None), |floor| Ok(floor.eras.heads(part)?))
+    }
+
+    /// Visits a lane's dropped runs in order: at least those that have an entry at one of these heights.
+    fn visit_old(&self, part: &str, heights: RangeInclusive<Height>, mut visit: impl FnMut(&BookRun)) -> Result<()> {
+        let Some(floor) = self.below() else { return Ok(()) };
+        for old in floor.eras.lane(part, heights)?.runs() {
+            if self.is_dropped(old.holder())? {
+                visit(old);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn visit_old_lane(&self, part: &str, visit: impl FnMut(&BookRun)) -> Result<()> {
+        self.visit_old(part, Height(0)..=Height(u64::MAX), visit)
+    }
+
+    /// The same for some ascending heights. It may visit a run twice.
+    pub(crate) fn visit_old_at(
+        &self,
+        part: &str,
+        heights: impl Iterator<Item = Height>,
+        mut visit: impl FnMut(&BookRun),
+    ) -> Result<()> {
+        if self.below().is_some() {
+            let heights = Vec::from_iter(heights);
+            let clusters = heights.chunk_by(|a, b| b.0 - a.0 <= NEAR_HEIGHTS);
+            gather(clusters.map(|near| self.visit_old(part, near[0]..=near[near.len() - 1], &mut visit)))?;
+        }
+        Ok(())
+    }
+
+    /// Those of these entries that end a dropped run. It may add some that end a run in the log.
+    pub(crate) fn old_ends(
+        &self,
+        part: &str,
+        heads: &Heads,
+        sought: impl Iterator<Item = Position>,
+    ) -> Result<BTreeSet<Position>> {
+        let in_reach = sought.filter(|entry| entry.height <= heads.top());
+        let (mut found, doubtful): (BTreeSet<_>, BTreeSet<_>) = in_reach.partition(|it| heads.ends().contains(it));
+        let note = |old: &BookRun| found.extend(doubtful.get(&old.run.last()));
+        self.visit_old_at(part, doubtful.iter().map(|entry| entry.height), note)?;
+        Ok(found)
+    }
+
+    /// A dropped run of this part. `last` is the page that was read last, and becomes this one's.
+    pub(crate) fn old_run(&self, part: &str, at: ItemAt, last: &mut Option<Page>) -> Result<Option<BookRun>> {
+        if last.as_ref().is_none_or(|page| page.run(part, at).is_none()) {
+            *last = self.floor_over(at.pack)?.eras.page(part, at)?;
+        }
+        Ok(last.as_ref().and_then(|page| page.run(part, at).cloned()))
+    }
+}
