@@ -1,8 +1,8 @@
 """A description, lot or other name that reports a failure in words that are on no list passes unnoticed.
 
-Promises K12 and K15, rank 1. docs/files.md says that a description that reports a defect becomes a flag. Each file has
-a value in tolerance, and a text such as `thread torn` as its description, lot or operation. Each loads with no flag,
-the text is not recorded, and the part is released.
+Promises K12 and K15, rank 1. Only English tells such a text from an ordinary name. Each file has a value in tolerance,
+and a text such as `thread torn` as its description, lot or operation. Each loads, the text is only kept as a field, and
+the part is released.
 
 Right: each file is refused, or its part is not released. With CONTROL=1 the text is `thread damaged`.
 """

@@ -33,9 +33,10 @@ pub(super) fn of(element: Element, options: &Options) -> Vec<Kept> {
     all
 }
 
-/// What a document says of all that is in it.
+/// What a document, and any plan that it refers to, says of all that is in it.
 pub(super) fn of_document(root: Element, options: &Options) -> Vec<Kept> {
-    [root].into_iter().chain(root.at("PreInspectionTraceability")).flat_map(|it| of(it, options)).collect()
+    let owners = root.documents().flat_map(|root| [Some(root), root.at("PreInspectionTraceability")]);
+    owners.flatten().flat_map(|it| of(it, options)).collect()
 }
 
 /// A component with no place in the product is of the only model, if there is just one.

@@ -177,3 +177,14 @@ fn a_plan_for_another_revision_is_refused() {
     let refusal = step("Char,Rev,Upper\nbore,A,5\n", "S1", true).unwrap_err();
     assert!(refusal.contains("line 2: the file is for revision \"A\", but --revision is \"C\""), "{refusal}");
 }
+
+#[test]
+fn qif_results_have_the_operation_of_the_plan_that_they_refer_to() {
+    let plan = crate::shop::qif(&attribute("Operation", "20"), "P", "10.01");
+    let mut shop = crate::shop::Shop { beside: plan, ..crate::shop::Shop::of(&["P"]) };
+    let link = "<ExternalQIFReferences><ExternalQIFDocument id='30'><QPId>ab-1</QPId><URI>plan.qif</URI>\
+        </ExternalQIFDocument></ExternalQIFReferences>";
+    let file = crate::shop::qif(link, "P", "10.01");
+    shop.record(&file.replace("<CharacteristicItemId>3", "<CharacteristicItemId xId='3'>30")).unwrap();
+    assert_eq!(shop.values("P")[0]["fields"], json!({"operation": "20"}));
+}
