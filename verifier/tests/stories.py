@@ -11,7 +11,7 @@ from typing import NamedTuple
 from twinlaw_verifier.format import cbor, hashes, lanes, plans, runs
 from twinlaw_verifier.format.enrolments import Role
 from twinlaw_verifier.format.fields import Basis, Id, Position
-from twinlaw_verifier.format.patches import Tag
+from twinlaw_verifier.format.patches import Correct, Tag
 from twinlaw_verifier.format.runs import Run
 from twinlaw_verifier.format.submissions import Submission
 from twinlaw_verifier.laws.cursors import Cursor
@@ -34,7 +34,10 @@ _PLAN_LINES: list[Tree] = [
     [[name, False] for name in CHARACTERISTICS],
     [[CHARACTERISTICS[0], False, [0, 0], [0, 5]], [CHARACTERISTICS[1], True, None, [0, 5]]],
     [[CHARACTERISTICS[0], True, None, None, "mm"], [CHARACTERISTICS[1], False, None, None, "in"]],
+    [4, [[CHARACTERISTICS[0], True, [0, 1]]], ["op", "10"]],
+    [[CHARACTERISTICS[0], True, [0, 1], *[None] * 4, ["zone", "B"], ["op", "20", "revision", "2"]]],
 ]
+FIELDS: list[Tree] = [["op", "10"], ["op", "\t20 "], ["lot", "é", "revision", "1"]]
 PLANS = list(map(cbor.encode, _PLAN_LINES))
 VALUES = [[0, 1], [1, 15], [2, 150], [3, 2000], [1, 25], [2, -5], [0, 4]]
 
@@ -59,13 +62,14 @@ THEMES = [
     Theme(1, [1, 0, 0, 1, 4, 2, 0, 0, 0, 0, 0, 0, 1], [1, 0, 0, 0, 0, 0, 0], 0.15, 0.8),
     Theme(1, [0, 0, 0, 0, 1, 0, 0, 0, 1, 1, 3, 3, 3], sync_chance=0.3),
     Theme(1, [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0], [0, 0, 0, 2, 1, 0, 0], 0.9),
+    Theme(1, [2, 0, 0, 2, 1, 3, 0, 0, 0, 0, 0, 0, 0], [4, 0, 0, 0, 0, 0, 2], 0.5, 0.8),
     Theme(3, [0, 0, 0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 0]),
     Theme(3, [0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0], patch_chance=0, sync_chance=0.05),
     Theme(6, [0, 0, 0, 0, 0, 0, 6, 1, 0, 0, 0, 0, 0], patch_chance=0, sync_chance=0.15),
     Theme(3, [1, 0, 0, 1, 0, 2, 2, 1, 0, 0, 0, 0, 0]),
     Theme(3, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]),
 ]
-KINDS_IN_SCHEMA = {1: 8, 2: 13, 3: 13}
+KINDS_IN_SCHEMA = {1: 8, 2: 13, 3: 13, 4: 13}
 
 
 def _promise(state: State, parts: list[str]) -> list[float]:
@@ -97,10 +101,13 @@ class Story:
         self.runs: list[Run] = []
         self.items: list[Tree] = []
         self.lives = [random.randbytes(8) for _ in range(random.choice([1, 2, 2, 8]))]
-        self.laws = random.choice([[1], [2], [3], [3], [1, 2], [2, 3], [1, 2, 3]])
+        self.laws = random.choice(
+            [[1], [2], [3], [3], [1, 2], [2, 3], [1, 2, 3], *[[4], [3, 4]] * 3]
+        )
         self.values = random.choice([[*VALUES[:4], *VALUES], VALUES[:4]])
         self.verdicts = random.choice([[None] * 5 + [0, 0, 1], [None, 0], [None, 0, 0, 0]])
         self.keyed_chance = random.choice([0, 0.3, 0.9])
+        self.has_ties = random.random() < 0.6
         self.shared_id_chance = random.choice([0, 0, 0.2, 0.6])
         self.orders: list[tuple[Id | None, str, list[tuple[str, Tree, Basis | None]]]] = []
 
@@ -124,7 +131,7 @@ class Story:
                 self._patches(writer, random.choice(parts), patch_weights)
             else:
                 self._order(writer, parts, theme.steps)
-        self.draft.version = random.choice([1, 2, 3])
+        self.draft.version = random.choice([1, 2, 3, 4])
         self.draft.sightings = []
         self.draft.set_runs(self.items)
         self.draft.packs.append(Pack(None, [[2, plan] for plan in PLANS], None))
@@ -164,7 +171,7 @@ class Story:
         return self.random.choice([self._any_entry(state), *ids])
 
     def _patches(self, writer: Id, part: str, weights: list[int]) -> None:
-        state = self._state(writer, part, laws=1)  # Patches are always of schema 1.
+        state = self._state(writer, part, laws=4 if self.random.choice(self.laws) == 4 else 1)
         effects = state.effects
         seen = [
             *effects.revisions.standing,
@@ -177,7 +184,10 @@ class Story:
         pick = self.random.choice
         nonce = pick(self.lives)
         if self.random.random() < self.keyed_chance:
-            seen.append(nonce + bytes([pick([0, 0, 0, 1])]) + bytes(22) + bytes([pick([0, 0, 1])]))
+            digest, load, place = pick([0, 0, 0, 1]), pick([0, 0, 0, 1, 1, 2]), pick([0, 0, 1])
+            seen.append(nonce + bytes([digest]) + bytes(18) + bytes([load, 0, 0, 0, place]))
+        fixes = [entry.id for entry, _ in patches_of(state.entries, Correct)]
+        seen += fixes[-2:] if self.random.random() < 0.3 else []
         kinds = self.random.choices(range(7), weights, k=self.random.randint(1, 3))
         patches = []
         for kind in kinds:
@@ -187,8 +197,21 @@ class Story:
                 further = "gauge 2" if sample is None else f"{sample!s}/gauge 2"
                 companion = [name, value, pick(GAUGES), unit, verdict, further, *rest]
                 patches.append(record(kind, pick(TIMES), None, *companion))
-            patches.append(record(kind, pick(TIMES), None, *fields))
+            patches.append(
+                record(kind, pick(TIMES), None, *fields, *self._tail(kind, fields, state.laws))
+            )
         self._write(writer, state, nonce, self._some(seen), patches)
+
+    def _tail(self, kind: int, own: Tree, schema: int) -> Tree:
+        """A source, and any fields, tie and number that it may have, whether or not they fit."""
+        pick = self.random.choice
+        source = pick([None, "a:1", "a:1", "a:2"])
+        if schema < 4:
+            return [source]
+        tie = pick([None, None, None, 1, -1, -1, -2]) if kind == 0 else None
+        is_fix = kind == 6 and own[2:] != [None, None]
+        number = pick([None, None, 1, 1, 2]) if kind == 0 or is_fix else None
+        return [source, pick([None, None, *FIELDS]), *([tie, number] if self.has_ties else [])]
 
     def _patch(self, kind: int, state: State) -> Tree:
         pick = self.random.choice
@@ -201,11 +224,11 @@ class Story:
         latest = [entry.id for entry, patch in tags if patch.tag == tag][-1:]
         adds = pick([latest, latest, self._some([entry.id for entry, _ in tags])])
         target = self._any_measurement(state)
-        gauge, sample = pick([None, *GAUGES]), pick([None, None, "1", "2"])
+        gauge, sample = pick([None, *GAUGES]), pick([None, None, None, "1", "2", "max"])
         own_fields: list[Tree] = [
             [characteristic, value, gauge, unit, judged, sample, *limits],
-            ["dent", "", pick([None, "R1", "R2"]), None, pick([None, characteristic])],
-            ["a note"],
+            ["dent", "", pick([None, "R1", "R2"]), None, pick([None, characteristic]), None],
+            ["a note", None],
             [tag],
             [tag, adds],
             [tag, pick([1, -1, 2**53 - 1])],

@@ -44,6 +44,35 @@ PATCHES: dict[str, tuple[Tree, Tree]] = {
     "photo": ([*NOTE, ["", "", ORDER, 32 * MIB]], [*NOTE, ["", "", ORDER, 32 * MIB + 1]]),
 }
 
+
+def _stating(*tail: Tree | int | None) -> Tree:
+    """A measurement with these after its source."""
+    return [*_measure([0, 1]), *[None] * 7, *tail]
+
+
+def _fields(count: int) -> Tree:
+    return [text for number in range(count) for text in (f"{number:02}", "t")]
+
+
+_FIX: Tree = [6, 0, None, ORDER, "", None, 0, None, None, None]
+# The same in schema 4. Schema 1 has neither.
+STATED: dict[str, tuple[Tree, Tree]] = {
+    "fields": (_stating(_fields(32)), _stating(_fields(33))),
+    "no-fields": (_stating(_fields(1)), _stating([])),
+    "odd-fields": (_stating(["a", "t"]), _stating(["a", "t", "b"])),
+    "field-order": (_stating(["aa", "t", "b", "t"]), _stating(["b", "t", "aa", "t"])),
+    "field-name": (_stating(["é" * 64, "t"]), _stating(["é" * 64 + "x", "t"])),
+    "field-text": (_stating(["a", "t" * 4096]), _stating(["a", "t" * 4097])),
+    "blank-text": (_stating(["a", "\v\xa0"]), _stating(["a", " \t\n\f\r"])),
+    "tie": (_stating(None, 1024), _stating(None, 1025)),
+    "tie-back": (_stating(None, -1024), _stating(None, -1025)),
+    "no-tie": (_stating(None, 1), _stating(None, 0)),
+    "count": (_stating(None, None, 2**32 - 1), _stating(None, None, 2**32)),
+    "no-number": ([*_FIX, 1], [*_FIX, 0]),
+    "withdrawal": ([*_FIX, 1], [*_FIX[:6], None, *_FIX[7:], 1]),
+    "tied-fix": ([*_FIX, 1], [*_FIX[:-1], 1]),
+}
+
 # Each is a submission's steps, its order id and indexes, and its receipt's fields after `token`.
 MALFORMED_ORDERS: dict[str, tuple[Tree, Tree, Tree]] = {
     "no-steps": ([], [], [[]]),
@@ -69,6 +98,15 @@ def test_patches(twinlaw: Twinlaw, name: str) -> None:
         assert twinlaw.agrees_on(sketch.to_bytes(), name) == valid
 
 
+@pytest.mark.parametrize("name", STATED)
+def test_patches_of_schema_4(twinlaw: Twinlaw, name: str) -> None:
+    good, bad = STATED[name]
+    for patch, schema, valid in [(good, 4, True), (good, 1, False), (bad, 4, False)]:
+        sketch = Sketch()
+        sketch.write(sketch.tablet, "A", [patch], schema=schema)
+        assert twinlaw.agrees_on(sketch.to_bytes(), name) == valid
+
+
 @pytest.mark.parametrize("name", MALFORMED_ORDERS)
 def test_malformed_orders(twinlaw: Twinlaw, name: str) -> None:
     steps, shared, receipt = MALFORMED_ORDERS[name]
@@ -84,6 +122,7 @@ def _piece(count: int) -> Tree:
 # Each is a step, its receipt's fields after `token`, and the schemas in which that is valid.
 SCHEMAS: dict[str, tuple[Tree, Tree, list[int]]] = {
     "hold": (HOLD, [[HELD]], [1, 2, 3, 4]),
+    "fields": ([*HOLD, None, None, _fields(1)], [[HELD]], [4]),
     "allow-stale": (HOLD, [[HELD], None, None, None, True], [2, 3, 4]),
     "allow-stale-false": (HOLD, [[HELD], None, None, None, False], []),
     "piece": (_piece(1), [[[7]]], [2, 3, 4]),

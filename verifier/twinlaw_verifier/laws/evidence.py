@@ -311,17 +311,20 @@ class Evidence:
         value = self._ties.get(entry.id)
         if value is not None and self._with_companions(*self._standing(value)) is not Fate.COUNTS:
             return Fate.REPEAT
-        return self._with_companions(entry, own)
+        return self._with_companions(entry, own) if value is None else self._in_result(entry, own)
 
     def _with_companions(self, entry: Entry, own: Measure) -> Fate:
+        fates = (self._shared_fate(*self._standing(it)) for it in self._companions(entry))
+        voided = (it for it in fates if it in VOIDED)
+        return min([self._in_result(entry, own), *voided], key=lambda fate: fate.value)
+
+    def _in_result(self, entry: Entry, own: Measure) -> Fate:
         fate = self._shared_fate(entry, own)
-        companions = (self._standing(it) for it in self._companions(entry))
-        fates = (self._shared_fate(*it) for it in companions)
         if self._laws >= 4 and self._cursor.ties.is_incomplete(entry):
             fate = min(fate, Fate.INCOMPLETE, key=lambda fate: fate.value)
         if self._is_taken_back(entry):
             fate = min(fate, Fate.WITHDRAWN, key=lambda fate: fate.value)
-        return min([fate, *(it for it in fates if it in VOIDED)], key=lambda fate: fate.value)
+        return fate
 
     def _corrected(self, entry: Entry, own: Measure) -> Measurement:
         value, verdict, fixes = own.value, own.verdict, self._fixes(entry)

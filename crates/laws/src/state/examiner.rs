@@ -89,20 +89,20 @@ impl<'a> Examiner<'a> {
             return Fate::Withdrawn;
         }
         let of_all = |row| self.fate_of_copies(evidence.standing(laws, row));
-        let with_companions = |value, own: Fate| {
-            let own = if evidence.is_incomplete(laws, value) { own.min(Fate::Incomplete) } else { own };
+        let if_whole = |row, own: Fate| if evidence.is_incomplete(laws, row) { own.min(Fate::Incomplete) } else { own };
+        let with_companions = |value, own| {
             evidence
                 .companions_of(laws, value)
                 .into_iter()
                 .map(of_all)
                 .filter(|fate| *fate > Fate::Withdrawn)
-                .fold(own, Fate::min)
+                .fold(if_whole(value, own), Fate::min)
         };
         match evidence.value_of(laws, row).map(|value| evidence.standing(laws, value)) {
             Some(value) if is_taken_back(value) || with_companions(value, of_all(value)) != Fate::Counts => {
                 Fate::Repeat
             }
-            Some(_) => own,
+            Some(_) => if_whole(row, own),
             None => with_companions(row, own),
         }
     }

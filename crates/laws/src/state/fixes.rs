@@ -85,15 +85,18 @@ impl Evidence {
     #[inline]
     pub fn corrected(&self, laws: Laws, row: &Row) -> (Option<Decimal>, Option<Verdict>) {
         let has_no_fix = || self.amendments_of(laws, &row.position.id).all(|it| it.fixes.is_empty());
+        let own = row;
         let row =
             if self.fixes.is_empty() { row } else { self.value_of(laws, row).filter(|_| has_no_fix()).unwrap_or(row) };
-        let uncorrected = (row.value, row.verdict);
+        // Only a stated tie can be to another value.
+        let said = if self.states_its_ties(laws, own) { own } else { row };
+        let uncorrected = (said.value, said.verdict);
         if self.calls.repeats() > 0 {
             let fixes = self.fixes_in_order(laws, &row.position.id).into_iter();
             return fixes.fold(uncorrected, |(value, _), fix| (fix.value.or(value), fix.verdict));
         }
         let last = self.amendments.get(&row.position.id).and_then(|it| it.last[usize::from(laws >= Laws::Four)]);
-        last.map_or(uncorrected, |last| (last.value.map(|(_, value)| value).or(row.value), last.verdict.1))
+        last.map_or(uncorrected, |last| (last.value.map(|(_, value)| value).or(said.value), last.verdict.1))
     }
 
     /// The fixes of a measurement and its copies, each once.
