@@ -27,4 +27,5 @@ pub use twinlaw_exchange::{
     Admit, Channel, Commit, Deferred, Ends, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX, Provenance, Synced,
     WorkList, reachable,
 };
+pub use twinlaw_files::Options as FileOptions;
 pub use twinlaw_laws::Laws;

@@ -153,8 +153,15 @@ impl Runtime {
     }
 
     /// Saves what is new in an inspection file, or refuses it whole. It blocks until that is durable.
+    ///
+    /// Local times are in this machine's zone, unless the options say otherwise.
     pub fn load_file(&self, file: &crate::RawFile<'_>, load: &crate::Load) -> Result<crate::Loaded> {
-        self.0.replica.load_file(file, load, wall_ms()).inspect(|_| self.announce_patches())
+        let mut options = file.options.clone();
+        options.loading.get_or_insert_with(twinlaw_files::Loading::here_and_now);
+        self.0
+            .replica
+            .load_file(&crate::RawFile { options: &options, ..*file }, load, wall_ms())
+            .inspect(|_| self.announce_patches())
     }
 
     /// The same for a file that [`twinlaw_files::patches`] has converted.

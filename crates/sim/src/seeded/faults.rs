@@ -350,6 +350,7 @@ impl Run {
         self.check.on_rolled_back(node, is_image, age, self.world.now_ms());
         self.check.on_restored(node, kept);
         self.work.calls.iter_mut().filter(|batch| batch.tablet == node).for_each(|batch| batch.is_forgotten = true);
+        self.forget_log(node);
     }
 
     /// It is running, and nothing is wrong with its disk.

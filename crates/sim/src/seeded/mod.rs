@@ -5,6 +5,7 @@ mod ending;
 mod faults;
 mod forgery;
 mod leaving;
+mod loads;
 mod lost_cause;
 mod mending;
 mod orders;

@@ -16,6 +16,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (2, ("work: record a result", Run::record_a_result)),
     (1, ("work: record again", Run::record_again)),
     (4, ("work: record again at another disk", Run::record_at_another_disk)),
+    (3, ("work: load a log", Run::load_log)),
     (14, ("work: order", Run::order)),
     (2, ("work: order again", Run::order_again)),
     (2, ("work: release against a failure", Run::race_release)),
@@ -38,6 +39,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
 pub(super) struct Work {
     pub calls: Vec<super::patches::Batch>,
     pub measurements: Vec<(String, twinlaw_history::EntryId)>,
+    pub logs: BTreeMap<NodeId, super::loads::Log>,
     pub orders: Vec<serde_json::Value>,
     pub unanswered: std::collections::BTreeMap<NodeId, super::orders::Unanswered>,
     root_chain: Vec<u8>,

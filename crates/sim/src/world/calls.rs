@@ -4,7 +4,8 @@ use super::{NodeId, PATIENCE_MS, World};
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{
-    Adoption, At, Code, Error, Imported, OrderAnswer, Recorded, Reply, Result, Status, Synced, WaitingOrder, WorkList,
+    Adoption, At, Code, Error, Imported, Load, Loaded, Mode, OrderAnswer, RawFile, Recorded, Reply, Result, Status,
+    Synced, WaitingOrder, WorkList,
 };
 use twinlaw_store::Spool;
 
@@ -65,6 +66,13 @@ impl World {
 
     pub fn record_with_key(&mut self, tablet: NodeId, json_lines: &str, key: Option<&str>) -> Result<Recorded> {
         self.directly(tablet, |world| world.replica(tablet).record(json_lines.as_bytes(), key, world.wall_ms(tablet)))
+    }
+
+    pub fn load(&mut self, tablet: NodeId, name: &str, text: &str, mode: Mode) -> Result<Loaded> {
+        let alone = |_: &str| Err(std::io::ErrorKind::NotFound.into());
+        let file = RawFile { name, bytes: text.as_bytes(), options: &Default::default(), beside: &alone };
+        let load = Load { mode, ..Load::default() };
+        self.directly(tablet, |world| world.replica(tablet).load_file(&file, &load, world.wall_ms(tablet)))
     }
 
     pub fn follow(&mut self, tablet: NodeId, parts: &[&str]) -> Result<()> {

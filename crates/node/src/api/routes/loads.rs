@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use twinlaw_files::{Loading, Options, Outline};
+use twinlaw_files::{Options, Outline};
 use twinlaw_runtime::{Load, Mode, RECORD_BYTES_MAX, RawFile, Runtime};
 
 /// The largest JSON Lines fit, in base64 or with their outline.
@@ -52,7 +52,6 @@ async fn file(
             let base64 = beside.get(name).ok_or_else(|| std::io::Error::other("it is not in `beside`"))?;
             STANDARD_PAD_INDIFFERENT.decode(base64).map_err(std::io::Error::other)
         };
-        let options = Options { loading: Some(Loading::here_and_now()), ..options };
         let file = RawFile { name: &name, bytes: &bytes, options: &options, beside: &beside };
         Ok(Json(runtime.load_file(&file, &Load { mode, written_at_ns, are_events: false, key })?).into_response())
     };

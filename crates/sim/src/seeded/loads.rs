@@ -1,0 +1,69 @@
+//! A machine's log that grows, and is loaded whole each time. Each row is a call of its own to the checkers, which so
+//! demand that no disk saves it twice and that it is never lost.
+
+use super::Run;
+use crate::NodeId;
+use crate::check::{Saved, demand};
+use serde_json::json;
+use twinlaw_runtime::{Code, Mode};
+
+#[derive(Default)]
+pub(super) struct Log {
+    part: String,
+    text: String,
+    /// Each row's number as a call.
+    rows: Vec<usize>,
+    /// Its tablet has lost a disk since the last load, so it may hold rows of a text that it does not know.
+    is_forgotten: bool,
+}
+
+impl Run {
+    pub(super) fn load_log(&mut self) -> Option<()> {
+        self.awake(self.tablets.clone()).and_then(|tablet| self.load_log_at(tablet))
+    }
+
+    fn load_log_at(&mut self, tablet: NodeId) -> Option<()> {
+        let (part, new_rows) = (self.draw_part(), self.rng.usize(..3));
+        let log = self.work.logs.entry(tablet).or_insert_with(|| Log { part, ..Log::default() });
+        for _ in 0..new_rows {
+            let number = self.check.number_call([&*log.part].into_iter());
+            let row = json!({
+                "kind": "measure", "part": log.part, "characteristic": format!("log of {tablet}"), "verdict": "pass",
+                "by": number.to_string(), "at": "2020-03-02T07:00:01Z",
+            });
+            log.text += &format!("{row}\n");
+            log.rows.push(number);
+        }
+        let (text, rows, is_forgotten) = (log.text.clone(), log.rows.len(), log.is_forgotten);
+        let part = Some(log.part.clone()).filter(|_| rows > 0)?;
+        let mut answer = self.world.load(tablet, "log.jsonl", &text, Mode::Plain);
+        if let Some(refusal) = answer.as_ref().err().filter(|error| error.kind() == Code::MayBeRecorded) {
+            demand!("loads", is_forgotten, "{tablet} refuses a log that has only grown: {refusal}");
+            self.check.tally.add("logs refused after a lost disk", 1);
+            answer = self.world.load(tablet, "log.jsonl", &text, Mode::OnlyNew);
+        }
+        let loaded = answer.inspect_err(|error| self.check.check_error(tablet, error, &[])).ok()?;
+        let saved = loaded.recorded.ids.len();
+        tracing::info!("{tablet} loads a log of {rows} rows: {loaded:?}");
+        demand!(
+            "loads",
+            saved >= new_rows && saved + loaded.left_out == rows,
+            "{tablet} left out a new row of its log"
+        );
+        self.work.logs.entry(tablet).and_modify(|log| log.is_forgotten = false);
+        let patches = loaded.recorded.ids.into_iter().map(|id| (part.clone(), id)).collect();
+        self.check.on_saved(tablet, Saved { patches, photos: Vec::new() });
+        self.look_at(tablet);
+        self.maybe_strike(tablet);
+        Some(())
+    }
+
+    /// The tablet's next disk may lack any of its log's rows, and save them again.
+    pub(super) fn forget_log(&mut self, tablet: NodeId) {
+        let Some(log) = self.work.logs.get_mut(&tablet) else { return };
+        log.rows.iter().for_each(|row| self.check.allow_copy_of_call(*row));
+        log.is_forgotten = true;
+        let delay_ms = self.rng.u64(..20_000);
+        self.later(delay_ms, move |run| _ = run.awake([tablet]).and_then(|tablet| run.load_log_at(tablet)));
+    }
+}
