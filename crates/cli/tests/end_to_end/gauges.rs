@@ -106,7 +106,8 @@ fn a_void_of_one_gauge_leaves_its_samples_unmeasured_even_if_the_file_is_loaded_
 
     site.run("follow --data lab P").ok();
     tablets[1].sync(&plant).json();
-    site.run("record --data lab old.csv").ok();
+    site.run("record --data lab old.csv").fails(&["already recorded", "--again"]);
+    assert_eq!(site.run("record --data lab old.csv --again").ok(), "saved 2 patches\n");
     tablets[1].sync(&plant).json();
     assert_eq!(release(&plant, "second", "P"), "missing-measurement");
 }

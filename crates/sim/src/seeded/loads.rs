@@ -13,7 +13,7 @@ pub(super) struct Log {
     text: String,
     /// Each row's number as a call.
     rows: Vec<usize>,
-    /// Its tablet has lost a disk since the last load, so it may hold rows of a text that it does not know.
+    /// Its tablet has lost a disk, so rows of a text that it does not know may come back at any time.
     is_forgotten: bool,
 }
 
@@ -50,7 +50,6 @@ impl Run {
             saved >= new_rows && saved + loaded.left_out == rows,
             "{tablet} left out a new row of its log"
         );
-        self.work.logs.entry(tablet).and_modify(|log| log.is_forgotten = false);
         let patches = loaded.recorded.ids.into_iter().map(|id| (part.clone(), id)).collect();
         self.check.on_saved(tablet, Saved { patches, photos: Vec::new() });
         self.look_at(tablet);
