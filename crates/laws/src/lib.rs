@@ -22,7 +22,7 @@ pub use ancestry::{Since, since};
 pub use deep::{Deep, deep};
 pub use input::{
     BadInput, Bearing, Draft, Heard, News, Order, Place, TurningPoint, Warning, mark_as_keyed, mark_as_loaded,
-    meet_recalls, parse_patches, seen_for, tie_results,
+    meet_recalls, parse_patches, seen_for,
 };
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Turn, turn_of};

@@ -1,8 +1,10 @@
 //! What a tablet asks of a file's drafts, and changes in them, when it compares them with what it holds.
 
 use super::timing::Taken;
-use super::{BadInput, Draft, Warning};
+use super::{BadInput, Draft, Fault, Place, Warning};
 use crate::State;
+use twinlaw_history::cbor::Writer;
+use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 use twinlaw_history::entry::{Body, Measure, Patch, Time};
 
 /// What a draft says of its part, as far as one state shows.
@@ -61,13 +63,18 @@ impl Draft {
         has_none
     }
 
-    pub fn set_sample(&mut self, sample: &str) {
+    pub fn set_sample(&mut self, sample: &str) -> Result<(), BadInput> {
+        if sample.len() > MAX_NAME_BYTES {
+            let cause = format!("its new number makes its sample longer than {MAX_NAME_BYTES} bytes");
+            return Err(Fault::too_large(cause).at(Place::Line(self.line)));
+        }
         let (mut patch, mut encoded) = (self.decoded(), Vec::new());
         if let Body::Measure(measure) = &mut patch.body {
             measure.sample = Some(sample);
         }
-        patch.encode(&mut twinlaw_history::cbor::Writer::new(&mut encoded));
+        patch.encode(&mut Writer::new(&mut encoded));
         self.encoded = encoded;
+        Ok(())
     }
 
     /// Says of a value whose time is unknown that it was measured after its part's reworks.

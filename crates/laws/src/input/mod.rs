@@ -16,7 +16,6 @@ pub use loading::Bearing;
 pub use order::Order;
 pub use patch::{Draft, parse_patches};
 pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
-pub use ties::tie_results;
 pub use timing::meet_recalls;
 pub use warning::Warning;
 

@@ -8,9 +8,8 @@ use twinlaw_history::entry::{Body, Measure, Tie};
 /// What users give as a measurement's `further`. Its distance is not known yet.
 pub(super) const UNPLACED: [Tie; 2] = [Tie::Gauge { ahead: 1 }, Tie::Value { back: 1 }];
 
-/// Gives each further value its distance, and each measurement that has some their count. Call it again after
-/// leaving out drafts.
-pub fn tie_results(drafts: &mut [Draft]) -> Result<(), BadInput> {
+/// Gives each further value its distance, and each measurement that has some their count.
+pub(super) fn tie_results(drafts: &mut [Draft]) -> Result<(), BadInput> {
     let mut parts = BTreeMap::<_, Vec<_>>::new();
     drafts.iter().enumerate().for_each(|(index, draft)| parts.entry(&draft.part).or_default().push(index));
     for indexes in Vec::from_iter(parts.into_values()) {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use twinlaw_runtime::{Code, Recovery, Replica};
 use twinlaw_store::{Disk, Loss, MemoryDisk, Overlay};
 
-fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
+pub fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
 }
 
-fn noise(part: &str) -> serde_json::Value {
+pub fn noise(part: &str) -> serde_json::Value {
     let mut rng = fastrand::Rng::with_seed(1);
     json!({ "kind": "note", "part": part, "text": String::from_iter((0..3000).map(|_| rng.alphanumeric())) })
 }
@@ -28,7 +28,7 @@ fn used_tablet(site: &Site) -> Node {
 }
 
 /// With no parity, as in a folder of an earlier release.
-fn scribble(disk: &MemoryDisk, place: &str) {
+pub fn scribble(disk: &MemoryDisk, place: &str) {
     disk.lose_parity();
     names(disk, "parity-").iter().for_each(|name| disk.remove(name).unwrap());
     let name = names(disk, &format!("{place}.v")).pop().unwrap();

@@ -31,8 +31,6 @@ pub(super) struct Comparison<'a> {
     pub known: &'a Known,
     pub nonces: &'a Nonces,
     pub writer: WriterId,
-    /// A row of a loaded text that its lane lacks may have been lost. Otherwise the lane has only been let go of.
-    pub has_losses: bool,
 }
 
 /// What the parts' histories say of a file.
@@ -77,7 +75,7 @@ impl<'a> Comparison<'a> {
         'a: 'h,
     {
         let rows: Vec<FileRow<'h>> = self.file.rows(share);
-        let mut twins = Twins::new(&rows, held, self.file.outline.text.is_none(), self.mode == Mode::Replace);
+        let mut twins = Twins::new(&rows, held, self.file.outline.text.is_none());
         let skipped = self.skip_loaded(found, &rows, &mut twins);
         // A log that grows after it was corrected goes on from the correction.
         let log = self.known.rows.map(|start| start.loaded.log);
@@ -86,8 +84,8 @@ impl<'a> Comparison<'a> {
         match self.mode {
             Mode::Again => {}
             Mode::Replace => {
-                twins.pair(|_| true, |it| it.standing == Standing::Stands);
-                twins.pair(|_| true, |it| it.standing == Standing::Withdrawn);
+                twins.pair_as_corrected(|_| true, |it| it.standing == Standing::Stands);
+                twins.pair_as_corrected(|_| true, |it| it.standing == Standing::Withdrawn);
                 let characteristics = rows.iter().filter_map(|it| it.row.characteristic());
                 let empty = share.empty_rows.iter().map(|it| &*it.characteristic);
                 for characteristic in HashSet::from_iter(characteristics.chain(empty)) {
@@ -96,7 +94,7 @@ impl<'a> Comparison<'a> {
                     }
                 }
             }
-            _ => twins.pair(|row| !self.is_remembered(row), |_| true),
+            _ => twins.pair(|_| true, |_| true),
         }
         let samples = renumber(&rows, &twins, held);
         for (index, row) in rows.iter().enumerate() {
@@ -147,12 +145,8 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Whether the memos alone show that the row was loaded.
-    fn is_remembered(&self, row: &FileRow<'_>) -> bool {
-        is_in(self.known.rows, row.line) && !self.has_losses
-    }
-
-    /// Finds the rows that this tablet has loaded from the start of this text, and pairs them.
+    /// Finds the rows that this tablet has loaded from the start of this text, and pairs them. The memos outlive
+    /// damage to the patches, so a row with no twin is not among them.
     fn skip_loaded<'h>(&self, found: &mut Findings, rows: &[FileRow<'h>], twins: &mut Twins<'_, 'h>) -> Vec<bool> {
         if !matches!(self.mode, Mode::Plain | Mode::OnlyNew) {
             return vec![false; rows.len()];
@@ -163,13 +157,13 @@ impl<'a> Comparison<'a> {
         }
         // An option may have left them out for the rows of another log.
         twins.pair(|row| is_in(read_alike, row.line), |_| true);
+        twins.pair_as_corrected(|row| is_in(read_alike, row.line), |_| true);
         let nonces = [Some(self.nonces.shared), Some(self.nonces.own), self.nonces.written];
         twins.pair(
             |_| true,
             |held| held.run().writer() == self.writer && nonces.contains(&Some(held.run().header().nonce)),
         );
-        let skipped =
-            Vec::from_iter((0..).zip(rows).map(|(index, row)| twins.of(index).is_some() || self.is_remembered(row)));
+        let skipped = Vec::from_iter((0..rows.len()).map(|index| twins.of(index).is_some()));
         for (index, row) in (0..).zip(rows).filter(|(index, _)| skipped[*index]) {
             let of_memos = read_alike.filter(|_| is_in(read_alike, row.line)).map(|start| start.loaded.log);
             found.grown = found.grown.or(of_memos).or(twins.of(index).and_then(|it| it.log));

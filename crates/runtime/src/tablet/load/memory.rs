@@ -1,7 +1,7 @@
 //! What a tablet remembers of the files that it has loaded.
 //!
 //! It keeps a few memos for each load, however many rows that had. They are written with the load's patches and are kept
-//! like those of idempotency keys, so they need none of the lanes. A memo never changes, and its name is a stored format.
+//! like those of idempotency keys. A memo never changes, and its name is a stored format.
 
 use crate::Result;
 use crate::tablet::keys::Memo;

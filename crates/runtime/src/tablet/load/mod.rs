@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use twinlaw_files::Outline;
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce};
-use twinlaw_laws::{Draft, mark_as_loaded, parse_patches, tie_results};
+use twinlaw_laws::{Draft, mark_as_loaded, parse_patches};
 
 pub use raw::RawFile;
 
@@ -182,10 +182,8 @@ impl Transaction<'_> {
 
     fn compare(&self, file: File<'_>, known: &Known, nonces: &Nonces) -> Result<Findings> {
         let (mode, writer, shares) = (self.load.mode, self.replica.identity.id(), file.shares());
-        let has_losses = self.replica.losses()?.iter().any(|loss| loss.place() != "notes");
         let unmarked = if self.outline.text.is_some() { Unmarked::None } else { Unmarked::OfEarlierReleases };
-        let (comparison, mut found) =
-            (Comparison { file, mode, known, nonces, writer, has_losses }, Findings::default());
+        let (comparison, mut found) = (Comparison { file, mode, known, nonces, writer }, Findings::default());
         for (part, share) in &shares {
             self.with_part(part, unmarked, |held, state| comparison.add_part(&mut found, part, share, held, state))?;
         }
@@ -265,16 +263,12 @@ impl Transaction<'_> {
 
     /// Returns the drafts to save, as they are to be saved, and the old ones.
     fn settle(&self, mut drafts: Vec<Draft>, found: &Findings) -> Result<(Vec<Draft>, Vec<Draft>)> {
-        found.samples.iter().for_each(|(index, sample)| drafts[*index].set_sample(sample));
+        found.samples.iter().try_for_each(|(index, sample)| drafts[*index].set_sample(sample))?;
         self.settle_times(&mut drafts, &found.early);
         let mut is_old = vec![false; drafts.len()];
         found.old.iter().for_each(|index| is_old[*index] = true);
         let mut is_old = is_old.into_iter();
-        let (old, mut new): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_old.next() == Some(true));
-        // An old flag may have stood between a new value and its further ones.
-        if !old.is_empty() {
-            tie_results(&mut new)?;
-        }
+        let (old, new): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_old.next() == Some(true));
         Ok((new, old))
     }
 }

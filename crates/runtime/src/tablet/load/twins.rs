@@ -19,16 +19,15 @@ pub(super) struct Twins<'t, 'a> {
     rows: &'t [FileRow<'a>],
     held: &'t [Held<'a>],
     has_own_sources: bool,
-    is_replacing: bool,
     /// For each row, its twin's index.
     of_row: Vec<Option<usize>>,
     is_taken: Vec<bool>,
 }
 
 impl<'t, 'a> Twins<'t, 'a> {
-    pub fn new(rows: &'t [FileRow<'a>], held: &'t [Held<'a>], has_own_sources: bool, is_replacing: bool) -> Self {
+    pub fn new(rows: &'t [FileRow<'a>], held: &'t [Held<'a>], has_own_sources: bool) -> Self {
         let (of_row, is_taken) = (vec![None; rows.len()], vec![false; held.len()]);
-        Twins { rows, held, has_own_sources, is_replacing, of_row, is_taken }
+        Twins { rows, held, has_own_sources, of_row, is_taken }
     }
 
     pub fn of(&self, row: usize) -> Option<&'t Held<'a>> {
@@ -41,9 +40,26 @@ impl<'t, 'a> Twins<'t, 'a> {
     }
 
     /// Pairs those of the chosen rows that are still single.
-    ///
-    /// A sample that is only a row's place among its repeats changes when rows move, so it decides only among equal rows.
     pub fn pair(&mut self, is_chosen: impl Fn(&FileRow<'a>) -> bool, may_be_twin: impl Fn(&Held<'a>) -> bool) {
+        self.pair_by(false, is_chosen, may_be_twin);
+    }
+
+    /// The same for a file that replaces the recorded one.
+    pub fn pair_as_corrected(
+        &mut self,
+        is_chosen: impl Fn(&FileRow<'a>) -> bool,
+        may_be_twin: impl Fn(&Held<'a>) -> bool,
+    ) {
+        self.pair_by(true, is_chosen, may_be_twin);
+    }
+
+    /// A sample that is only a row's place among its repeats changes when rows move, so it decides only among equal rows.
+    fn pair_by(
+        &mut self,
+        is_replacing: bool,
+        is_chosen: impl Fn(&FileRow<'a>) -> bool,
+        may_be_twin: impl Fn(&Held<'a>) -> bool,
+    ) {
         for ignores_number in [false, true] {
             let is_open = |(index, row): &(usize, &FileRow<'a>)| {
                 self.of_row[*index].is_none() && (row.number.is_some() || !ignores_number) && is_chosen(row)
@@ -56,12 +72,15 @@ impl<'t, 'a> Twins<'t, 'a> {
             for (index, held) in self.held.iter().enumerate().filter(|(at, it)| !self.is_taken[*at] && may_be_twin(it))
             {
                 let sample = if ignores_number { series(held.row.sample()).0 } else { held.row.sample() };
-                let (whens, details) = self.forms(held);
+                let (whens, details) = self.forms(held, is_replacing);
                 for when in whens {
                     free.entry((&*held.content, sample, when, details.clone())).or_default().push_back(index);
                 }
             }
-            for (index, row) in rows.into_iter().filter(|_| !free.is_empty()).collect::<Vec<_>>() {
+            if free.is_empty() {
+                return;
+            }
+            for (index, row) in rows {
                 let sample = if ignores_number { row.series() } else { row.row.sample() };
                 let when = row.date.map_or(When::Text(row.row.time_text()), When::At);
                 let forms = [(when, Some(row.row.details(self.has_own_sources))), (when, None), (When::Any, None)];
@@ -75,14 +94,14 @@ impl<'t, 'a> Twins<'t, 'a> {
     }
 
     /// The times that a row may have to be its twin, and the details unless any will do.
-    fn forms(&self, held: &Held<'a>) -> ([When<'a>; 2], Option<Details<'a>>) {
+    fn forms(&self, held: &Held<'a>, is_replacing: bool) -> ([When<'a>; 2], Option<Details<'a>>) {
         let stands = held.standing == Standing::Stands;
         // Only a value can be withdrawn, so a flag with a corrected date would stand beside the old one.
-        if self.is_replacing && held.row.characteristic().is_none() && !self.has_own_sources {
+        if is_replacing && held.row.characteristic().is_none() && !self.has_own_sources {
             return ([When::Any; 2], None);
         }
         // Earlier releases dropped a file's fields. That makes no new row, unless the new one is to replace the old.
-        let has_details = !held.is_of_an_earlier_reader() || (self.is_replacing && stands);
+        let has_details = !held.is_of_an_earlier_reader() || (is_replacing && stands);
         (
             [When::At(held.at()), When::Text(held.row.time_text())],
             has_details.then(|| held.row.details(self.has_own_sources)),

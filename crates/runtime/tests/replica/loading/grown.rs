@@ -1,8 +1,9 @@
 //! A file that is, or starts with, the text of a loaded one.
 
 use super::*;
+use crate::losses::{names, noise, scribble};
 use std::sync::Arc;
-use twinlaw_store::MemoryDisk;
+use twinlaw_store::{Disk, MemoryDisk};
 
 const WRITTEN_SINCE: &[&str] = &["written since", "--only-new", "--again"];
 
@@ -253,6 +254,21 @@ fn a_load_that_a_restore_has_forgotten_counts_once() {
         shop.sync();
         assert_eq!((shop.load_with("log.csv", &log, Mode::OnlyNew), shop.open_findings("S1")), (0, 1));
     }
+}
+
+#[test]
+fn rows_that_damage_took_are_saved_again_also_after_the_loss_is_accepted() {
+    let (mut shop, file) = (Shop::new(), json_lines(&[noise("P"), count("P")]));
+    shop.load_as("a.jsonl", &file, &written_at(1)).unwrap();
+    shop.tablet.seal(Vec::new()).unwrap();
+    shop.tablet = shop.site.restart(shop.tablet);
+    scribble(&shop.tablet.disk, "log");
+    for prefix in ["index", "damaged-"] {
+        names(&shop.tablet.disk, prefix).iter().for_each(|name| shop.tablet.disk.remove(name).unwrap());
+        shop.tablet = shop.site.copy(&shop.tablet);
+    }
+    assert_eq!((shop.tablet.entries(), shop.tablet.losses().unwrap().len()), (0, 0));
+    assert_eq!([(); 2].map(|()| shop.load_as("a.jsonl", &file, &written_at(1)).unwrap().recorded.ids.len()), [2, 0]);
 }
 
 #[test]

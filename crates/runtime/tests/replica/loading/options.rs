@@ -58,6 +58,15 @@ fn a_row_that_moves_into_the_place_of_a_failure_answers_no_rework() {
 }
 
 #[test]
+fn a_new_number_that_makes_a_sample_too_long_refuses_the_file() {
+    let (shop, hole) = (Shop::new(), "h".repeat(1022));
+    let sheet = |values: &[u8]| String::from_iter(values.iter().map(|value| format!("P,C1,{hole},{value}\n")));
+    shop.load("a.csv", &format!("Serial,Char,Hole,Value\n{}", sheet(&[1, 2, 3, 4, 5, 6, 7, 8, 9])));
+    let error = shop.try_load("a.csv", &format!("Serial,Char,Hole,Value\n{}", sheet(&[0, 1])), Mode::OnlyNew);
+    assert_eq!(error.unwrap_err().kind(), Code::TooLarge);
+}
+
+#[test]
 fn equal_values_are_paired_by_their_times() {
     let (shop, old) = (Shop::with_plans(&["P"]), "P,C1,10.01,2026-03-02T08:03:00Z;P,C1,10.01,2026-03-02T08:04:00Z");
     shop.load("log.csv", &text(TIMED_VALUES, old));

@@ -83,6 +83,7 @@ fn it_revives_no_withdrawn_value_and_raises_no_old_flag_again() {
     shop.withdraw("P", "10.01");
     assert_eq!(shop.load_with("p.csv", &sheet("07:30"), Mode::Replace), 1);
     assert_eq!([shop.counting("P", "C1").0, shop.counting("P", "C2").0, shop.open_findings("P") as u64], [0, 1, 1]);
+    assert_eq!(shop.load("p.csv", &sheet("07:30")), 0);
 }
 
 #[test]
