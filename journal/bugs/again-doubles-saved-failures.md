@@ -11,3 +11,5 @@
 **Test.** `a_result_that_may_be_old_or_new_is_refused_until_an_option_says_which`, and `cases/clients/again_doubles_the_failures_of_a_refused_file.py`.
 
 **Cost.** `--again` makes one more call.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

@@ -1,4 +1,4 @@
-# `--again` puts an old correction last (open)
+# `--again` puts an old correction last
 
 **Found by** a tester, a model. It came with [the fix that repeats no saved correction](again-repeats-a-saved-correction.md). The case passes at 1045e98.
 
@@ -7,6 +7,6 @@ The value and Form 3 read 10.02. The finding for 10.20 stayed open, so the part 
 
 **Cause.** The refusal saves only the new correction. `--again` leaves that one out and repeats the old one, and the last one counts.
 
-**Fix.** None yet. `--again` could also leave out the earlier corrections of that value.
+**Fix.** [Loading as one transaction](../loading-a-file-again.md). A refusal saves nothing, and `--again` saves every line in order.
 
-**Test.** `cases/clients/again_puts_an_old_correction_last.py`, which is marked as expected to fail.
+**Test.** `a_refusal_saves_no_correction_and_again_saves_every_line_in_order` in `crates/runtime/tests/replica/loading`.

@@ -12,3 +12,5 @@ Of two corrections, it repeated only the first, so the value ended as 10.02 and 
 **Test.** `cases/clients/again_repeats_a_refused_files_correction.py` and `again_reverses_a_refused_files_corrections.py`, which failed before.
 
 **Cost.** One more call for each such correction of a file that was refused.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

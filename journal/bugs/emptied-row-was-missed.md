@@ -17,3 +17,5 @@ It stays open as `emptied_row_is_missed_if_no_row_repeats`. A copy whose only ro
 **A regression.** A tester, a model, found that a log which was begun anew under its old name, with an empty row for a part of the day before, was refused each time that it grew.
 A load now marks a key of its text down to its last such row, with the ids of the values that stood. The same rows beside the same values raise no second doubt. The test is `log_with_an_empty_row_is_refused_when_it_grows`.
 That costs one more trail for each part with an empty row, also at a first load.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

@@ -16,3 +16,5 @@
 
 **What stays.** A second file that starts with the very text of the first is byte for byte what a grown log would be. It is taken for one, with a warning. `cases/clients/retest_that_starts_like_the_first_test_is_left_out.py` is marked for that.
 The two histories are a log that gained a row, and a second test with the same first row. To wait between them would refuse every undated log with a failure, at each load.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

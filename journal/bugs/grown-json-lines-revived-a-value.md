@@ -11,3 +11,5 @@
 **Test.** `cases/clients/grown_json_lines_revive_a_value.py`, and `reloading.rs` in the files crate.
 
 **Cost.** A trail does not show whether a line came from a file or the API, so both are counted.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

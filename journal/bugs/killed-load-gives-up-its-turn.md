@@ -1,4 +1,4 @@
-# A killed load gives up its turn too soon (open)
+# A killed load gives up its turn too soon
 
 **Found by** a tester, a model. It is what [the lock for loads](reload-four-gaps.md) left.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The lock ends with the command, and the tablet goes on saving its call. The next file is compared before that ends.
 
-**Fix.** None yet. Withdraw the second copies.
+**Fix.** [Loading as one transaction](../loading-a-file-again.md). The tablet compares and saves under one lock.
 
-**Test.** `cases/clients/killed_load_gives_up_its_turn_too_soon.py`, which fails at times and is run by hand.
+**Test.** `loads_at_one_time_save_a_row_once` in `crates/runtime/tests/replica/loading`.

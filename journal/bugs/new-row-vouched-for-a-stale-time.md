@@ -15,3 +15,5 @@
 **What did not work.** At first any old row would do. Two retests of two jobs then vouched for each other. Passes alone then refused a log of failures that grew above its footer. So a text that was loaded whole, with several times in its rows, is proof too: `timed_log_of_failures_is_refused_when_it_grows`. A rolling log of only failures still needs the option.
 
 **What stays.** A retest with a stale time is still taken for old beside a repeated pass with another time in its row. A log that was rolled has the same bytes: in one history the failing row is the old one, and in the other a retest that kept its time. To ask would refuse each rolling log that has a failure, at every load. `stale_retest_beside_a_timed_pass_is_left_out` is marked for that.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

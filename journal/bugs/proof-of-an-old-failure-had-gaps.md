@@ -16,3 +16,5 @@
 **Cost.** A log that grows before its first load after the upgrade needs `--only-new` once. So does one that has grown since a restore took the key of its text. So does a sheet with a standing remark whose other text is edited as it grows.
 
 **What stays.** `sheet_of_one_failure_is_refused_when_it_grows`. A retest with a stale time, beside a later row, can have the same bytes.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

@@ -17,3 +17,5 @@ A flag that a refusal had saved also made its row's value take the sample `2`. O
 **Cost.** Such a failing `max` outlives its value's withdrawal. But that withdrawal also opens the rework again.
 
 **What stays.** If the value itself may be old, a refusal saves only its new failing `max`, and `--again` saves the value apart. Saving the value at the refusal could count it twice, and saving neither would let the part be released meanwhile. Nothing else was tried. `cases/clients/failing_max_of_a_repeated_value_stands_alone.py` is marked for that.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

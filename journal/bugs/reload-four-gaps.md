@@ -16,3 +16,5 @@ A load that is suspended while it saves holds up the others, which say so. Where
 To pair failures too was tried and undone. A failed retest with other values was then refused with nothing saved, and `--only-new` dropped it.
 The record has only the verdict, so an undated retest looks like the old result.
 Events on standard input are not compared for corrections, so a refusal of those saves none.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

@@ -18,3 +18,5 @@ A long remark in two rows was flagged three times, until the notes' texts were c
 
 **What stays.** Under the first file's name, a bare retest is still left out with a warning: `retest_under_one_name_is_left_out_with_no_plan`. It looks like a rolling log of passes, which would need an option at each load.
 So is one in a file of several jobs, if no new row shares its job's start and that stands in a column. It looks like an old row with its own time.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

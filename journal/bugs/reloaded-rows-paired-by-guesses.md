@@ -18,3 +18,5 @@ A second inspection that repeats every result of the first, with no time of day,
 A new result with no time of day is compared with each of its part's equal values that no row has taken.
 
 **What did not work.** A first version left out equal passing values with only a warning. That dropped real values of a second inspection.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

@@ -1,4 +1,4 @@
-# A renamed file brings back a withdrawn verdict (open)
+# A renamed file brings back a withdrawn verdict
 
 **Found by** a tester, a model. It is the cost of [pairing a verdict only with its own file](typed-verdict-refuses-a-machines-file.md). The case fails at 1045e98 too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `is_the_verdict_of` demands the same file name, although a file's name should play no part.
 
-**Fix.** None yet. It could demand only that the verdict came from some file.
+**Fix.** [Loading as one transaction](../loading-a-file-again.md). Any result from a file refuses a row that is not dated after it, whatever the names.
 
-**Test.** `cases/clients/renamed_file_brings_back_a_withdrawn_verdict.py`, which is marked as expected to fail and is run by hand.
+**Test.** `cases/clients/files_of_earlier_releases_count_once.py`.

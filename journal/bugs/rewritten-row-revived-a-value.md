@@ -11,3 +11,5 @@
 **Test.** `cases/clients/rewritten_time_revives_a_value.py`, and `reloading.rs`. Its property test took each row with a new time for new. It now allows this one doubt, and no silent loss.
 
 **Cost.** A true new value that equals a withdrawn one needs a later date or `--again`.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.

@@ -1,4 +1,4 @@
-# A suspended load holds up all others (open)
+# A suspended load holds up all others
 
 **Found by** a tester, a model. It came with [a fix to loading a file again](reload-four-gaps.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The wait for the lock on `api-token` has no limit.
 
-**Fix.** None. The lock stays, since a row that counts twice is worse than a wait. The waiting command says that it waits. Resume or end the other one.
+**Fix.** [Loading as one transaction](../loading-a-file-again.md). The command takes no lock.
 
-**Test.** `cases/clients/stopped_load_holds_up_every_other.py`, which is marked as expected to fail and is run by hand.
+**Test.** `loads_at_one_time_save_a_row_once` in `crates/runtime/tests/replica/loading`. No test suspends a command.

@@ -11,3 +11,5 @@
 **Test.** `cases/clients/voided_verdict_refuses_a_machines_value.py`, which failed before.
 
 **Cost.** A file that 0.1.0 loaded, and that has since been renamed, brings such a withdrawn result back.
+
+**Since then.** [Loading as one transaction](../loading-a-file-again.md) replaced this fix, and refuses the files that it left in doubt. The tests are now in `crates/runtime/tests/replica/loading`.
