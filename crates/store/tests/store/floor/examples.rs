@@ -203,3 +203,58 @@ fn a_peer_that_is_above_the_floor_is_served_with_no_fetch() {
     let sent = held.missing(&[(tablet.id(), locator)]).map(|pack| pack.unwrap().tip().unwrap().number.0);
     assert_eq!(Vec::from_iter(sent), [11, 12]);
 }
+
+#[test]
+fn a_plan_that_was_made_before_a_drop_is_made_again() {
+    let (mut aging, run) = (Aging::new(), tablet(1).patches("a", &[], 3));
+    aging.admit(&tablet(1).seal([run.clone()]));
+    let twin = tablet(1).seal([run, tablet(1).patches("b", &[], 1)]);
+    let prepared = aging.store.prepare(&aging.store.verify_packs([&twin], Source::Peer).unwrap()).unwrap();
+    aging.drop_all();
+    assert!(is_cold(aging.store.writer().add_prepared(prepared)), "its twin's run is now below the floor");
+    aging.admit(&twin);
+    assert_eq!(open(&aging.disk.snapshot()).snapshot().entries(), 4);
+}
+
+#[test]
+fn the_floor_rises_among_commits_upkeep_and_reads() {
+    let (Aging { disk, store, archive, .. }, mut tablet) = (Aging::new(), tablet(1));
+    let (mut ends, mut packs) = (Vec::<Position>::new(), Vec::new());
+    for _ in 0..300 {
+        let run = tablet.patches("a", &Vec::from_iter(ends.last().copied()), 2);
+        ends.push(run.last());
+        packs.push(tablet.seal([run]));
+    }
+    let (is_done, (admitted, due)) = (|| store.snapshot().entries() == 600, std::sync::mpsc::sync_channel(1));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for (some, admitted) in packs.chunks(10).zip(std::iter::repeat(admitted)) {
+                some.iter().for_each(|pack| _ = store.warm(&archive, || try_offer(&store, [pack])).unwrap());
+                admitted.send(()).unwrap();
+            }
+        });
+        scope.spawn(|| {
+            while !is_done() {
+                let held = store.snapshot();
+                match store.warm(&archive, || lane(&held, "a")) {
+                    Err(Error::BelowFloor(_)) => {}
+                    found => assert_eq!(found.unwrap(), ends[..held.entries() as usize / 2]),
+                }
+                store.maintain().unwrap();
+            }
+        });
+        let (mut start, mut last) = (START, None);
+        for () in due {
+            let end = store.close().unwrap();
+            match write_era(&archive, last.as_ref(), &store.snapshot(), start..end) {
+                Err(Error::Archive(twinlaw_archive::Error::NotAnEra(_))) => continue,
+                era => (start, last) = (end, Some(era.unwrap())),
+            }
+            settle(&store);
+            store.warm(&archive, || store.raise_floor(end, last.as_ref().unwrap())).unwrap();
+        }
+    });
+    let store = open(&disk.snapshot());
+    assert!(store.snapshot().floor().is_some());
+    assert_eq!(store.warm(&archive, || lane(&store.snapshot(), "a")).unwrap(), ends);
+}
