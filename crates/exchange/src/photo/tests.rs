@@ -57,5 +57,5 @@ fn each_question_in_a_row_that_brings_no_photo_puts_the_next_off_for_longer() {
         assert!(photos.on_fetched(bench.node(), transfer, None).is_none());
         photos.rest_until_ms
     }));
-    assert_eq!((&rests_ms[..3], rests_ms[99]), (&[100, 200, 300][..], 5_000));
+    assert_eq!((&rests_ms[..3], rests_ms[99]), (&[400, 800, 1_200][..], 20_000));
 }
