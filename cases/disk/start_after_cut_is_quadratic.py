@@ -9,7 +9,6 @@ Wrong: it takes a time that grows with the square of the log.
 CONTROL=1 loses only the checkpoint.
 """
 
-# expect: fail at times
 # run: by hand
 
 import http.client

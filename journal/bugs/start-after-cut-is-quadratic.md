@@ -13,5 +13,8 @@ took 23 s. A profile showed nothing quadratic by then, only three hand-overs bet
 
 **Cost.** That of parity.
 
-**What is left (open).** A start that really cuts a log of 40,000 small batches takes about ten times as long as one with an empty disk, which is near the script's limit. In [the final check](../final-check.md) it
-was not back after 21 s, on a busy machine. One run of each build side by side then failed at 17f1268 and passed at 71ad06a, in 18 s. So the smaller batches of a cut are not the cause. No fix was tried, and the script is marked as one that fails at times.
+**What was left.** A start that really cut a log of 40,000 small batches still took about ten times as long as one with an empty disk, and failed the script at times.
+The profile of the commit thread was mostly `fdatasync`. A batch with ticks of several plants is cut into parcels when it comes off the shelf, and each such batch put its parcels back with syncs of its own.
+All that one job defers now shares one write to the shelf. The start took 18.5 s before and 8.0 s after, in one run each on a machine with a load of 58 to 76 on 32 cores.
+
+A plant that still has its index now [needs no cut](../refilling-holes.md) for such damage.

@@ -286,7 +286,19 @@ impl Store {
 
     /// The damage that reads have met and that is not mended, in log order.
     pub fn damage(&self) -> Vec<Damage> {
-        self.latest.read().shared.damage.lock().values().copied().collect()
+        self.latest.read().shared.damage.lock().found.values().copied().collect()
+    }
+
+    /// How many of the packs just before this damaged one in its chain are known to need a copy too.
+    pub fn lost_before(&self, pack: (WriterId, Tip)) -> u64 {
+        self.latest.read().shared.damage.lock().lost_before(pack)
+    }
+
+    /// Damage that may turn out to need no cut. A tablet waits for no copy, and a damaged index cannot say what was lost.
+    fn unexamined(&self) -> Option<LogPosition> {
+        let held = self.snapshot();
+        let can_refill = !self.options.is_tablet && !held.shared.index_damaged.load(Relaxed);
+        held.shared.damage.lock().to_examine().filter(|_| can_refill)
     }
 
     /// How many flipped bits have been repaired in the log and on the shelf since the store was opened.
@@ -303,7 +315,7 @@ impl Store {
     pub fn give_up_on(&self, pack: (WriterId, Tip)) {
         let held = self.snapshot();
         self.cuts.lock().lacking = Some(pack);
-        if let Some(damage) = held.shared.damage.lock().values_mut().find(|damage| damage.pack == Some(pack))
+        if let Some(damage) = held.shared.damage.lock().found.values_mut().find(|damage| damage.pack == Some(pack))
             && self.has_room_to_cut(damage) == Some(true)
         {
             damage.pack = None;
@@ -330,7 +342,7 @@ impl Store {
     fn unsurveyed(&self) -> Option<Damage> {
         let lacking = self.cuts.lock().lacking;
         let mut hopeless = self.damage().into_iter().filter(|damage| damage.pack.is_none() || damage.pack == lacking);
-        hopeless.find(|damage| self.has_room_to_cut(damage).is_none())
+        hopeless.find(|damage| self.has_room_to_cut(damage).is_none()).filter(|_| self.unexamined().is_none())
     }
 
     fn survey(&self, Damage { position, pack }: Damage) -> Result<()> {
@@ -364,7 +376,10 @@ impl Store {
     }
 
     fn has_chores(&self) -> bool {
-        self.shelf.needs_compaction() || self.temporaries.has_litter() || self.unsurveyed().is_some()
+        self.shelf.needs_compaction()
+            || self.temporaries.has_litter()
+            || self.unexamined().is_some()
+            || self.unsurveyed().is_some()
     }
 
     /// Whether [`Store::maintain`] would only go on with a long merge, which can be left to [`Store::merge_at_leisure`].
@@ -392,7 +407,7 @@ impl Store {
     /// Damage that no peer's copy can mend is left to a recovery, which finds it only if it reads the whole log.
     fn must_abandon(&self, maintainer: &Maintainer) -> bool {
         let is_to_be_cut = |damage: &Damage| damage.pack.is_none() && self.has_room_to_cut(damage) == Some(true);
-        !maintainer.abandoned && self.damage().iter().any(is_to_be_cut)
+        !maintainer.abandoned && self.damage().iter().any(is_to_be_cut) && self.unexamined().is_none()
     }
 
     /// Does one step of background work, of some tens of milliseconds: call it while [`Store::needs_maintenance`],
@@ -400,6 +415,7 @@ impl Store {
     /// The exception is rebuilding a damaged index, which holds that lock throughout.
     pub fn maintain(&self) -> Result<()> {
         self.temporaries.remove_litter();
+        self.unexamined().into_iter().for_each(|position| self.snapshot().examine(position));
         let surveyed = self.unsurveyed().map_or(Ok(()), |damage| self.survey(damage));
         let mut maintainer = self.maintainer.lock();
         if self.must_abandon(&maintainer) {

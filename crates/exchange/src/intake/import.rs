@@ -29,6 +29,14 @@ pub(crate) enum Fate {
 }
 
 impl Fate {
+    /// The fates of its parcels, or itself if it was not cut.
+    fn parcels(&mut self) -> &mut [Fate] {
+        match self {
+            Fate::Cut(_, fates) => fates,
+            whole => std::slice::from_mut(whole),
+        }
+    }
+
     /// Why it, or one of its parcels, is neither admitted nor held. Trouble that may pass goes before a refusal.
     pub fn failure(&self) -> Option<&Problem> {
         match self {
@@ -61,21 +69,25 @@ fn hold(host: &dyn Host, suffixes: &[&Verified], shelve: bool) -> Result<(), sto
 pub(crate) fn admit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelve: bool) -> Vec<Fate> {
     let mut fates = commit(host, suffixes, shelve);
     for fate in &mut fates {
-        match fate {
-            Fate::Deferred { suffix, .. } if is_compound(suffix) => {
-                *fate = match cut(host, suffix) {
-                    Ok(parcels) => {
-                        let mut fates = commit(host, parcels, shelve);
-                        hold_deferred(host, &mut fates, shelve);
-                        Fate::Cut(suffix.id(), fates)
-                    }
-                    Err(error) => Fate::Failed(Problem::of_store(&error)),
-                };
-            }
-            _ => hold_deferred(host, std::slice::from_mut(fate), shelve),
+        if let Fate::Deferred { suffix, .. } = fate
+            && is_compound(suffix)
+        {
+            *fate = match cut(host, suffix) {
+                Ok(parcels) => Fate::Cut(suffix.id(), commit(host, parcels, shelve)),
+                Err(error) => Fate::Failed(Problem::of_store(&error)),
+            };
         }
     }
+    // They share one write to the shelf. If that fails, each is tried alone, so that a large one cannot fail the others.
+    let deferred = Vec::from_iter(fates.iter_mut().flat_map(|fate| deferred_in(fate.parcels())));
+    if deferred.len() < 2 || hold(host, &deferred, shelve).is_err() {
+        fates.iter_mut().for_each(|fate| hold_deferred(host, fate.parcels(), shelve));
+    }
     fates
+}
+
+fn deferred_in(fates: &[Fate]) -> impl Iterator<Item = &Verified> {
+    fates.iter().filter_map(|it| if let Fate::Deferred { suffix, .. } = it { Some(&**suffix) } else { None })
 }
 
 /// What this calls deferred has yet to be held.
@@ -96,9 +108,7 @@ fn commit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelved: bool) -> Vec<F
 
 /// Holds all that are deferred, or fails them all.
 fn hold_deferred(host: &dyn Host, fates: &mut [Fate], shelve: bool) {
-    let deferred =
-        fates.iter().filter_map(|it| if let Fate::Deferred { suffix, .. } = it { Some(&**suffix) } else { None });
-    let Err(error) = hold(host, &Vec::from_iter(deferred), shelve) else { return };
+    let Err(error) = hold(host, &Vec::from_iter(deferred_in(fates)), shelve) else { return };
     for fate in fates {
         if let Fate::Deferred { missing, .. } = fate {
             *fate = Fate::Failed(Problem::deferred(format!(

@@ -31,7 +31,7 @@ impl Mender {
         self.asked.retain(|pack, _| damaged.contains(pack));
         let (writer, tip) = node.rng().choice(damaged).filter(|_| self.asking.is_none())?;
         self.asking = Some((writer, tip));
-        Some(Want::Pack { writer, tip })
+        Some(Want::Pack { writer, tip, earlier: node.host().store().lost_before((writer, tip)) })
     }
 
     /// True if the pack is mended. Once every linked plant has answered without a copy, the store stops

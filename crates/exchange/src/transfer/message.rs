@@ -15,14 +15,15 @@ pub(crate) enum Want {
     Causes(crate::held::Lanes),
     /// The suffixes with these names, which the peer has listed as stuck.
     Stuck(Vec<Hash>),
-    /// One pack, to mend a damaged copy.
+    /// One pack and this many before it in its chain, to mend damaged copies.
     Pack {
         writer: WriterId,
         tip: Tip,
+        earlier: u64,
     },
 }
 cbor_enum!(Want, "a kind of want" {
-    0 => Chains { chains, shelf }, 2 => Photos(ids), 3 => Pack { writer, tip },
+    0 => Chains { chains, shelf }, 2 => Photos(ids), 3 => Pack { writer, tip, earlier },
     4 => Causes(lanes), 30 => Stuck(names),
 });
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::iter;
 use std::sync::Arc;
-use twinlaw_history::{Domain, FleetId, Hash, Item, Pack, PackBuilder, PhotoId, Role, Tip, WriterId};
+use twinlaw_history::{Domain, FleetId, Hash, Item, Pack, PackBuilder, PhotoId, Role, SealNumber, Tip, WriterId};
 use twinlaw_store::{Error, LoggedPack, Shelved, Snapshot, Source, Spool};
 
 /// A piece of a suffix, and whether it is the last. An empty one that is not says that the next is still being made.
@@ -15,6 +15,8 @@ pub(crate) type Piece = (Bytes, bool);
 pub(crate) type Pieces = Box<dyn Iterator<Item = Result<Piece, Error>> + Send>;
 
 pub(crate) const READ_BYTES: u64 = 256 << 10;
+/// The most earlier packs that go with one to mend. The asker asks again for the rest.
+const MENDED_PACKS_MAX: u64 = 4096;
 
 pub(crate) fn fallible<I: IntoIterator<Item = Result<Piece, Error>, IntoIter: Send + 'static>>(
     made: Result<I, Error>,
@@ -179,8 +181,24 @@ pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Piec
     Box::new(shelved.into_iter().map(find).flat_map(fallible))
 }
 
+/// A pack, after as many of the `earlier` ones just before it as can be read.
+pub(crate) fn packs(snapshot: &Snapshot, writer: WriterId, tip: Tip, earlier: u64) -> Pieces {
+    let previous = |later: &Result<Tip, Error>| {
+        let later = later.as_ref().ok()?;
+        let number = SealNumber(later.number.0.checked_sub(1)?);
+        snapshot.ancestor(writer, *later, number).transpose()
+    };
+    let tips =
+        Vec::from_iter(iter::successors(Some(Ok(tip)), previous).skip(1).take(earlier.min(MENDED_PACKS_MAX) as usize));
+    let held = snapshot.clone();
+    let read = move |tip: Result<Tip, Error>| {
+        tip.and_then(|tip| held.pack(writer, tip)).transpose().map(|pack| pack.map(|it| framed(it.bytes, !it.more)))
+    };
+    Box::new(tips.into_iter().rev().filter_map(read).flat_map(fallible).chain(pack(snapshot, writer, tip)))
+}
+
 /// One pack, and the rest of its shift, without which it would be refused.
-pub(crate) fn pack(snapshot: &Snapshot, writer: WriterId, tip: Tip) -> Pieces {
+fn pack(snapshot: &Snapshot, writer: WriterId, tip: Tip) -> Pieces {
     let (first, later) = (snapshot.pack(writer, tip).transpose(), snapshot.missing(&[(writer, vec![tip])]));
     let (snapshot, mut more) = (snapshot.clone(), first.is_some());
     let if_following = move |pack: Result<LoggedPack, Error>| {

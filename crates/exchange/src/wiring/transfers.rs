@@ -34,7 +34,7 @@ impl Exchange {
             }),
             Want::Causes(lanes) => self.held.causes_for(&self.node, lanes),
             Want::Stuck(names) => self.held.stuck_for(&self.node, &self.fetch, names),
-            Want::Pack { writer, tip } => Box::new(move || source::pack(&snapshot, writer, tip)),
+            Want::Pack { writer, tip, earlier } => Box::new(move || source::packs(&snapshot, writer, tip, earlier)),
             Want::Chains { mut chains, shelf } => {
                 let carrier = !self.node.links[&id].peer_whole;
                 let extras = match (carrier, self.node.role) {

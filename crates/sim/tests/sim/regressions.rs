@@ -110,6 +110,32 @@ fn a_tick_that_builds_on_a_suffix_that_was_committed_twice_has_one_copy_until_th
     });
 }
 
+/// One round trip for each lost tick would take half a minute.
+#[test]
+fn a_plant_refills_a_hole_of_many_ticks_from_a_far_peer_with_no_start_and_no_loss() {
+    let mut world = World::new(1);
+    let hurt = world.enrol("hurt", Role::Plant);
+    world.options(hurt).store.checkpoint_bytes = 20_000;
+    world.start(hurt).unwrap();
+    let other = world.add_plant("other", &[hurt]);
+    world.run_until_quiet();
+    let mut ends = Vec::new();
+    for number in 0..240 {
+        world.order([hurt, other][number % 2], &hold(&format!("P{number}"))).unwrap();
+        ends.push(world.replica(hurt).store().snapshot().log_bytes());
+    }
+    world.run_until_quiet();
+    world.set_distance(hurt, other, 100);
+    (ends[20]..ends[170]).step_by(512).for_each(|position| world.disk(hurt).lose_sector_of("log", position));
+
+    let is_sound = |world: &World| world.replica(hurt).verify(&mut |_| {}).unwrap().is_sound();
+    assert!(!is_sound(&world));
+    world.run_for(8_000);
+    assert!(is_sound(&world) && !world.replica(hurt).store().is_stuck());
+    world.restart(hurt);
+    assert_eq!(world.replica(hurt).losses().unwrap(), []);
+}
+
 /// A restored tablet seals a shorter copy of a run, and counting its new entries needs the pack with the first copy.
 #[test]
 fn a_plant_starts_though_a_pack_after_its_checkpoint_needs_a_damaged_one_before_it() {

@@ -12,6 +12,7 @@ mod dictionary;
 mod files;
 mod frame;
 mod head;
+mod hole;
 mod parity;
 mod protect;
 mod read;
@@ -29,6 +30,7 @@ pub(crate) use files::{Layout, parse_name};
 pub(crate) use frame::{Header, Kind};
 pub(crate) use head::SLOTS_IN_HEAD;
 pub use head::records_offset;
+pub(crate) use hole::Mend;
 pub use record_file::{Gap, RecordFile};
 pub(crate) use scan::{Batch, Ending, Record, Scan};
 

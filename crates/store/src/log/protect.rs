@@ -96,17 +96,21 @@ impl Log {
 
     fn write_back(&self, start: u64, Remade { offset, bytes, changed_bits }: Remade) -> Result<()> {
         let position = start + offset;
-        self.overwrite(position, &bytes, &mut self.lost_writes.lock())?;
+        self.overwrite(&[(position, bytes)], &mut self.lost_writes.lock())?;
         self.count_repair(position, changed_bits.max(1));
         tracing::warn!(log = self.name, position, "restored a damaged sector from its parity");
         Ok(())
     }
 
-    /// Must come before bytes from any other source are written over damage.
-    pub(super) fn correct_parity(&self, position: u64, good: &[u8]) -> Result<()> {
+    /// Must come before bytes from any other source are written over damage in one file.
+    pub(super) fn correct_parity(&self, pieces: &[(u64, Vec<u8>)]) -> Result<()> {
         let _no_restoring = self.protecting.lock();
-        let Some((start, parity)) = self.parity_at(position)? else { return Ok(()) };
-        if parity.correct(position - start, good)? {
+        let Some((start, parity)) = self.parity_at(pieces[0].0)? else { return Ok(()) };
+        let mut has_written = false;
+        for (position, good) in pieces {
+            has_written |= parity.correct(position - start, good)?;
+        }
+        if has_written {
             parity.beside.iter().try_for_each(|file| file.sync())?;
             parity.head.iter().try_for_each(|_| self.sync_head(&parity))?;
         }
@@ -197,11 +201,24 @@ impl Log {
 
     /// Makes again whatever is damaged or missing of the parity before `end`. Else only the last stretch is ever looked at.
     pub fn renew_parity(&self, end: u64) -> Result<()> {
+        self.renew_parity_from(0, end)
+    }
+
+    /// The same for all that shares its parity with these bytes.
+    pub fn renew_parity_of(&self, bytes: Range<u64>, committed_end: u64) -> Result<()> {
+        let stripe_start = |position| {
+            Ok::<_, Error>(self.file_at(position)?.map_or(0, |(start, _)| position - (position - start) % STRIPE_BYTES))
+        };
+        let end = (stripe_start(bytes.end)? + STRIPE_BYTES).min(committed_end);
+        self.renew_parity_from(stripe_start(bytes.start)?, end)
+    }
+
+    fn renew_parity_from(&self, start: u64, end: u64) -> Result<()> {
         if self.disk.is_overlay() || self.has_unsaved() {
             return Ok(());
         }
         // A try that meets an unreadable slot removes that file, and the next goes on from its start.
-        let (mut protected, mut failed_at) = (0, None);
+        let (mut protected, mut failed_at) = (start, None);
         loop {
             match self.protect(&mut protected, end, HeadSync::Now) {
                 Err(Error::Io(_)) if failed_at.replace(protected) != Some(protected) => {}

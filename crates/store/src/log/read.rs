@@ -1,6 +1,6 @@
 //! Reading records by position. Every byte that is returned has passed its checksum.
 
-use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, STRIDE_BYTES};
+use super::frame::{CHUNK_BYTES, HEADER_BYTES, STRIDE_BYTES};
 use super::{End, Header, Kind, Log};
 use crate::Result;
 use crate::disk::{is_unreadable, read_or_zeros, write_whole_pages};
@@ -24,16 +24,18 @@ impl Log {
         }
     }
 
-    /// Durably writes bytes over what is there. Readers may run meanwhile: they see the good bytes, or fail a checksum.
-    pub(super) fn overwrite(&self, position: u64, bytes: &[u8], lost_writes: &mut bool) -> Result<()> {
-        let (start, file) = self.file_at(position)?.ok_or(std::io::Error::from(ErrorKind::NotFound))?;
-        match file.write_at(position - start, bytes) {
-            // The rest of a page that cannot be read may be an open batch's.
-            Err(error) if is_unreadable(&error) => {
-                *lost_writes = true;
-                write_whole_pages(&*file, position - start, bytes)?;
+    /// Durably writes bytes over what one file has. Readers may run meanwhile: they see the good bytes, or fail a checksum.
+    pub(super) fn overwrite(&self, pieces: &[(u64, Vec<u8>)], lost_writes: &mut bool) -> Result<()> {
+        let (start, file) = self.file_at(pieces[0].0)?.ok_or(std::io::Error::from(ErrorKind::NotFound))?;
+        for (position, bytes) in pieces {
+            match file.write_at(position - start, bytes) {
+                // The rest of a page that cannot be read may be an open batch's.
+                Err(error) if is_unreadable(&error) => {
+                    *lost_writes = true;
+                    write_whole_pages(&*file, position - start, bytes)?;
+                }
+                written => written?,
             }
-            written => written?,
         }
         Ok(file.sync().inspect_err(|_| *lost_writes = true)?)
     }
@@ -46,7 +48,8 @@ impl Log {
 
     pub(super) fn note_repair(&self, position: u64, bytes: &[u8]) {
         // The reader has its answer even if a write here fails, and the next read would repair it again.
-        let _ = self.correct_parity(position, bytes);
+        let repair = [(position, bytes.to_vec())];
+        let _ = self.correct_parity(&repair);
         // Two readers may have found the same bit, and the other been first.
         let mut lost_writes = self.lost_writes.lock();
         if self.raw(position..position + bytes.len() as u64).is_ok_and(|stored| stored.as_deref() == Some(bytes)) {
@@ -54,15 +57,7 @@ impl Log {
         }
         self.count_repair(position, 1);
         tracing::warn!(log = self.name, position, "repaired damaged bits");
-        let _ = self.overwrite(position, bytes, &mut lost_writes);
-    }
-
-    /// Puts a good copy of a damaged record in its place.
-    pub fn mend(&self, position: u64, kind: Kind, payload: &[u8]) -> Result<()> {
-        let mut record = Vec::new();
-        frame::encode(kind, position, payload, &mut record);
-        self.correct_parity(position, &record)?;
-        self.overwrite(position, &record, &mut self.lost_writes.lock())
+        let _ = self.overwrite(&repair, &mut lost_writes);
     }
 
     /// Checks chunks as stored, from number `first` on, and closes them up into payload.

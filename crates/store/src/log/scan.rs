@@ -1,6 +1,6 @@
 //! Reading a log batch by batch, and telling a torn tail from damage.
 
-use super::frame::{self, HEADER_BYTES};
+use super::frame::HEADER_BYTES;
 use super::{End, Header, Kind, Log, ReadAhead};
 use crate::disk::{COPY_BYTES, SECTOR_BYTES};
 use crate::{Error, Result};
@@ -145,8 +145,8 @@ impl Log {
     }
 
     /// Searches byte by byte, since the lengths that lead from record to record cannot be trusted past damage.
-    fn mark_after(&self, position: u64) -> Result<Option<u64>> {
-        let (word, record_bytes) = (Header::MARK.word().to_le_bytes(), Header::MARK.record_bytes());
+    pub(super) fn mark_after(&self, position: u64) -> Result<Option<u64>> {
+        let record_bytes = Header::MARK.record_bytes();
         let mut from = position + 1;
         loop {
             let end =
@@ -157,15 +157,21 @@ impl Log {
                 from = next;
                 continue;
             }
-            let bytes = self.raw(from..to)?.unwrap_or_default();
-            let is_it = |&(at, window): &(u64, &[u8])| {
-                window[..HEADER_BYTES] == word && Header::MARK.is_sound(at, 0, &window[frame::HEADER_BYTES..])
-            };
-            if let Some((at, _)) = (from..).zip(bytes.windows(record_bytes as usize)).find(is_it) {
+            if let Some(at) = self.marks_in(from..to)?.next() {
                 return Ok(Some(at));
             }
             from = to - record_bytes + 1;
         }
+    }
+
+    /// The sound marks that lie within these bytes of one file.
+    pub(super) fn marks_in(&self, range: Range<u64>) -> Result<impl Iterator<Item = u64>> {
+        let (bytes, word) = (self.raw(range.clone())?.unwrap_or_default(), Header::MARK.word().to_le_bytes());
+        Ok(range.clone().filter(move |at| {
+            let record =
+                bytes.get((at - range.start) as usize..).and_then(|it| it.get(..Header::MARK.record_bytes() as usize));
+            record.is_some_and(|it| it[..HEADER_BYTES] == word && Header::MARK.is_sound(*at, 0, &it[HEADER_BYTES..]))
+        }))
     }
 
     /// The records within a damaged stretch, sound or not, as far as their headers lead.

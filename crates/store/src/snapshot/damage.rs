@@ -1,7 +1,7 @@
 //! Naming a damaged pack, and mending it.
 
 use crate::index::{MAX_ITEM, MAX_NUMBER, Row, Topic};
-use crate::log::{Dictionary, Header, Kind};
+use crate::log::{Dictionary, Header, Kind, Mend};
 use crate::{Damage, Error, LogPosition, Result, Snapshot, Verified};
 use bytes::Bytes;
 use twinlaw_history::{SealNumber, Tip, WriterId};
@@ -12,9 +12,11 @@ const DICTIONARIES_TRIED: usize = 3;
 impl Snapshot {
     /// Records that the record at `position` cannot be read, and returns the error that says so.
     pub(crate) fn damaged(&self, position: LogPosition) -> Error {
-        if let Some(damage) = self.shared.damage.lock().get(&position) {
-            return Error::Damaged(*damage);
+        let known = self.shared.damage.lock();
+        if let Some(damage) = known.found.get(&position).copied().or_else(|| known.awaited_at(position)) {
+            return Error::Damaged(damage);
         }
+        drop(known);
         // A tablet may be offline for days, and have the only copy.
         let named = match if self.shared.is_tablet { Ok(None) } else { self.sealed_at(position) } {
             // The index cannot be rebuilt until this pack is mended.
@@ -28,7 +30,12 @@ impl Snapshot {
     }
 
     fn note(&self, damage: Damage) -> Damage {
-        *self.shared.damage.lock().entry(damage.position).or_insert_with(|| {
+        let mut known = self.shared.damage.lock();
+        // The hole may have been examined since the read failed.
+        if let Some(awaited) = known.awaited_at(damage.position).filter(|_| damage.pack.is_none()) {
+            return awaited;
+        }
+        *known.found.entry(damage.position).or_insert_with(|| {
             tracing::error!("{damage}");
             damage
         })
@@ -37,21 +44,27 @@ impl Snapshot {
     /// Which seal is at a position, told without its bytes: the index has its number, and the next seal its id. If that
     /// one is damaged too, it gives the last of the damaged packs in a row. Each that is mended names the one before it.
     pub(crate) fn sealed_at(&self, position: LogPosition) -> Result<Option<Damage>> {
-        for (&writer, chain) in &self.state.chains {
+        for &writer in self.state.chains.keys() {
             let rows = self.rows(Topic::Seal, &writer.0, 1..=MAX_NUMBER, position)?;
-            let Some(row) = rows.first().filter(|row| row.position() == position) else { continue };
-            let (branch, mut position) = (usize::from(row.count()), position);
-            let last = chain.branches[branch].tip;
-            for number in row.number()..last.number.0 {
-                let next = self.branch_positions(writer, branch, number + 1, number + 1)?[0];
-                if let Some(id) = self.shared.packs.open(next)?.and_then(|next| next.head.seal()?.previous) {
-                    return Ok(Some(Damage { position, pack: Some((writer, Tip { number: SealNumber(number), id })) }));
-                }
-                position = next;
+            if let Some(row) = rows.first().filter(|row| row.position() == position) {
+                return self.name_seal(writer, row).map(Some);
             }
-            return Ok(Some(Damage { position, pack: Some((writer, last)) }));
         }
         Ok(None)
+    }
+
+    /// The same, given its row.
+    pub(super) fn name_seal(&self, writer: WriterId, row: &Row) -> Result<Damage> {
+        let (branch, mut position) = (usize::from(row.count()), row.position());
+        let last = self.state.chains[&writer].branches[branch].tip;
+        for number in row.number()..last.number.0 {
+            let next = self.branch_positions(writer, branch, number + 1, number + 1)?[0];
+            if let Some(id) = self.shared.packs.open(next)?.and_then(|next| next.head.seal()?.previous) {
+                return Ok(Damage { position, pack: Some((writer, Tip { number: SealNumber(number), id })) });
+            }
+            position = next;
+        }
+        Ok(Damage { position, pack: Some((writer, last)) })
     }
 
     /// Which seal is at a position, told without the index, if the damage has spared the start of its pack.
@@ -61,35 +74,45 @@ impl Snapshot {
 
     /// Writes any of a suffix's packs that are held but damaged over their damaged records.
     pub(crate) fn mend(&self, suffix: &Verified) -> Result<()> {
-        if self.shared.damage.lock().is_empty() {
+        if self.shared.damage.lock().found.is_empty() {
             return Ok(());
         }
+        let (mut mends, mut before) = (Vec::new(), Vec::new());
+        let mut damage = self.shared.damage.lock();
         for (index, pack) in suffix.facts().packs.iter().enumerate() {
-            let Some(seal) = pack.seal.map(|seal| (seal.writer, seal.tip)) else { continue };
-            let row = match self.seal_row(seal.0, seal.1) {
+            let Some(seal) = pack.seal else { continue };
+            let row = match self.seal_row(seal.writer, seal.tip) {
                 Err(Error::IndexDamaged) => None,
                 row => row?,
             };
-            let mut damage = self.shared.damage.lock();
-            let is_it = |it: &&mut Damage| row.map_or(it.pack == Some(seal), |row| row.position() == it.position);
-            let Some(found) = damage.values_mut().find(is_it) else { continue };
-            let (position, bytes) = (found.position, suffix.pack_bytes(index)?);
+            let named =
+                || damage.found.values().find(|it| it.pack == Some((seal.writer, seal.tip))).map(|it| it.position);
+            let position = row.map_or_else(named, |row| Some(row.position()).filter(|at| damage.is_lost(*at)));
+            let Some(position) = position else { continue };
+            let bytes = suffix.pack_bytes(index)?;
             let record = match row.map(|row| self.record_like(&row, bytes.clone())) {
                 None | Some(Err(Error::IndexDamaged)) => self.record_like_head(position, bytes)?,
                 Some(record) => record?,
             };
-            // If the copy's frames were made anew it cannot take the same place, and the next start deals with the damage.
-            if let Some((kind, payload)) = record {
-                self.shared.packs.log.mend(position.0, kind, &payload)?;
-                damage.remove(&position);
-                drop(damage);
-                self.shared.packs.forget();
-                pack.seal.and_then(|it| it.previous).map_or(Ok(()), |tip| self.note_if_damaged(seal.0, tip))?;
-            } else {
-                found.pack = None;
+            match record {
+                Some((kind, payload)) => mends.push(Mend { position: position.0, kind, payload: payload.into() }),
+                // If the copy's frames were made anew it cannot take the same place, and the next start deals with the damage.
+                None => {
+                    damage.found.insert(position, Damage { position, pack: None });
+                    continue;
+                }
             }
+            before.extend(seal.previous.map(|tip| (seal.writer, tip)));
         }
-        Ok(())
+        if mends.is_empty() {
+            return Ok(());
+        }
+        mends.sort_by_key(|mend| mend.position);
+        self.shared.packs.log.mend(&mends)?;
+        mends.iter().for_each(|mend| damage.note_mended(LogPosition(mend.position)));
+        drop(damage);
+        self.shared.packs.forget();
+        before.into_iter().try_for_each(|(writer, tip)| self.note_if_damaged(writer, tip))
     }
 
     fn note_if_damaged(&self, writer: WriterId, tip: Tip) -> Result<()> {

@@ -3,6 +3,7 @@
 mod chains;
 mod damage;
 mod feed;
+mod holes;
 mod lanes;
 mod reader;
 mod things;
@@ -19,10 +20,9 @@ use crate::floor::Floor;
 use crate::index::{Bucket, Keys, Row, Topic};
 use crate::packs::{Opened, Packs};
 use crate::state::State;
-use crate::{Damage, Disk, Error, Holding, LogPosition, Lookup, Missing, Outcome, Result, Verified};
+use crate::{Disk, Error, Holding, LogPosition, Lookup, Missing, Outcome, Result, Verified};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -38,7 +38,7 @@ pub(crate) struct Shared {
     pub blocks: Arc<Blocks>,
     pub signers: Signers,
     pub holding: Mutex<Holding>,
-    pub damage: Mutex<BTreeMap<LogPosition, Damage>>,
+    pub damage: Mutex<holes::Damages>,
     /// How many times the index has been rebuilt, and whether the latest has been found damaged.
     pub rebuilds: Mutex<u64>,
     pub index_damaged: AtomicBool,

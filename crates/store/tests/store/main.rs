@@ -9,6 +9,7 @@ mod files;
 mod fixtures;
 mod floor;
 mod heads;
+mod holes;
 mod interruptions;
 mod lanes_alone;
 mod little_room;
