@@ -85,6 +85,8 @@ impl Run {
             self.release_past_a_copied_failure();
         } else if self.one_in(16) {
             self.back_up_a_returned_shift();
+        } else if self.one_in(8) {
+            self.repeat_a_recalled_value();
         }
         self.finish_agenda();
         self.converge();

@@ -181,7 +181,7 @@ impl Run {
         Some(())
     }
 
-    fn record_copy(&mut self, batch: Batch, tablet: NodeId) -> Option<()> {
+    pub(super) fn record_copy(&mut self, batch: Batch, tablet: NodeId) -> Option<()> {
         let batch = Batch { tablet, ids: None, is_forgotten: false, ..batch };
         self.awake([tablet])?;
         self.check.allow_copy_of_call(batch.number);

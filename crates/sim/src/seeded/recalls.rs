@@ -65,6 +65,27 @@ impl Run {
         Some(())
     }
 
+    /// A keyed value is saved before its gauge's recall, and again after the end, by a restored tablet that has heard of that.
+    pub(super) fn repeat_a_recalled_value(&mut self) -> Option<()> {
+        let (tablet, plant) = (self.awake(self.tablets.clone())?, self.awake(self.plants.clone())?);
+        let (put_back, name) = (self.take_image(tablet), "repeated");
+        self.check.recalls.add_idle_gauge(name);
+        let value = json!({"kind": "measure", "part": name, "characteristic": "C1", "value": "1", "gauge": name});
+        self.record_call(tablet, vec![value], Vec::new(), true);
+        let batch = self.work.calls.last().filter(|it| it.ids.is_some())?.clone();
+        self.converge();
+        // Otherwise the end's date alone would strike the value.
+        self.world.jump_clock(plant, (self.world.wall_ms(tablet) - self.world.wall_ms(plant)).min(0) - 3_600_000);
+        let steps = ["recall", "end-recall"].map(|kind| json!({"kind": kind, "gauge": name, "text": "dropped"}));
+        self.order_as_is(plant, json!({"steps": steps}));
+        put_back(self);
+        self.finish_agenda();
+        self.converge();
+        self.record_copy(batch, tablet)?;
+        self.check.tally.add("recalled values that were repeated", 1);
+        Some(())
+    }
+
     /// A value may bring a date of its own, as from a file whose instrument has a clock that is wrong too.
     fn measure(&mut self, tablet: NodeId, part: &str, gauge: &str) -> Option<()> {
         self.awake([tablet])?;

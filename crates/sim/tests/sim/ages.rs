@@ -108,6 +108,36 @@ fn a_value_follows_the_orders_that_were_given_before_it_and_no_others() {
 }
 
 #[test]
+fn an_escape_that_a_plants_restart_has_put_in_doubt_is_a_contest_until_it_is_resolved() {
+    for (taken, status) in [("after", "in-work"), ("before", "escape")] {
+        let mut shop = Shop::new(only_p());
+        shop.revise("12");
+        let at = shop.date();
+        shop.world.restart(shop.plant);
+        shop.world.run_until_quiet();
+        shop.load("11", &at);
+        assert_eq!(shop.status(), "contested");
+        assert!(!shop.order(json!({"kind": "release", "part": "P"})));
+        assert!(shop.order(json!({"kind": "resolve", "part": "P", "taken": taken, "text": "asked"})));
+        assert_eq!(shop.status(), status);
+    }
+}
+
+#[test]
+fn a_tablet_that_had_an_order_from_another_tablet_asks_the_next_plant_for_its_age() {
+    let mut shop = Shop::new(only_p());
+    let carrier = shop.world.add_tablet("carrier", &[]);
+    shop.world.set_work_list(carrier, WorkList::All).unwrap();
+    shop.revise("12");
+    let at = shop.date();
+    shop.world.sync(carrier, shop.plant).unwrap();
+    shop.world.sync(shop.tablet, carrier).unwrap();
+    assert_eq!(shop.world.read(shop.tablet, "P").unwrap()["status"], "in-work");
+    shop.load("11", &at);
+    assert_eq!(shop.status(), "in-work");
+}
+
+#[test]
 fn an_age_outlasts_a_restart_of_the_tablet_and_a_plant_knows_the_time_since_its_own() {
     for restarts_plant in [false, true] {
         let mut shop = Shop::new(only_p());
