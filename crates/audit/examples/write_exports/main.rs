@@ -42,6 +42,7 @@ fn write_vectors(folder: &Path) -> io::Result<()> {
     write_set(&folder.join("laws-2"), corrected::valid(), corrected::invalid())?;
     write_set(&folder.join("laws-3"), retried::valid(), retried::invalid())?;
     write_set(&folder.join("laws-4"), stated::valid(), stated::invalid())?;
+    write_set(&folder.join("laws-4"), doubted::valid(), Vec::new())?;
     write_other_readings(&folder.join("laws-4/valid"), &folder.join("laws-4/valid"))?;
     write_other_readings(&folder.join("valid"), &folder.join("laws-2/of-version-1"))?;
     write_other_readings(&folder.join("laws-3/valid"), &folder.join("laws-3/valid"))?;

@@ -11,8 +11,11 @@ fn facts(reading: &Value) -> Vec<String> {
     let mut each = |list: &str, fact: &dyn Fn(&Value) -> String| facts.extend(items(&reading[list]).iter().map(fact));
     let field = |before, value: &Value| optional(before, value.as_str());
     each("scrapped", &|id| format!("scrapped for finding {:.12}", text(id)));
-    each("contests", &|contest| {
-        format!("contested {}, {} sides", text(&contest["kind"]), items(&contest["sides"]).len())
+    each("contests", &|contest| match contest["entries"].as_array() {
+        Some(entries) => {
+            format!("in doubt which came first ({}), for {} of its patches", text(&contest["kind"]), entries.len())
+        }
+        None => format!("contested {}, {} sides", text(&contest["kind"]), items(&contest["sides"]).len()),
     });
     each("holds", &|hold| format!("hold {:.12}{}", text(&hold["id"]), field(", ref ", &hold["ref"])));
     each("open_findings", &|finding| {
