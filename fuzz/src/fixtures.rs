@@ -123,7 +123,7 @@ pub static DISKS: LazyLock<[MemoryDisk; 2]> = LazyLock::new(|| {
     let (orders, patches) = (orders(), patches().concat());
     let decrees = seal_suffix(&ROOT, None, [Item::Decree(Decree::Schema(1))], false).unwrap();
     plant.admit(&[plant.store().verify_packs(&decrees, Source::Peer).unwrap().into()]).unwrap();
-    tick(&plant, &orders[..2], vec![Item::Keepers(vec![PLANTS[1].id()])]);
+    tick(&plant, &orders[..2], vec![Item::Keepers(twinlaw_history::Keepers::new(vec![PLANTS[1].id()]))]);
     tablet.set_work_list(WorkList::Parts(PARTS.map(String::from).into())).unwrap();
     admit(&tablet, lanes(&plant)).unwrap();
     tablet.record(patches.as_bytes(), Some("first"), NOW_MS).unwrap();

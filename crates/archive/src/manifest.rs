@@ -27,7 +27,7 @@ impl Default for Shape {
 }
 
 /// A plant's seal, and the lists of keepers in its pack.
-type Declaration = ((WriterId, Tip), Vec<Vec<WriterId>>);
+type Declaration = ((WriterId, Tip), Vec<twinlaw_history::Keepers>);
 
 /// What a store keeps in memory about all its history. It grows with the writers, and no reading is made from it.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

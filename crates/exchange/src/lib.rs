@@ -44,7 +44,7 @@ pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
 pub use level::Synced;
-pub use link::{Ends, PlantLink};
+pub use link::{Distance, Ends, PlantLink};
 pub use problem::{Deferral, Delay, Problem};
 pub use roster::{NotRetired, Quorum};
 pub use seam::*;

@@ -4,7 +4,8 @@ use crate::cbor::{Codec, Reader, Writer};
 use crate::entry::{Law, Plan};
 use crate::sha_lanes::{hash_all_short, hash_short};
 use crate::{
-    Decree, Enrolment, EntryId, Hash, Header, Invalid, Proof, Role, Run, Tip, WriterId, cbor_enum, limits, merkle,
+    Decree, Enrolment, EntryId, Hash, Header, Invalid, Keepers, Proof, Role, Run, Tip, WriterId, cbor_enum, limits,
+    merkle,
 };
 use bytes::Bytes;
 
@@ -28,8 +29,7 @@ pub enum Item {
     Photo(Bytes),
     Enrolment(Enrolment),
     Witness(Witness),
-    /// The plants that hold this plant's ticks before it acknowledges them, from this tick on.
-    Keepers(Vec<WriterId>),
+    Keepers(Keepers),
     Decree(Decree),
 }
 
@@ -67,7 +67,7 @@ impl Item {
             Item::Photo(bytes) => w.array(2).uint(3).bytes(bytes),
             Item::Enrolment(enrolment) => w.array(2).uint(4).put(enrolment),
             Item::Witness(witness) => w.array(2).uint(5).put(witness),
-            Item::Keepers(keepers) => w.array(2).uint(6).put(keepers),
+            Item::Keepers(keepers) => w.array(2).uint(if keepers.is_plain() { 6 } else { 9 }).put(keepers),
             Item::Decree(decree) => w.array(2).uint(7).put(decree),
         };
     }
@@ -94,8 +94,12 @@ impl Item {
             }
             (2, 4) => Item::Enrolment(Codec::decode(r)?),
             (2, 5) => Item::Witness(Codec::decode(r)?),
-            (2, 6) => Item::Keepers(Codec::decode(r)?),
+            (2, 6) => Item::Keepers(Keepers::new(Codec::decode(r)?)),
             (2, 7) => Item::Decree(Codec::decode(r)?),
+            (2, 9) => match Keepers::decode(r)? {
+                keepers if keepers.is_plain() => return Err(r.expected("a quorum or a site").into()),
+                keepers => Item::Keepers(keepers),
+            },
             _ => return Err(r.expected("a kind of item").into()),
         })
     }

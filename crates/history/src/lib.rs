@@ -11,6 +11,7 @@ pub mod entry;
 mod frontier;
 mod id;
 mod item;
+mod keepers;
 mod lane;
 pub mod limits;
 pub mod merkle;
@@ -33,6 +34,7 @@ pub use id::{
     SealNumber, Tip, WriterId,
 };
 pub use item::*;
+pub use keepers::{Keepers, Site};
 pub use lane::*;
 pub use pack::*;
 pub use proof::*;

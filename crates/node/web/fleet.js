@@ -103,7 +103,11 @@ function overview(status) {
     repaired_bits > 0 && `Damage was repaired, in ${counted(repaired_bits, "bit")}. Check the disk`,
     ...journal.map((loss) => `The journal was damaged: ${loss}`),
   ];
-  const keepers = status.keepers.length > 0 && `Its keepers: ${status.keepers.join(", ")}.`;
+  const keepers = joined(
+    " ",
+    status.site !== null && `Its site: ${status.site}.`,
+    status.keepers.length > 0 && `Its keepers: ${status.keepers.join(", ")}.`,
+  );
   return [
     el("h1", "", `The fleet, as ${status.role} ${status.name} sees it`),
     el("p", "quiet", joined(" ", `Version ${status.version}. History hash ${shortId(status.history_hash)}.`, keepers)),

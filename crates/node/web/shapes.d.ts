@@ -73,7 +73,17 @@ export type Reading = {
 type Texts<Name extends string> = { [name in Name]?: string };
 
 export type Step = { kind: string; part: string; measurements?: string[]; fields?: Fields; demands?: Fields } & Texts<
-  "revision" | "ref" | "text" | "hold" | "finding" | "verdict" | "gauge" | "certificate" | "assembly" | "taken" | "ended"
+  | "revision"
+  | "ref"
+  | "text"
+  | "hold"
+  | "finding"
+  | "verdict"
+  | "gauge"
+  | "certificate"
+  | "assembly"
+  | "taken"
+  | "ended"
 >;
 
 /** A line of a trail. */
@@ -147,6 +157,7 @@ export type Status = {
   recovery: { cut_at: number | null; repaired_bits: number; journal: string[] };
   out_of_touch_with: string[];
   joining_awaits: string[];
+  site: string | null;
   entries: number;
   history_hash: string;
   unsent: number;

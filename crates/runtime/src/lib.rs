@@ -15,7 +15,9 @@ pub use core::{Adoption, Config, Contents, Fork, OrderAnswer, Readable, Recovery
 pub use driver::{Network, Runtime, wall_ms};
 pub use error::{Code, Error, Result};
 pub use export::ExportRequest;
-pub use plant::{Answer, Authority, Decision, ORDER_BYTES_MAX, TickInput, TickOutput, Touch, WaitingOrder, Warmed};
+pub use plant::{
+    Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, TickInput, TickOutput, Touch, WaitingOrder, Warmed,
+};
 pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
 pub use recall::{Component, Filter, GaugeRecall, Listed, PartsPage, Sweep, Swept, Upkeep, Use, Uses};
 pub use replica::{

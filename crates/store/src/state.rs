@@ -3,7 +3,7 @@ use crate::log::End;
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 use std::sync::Arc;
 use twinlaw_archive::Chain;
-use twinlaw_history::{Decree, Enrolment, PhotoId, Tip, WriterId};
+use twinlaw_history::{Decree, Enrolment, Keepers, PhotoId, Tip, WriterId};
 
 /// Everything that is derived from the log up to one position. Copies share their parts, so a commit costs only what
 /// it changes. Apart from the index, it grows with the number of writers and not with history.
@@ -20,7 +20,7 @@ pub(crate) struct State {
     pub enrolments: Map<WriterId, Enrolment>,
     pub decrees: Arc<Vec<Decree>>,
     /// The lists in each declaration that no other follows in its plant's chain, by the seal that made it.
-    pub keepers: Map<(WriterId, Tip), Vec<Vec<WriterId>>>,
+    pub keepers: Map<(WriterId, Tip), Vec<Keepers>>,
     pub wanted_photos: WantedPhotos,
 }
 

@@ -55,7 +55,8 @@ Item: TypeAlias = ForeignRun | Plan | Photo | Writer | Revocation | SchemaDecree
 def parse(value: Value, fleet: Id, sealed: bool) -> Item:
     """An item of an export, where only a root seals packs.
 
-    Own runs, witnesses and keepers are for plants and tablets to seal, so none is allowed.
+    Own runs, witnesses and keepers (kinds 6 and 9) are for plants and tablets to seal, so none
+    is allowed.
     """
     match fields.tagged(value):
         case 1, (writer, data, proof) if not sealed:

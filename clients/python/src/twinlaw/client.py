@@ -114,10 +114,13 @@ class Client:
         key: str,
         by: str,
         min_copies: int | None = None,
+        min_sites: int | None = None,
         allow_stale: bool | None = None,
     ) -> OrderAnswer:
         """A rejected order is an answer and raises nothing, so look at `verdict`."""
-        body = _given(key=key, by=by, steps=list(steps), min_copies=min_copies, allow_stale=allow_stale)
+        body = _given(
+            key=key, by=by, steps=list(steps), min_copies=min_copies, min_sites=min_sites, allow_stale=allow_stale
+        )
         return cast(OrderAnswer, self._json("POST", "/v1/orders", body))
 
     def follow(self, *parts: str) -> None:

@@ -137,6 +137,7 @@ class OrderAnswer(TypedDict):
     blocked_count: int
     tick: str
     copies: int
+    sites: int
     bases: dict[str, str]
     waited: bool
     waited_for_touch: bool
@@ -310,6 +311,7 @@ class Status(TypedDict):
     role: Literal["plant", "tablet"]
     ready: bool
     out_of_touch_with: list[str]
+    site: str | None
     counts: bool
     counted_plants: list[str]
     joining_awaits: list[str]

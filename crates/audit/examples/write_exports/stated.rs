@@ -134,7 +134,13 @@ pub fn invalid() -> Vec<(&'static str, Vec<u8>)> {
         file["twinlaw export ".len()] = digit;
         file
     };
+    let site = twinlaw_history::Site { name: Some("lyon".to_owned()), ..Default::default() };
+    let keepers =
+        twinlaw_history::Keepers { plants: vec![draft.runs[0].0.writer()], quorum: 1, site: Some(site.into()) };
+    let mut with_site = Vec::new();
+    twinlaw_history::cbor::Writer::new(&mut with_site).array(2).uint(9).put(&keepers);
     vec![
+        ("unsealed-site", crate::invalid::with_item(&draft, &with_site)),
         ("first-line-changed", in_version(b'3')),
         ("unknown-version", in_version(b'5')),
         ("fields-in-schema-3", crate::corrected::in_schema(&draft, 3)),

@@ -59,6 +59,8 @@ impl Order {
 }
 
 pub fn describe_receipt(answer: &Value) -> Vec<String> {
+    let plants = counted(number(&answer["copies"]), "plant", "plants");
+    let sites = counted(number(&answer["sites"]), "site", "sites");
     let rows = [
         ("verdict", words(&answer["verdict"])),
         ("reason", words(&answer["reason"])),
@@ -66,7 +68,14 @@ pub fn describe_receipt(answer: &Value) -> Vec<String> {
         ("blocked by", words(&answer["blocked_by"])),
         ("order", words(&answer["order"])),
         ("tick", words(&answer["tick"])),
-        ("saved on", counted(number(&answer["copies"]), "plant", "plants")),
+        (
+            "saved on",
+            if number(&answer["copies"]).max(number(&answer["sites"])) > 1 {
+                format!("{plants}, at {sites}")
+            } else {
+                plants
+            },
+        ),
     ];
     output::facts(rows)
 }

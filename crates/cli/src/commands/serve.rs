@@ -32,6 +32,9 @@ pub struct Serve {
     /// A plant that holds this plant's ticks before they are acknowledged [default: the nearest]
     #[arg(long = "keeper", value_name = "NAME")]
     keepers: Vec<String>,
+    /// The plant's site: a name for the plants that one fire or power cut could take [default: found from round trips]
+    #[arg(long, value_name = "NAME", value_parser = site)]
+    site: Option<String>,
     /// Take orders without first catching up with the keepers
     #[arg(long)]
     start_alone: bool,
@@ -74,7 +77,7 @@ impl Serve {
             None if self.api_plain => ApiSecurity::Plain,
             None => ApiSecurity::SelfSigned,
         };
-        let Serve { data, api, listen, advertise, peers, keepers, start_alone, .. } = self;
+        let Serve { data, api, listen, advertise, peers, keepers, site, start_alone, .. } = self;
         if DataFolder::open(&data).and_then(|folder| folder.identity()).is_ok_and(|own| own.role() == Role::Plant) {
             #[cfg(target_os = "linux")]
             crate::allocator::keep_freed_pages_longer();
@@ -82,12 +85,22 @@ impl Serve {
         if let Ok(folder) = DataFolder::open(&data) {
             crate::bad_sector::forget_indexes_on_bus_error(&folder.store_path())?;
         }
-        let runtime = Config { peers, keepers, start_alone, advertise, ..Config::default() };
+        let runtime = Config { peers, keepers, site, start_alone, advertise, ..Config::default() };
         let served = twinlaw_node::serve(Settings { data, api, api_security, listen, runtime });
         if !log.finish() {
             // Printing an error would hang too.
             std::process::exit(served.is_err().into());
         }
         Ok(served?)
+    }
+}
+
+fn site(name: &str) -> Result<String, String> {
+    const BYTES_MAX: usize = twinlaw_history::limits::NAME_BYTES;
+    // Two spellings of one site would pass for two sites.
+    let name = name.trim().to_lowercase();
+    match (1..=BYTES_MAX).contains(&name.len()) && !name.chars().any(char::is_control) {
+        true => Ok(name),
+        false => Err(format!("a site's name has 1 to {BYTES_MAX} bytes, and no control characters")),
     }
 }

@@ -96,6 +96,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("syncs", catch_ups),
         ("delivery", delivery),
         ("not admitted", text("problem")),
+        ("site", text("site")),
         ("counted", text("counted_plants")),
         ("keepers", keepers),
         ("orders waiting", count("orders_waiting")),

@@ -14,6 +14,7 @@ use crate::message::{Hello, Message};
 use crate::spread::sites::Place;
 use crate::status::Unserved;
 use crate::vouch::{Standing, Vouch};
+pub use pulse::Distance;
 use pulse::Pulse;
 use twinlaw_history::{Enrolment, Role};
 
@@ -164,6 +165,7 @@ pub struct PlantLink<'a> {
     /// Tells it from its other starts, and from its clones.
     pub start: u64,
     pub round_trip_ms: Option<u64>,
+    pub distance: Option<Distance>,
     pub heard_ms: u64,
     pub responsive: bool,
     /// It has caught up since it started.

@@ -13,6 +13,19 @@ const PLACED_MS: u64 = 30_000;
 /// behind its data, and it would take this node for dead.
 const MUTE_MS: u64 = 700;
 
+/// Plants whose least round trip is shorter than this are at one site.
+const FAR_MS: u64 = 10;
+/// A plant is far only after so many round trips, this far apart, at times when both were ready.
+const FAR_SAMPLES: u32 = 8;
+const SAMPLE_MS: u64 = 150;
+
+/// What a link's round trips show of where its plant stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Distance {
+    Near,
+    Far,
+}
+
 #[derive(Debug)]
 pub(crate) struct Pulse {
     heard_ms: u64,
@@ -22,6 +35,9 @@ pub(crate) struct Pulse {
     /// When the oldest ping went of those since anything was heard.
     asked_ms: Option<u64>,
     pings: u32,
+    /// The last ping has had its answer, and how many have while both ends were ready.
+    is_answered: bool,
+    samples: u32,
     /// Something has been sent since anything was heard.
     is_used: bool,
     round_trip_ms: Option<u64>,
@@ -39,6 +55,8 @@ impl Pulse {
             pinged_ms: now_ms,
             asked_ms: None,
             pings: 0,
+            is_answered: true,
+            samples: 0,
             is_used: false,
             round_trip_ms,
             least_round_trip_ms,
@@ -97,6 +115,7 @@ impl Pulse {
     pub fn on_ping(&mut self, now_ms: u64) {
         (self.pinged_ms, self.pings) = (now_ms, self.pings.saturating_add(1));
         self.asked_ms.get_or_insert(now_ms);
+        self.is_answered = false;
     }
 
     /// Queues only ever add to a round trip, so a lower sample is believed at once and a higher one slowly.
@@ -104,6 +123,23 @@ impl Pulse {
         let smoothed = |old_ms: u64| sample_ms.min((old_ms * 15 + sample_ms) / 16);
         self.round_trip_ms = Some(self.round_trip_ms.map_or(sample_ms, smoothed));
         self.least_round_trip_ms = Some(self.least_round_trip_ms.map_or(sample_ms, |ms| ms.min(sample_ms)));
+    }
+
+    /// Follows [`Pulse::on_pong`]. Pings that waited together behind one stall count once.
+    pub fn on_sample(&mut self, sent_ms: u64, are_ready: bool) {
+        if sent_ms == self.pinged_ms && !std::mem::replace(&mut self.is_answered, true) {
+            self.samples = self.samples.saturating_add(are_ready.into());
+        }
+    }
+
+    /// None while a slow plant could still pass for a far one.
+    pub fn distance(&self) -> Option<Distance> {
+        let is_near = self.least_round_trip_ms? < FAR_MS;
+        if is_near { Some(Distance::Near) } else { (self.samples >= FAR_SAMPLES).then_some(Distance::Far) }
+    }
+
+    pub fn is_sample_due(&self, now_ms: u64) -> bool {
+        self.distance().is_none() && self.is_answered && now_ms >= self.pinged_ms + SAMPLE_MS
     }
 
     /// This process stood still for `gap_ms`, so the peer was not silent then.
@@ -139,6 +175,20 @@ mod tests {
         assert_eq!(pulse.unanswered_ms(15_000), 1_000);
         pulse.on_heard(15_000);
         assert_eq!(pulse.unanswered_ms(20_000), 0);
+    }
+
+    #[test]
+    fn a_plant_is_far_only_after_many_slow_round_trips_and_near_for_good_after_one_quick_one() {
+        let mut pulse = Pulse::new(0);
+        let mut sample = |sent_ms, sample_ms, are_ready| {
+            pulse.on_ping(sent_ms);
+            pulse.on_pong(sample_ms);
+            pulse.on_sample(sent_ms, are_ready);
+            pulse.distance()
+        };
+        assert!((0..20).all(|sent_ms| sample(sent_ms, 500, false).is_none()));
+        assert_eq!((20..40).position(|sent_ms| sample(sent_ms, 12, true) == Some(Distance::Far)), Some(7));
+        assert_eq!([sample(50, 9, true), sample(51, 500, true)], [Some(Distance::Near); 2]);
     }
 
     #[test]

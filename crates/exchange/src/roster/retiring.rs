@@ -27,7 +27,7 @@ impl Roster {
         let mut plants = Vec::from_iter(enrolled.map(|it| (it.id(), it.name().to_owned())));
         // After a lost disk, a start may wait for a keeper of which it knows only the id.
         let declared = node.view().enrolments().flat_map(|it| node.view().declarations(it.id()));
-        let keepers = declared.flat_map(|(_, lists)| lists.iter().flatten()).chain(&known);
+        let keepers = declared.flat_map(|(_, lists)| lists.iter().flat_map(|list| &list.plants)).chain(&known);
         plants.extend(keepers.map(|id| (*id, String::new())).chain(self.membership.listing.names.clone()));
         let mut leaving = Vec::new();
         for name in names {

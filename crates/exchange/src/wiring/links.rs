@@ -102,6 +102,7 @@ impl Exchange {
             enrolment: &link.peer,
             start: link.peer_start,
             round_trip_ms: link.pulse.round_trip_ms(),
+            distance: link.pulse.distance(),
             heard_ms: link.pulse.heard_ms(),
             responsive: link.is_responsive(self.node.now.steady_ms),
             ready: link.peer_ready,

@@ -95,6 +95,7 @@ impl Exchange {
             }
             Message::Pong { sent_ms, ready } => {
                 link.pulse.on_pong(self.node.now.steady_ms.saturating_sub(sent_ms));
+                link.pulse.on_sample(sent_ms, ready && self.node.host.is_ready());
                 link.peer_ready = ready;
             }
             Message::Plants(addresses) => self.dialler.on_plants(&self.node, id, addresses),

@@ -54,6 +54,9 @@ pub struct Receipt {
     pub verdict: String,
     pub reason: Option<String>,
     pub copies: u32,
+    /// Earlier releases do not say.
+    #[serde(default)]
+    pub sites: u32,
     pub waited: bool,
     /// A release that waited until its plant had heard from enough others.
     #[serde(default)]

@@ -135,6 +135,7 @@ impl Plant<'_> {
             delay_us,
             accepted,
             copies: receipt.copies,
+            sites: receipt.sites,
             waited: receipt.waited,
             waited_for_touch: receipt.waited_for_touch || answer.out_of_touch,
             refused: answer.refused,

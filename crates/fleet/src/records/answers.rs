@@ -21,6 +21,7 @@ pub struct Answered {
     pub late_us: i64,
     pub accepted: bool,
     pub copies: u32,
+    pub sites: u32,
     pub waited: bool,
     pub waited_for_touch: bool,
     /// It had a 503 before its receipt.
@@ -41,6 +42,7 @@ pub struct Answers {
     pub waited_for_touch: Histogram,
     pub sent_late: Histogram,
     pub two_copies: u64,
+    pub two_sites: u64,
     pub in_time: u64,
     pub refused: u64,
     pub refused_holds: u64,
@@ -58,6 +60,7 @@ impl Answers {
         delays.add(order.delay_us);
         self.sent_late.add(order.late_us);
         self.two_copies += u64::from(order.copies >= 2);
+        self.two_sites += u64::from(order.sites >= 2);
         self.in_time += u64::from(order.delay_us <= IN_TIME_US);
         self.refused += u64::from(order.refused);
         self.refused_holds += u64::from(order.refused && order.kind == "hold");
@@ -78,6 +81,7 @@ impl Answers {
         self.waited_for_touch.merge(&other.waited_for_touch);
         self.sent_late.merge(&other.sent_late);
         self.two_copies += other.two_copies;
+        self.two_sites += other.two_sites;
         self.in_time += other.in_time;
         self.refused += other.refused;
         self.refused_holds += other.refused_holds;

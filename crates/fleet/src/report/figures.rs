@@ -129,6 +129,7 @@ fn orders(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Tim
     figures.time("receipt_p50", "  median", answers.prompt.percentile_s(50), NONE);
     figures.time("sent_late_p99", "  lost in the generator, p99", answers.sent_late.percentile_s(99), NONE);
     figures.share("two_copies", "  receipts on two plants", answers.two_copies, all, targets::TWO_COPIES);
+    figures.share("two_sites", "  receipts at two sites", answers.two_sites, all, NONE);
     let accepted = answers.kinds.values().map(|[accepted, _]| accepted).sum();
     figures.share("accepted", "  orders accepted", accepted, all, NONE);
     figures.share("refused_share", "  orders refused, and sent again", answers.refused, all, NONE);

@@ -39,6 +39,7 @@ fn right_run() -> (Plan, Vec<Record>) {
             delay_us: 4_000,
             accepted: true,
             copies: 2,
+            sites: 2,
             lanes: vec![(2, tally)],
             ..Answered::default()
         }));

@@ -42,9 +42,26 @@ fn packs_of_every_size_and_framing_have_the_outside_trees_root_and_prove_each_ru
 }
 
 #[test]
+fn keepers_with_a_quorum_or_a_site_have_the_documented_bytes_and_no_others() {
+    let (fleet, [a, b]) = (Fleet::new(1), [1, 2].map(|byte| WriterId([byte; 32])));
+    let site = Site { name: Some("lyon".to_owned()), near: [a].into(), far: [b].into() };
+    let keepers = Keepers { plants: vec![a, b], quorum: 2, site: Some(site.into()) };
+    let (id_a, id_b) = ([&[0x58, 0x20][..], &a.0].concat(), [&[0x58, 0x20][..], &b.0].concat());
+    let bytes = [&[0x83, 0x02, 0x82][..], &id_a, &id_b, b"\x83\x64lyon\x81", &id_a, &[0x81], &id_b].concat();
+    assert!(
+        sealed(&fleet.plant, [Item::Keepers(keepers.clone())]).bytes().ends_with(&[&[0x82, 0x09][..], &bytes].concat())
+    );
+    assert_eq!(Keepers::from_cbor(&bytes), Ok(keepers));
+    assert_eq!(Keepers::from_cbor(&vec![a, b, a].to_cbor()).unwrap().quorum, 2);
+    for quorum in [0, 1, 3] {
+        assert!(Keepers::from_cbor(&[&[0x83, quorum, 0x82][..], &id_a, &id_b, &[0xf6]].concat()).is_err(), "{quorum}");
+    }
+}
+
+#[test]
 fn a_seal_a_bare_pack_and_a_head_have_the_documented_bytes() {
     let fleet = Fleet::new(1);
-    let pack = sealed(&fleet.plant, [Item::Keepers(Vec::new())]);
+    let pack = sealed(&fleet.plant, [Item::Keepers(Keepers::default())]);
     let root = sha256(&[&[0x00, 0x82, 0x06, 0x80]]);
     let b = |bytes: &[u8]| Value::ByteString(bytes.to_vec().into());
     let chain = [b(&fleet.plant.id().0), 7.into(), b(&[6; 32]), false.into()];
@@ -79,7 +96,7 @@ fn each_kind_of_item_is_allowed_only_where_the_table_says() {
             (Item::Enrolment(fleet.plant.enrolment().clone()), "RPTU"),
             (Item::Enrolment(Fleet::new(10).plant.enrolment().clone()), "----"),
             (Item::Witness(Witness::History { hash: Hash::default(), tips: Vec::new(), at_ms: -1 }), "-PT-"),
-            (Item::Keepers(vec![fleet.plant.id()]), "-P--"),
+            (Item::Keepers(Keepers::new(vec![fleet.plant.id()])), "-P--"),
             (Item::Decree(Decree::Revoke { writer, last: EARLIER }), "R---"),
         ];
         for (item, allowed) in table {
@@ -130,6 +147,6 @@ fn a_long_suffix_chains_its_packs_and_marks_all_but_the_last() {
 #[test]
 fn the_smallest_items_still_fit_the_limit_on_a_frame() {
     let fleet = Fleet::new(1);
-    let pack = sealed(&fleet.plant, vec![Item::Keepers(Vec::new()); 50_000]);
+    let pack = sealed(&fleet.plant, vec![Item::Keepers(Keepers::default()); 50_000]);
     assert_eq!(fleet.receive(pack.bytes()).unwrap().1.len(), 50_000);
 }

@@ -38,6 +38,7 @@ pub struct Order {
     steps: Vec<(String, Step)>,
     plans: BTreeMap<PlanId, Arc<Plan>>,
     min_copies: Option<u32>,
+    min_sites: Option<u32>,
     allow_stale: bool,
 }
 
@@ -68,7 +69,16 @@ impl Order {
         plans: impl IntoIterator<Item = (PlanId, Arc<Plan>)>,
     ) -> Order {
         let id = order_id(&key, &by, steps.iter().map(|(part, step)| (part.as_str(), step)));
-        Order { id, key, by, steps, plans: plans.into_iter().collect(), min_copies: None, allow_stale: false }
+        Order {
+            id,
+            key,
+            by,
+            steps,
+            plans: plans.into_iter().collect(),
+            min_copies: None,
+            min_sites: None,
+            allow_stale: false,
+        }
     }
 
     /// An order of one step that a plant gives itself, such as a `piece` or the `void` of a recall.
@@ -76,7 +86,7 @@ impl Order {
         Order::new(key, "twinlaw".into(), vec![(part.to_owned(), Step::new(action))], [])
     }
 
-    /// The hash of its key, `by` and steps. How the JSON was laid out, `min_copies` and `allow_stale` make no difference.
+    /// The hash of its key, `by` and steps. How the JSON was laid out, `min_copies`, `min_sites` and `allow_stale` make no difference.
     pub fn id(&self) -> OrderId {
         self.id
     }
@@ -95,6 +105,10 @@ impl Order {
 
     pub fn min_copies(&self) -> Option<u32> {
         self.min_copies
+    }
+
+    pub fn min_sites(&self) -> Option<u32> {
+        self.min_sites
     }
 
     /// Whether a plant that is out of touch with the fleet may judge its releases all the same.
@@ -128,7 +142,7 @@ impl Order {
 
     fn without_steps<'a>(value: &'a Value<'a>) -> Result<(Order, &'a [Value<'a>]), Fault> {
         let o = value.object()?;
-        o.allow(&["key", "by", "steps", "min_copies", "allow_stale"], &[])?;
+        o.allow(&["key", "by", "steps", "min_copies", "min_sites", "allow_stale"], &[])?;
         let copies = |value: &Value<'_>| {
             let copies = value.integer().ok().and_then(|copies| u32::try_from(copies).ok());
             copies.filter(|copies| *copies > 0).ok_or_else(|| "expected a whole number, 1 or more".into())
@@ -140,6 +154,7 @@ impl Order {
             steps: Vec::new(),
             plans: BTreeMap::new(),
             min_copies: o.optional("min_copies", copies)?,
+            min_sites: o.optional("min_sites", copies)?,
             allow_stale: o.optional("allow_stale", Value::bool)?.unwrap_or(false),
         };
         Ok((order, o.required("steps", filled_list)?))

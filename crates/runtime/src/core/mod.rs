@@ -41,6 +41,8 @@ pub struct Config {
     pub peers: Vec<String>,
     /// Names of the only plants that may keep this one's ticks. If empty, the nearest do.
     pub keepers: Vec<String>,
+    /// The name of this plant's site. If none, round trips show which plants share it.
+    pub site: Option<String>,
     /// Take orders at once, without hearing from the keepers.
     pub start_alone: bool,
     /// Where other plants can reach this one.

@@ -41,6 +41,8 @@ pub struct OrderAnswer {
     pub decision: Decision,
     /// How many plants are known to have the receipt on disk.
     pub copies: u32,
+    /// How many sites are known to have it and its causes.
+    pub sites: u32,
     /// It had to wait for patches that were still spreading.
     pub waited: bool,
     /// It is a release that had to wait until this plant had heard from enough others.
@@ -246,7 +248,7 @@ impl Core {
             deferred: self.exchange.deferred_by_part(),
             warmed: given.warmed(),
             touch: given.orders.iter().any(|it| it.order.releases()).then(|| self.touch_for_tick()).flatten(),
-            possible_copies: self.copies_in_reach(&given.orders),
+            possible: self.copies_in_reach(&given.orders),
             joins,
             extras,
             releases_stopped: self.releases_stopped(),

@@ -41,6 +41,8 @@ pub struct Status {
     /// A tablet's entries and photos that no plant is known to have saved.
     pub unsent: u64,
     pub keepers: Vec<String>,
+    /// The name of a ready plant's site, as it was given or found.
+    pub site: Option<String>,
     /// Orders that have no answer yet.
     pub orders_waiting: usize,
     pub forks: Vec<Fork>,
@@ -119,6 +121,7 @@ impl Core {
             disk_problem: None,
             unsent: 0,
             keepers: snapshot.keepers(enrolment.id()).into_iter().flatten().map(|id| self.plant_name(*id)).collect(),
+            site: self.site_name(),
             orders_waiting: self.plant.unanswered(),
             forks: Vec::new(),
             photos_missing: 0,

@@ -2,6 +2,7 @@
 
 mod bench;
 mod budget;
+mod copies;
 mod culprit;
 mod folded;
 mod half_moves;
@@ -15,6 +16,7 @@ mod tests;
 mod tick;
 pub(crate) mod voids;
 
+pub use copies::Copies;
 pub use order::{Answer, Authority, Decision, ORDER_BYTES_MAX, WaitingOrder};
 pub use tick::{TickInput, TickOutput, Touch, Warmed};
 

@@ -116,6 +116,10 @@ impl WaitingOrder {
         self.order.id()
     }
 
+    pub fn min_sites(&self) -> Option<u32> {
+        self.order.min_sites()
+    }
+
     pub fn min_copies(&self) -> Option<u32> {
         self.order.min_copies()
     }

@@ -1,5 +1,6 @@
 //! One tick, from waiting orders to a committed pack.
 
+use super::Copies;
 use super::bench::{Bench, Handles, Judged};
 use super::budget::is_cold;
 use super::order::key_reused;
@@ -34,8 +35,8 @@ pub struct TickInput {
     pub releases_stopped: bool,
     /// If there is none, releases need not be in touch.
     pub touch: Option<Touch>,
-    /// How many copies of the tick can be made now. If there is no number, no order is refused for that.
-    pub possible_copies: Option<u32>,
+    /// How many copies of the tick can be made now. If that is not given, no order is refused for that.
+    pub possible: Option<Copies>,
     pub now_ms: i64,
     /// From [`Replica::warm`]. Any other lane that the tick reads is loaded while imports wait.
     pub warmed: Vec<Arc<Warmed>>,
@@ -79,7 +80,7 @@ struct Batch<'a> {
     snapshot: &'a Snapshot,
     unused_keys: BTreeMap<KeyId, LogPosition>,
     releases_stopped: bool,
-    possible_copies: Option<u32>,
+    possible: Option<Copies>,
     deferred: &'a Deferred,
     /// With the time by the steady clock.
     lease: Option<(&'a Lease, u64)>,
@@ -118,10 +119,8 @@ impl Batch<'_> {
         {
             return Ok(Pending::Final(Answer::Decided(decision)));
         }
-        if let Some((wanted, possible)) = waiting.min_copies().zip(self.possible_copies).filter(|it| it.0 > it.1) {
-            let detail = format!(
-                "{wanted} copies were asked for, and only {possible} can be made now, so this plant has not decided the order"
-            );
+        if let Some(lack) = self.possible.and_then(|possible| possible.lack_for(waiting)) {
+            let detail = format!("a copy can be made now on only {lack}, so this plant has not decided the order");
             return Err(Error::new(Code::TooFewCopies, detail));
         }
         if self.releases_stopped && waiting.releases() {
@@ -200,7 +199,7 @@ impl Replica {
             snapshot: &snapshot,
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             releases_stopped: input.releases_stopped,
-            possible_copies: input.possible_copies,
+            possible: input.possible,
             deferred: &input.deferred,
             lease: input.touch.as_ref().map(|touch| (&touch.lease, (touch.steady_ms)())),
             put_off: BTreeSet::new(),

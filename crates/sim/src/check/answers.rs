@@ -91,6 +91,7 @@ impl Checker {
         self.tally.add("orders that waited for patches", answer.waited.into());
         self.tally.add("releases that waited to be in touch", answer.waited_for_touch.into());
         self.check_copies(plant, answer);
+        self.check_sites(plant, sent_ms, answer);
         self.check_not_hurried(plant, sent_ms, answer);
     }
 

@@ -33,7 +33,7 @@ fn can_pass_on(machine: &Machine, id: SealId) -> bool {
 }
 
 impl Checker {
-    fn first_plant(&self) -> &Holdings {
+    pub(super) fn first_plant(&self) -> &Holdings {
         &self.remaining_plants().next().expect("a fleet has a plant").1.holdings
     }
 

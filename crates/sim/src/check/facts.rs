@@ -41,7 +41,7 @@ pub(super) struct PackFacts {
     /// Its plans and photos.
     pub blobs: Vec<Thing>,
     /// The newest list of keepers that it declares.
-    pub keepers: Option<Vec<WriterId>>,
+    pub keepers: Option<twinlaw_history::Keepers>,
 }
 
 impl RunFacts {

@@ -2,13 +2,15 @@
 //!
 //! The second half rests on a few assumptions. Each is an exact excuse here, and each use of one is counted.
 
+mod sites;
+
 use super::facts::{PackFacts, RunFacts, Thing};
 use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use twinlaw_history::{SealId, WriterId};
+use twinlaw_history::{Keepers as List, SealId, WriterId};
 use twinlaw_runtime::OrderAnswer;
 
 /// A tick that its own plant said was on other plants.
@@ -17,7 +19,7 @@ struct Copied {
     tick: SealId,
     holders: BTreeSet<NodeId>,
     /// The keepers that it was answered under.
-    keepers: Vec<WriterId>,
+    keepers: List,
     /// Each list of keepers up to it in its chain, with the plants that had had that list by the answer.
     lists: Vec<(SealId, BTreeSet<NodeId>)>,
     /// Each cause, with the other plants whose logs had it then, and how many disks each had lost.
@@ -50,6 +52,7 @@ struct PastImage {
 
 #[derive(Default)]
 pub(super) struct Keepers {
+    sites: sites::Sites,
     copied: Vec<Copied>,
     /// When each disk was last replaced, and whether by an image.
     rolled_back: BTreeMap<NodeId, (u64, bool)>,
@@ -84,28 +87,31 @@ impl Checker {
     }
 
     /// Whether an image has taken the pack from each plant in `list` that has had it. A wipe or a restore leaves a trace,
-    /// until the plant has been ready without the order.
-    fn is_taken_by_images(&self, copied: &Copied, pack: SealId, had: &BTreeSet<NodeId>, list: &[WriterId]) -> bool {
+    /// until the plant has been ready without the order. With a quorum of three, images at two hide it if at most one other has it.
+    fn is_taken_by_images(&self, copied: &Copied, pack: SealId, had: &BTreeSet<NodeId>, list: &List) -> bool {
         let Machine { writer, started_ms, .. } = self.machines[&copied.plant];
         // With no list, all other plants stand for one.
-        let is_listed = |it: &WriterId| list.contains(it) || (list.is_empty() && *it != writer);
-        let mut keepers = had.iter().filter(|it| is_listed(&self.machines[it].writer));
+        let is_listed = |it: &WriterId| list.plants.contains(it) || (list.plants.is_empty() && *it != writer);
+        let keepers = had.iter().filter(|it| is_listed(&self.machines[it].writer));
         let has_lacked = |it: &NodeId| self.machines[it].held_from_ms.get(&pack).is_none_or(|ms| *ms >= started_ms);
         let is_image = |it: &NodeId| self.is_image(*it, pack, started_ms);
-        keepers.clone().all(|it| has_lacked(it) && (is_image(it) || copied.was_missed.get())) && keepers.any(is_image)
+        let (taken, left): (Vec<NodeId>, Vec<_>) =
+            keepers.partition(|it| has_lacked(it) && (is_image(it) || copied.was_missed.get()));
+        taken.iter().any(is_image) && (left.is_empty() || (list.quorum > 2 && left.len() == 1 && taken.len() >= 2))
     }
 
     /// Whether that is so of the tick and its own keepers, or of a later list and the keepers that this start believes in.
     fn is_hidden_by_images(&self, world: &World, node: NodeId, copied: &Copied) -> bool {
         let (machine, log) = (&self.machines[&node], world.replica(node).store().snapshot());
-        let believed = log.keepers(machine.writer).unwrap_or_default();
+        let believed = log.declarations(machine.writer).last().and_then(|(_, lists)| lists.last());
+        let believed = &believed.cloned().unwrap_or_default();
         let mut later = copied.lists.iter().filter(|(id, _)| !machine.holdings.seals.contains(id));
         self.is_taken_by_images(copied, copied.tick, &copied.holders, &copied.keepers)
             || later.any(|(id, had)| self.is_taken_by_images(copied, *id, had, believed))
     }
 
     /// The last list up to this tick. A tick from before its plant's first list is answered under the first that follows.
-    fn keepers_of(&self, plant: NodeId, tick: SealId) -> Vec<WriterId> {
+    fn keepers_of(&self, plant: NodeId, tick: SealId) -> List {
         let first_after = || {
             let held = self.machines[&plant].holdings.seals.iter().copied();
             let lists = held.filter(|id| self.catalogue.sealed[id].keepers.is_some());

@@ -178,6 +178,7 @@ impl Checker {
 
     /// At the end, all that was acknowledged and not destroyed is in some pack. Convergence says where that must be.
     pub fn check_nothing_lost(&mut self) {
+        self.check_sites_outlived();
         let Ledger { saved, ticks, destroyed, destroyed_packs } = &self.ledger;
         let packs = || self.machines.values().flat_map(Machine::copies);
         let (ids, mut things): (BTreeSet<_>, HashSet<_>) =

@@ -50,6 +50,13 @@ impl Checker {
 /// Its count and its least value. One call's share of a lane is in one run, so it is never there in part.
 fn expected_of(name: &str, lines: &[Value]) -> Value {
     let ids = Vec::from_iter(lines.iter().filter(|line| line["characteristic"] == name).map(|line| &line["id"]));
+    // Plants void all that a revoked tablet sealed beyond its trust.
+    let voids = lines.iter().filter(|line| line["key"].as_str().is_some_and(|key| key.starts_with("revocation/")));
+    let steps = voids.filter_map(|line| line["steps"].as_array()).flatten();
+    let voided = Vec::from_iter(steps.filter_map(|step| step["measurements"].as_array()).flatten());
+    if ids.iter().all(|id| voided.contains(id)) {
+        return json!([null, null]);
+    }
     let corrections = lines.iter().filter(|line| ids.contains(&&line["target"]));
     match corrections.map(|line| line["value"].as_str()).min() {
         Some(None) => json!([1, "1.9"]),

@@ -10,6 +10,8 @@ use twinlaw_store::{Disk, MemoryDisk};
 
 pub(super) const ACTIONS: &[Action] = &[
     ("fault: partition", Run::partition),
+    ("fault: site cut off", Run::cut_site),
+    ("fault: site without power", Run::cut_site_power),
     ("fault: one-way cut", Run::cut_one_way),
     ("fault: dropped connections", Run::drop_connections),
     ("fault: pause", Run::pause),
@@ -34,6 +36,7 @@ pub(super) const LOSSES: &[Action] = &[
     ("fault: restore", Run::restore),
     ("fault: rollback beside a keeper", Run::roll_back_beside_a_keeper),
     ("fault: wipe", Run::wipe),
+    ("fault: site destroyed", Run::destroy_site),
     ("fault: lost cause", Run::lose_cause),
     ("fault: lost lane", Run::lose_lane),
     ("fault: stranded tick", Run::strand_a_tick),
@@ -401,7 +404,15 @@ impl Run {
         let (away_ms, outage_ms) = (self.rng.u64(500..3_000), self.rng.u64(8_000..20_000));
         // The end of a shorter cut would heal the longer one too.
         let near = Vec::from_iter(all.iter().copied().filter(|it| !spared.contains(it)));
-        let away = away.to_vec();
+        let mut away = away.to_vec();
+        // Where a tick needs three keepers, a third may have it too, and be put back as well.
+        let needs_three = log.declarations(self.world.identity(plant).id()).flat_map(|it| it.1).any(|it| it.quorum > 2);
+        if needs_three && away.len() > 1 && self.rng.bool() {
+            let third = away.remove(0);
+            if self.rng.bool() {
+                disks.push((third, self.copy_disk(third, true)));
+            }
+        }
         for keeper in &away {
             self.cut_off(*keeper, &near, away_ms);
             self.cut_off(*keeper, &spared, away_ms + outage_ms);

@@ -16,6 +16,7 @@ mod recalls;
 mod results;
 mod returning;
 mod shape;
+mod sites;
 mod theme;
 mod work;
 

@@ -94,6 +94,9 @@ impl Run {
         if self.one_in(10) {
             order["min_copies"] = json!(self.rng.u8(2..4));
         }
+        if order["min_copies"].is_number() && self.rng.bool() {
+            order["min_sites"] = json!(self.rng.u8(1..4));
+        }
         if steps.iter().any(|step| step["kind"] == "release") && self.one_in(8) {
             order["allow_stale"] = json!(true);
         }

@@ -94,7 +94,8 @@ impl Run {
             stall_ms: among(rng, &[20, 100, 600]),
         };
         tracing::info!("{:?}", self.world.timing);
-        let plants = if rng.u8(..LARGE_ODDS) == 0 { rng.usize(6..=12) } else { among(rng, &[1, 2, 2, 3, 3, 3, 4, 5]) };
+        let is_large = rng.u8(..LARGE_ODDS) == 0 || self.shape.theme == Some(Theme::Sites);
+        let plants = if is_large { rng.usize(6..=12) } else { among(rng, &[1, 2, 2, 3, 3, 3, 4, 5]) };
         let tablets = rng.usize(1..=5);
         self.world.tuning = draw_timers(rng);
         tracing::info!("{:?}", self.world.tuning);
@@ -138,8 +139,12 @@ impl Run {
         let (count, span_ms) = (self.rng.usize(1..=4), among(&mut self.rng, &[20, SITES_SPAN_MS, SITES_SPAN_MS]));
         let sites: Vec<_> = (0..count).map(|_| Site(self.rng.u64(..=span_ms))).collect();
         self.world.timing.latency_ms = self.world.timing.latency_ms.max(span_ms);
+        // The first site may be far larger than the others, so that it has keepers enough of its own.
+        let (are_named, has_large_site) = (self.rng.bool(), self.rng.bool());
         for plant in self.plants.clone() {
-            let site = among(&mut self.rng, &sites);
+            let site = if has_large_site && self.rng.bool() { sites[0] } else { among(&mut self.rng, &sites) };
+            self.world.config(plant).site = are_named.then(|| format!("site-{}", site.0));
+            self.check.on_placed(plant, site, are_named);
             tracing::info!("{plant} is at {site:?}");
             self.world.place(&[plant], site);
         }

@@ -13,6 +13,8 @@ pub enum Theme {
     Links,
     /// Nodes that leave for good, and lost causes.
     Leaving,
+    /// Large fleets, whose sites are cut off, lose power or are destroyed.
+    Sites,
 }
 
 impl Theme {
@@ -27,6 +29,7 @@ impl Theme {
                 &["failing writes", "failed fsync", "full disk", "flipped bit", "lost sector", "power loss in a job"]
             }
             Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
+            Theme::Sites => &["site cut off", "site without power", "site destroyed", "rollback beside a keeper"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
         };
         action.strip_prefix("fault: ").is_some_and(|fault| faults.contains(&fault))

@@ -23,6 +23,7 @@ mod regressions;
 mod scripted;
 mod seeds;
 mod shelves;
+mod sites;
 mod slow_keepers;
 mod slow_peers;
 mod split_fleet;

@@ -44,8 +44,16 @@ pub fn split_fleet() -> Fleet {
 
 /// The same, in a world that has no nodes yet.
 pub fn split(mut world: World) -> Fleet {
-    let north = world.add_plant("north", &[]);
-    let (south, west) = (world.add_plant("south", &[north]), world.add_plant("west", &[north]));
+    // At one site, an order is answered though its keeper has only shelved it.
+    let mut add_plant = |name, peers: &[NodeId]| {
+        let plant = world.enrol(name, twinlaw_history::Role::Plant);
+        world.config(plant).site = Some("works".to_owned());
+        world.set_peers(plant, peers);
+        world.start(plant).unwrap();
+        plant
+    };
+    let north = add_plant("north", &[]);
+    let (south, west) = (add_plant("south", &[north]), add_plant("west", &[north]));
     world.set_peers(north, &[south]);
     world.run_until_quiet();
     for (plant, part) in [(north, "N"), (south, "S"), (west, "W")] {

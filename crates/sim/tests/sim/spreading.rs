@@ -114,10 +114,14 @@ fn a_slow_hub_hands_its_work_to_a_mate_and_is_asked_to_keep_no_ticks() {
     let mut bytes_sent = |world: &mut World| {
         let sent = |world: &World, from| plants.iter().map(|to| world.bytes_sent_between(from, *to)).sum::<u64>();
         let before = Vec::from_iter(plants.iter().map(|plant| sent(world, *plant)));
-        for plant in (0..20).flat_map(|_| &plants) {
+        // A receipt waits for the other site, and heartbeats must not outweigh the ticks meanwhile.
+        let begin = |plant: &NodeId| {
             orders += 1;
-            assert!(world.order(*plant, &hold(&format!("P{orders}"))).unwrap().copies >= 3);
-        }
+            world.run_for(10);
+            world.begin_order(*plant, &hold(&format!("P{orders}")))
+        };
+        let pending = Vec::from_iter((0..20).flat_map(|_| &plants).map(begin));
+        assert!(pending.into_iter().all(|it| world.wait(it).unwrap().copies >= 3));
         Vec::from_iter(plants.iter().zip(before).map(|(plant, before)| sent(world, *plant) - before))
     };
     bytes_sent(&mut world);
@@ -125,6 +129,11 @@ fn a_slow_hub_hands_its_work_to_a_mate_and_is_asked_to_keep_no_ticks() {
     let hub = (0..5).max_by_key(|n| before[*n]).unwrap();
     world.slow_down(plants[hub], 1);
     world.run_for(5_000);
-    let after = bytes_sent(&mut world);
-    assert!((0..5).all(|n| after[hub] <= after[n]) && 3 * after[hub] < before[hub], "{before:?} {after:?}");
+    let between =
+        |world: &World| Vec::from_iter(plants.iter().map(|from| world.bytes_sent_between(*from, plants[hub])));
+    let (to_hub, after) = (between(&world), bytes_sent(&mut world));
+    assert!(3 * after[hub] < before[hub], "{before:?} {after:?}");
+    // Twenty ticks take over 4 kB. Of its mates, only the new hub sends it any.
+    let to_hub = Vec::from_iter(between(&world).into_iter().zip(to_hub).map(|(now, then)| now - then));
+    assert_eq!(to_hub[..5].iter().filter(|bytes| **bytes > 4_000).count(), 1, "{to_hub:?}");
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use twinlaw_archive::ItemAt;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
-    Decree, Enrolment, Item, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealId, SealNumber, Tip, Witness,
-    WriterId,
+    Decree, Enrolment, Item, Keepers, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealId, SealNumber, Tip,
+    Witness, WriterId,
 };
 
 /// A witness, with what shows who made it.
@@ -185,7 +185,7 @@ impl Snapshot {
 
     /// The last declaration on each branch of a plant's chain, the highest last: its seal, and its lists of keepers, the
     /// newest last.
-    pub fn declarations(&self, plant: WriterId) -> impl Iterator<Item = (Tip, &[Vec<WriterId>])> {
+    pub fn declarations(&self, plant: WriterId) -> impl Iterator<Item = (Tip, &[Keepers])> {
         let first = Tip { number: SealNumber(0), id: SealId([0; 32]) };
         let declarations = self.state.keepers.range((plant, first)..).take_while(move |((of, _), _)| *of == plant);
         declarations.map(|((_, tip), lists)| (*tip, &lists[..]))
@@ -193,7 +193,7 @@ impl Snapshot {
 
     /// The newest list in the highest of those.
     pub fn keepers(&self, plant: WriterId) -> Option<&[WriterId]> {
-        self.declarations(plant).last()?.1.last().map(Vec::as_slice)
+        self.declarations(plant).last()?.1.last().map(|list| &list.plants[..])
     }
 
     /// The first `limit` witnesses, in log order, that name a seal of `writer` numbered `from` or higher. Each of

@@ -50,7 +50,7 @@ pub(crate) enum Mention {
     Photo(PhotoId),
     Enrolment(Box<Enrolment>),
     Witness(WriterId, SealNumber),
-    Keepers(Vec<WriterId>),
+    Keepers(Keepers),
     Decree(Box<Decree>),
     Order(KeyId),
     /// A run by this writer, in another's sealed pack.
@@ -234,7 +234,7 @@ impl Facts {
             Item::Witness(Witness::History { tips, .. }) => {
                 tips.into_iter().for_each(|(writer, tip)| self.mention(index, 0, Mention::Witness(writer, tip.number)));
             }
-            Item::Keepers(keepers) => self.mention(index, size_of_val(&keepers[..]), Mention::Keepers(keepers)),
+            Item::Keepers(keepers) => self.mention(index, keepers.size_bytes(), Mention::Keepers(keepers)),
             Item::Decree(decree) => self.mention(index, size_of::<Decree>(), Mention::Decree(decree.into())),
         }
         self.grow(0)

@@ -8,7 +8,7 @@ use crate::{Disk, Error, Result, read_file, replace_file};
 use std::sync::Arc;
 use twinlaw_archive::Chain;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Decree, Enrolment, FleetId, PhotoId, Tip, WriterId, cbor_struct};
+use twinlaw_history::{Decree, Enrolment, FleetId, Keepers, PhotoId, Tip, WriterId, cbor_struct};
 
 const NAME: &str = "index.checkpoint";
 /// Covers the segments too. An index of any other version is rebuilt from the log.
@@ -26,7 +26,7 @@ pub(crate) struct Checkpoint {
     enrolments: Vec<Enrolment>,
     decrees: Vec<Decree>,
     /// One row for each list.
-    keepers: Vec<(WriterId, (Tip, Vec<WriterId>))>,
+    keepers: Vec<(WriterId, (Tip, Keepers))>,
     wanted_photos: Vec<(PhotoId, WriterId)>,
 }
 cbor_struct!(Checkpoint {

@@ -124,8 +124,8 @@ fn declarations_photos_and_memos_survive_a_checkpoint_and_a_rebuild() {
     admit(&store, &unsealed([Item::Photo(b"seen"[..].into())]));
     assert_eq!(offer(&store, [&unsealed([Item::Photo(b"seen"[..].into())])]), Outcome::Known);
     let witness = Witness::Suffix { writer: tablet.id(), tip: tablet.tip.unwrap(), at_ms: 5 };
-    admit(&store, &plant.seal_items([Item::Keepers(vec![]), Item::Witness(witness.clone())], false));
-    admit(&store, &plant.seal_items([Item::Keepers(vec![WriterId([4; 32])])], false));
+    admit(&store, &plant.seal_items([Item::Keepers(Keepers::default()), Item::Witness(witness.clone())], false));
+    admit(&store, &plant.seal_items([Item::Keepers(Keepers::new(vec![WriterId([4; 32])]))], false));
     let decree = Decree::Revoke { writer: tablet.id(), last: None };
     admit(
         &store,

@@ -98,7 +98,13 @@ mod tests {
         let mut ticks: Vec<(Tip, Arc<Verified>)> = Vec::new();
         for index in 0..40 {
             let previous = if rng.u8(..8) == 0 { rng.choice(&ticks) } else { ticks.last() }.map(|(tip, _)| *tip);
-            let packs = seal_suffix(&plant, previous, vec![Item::Keepers(vec![WriterId([index; 32])])], false).unwrap();
+            let packs = seal_suffix(
+                &plant,
+                previous,
+                vec![Item::Keepers(twinlaw_history::Keepers::new(vec![WriterId([index; 32])]))],
+                false,
+            )
+            .unwrap();
             let suffix = store.verify_packs(&packs, Source::Own).unwrap();
             store.admit(&suffix).unwrap();
             ticks.push((packs[0].seal().unwrap().tip(), Arc::new(suffix)));

@@ -2,14 +2,16 @@
 //!
 //! Slow keepers cost time and not copies: while a quorum is in reach and can write, the answer waits for it. With no
 //! such quorum it waits for any one plant, and says `copies: 1` all the same, since a start could miss that plant.
+//! In the same way, it waits for a copy at another site for as long as one is in reach.
 
 use super::lists::KEEPERS_MAX;
 use super::reach::Neighbour;
-use super::{Holders, Tick};
+use super::{Depth, Holders, Tick};
 use crate::core::queue::Submitted;
 use crate::core::{Core, OrderAnswer};
-use crate::{Code, Decision, Error};
-use std::collections::{BTreeMap, VecDeque};
+use crate::{Code, Copies, Decision, Error};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use twinlaw_history::WriterId;
 
 /// The longest that an answer waits for copies.
 const COPY_MS_MAX: u64 = 30_000;
@@ -22,6 +24,8 @@ const STAND_INS: usize = 2;
 struct Group {
     tick: Tick,
     since_ms: u64,
+    /// Enough keepers have been seen to have it, so it waits only for other sites.
+    is_kept: bool,
     orders: Vec<(Submitted, Decision)>,
 }
 
@@ -44,15 +48,29 @@ impl Uncopied {
     }
 
     pub fn ticks(&self) -> impl Iterator<Item = Tick> {
-        self.waiting_since(u64::MAX)
+        self.groups.iter().map(|group| group.tick)
     }
 
-    pub fn waiting_since(&self, since_ms: u64) -> impl Iterator<Item = Tick> {
-        self.groups.iter().take_while(move |group| group.since_ms <= since_ms).map(|group| group.tick)
+    /// The first and the last tick of each chain that has waited since then, for keepers or else for anything. A chain's
+    /// last tick answers for those before it, unless it has forked.
+    pub fn ends_waiting_since(&self, since_ms: u64, is_for_keepers: bool) -> Vec<Tick> {
+        let groups = self.groups.iter().take_while(|group| group.since_ms <= since_ms);
+        let ticks = BTreeSet::from_iter(groups.filter(|it| !(is_for_keepers && it.is_kept)).map(|group| group.tick));
+        let ticks = Vec::from_iter(ticks);
+        ticks.chunk_by(|a, b| a.0 == b.0).flat_map(|chain| [chain[0], chain[chain.len() - 1]]).collect()
     }
 
     pub fn longest_wait_ms(&self, now_ms: u64) -> u64 {
         self.groups.front().map_or(0, |group| now_ms - group.since_ms)
+    }
+
+    pub fn wait_for_keepers_ms(&self, now_ms: u64) -> u64 {
+        self.groups.iter().find(|group| !group.is_kept).map_or(0, |group| now_ms - group.since_ms)
+    }
+
+    pub fn most_sites_wanted(&self) -> usize {
+        let orders = self.groups.iter().flat_map(|group| &group.orders);
+        orders.filter_map(|(submitted, _)| submitted.order.min_sites()).max().unwrap_or(0) as usize
     }
 
     pub fn most_copies_wanted(&self) -> usize {
@@ -65,13 +83,26 @@ fn wanted(submitted: &Submitted) -> usize {
 }
 
 impl Core {
-    /// How many copies can be made now, if any of these orders asks for more than one.
-    pub(in crate::core) fn copies_in_reach(&mut self, orders: &[Submitted]) -> Option<u32> {
-        let wanted = orders.iter().map(wanted).max().filter(|wanted| *wanted > 1)?;
-        if wanted > self.possible_copies(|_| true) {
+    /// What can be made now, if any of these orders asks for more than one copy or site.
+    pub(in crate::core) fn copies_in_reach(&mut self, orders: &[Submitted]) -> Option<Copies> {
+        let asks = |it: &Submitted| it.order.min_copies().max(it.order.min_sites()) > Some(1);
+        let possible = |core: &Core| core.copies(core.possible_copies(|_| true), core.plant.keepers.sites.in_reach);
+        let now = orders.iter().any(asks).then(|| possible(self))?;
+        if orders.iter().any(|it| now.lack_for(&it.order).is_some()) {
             self.look_at_plants();
         }
-        Some(self.possible_copies(|_| true) as u32)
+        Some(possible(self))
+    }
+
+    fn copies(&self, plants: usize, sites: usize) -> Copies {
+        let has_several_sites = self.plant.keepers.sites.are_several;
+        Copies { plants: plants as u32, sites: sites.max(1) as u32, has_several_sites }
+    }
+
+    /// Whether an order whose tick is at this many sites has no more to wait for.
+    fn has_sites(&self, submitted: &Submitted, sites: usize) -> bool {
+        let hoped = submitted.order.min_sites().unwrap_or(0).max(2) as usize;
+        sites >= hoped.min(self.plant.keepers.sites.in_reach)
     }
 
     /// How many copies could count, with only the plants that pass `test`.
@@ -90,7 +121,7 @@ impl Core {
         let (keepers, order) = (&mut self.plant.keepers, (submitted, decision));
         match keepers.uncopied.groups.back_mut().filter(|group| (group.tick, group.since_ms) == (tick, since_ms)) {
             Some(group) => group.orders.push(order),
-            None => keepers.uncopied.groups.push_back(Group { tick, since_ms, orders: vec![order] }),
+            None => keepers.uncopied.groups.push_back(Group { tick, since_ms, is_kept: false, orders: vec![order] }),
         }
         (keepers.has_news, keepers.uncopied.has_unseen) = (true, true);
         keepers.uncopied.orders += 1;
@@ -111,18 +142,28 @@ impl Core {
     /// Answers the orders that have all the copies that they can expect.
     pub(super) fn answer_copied(&mut self) {
         // Thousands of ticks may wait, and none is likely to have a quorum while an earlier one of its chain has not.
-        let mut first_lacking = BTreeMap::new();
+        // The same goes for a second site.
+        let (mut first_lacking, mut first_here_only) = (BTreeMap::new(), BTreeMap::new());
         self.settle_groups(|core, group| {
             let (writer, tip) = group.tick;
-            if first_lacking.get(&writer).is_some_and(|number| *number < tip.number) {
+            let is_after = |first: &BTreeMap<_, _>| first.get(&writer).is_some_and(|number| *number < tip.number);
+            if is_after(&first_lacking) || (group.is_kept && is_after(&first_here_only)) {
                 return;
             }
             let Holders { quorate, copies, .. } = core.holders(group.tick);
+            group.is_kept = quorate && group.orders.iter().all(|(submitted, _)| copies >= wanted(submitted).max(2));
             if !quorate {
                 first_lacking.insert(writer, tip.number);
+                return;
             }
-            let copied = group.orders.extract_if(.., |(submitted, _)| quorate && copies >= wanted(submitted).max(2));
-            copied.for_each(|order| finish(order, copies));
+            let sites = core.sites_with(group.tick);
+            if sites < core.plant.keepers.sites.in_reach.min(2) {
+                first_here_only.entry(writer).or_insert(tip.number);
+            }
+            let is_copied =
+                |submitted: &Submitted| copies >= wanted(submitted).max(2) && core.has_sites(submitted, sites);
+            let copied = group.orders.extract_if(.., |(submitted, _)| is_copied(submitted));
+            copied.for_each(|order| finish(order, core.copies(copies, sites)));
         });
         let has_stand_ins = !self.plant.keepers.stand_ins.is_empty();
         self.plant.keepers.uncopied.has_unseen |= has_stand_ins;
@@ -145,13 +186,13 @@ impl Core {
             }
             let (holders, keepers) = (core.holders(group.tick), &core.plant.keepers);
             let may_take = |id: &_| keepers.reach.get(*id).is_some_and(|plant| is_patient || plant.ready);
-            let asked = || keepers.stand_ins.iter().chain(&keepers.lists.now.keepers);
+            let asked = || keepers.stand_ins.iter().chain(&keepers.lists.now.keepers.plants);
             let is_coming = keepers.stand_ins.iter().any(may_take) && !asked().any(|id| core.has(*id, group.tick));
             // A start without its disk might miss a tick that fewer than a quorum have, so theirs do not count.
-            let copies = if holders.quorate { holders.copies } else { 1 };
-            for order in
-                group.orders.extract_if(.., |(submitted, _)| timed_out || (is_hopeless(submitted) && !is_coming))
-            {
+            let sites = core.sites_with(group.tick);
+            let copies = core.copies(if holders.quorate { holders.copies } else { 1 }, sites);
+            let is_done = |it: &Submitted| is_hopeless(it) && !is_coming && core.has_sites(it, sites);
+            for order in group.orders.extract_if(.., |(submitted, _)| timed_out || is_done(submitted)) {
                 if holders.quorate || possible < 2 || wanted(&order.0) > 1 {
                     finish(order, copies);
                 } else {
@@ -166,13 +207,18 @@ impl Core {
     fn note_late_keepers(&mut self) {
         let (now_ms, keepers) = (self.now.steady_ms, &self.plant.keepers);
         let Some(oldest) = keepers.uncopied.groups.front() else { return };
-        let waited_ms = now_ms - oldest.since_ms.max(keepers.lists.declared_ms);
-        let is_late = |plant: &&Neighbour| {
-            waited_ms >= self.config.tuning.keeper_late_ms + plant.round_trip_ms.unwrap_or(0)
-                && !self.has(plant.id, oldest.tick)
+        let late_among = |plants: &[WriterId], group: &Group, depth| {
+            let waited_ms = now_ms - group.since_ms.max(keepers.lists.declared_ms);
+            let is_late = |plant: &&Neighbour| {
+                waited_ms >= self.config.tuning.keeper_late_ms + plant.round_trip_ms.unwrap_or(0)
+                    && !self.has_at(depth, plant.id, group.tick)
+            };
+            Vec::from_iter(plants.iter().filter_map(|id| keepers.reach.get(*id)).filter(is_late).map(|plant| plant.id))
         };
-        let in_reach = keepers.lists.now.keepers.iter().filter_map(|id| keepers.reach.get(*id));
-        let late: Vec<_> = in_reach.filter(is_late).map(|plant| plant.id).collect();
+        let mut late = late_among(&keepers.sites.asked, oldest, Depth::Admitted);
+        if let Some(unkept) = keepers.uncopied.groups.iter().find(|group| !group.is_kept) {
+            late.extend(late_among(&keepers.lists.now.keepers.plants, unkept, Depth::OnDisk));
+        }
         // No later order waits for a plant that has shown that it is far behind.
         let is_behind = |plant: &&Neighbour| {
             !plant.ready && now_ms >= oldest.since_ms + STARTING_MS_MAX && !self.has(plant.id, oldest.tick)
@@ -187,7 +233,7 @@ impl Core {
         let keepers = &self.plant.keepers;
         let is_working = self.possible_copies(|plant| plant.ready && plant.responsive && plant.vouches) > 1;
         let mut able = Vec::<&Neighbour>::new();
-        if !is_working || keepers.lists.now.keepers.is_empty() || keepers.lists.declared_in.is_none() {
+        if !is_working || keepers.lists.now.keepers.plants.is_empty() || keepers.lists.declared_in.is_none() {
             able.extend(keepers.reach.all().filter(|plant| plant.can_write));
             able.sort_by_key(|plant| (!plant.responsive, !plant.ready, plant.round_trip_ms.unwrap_or(u64::MAX)));
         }
@@ -195,17 +241,16 @@ impl Core {
     }
 }
 
-fn finish((submitted, decision): (Submitted, Decision), copies: usize) {
-    let result = match wanted(&submitted) {
-        wanted if copies < wanted => Err(Error::new(
-            Code::TooFewCopies,
-            format!(
-                "the order has a receipt, but on {copies} of the {wanted} plants asked for; retry it with the same key"
-            ),
-        )),
-        _ => Ok(OrderAnswer {
+fn finish((submitted, decision): (Submitted, Decision), copies: Copies) {
+    let result = match copies.lack_for(&submitted.order) {
+        Some(lack) => {
+            let detail = format!("the order has a receipt, but it is on only {lack}; retry it with the same key");
+            Err(Error::new(Code::TooFewCopies, detail))
+        }
+        None => Ok(OrderAnswer {
             decision,
-            copies: copies as u32,
+            copies: copies.plants,
+            sites: copies.sites,
             waited: submitted.waited,
             waited_for_touch: submitted.was_out_of_touch,
         }),

@@ -8,26 +8,23 @@
 //! So it is never taken to have a tick, and a quorum is no smaller for it while enough keepers are left to make one.
 
 use super::Core;
+use super::local::Local;
 use super::reach::Neighbour;
 use std::collections::BTreeSet;
 use twinlaw_exchange::KnownPlant;
-use twinlaw_history::{Item, Role, Tip, WriterId};
+use twinlaw_history::{Item, Keepers, Role, Site, Tip, WriterId};
 use twinlaw_store::limits::KEEPER_LISTS_MAX;
 
 /// Two of so many can be lost at once, and the other two still hand over to a new list.
 pub(super) const KEEPERS_MAX: usize = 4;
 /// A start can do without one keeper of a list this long. No list shrinks below it for want of plants in reach.
 const KEEPERS_WITH_SPARE: usize = 3;
+const QUORUM_WITH_SPARE: usize = 2;
 /// The least time between declarations that only bring better keepers. It doubles while they follow each other closely.
 const IMPROVE_MS_MIN: u64 = 500;
 const IMPROVE_MS_MAX: u64 = 16_000;
 
-type List = Vec<WriterId>;
-
-/// How many of this many keepers must have a tick.
-pub(in crate::core) fn quorum(keepers: usize) -> usize {
-    if keepers < KEEPERS_WITH_SPARE { 1 } else { 2 }
-}
+type Plants = Vec<WriterId>;
 
 /// How many of this many other plants must have a first list.
 pub(in crate::core) fn majority(plants: usize) -> usize {
@@ -42,13 +39,16 @@ pub(in crate::core) fn may_keep(allowed: &[String], name: &str) -> bool {
 /// What one tick declares. It repeats the lists that have yet to give way, so that a restart does not forget them.
 #[derive(Clone, Default)]
 pub(in crate::core) struct Declaration {
-    pub(super) outgoing: Vec<List>,
-    pub(super) keepers: List,
+    pub(super) outgoing: Vec<Keepers>,
+    pub(super) keepers: Keepers,
+    /// What the plant knew of its site then.
+    pub(super) site: Option<Site>,
 }
 
 impl Declaration {
     pub fn items(&self) -> impl Iterator<Item = Item> {
-        self.outgoing.iter().chain([&self.keepers]).cloned().map(Item::Keepers)
+        let site = self.site.clone().filter(|site| *site != Site::default()).map(Box::new);
+        self.outgoing.iter().cloned().chain([Keepers { site, ..self.keepers.clone() }]).map(Item::Keepers)
     }
 }
 
@@ -70,12 +70,12 @@ pub(super) struct Lists {
     /// After `--start-alone`, the next list follows none.
     waived: bool,
     /// The other plants, while a list in force has too few keepers left for a quorum.
-    pub fleet: List,
+    pub fleet: Plants,
 }
 
 impl Lists {
     /// Those that a new list must follow.
-    pub fn in_force(&self) -> impl Iterator<Item = &List> {
+    pub fn in_force(&self) -> impl Iterator<Item = &Keepers> {
         self.now.outgoing.iter().chain([&self.now.keepers]).filter(|_| !self.waived)
     }
 
@@ -118,7 +118,7 @@ impl Core {
     }
 
     /// Puts the chain's open lists in force, and then `own`. The last is the latest, and has yet to be declared.
-    fn take_over_lists(&mut self, own: Vec<List>) {
+    fn take_over_lists(&mut self, own: Vec<Keepers>) {
         let me = self.replica.identity().id();
         let open = self.own_declarations().into_iter().filter(|it| it.is_open);
         let (open, replaced): (Vec<_>, Vec<_>) = open.partition(|it| it.plant == me);
@@ -127,12 +127,12 @@ impl Core {
         let mut outgoing = Vec::from_iter(open.into_iter().flat_map(|it| it.lists).chain(own));
         if outgoing.is_empty() {
             // A copy of a replacement from before its first list believes the list of the plant that it replaces.
-            outgoing.extend(replaced.into_iter().filter_map(|mut it| it.lists.pop()).chain([Vec::new()]));
+            outgoing.extend(replaced.into_iter().filter_map(|mut it| it.lists.pop()).chain([Keepers::default()]));
         }
         if let Some(keepers) = outgoing.pop() {
             let mut seen = BTreeSet::from([keepers.clone()]);
             outgoing.retain(|list| seen.insert(list.clone()));
-            lists.now = Declaration { outgoing, keepers };
+            lists.now = Declaration { outgoing, keepers, site: None };
         }
     }
 
@@ -148,7 +148,7 @@ impl Core {
     }
 
     pub(super) fn count_fleet(&mut self) {
-        let is_needed = self.plant.keepers.lists.in_force().any(|list| self.left_of(list).len() < quorum(list.len()));
+        let is_needed = self.plant.keepers.lists.in_force().any(|list| self.left_of(&list.plants).len() < list.quorum);
         let known = if is_needed { self.known_plants() } else { BTreeSet::new() };
         self.plant.keepers.lists.fleet = known.into_iter().filter_map(KnownPlant::writer).collect();
     }
@@ -156,8 +156,7 @@ impl Core {
     /// The best plants that could keep a tick now, and those of the latest list that could. Each has the best first.
     fn candidates(&self) -> (Vec<&Neighbour>, Vec<&Neighbour>) {
         let keepers = &self.plant.keepers;
-        let is_able = |it: &&Neighbour| it.responsive && it.vouches && it.may_keep && it.can_write;
-        let mut able: Vec<_> = keepers.reach.all().filter(is_able).collect();
+        let mut able: Vec<_> = keepers.reach.all().filter(|it| it.is_able()).collect();
         // Plants that are all slow must not keep passing their keepers on to each other.
         let minds_lateness = keepers.lists.may_improve(self.now.steady_ms);
         if minds_lateness && able.iter().any(|plant| !keepers.late.contains(&plant.id)) {
@@ -169,7 +168,7 @@ impl Core {
             (keepers.late.contains(&it.id), !it.ready, it.round_trip_ms.unwrap_or(u64::MAX), it.id < own, it.id)
         };
         let mut current: Vec<_> =
-            able.iter().copied().filter(|it| keepers.lists.now.keepers.contains(&it.id)).collect();
+            able.iter().copied().filter(|it| keepers.lists.now.keepers.plants.contains(&it.id)).collect();
         if able.len() > KEEPERS_MAX {
             able.select_nth_unstable_by_key(KEEPERS_MAX, rank);
             able.truncate(KEEPERS_MAX);
@@ -179,7 +178,7 @@ impl Core {
     }
 
     /// A plant that is revoked, retired, or replaced by a new enrolment of its name, has no place in a new list.
-    fn is_gone(&self, id: WriterId) -> bool {
+    pub(super) fn is_gone(&self, id: WriterId) -> bool {
         self.exchange.is_gone(id) || self.plant.keepers.reach.successor(id) != id
     }
 
@@ -191,9 +190,9 @@ impl Core {
 
     /// Whether a quorum of `list` passes `test`. If too few keepers are left for one, all of those must pass, and so
     /// must a majority of the other plants.
-    pub(super) fn has_quorum(&self, list: &[WriterId], test: impl Fn(WriterId) -> bool) -> bool {
+    pub(super) fn has_quorum(&self, list: &Keepers, test: impl Fn(WriterId) -> bool) -> bool {
         let passing = |plants: &BTreeSet<WriterId>| plants.iter().filter(|id| test(**id)).count();
-        let (left, needed) = (self.left_of(list), quorum(list.len()));
+        let (left, needed) = (self.left_of(&list.plants), list.quorum);
         if left.len() >= needed {
             return passing(&left) >= needed;
         }
@@ -221,50 +220,62 @@ impl Core {
             self.follow_displacing_lists();
         }
         let lists = &self.plant.keepers.lists;
-        let Declaration { outgoing, keepers: latest } = &lists.now;
+        let (Declaration { outgoing, keepers: latest, .. }, sites) = (&lists.now, &self.plant.keepers.sites);
         let can_hand_over = || self.quorum_in_reach(|plant| plant.responsive);
         if may_choose
             && outgoing.len() + 2 <= KEEPER_LISTS_MAX
             && let Some(next) = self.better_list(busy).filter(|_| can_hand_over())
         {
             let outgoing = lists.in_force().filter(|list| **list != next).cloned().collect();
-            return Some(Declaration { outgoing, keepers: next });
+            return Some(Declaration { outgoing, keepers: next, site: sites.own.clone() });
         }
         let due = match lists.declared_in {
             // Each start declares anew, since only a tick of its own shows what a keeper has of this branch.
-            None => !latest.is_empty() && (busy || !outgoing.is_empty()) && can_hand_over(),
-            Some(_) => lists.names_outgoing && outgoing.is_empty(),
+            None => {
+                !latest.plants.is_empty() && (busy || !outgoing.is_empty() || sites.is_due(busy)) && can_hand_over()
+            }
+            Some(_) => outgoing.is_empty() && (lists.names_outgoing || (may_choose && sites.is_due(busy))),
         };
-        due.then(|| lists.now.clone())
+        due.then(|| Declaration { site: sites.own.clone(), ..lists.now.clone() })
     }
 
     /// The plants that bring a list up to three names, the best first, though they may not vouch yet or may be away. A
     /// shorter list could not be replaced if one of its keepers died, and this plant could not start. There are none
     /// unless the fleet has three such plants, and two of them could answer for a tick now.
-    fn fillers(&self) -> List {
+    fn fillers(&self) -> Plants {
         let (lists, reach) = (&self.plant.keepers.lists, &self.plant.keepers.reach);
         // A first list waits for a majority in any case, so plants that are still catching up cost it nothing.
-        let is_first = lists.waived || lists.in_force().any(Vec::is_empty);
+        let is_first = lists.waived || lists.in_force().any(|list| list.plants.is_empty());
         let answers = |id| reach.get(id).is_some_and(|it| it.responsive && it.can_write && (it.ready || is_first));
         let allowed = self.exchange.other_plants().iter().filter(|(_, name)| may_keep(&self.config.keepers, name));
         let mut plants: Vec<_> = allowed.filter(|(id, _)| !self.is_gone(**id)).collect();
-        plants.sort_by_key(|(id, _)| (!answers(**id), !lists.now.keepers.contains(id), reach.get(**id).is_none()));
+        plants
+            .sort_by_key(|(id, _)| (!answers(**id), !lists.now.keepers.plants.contains(id), reach.get(**id).is_none()));
         // A plant and its replacement are one.
         let mut names = BTreeSet::new();
         plants.retain(|(_, name)| names.insert(*name));
-        let is_enough = plants.len() >= KEEPERS_WITH_SPARE && answers(*plants[quorum(KEEPERS_WITH_SPARE) - 1].0);
+        let is_enough = plants.len() >= KEEPERS_WITH_SPARE && answers(*plants[QUORUM_WITH_SPARE - 1].0);
         plants.into_iter().filter(|_| is_enough).map(|(id, _)| *id).collect()
     }
 
-    fn better_list(&self, busy: bool) -> Option<List> {
-        let (keepers, latest) = (&self.plant.keepers, &self.plant.keepers.lists.now.keepers);
+    fn better_list(&self, busy: bool) -> Option<Keepers> {
+        match self.local_list() {
+            Local::NotDue => self.nearest_list(busy),
+            Local::Stays => None,
+            Local::Better(list) => Some(list),
+        }
+    }
+
+    fn nearest_list(&self, busy: bool) -> Option<Keepers> {
+        let (keepers, list) = (&self.plant.keepers, &self.plant.keepers.lists.now.keepers);
+        let latest = &list.plants;
         let (best, current) = self.candidates();
         best.first()?;
-        let broken = current.len() < latest.len().max(1);
+        let broken = current.len() < latest.len().max(1) || list.quorum > QUORUM_WITH_SPARE;
         let short = latest.len() < KEEPERS_WITH_SPARE && (latest.len() < best.len() || !self.fillers().is_empty());
         // The slowest of the quorum sets the time to a receipt.
         let cost_ms = |plant: &Neighbour| if plant.ready { plant.round_trip_ms.unwrap_or(1_000) } else { 1_000 };
-        let slowest = quorum(latest.len()) - 1;
+        let slowest = list.quorum - 1;
         let nearer = || busy && 2 * cost_ms(best[slowest]) + 10 < cost_ms(current[slowest]);
         let rested = keepers.lists.may_improve(self.now.steady_ms);
         let longer =
@@ -272,21 +283,21 @@ impl Core {
         if !(broken || short || longer() || (rested && nearer())) {
             return None;
         }
-        let mut next: List = best.iter().map(|plant| plant.id).collect();
+        let mut next: Plants = best.iter().map(|plant| plant.id).collect();
         let may_stay = |id: WriterId| may_keep(&self.config.keepers, &self.plant_name(id));
         let stays = |id: &WriterId| !next.contains(id) && !self.is_gone(*id) && may_stay(*id);
-        let absent: List = latest.iter().copied().filter(stays).collect();
+        let absent: Plants = latest.iter().copied().filter(stays).collect();
         if next.len() + absent.len() >= KEEPERS_WITH_SPARE {
             // With one plant in reach no list of this length can count a tick, so the present one may as well stay.
-            if next.len() < quorum(KEEPERS_WITH_SPARE) {
+            if next.len() < QUORUM_WITH_SPARE {
                 return None;
             }
             next.extend(absent.into_iter().take(KEEPERS_WITH_SPARE.saturating_sub(next.len())));
         } else {
-            let others: List = self.fillers().into_iter().filter(|id| !next.contains(id)).collect();
+            let others: Plants = self.fillers().into_iter().filter(|id| !next.contains(id)).collect();
             next.extend(others.into_iter().take(KEEPERS_WITH_SPARE - next.len()));
         }
         next.sort_unstable();
-        (next != *latest).then_some(next)
+        Some(Keepers::new(next)).filter(|next| next != list)
     }
 }

@@ -7,7 +7,7 @@ use super::Core;
 use crate::Replica;
 use twinlaw_exchange::Class;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Role, Tip, WriterId};
+use twinlaw_history::{Keepers, Role, Tip, WriterId};
 
 /// The seals of the declarations that no longer count. It is believed only of a disk that has lost nothing.
 const CLOSED_NOTE: &str = "closed-declarations";
@@ -15,7 +15,7 @@ const CLOSED_NOTE: &str = "closed-declarations";
 pub(in crate::core) struct Declared {
     pub plant: WriterId,
     pub tip: Tip,
-    pub lists: Vec<Vec<WriterId>>,
+    pub lists: Vec<Keepers>,
     pub is_open: bool,
 }
 
@@ -29,10 +29,10 @@ impl Core {
         closed.retain(|tip| Some(*tip) != highest);
         let lives = snapshot.enrolments().filter(|it| it.role() == Role::Plant && it.name() == me.name());
         let declarations = lives.flat_map(|it| snapshot.declarations(it.id()).map(|declared| (it.id(), declared)));
-        let declared = |(plant, (tip, lists)): (_, (_, &[_]))| Declared {
+        let declared = |(plant, (tip, lists)): (_, (_, &[Keepers]))| Declared {
             plant,
             tip,
-            lists: lists.to_vec(),
+            lists: lists.iter().map(|list| Keepers { site: None, ..list.clone() }).collect(),
             is_open: !closed.contains(&tip),
         };
         declarations.map(declared).collect()

@@ -2,19 +2,24 @@
 //!
 //! A plant declares up to four keepers in its chain. A tick counts as copied once two of them have it, or one of a list
 //! of fewer than three, and a plant that starts hears from enough of them to meet any such quorum. A keeper may have only
-//! shelved the tick, so its causes must be in some other plant's log as well.
+//! shelved the tick, so its causes must be in some other plant's log as well. `local.rs` has the keepers of a large
+//! site, and `sites.rs` the further copy at another site.
 
 mod answers;
 mod lists;
 mod lives;
+mod local;
+mod map;
 mod reach;
+mod sites;
 
-pub(super) use lists::{Declaration, majority, may_keep, quorum};
+pub(super) use lists::{Declaration, majority, may_keep};
 
 use super::Core;
 use answers::Uncopied;
 use lists::Lists;
 use reach::Reach;
+use sites::Sites;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_exchange::PlantStart;
 use twinlaw_history::{Tip, WriterId};
@@ -46,6 +51,7 @@ struct Holders {
 pub(super) struct Keepers {
     lists: Lists,
     reach: Reach,
+    sites: Sites,
     /// The latest tips that each plant has said it has, by keeper and writer.
     kept: BTreeMap<(WriterId, WriterId, Depth), VecDeque<Tip>>,
     /// Some plant has said that, or some answer has begun to wait, since the answers were last looked at.
@@ -69,24 +75,26 @@ impl Keepers {
     /// Each pays a commit and two packets for that. So once a list is in force, only a quorum and one spare are asked at
     /// once. The others get the tick by relay, and are asked if its orders are still waiting after a moment.
     pub fn answering(&self) -> Vec<WriterId> {
-        let Declaration { outgoing, keepers } = &self.lists.now;
-        let mut keepers = keepers.clone();
+        let Declaration { outgoing, keepers: list, .. } = &self.lists.now;
+        let mut keepers = list.plants.clone();
         if outgoing.is_empty() && self.lists.declared_in != self.ticks.back().copied() {
             let cost = |id: &WriterId| {
                 let plant = self.reach.get(*id).filter(|it| it.responsive && it.can_write);
                 plant.map(|it| (self.late.contains(id), !it.ready, it.busy, it.round_trip_ms.unwrap_or(u64::MAX)))
             };
             keepers.sort_by_key(|id| (cost(id).is_none(), cost(id)));
-            keepers.truncate(quorum(keepers.len()) + 1);
+            // A large site's spare is the last of its list, so nobody else can spare a busy plant that work.
+            let is_spared = |id: &WriterId| list.quorum > 2 && self.reach.get(*id).is_some_and(|plant| plant.busy);
+            keepers.truncate(list.quorum + usize::from(!keepers.get(list.quorum).is_some_and(is_spared)));
         }
-        self.handing_over().chain(self.stand_ins.iter().copied()).chain(keepers).collect()
+        self.handing_over().chain(self.stand_ins.iter().chain(&self.sites.asked).copied()).chain(keepers).collect()
     }
 
     /// The plants whose word can let the latest list take effect.
     fn handing_over(&self) -> impl Iterator<Item = WriterId> {
         let Lists { now: Declaration { outgoing, .. }, fleet, .. } = &self.lists;
         let fleet = fleet.iter().filter(|_| !outgoing.is_empty());
-        outgoing.iter().flatten().chain(fleet).map(|id| self.reach.successor(*id))
+        outgoing.iter().flat_map(|list| &list.plants).chain(fleet).map(|id| self.reach.successor(*id))
     }
 
     pub fn uncopied(&self) -> usize {
@@ -100,10 +108,10 @@ impl Keepers {
             return 0;
         }
         let keepers = &self.lists.now.keepers;
-        let heard = keepers.iter().filter_map(|id| self.reach.get(*id)).filter(|keeper| keeper.responsive);
+        let heard = keepers.plants.iter().filter_map(|id| self.reach.get(*id)).filter(|keeper| keeper.responsive);
         let round_trips: BTreeSet<_> = heard.map(|keeper| (keeper.round_trip_ms.unwrap_or(0), keeper.id)).collect();
-        let slowest = round_trips.into_iter().nth(quorum(keepers.len()) - 1);
-        slowest.map_or(0, |(round_trip_ms, _)| self.uncopied.longest_wait_ms(now_ms).saturating_sub(round_trip_ms))
+        let slowest = round_trips.into_iter().nth(keepers.quorum - 1);
+        slowest.map_or(0, |(round_trip_ms, _)| self.uncopied.wait_for_keepers_ms(now_ms).saturating_sub(round_trip_ms))
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
@@ -136,7 +144,10 @@ impl Keepers {
             self.ticks.pop_front();
         }
         self.ticks.push_back(tip);
-        declared.into_iter().for_each(|declared| self.lists.on_declared(declared, tip, now_ms));
+        if let Some(declared) = declared {
+            self.sites.is_undeclared &= declared.site != self.sites.own;
+            self.lists.on_declared(declared, tip, now_ms);
+        }
     }
 }
 
@@ -167,7 +178,7 @@ impl Core {
     fn look_at_plants(&mut self) {
         let (keepers, allowed) = (&mut self.plant.keepers, &self.config.keepers);
         let (exchange, may_keep) = (&self.exchange, |name: &str| may_keep(allowed, name));
-        let plants = keepers.lists.in_force().flatten().chain(exchange.other_plants().keys());
+        let plants = keepers.lists.in_force().flat_map(|list| &list.plants).chain(exchange.other_plants().keys());
         let named = plants.filter_map(|id| Some((*id, exchange.plant_name(*id)?)));
         let relinked = keepers.reach.look(exchange.plants(), named, may_keep, self.now.steady_ms);
         // A keeper that comes back may have lost its disk, so what it said before no longer counts.
@@ -176,6 +187,7 @@ impl Core {
         keepers.late.retain(stays);
         keepers.has_looked = true;
         self.count_fleet();
+        self.look_at_sites();
     }
 
     fn own(&self, tip: Tip) -> Tick {
@@ -200,7 +212,7 @@ impl Core {
     fn holders(&self, tick: Tick) -> Holders {
         let lists = &self.plant.keepers.lists;
         let is_declared = |keeper: WriterId| lists.declared_in.is_some_and(|tip| self.has(keeper, self.own(tip)));
-        let keepers = lists.now.keepers.iter().copied();
+        let keepers = lists.now.keepers.plants.iter().copied();
         let on_disk: Vec<_> = keepers.filter(|keeper| self.has(*keeper, tick) && is_declared(*keeper)).collect();
         let copies = match on_disk.iter().filter(|keeper| self.has_at(Depth::Admitted, **keeper, tick)).count() {
             0 => 1 + usize::from(!on_disk.is_empty() && self.exchange.has_shared_causes(tick.1)),
@@ -234,18 +246,20 @@ impl Core {
         let unanswered = |(keeper, tick): &(WriterId, Tick)| !self.has(*keeper, *tick);
         asks.extend(keepers.handing_over().filter_map(|keeper| Some((keeper, declared_in?))).filter(unanswered));
         let ask_ms = self.config.tuning.keepers_ask_ms;
-        let ticks: BTreeSet<_> = keepers.uncopied.waiting_since(now_ms.saturating_sub(ask_ms / 2)).collect();
-        // A chain's last tick answers for those before it, unless it has forked.
-        for chain in Vec::from_iter(ticks).chunk_by(|a, b| a.0 == b.0) {
-            for tick in [chain[0], chain[chain.len() - 1]] {
-                let holders = self.holders(tick).on_disk;
-                let is_done =
-                    |keeper: &WriterId| holders.contains(keeper) && self.has_at(Depth::Admitted, *keeper, tick);
-                for keeper in keepers.lists.now.keepers.iter().filter(|keeper| !is_done(keeper)) {
-                    asks.extend([Some(tick), declared_in].into_iter().flatten().map(|tick| (*keeper, tick)));
-                }
-                asks.extend(keepers.stand_ins.iter().map(|plant| (*plant, tick)).filter(unanswered));
+        for tick in keepers.uncopied.ends_waiting_since(now_ms.saturating_sub(ask_ms / 2), true) {
+            let holders = self.holders(tick).on_disk;
+            let is_done = |keeper: &WriterId| holders.contains(keeper) && self.has_at(Depth::Admitted, *keeper, tick);
+            for keeper in keepers.lists.now.keepers.plants.iter().filter(|keeper| !is_done(keeper)) {
+                asks.extend([Some(tick), declared_in].into_iter().flatten().map(|tick| (*keeper, tick)));
             }
+            asks.extend(keepers.stand_ins.iter().map(|plant| (*plant, tick)).filter(unanswered));
+        }
+        for plant in keepers.sites.asked.iter().filter_map(|id| keepers.reach.get(*id)) {
+            let since_ms = now_ms.saturating_sub(ask_ms / 2 + plant.round_trip_ms.unwrap_or(0));
+            let ticks = keepers.uncopied.ends_waiting_since(since_ms, false).into_iter();
+            asks.extend(
+                ticks.filter(|tick| !self.has_at(Depth::Admitted, plant.id, *tick)).map(|tick| (plant.id, tick)),
+            );
         }
         // Keepers that are slow are not helped by being asked often.
         self.plant.keepers.ask_ms = now_ms + ask_ms.max(keepers.uncopied.longest_wait_ms(now_ms) / 8).min(10 * ask_ms);

@@ -31,6 +31,13 @@ pub(super) struct Neighbour {
     stays_ms: u64,
 }
 
+impl Neighbour {
+    /// Whether it could be a keeper now.
+    pub fn is_able(&self) -> bool {
+        self.responsive && self.vouches && self.may_keep && self.can_write
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Reach {
     /// A plant and its clone each have a link, and what is true of one need not be of the other.

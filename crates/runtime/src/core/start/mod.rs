@@ -5,12 +5,11 @@
 mod rule;
 
 use super::Core;
-use super::keepers::quorum;
 use super::revoked::REVOKED;
-use rule::{Facts, Heard, Keepers};
+use rule::{Facts, Heard, List};
 use std::collections::BTreeSet;
 use twinlaw_exchange::{CALLERS_MS, Class, KnownPlant, Provenance, Standing, TOUCH_MS};
-use twinlaw_history::{Enrolment, WriterId};
+use twinlaw_history::{Enrolment, Keepers, WriterId};
 
 /// How long a plant that has heard from enough keepers still waits for the other plants that it knows: after the
 /// latest one that it met, and after its start.
@@ -195,7 +194,7 @@ impl Core {
     }
 
     /// The lists of keepers that may be in force, for this plant and for those that it replaces.
-    fn own_lists(&self) -> Vec<Vec<WriterId>> {
+    fn own_lists(&self) -> Vec<Keepers> {
         let (snapshot, mut lists) = (self.replica.store().snapshot(), Vec::new());
         for mut declared in self.own_declarations().into_iter().filter(|it| it.is_open) {
             match snapshot.tips(declared.plant).len() {
@@ -210,10 +209,10 @@ impl Core {
     /// The plants without which a tick that was answered with copies could be missed.
     fn unheard_plants(&self) -> Option<String> {
         let (snapshot, me) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
-        let keepers = |list: Vec<WriterId>| {
-            let left = list.iter().filter(|id| !self.exchange.is_gone(**id));
+        let keepers = |Keepers { plants, quorum, .. }| {
+            let left = plants.iter().filter(|id| !self.exchange.is_gone(**id));
             let left = Vec::from_iter(left.map(|id| self.plant_name(*id)));
-            Keepers { gone: list.len() - left.len(), left, quorum: quorum(list.len()) }
+            List { gone: plants.len() - left.len(), left, quorum }
         };
         let has_declared = self.own_declarations().iter().any(|it| it.plant == me.id() && !it.lists.is_empty());
         let mut facts = Facts {
@@ -266,8 +265,8 @@ impl Core {
         // A plant that can count within a round trip does so from the moment when it is ready.
         let answers = |name: &String| self.exchange.plants().any(|it| it.responsive && it.enrolment.name() == name);
         let awaited = self.exchange.awaited_to_count();
-        let is_joining = !awaited.is_empty() && awaited.iter().all(answers);
-        (young && (fetching || is_joining || self.exchange.is_dialling()))
+        let is_joining = !awaited.is_empty() && awaited.iter().all(answers) && self.now.steady_ms < met_ms + GRACE_MS;
+        (is_joining || young && (fetching || self.exchange.is_dialling()))
             .then(|| "waiting for the other plants in reach".to_owned())
     }
 }

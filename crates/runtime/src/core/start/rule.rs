@@ -14,7 +14,7 @@ use twinlaw_exchange::Standing;
 pub(super) type Heard = BTreeMap<String, Standing>;
 
 /// A list of keepers that may be in force.
-pub(super) struct Keepers {
+pub(super) struct List {
     /// Those that are not revoked or retired, and how many are.
     pub left: Vec<String>,
     pub gone: usize,
@@ -34,7 +34,7 @@ pub(super) struct Facts<'a> {
     /// More of those have been silent than the plants that were heard could account for.
     pub doubts_fleet: bool,
     /// This plant's own, and those of the plants that it replaces.
-    pub lists: Vec<Keepers>,
+    pub lists: Vec<List>,
     /// As `--keeper` gives them.
     pub allowed: &'a [String],
     pub missing_cause: Option<String>,
@@ -44,7 +44,7 @@ pub(super) struct Facts<'a> {
     pub has_declared: bool,
 }
 
-impl Keepers {
+impl List {
     /// The plants that must yet be heard for this list's sake, with the reason.
     fn awaited(&self, heard: &Heard, unheard: &[&String]) -> Option<String> {
         let doubted = self.left.iter().filter(|name| !heard.get(*name).is_some_and(|it| it.vouches));
@@ -154,7 +154,7 @@ mod tests {
         let facts = Facts {
             heard: heard.map(|(name, fate)| (name, standing(fate))).collect(),
             plants: left.iter().cloned().chain(["dead".to_owned()]).collect(),
-            lists: vec![Keepers { gone: fates.len() - left.len(), left, quorum }],
+            lists: vec![List { gone: fates.len() - left.len(), left, quorum }],
             is_established: true,
             has_tick: true,
             ..Facts::default()

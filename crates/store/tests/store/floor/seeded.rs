@@ -20,7 +20,7 @@ fn extras(rng: &mut Rng, author: &mut Author, runs: &[Run], earlier: &[Vec<Pack>
         (0, _, _, Some(seal)) => {
             vec![Item::Witness(Witness::Suffix { writer: seal.writer, tip: seal.tip(), at_ms: 1 })]
         }
-        (1 | 2, Role::Plant, ..) => vec![Item::Keepers(vec![WriterId([rng.u8(..); 32])])],
+        (1 | 2, Role::Plant, ..) => vec![Item::Keepers(Keepers::new(vec![WriterId([rng.u8(..); 32])]))],
         (3, Role::Plant, ..) => {
             let own = earlier.iter().flatten().filter(|pack| pack.seal().unwrap().writer != author.id());
             let Some(pack) = rng.choice(Vec::from_iter(own)) else { return Vec::new() };

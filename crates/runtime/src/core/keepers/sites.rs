@@ -1,0 +1,131 @@
+//! Which plants stand at other sites, and which of those are asked for a copy of each tick.
+//!
+//! Such a copy is extra: it need not be on a keeper, and no start waits for it. It counts only once it is in that plant's
+//! log, and so with all its causes, since those may have been at this site alone.
+
+use super::map::SiteMap;
+use super::reach::Neighbour;
+use super::{Depth, Tick};
+use crate::core::Core;
+use std::collections::BTreeMap;
+use twinlaw_exchange::Distance;
+use twinlaw_history::{Site, Tip, WriterId};
+
+/// Plants whose round trips differ by less are taken as equally near, so that not all ask the same one.
+const ALIKE_MS: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct Sites {
+    /// What this plant knows of its own site, once it is ready.
+    pub own: Option<Site>,
+    /// The history lacks some of that.
+    pub is_undeclared: bool,
+    pub map: SiteMap,
+    /// The plants in the map, each with its latest declaration.
+    mapped: Vec<(WriterId, Option<Tip>)>,
+    /// Some plant that has not left stands elsewhere.
+    pub are_several: bool,
+    /// How many sites could have a tick now, this one included.
+    pub in_reach: usize,
+    /// The plants elsewhere that are asked for each tick.
+    pub asked: Vec<WriterId>,
+}
+
+impl Sites {
+    /// Whether the site is worth a declaration. An idle fleet of one unnamed site has nothing to gain from one.
+    pub fn is_due(&self, is_busy: bool) -> bool {
+        self.is_undeclared && (is_busy || self.are_several || self.own.as_ref().is_some_and(|own| own.name.is_some()))
+    }
+}
+
+impl Core {
+    fn declared_site(&self, plant: WriterId) -> Option<Site> {
+        let snapshot = self.replica.store().snapshot();
+        snapshot.declarations(plant).last()?.1.last()?.site.as_deref().cloned()
+    }
+
+    /// The name that was given to this plant's site, or else the first of its plants' names.
+    pub(in crate::core) fn site_name(&self) -> Option<String> {
+        let (sites, me) = (&self.plant.keepers.sites, self.replica.identity().enrolment());
+        let mates = self.exchange.other_plants().iter().filter(|(id, _)| sites.map.are_together(me.id(), **id));
+        let first = mates.map(|(_, name)| &**name).fold(me.name(), Ord::min);
+        sites.own.as_ref()?;
+        Some(self.config.site.as_ref().or(sites.map.name_of(me.id())).map_or(first, |name| name).to_owned())
+    }
+
+    pub(super) fn look_at_sites(&mut self) {
+        if !self.replica.is_ready() {
+            return;
+        }
+        let (me, snapshot) = (self.replica.identity().id(), self.replica.store().snapshot());
+        let has_measured = self.note_distances();
+        let others = self.exchange.other_plants().keys();
+        let latest = Vec::from_iter(others.map(|id| (*id, snapshot.declarations(*id).last().map(|(tip, _)| tip))));
+        if has_measured || latest != self.plant.keepers.sites.mapped {
+            let declared = Vec::from_iter(latest.iter().map(|(id, _)| (*id, self.declared_site(*id))));
+            let sites = &mut self.plant.keepers.sites;
+            let plants = declared.iter().map(|(id, site)| (*id, site.as_ref())).chain([(me, sites.own.as_ref())]);
+            sites.map = SiteMap::new(&BTreeMap::from_iter(plants));
+            sites.are_several = latest.iter().any(|(id, _)| sites.map.are_apart(me, *id));
+            sites.mapped = latest;
+        }
+        self.choose_plants_elsewhere();
+    }
+
+    /// Whether what this plant knows of its own site has changed.
+    fn note_distances(&mut self) -> bool {
+        let (me, is_first) = (self.replica.identity().id(), self.plant.keepers.sites.own.is_none());
+        if is_first {
+            // A plant whose site has another name may have moved, so it measures anew.
+            let declared = self.declared_site(me).unwrap_or_default();
+            let own = match declared.name == self.config.site {
+                true => declared.clone(),
+                false => Site { name: self.config.site.clone(), ..Site::default() },
+            };
+            let sites = &mut self.plant.keepers.sites;
+            (sites.is_undeclared, sites.own) = (own != declared, Some(own));
+        }
+        // On a link with jitter a lucky ping can come at any time, and an idle fleet should write nothing.
+        let is_busy = self.plant.unanswered() > 0;
+        let Sites { own, is_undeclared, .. } = &mut self.plant.keepers.sites;
+        let (own, mut has_news) = (own.get_or_insert_default(), false);
+        for (id, distance) in self.exchange.plants().map(|plant| (plant.enrolment.id(), plant.distance)) {
+            has_news |= match distance {
+                Some(Distance::Near) if is_busy || !own.far.contains(&id) => own.far.remove(&id) | own.near.insert(id),
+                Some(Distance::Far) => !own.near.contains(&id) && own.far.insert(id),
+                _ => false,
+            };
+        }
+        *is_undeclared |= has_news;
+        is_first || has_news
+    }
+
+    /// One at each further site that some order wants, the nearest first, and one to spare.
+    fn choose_plants_elsewhere(&mut self) {
+        let (me, keepers) = (self.replica.identity().id(), &mut self.plant.keepers);
+        let map = &keepers.sites.map;
+        let is_able = |it: &&Neighbour| it.responsive && it.ready && it.can_write && map.are_apart(me, it.id);
+        let mut able = Vec::from_iter(keepers.reach.all().filter(is_able));
+        let nearest_ms = able.iter().filter_map(|it| it.round_trip_ms).min().unwrap_or(0);
+        able.sort_by_key(|it| {
+            let distance = it.round_trip_ms.map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
+            (keepers.late.contains(&it.id), distance, it.busy, it.id < me, it.id)
+        });
+        let mut asked = map.one_of_each(able.iter().map(|it| it.id));
+        keepers.sites.in_reach = 1 + asked.len();
+        asked.truncate(keepers.uncopied.most_sites_wanted().max(2) - 1);
+        let spare = able.iter().map(|it| it.id).find(|id| !asked.contains(id));
+        keepers.sites.asked = asked.into_iter().chain(spare).collect();
+    }
+
+    /// How many sites are known to have a tick and its causes.
+    pub(super) fn sites_with(&self, tick: Tick) -> usize {
+        let (me, keepers) = (self.replica.identity().id(), &self.plant.keepers);
+        if !keepers.sites.are_several {
+            return 1;
+        }
+        let said = keepers.kept.keys().filter(|(_, writer, depth)| (*writer, *depth) == (tick.0, Depth::Admitted));
+        let elsewhere = said.map(|(plant, ..)| *plant).filter(|plant| keepers.sites.map.are_apart(me, *plant));
+        1 + keepers.sites.map.one_of_each(elsewhere.filter(|plant| self.has_at(Depth::Admitted, *plant, tick))).len()
+    }
+}

@@ -1,0 +1,161 @@
+//! An order outlives its site, and a site starts by itself.
+
+use crate::keepers::{hold, is_ready};
+use twinlaw_runtime::{Code, OrderAnswer, Result};
+use twinlaw_sim::{NodeId, Site, World};
+
+/// The first site has `size` plants, and two others have two each.
+fn company(size: usize) -> (World, Vec<NodeId>, Vec<NodeId>) {
+    let mut world = World::new(1);
+    let mut site = world.add_sites(&[(Site(0), size), (Site(6), 2), (Site(40), 2)]);
+    world.run_for(20_000);
+    let others = site.split_off(size);
+    (world, site, others)
+}
+
+fn order(world: &mut World, plant: NodeId, part: &str, options: &str) -> Result<OrderAnswer> {
+    world.order(plant, &hold(part).replacen('{', &format!("{{{options}"), 1))
+}
+
+fn copies_and_sites(world: &mut World, plant: NodeId, part: &str, options: &str) -> Result<(bool, u32), Code> {
+    order(world, plant, part, options).map(|it| (it.copies > 1, it.sites)).map_err(|error| error.kind())
+}
+
+fn assert_takes_holds_within_15_s(world: &mut World, plants: &[NodeId]) {
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    let are_ready = world.run_until(15_000, |world| plants.iter().all(|plant| is_ready(world, *plant)));
+    assert!(are_ready, "{:?}", Vec::from_iter(plants.iter().map(|plant| world.replica(*plant).waiting_for())));
+    for plant in plants {
+        assert!(world.order(*plant, &hold(&format!("after-{plant}"))).unwrap().decision.answer.is_accepted());
+    }
+}
+
+#[test]
+fn an_order_outlives_a_site_that_is_destroyed_as_it_is_answered() {
+    let (mut world, site, others) = company(5);
+    assert_eq!(copies_and_sites(&mut world, site[0], "A", ""), Ok((true, 2)));
+    world.isolate(&site);
+    site.iter().for_each(|plant| world.wipe(*plant));
+    world.run_for(10_000);
+    assert!(others.iter().all(|plant| world.read(*plant, "A").unwrap()["status"] == "held"));
+}
+
+#[test]
+fn a_site_that_is_cut_off_goes_on_with_one_site_unless_an_order_demands_more() {
+    let (mut world, site, _) = company(5);
+    assert_eq!(copies_and_sites(&mut world, site[0], "A", r#""min_sites":3,"#), Ok((true, 3)));
+    assert_eq!(copies_and_sites(&mut world, site[0], "B", r#""min_sites":4,"#), Err(Code::TooFewCopies));
+    world.isolate(&site);
+    let cut_ms = world.now_ms();
+    assert_eq!(copies_and_sites(&mut world, site[0], "C", ""), Ok((true, 1)));
+    assert!(world.now_ms() - cut_ms < 5_000);
+    for options in [r#""min_sites":2,"#, r#""min_copies":2,"#] {
+        assert_eq!(copies_and_sites(&mut world, site[0], "D", options), Err(Code::TooFewCopies));
+    }
+    assert!(world.read(site[0], "D").is_err(), "it was not decided");
+    assert_eq!(copies_and_sites(&mut world, site[0], "D", r#""min_copies":3,"min_sites":1,"#), Ok((true, 1)));
+    world.restart(site[0]);
+    assert!(world.run_until(15_000, |world| is_ready(world, site[0])));
+    assert_eq!(copies_and_sites(&mut world, site[0], "E", r#""min_copies":2,"#), Err(Code::TooFewCopies));
+}
+
+#[test]
+fn a_fleet_of_one_site_waits_for_no_other_though_a_mate_has_become_slow() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 5)]);
+    world.run_for(20_000);
+    plants[1..].iter().for_each(|other| world.set_distance(plants[0], *other, 50));
+    plants.iter().for_each(|plant| world.restart(*plant));
+    world.run_for(60_000);
+    for plant in plants {
+        assert_eq!(copies_and_sites(&mut world, plant, &plant.to_string(), r#""min_copies":2,"#), Ok((true, 1)));
+        assert_eq!(world.status(plant).unwrap().site.unwrap(), "plant-0");
+    }
+}
+
+#[test]
+fn named_sites_go_by_their_names_however_near_they_are() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 4)]);
+    world.run_for(20_000);
+    for (plant, name) in plants.iter().zip(["east", "east", "east", "west"]) {
+        world.config(*plant).site = Some(name.to_owned());
+        world.restart(*plant);
+        world.run_for(10_000);
+    }
+    assert_eq!(copies_and_sites(&mut world, plants[0], "A", ""), Ok((true, 2)));
+    assert!(world.read(plants[3], "A").is_ok());
+    world.kill(plants[3]);
+    assert_eq!(copies_and_sites(&mut world, plants[0], "B", ""), Ok((true, 1)));
+}
+
+#[test]
+fn one_slow_plant_elsewhere_delays_no_receipt() {
+    for slow in 0..2 {
+        let (mut world, site, others) = company(5);
+        world.slow_down(others[slow], 20_000);
+        let began_ms = world.now_ms();
+        assert_eq!(copies_and_sites(&mut world, site[0], "A", ""), Ok((true, 2)));
+        assert!(world.now_ms() - began_ms < 200);
+    }
+}
+
+#[test]
+fn a_site_starts_after_a_power_cut_with_one_machine_dead_or_with_no_link() {
+    for (size, is_cut) in [(4, false), (4, true), (5, false), (5, true), (8, false), (8, true)] {
+        let (mut world, site, _) = company(size);
+        site.iter().for_each(|plant| world.crash(*plant));
+        if is_cut {
+            world.isolate(&site);
+        }
+        assert_takes_holds_within_15_s(&mut world, &site[usize::from(!is_cut)..]);
+    }
+}
+
+#[test]
+fn a_site_that_was_shut_down_in_turn_starts_with_one_machine_dead_or_with_no_link() {
+    for (size, is_cut) in [(4, false), (4, true), (5, false), (5, true), (8, false), (8, true)] {
+        let (mut world, site, _) = company(size);
+        for (index, plant) in site.iter().enumerate() {
+            world.kill(*plant);
+            site[index + 1..]
+                .iter()
+                .for_each(|other| _ = world.order(*other, &hold(&format!("{plant}-{other}"))).unwrap());
+            world.run_for(3_000);
+        }
+        if is_cut {
+            world.isolate(&site);
+        }
+        assert_takes_holds_within_15_s(&mut world, &site[..size - usize::from(!is_cut)]);
+    }
+}
+
+#[test]
+fn a_site_keeps_its_copies_while_its_machines_die_in_turn_until_it_has_no_quorum() {
+    let (mut world, site, _) = company(5);
+    for (dead, has_copies) in [(4, true), (3, true), (2, false)] {
+        world.kill(site[dead]);
+        world.run_for(10_000);
+        assert_eq!(copies_and_sites(&mut world, site[0], &dead.to_string(), ""), Ok((has_copies, 2)));
+    }
+    crate::leaving::retire(&mut world, site[0], &["plant-2", "plant-3", "plant-4"]);
+    world.run_for(10_000);
+    assert_eq!(copies_and_sites(&mut world, site[0], "retired", ""), Ok((true, 2)));
+}
+
+#[test]
+fn one_snapshot_and_one_dead_machine_hide_no_order_of_a_site_that_was_cut_off() {
+    for away in 1..5 {
+        let (mut world, site, _) = company(5);
+        let mates = Vec::from_iter(site[1..].iter().copied().filter(|it| *it != site[away]));
+        let images = [site[0], mates[0]].map(|it| (it, world.backup(it)));
+        world.isolate(&site);
+        world.run_for(10_000);
+        world.kill(site[away]);
+        assert_eq!(copies_and_sites(&mut world, site[0], "A", ""), Ok((true, 1)));
+        site.iter().for_each(|plant| world.crash(*plant));
+        images.iter().for_each(|(plant, image)| world.restore(*plant, image));
+        assert_takes_holds_within_15_s(&mut world, &[site[0], site[away], mates[0], mates[1]]);
+        assert_eq!(world.read(site[0], "A").unwrap()["status"], "held");
+    }
+}
