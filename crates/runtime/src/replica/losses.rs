@@ -8,7 +8,7 @@ use twinlaw_exchange::{Provenance, STANDING_NOTE};
 use twinlaw_history::{Identity, Role};
 use twinlaw_store::{Disk, Loss, Manifest, StandIn, is_unreadable};
 
-/// A folder has a file that starts with one of these only if a start has made all of its logs.
+/// A folder has a file that starts with one of these only if a start has made all of its logs. So it is with notes in its manifest.
 const SIGNS_OF_USE: [&str; 4] = ["notes", "work-list", "index.checkpoint", "parity-"];
 
 /// Opening a log that has no file left makes an empty one, so this must come first.
@@ -16,8 +16,13 @@ pub(super) fn record_missing_logs(disk: &Arc<dyn Disk>, role: Role) -> Result<()
     let files = disk.list().map_err(twinlaw_store::Error::from)?;
     let has = |prefix: &str| files.iter().any(|file| file.starts_with(prefix));
     let logs = ["log", "shelf"].into_iter().chain((role == Role::Tablet).then_some("journal"));
-    let mut missing = logs.filter(|log| SIGNS_OF_USE.into_iter().any(has) && !has(&format!("{log}.v")));
-    Ok(missing.try_for_each(|log| Manifest::read(disk.clone())?.record(&Loss::at(log, 0)))?)
+    for log in logs.filter(|log| !has(&format!("{log}.v"))) {
+        let manifest = Manifest::read(disk.clone())?;
+        if SIGNS_OF_USE.into_iter().any(has) || !manifest.notes().is_empty() {
+            manifest.record(&Loss::at(log, 0))?;
+        }
+    }
+    Ok(())
 }
 
 /// The files that are mapped, by the start of their names, each kind with the file that lists them.

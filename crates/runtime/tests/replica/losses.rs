@@ -117,6 +117,18 @@ fn a_shelf_that_has_lost_the_first_of_its_files_says_so() {
 }
 
 #[test]
+fn a_tablet_with_nothing_left_but_its_notes_has_lost_each_of_its_logs() {
+    let site = Site::new();
+    let tablet = used_tablet(&site);
+    tablet.set_note("peer", Some(b"known")).unwrap();
+    names(&tablet.disk, "")
+        .iter()
+        .filter(|name| *name != "manifest")
+        .for_each(|name| tablet.disk.remove(name).unwrap());
+    assert_eq!(places(&site.copy(&tablet)), ["journal", "log", "shelf"]);
+}
+
+#[test]
 fn a_small_file_that_cannot_be_read_is_a_loss_until_that_is_accepted() {
     for (file, place, is_gone) in
         [("manifest", "notes", false), ("manifest", "notes", true), ("work-list", "worklist", false)]
