@@ -153,3 +153,22 @@ fn a_shelf_that_has_lost_its_first_or_last_file_says_so() {
         assert!(store.losses_found() > 0);
     }
 }
+
+#[test]
+fn a_batch_that_goes_on_in_a_new_file_is_durable_in_both() {
+    let pack = tablet(1).seal([tablet(1).patches("a", &[], 3000)]);
+    for seed in 0..20 {
+        let disk = MemoryDisk::new(seed);
+        let store = Store::open(Arc::new(disk.clone()), Options { has_heads: seed < 10, ..options() }).unwrap();
+        let mut writer = store.writer();
+        writer.memo(&0usize.to_le_bytes(), &[1; 900]).unwrap();
+        writer.add(&store.verify_packs([&pack], Source::Peer).unwrap()).and_then(|_| writer.commit()).unwrap();
+        drop(writer);
+        drop(store);
+        disk.power_loss();
+        // Parity could hide a missing sync.
+        disk.lose_parity();
+        let store = open(&disk);
+        assert!(names(&disk, "log.v").len() >= 2 && has_memo(&store, 0) && store.snapshot().entries() == 3000);
+    }
+}
