@@ -7,15 +7,24 @@ use twinlaw_history::entry::Decimal;
 use twinlaw_history::{Basis, EntryId};
 use twinlaw_runtime::{At, FrontierFile, Replica, TickInput, WaitingOrder};
 
-/// A reading and a trail are JSON whatever they hold, and Form 3 is made from them or refused.
+/// A reading and a trail are JSON whatever they hold.
 pub fn check_output(reading: &[u8], trail: &[u8]) {
     let (reading, trail) = (str::from_utf8(reading).unwrap(), str::from_utf8(trail).unwrap());
     trail.lines().chain([reading]).for_each(|json| _ = serde_json::from_str::<Value>(json).unwrap());
-    let _ = twinlaw_files::form3(reading, trail, None);
 }
 
-fn check_part(replica: &Replica, part: &str) {
-    check_output(&replica.reading(part, &At::Latest).unwrap(), &replica.trail(part, &At::Latest).unwrap());
+/// So are the values that count, and Form 3 is made from all three or refused.
+pub fn check_output_and_form(reading: &[u8], trail: &[u8], values: &[u8]) {
+    check_output(reading, trail);
+    serde_json::from_slice::<Value>(values).unwrap();
+    let [reading, trail, values] = [reading, trail, values].map(|bytes| str::from_utf8(bytes).unwrap());
+    let _ = twinlaw_files::form3(reading, trail, values, None);
+}
+
+pub fn check_part(replica: &Replica, part: &str) {
+    let [reading, trail, values] = [Replica::reading, Replica::trail, Replica::counting_values]
+        .map(|read| read(replica, part, &At::Latest).unwrap());
+    check_output_and_form(&reading, &trail, &values);
 }
 
 /// What a tablet takes, it must be able to read and to seal. Sealing checks each run as a plant would.

@@ -69,7 +69,8 @@ pub fn run(input: &[u8]) -> Option<()> {
     let run = rebuilt(&run, &Header { parents: Basis::default(), ..run.header().clone() }).finish().unwrap();
     let lane: Lane = [Arc::new(run)].into_iter().collect();
     let state = twinlaw_laws::replay(&lane, &|_: &PlanId| Some(PLAN.clone())).unwrap();
-    crate::text::check_output(&twinlaw_laws::reading(&state, "P", &lane.heads()), &twinlaw_laws::trail(&lane));
+    let (reading, trail) = (twinlaw_laws::reading(&state, "P", &lane.heads()), twinlaw_laws::trail(&lane));
+    crate::text::check_output_and_form(&reading, &trail, &state.counting_values());
     Some(())
 }
 
