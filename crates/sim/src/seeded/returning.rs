@@ -34,6 +34,9 @@ impl Run {
         }
         let apart_ms = self.rng.u64(..NOTICE_MS);
         self.run_for(apart_ms);
+        if others.len() > 1 && self.rng.bool() {
+            self.return_to_one_plant(away, home);
+        }
         self.world.heal();
         self.look_at_all();
         self.run_for(NOTICE_MS);
@@ -44,6 +47,26 @@ impl Run {
         }
         self.check.tally.add("retired plants that returned", 1);
         Some(())
+    }
+
+    /// It must not count while another plant that counts cannot have heard that it is back.
+    fn return_to_one_plant(&mut self, away: NodeId, home: NodeId) {
+        let name = self.world.identity(away).enrolment().name().to_owned();
+        let has_majority = self.plants.len() > 2 && self.faults.departures.is_empty();
+        self.world.isolate(&[home]);
+        self.world.heal_between(away, home);
+        self.look_at_all();
+        self.run_for(NOTICE_MS);
+        if has_majority && self.plants.iter().all(|plant| !self.check.has_clone(*plant)) && self.world.is_running(home)
+        {
+            let counted = self.status(home).counted_plants;
+            demand!(
+                "counting",
+                !counted.contains(&name),
+                "{away} counts at {home}, and no other has heard of its return"
+            );
+            self.check.tally.add("retired plants that returned to one plant", 1);
+        }
     }
 
     /// Returns the plants that still count there.
