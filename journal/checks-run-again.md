@@ -31,7 +31,7 @@ The seeds of `peer` now have every kind of message, and those of `history` have 
 ## The `keys` check of the promises
 
 It demanded that a second repeat of a call on a restored tablet give the first life's ids. That was wrong: the first repeat had saved the call again in the parts that the disk lacked, under new ids,
-and each patch counted once. [The patch](promises-for-laws-3.patch) now demands exactly the ids that this disk gave, and refuses a second saving on one disk, which it had let pass.
+and each patch counted once. [The checker](../promises) now demands exactly the ids that this disk gave, and refuses a second saving on one disk, which it had let pass.
 
 ## Planted bugs
 
@@ -78,7 +78,7 @@ Each theme and one plain draw ran at efa9d54, on seeds 110001 to 110010.
 
 ### The promises, from outside
 
-Seeds 40000 to 40014 ran at c25219a with [the patch](promises-for-laws-3.patch), one for each of 15 themes. All held but 40003 and 40004. Neither lost anything, and the patch now has these changes.
+Seeds 40000 to 40014 ran at c25219a with [the checker](../promises) brought up to laws 3, one for each of 15 themes. All held but 40003 and 40004. Neither lost anything, and the checker now has these changes.
 
 | seed | check | cause | what it demands now |
 | --- | --- | --- | --- |

@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Judges the record in a folder: check.py FOLDER."""
+
+import gc
+import sys
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+import check_end
+import check_fresh
+import check_members
+import check_orders
+import check_reads
+import check_saved
+import check_service
+from checking import Judge
+from record import Record, load
+
+CHECKS: list[Callable[[Judge], None]] = [
+    check_saved.patches,
+    check_saved.orders,
+    check_saved.half_moves,
+    check_saved.keys,
+    check_saved.pieces,
+    check_reads.positions,
+    check_reads.readings,
+    check_reads.deep_reads,
+    check_reads.deep_again,
+    check_reads.pages,
+    check_fresh.freshness,
+    check_fresh.blind,
+    check_orders.receipts,
+    check_orders.turns,
+    check_orders.recalls,
+    check_orders.revocations,
+    check_members.counting,
+    check_members.sites,
+    check_end.agreement,
+    check_end.tablets,
+    check_end.probes,
+    check_end.files,
+    check_end.costs,
+    check_end.searches,
+    check_end.forks,
+    check_service.errors,
+    check_service.asked_again,
+    check_service.service,
+    check_service.recovery,
+]
+
+
+def judged(record: Record, checks: list[Callable[[Judge], None]] = CHECKS) -> Judge:
+    judge = Judge(record)
+    for check in checks:
+        before = judge.cases.copy()
+        check(judge)
+        for name in judge.cases - before:
+            judge.makers.setdefault(name, []).append(check)
+    return judge
+
+
+def report(folder: Path, title: str) -> bool:
+    gc.disable()
+    record = load(folder)
+    judge = judged(record)
+    for check, cases in sorted(judge.cases.items()):
+        broken = judge.broken.get(check, [])
+        print(f"{check:28}{cases:>9,} cases  {f'BROKEN {len(broken)} times' if broken else 'held'}")
+        print("".join(f"    {why[:600]}\n" for why in broken[:3]), end="")
+    print("faults:", dict(Counter(fault["fault"] for fault in record.of("fault"))))
+    print("not judged:", dict(judge.notes))
+    calls = sum("code" in event for events in record.events.values() for event in events)
+    verdict = f"BROKEN: {', '.join(sorted(judge.broken))}" if judge.broken else f"all {len(judge.cases)} checks held"
+    patches = sum(len(shift["ids"]) for shift in record.answered("record"))
+    receipts, faults = len(record.answered("order")), len(record.of("fault"))
+    print(f"{title}: {verdict} ({calls} calls, {receipts} receipts, {patches} patches, {faults} faults)")
+    return not judge.broken
+
+
+if __name__ == "__main__":
+    sys.exit(not report(Path(sys.argv[1]), sys.argv[1]))

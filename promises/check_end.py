@@ -1,0 +1,158 @@
+"""P2, P3, P5 and P7: probes, bad files and costs. And once all is at rest: agreement, searches, the feed and forks."""
+
+from collections.abc import Callable
+
+from check_service import has_damage
+from checking import Judge
+from lane import heads
+from laws import reach
+from parts import RECALLS, WATCHED_TABLETS
+from record import Json
+
+
+def agreement(judge: Judge) -> None:
+    first, *others = judge.finals("plant")
+    whole = {it["node"]: it["history_hash"] for it in judge.rest["statuses"] if it.get("role") == "plant"}
+    judge.demand(
+        "P2 identical", len(set(whole.values())) == 1 and len(whole) == 1 + len(others), f"history hashes: {whole}"
+    )
+    for node in others + judge.finals("tablet"):
+        for kind in ("readings", "trails"):
+            for part, digest in node[kind].items():
+                if node in others or node["ids"][part] == list(judge.lanes[part].index):  # Otherwise `tablets` fails.
+                    told = f"{kind} of {part}: {node['node']} and {first['node']} differ"
+                    judge.demand("P2 identical", digest and digest == first[kind][part], told)
+    readings = {node["node"]: node["readings"] for node in judge.record.of("final")}
+    for node in judge.record.of("final") + judge.record.of("verified"):
+        verify = node["verify"]
+        call = node.get("verify_call", node)
+        faults = verify.get("faults", [])
+        only_damage = faults and all("the log is damaged" in it for it in faults) and not verify["false_receipt_count"]
+        if only_damage and has_damage(judge, {"node": node["node"], "began": call["t0"], "t": call["t1"]}):
+            judge.notes["verifications that reported wide damage"] += 1
+            continue
+        judge.demand(
+            "P2 verify",
+            verify.get("fault_count") == verify.get("false_receipt_count") == 0,
+            f"{node['node']}: {verify}",
+        )
+    for replay in judge.record.of("replay"):
+        judge.demand("P2 replay", replay["sha"] == readings[replay["node"]][replay["part"]], str(replay))
+
+
+def tablets(judge: Judge) -> None:
+    """At rest, after a sync that succeeded, a tablet and the plants have the same entries of each part on its list."""
+    acknowledged = {id_ for shift in judge.record.answered("record") for id_ in shift["ids"]}
+    acknowledged |= {
+        id_
+        for order in judge.record.answered("order")
+        for basis in order["answer"]["bases"].values()
+        for id_ in heads(basis)
+    }
+    for tablet in judge.finals("tablet"):
+        for part, ids in tablet["ids"].items():
+            plants, where = judge.lanes[part].index.keys(), f"{part} at {tablet['node']}"
+            lacking, extra = plants - ids, set(ids) - plants
+            saved = extra & acknowledged
+            if part not in tablet["dropped"]:
+                judge.demand("P8 tablets caught up", not lacking, f"{where} lacks {len(lacking)} entries")
+            judge.demand(
+                "P1 only on a tablet",
+                not saved,
+                f"{where} has acknowledged entries that no plant has: {sorted(saved)[:2]}",
+            )
+            judge.demand(
+                "P2 only on a tablet",
+                saved or not extra,
+                f"{where} shows {len(extra)} unacknowledged entries that no plant has",
+            )
+
+
+def probes(judge: Judge) -> None:
+    for probe in judge.record.of("probe"):
+        whole = probe["marked"] or not {200, 404} <= set(probe["codes"])
+        judge.demand("P3 probes", whole, f"{probe['node']} shows only some of {probe['parts']}")
+
+
+def files(judge: Judge) -> None:
+    for file in judge.record.of("file"):
+        right = file["code"] == 200 if file["sound"] else file["code"] in (400, 422) and file["error"]
+        judge.demand("P5 refused", right, f"{file['case']}: {file['code']} {file.get('error')}")
+    admitted = {part for part in judge.record.trails if part.startswith("FORGED/")}
+    judge.demand("P5 refused", admitted == {"FORGED/first", "FORGED/sound"}, f"admitted: {admitted}")
+    for status in judge.rest["statuses"] + judge.record.of("status"):
+        unfair = [it for it in status.get("refusals", []) if it["peer"]]
+        unfair = [it for it in unfair if not (judge.losses.of("revoke") and "revoked" in it["reason"])]
+        judge.demand("P5 sound history is taken", not unfair, f"{status['node']}: {unfair}")
+
+
+def costs(judge: Judge) -> None:
+    """A photo that was destroyed stays missing, and a plant may name it at each sync."""
+    for sync in judge.record.of("sync"):
+        if limit := {"nothing-missing": 1_000, "one-missing": 8_000}.get(sync["why"]):
+            answer, asked_for = sync["answer"], 34 * judge.rest["statuses"][0].get("photos_missing", 0)
+            cost = answer and answer["bytes_sent"] + answer["bytes_received"]
+            judge.demand("P7 cost", answer and cost <= limit + asked_for, str(sync))
+
+
+def is_spoiled(judge: Judge, part: str) -> bool:
+    """One of its components is bad. In a released assembly, so is one that is in work."""
+    below = {name: set(state.components) for name, state in judge.last.items() if state.components}
+    good = ["released"] if judge.last[part].status == "released" else ["released", "in-work"]
+    return any(name == part or judge.last[name].status not in good for name in reach(below, below.get(part, [])))
+
+
+def matches(judge: Judge, part: str, query: Json) -> bool:
+    state = judge.last[part]
+    if part == RECALLS and state.status == "in-work":  # It is listed only if something is amiss there.
+        return False
+    tests: dict[str, Callable[[str], bool]] = {
+        "status": lambda status: state.status == status,
+        "tag": lambda tag: tag in state.tags(),
+        "gauge": lambda gauge: any(m.get("gauge") == gauge for m in state.own.values()),
+        "writer": lambda writer: any(line["writer"] == writer for line in state.lane.lines),
+    }
+    return all(tests[name](value) for name, value in query.items())
+
+
+def searches(judge: Judge) -> None:
+    spoiled = {part for part, state in judge.last.items() if state.components and is_spoiled(judge, part)}
+    found: dict[str, list[tuple[str, str, bool]]] = {}
+    for search in judge.record.of("search"):
+        if (query := str(search["query"])) not in found:
+            parts = [part for part in sorted(judge.last) if matches(judge, part, search["query"])]
+            found[query] = [(part, judge.last[part].status, part in spoiled) for part in parts]
+        if search["rows"] is None:
+            judge.demand("listings", False, f"{query} at {search['node']}: no answer")
+            continue
+        rows = [(row["part"], row["status"], "unreleased_component" in row) for row in search["rows"]]
+        judge.demand("listings", rows == found[query], f"{query} at {search['node']}: {set(rows) ^ set(found[query])}")
+    above = {part: set(state.installed_in) for part, state in judge.last.items()}
+    for uses in judge.record.of("uses"):
+        is_right = uses["parts"] is not None and set(uses["parts"]) == reach(above, [uses["part"]])
+        judge.demand("uses", is_right, str(uses))
+    feeds = {feed["node"]: feed["last"] for feed in judge.record.of("feed")}
+    watched = [tablet for tablet in judge.finals("tablet") if tablet["node"] in WATCHED_TABLETS]
+    for final in judge.finals("plant") + watched:
+        for part in final["readings"]:
+            node, state = final["node"], judge.last[part]
+            row = feeds.get(node, {}).get(part, {})
+            if part == RECALLS and state.status == "in-work" and not row:  # The first listing leaves it out.
+                continue
+            is_named = part in spoiled and state.status == "released"  # The feed names a component only for those.
+            is_last = "basis" not in row or state.lane.under(heads(row["basis"])) == state.entries
+            right = is_last and row.get("status") == state.status and (not is_named or "unreleased_component" in row)
+            judge.demand("feed", right, f"{part} ends {state.status}, and the feed of {node} last gave {row}")
+
+
+def forks(judge: Judge) -> None:
+    forkable = {fault["node"] for fault in judge.losses.lost + judge.losses.of("clone")}
+    due = set()
+    for clone in judge.losses.of("clone"):
+        later = [shift for shift in judge.record.answered("record") if shift["t0"] > clone["t"] + 1]
+        lines = [(shift["node"], judge.patches.get(shift["patches"][0]["source"])) for shift in later]
+        wrote = {node for node, line in lines if line and not judge.lanes[line["part"]].is_piece(line["id"])}
+        due |= {clone["node"]} if {clone["node"], f"{clone['node']}-clone"} <= wrote else set()
+    for status in (status for status in judge.rest["statuses"] if status.get("role") == "plant"):
+        forked = {fork["name"] for fork in status["forks"]}
+        judge.demand("forks", due <= forked <= forkable, f"{status['node']} reports forks of {forked}")

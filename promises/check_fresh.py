@@ -1,0 +1,230 @@
+"""P1, P3, P8 and P9: no answer may lack what was already promised to be at its node."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import reduce
+from itertools import combinations
+from typing import NamedTuple
+
+from checking import Judge, place, releases, true_time
+from lane import Lane, bits, heads
+from parts import CHANGING_LISTS, FOLLOWED
+from record import Json
+
+Promise = tuple[object, ...]  # The check's name, and whom it binds.
+TOUCH_S = 5
+
+
+class Moment(NamedTuple):
+    """From `time` on `promise` covers `entries`, and all that `source` did. With no promise, an answer is judged."""
+
+    time: float
+    promise: Promise | None
+    entries: int
+    call: Json
+    source: Promise | None = None
+
+
+def sights(judge: Judge) -> Iterator[tuple[Lane, Json, int]]:
+    """Each answer that shows a part's heads at one node, if those are in the final history."""
+    shown = [
+        (read["part"], read, heads(read["basis"]) if read["code"] == 200 else [])
+        for read in judge.record.of("read")
+        if read["latest"] and read["code"] in (200, 404)
+    ]
+    for order in judge.record.answered("order"):
+        shown += [(part, order, heads(basis)) for part, basis in order["answer"]["bases"].items()]
+    given: set[str] = set()
+    for shift in sorted(judge.record.answered("record"), key=lambda shift: shift["t1"]):
+        last = {patch["part"]: id_ for patch, id_ in zip(shift["patches"], shift["ids"], strict=True)}
+        for part, id_ in (item for item in last.items() if item[0][0].isupper()):
+            # A call that is saved again keeps its earlier ids in the lanes that have it.
+            shown.append((part, shift | {"retry": True} if shift.get("again") and id_ in given else shift, [id_]))
+        given.update(last.values())
+    for part, call, ids in sorted(shown, key=lambda sight: sight[1]["t1"]):
+        if (entries := judge.lanes[part].under(ids)) is not None:
+            yield judge.lanes[part], call, entries
+
+
+def is_release(call: Json) -> bool:
+    return call["is"] == "order" and releases(call) and call["answer"]["verdict"] == "accepted"
+
+
+def must_build_on(lane: Lane, call: Json) -> int:
+    """A receipt may leave out patches that are still spreading, but a release never a failure."""
+    if call["is"] == "order":
+        return lane.kinds["receipt"] | (lane.kinds["fail"] if is_release(call) else 0)
+    return -1
+
+
+def siblings(judge: Judge) -> dict[str, dict[int, list[tuple[Lane, int]]]]:
+    """For each receipt that is not a piece, the same order's receipts in other lanes."""
+    orders, found = defaultdict(list), defaultdict[str, dict[int, list[tuple[Lane, int]]]](dict)
+    for lane in (judge.lanes[part] for part in FOLLOWED):
+        for n in bits(lane.kinds["receipt"] & ~lane.pieces):
+            orders[tuple(lane.lines[n][field] for field in ("order", "writer", "at"))].append((lane, n))
+    for receipts in (receipts for receipts in orders.values() if len(receipts) > 1):
+        for lane, n in receipts:
+            found[lane.part][n] = [other for other in receipts if other[0] is not lane]
+    return found
+
+
+def of_answers(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
+    losses, others, shown = judge.losses, siblings(judge), defaultdict[tuple[str, int, str], int](int)
+    for lane, call, entries in sights(judge):
+        node, life, timeline = call["node"], call["life"], timelines[lane.part]
+        if not call.get("retry"):  # A retry may be answered with the first receipt's basis.
+            timeline.append(Moment(call["t0"], None, entries, call))
+        timeline.append(Moment(call["t1"], ("P1 durable", node, life), entries, call))
+        copied = call["is"] == "order" and call["answer"]["copies"] > 1 and not losses.order(call)
+        if copied and not losses.is_not_awaited(call):
+            timeline.append(Moment(call["t1"], ("P8 own orders", node), entries, call))
+        if copied or node.startswith("plant") and not losses.shown(call):
+            timeline.append(Moment(losses.spread_by(call["t1"]), ("P8 caught up", "plant"), entries, call))
+        if node not in CHANGING_LISTS:
+            new, shown[node, life, lane.part] = entries & ~shown[node, life, lane.part], entries
+            for other, m in (sibling for n in bits(new) for sibling in others[lane.part].get(n, [])):
+                timelines[other.part].append(Moment(call["t1"], ("P3 whole ticks", node, life), 1 << m, call))
+    for read in judge.record.of("read"):
+        if read["code"] == 409 and read["asked"] and (state := judge.state(read["part"], read["asked"])):
+            timelines[read["part"]].append(Moment(read["t0"], None, state.entries, read))
+
+
+def of_syncs(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
+    syncs = [sync for sync in judge.losses.syncs if sync["peer"].startswith("plant") and sync["peer_life"] is not None]
+    for n, sync in enumerate(sync for sync in syncs if sync.get("dropped") is not None):
+        for part in set(FOLLOWED) - set(sync["dropped"]):
+            plant, tablet = ("P1 durable", sync["peer"], sync["peer_life"]), ("synced", sync["node"], sync["life"])
+            timelines[part] += [Moment(sync["t0"], (n,), 0, sync, plant), Moment(sync["t1"], tablet, 0, sync, (n,))]
+    shelved = [sync for sync in judge.record.of("sync") if "a cause is missing: entry" in sync.get("error", "")]
+    syncs += [sync for sync in shelved if sync["error"].startswith(f"deferred: by {sync['peer']}:")]
+    for shift in judge.record.answered("record"):
+        lines = [line for line in judge.lines_of(shift) if line and line["part"][0].isupper()]
+        for line in (line for line in lines if line and (line.get("verdict") == "fail" or line["kind"] == "flag")):
+            entry = 1 << judge.lanes[line["part"]].index[line["id"]]
+            for sync in judge.losses.after(shift, syncs):
+                promise = ("failures stop releases", sync["peer"], sync["peer_life"])
+                timelines[line["part"]].append(Moment(sync["t1"], promise, entry, sync))
+
+
+def of_restores(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
+    """A backup or an image has all that its node had acknowledged or shown before it was begun."""
+    for n, fault in enumerate(fault for fault in judge.losses.lost if "kept_life" in fault):
+        kept, restored = ("P1 durable", fault["node"], fault["kept_life"]), ("backups", fault["node"])
+        for timeline in timelines.values():
+            timeline.append(Moment(fault["kept_before"], ("copy", n), 0, fault, kept))
+            timeline.append(Moment(fault["t"], (*restored, fault["lost_life"] + 1), 0, fault, ("copy", n)))
+
+
+def binding(call: Json) -> list[Promise]:
+    node, life = call["node"], call["life"]
+    promises: list[Promise] = [("P1 durable", node, life), ("P3 whole ticks", node, life), ("backups", node, life)]
+    if not node.startswith("plant"):
+        return [*promises, ("synced", node, life)]
+    promises += [("failures stop releases", node, life)] if is_release(call) else []
+    return [*promises, ("P8 caught up", "plant"), ("P8 own orders", node)]
+
+
+def took_from_a_tablet(judge: Judge, call: Json) -> bool:
+    """The tablet has met another since it last synced with a plant."""
+    syncs = [sync for sync in judge.record.of("sync") if call["node"] in (sync["node"], sync["peer"])]
+    level = [s for s in syncs if s["answer"] and s["peer"].startswith("plant") and s["life"] == call["life"]]
+    since = max((sync["t0"] for sync in level if sync["t1"] < call["t0"]), default=0)
+    return any(sync["peer"].startswith("tablet") and since < sync["t1"] and sync["t0"] < call["t1"] for sync in syncs)
+
+
+def freshness(judge: Judge) -> None:
+    timelines: dict[str, list[Moment]] = defaultdict(list)
+    of_answers(judge, timelines)
+    of_syncs(judge, timelines)
+    of_restores(judge, timelines)
+    for part, timeline in timelines.items():
+        lane, owed = judge.lanes[part], defaultdict[Promise | None, int](int)
+        for _, promise, entries, call, source in sorted(timeline, key=lambda moment: moment.time):
+            if promise:
+                owed[promise] |= entries | owed[source]
+            elif call["code"] == 409:
+                unshown = entries & ~owed["P1 durable", call["node"], call["life"]]
+                if not unshown and any(c["t"] < call["t0"] < c["ready"] for c in judge.losses.cuts(call["node"])):
+                    judge.notes["bases denied by a plant that had cut its damaged log, and was not ready"] += 1
+                else:
+                    judge.demand("P1 durable", unshown, f"{place(call)} denies a basis that it has shown")
+            else:
+                for bound in binding(call):
+                    lacking = owed[bound] & ~entries & must_build_on(lane, call)
+                    line = lane.first(lacking) if lacking else {}
+                    told = f"{call['is']} of {part} ({place(call)}) lacks {line.get('key') or line.get('source')}"
+                    is_relayed = lacking and bound[0] == "P3 whole ticks" and took_from_a_tablet(judge, call)
+                    judge.demand("P3 ticks from a tablet" if is_relayed else str(bound[0]), not lacking, told)
+
+
+def counted(judge: Judge, time: float) -> set[str]:
+    return {m["node"] for m in judge.record.of("member") if m["node"].startswith("plant") and m["t"] < time}
+
+
+def held_by_most(judge: Judge, seen: list[tuple[Json, int]], time: float) -> int:
+    """What a majority of the plants had shown by then on the disks that they had, if one of those disks lasted 5 s."""
+    held: dict[str, int] = defaultdict(int)
+    lives = {loss["node"]: loss["lost_life"] + 1 for loss in judge.losses.lost if loss["t"] < time}
+    retired = [f["node"] for f in judge.losses.of("retire") if f["t"] < time + TOUCH_S and time < f["until"]]
+    for call, entries in seen:
+        if call["t1"] < time and call["life"] >= lives.get(call["node"], 0):
+            held[call["node"]] |= entries
+    plants = counted(judge, time + TOUCH_S)
+    holders = [held[plant] for plant in plants if plant not in retired]
+    lost = {loss["node"] for loss in judge.losses.lost if time <= loss["t"] < time + TOUCH_S}
+    lasted = reduce(int.__or__, (held[plant] for plant in plants - lost), 0)
+    majorities = combinations(holders, len(plants) // 2 + 1)
+    return lasted & reduce(int.__or__, (reduce(int.__and__, most) for most in majorities), 0)
+
+
+def sure_to_count(judge: Judge, order: Json, since: float, until: float) -> set[str]:
+    """The plants of which nobody in reach of this order's plant was changing whether they count."""
+    changes = [fault for kind in ("join", "retire", "replace", "revoke") for fault in judge.losses.of(kind)]
+    return counted(judge, since) - {
+        fault["node"]
+        for fault in changes
+        if (fault.get("began") or fault["t"]) < until
+        and since < judge.losses.spread_by(fault.get("until") or fault["t"])
+        and (order["node"] in fault.get("by", [order["node"]]) or until > fault["until"])
+    }
+
+
+def beside(call: Json, split: Json) -> set[str]:
+    return {name.removesuffix("-clone") for name in split["side" if call["node"] in split["side"] else "rest"]}
+
+
+def blind(judge: Judge) -> None:
+    seen = defaultdict(list)
+    for lane, call, entries in sights(judge):
+        seen[lane.part].append((call, entries))
+    splits = [fault for fault in judge.losses.faults if "side" in fault]
+    for order, lane, n in judge.decided():
+        for split in (split for split in splits if split["t"] < order["t0"] and order["t1"] < split["until"]):
+            in_reach = counted(judge, order["t1"]) & beside(order, split)
+            judge.demand("copies", order["answer"]["copies"] <= len(in_reach), f"{place(order)} has only {in_reach}")
+            sites = judge.losses.sites_of(in_reach)
+            judge.demand("sites", order["answer"]["sites"] <= len(sites), f"{place(order)} has only sites {sites}")
+        if not releases(order):
+            continue
+        receipt = lane.lines[n]
+        at = true_time(judge, receipt["at"])
+        judge.demand("P9 allow_stale", receipt.get("allow_stale") == order.get("allow_stale"), place(order))
+        if order.get("allow_stale"):
+            continue
+        asked = max(at - TOUCH_S, order["t0"])  # A plant asks the others after the release has come.
+        lacking = held_by_most(judge, seen[lane.part], at - TOUCH_S) & lane.kinds["receipt"] & ~lane.pasts[n]
+        judge.demand("P9 not blind", not lacking, f"{place(order)} lacks {lacking and lane.first(lacking)['key']}")
+        for split in (split for split in splits if split["t"] < asked and order["t1"] < split["until"]):
+            plants = counted(judge, split["t"]) - {f["node"] for f in judge.losses.of("retire") if f["t"] < at}
+            heard = plants & beside(order, split)
+            judge.demand("P9 in touch", 2 * len(heard) >= len(plants), f"{place(order)} could hear only {heard}")
+            heard = counted(judge, order["t1"]) & beside(order, split)
+            plants = sure_to_count(judge, order, split["t"], order["t1"]) | heard
+            judge.demand("P9 over half", 2 * len(heard) > len(plants), f"{place(order)} heard {heard} of {plants}")
+    for order in judge.record.of("order"):
+        if order.get("problem") == "out-of-touch":
+            right = releases(order) and not order.get("allow_stale") and 29.5 < order["t1"] - order["t0"] < 40
+            judge.demand(
+                "P9 out-of-touch", right, f"{place(order)} was refused after {order['t1'] - order['t0']:.1f} s"
+            )

@@ -1,0 +1,125 @@
+"""P1, P2, P4, P6 and the laws: each answer during the run, against the final history."""
+
+import hashlib
+
+from checking import Judge, place
+from lane import heads
+from laws import WORST_FIRST, reach
+from parts import CHANGING_LISTS, LAWS, SHOP
+from record import Json
+
+
+def positions(judge: Judge) -> None:
+    for part, lane in judge.lanes.items():
+        order = [(line["height"], line["id"]) for line in lane.lines]
+        judge.demand("P6 position", order == sorted(set(order)), f"{part}: the trail is out of order")
+        for line in lane.lines:
+            parents = [lane.lines[lane.index[parent]]["height"] for parent in line["parents"] if parent in lane.index]
+            judge.demand("P3 causes", len(parents) == len(line["parents"]), part)
+            judge.demand("P6 position", line["height"] == 1 + max(parents, default=0), part)
+    for early in (line for event in judge.record.of("lines") for line in event["lines"]):
+        lane = judge.lanes[early["part"]]
+        if early["id"] in lane.index:
+            judge.demand("P6 position", lane.lines[lane.index[early["id"]]] == early, f"{early['id']} has changed")
+
+
+def readings(judge: Judge) -> None:
+    seen: dict[tuple[str, str, int], str] = {}
+    for read in judge.record.answered("read"):
+        where, key = place(read), (read["part"], read["basis"], read["laws"])
+        judge.demand("P4 basis", read["asked"] in (None, read["basis"]), f"{where} names another basis")
+        judge.demand("P4 basis", read["laws"] == read["asked_laws"], f"{where} goes by laws {read['laws']}")
+        if all(head in judge.lanes[read["part"]].index for head in heads(read["basis"])):
+            judge.demand("P1 shown", True, where)
+        elif judge.losses.shown(read):
+            judge.notes["readings with a head that was later destroyed"] += 1
+        else:
+            judge.demand("P1 shown", False, f"{where} showed an entry that no plant has in the end")
+        if key in seen:
+            judge.demand("P2 same basis", seen[key] == read["sha"], where)
+            continue
+        seen[key] = read["sha"]
+        if read["shows"] and (state := judge.state(read["part"], read["basis"])):
+            wrong = {field: (read["shows"][field], due) for field, due in state.summary().items()}
+            wrong = {field: pair for field, pair in wrong.items() if pair[0] != pair[1]}
+            judge.demand("P4 basis", not wrong, f"{where} has (shown, due) {wrong}")
+    for export in judge.record.of("export"):
+        right = (
+            export["exit"] == 0 and seen.get((export["part"], export["basis"], LAWS), export["sha"]) == export["sha"]
+        )
+        judge.demand("P2 replay", right, f"{place(export)}: {export['said']}")
+    for read in judge.record.of("read"):
+        if read["wait_ms"] and read["code"] in (200, 409):
+            waited = read["code"] == 200 or read["t1"] - read["t0"] > read["wait_ms"] / 1000 - 0.01
+            judge.demand("read your write", waited, f"{place(read)} did not wait")
+
+
+def ever_installed(judge: Judge, assembly: str) -> set[str]:
+    lane = judge.lanes[assembly]
+    return {it["part"] for it in lane.effects(lane.all) if it["kind"] == "install" and it["assembly"] == assembly}
+
+
+def deep_reads(judge: Judge) -> None:
+    for deep in judge.record.of("deep"):
+        parts: Json = deep["answer"]["parts"]
+        states = {part: judge.state(part, held["basis"]) for part, held in parts.items() if held}
+        if not all(states.values()):
+            continue
+        below = {part: set(state.components) for part, state in states.items() if state}
+        on_cycle = [part for part in below if part in reach(below, below[part])]
+        cycle = {part for part in reach(below, on_cycle) if reach(below, [part]) & set(on_cycle)}
+        own = {part: state.status if (state := states.get(part)) else "in-work" for part in parts}
+        worst = min([*own.values(), *["contested"] * bool(cycle)], key=WORST_FIRST.index)
+        statuses = all(held["status"] in (own[p], "contested" * (p in cycle)) for p, held in parts.items() if held)
+        # A released component that a tablet has dropped shows as not held, and its own components are still read.
+        dropped = [part for part, held in parts.items() if not held] if deep["node"].startswith(CHANGING_LISTS) else []
+        reached = reach(below, [deep["part"]])
+        allowed = reach(below | {part: ever_installed(judge, part) for part in dropped}, [deep["part"]])
+        right = statuses and reached <= parts.keys() <= allowed
+        right = right and deep["answer"]["status"] == worst
+        judge.demand("deep reads", right, f"{place(deep)}: due {worst}, {own}; shown {deep['answer']}")
+
+
+def deep_again(judge: Judge) -> None:
+    first: dict[tuple[str, str], Json] = {}
+    for deep in judge.record.of("deep-again"):
+        if (
+            all(deep["answer"]["parts"].values()) and not deep["answer"]["one_sided"]
+        ):  # Otherwise it says what it lacks.
+            due = first.setdefault((deep["part"], deep["at"]), deep)
+            judge.demand("deep at a basis", deep["answer"] == due["answer"], f"{place(deep)} and {place(due)} differ")
+    for deep in (deep for deep in judge.record.of("deep") if deep["node"].startswith("plant")):
+        states = {part: judge.state(part, it["basis"]) for part, it in deep["answer"]["parts"].items() if it}
+        for part, state in ((part, state) for part, state in states.items() if state and not state.of["piece"]):
+            for n in (n for n in state.lane.steps if state.entries >> n & 1):
+                receipt = state.lane.lines[n]
+                for other in (states.get(it["part"]) for it in receipt["named"] if it["written"]):
+                    theirs = other.lane.among(other.entries & other.lane.kinds["receipt"]) if other else []
+                    whole = not other or any(it["order"] == receipt["order"] for it in theirs)
+                    judge.demand("P3 deep reads", whole, f"{place(deep)} has {receipt['key']} only in {part}")
+    named: dict[str, Json] = {}
+    for call in judge.record.of("hash"):
+        due = named.setdefault(call["hash"], call)
+        judge.demand("P2 one hash", call["named"] == due["named"], f"{place(call)} and {place(due)}")
+
+
+def pages(judge: Judge) -> None:
+    for paged in judge.record.of("paged"):
+        if state := judge.state(paged["part"], paged["basis"]):
+            ids = "".join(line["id"] for line in state.lane.among(state.entries))
+            judge.demand("paged trails", hashlib.sha256(ids.encode()).hexdigest() == paged["ids"], place(paged))
+    for listing in judge.record.of("listing"):
+        parts = [row["part"] for row in listing["rows"]]
+        judge.demand("listings", len(set(listing["frontiers"])) == 1 and parts == SHOP, place(listing))
+    for framed in judge.record.of("framed"):
+        judge.demand("P2 same frontier", len(set(framed["shas"])) <= 1 >= len(set(framed["statuses"])), str(framed))
+    for page in judge.record.of("changes"):
+        for change in page["changes"]:
+            if state := judge.state(change["part"], change["basis"]):
+                judge.demand("feed", state.status == change["status"], f"{place(page)}: {change} is {state.status}")
+    for stale in judge.record.of("stale"):
+        pages = (page["t0"] for page in judge.record.of("changes") if page["node"] == stale["node"])
+        given = max((time for time in pages if time < stale["t0"]), default=0)
+        is_cut = any(given < cut["t"] < stale["t1"] for cut in judge.losses.cuts(stale["node"]))
+        told = f"{place(stale)}: a sound cursor was refused"
+        judge.demand("feed", stale["life"] != stale["cursor_life"] or is_cut, told)

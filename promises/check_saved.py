@@ -1,0 +1,180 @@
+"""P1, P3 and P8: what was acknowledged is in the final history, whole, unchanged and once."""
+
+import re
+from collections import Counter, defaultdict
+
+from checking import Judge, place, true_time
+from lane import bits
+from record import Json
+
+HALF_MOVE = "adoption/move/"
+
+
+def is_unreadable(judge: Judge, shift: Json) -> bool:
+    """A plant has saved history of this writer, and says that its cause is on no disk."""
+    stranded = [suffix for status in judge.rest["statuses"] for suffix in status.get("stranded", [])]
+    return any(suffix["writer"] == shift["node"].removesuffix("-clone") for suffix in stranded)
+
+
+def photo(judge: Judge, shift: Json, patch: Json) -> None:
+    lacking = [
+        plant["node"] for plant in judge.finals("plant") if plant["photos"].get(patch["photo"]) != patch["photo"]
+    ]
+    if lacking and shift["node"] in judge.losses.revoked:
+        judge.notes["photos of a revoked tablet"] += 1
+    elif lacking and judge.losses.shift(shift) and not judge.losses.carriers(shift):
+        judge.notes["photos whose promised copies were all destroyed"] += 1
+    else:
+        judge.demand("P1 photos", not lacking, f"{patch['source']}: no photo at {lacking}")
+
+
+def patches(judge: Judge) -> None:
+    times = Counter(line["source"] for lines in judge.record.trails.values() for line in lines if "source" in line)
+    lives, sent = defaultdict(set), set()
+    for shift in judge.record.of("record"):
+        lives[shift["name"]].add(shift["life"])
+    twice = [source for source, count in times.items() if count > max(1, len(lives[source.split("#")[0]]))]
+    judge.demand("P8 once", not twice, f"recorded twice by one life: {twice[:3]}")
+    judge.notes["patches that a later life saved again, and that the laws must count once"] += sum(
+        count > 1 for count in times.values()
+    )
+    for shift in judge.record.of("record"):
+        lines = judge.lines_of(shift)
+        found = [line for line in lines if line]
+        sent |= {line["source"] for line in found}
+        told = f"{shift['name']} of {shift['node']}: {len(found)} of {len(lines)} patches are at the plants"
+        is_whole = len(found) == len(lines)
+        judge.demand("P3 whole", is_whole or all(judge.lanes[it["part"]].is_piece(it["id"]) for it in found), told)
+        if shift["ids"] is None:
+            continue
+        if is_whole or not judge.losses.shift(shift):
+            judge.demand("P1 patches", is_whole, told)
+        else:
+            judge.notes["shifts whose promised copies were all destroyed"] += 1
+        if (carriers := judge.losses.carriers(shift)) and not is_whole and is_unreadable(judge, shift):
+            judge.notes["carried shifts with a cause on no disk"] += 1
+        elif carriers:
+            judge.demand("P1 carried", is_whole, f"{told}, though {carriers} took it")
+        for patch, id_, line in zip(shift["patches"], shift["ids"], lines, strict=True):
+            if line:
+                shown = line | line.get("attachment", {})
+                judge.demand("P6 ids", line["id"] == id_ and patch.items() <= shown.items(), patch["source"])
+                if "photo" in patch:
+                    photo(judge, shift, patch)
+    judge.demand("P8 once", len(sent) == len(judge.patches), "the history has a patch that nobody sent")
+
+
+def halved_moves(judge: Judge, part: str, assembly: str) -> set[str]:
+    """The clients' orders that moved this part into or out of this assembly, and that are a piece in one of the two."""
+    keys, halves = {order["key"] for order in judge.record.of("order")}, set()
+    for lane in (judge.lanes[name] for name in (part, assembly) if name in judge.lanes):
+        installs = {it["id"] for it in lane.effects(lane.all) if it["kind"] == "install" and it["assembly"] == assembly}
+        for n in (n for n in bits(lane.kinds["accepted"] & lane.pieces) if lane.lines[n]["key"] in keys):
+            for move in (step for step in lane.steps[n] if step["part"] == part and "assembly" in step):
+                # docs/laws.md: a move is also written to the assembly of each install that it replaces.
+                if assembly in (move["assembly"], lane.part) or installs & set(move["out"]["replaces"]):
+                    halves.add(lane.lines[n]["order"])
+    return halves
+
+
+def half_moves(judge: Judge) -> None:
+    """docs/protocol.md: a plant holds the assembly of half a move. Each such move explains one hold, once in each life."""
+    keys, written = defaultdict(set), Counter[tuple[str, str]]()
+    for assembly, lane in judge.lanes.items():
+        for n, steps in lane.steps.items():
+            if (key := lane.lines[n]["key"]).startswith(HALF_MOVE):
+                is_hold = [(step["kind"], step["part"]) for step in steps] == [("hold", assembly)]
+                named = is_hold and re.search(r"installed or removed (\S+) here", steps[0]["text"])
+                judge.demand("P8 once", named, f"{assembly} has order {key}, which is no hold on half a move")
+                if named:
+                    keys[named[1], assembly].add(key)
+                written[key, lane.lines[n]["writer"]] += 1
+    for (part, assembly), holds in keys.items():
+        moves = halved_moves(judge, part, assembly)
+        told = f"{assembly} has {len(holds)} holds for {len(moves)} halved moves of {part}"
+        judge.demand("P8 once", len(holds) <= len(moves), told)
+        judge.notes["holds on half a move"] += len(holds)
+    for (key, writer), count in written.items():
+        name = judge.names[writer].removesuffix("-clone")
+        lives = 1 + sum(
+            it["node"].removesuffix("-clone") == name for it in judge.losses.lost + judge.losses.of("clone")
+        )
+        judge.demand("P8 once", count <= lives, f"{name} wrote {key} {count} times in {lives} lives")
+
+
+def orders(judge: Judge) -> None:
+    receipts, calls = defaultdict(list), defaultdict(list)
+    for order in judge.record.of("order"):
+        calls[order["key"]].append(order)
+    for part, lane in judge.lanes.items():
+        for n, steps in lane.steps.items():
+            receipts[(key := lane.lines[n]["key"]), part].append(lane.lines[n])
+            is_own = key.startswith(("revocation/", "twinlaw/recall/")) or {s["kind"] for s in steps} == {"piece"}
+            is_own = is_own or key.startswith(HALF_MOVE)  # `half_moves` judges those.
+            judge.demand("P8 once", key in calls or is_own, f"{part} has order {key}, which nobody sent")
+    for key, tries in calls.items():
+        parts = {step[field] for step in tries[0]["steps"] for field in ("part", "assembly") if field in step}
+        lanes = [receipts[key, part] for part in parts]
+        told = f"order {key} has {[len(lane) for lane in lanes]} receipts in its lanes"
+        copies = Counter((receipt["writer"], receipt["at"]) for lane in lanes for receipt in lane)
+        partial = [r for lane in lanes for r in lane if copies[r["writer"], r["at"]] != len(parts)]
+        judge.demand("P3 whole", all(judge.lanes[r["part"]].is_piece(r["id"]) for r in partial), told)
+        judge.demand("P8 once", len(copies) <= len({(call["node"], call["life"]) for call in tries}), told)
+        if all(call.get("problem") in ("out-of-touch", "deferred", "busy", "catching-up") for call in tries):
+            judge.demand("nothing written", not copies, f"{told}, but got only {tries[0]['problem']}")
+        for call in (call for call in tries if call["answer"]):
+            answer = call["answer"]
+            kept = all(
+                any((r["order"], r["verdict"]) == (answer["order"], answer["verdict"]) for r in lane) for lane in lanes
+            )
+            if not kept and judge.losses.order(call):
+                judge.notes[f"orders with copies {answer['copies']}, all destroyed"] += 1
+            else:
+                judge.demand("P1 orders", kept, f"{told}, but {call['node']} answered with copies {answer['copies']}")
+            judge.demand("copies", answer["copies"] >= call.get("min_copies", 1), place(call))
+
+
+def saved_only_where_lacking(judge: Judge, again: Json) -> None:
+    """A copy builds on all that its tablet held of the lane, so no other copy of that patch is in its past."""
+    for patch, id_ in zip(again["patches"], again["ids"], strict=True):
+        lane = judge.lanes[patch["part"]]
+        if (own := lane.index.get(id_)) is not None:
+            copies = (n for n, line in enumerate(lane.lines) if line.get("source") == patch["source"] and n != own)
+            held = any(lane.pasts[own] >> n & 1 for n in copies)
+            judge.demand("saved only where lacking", not held, f"{patch['source']} was saved again beside its copy")
+
+
+def keys(judge: Judge) -> None:
+    for call in judge.record.of("reuse"):
+        if call["held"] and call["code"] not in (0, 503):
+            judge.demand(
+                "keys", call.get("problem") == "key-reused", f"{place(call)}: other content got {call['code']}"
+            )
+    for call in judge.record.answered("repeat"):
+        if call["shown"]:
+            judge.demand("keys", call["same"], f"{call['name']} of life {call['first_life']}, repeated: {call}")
+    for again in judge.record.of("record"):
+        if again.get("again") and again["ids"]:
+            saved_only_where_lacking(judge, again)
+
+
+def pieces(judge: Judge) -> None:
+    """A run is adopted only once its writer, and each plant that had shown it, has lost it."""
+    shown = defaultdict(list)
+    for read in judge.record.answered("read"):
+        if read["latest"] and read["node"].startswith("plant"):
+            shown[read["part"]].append(read)
+    losses = judge.losses
+    for part, lane in list(judge.lanes.items()):
+        for step in (step for step in lane.effects(lane.all) if step["kind"] == "piece"):
+            writer, at = judge.names[step["writer"]], true_time(judge, step["at"])
+            faults = losses.lost + losses.of("clone") + losses.of("revoke") + losses.of("retire")
+            told = f"a run of {writer} in {part} was adopted at t={at:.2f}"
+            judge.demand("pieces", any(f["node"] == writer and f["t"] < at for f in faults), f"{told}, with no loss")
+            left = losses.of("retire") + losses.of("clone") + [f for f in losses.of("revoke") if f["t"] < at]
+            unasked = {fault["node"] + end for fault in left for end in ("", "-clone")}
+            for read in shown[part]:
+                state = read["t1"] < at and not read["shows"]["pieces"] and judge.state(part, read["basis"])
+                if state and any(state.entries >> lane.index[run] & 1 for run in step["runs"] if run in lane.index):
+                    gone = read["node"] in unasked or losses.own_copy_lost(read, at)
+                    judge.demand("pieces", gone, f"{told}, though whole in {place(read)}")

@@ -1,0 +1,135 @@
+"""Errors have a listed code and a cause, and nodes go on serving where the manual says that they do."""
+
+from checking import Judge, place
+from record import Json
+
+READY_LAG_S = 0.1
+CODES = {
+    400: "bad-input wrong-role",
+    401: "unauthorized",
+    404: "no-such-part no-such-photo",
+    409: "basis-not-held key-reused stale-cursor",
+    422: "refused",
+    502: "unreachable",
+    503: "catching-up busy deferred out-of-touch too-few-copies releases-stopped stopping storage damaged",
+    507: "disk-full",
+}
+
+
+def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bool:
+    def befell(kind: str) -> bool:
+        faults = (fault for fault in judge.losses.of(kind) if fault["node"] == error["node"])
+        return any(
+            fault["t"] < error["t1"] and error["t0"] < float(fault.get("until") or error["t0"]) + 3 for fault in faults
+        )
+
+    match error["problem"]:
+        case "storage" | "disk-full":
+            return befell("full-disk")
+        case "damaged":
+            return befell("flip") or any(f["node"] == error["node"] for f in judge.losses.of("wide"))
+        case "releases-stopped":
+            return False
+        case "catching-up":
+            return bool(error["node"].startswith("plant") or error["path"] == "/v1/sync")
+        case "refused" if error["path"] == "/v1/sync":
+            return "revoked" in error["error"] and bool(judge.losses.of("revoke"))
+        case "bad-input" | "wrong-role" | "unauthorized" | "key-reused" | "refused":
+            return (error["node"], error["t0"]) in provoked or error["problem"] == "unauthorized" and befell("replace")
+    return True
+
+
+def has_damage(judge: Judge, event: Json) -> bool:
+    """The plant's log was dealt more wide damage than it has cut out by itself. docs/operating.md: `backup` then fails."""
+    wide = [it for it in judge.losses.of("wide") if it["node"] == event["node"] and it["file"].startswith("log.")]
+    wipes = [it["t"] for it in judge.losses.of("wipe") if it["node"] == event["node"]]
+    since = max((time for time in wipes if time < event["began"]), default=0)
+    cuts = [it for it in judge.record.of("cut") if it["node"] == event["node"] and since < it["t"] < event["began"]]
+    return sum(since < fault["t"] < event["t"] for fault in wide) > len(cuts)
+
+
+def errors(judge: Judge) -> None:
+    provoked = {(call["node"], call["t0"]) for kind in ("misuse", "reuse", "file") for call in judge.record.of(kind)}
+    for error in judge.record.of("error"):
+        listed = error["problem"] in CODES.get(error["status"], "").split() and error["error"]
+        judge.demand("error codes", listed and (error["status"] != 503 or error["retry_after"]), error.__str__)
+        judge.demand("errors have a cause", has_cause(judge, error, provoked), error.__str__)
+    for answer in judge.record.of("schema"):
+        judge.demand("answers as described", not answer["fault"], str(answer["fault"]))
+    for call in judge.record.of("misuse"):
+        judge.demand("misuse", call["code"] in (0, 503) or call.get("problem") == call["due"], str(call))
+    left = [part for part in judge.record.trails if part.startswith("REFUSED/")]
+    judge.demand("misuse", not left, f"refused calls wrote to {left}")
+    for command in judge.record.of("command"):
+        if command["verb"] == "backup" and "the log is damaged at" in command["said"] and has_damage(judge, command):
+            judge.notes["backups that wide damage in the log stopped"] += 1
+        else:
+            judge.demand("commands", command["exit"] == 0, str(command))
+
+
+def asked_again(judge: Judge) -> None:
+    """docs/storage.md: a read of a damaged pack fails until that is mended. Any other error needs the plant's own start."""
+    judge.cases["asked again"] += 1
+    for call in judge.record.of("asked-again"):
+        starts = judge.losses.restarts(call["node"])
+        # A start ends the connections from before it. The log says `ready` just before it is so.
+        since = call["t0"] if call["code"] else call["linked"]
+        is_starting = any(start["t"] < call["t1"] and since < start["ready"] + READY_LAG_S for start in starts)
+        is_due = is_starting and call.get("problem") in (None, "stopping", "catching-up")
+        told = f"{place(call)}: {call['code']} {call.get('problem')}, and no start of its own explains that"
+        judge.demand("asked again", is_due or call.get("problem") == "damaged", told)
+
+
+def service(judge: Judge) -> None:
+    for status in judge.record.of("status"):
+        says_so = status["waiting_for"] and not status.get("was_healthy")
+        judge.demand("says what it awaits", status["ready"] or says_so, place(status))
+    for event in judge.record.of("neighbour"):
+        judge.demand("dead neighbour", event["ready"], f"{event['node']} did not start beside one dead plant: {event}")
+        for order in judge.record.answered("order"):
+            if event["t0"] < order["t0"] and order["t1"] < event["t1"]:
+                told = f"{place(order)} has one copy, and only {event['dead']} is dead"
+                judge.demand("dead neighbour", order["answer"]["copies"] > 1, told)
+    for order in judge.record.of("order"):
+        if order["key"].startswith("cut-off-"):
+            judge.demand("cut off", order["code"] == 200, f"{place(order)}: {order['code']} {order.get('error')}")
+        if order["key"].startswith("patient-"):
+            judge.demand("answered", order["code"] or order["t1"] - order["t0"] < 44, f"{place(order)} hung")
+
+
+def is_failed_start(judge: Judge, crash: Json) -> bool:
+    """docs/storage.md: a start fails while its disk does. A node that has begun to serve must stay up."""
+    node, started = crash["node"], crash["started"]
+    served = any(it["node"] == node and started < it["t"] < crash["t"] for it in judge.record.of("serving"))
+    failing = (fault for fault in judge.losses.of("full-disk") if fault["node"] == node)
+    is_failing = any(fault["t"] < crash["t"] and started < fault["until"] for fault in failing)
+    return crash["exit"] == 1 and "the disk failed" in crash["said"] and is_failing and not served
+
+
+def recovery(judge: Judge) -> None:
+    for barrier in judge.record.of("barrier"):
+        waits = [
+            (s.get("name"), s.get("waiting_for") or s.get("joining_awaits"), len(s.get("deferred", [])))
+            for s in barrier["statuses"] or []
+        ]
+        told = f"25 s after the heal at t={barrier['healed']:.1f}, {barrier['behind']} had not caught up: {waits}"
+        judge.demand("P8 recovers", barrier["held"], told)
+    stuck = {s["node"]: s.get("deferred") or s.get("waiting_for") or s.get("unsent") for s in judge.rest["statuses"]}
+    judge.demand("P8 comes to rest", judge.rest["held"], str({name: why for name, why in stuck.items() if why}))
+    for event in judge.record.of("operator"):
+        is_due = event["writer"].startswith("tablet") and any(f["node"] == event["writer"] for f in judge.losses.lost)
+        judge.demand("P8 comes to rest", is_due and not event["exit"], f"it took an operator: {event}")
+        judge.notes["stranded shifts that an operator adopted"] += 1
+    for cut in (start for start in judge.losses.reopened if start["cut"]):
+        judge.demand("no false damage", cut in judge.losses.cuts(cut["node"]), f"a log was cut with no damage: {cut}")
+    harmed = {fault["node"] for kind in ("flip", "wide", "full-disk") for fault in judge.losses.of(kind)}
+    for status in (status for status in judge.rest["statuses"] if status["node"] not in harmed):
+        reports = status.get("damage") or any(status.get("recovery", {}).get(it) for it in ("losses", "journal"))
+        judge.demand(
+            "no false damage", not reports, f"{status['node']}: {status.get('damage')} {status.get('recovery')}"
+        )
+    for status in (status for status in judge.rest["statuses"] if status.get("role") == "plant"):
+        judge.demand("P8 comes to rest", not status["out_of_touch_with"], f"{status['node']} ends out of touch")
+    crashes = [crash for crash in judge.record.of("crash") if not is_failed_start(judge, crash)]
+    judge.notes["starts that a failing disk stopped"] += len(judge.record.of("crash")) - len(crashes)
+    judge.demand("P8 recovers", not crashes, f"ended by itself: {crashes}")

@@ -1,0 +1,184 @@
+"""After the last fault: wait for rest, with no restart, and read everything back."""
+
+import json
+import os
+import random
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import clients
+from calls import order
+from laws import WORST_FIRST
+from nodes import Fleet, Node, cli, now, sha, within
+from parts import BUSY, FOLLOWED, RECALLS, SHARED, SHOP
+from record import Json
+from watchers import listing
+
+SETTLE_S, MENDING_S = 50, 25
+T = TypeVar("T")
+VERIFIER = os.environ.get("TWINLAW_VERIFIER")
+
+
+def trusted(fleet: Fleet) -> list[Node]:
+    return [tablet for tablet in fleet.tablets if tablet not in fleet.revoked]
+
+
+def at_rest(fleet: Fleet) -> bool:
+    """Offline tablets sync. Connected ones must manage by their own link."""
+    offline = [tablet for tablet in [*trusted(fleet), fleet.bulk] if not tablet.peers]
+    with ThreadPoolExecutor(len(offline)) as pool:
+        syncs = list(pool.map(lambda tablet: tablet.sync(random.choice(fleet.plants), 5, "end"), offline))
+    plants = [plant.status() for plant in fleet.plants]
+    return (
+        all(sync["code"] == 200 and not sync["answer"]["sent"] + sync["answer"]["received"] for sync in syncs)
+        and all(status["ready"] and not status["deferred"] for status in plants)
+        and len({status["history_hash"] for status in plants}) == 1
+        and all(tablet.status().get("unsent") == 0 for tablet in trusted(fleet))
+    )
+
+
+def stays_at_rest(fleet: Fleet) -> bool:
+    """Plants write voids and adopt in the background, and each may wait its turn for some seconds."""
+    entries = fleet.plants[0].status().get("entries")
+    moves = at_rest(fleet) and within(3, lambda: fleet.plants[0].status().get("entries") != entries, 0.3)
+    return not moves and at_rest(fleet)
+
+
+def adopt_stranded(fleet: Fleet) -> None:
+    """The one thing that an operator does, and only where docs/operating.md asks for it."""
+    plant = fleet.plants[0]
+    for name in {suffix["writer"] for suffix in plant.status().get("stranded", [])}:
+        status = plant.status()
+        done = cli("adopt", "--data", plant.data, "--name", name)
+        told = {"writer": name, "exit": done.returncode, "stranded": status["stranded"], "deferred": status["deferred"]}
+        fleet.events.append(told | {"is": "operator", "t": now()})
+
+
+class Asker:
+    """A read may be the first to find wide damage, and the plant then mends it or starts again by itself.
+
+    So a plant that was dealt such damage is asked again after an error. No other node is. Each node has one asker, with
+    `MENDING_S` for all of the ending. Each such error is recorded, and `check_service.asked_again` demands its cause.
+    """
+
+    def __init__(self, node: Node) -> None:
+        is_damaged = any(it.get("fault") == "wide" and it["node"] == node.name for it in node.events)
+        self.node, self.left = node, float(MENDING_S * is_damaged)
+        self.counted_until, self.counting = 0.0, threading.Lock()
+
+    def ask(self, call: Callable[[], tuple[Json, T]]) -> tuple[Json, T]:
+        while True:
+            stamp, answer = call()
+            if self.left <= 0 or stamp["code"] not in (0, 503):
+                return stamp, answer
+            self.node.events.append(stamp | {"is": "asked-again", "linked": self.node.local.linked})
+            time.sleep(0.1)
+            with self.counting:  # Time in which two threads wait counts once.
+                since, self.counted_until = max(stamp["t0"], self.counted_until), now()
+                self.left -= self.counted_until - since
+
+    def get(self, path: str, **query: str) -> tuple[Json, bytes]:
+        return self.ask(lambda: self.node.get(path, **query))
+
+    def rows(self, **query: str) -> list[Json] | None:
+        stamp, pages = self.ask(lambda: listing(self.node, limit="10000", **query))
+        return [row for page in pages for row in page["parts"]] if stamp["code"] == 200 else None
+
+
+def searches(fleet: Fleet, asker: Asker) -> None:
+    queries = [{"status": status} for status in WORST_FIRST] + [{"tag": "red"}, {"writer": fleet.tablets[1].writer}]
+    queries += [{"gauge": f"G-{n}"} for n in range(3)] + [{"gauge": "G-1", "status": "escape"}]
+    plant = asker.node
+    for query in queries:
+        fleet.events.append({"is": "search", "node": plant.name, "query": query, "rows": asker.rows(**query)})
+    for part in SHOP[-8:]:
+        stamp, body = asker.get("uses", part=part)
+        found = [row["part"] for row in json.loads(body)["parts"]] if stamp["code"] == 200 else None
+        fleet.events.append({"is": "uses", "node": plant.name, "part": part, "parts": found})
+
+
+def read_back(fleet: Fleet, asker: Asker, parts: list[str], photos: list[str]) -> None:
+    node = asker.node
+
+    def digest(path: str, prefix: bytes = b"", **query: str) -> str | None:
+        stamp, body = asker.get(path, **query)
+        return sha(prefix + body) if stamp["code"] == 200 else None
+
+    event: Json = {"is": "final", "node": node.name, "readings": {part: digest("reading", part=part) for part in parts}}
+    event["trails"] = {part: digest("trail", part=part) for part in parts if hash(part) % 4 == 0 or part[0].isupper()}
+    event["photos"] = {photo: digest("photo", b"tl1b", id=photo) for photo in photos}
+    if node.role == "tablet":
+        trails = {part: node.get("trail", part=part) for part in parts}
+        lines = {part: body.splitlines() if stamp["code"] == 200 else [] for part, (stamp, body) in trails.items()}
+        event["ids"] = {part: [json.loads(line)["id"] for line in lines[part]] for part in parts}
+        event["dropped"] = node.dropped
+    stamp, body = asker.ask(lambda: node.call("POST", "verify", b"", 40))
+    fleet.events.append(event | {"verify": json.loads(body) if stamp["code"] == 200 else stamp, "verify_call": stamp})
+
+
+def costs(fleet: Fleet) -> None:
+    tablet, plant = [tablet for tablet in trusted(fleet) if not tablet.peers][-1], fleet.plants[0]
+    tablet.follow(tuple(part for part in tablet.dropped or () if part != BUSY[0]))
+    tablet.sync(plant, why="end")
+    tablet.sync(plant, why="nothing-missing")
+    order(plant, "last", [{"kind": "hold", "part": BUSY[0], "ref": "last", "text": "wait"}])
+    tablet.sync(plant, why="one-missing")
+
+
+def replays(fleet: Fleet, askers: dict[Node, Asker], rng: random.Random) -> None:
+    for n, part in enumerate(rng.sample(SHOP, 8) + BUSY + rng.sample(SHARED, 7)):
+        tablets = [tablet for tablet in trusted(fleet) if part not in (tablet.dropped or ())]
+        node, file = rng.choice(fleet.plants + tablets), fleet.root / "export"
+        file.write_bytes(askers[node].get("export", part=part)[1])
+        runs = [cli("replay", file)]
+        runs += (
+            [subprocess.run([VERIFIER, file], capture_output=True, timeout=120, check=False)]
+            if VERIFIER and n < 3
+            else []
+        )
+        for done in runs:
+            event = {"is": "replay", "node": node.name, "part": part, "exit": done.returncode, "sha": sha(done.stdout)}
+            fleet.events.append(event | {"error": done.stderr[-300:].decode(errors="replace")})
+
+
+def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
+    began = now()
+    for tablet in fleet.revoked:
+        clients.carry_file(tablet, rng.choice(fleet.plants))
+    for tablet in (tablet for tablet in fleet.tablets if tablet.dropped is None):
+        tablet.follow()
+    if not within(SETTLE_S / 2, lambda: stays_at_rest(fleet), 0.5):
+        adopt_stranded(fleet)
+    rested = within(began + SETTLE_S - now(), lambda: at_rest(fleet), 0.5)
+    # A photo may be gone with its promised copies. `P1 photos` judges that, once plants have had time to ask for it.
+    within(min(15, began + SETTLE_S - now()), lambda: not any(p.status().get("photos_missing") for p in fleet.plants))
+    costs(fleet)
+    rested = within(15, lambda: stays_at_rest(fleet), 0.3) and rested
+    statuses = [node.status() | {"node": node.name} for node in fleet.plants + trusted(fleet)]
+    fleet.events.append({"is": "rest", "held": rested, "seconds": now() - began, "statuses": statuses})
+    ended.set()
+    first, photos = fleet.plants[0], []
+    askers = {node: Asker(node) for node in fleet.plants + trusted(fleet)}
+    asker = askers[first]
+    listed = asker.rows()
+    assert listed, f"{first.name} gave no listing"
+    parts = [row["part"] for row in listed]
+    parts += [RECALLS] * (RECALLS not in parts and first.read(RECALLS)["code"] == 200)
+    with open(fleet.root / "trails.jsonl", "wb") as file:
+        for part in parts:
+            trail = asker.get("trail", part=part)[1]
+            file.write(trail)
+            attached = [json.loads(line) for line in trail.splitlines() if b'"attachment"' in line]
+            photos += [line["attachment"]["photo"] for line in attached]
+            first.read(part)
+    with ThreadPoolExecutor(8) as pool:
+        jobs = [pool.submit(read_back, fleet, askers[plant], parts, photos) for plant in fleet.plants]
+        jobs += [pool.submit(read_back, fleet, askers[tablet], FOLLOWED, []) for tablet in trusted(fleet)]
+        jobs += [pool.submit(searches, fleet, askers[plant]) for plant in fleet.plants]
+    for job in jobs:
+        job.result()
+    replays(fleet, askers, rng)

@@ -1,0 +1,146 @@
+"""Loopback TCP proxies, one in front of each node, in a process of their own.
+
+Plants learn each other's advertised addresses, so a proxy asks the kernel which of our processes dialled it.
+"""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import socket
+import struct
+from multiprocessing.connection import Connection
+
+Pair = tuple[str, str]
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
+BETWEEN_SITES_S = 0.025
+
+
+def inode_of(source_port: int, port: int) -> int:
+    loopback = socket.inet_aton("127.0.0.1") + bytes(12)
+    ends = struct.pack(">HH", source_port, port) + loopback * 2 + struct.pack("III", 0, 2**32 - 1, 2**32 - 1)
+    body = struct.pack("BBBBI", socket.AF_INET, socket.IPPROTO_TCP, 0, 0, 2**32 - 1) + ends
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("IHHII", 16 + len(body), SOCK_DIAG_BY_FAMILY, 1, 0, 0) + body)
+        answer = kernel.recv(4096)
+    found = struct.unpack_from("H", answer, 4)[0] == SOCK_DIAG_BY_FAMILY
+    return int(struct.unpack_from("I", answer, 84)[0]) if found else 0
+
+
+def has_socket(pid: int, inode: int) -> bool:
+    with contextlib.suppress(OSError):
+        for fd in os.listdir(f"/proc/{pid}/fd"):
+            with contextlib.suppress(OSError):
+                if os.readlink(f"/proc/{pid}/fd/{fd}") == f"socket:[{inode}]":
+                    return True
+    return False
+
+
+class Switch:
+    def __init__(self) -> None:
+        self.pids: dict[str, int] = {}
+        self.cut: set[Pair] = set()
+        self.reset = False
+        self.sites: dict[str, int] = {}
+        self.delays: dict[Pair, float] = {}
+        self.hidden: set[str] = set()
+        self.changed = asyncio.Event()
+        self.links: dict[asyncio.StreamWriter, Pair] = {}
+
+    async def pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, way: Pair) -> None:
+        loop, due = asyncio.get_running_loop(), 0.0
+
+        def deliver(data: bytes) -> None:
+            if not writer.is_closing():
+                writer.write(data)
+
+        with contextlib.suppress(OSError):
+            while True:
+                data = await reader.read(1 << 16)
+                while way in self.cut:
+                    await self.changed.wait()
+                if not data:
+                    break
+                delay = self.delays.get(way) or BETWEEN_SITES_S * (self.sites[way[0]] != self.sites[way[1]])
+                if delay or due:  # Once a link has been delayed, all goes by the timers, which keep the order.
+                    due = max(due + 1e-6, loop.time() + delay)
+                    loop.call_at(due, deliver, data)
+                else:
+                    deliver(data)
+                await writer.drain()
+        loop.call_at(due + 1e-6, writer.close)
+
+    def admits(self, caller: str, name: str) -> bool:
+        behind_nat = name in self.hidden and caller.startswith("plant")
+        return not behind_nat and not (self.reset and (caller, name) in self.cut)
+
+    async def serve(self, name: str, site: int, front: int, back: int) -> None:
+        self.sites[name] = site
+
+        async def link(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.suppress(OSError, TypeError):
+                inode = inode_of(writer.get_extra_info("peername")[1], front)
+                caller = next((node for node, pid in self.pids.items() if has_socket(pid, inode)), None)
+                if caller and self.admits(caller, name):
+                    far_reader, far_writer = await asyncio.open_connection("127.0.0.1", back)
+                    self.links[writer] = self.links[far_writer] = (caller, name)
+                    there = self.pump(reader, far_writer, (caller, name))
+                    await asyncio.gather(there, self.pump(far_reader, writer, (name, caller)))
+                    del self.links[writer], self.links[far_writer]
+                    return
+            writer.close()
+
+        await asyncio.start_server(link, "127.0.0.1", front)
+
+    async def obey(self, pipe: Connection) -> None:
+        while True:
+            verb, *words = await asyncio.to_thread(pipe.recv)
+            if verb == "serve":
+                await self.serve(*words)
+            elif verb == "pid":
+                self.pids[words[0]] = words[1]
+            elif verb == "hide":
+                self.hidden.add(words[0])
+            else:
+                self.cut, self.reset, self.delays = words
+                for writer, pair in self.links.items():
+                    if self.reset and pair in self.cut:
+                        writer.transport.abort()
+                self.changed.set()
+                self.changed = asyncio.Event()
+            pipe.send(None)
+
+
+def main(pipe: Connection) -> None:
+    with contextlib.suppress(EOFError):
+        asyncio.run(Switch().obey(pipe))
+
+
+class Net:
+    def __init__(self) -> None:
+        context = multiprocessing.get_context("spawn")
+        self.pipe, far = context.Pipe()
+        self.lock = context.Lock()
+        self.process = context.Process(target=main, args=(far,), daemon=True)
+        self.process.start()
+
+    def tell(self, *words: object) -> None:
+        with self.lock:
+            self.pipe.send(words)
+            self.pipe.recv()
+
+    def split(self, side: list[str], rest: list[str], how: str) -> None:
+        """`how` is silent (bytes are held), reset (links are broken) or one-way (only `side` is not heard)."""
+        pairs = {(a, b) for a in side for b in rest}
+        self.tell("cut", pairs if how == "one-way" else pairs | {(b, a) for a, b in pairs}, how == "reset", {})
+
+    def fray(self, cut: set[Pair], reset: bool, delays: dict[Pair, float]) -> None:
+        """Cuts and slows single links, so that a node may reach two others that cannot reach each other."""
+        self.tell("cut", cut | {(b, a) for a, b in cut}, reset, delays)
+
+    def heal(self) -> None:
+        self.tell("cut", set(), False, {})
+
+    def close(self) -> None:
+        self.process.kill()
+        self.process.join()

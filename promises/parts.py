@@ -1,0 +1,27 @@
+"""The parts, plans and work lists that the load uses, and that the checker must know."""
+
+from record import Json
+
+BUSY = [f"BUSY/{n}" for n in range(3)]
+SHARED = [f"SHARED/{n}" for n in range(120)]
+SHOP = [f"SHOP/{n:02}" for n in range(40)]
+FOLLOWED = BUSY + SHARED + SHOP
+RECALLS = "twinlaw/recalls"
+LAWS = 4
+CHANGING_LISTS = ("tablet-3", "tablet-5", "tablet-6")  # These keep dropping lanes. The others follow all of FOLLOWED.
+WATCHED_TABLETS = ("tablet-0", "tablet-4", "tablet-7")  # Their feeds are followed, as each plant's is.
+
+PLANS: dict[str, list[Json]] = {
+    "A": [{"characteristic": "C1", "lower": "9", "upper": "11", "required": False}],
+    "B": [{"characteristic": "C1", "lower": "9", "upper": "11", "unit": "mm", "required": True}],
+    "C": [
+        {"characteristic": "C1", "lower": "9.2", "upper": "10.8", "required": True},
+        {"characteristic": "C2", "required": False},
+    ],
+}
+DEMANDS = {"C": {"operation": "60"}}
+
+
+def revise(part: str, revision: str) -> Json:
+    step: Json = {"kind": "revise", "part": part, "revision": revision, "characteristics": PLANS[revision]}
+    return step | ({"demands": DEMANDS[revision]} if revision in DEMANDS else {})

@@ -1,0 +1,340 @@
+#!/usr/bin/env python3
+"""Shows that each check can fail: planted.py FOLDER..., on records from `run.py --keep`.
+
+Each violation is planted in a fresh copy of the first record that has the calls for it. The check that it is aimed at
+must then be broken more often than before.
+"""
+
+import gc
+import multiprocessing
+import sys
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+from check import CHECKS, judged
+from check_fresh import is_release, siblings
+from checking import Judge, releases
+from lane import Lane, heads
+from losses import Losses
+from parts import CHANGING_LISTS, LAWS, RECALLS
+from record import Json, Record, load
+
+Plant = Callable[[Record], object]
+
+
+def first(record: Record, kind: str, test: Callable[[Json], object] = bool) -> Json:
+    return next(event for event in record.of(kind) if test(event))
+
+
+def change(kind: str, test: Callable[[Json], object] = bool, **fields: object) -> Plant:
+    return lambda record: first(record, kind, test).update(fields)
+
+
+def lines(record: Record) -> Iterable[Json]:
+    return (line for trail in record.trails.values() for line in trail)
+
+
+def save_beside_its_copy(record: Record) -> None:
+    shift = safe_shift(record)
+    patch, id_ = shift["patches"][0], shift["ids"][0]
+    record.trails[patch["part"]].append(
+        next(x for x in lines(record) if x["id"] == id_) | {"id": "f", "parents": [id_]}
+    )
+    shift.update(again=True, patches=[patch], ids=["f"])
+
+
+def later_backups(record: Record) -> None:
+    for fault in (fault for fault in record.of("fault") if "kept_before" in fault):
+        fault.update(kept_before=fault["t"] - 0.001, kept_life=fault["lost_life"])
+
+
+def swap_turns(record: Record) -> None:
+    """Every tenth order is said to have been sent 3 s earlier."""
+    for order in record.answered("order")[::10]:
+        order["t0"] -= 3
+
+
+def stale_components(record: Record) -> None:
+    """Each component is shown as it was first read."""
+    bases: dict[str, str] = {}
+    for read in record.answered("read"):
+        bases.setdefault(read["part"], read["basis"])
+    for deep in record.of("deep"):
+        for part, held in deep["answer"]["parts"].items():
+            if held and part != deep["part"]:
+                held["basis"] = bases[part]
+
+
+def safe_shift(record: Record) -> Json:
+    losses = Losses(record)
+    return next(shift for shift in record.answered("record") if len(shift["ids"]) > 500 and not losses.shift(shift))
+
+
+def drop(record: Record, doomed: Callable[[Json], bool]) -> None:
+    for trail in record.trails.values():
+        trail[:] = [line for line in trail if not doomed(line)]
+
+
+def lose_shift(record: Record, carried: bool = False) -> None:
+    shift = next(filter(Losses(record).carriers, record.answered("record"))) if carried else safe_shift(record)
+    for line in lines(record):
+        if line.get("source", "").startswith(f"{shift['name']}#"):
+            del line["source"]
+
+
+def lose_order(record: Record) -> None:
+    key = next(order["key"] for order in record.answered("order")[500:] if order["answer"]["copies"] > 2)
+    drop(record, lambda line: line.get("key") == key)
+
+
+def latest_reads(record: Record, role: str, part: str = "BUSY/0") -> list[Json]:
+    reads = record.answered("read")
+    return [read for read in reads if read["part"] == part and read["latest"] and read["node"].startswith(role)]
+
+
+def read_nothing(record: Record, call: Json, part: str, life: int | None = None) -> None:
+    """Just after that call, its node says that it has never heard of the part."""
+    stamp = {"node": call["node"], "life": call["life"] if life is None else life, "t0": call["t1"] + 1e-4}
+    read = {"is": "read", "part": part, "code": 404, "latest": True, "asked": None, "wait_ms": 0}
+    record.events["read"].append(read | stamp | {"t1": stamp["t0"]})
+
+
+def stale_read(record: Record, after_wipe: bool) -> None:
+    late = next(read for read in reversed(latest_reads(record, "plant")) if read["node"] == "plant-0")
+    read_nothing(record, late, "BUSY/0", 99 if after_wipe else None)
+
+
+def half_a_tick(record: Record, from_a_tablet: bool) -> None:
+    others = siblings(Judge(record))["BUSY/0"]
+    reads = latest_reads(record, "tablet" if from_a_tablet else "plant")
+    read = next(it for it in reversed(reads) if it["node"] not in CHANGING_LISTS)
+    read_nothing(record, read, others[min(others)][0][0].part)
+    met = {"node": read["node"], "peer": "tablet-0", "t0": read["t0"], "t1": read["t1"], "answer": None, "code": 0}
+    record.events["sync"] += [met | {"why": "load"}] if from_a_tablet else []
+
+
+def repeated_read(record: Record) -> Json:
+    return next(read for read in reversed(record.answered("read")) if read["asked"] and read["laws"] == LAWS)
+
+
+def accept(reason: str, outcome: Json) -> Plant:
+    def plant(record: Record) -> None:
+        refused = (line for line in lines(record) if line.get("reason") == reason and line["part"].startswith("SH"))
+        key = next(line["key"] for line in refused if line["step"] == 0)
+        for receipt in (line for line in lines(record) if line.get("reason") == reason and line["key"] == key):
+            receipt.update(verdict="accepted", outcomes=[outcome], step=None)
+
+    return plant
+
+
+def only_on_a_tablet(record: Record) -> None:
+    order = record.answered("order")[-1]
+    part, basis = next(iter(order["answer"]["bases"].items()))
+    del record.trails[part][Lane(part, record.trails[part]).index[heads(basis)[0]]]
+
+
+def final(record: Record, node: str) -> Json:
+    return first(record, "final", lambda final: final["node"] == node)
+
+
+def a_tablets_ids(record: Record) -> list[str]:
+    ids: list[str] = first(record, "final", lambda final: final.get("dropped") == [])["ids"]["BUSY/0"]
+    return ids
+
+
+def last_release(record: Record, test: Callable[[Json, Lane, int], object]) -> tuple[Json, Lane, int]:
+    decided = reversed(list(Judge(record).decided()))
+    return next(it for it in decided if releases(it[0]) and not it[0].get("allow_stale") and test(*it))
+
+
+def blind_release(record: Record) -> None:
+    _, lane, n = last_release(record, lambda _, lane, n: lane.part == "BUSY/0")
+    lane.lines[lane.index[lane.lines[n]["parents"][0]]]["parents"] = []
+    early = latest_reads(record, "plant")[0]
+    record.events["read"] += [early | {"node": final["node"], "life": 99} for final in record.of("final")]
+
+
+def cut_off_release(record: Record) -> None:
+    order = last_release(record, lambda *_: True)[0]
+    record.events["fault"].append({"fault": "split", "t": order["t0"] - 9, "until": 1e12, "side": [order["node"]]})
+    record.events["fault"][-1]["rest"] = [final["node"] for final in record.of("final")]
+
+
+def release_by_half(record: Record) -> None:
+    """Exactly half of the plants are in reach."""
+    order = last_release(record, lambda *_: True)[0]
+    others = [it["node"] for it in Judge(record).finals("plant") if it["node"] != order["node"]]
+    side = [order["node"], *others[: (len(others) - 1) // 2]]
+    split = {"fault": "split", "t": order["t0"] - 0.001, "until": order["t1"] + 0.001}
+    record.events["fault"].append(split | {"side": side, "rest": [name for name in others if name not in side]})
+
+
+def sites_across_a_split(record: Record) -> None:
+    order = next(it for it, _, _ in Judge(record).decided() if it["answer"]["sites"] == 2)
+    sites = Losses(record).sites
+    side = [name for name, site in sites.items() if site == sites[order["node"]]]
+    split = {"fault": "split", "t": order["t0"] - 0.001, "until": order["t1"] + 0.001}
+    record.events["fault"].append(split | {"side": side, "rest": [name for name in sites if name not in side]})
+
+
+def one_site_in_a_calm(record: Record) -> None:
+    first(record, "calm")
+    for order in record.answered("order"):
+        order["answer"]["sites"] = 1
+
+
+def release_over_failure(record: Record) -> None:
+    order, lane, _ = last_release(record, lambda order, *_: is_release(order) and not order["retry"])
+    shift = next(it for it in record.answered("record") if it["t1"] < order["t0"] - 2)
+    flag = {"id": "f" * 64, "height": 10**6, "parents": [], "writer": "", "kind": "flag", "part": lane.part}
+    lane.lines.append(flag | {"source": "planted"})
+    record.events["record"].append(shift | {"patches": [flag | {"source": "planted"}], "ids": [flag["id"]]})
+    sync = {"t0": shift["t1"] + 0.1, "t1": shift["t1"] + 0.2, "peer": order["node"], "peer_life": order["life"]}
+    record.events["sync"].append(record.answered("sync")[0] | sync | {"node": shift["node"], "life": shift["life"]})
+
+
+def forget_voids(record: Record, field: str) -> None:
+    """With `recall` they become voids of another gauge. With `before` the recall never ends in any lane."""
+    for step in (step for line in lines(record) for step in line.get("steps", []) if "recall" in step):
+        if field == "recall":
+            step["gauge"] = "another"
+        else:
+            step.pop("before", None)
+
+
+def forget_revocation(record: Record) -> None:
+    first(record, "sync", lambda sync: sync["why"] == "revoked")
+    for line in (line for line in lines(record) if line.get("key", "").startswith("revocation/")):
+        line["key"] = "twinlaw/recall/"
+
+
+def adopt_sound_run(record: Record) -> None:
+    step = next(step for line in lines(record) for step in line.get("steps", []) if step["kind"] == "piece")
+    step["writer"] = first(record, "member", lambda member: member["node"] == "tablet-bulk")["writer"]
+
+
+def status(record: Record) -> Json:
+    statuses: list[Json] = record.of("rest")[0]["statuses"]
+    return statuses[0]
+
+
+def late_order(test: Callable[[Json], object], **fields: object) -> Plant:
+    return lambda record: next(order for order in reversed(record.answered("order")) if test(order)).update(fields)
+
+
+def is_patient(order: Json) -> bool:
+    return bool(order["key"].startswith("patient-"))
+
+
+RELEASED = {"replaces": [], "revisions": [], "covers": [], "changes": 0}
+PLANTED: dict[str, Plant] = {
+    "P1 patches": lose_shift,
+    "P1 carried": lambda r: lose_shift(r, carried=True),
+    "P1 orders": lose_order,
+    "P1 photos": lambda r: first(r, "final", lambda final: final["photos"])["photos"].clear(),
+    "P1 durable": lambda r: stale_read(r, after_wipe=False),
+    "P1 shown": lambda r: r.trails["BUSY/0"].pop(),
+    "P1 only on a tablet": only_on_a_tablet,
+    "P2 same basis": lambda r: repeated_read(r).update(sha="0"),
+    "P2 same frontier": lambda r: first(r, "framed", lambda it: len(it["shas"]) > 1)["shas"].append("0"),
+    "P2 identical": lambda r: final(r, "plant-2")["readings"].update({"BUSY/0": "0"}),
+    "P2 only on a tablet": lambda r: a_tablets_ids(r).append("0"),
+    "P2 replay": change("replay", sha="0"),
+    "P2 verify": change("final", verify={"fault_count": 1, "false_receipt_count": 0}),
+    "P3 whole": lambda r: r.trails[safe_shift(r)["patches"][0]["part"]].pop(),
+    "P3 whole ticks": lambda r: half_a_tick(r, from_a_tablet=False),
+    "P3 ticks from a tablet": lambda r: half_a_tick(r, from_a_tablet=True),
+    "P3 probes": change("probe", codes=[200, 200, 404], marked=False),
+    "P3 causes": lambda r: r.trails["BUSY/1"].pop(0),
+    "P4 basis": lambda r: r.answered("read")[0]["shows"].update(status="released"),
+    "P5 refused": change("file", code=200),
+    "P5 sound history is taken": change("status", refusals=[{"peer": "plant-1", "reason": "malformed"}]),
+    "P6 position": lambda r: r.trails["BUSY/2"][-1].update(height=10**6),
+    "P6 ids": lambda r: safe_shift(r)["ids"].reverse(),
+    "P7 cost": lambda r: first(r, "sync", lambda s: s["why"] == "nothing-missing")["answer"].update(bytes_sent=60_000),
+    "P8 caught up": lambda r: stale_read(r, after_wipe=True),
+    "P8 own orders": lambda r: stale_read(r, after_wipe=True),
+    "P8 once": lambda r: r.trails["BUSY/0"].append(next(x for x in r.trails["BUSY/0"] if "source" in x) | {"id": "f"}),
+    "P8 release": accept("open-hold", RELEASED),
+    "P8 tablets caught up": lambda r: a_tablets_ids(r).pop(),
+    "P8 recovers": change("barrier", held=False),
+    "P8 comes to rest": change("rest", held=False),
+    "P9 not blind": blind_release,
+    "P9 in touch": cut_off_release,
+    "P9 over half": release_by_half,
+    "P1 sites": change("survivor", shown=False),
+    "sites": sites_across_a_split,
+    "min_sites": late_order(bool, min_sites=9),
+    "a second site": one_site_in_a_calm,
+    "a site starts": change("site-start", took=False),
+    "joins wait": change("joiner", counts=True),
+    "all count": lambda r: status(r)["counted_plants"].pop(),
+    "a majority releases": late_order(is_patient, code=503, key="majority-0", answer=None),
+    "P9 allow_stale": lambda r: last_release(r, lambda *_: True)[0].update(allow_stale=True),
+    "P9 out-of-touch": late_order(is_patient, problem="out-of-touch"),
+    "nothing written": late_order(is_patient, problem="out-of-touch"),
+    "answered": late_order(is_patient, code=0, t0=0, answer=None),
+    "cut off": late_order(is_patient, code=503, key="cut-off-0", answer=None),
+    "copies": late_order(bool, min_copies=9),
+    "keys": change("repeat", lambda call: call["shown"] and call["code"] == 200, same=False),
+    "saved only where lacking": save_beside_its_copy,
+    "pieces": adopt_sound_run,
+    "synced": lambda r: read_nothing(r, first(r, "sync", lambda s: s["why"] == "one-missing"), "BUSY/0"),
+    "failures stop releases": release_over_failure,
+    "verdicts": accept("not-installed", {"replaces": [], "ends": []}),
+    "recall stops releases": lambda r: forget_voids(r, "recall"),
+    "recall applied": lambda r: forget_voids(r, "recall"),
+    "recall voids": lambda r: forget_voids(r, "recall"),
+    "recall ends": lambda r: forget_voids(r, "before"),
+    "revocation": forget_revocation,
+    "read your write": change("read", lambda read: read["wait_ms"], code=409, wait_ms=10**6),
+    "deep reads": lambda r: [deep["answer"].update(status="released") for deep in r.of("deep")],
+    "paged trails": change("paged", ids="0"),
+    "listings": lambda r: first(r, "search", lambda search: search["rows"])["rows"].pop(),
+    "uses": lambda r: first(r, "uses")["parts"].append(RECALLS),
+    "feed": lambda r: first(r, "feed")["last"].pop("BUSY/0"),
+    "forks": lambda r: status(r)["forks"].append({"name": "tablet-bulk"}),
+    "no false damage": lambda r: status(r)["damage"].append("a lost sector"),
+    "error codes": change("error", lambda error: error["status"] == 503, retry_after=None),
+    "errors have a cause": change("error", problem="releases-stopped"),
+    "answers as described": change("schema", fault="a field is missing"),
+    "misuse": change("misuse", code=200, problem=None),
+    "commands": change("command", exit=1),
+    "says what it awaits": change("status", ready=False, waiting_for=None),
+    "asked again": lambda r: r.events.setdefault("asked-again", []).append(r.of("read")[0] | {"code": 503}),
+    "backups": later_backups,
+    "turns": swap_turns,
+    "deep at a basis": lambda r: [it["answer"].update(status=n) for n, it in enumerate(r.of("deep-again"))],
+    "P3 deep reads": stale_components,
+    "P2 one hash": lambda r: [it.update(hash="0") for it in r.of("hash")],
+    "dead neighbour": change("neighbour", ready=False),
+}
+
+
+def times_broken(name: str) -> int | None:
+    """None if this record has no call to plant it in."""
+    try:
+        PLANTED[name](RECORD)
+    except StopIteration:
+        return None
+    return len(judged(RECORD, MAKERS.get(name, CHECKS)).broken[name])
+
+
+if __name__ == "__main__":
+    gc.disable()
+    waiting, unplanted = list(PLANTED), set()
+    for folder in sys.argv[1:]:
+        RECORD = load(Path(folder))
+        before = judged(RECORD)
+        MAKERS = before.makers
+        unplanted |= before.cases.keys() - PLANTED.keys()
+        with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
+            counts = pool.map(times_broken, waiting, 1)
+        waiting = [name for name, n in zip(waiting, counts, strict=True) if (n or 0) <= len(before.broken[name])]
+        if not waiting:
+            break
+    print(f"caught {len(PLANTED) - len(waiting)} of {len(PLANTED)} planted violations; missed {waiting}")
+    print(f"checks with no planted violation: {sorted(unplanted)}")
+    sys.exit(bool(waiting or unplanted))

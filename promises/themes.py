@@ -1,0 +1,74 @@
+"""A theme is a fleet, and the weights of the faults and aimed rounds that befall it."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass(frozen=True)
+class Theme:
+    plants: tuple[int, ...] = (4, 5, 6)
+    tablets: int = 10
+    sites: int = 1
+    named_sites: bool = False  # Otherwise plants find their sites from round trips.
+    dial_out: int = 0
+    plant_losses: tuple[int, ...] = (1, 1, 2)
+    disk_trouble: float = 0.0
+    troubles: tuple[str, ...] = ()  # Methods of `Nemesis` that take the place of the usual disk troubles.
+    repeats_blind: bool = False  # Keyed calls are repeated on later disks, whether or not those show them.
+    webbed: bool = False  # Tablets keep links to several plants and to each other, and switch to following all.
+    named_keepers: bool = False  # Each plant names one to three with --keeper.
+    power: bool = False  # Most kills are power losses.
+    clocks: bool = False  # Wall clocks jump by whole hours, both ways.
+    frayed: float = 0.25
+    aimed: dict[str, float] = field(default_factory=dict)
+    once: tuple[str, ...] = ()
+
+
+THEMES = {
+    "mixed": Theme(aimed={"kill_during_import": 0.3}, once=("dead_neighbour",)),
+    "lost-cause": Theme(aimed={"lost_cause": 0.7, "carried_away": 0.4}),
+    "restores": Theme(plant_losses=(2, 2, 3), aimed={"restores_across_a_split": 0.6}),
+    "members": Theme(aimed={"join": 0.3, "retire": 0.3, "replace": 0.3}, once=("revoke_tablet", "revoke_tablet")),
+    "counting": Theme(aimed={"join": 0.15, "retire": 0.3}, once=("go_on_alone", "join_beside_a_dead_plant")),
+    "site-loss": Theme(plants=(5, 6, 7), sites=3, named_sites=True, aimed={"join": 0.15}, once=("destroy_site",) * 3),
+    "site-power": Theme(
+        plants=(8, 9),
+        sites=2,
+        named_sites=True,
+        power=True,
+        plant_losses=(0, 1),
+        aimed={"destroy_site": 0.4},
+        once=("power_cut_with_no_link", "power_cut_with_a_dead_machine"),
+    ),
+    "sites": Theme(
+        plants=(8, 9), sites=3, aimed={"kill_during_import": 0.2, "move": 0.2}, once=("destroy_site", "join")
+    ),
+    "clones": Theme(once=("clone_tablet", "clone_tablet", "clone_plant"), aimed={"lost_cause": 0.2}),
+    "disks": Theme(plant_losses=(0, 1), disk_trouble=0.5, aimed={"kill_during_import": 0.2}),
+    "brokers": Theme(plants=(5, 6), dial_out=2, once=("dead_neighbour",)),
+    "long-split": Theme(once=("long_split",)),
+    "no-loss": Theme(plant_losses=(0,), sites=2, aimed={"dead_neighbour": 0.4, "join": 0.2, "move": 0.2}),
+    "rollback": Theme(plants=(3, 4, 5), aimed={"lost_cause": 0.3}, once=("roll_back_all", "roll_back_all")),
+    "stolen": Theme(plants=(5, 6), aimed={"lost_cause": 0.2}, once=("steal_plant", "revoke_tablet", "steal_plant")),
+    "small": Theme(plants=(2, 3), plant_losses=(1,), aimed={"lost_cause": 0.4, "join": 0.15}),
+    "frayed": Theme(frayed=1, disk_trouble=0.15),
+    "shift-change": Theme(plants=(6,), tablets=24, sites=2, plant_losses=(0, 1), once=("shift_change",) * 2),
+    "sectors": Theme(plant_losses=(0, 0, 1), disk_trouble=0.6, troubles=("lose_sectors",)),
+    "wide": Theme(plant_losses=(0,), disk_trouble=0.4, troubles=("wide_damage",), aimed={"lost_cause": 0.2}),
+    "slow-disks": Theme(disk_trouble=0.5, troubles=("slow_disk",), aimed={"lost_cause": 0.3}),
+    "failing-disks": Theme(plant_losses=(0, 1), disk_trouble=0.5, troubles=("failing_disk", "slow_disk")),
+    "named-keepers": Theme(named_keepers=True, plant_losses=(1, 2, 3), aimed={"restores_across_a_split": 0.4}),
+    "everything": Theme(
+        webbed=True,
+        repeats_blind=True,
+        sites=2,
+        disk_trouble=0.3,
+        troubles=("slow_disk", "failing_disk", "lose_sectors"),
+        aimed={"lost_cause": 0.4, "carried_away": 0.3, "restore_tablets": 0.3, "join": 0.15, "retire": 0.15},
+    ),
+    "again": Theme(repeats_blind=True, aimed={"restore_tablets": 1}, once=("clone_tablet",)),
+    "webbed": Theme(webbed=True, aimed={"lost_cause": 0.3, "carried_away": 0.3}),
+    "webbed-no-loss": Theme(webbed=True, plant_losses=(0,), disk_trouble=0.2, troubles=("slow_disk",)),
+    "power": Theme(power=True, plant_losses=(0,), aimed={"kill_during_import": 0.3, "flicker": 0.8, "join": 0.15}),
+    "power-and-loss": Theme(power=True, aimed={"flicker": 0.6, "lost_cause": 0.4, "carried_away": 0.4, "retire": 0.2}),
+    "clocks": Theme(clocks=True, aimed={"lost_cause": 0.3, "join": 0.15, "retire": 0.15}),
+}
