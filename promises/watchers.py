@@ -68,8 +68,8 @@ def deep_again(fleet: Fleet, rng: random.Random) -> None:
         if rng.random() < 0.15 and (read := node.read(part))["code"] == 200:
             asks.append({"part": part, "basis": read["basis"]})
         elif rng.random() < 0.05 and (got := node.call("GET", "frontier", seconds=2))[0]["code"] == 200:
-            if "only" not in (frontier := json.loads(got[1])):  # Otherwise its tablet withholds parts.
-                asks.append({"part": part, "frontier": frontier})
+            frontier = json.loads(got[1])  # It has `only` if its tablet withholds parts, which cannot be read at it.
+            asks += [{"part": part, "frontier": frontier}] if part in frontier.get("only", [part]) else []
         if asks:
             ask = asks[-1] if rng.random() < 0.3 else rng.choice(asks)
             stamp, answer = node.call("POST", "reading", ask | {"deep": True}, 3)
