@@ -300,7 +300,8 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
                 }
             }
             8 => {
-                let (name, bit) = disk.flip_random_bit("log.v").unwrap();
+                // A new log has no bit to flip while its first mark is being written again.
+                let Some((name, bit)) = disk.flip_random_bit("log.v") else { continue };
                 flips += 1;
                 first_mark_flips += u32::from(name == names(&disk, "log.v")[0] && bit - 8 * records_offset(&name) < 64);
             }
