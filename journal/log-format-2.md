@@ -57,5 +57,5 @@ The ring is quickest, by about one sync. The head was chosen, since it weakens n
 
 ## What is left
 
-Each commit still makes both of its syncs, under the commit lock. Sharing them needs an appended and a durable snapshot, and no change to the files. A keeper that saves raw bytes can use the shelf, whose files have heads too.
+Each commit still makes both of its syncs, under the commit lock. [Sharing them](syncing-off-the-lock.md) needs an appended and a durable snapshot, and no change to the files. A keeper that saves raw bytes can use the shelf, whose files have heads too.
 Beginning a file takes five syncs under the lock, which a tick waits for.
