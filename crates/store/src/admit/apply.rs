@@ -26,7 +26,8 @@ impl Plan {
                     chains.entry(seal.writer).or_insert_with(|| held.chain(seal.writer).cloned().unwrap_or_default());
                 let branches = chain.branches.len();
                 let branch = extend(chain, seal, held, &seal_rows)?;
-                is_guessed |= seal.previous.is_some() && chain.branches.len() > branches;
+                // Also a fork at the first seal: a replay takes many commits at once, and sees it at the earlier ones.
+                is_guessed |= branches > 0 && chain.branches.len() > branches;
                 let (key, print) = (facts.keys.key(Topic::Seal, &seal.writer.0), facts.keys.print(&seal.tip.id.0));
                 seal_rows.push(Row::new(
                     key,

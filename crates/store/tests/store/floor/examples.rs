@@ -258,3 +258,18 @@ fn the_floor_rises_among_commits_upkeep_and_reads() {
     assert!(store.snapshot().floor().is_some());
     assert_eq!(store.warm(&archive, || lane(&store.snapshot(), "a")).unwrap(), ends);
 }
+
+#[test]
+fn a_replay_keeps_no_dropped_declaration_that_was_superseded_before_a_fork() {
+    let (mut aging, mut first_life) = (Aging::new(), plant(1));
+    let declare = |plant: &mut Author, number: u8| {
+        plant.seal_items([Item::Keepers(Keepers::new(vec![WriterId([number; 32])]))], false)
+    };
+    [declare(&mut first_life, 1), first_life.seal([])].iter().for_each(|pack| aging.admit(pack));
+    aging.drop_all();
+    [declare(&mut first_life, 2), plant(1).seal([])].iter().for_each(|pack| aging.admit(pack));
+    let disk = aging.disk.snapshot();
+    disk.remove("index.checkpoint").unwrap();
+    let held = open(&disk).snapshot();
+    assert_eq!(Vec::from_iter(held.declarations(first_life.id()).map(|(tip, _)| tip.number.0)), [3]);
+}

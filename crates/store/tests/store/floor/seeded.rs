@@ -326,12 +326,13 @@ fn run(seed: u64, seen: BTreeMap<&'static str, u64>) -> BTreeMap<&'static str, u
 #[test]
 fn a_store_with_a_floor_agrees_with_one_that_drops_nothing() {
     let seed = |name, default| std::env::var(name).map_or(default, |seed| seed.parse().unwrap());
-    let seen = (seed("TWINLAW_FIRST_SEED", 0)..=seed("TWINLAW_LAST_SEED", 23)).fold(BTreeMap::new(), |seen, seed| {
+    let seeds = seed("TWINLAW_FIRST_SEED", 0)..=seed("TWINLAW_LAST_SEED", 23);
+    let seen = seeds.clone().fold(BTreeMap::new(), |seen, seed| {
         println!("seed {seed}");
         run(seed, seen)
     });
     println!("{seen:?}");
     for what in ["drops", "refusals", "crashes in a drop", "wipes", "cuts to the floor", "rebuilds"] {
-        assert!(seen.contains_key(what), "these seeds have no {what}");
+        assert!(seen.contains_key(what) || seeds.start() == seeds.end(), "these seeds have no {what}");
     }
 }

@@ -1,0 +1,176 @@
+# Eras: an archive, and a floor under the store
+
+**Problem.** At the reference load a plant's 8 GiB fill in about five hours, and a replaced plant needs 35 minutes for each day of the fleet's age. Records are kept for 40 years.
+So a plant must keep only recent history, and read the rest from an archive that the fleet shares.
+
+A spike had shown that books sorted by part work. Two things had not been tried: look-ups below a floor, and a start from an era. This entry is about those. The formats are in
+[the archive's reference](../crates/archive/README.md) and [the store's](../crates/store/README.md#the-floor). **No node uses any of it yet.** The last section designs the rest.
+
+These options lost before any code was written:
+
+| option | why it lost |
+| --- | --- |
+| Each plant moves its own old files away | About 480 TB a year for 40 plants. Each new serial number would probe every remote segment, and a new plant would still replay everything. |
+| A shared archive with pointers to packs, and no books | In the spike a lane took 59 reads at the p99, against 4. |
+| Lanes in shards, or a few plants that keep everything | Disks still grow, ticks span lanes, and a lost disk means moving terabytes. |
+
+## Cold is never absent
+
+Some forty callers gave a failed look-up a default, as in `holds_seal(..).unwrap_or(false)`. With a floor, look-ups fail all the time. Clippy cannot ban `unwrap_or` for one error type,
+so yes-or-no questions now return a `Lookup`, which has no default. A test parses the workspace and guards the other reads. It goes by the names of methods and receivers, so it misses
+`matches!` and `flatten` on an iterator. It has already caught a new caller.
+
+Most of the old defaults were on the safe side. These were not:
+
+- A stream of packs left out part of a shift, in two places, and reported nothing.
+- A failed locator became an empty one, which asks for a whole chain again.
+- A tablet that could read neither its log nor its note took no part to have joined its list.
+
+The index also wrapped round at a position of 2^48, which is 27 years of the reference load. It now refuses.
+
+## Decisions
+
+Unless a figure is given, the options that lost were reasoned about and not built.
+
+**An era's packs are in its writer's log order.** The first plan was an order that every plant works out alike. That needs a topological sort, and a twin or a repeated plan gives one cause two sources,
+so the sort would have to consult earlier eras. Packs are not canonical either, since their frames may be made anew. So the volume is an input. Any plant gets the same objects from the same volume, and to
+attest an era is to write it again.
+
+**A place in the archive is a `LogPosition`** that sorts before the log's. It names a pack, and not a run in a book. So "places order causally", "equal positions are one pack" and `seal_at` all still hold,
+and their callers did not change. The price is that `seal_at`, and `proof` with no part, fetch from the volume.
+
+**The log and the era overlap, and the log wins.** Each plant's log has its own order, so no floor is exactly an era's end. Hiding the overlap would have renumbered the index's branches at every drop.
+Letting the archive win would have made the oldest retained history cold, and shown a cursor in the overlap what came after it.
+
+**A start never asks the archive.** Indexing the log again needs old history in three rare cases: entries that a dropped run has too, a fork from a dropped seal, and declarations on a forked chain.
+Copying the old runs into the log would have put them after their children. Instead a replay guesses, and the commit ends with the true state. That is one mechanism for a crash and for a lost index.
+
+**An era is written through a scratch store.** The manifest's chains, counts and keepers then come from the code that every node runs, and admission shows that the volume lacks no cause.
+
+**One kind of table.** Directories, name sets and side tables are the same tree of hashed blocks. A name with no serial number is a stem with one member, so the planned second filter was not needed.
+Each level of a tree has objects of its own, so a merge streams, and objects can still be named by their hashes.
+
+**Heads have whole ids.** The spike kept 8 bytes of each. But a parent is only claimed, so any writer could name an entry that does not exist and shares those bytes.
+
+**Pins.** Without them, a read that needs more than the cache holds would fetch for ever. The tests run with caches of 0 bytes.
+
+**Admission does not look for photos in the archive.** Their ids are random, so each new photo would cost a fetch from each directory.
+
+## What the tests found
+
+The seeded test has three stores. One writes tiny eras. The second has another log order and drops, among faults on 30% of the requests to two places, crashes, lost indexes, damage, copies and wipes.
+The third drops nothing.
+
+A second test compares readings, trails, exports, verdicts, retries and history hashes through `Replica`. The tests catch each of the eleven bugs in `crates/store/planted`.
+
+- An order's other lane was adopted in another era, and `orders` missed it. It now follows every lane that it finds.
+- A copy of a store took its snapshot's floor, which is not the log's while a floor is rising. The copy did not open.
+- A peer's locator reaches far back, so serving a peer that was nearly level was cold. Old seals now count only if the newer ones leave something to send.
+- Seed 4624, after about 9,000 had passed: a replay kept a declaration of keepers that had been superseded. It takes many commits at once, so it saw a later fork too early. That fork was at the first seal, and so had no amendment.
+- **A wrong guess that found a real fault.** Seed 171 failed on the order of packs, and I blamed twins. The test was at fault: it admitted half a tick. But the fault with twins is real. If the archive's first copy
+  of an entry stays in the log, a dropped child comes before both copies. Such a floor is now refused until it can take both. The default seeds do not reach that, so it has a test of its own.
+
+## Measurements
+
+These are single runs of the example `eras`, on 32 cores under a load of 50 to 60 from other work, so times are rough. The archive is a folder, with 30 ms added to each round trip for the reads.
+Parts are drawn evenly and never retire, which is the worst case for the directories.
+
+| | `shifts 30000000 16384` | `ticks-2 2000000 32768` | `shifts 60000000 256` |
+| --- | --- | --- | --- |
+| Eras; directories | 13; 6 | 4; 4 | 1,200; 17 |
+| Store with no floor, at the end | 225 MB | 159 MB | 492 MB |
+| Store with a floor, the most at a tenth | 32 MB | 109 MB | 3 MB |
+| Archive | 364 MB | 307 MB | 832 MB |
+| Import in the last tenth: no floor; a floor | 0.51 s; 0.81 s | 12.2 s; 14.0 s | 4.2 s; 3.9 s |
+| Writing an era | 1.2 to 1.9 s | 8.5 to 8.9 s | 0.15 to 0.34 s |
+| Manifest | 103 kB, 600 writers | 7 kB | 210 kB, 1,200 writers |
+| Beginning from the last era; its name sets | 70 ms; 62 ms | 50 ms; 65 ms | 71 ms; 63 ms |
+| An old part, median; worst of 100 | 61 ms; 134 ms | 67 ms; 125 ms | 61 ms; 127 ms |
+| A list of 400 old parts | 0.37 s, 14 MB | 2.5 s, 84 MB | 0.41 s, 16 MB |
+| A million new serial numbers, with no fetch | 1.5 s | 1.1 s | 3.1 s |
+
+In the last run the process grew from 82 to 340 MB, and did not grow in the last tenth. That is within its two stores' caches, but the run is too short to show that memory stays flat.
+
+Tests hold three more figures. At 10,000 eras a manifest has at most 34 directories and, with one writer, under 5 kB. An old part then takes at most four round trips. The name set of 10^9 consecutive serials is under 1 MiB.
+
+With no floor, the example `import` runs the same number of instructions as before, to within 0.3% for each of its three shapes. That count includes making the history, so it would hide a small change.
+
+Three figures are worse than planned:
+
+- **The archive is 1.6 to 1.9 times a store with its index.** A volume lacks the dictionary that abridges ticks in the log.
+- **Writing an era takes about twelve times its size in memory,** since its runs are sorted there: 400 MB for 32 MiB of ticks. Eras of 256 MiB need that sort on disk.
+- **Import with a floor is up to 1.7 times slower** when most lanes are old. Each lane asks each name set, and then a directory.
+
+## What still grows
+
+These are worked out, and not measured.
+
+| | grows with | in 40 years |
+| --- | --- | --- |
+| Directories in a manifest | The logarithm of the eras | At most 8 for each eightfold: 64 for 15 million eras of 32 MiB |
+| A manifest, a floor's file and an amendment | Writers ever enrolled, their forks, and photos that were lost | About 170 bytes a writer in a manifest |
+| Name sets in memory | Gaps between serials, and names that have none | For 10^9 names, about 6 MB with no gaps and 40 MB with 1% unused. Past the cache, some new parts cost a fetch. |
+| The archive | History, and each directory row once for each eightfold | About twice 33 GB a day: 1 PB |
+| A busy part that never retires | A row and a page for each era | To admit a run reads one row of each directory. To read the part, or to judge an order there, loads all of it. |
+
+## What remains
+
+Each piece below can have its own owner. The first two unblock the rest. Dropping stays off in real nodes until the simulator passes 10,000 seeds with tiny eras.
+
+### 1. Cold reads in `Core` and the exchange
+
+- Add a job that calls `Store::fetch`, in a pool of its own so that a dead archive holds no other thread. It keeps the `Pins` with whatever waits. `Error::unfetched` gives the blocks.
+- The API's handlers loop around their job, and answer 503 with a code of its own after a time.
+- One cold suffix now fails its whole batch. Give `Outcome` and `Admit` a variant for it. `Store::batch` then prepares the members of a cold group singly, and the suffix waits as a deferred one does, on the shelf if it is large.
+  It must never count as stuck or stranded.
+- `Lookup::Unknown` asks for no fetch, so `!is_yes()` could stay true for ever. Have `Blocks` keep a bounded set of what was found cold, and let the job drain it and then stir the exchange. `is_anothers` in `suffix/verify.rs` asks about
+  every writer, and must first be kept to the log.
+- A tick answers a cold order with a failure, and goes on to later orders on that part. It must give `Answer::Cold`, and `Replica::warm` must fetch. `commit_own` can be cold too, so the warming must pin the lanes' heads.
+- A hold on a part that cannot be fetched needs a rule. Building on the directory's heads is better than on no parents, if those are at hand.
+- `may_need_join` lists the whole lane of each part that a shift touches. It should count heads instead.
+- Call `touch_names` after a start and after each rise.
+
+### 2. Writing, attesting and dropping
+
+- The least plant that is in touch writes an era when its log has grown by a sixty-fourth of the budget, or 32 MiB at most for now. It gives `NewEra::write` its log from the last position that is wholly archived, and calls `Archive::claim`.
+- An attester fetches the volume, checks that it holds each seal, and writes the era again. It signs the manifest's id under a new `Domain`. Signatures go in a message and in objects beside the claim. Three plants attest, at two sites if there are two.
+  Plants of different builds must agree on the bytes, so pin the version of zstd, or compare what the blocks decode to.
+- A claim whose manifest cannot be attested needs a successor, such as a second name for that era.
+- Each place needs an id of its own, so that two names for one folder count once. `Archive::put` now needs every place, so one dead place stops all eras.
+- A photo or a plan that the writer's log lacks keeps a plant from dropping. That plant must offer it to the writer, or write the next era itself.
+- A plant drops when it is over its budget: the oldest closed stretch, with the oldest attested era that `raise_floor` takes. It must not drop a range that is still spreading.
+- `merge_spans` runs inside an era's writing. Its inputs are known from the moment that the eighth span exists, so run it in the background from then on.
+
+### 3. Starting
+
+- An empty plant asks its peers for the latest attested manifest, checks the signatures against the enrolments in it and those against the fleet's key, and calls `Store::begin`. It needs the decrees from its peers first, or revoked plants could attest.
+- A plant that is behind its peers' floor, or was restored, needs the same with history in its log. `Store::recover` already moves a log to the shelf and begins again after a cut. Make that a call that takes a newer manifest, and records no loss.
+- A peer that asks for packs below the floor should be sent the manifest instead. `missing` does serve them, but a try gets only one block further, so a stream must go on from its last tips.
+- A locator stops at the floor, so a fork below it sends that branch from its start. Answer with the peer's own seals through `holds_seal`.
+- A plant has nothing to repair a lost `floor.*` file with. Treat that as a cut, with the manifest from a peer.
+
+### 4. What reads the log from its start
+
+Each of these now gets `BelowFloor`. That is safe, but they do not work.
+
+| reader | needs |
+| --- | --- |
+| The catalogue, recalls and listings | Its terms as a new topic of the directory, which only nominates parts. Its own segments then cover the log alone. |
+| `verify` and `backup` | To begin at the floor. A backup already copies the floor's file. An era is verified by writing it again with `Source::Peer`. |
+| The feed, tablets' tokens, `has_gained`, and the blocks of busy lanes | A position from below the floor must mean "start afresh". Some compare a position's number, which is wrong for the archive's: search for `position.0`. |
+| Revocations | They walk a chain from the last trusted seal, which needs the stream of piece 3. |
+| The frontier's list of parts | The directory, in pages |
+
+### 5. The cache on disk, and busy lanes
+
+- Put a layer of files under `Blocks`, with the rest of the budget. A snapshot may read those. An attester keeps the pages and directories that it has just written, and a plant fetches them for its recent lanes before it drops. Until then a dead archive stops work on any part that began below the floor.
+- Cached and folded lanes are loaded again after each rise, which takes seconds for the busiest. Keep a folded lane whose places are all settled.
+- `may_have_order` reads an order's whole old lanes. A folded lane should keep its keys.
+- Work lists can send pages as they are, since both use the compact form. Pages have every proof, so they are larger than an answer need be.
+
+### 6. The simulator, and then options, S3 and tablets
+
+- Give the simulator two `MemoryPlace`s, tiny eras and a plant that drops nothing. Move the planted bugs there.
+- `Place::get_ranges` is where `object_store` asks for ranges at once. `put_if_absent` is its `PutMode::Create`. A scrub walks a manifest's tables, and copies what one place lacks.
+- When a node first uses a floor, the changelog must say that reusing an order's key on other parts is refused only above it.
+- A tablet gets no floor. Past its budget it copies what it needs to a new store.
