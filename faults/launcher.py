@@ -23,7 +23,7 @@ class NodeProcess(subprocess.Popen[bytes]):
     ) -> None:
         self._log = log
         with log.open("ab") as output:
-            self._log_start = output.tell()
+            self._log_start = log.stat().st_size
             command = [*program, "serve", "--data", data, *options]
             super().__init__(command, stdout=output, stderr=output, env=os.environ | dict(env or {}))
 

@@ -10,6 +10,7 @@ IDLE_SYNC_ROUND_TRIPS = 6
 SILENT_LINK_S = 6.5
 
 BACKUP_VERBS = ("backup", "restore")
+PART_READS = ("reading", "trail", "deep", "export", "framed")
 BUSY = {"catching-up", "busy"}
 REFUSALS = {"refused", "bad-input"}
 EXPECTED_CODES = {
@@ -138,6 +139,16 @@ def may_fail(record: Record, call: Call) -> bool:
     return call.code == "damaged" and not call.final and min(flips, default=math.inf) < call.sent
 
 
+def is_withheld(record: Record, call: Call) -> bool:
+    """A tablet may refuse to show a part that has joined its work list, until a plant has served that list."""
+    if call.verb not in PART_READS or call.code != "deferred" or "work list has changed" not in call.json["detail"]:
+        return False
+    syncs = (it for it in record.answered("sync") if (it.node, it.life) == (call.node, call.life))
+    served = [it.sent for it in syncs if it.event["peer"] in record.plants and it.answered < call.sent]
+    changes = (it for it in record.calls("worklist") if it.node == call.node and it.sent < call.answered)
+    return any(it.answered > max(served, default=-math.inf) for it in changes)
+
+
 def progress(evidence: Evidence, verdict: Verdict) -> None:
     """P8: no node dies or hangs, no call gets an error without cause, and the fleet converges once it is left alone."""
     record = evidence.record
@@ -156,5 +167,6 @@ def progress(evidence: Evidence, verdict: Verdict) -> None:
         expected = call.status in (0, 200) or call.code in EXPECTED_CODES.get(call.verb, ()) or may_fail(record, call)
         if call.verb in ("reading", "trail", "export", "photo") and call.node not in record.plants:
             expected = expected and call.code != "catching-up"
+        expected = expected or is_withheld(record, call)
         if not verdict.holds(expected and call.error != "TimeoutError"):
             verdict.broken(f"{call} got {call.error or call.lines[0][:300]}")

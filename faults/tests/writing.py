@@ -151,6 +151,14 @@ def a_tablet_says_that_it_is_catching_up_on_a_photo(story: Story, wrong: bool) -
     story.call("t0" if wrong else "p0", "photo", {"code": "catching-up"}, 503, query={"id": "f"})
 
 
+@breaks("progress")
+def a_tablet_withholds_a_part_that_a_plant_has_served(story: Story, wrong: bool) -> None:
+    story.call("t0", "worklist", {}, body={"parts": ["A"]})
+    if wrong:
+        story.sync("t0", "p0")
+    story.call("t0", "reading", {"code": "deferred", "detail": "the work list has changed"}, 503, query={"part": "A"})
+
+
 @breaks("backups")
 def a_backup_does_not_restore(story: Story, wrong: bool) -> None:
     story.event("command", node="t0", verb="restore", code=int(wrong), output="")
