@@ -18,6 +18,11 @@ from releases import earlier_release
 FLATNESS = _qif.characteristic("Flatness", "<ToleranceValue>0.05</ToleranceValue>")
 LOG = "Serial,Char,Result\nL1,leak,FAIL\n"
 SHEET = "Serial,Char,Value,Lower,Upper,Lot\nT1,C1,10.01,9.95,10.05,L-7\nT1,C1,10.02,9.95,10.05,L-7\n"
+# The first release dated both rows at their load, and the second dated that of DFQ at the end of its day.
+TIMED = {
+    "timed.csv": "Serial,Char,Value,Timestamp\nD1,C1,10.01,2026-03-02 07:01:11\n",
+    "timed.dfq": "K0100 1\nK2001/1 C1\nK0001/1 10.01\nK0004/1 2026-03-02/07:01:11\nK0014/1 D2\n",
+}
 EXTREMES = "Serial,Char,Value,Measured Max,Gauge\nX1,C1,10.01,10.03,Mic G-1\n"
 
 
@@ -42,6 +47,7 @@ def check(fleet: twin.Fleet, release: str) -> None:
             verdict(False, f"after {release}, {fault}")
 
     files = {"P.qif": flatness("P", "PASS"), "F.qif": flatness("F", "FAIL"), "log.csv": LOG, "sheet.csv": SHEET}
+    files |= TIMED
     files |= {"extremes.csv": EXTREMES} if release == "TWINLAW_LAST" else {}
     with earlier_release(release):
         tablet = fleet.tablet()
@@ -56,7 +62,7 @@ def check(fleet: twin.Fleet, release: str) -> None:
     for name, text in files.items():
         for copy in (name, f"copy-{name}"):
             demand("--replace" in load(copy, text), f"{copy} is not refused")
-    for name in files.keys() & {"log.csv", "sheet.csv", "extremes.csv"}:
+    for name in files.keys() - {"F.qif"}:
         demand(not load(name, files[name], "--only-new"), f"{name} is refused with --only-new")
     demand(tablet.status()["entries"] == before, "an old row is saved again")
 

@@ -81,11 +81,16 @@ impl<'a> Comparison<'a> {
         let log = self.known.rows.map(|start| start.loaded.log);
         let is_superseded = |held: &Held<'_>| held.standing == Standing::Replaced && log.is_some() && held.log == log;
         let mut rivals = Rivals::new(twins.single().filter(|held| !is_superseded(held)));
+        let bearings = rows.iter().map(|row| self.bearing(row, state)).collect::<Result<Vec<_>>>()?;
+        // A row that fails may be a correction of the withdrawn one.
+        let is_no_failure = |index: usize| bearings[index] != Bearing::Fails;
         match self.mode {
             Mode::Again => {}
             Mode::Replace => {
                 twins.pair_as_corrected(|_| true, |it| it.standing == Standing::Stands);
                 twins.pair_as_corrected(|_| true, |it| it.standing == Standing::Withdrawn);
+                twins.pair_but_for_time(|_| true, |it| it.standing == Standing::Withdrawn);
+                twins.pair_with_withdrawn(is_no_failure);
                 let characteristics = rows.iter().filter_map(|it| it.row.characteristic());
                 let empty = share.empty_rows.iter().map(|it| &*it.characteristic);
                 for characteristic in HashSet::from_iter(characteristics.chain(empty)) {
@@ -94,12 +99,15 @@ impl<'a> Comparison<'a> {
                     }
                 }
             }
-            _ => twins.pair(|_| true, |_| true),
+            Mode::Plain | Mode::OnlyNew => {
+                twins.pair(|_| true, |_| true);
+                twins.pair_but_for_time(|_| true, |_| true);
+                twins.pair_with_withdrawn(is_no_failure);
+            }
         }
         let samples = renumber(&rows, &twins, held);
         for (index, row) in rows.iter().enumerate() {
-            let mut bearings = row.row.patches().map(|(index, _)| self.file.drafts[*index].bearing(state));
-            let bearing = bearings.try_fold(Bearing::Harmless, |worst, it| it.map(|it| worst.max(it)))?;
+            let bearing = bearings[index];
             found.has_untimed |= row.clock == Clock::None;
             found.has_untimed_harm |= row.clock == Clock::None && bearing != Bearing::Harmless;
             let twin = twins.of(index);
@@ -145,6 +153,12 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
+    /// The worst of its patches'.
+    fn bearing(&self, row: &FileRow<'_>, state: &State) -> Result<Bearing> {
+        let mut bearings = row.row.patches().map(|(index, _)| self.file.drafts[*index].bearing(state));
+        Ok(bearings.try_fold(Bearing::Harmless, |worst, it| it.map(|it| worst.max(it)))?)
+    }
+
     /// Finds the rows that this tablet has loaded from the start of this text, and pairs them. The memos outlive
     /// damage to the patches, so a row with no twin is not among them.
     fn skip_loaded<'h>(&self, found: &mut Findings, rows: &[FileRow<'h>], twins: &mut Twins<'_, 'h>) -> Vec<bool> {
@@ -158,6 +172,8 @@ impl<'a> Comparison<'a> {
         // An option may have left them out for the rows of another log.
         twins.pair(|row| is_in(read_alike, row.line), |_| true);
         twins.pair_as_corrected(|row| is_in(read_alike, row.line), |_| true);
+        twins.pair_but_for_time(|index| is_in(read_alike, rows[index].line), |_| true);
+        twins.pair_with_withdrawn(|index| is_in(read_alike, rows[index].line));
         let nonces = [Some(self.nonces.shared), Some(self.nonces.own), self.nonces.written];
         twins.pair(
             |_| true,

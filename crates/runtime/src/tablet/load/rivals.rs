@@ -63,7 +63,7 @@ fn signs_sought((value, verdict): Value) -> Vec<Sign> {
 }
 
 /// The names under which an earlier release may have recorded a characteristic, as `LOC1` for `LOC1.X` or `LOC1#7`.
-fn wider_names(name: &str) -> impl Iterator<Item = &str> {
+pub(super) fn wider_names(name: &str) -> impl Iterator<Item = &str> {
     let narrows = |rest: &str| rest.starts_with('#') || rest[1..].starts_with(char::is_alphabetic);
     name.match_indices(['#', '.']).filter(move |(at, _)| narrows(&name[*at..])).map(|(at, _)| &name[..at])
 }

@@ -51,7 +51,7 @@ pub(super) fn series(sample: Option<&str>) -> (Option<&str>, usize) {
 }
 
 /// A spreadsheet that saves `10.00` again writes `10`.
-fn without_zeros(number: Decimal) -> Decimal {
+pub(super) fn without_zeros(number: Decimal) -> Decimal {
     let (mut integer, mut scale) = (number.integer(), number.scale());
     while scale > 0 && integer % 10 == 0 {
         (integer, scale) = (integer / 10, scale - 1);

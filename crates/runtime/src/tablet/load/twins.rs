@@ -2,10 +2,12 @@
 
 use super::file::FileRow;
 use super::held::{Held, Standing};
-use super::row::{Details, series};
+use super::rivals::wider_names;
+use super::row::{Details, measure, series, without_zeros};
 use foldhash::HashMap;
-use std::collections::VecDeque;
-use twinlaw_history::entry::Time;
+use std::collections::{BTreeSet, VecDeque};
+use std::hash::Hash;
+use twinlaw_history::entry::{Decimal, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum When<'a> {
@@ -51,6 +53,61 @@ impl<'t, 'a> Twins<'t, 'a> {
         may_be_twin: impl Fn(&Held<'a>) -> bool,
     ) {
         self.pair_by(true, is_chosen, may_be_twin);
+    }
+
+    /// Pairs the chosen rows with those to which an earlier release gave a later time, such as that of the load.
+    pub fn pair_but_for_time(&mut self, is_chosen: impl Fn(usize) -> bool, may_be_twin: impl Fn(&Held<'a>) -> bool) {
+        self.pair_as_read_earlier(
+            |held| may_be_twin(held).then(|| (&*held.content, series(held.row.sample()).0)),
+            |index, row| Vec::from_iter(is_chosen(index).then(|| (&*row.content, series(row.row.sample()).0))),
+        );
+    }
+
+    /// Pairs the chosen rows with withdrawn results of which an earlier release read less, such as only the verdict.
+    pub fn pair_with_withdrawn(&mut self, is_chosen: impl Fn(usize) -> bool) {
+        let gist = |value: Option<Decimal>, verdict| (value.map(without_zeros), value.map_or(verdict, |_| None));
+        self.pair_as_read_earlier(
+            |held| {
+                let it = measure(&held.row.head.1).filter(|_| held.standing == Standing::Withdrawn)?;
+                Some((it.characteristic, gist(it.value, it.verdict)))
+            },
+            |index, row| {
+                let Some(it) = measure(&row.row.head.1).filter(|_| is_chosen(index)) else { return Vec::new() };
+                let names = [it.characteristic].into_iter().chain(wider_names(it.characteristic));
+                names.flat_map(|name| [it.value, None].map(|value| (name, gist(value, it.verdict)))).collect()
+            },
+        );
+    }
+
+    /// Twins have a key in common. Each release has read JSON Lines alike.
+    fn pair_as_read_earlier<K: Copy + Eq + Hash>(
+        &mut self,
+        key_of_held: impl Fn(&'t Held<'a>) -> Option<K>,
+        keys_of_row: impl Fn(usize, &'t FileRow<'a>) -> Vec<K>,
+    ) {
+        let mut free = HashMap::<_, BTreeSet<_>>::default();
+        for (index, held) in self.held.iter().enumerate().filter(|(at, _)| !self.is_taken[*at]) {
+            if let Some(key) = key_of_held(held).filter(|_| held.is_of_an_earlier_reader()) {
+                free.entry((key, held.row.time_text())).or_default().insert((held.at(), index));
+            }
+        }
+        if free.is_empty() || self.has_own_sources {
+            return;
+        }
+        for (index, row) in self.rows.iter().enumerate() {
+            // The same text is the same time. With no text, the recorded time is the row's or a later one.
+            let times = row.row.time_text().map(|text| (Some(text), None)).into_iter().chain([(None, row.date)]);
+            let keys = keys_of_row(index, row).into_iter();
+            let mut sought = keys.flat_map(|key| times.clone().map(move |time| (key, time)));
+            self.of_row[index] = self.of_row[index].or_else(|| {
+                sought.find_map(|(key, (text, earliest))| {
+                    let equal = free.get_mut(&(key, text))?;
+                    let twin = *earliest.map_or(equal.first(), |at| equal.range((at, 0)..).next())?;
+                    equal.take(&twin).map(|(_, twin)| twin)
+                })
+            });
+            self.of_row[index].into_iter().for_each(|twin| self.is_taken[twin] = true);
+        }
     }
 
     /// A sample that is only a row's place among its repeats changes when rows move, so it decides only among equal rows.

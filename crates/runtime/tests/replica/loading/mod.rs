@@ -1,5 +1,6 @@
 //! Files that come again: copied, grown, edited, corrected, or written by a second test.
 
+mod earlier;
 mod grown;
 mod options;
 mod other_files;
