@@ -24,6 +24,8 @@ fn run() -> Result<(), Box<dyn Error>> {
             "--date-order" => options.date_order = Some(value()?.parse()?),
             "--gauge-list" => options.gauge_list = Some(value()?.parse()?),
             "--blank-gauge" => options.blank_gauge = Some(value()?.parse()?),
+            "--blank-field" => options.blank_field = Some(value()?.parse()?),
+            "--missing-serial" => options.missing_serial = Some(value()?),
             "--ignore" => options.ignore.push(value()?),
             "--rename" => options.rename = true,
             "--one-serial" => options.one_serial = true,

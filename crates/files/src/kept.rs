@@ -19,7 +19,7 @@ pub(crate) const DESCRIPTION: &str = "description";
 pub(crate) const PART_DESCRIPTION: &str = "part_description";
 
 /// A plan can demand these, so a value must not have two of one.
-const DEMANDED: [&str; 3] = [OPERATION, PART_NUMBER, REVISION];
+pub(crate) const DEMANDED: [&str; 3] = [OPERATION, PART_NUMBER, REVISION];
 
 pub(crate) type Fields = BTreeMap<String, String>;
 

@@ -31,7 +31,7 @@ mod words;
 
 pub use form3::{Assembly, form3};
 pub use options::{
-    BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
+    BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
 pub use outline::{Clock, EmptyRow, Outline, Place, Source};
 pub use plan::{Characteristic, Plan};

@@ -35,11 +35,15 @@ pub struct Options {
     /// `--gauge-list`, for a text such as `1042, 1077`.
     pub gauge_list: Option<GaugeList>,
     /// `--blank-gauge`, for a value that names no gauge below one that does.
-    pub blank_gauge: Option<BlankGauge>,
+    pub blank_gauge: Option<BlankCell>,
+    /// `--blank-field`, for an empty operation, part number or revision below a filled one.
+    pub blank_field: Option<BlankCell>,
     /// `--ignore`: the columns, labels, QIF elements and K-fields that the user knows not to matter.
     pub ignore: Vec<String>,
     /// `--same-piece`: results that have the same serial number, or none, are of one piece.
     pub same_piece: bool,
+    /// `--missing-serial`: the serial number of the one QIF component that has none.
+    pub missing_serial: Option<String>,
     /// `--one-serial`: a serial number such as `S1/S2` is that of one part, and no list.
     pub one_serial: bool,
     /// `--rename`: `--part` is right, although the file gives another serial number or part number.
@@ -66,7 +70,14 @@ impl Options {
     pub(crate) fn blank_gauge<'a>(&self, above: &'a str) -> Result<Option<&'a str>, String> {
         let fix = "give --blank-gauge above or --blank-gauge none";
         let doubt = || format!("this value names no gauge, and may have {} from above; {fix}", quoted(above));
-        Ok((self.blank_gauge.ok_or_else(doubt)? == BlankGauge::Above).then_some(above))
+        Ok((self.blank_gauge.ok_or_else(doubt)? == BlankCell::Above).then_some(above))
+    }
+
+    /// Whether an empty operation, part number or revision has the text `above` it.
+    pub(crate) fn blank_field(&self, title: &str, above: &str) -> Result<bool, String> {
+        let fix = "give --blank-field above or --blank-field none";
+        let doubt = || format!("{} is not stated here, and may be {} from above; {fix}", quoted(title), quoted(above));
+        Ok(self.blank_field.ok_or_else(doubt)? == BlankCell::Above)
     }
 }
 
@@ -130,13 +141,13 @@ impl FromStr for GaugeList {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum BlankGauge {
-    /// The value has the gauge that was last named above it.
+pub enum BlankCell {
+    /// It has the last text above it, as in a merged cell.
     Above,
     None,
 }
 
-impl FromStr for BlankGauge {
+impl FromStr for BlankCell {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -233,13 +244,4 @@ macro_rules! deserialize_from_text {
     )*};
 }
 
-deserialize_from_text!(
-    BlankGauge,
-    BlankTolerance,
-    Column,
-    DateOrder,
-    DecimalMark,
-    GaugeList,
-    LowerTolerance,
-    UtcOffset
-);
+deserialize_from_text!(BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, UtcOffset);

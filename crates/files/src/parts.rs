@@ -23,9 +23,9 @@ impl Part {
     /// Fills in the pattern, or says what is missing.
     fn name(&self, pattern: &str) -> Result<String, &'static str> {
         match (&self.serial, &self.number) {
-            (None, _) if pattern.contains(SERIAL) => {
-                Err("there is no serial number here; write this piece's into the file")
-            }
+            (None, _) if pattern.contains(SERIAL) => Err(
+                "there is no serial number here; write this piece's into the file, or for QIF give --missing-serial",
+            ),
             (_, None) if pattern.contains(NUMBER) => Err("there is no part number here for --part"),
             (serial, number) => Ok(filled_in(pattern, serial.as_deref(), number.as_deref())),
         }
@@ -155,11 +155,13 @@ impl Parts {
     /// Of the parts with these indexes, those that are named by a serial which may be a list.
     pub fn in_doubt(&self, indexes: BTreeSet<usize>, options: &Options) -> Vec<InDoubt> {
         let (pattern, fields) = (options.part.as_deref().unwrap_or(SERIAL), options.given(Field::Part).count().max(1));
-        let listed =
-            indexes.into_iter().map(|at| &self.listed[at]).filter(|_| pattern.contains(SERIAL) && !options.one_serial);
+        let listed = indexes.into_iter().map(|at| &self.listed[at]).filter(|_| !options.one_serial);
         let in_doubt = |&(ref part, line): &(Part, usize)| {
             let serial = part.serial.as_deref()?.rsplitn(fields, JOINT).find(|it| may_be_a_list(it))?;
-            let name = part.name(pattern).ok()?;
+            // A name that is typed out stands for the serial too, unless `--rename` has given the part another.
+            let is_named_by_it =
+                |name: &String| pattern.contains(SERIAL) || part.serial.as_ref().is_some_and(|it| name.ends_with(it));
+            let name = part.name(pattern).ok().filter(is_named_by_it)?;
             let cause = format!(
                 "{} may be several serial numbers, and no part {} is known or followed here; give each its own rows; \
                  if each serial in this file is of one part, give --one-serial",

@@ -147,6 +147,8 @@ pub(crate) struct Sheet<'a> {
     measured: HashSet<(usize, String)>,
     /// The line, part and characteristic of each row that has no result.
     blanks: Vec<(usize, usize, String)>,
+    /// The same for those that the file marks as empty.
+    empties: Vec<(usize, usize, String)>,
     size_bytes: usize,
     /// The JSON of each [`FieldsId`], with its key.
     kept: Vec<String>,
@@ -177,6 +179,7 @@ impl<'a> Sheet<'a> {
             repeats,
             measured,
             blanks,
+            empties: Vec::new(),
             size_bytes,
             kept: Vec::new(),
             kept_bytes: 0,
@@ -282,6 +285,13 @@ impl<'a> Sheet<'a> {
         Ok(())
     }
 
+    /// Takes a result that the file marks as empty. It raises no flag, but it may have had a value in an earlier file.
+    pub fn empty(&mut self, origin: Origin, characteristic: &str) -> Result<(), Error> {
+        let part = self.part_index(origin)?;
+        self.empties.push((origin.line, part, characteristic.to_owned()));
+        Ok(())
+    }
+
     /// Adds a note of a remark, after all other patches.
     pub fn note_remark(&mut self, origin: Origin, text: &str) -> Result<(), Error> {
         self.note(origin, text)?;
@@ -372,7 +382,7 @@ impl<'a> Sheet<'a> {
 
     /// Writes the patches, and returns them with what a second load must know of them.
     pub fn into_json_lines(mut self, file: &str) -> Result<(String, Outline), Error> {
-        let empty_rows = self.blanks.clone();
+        let empty_rows = [&self.blanks[..], &self.empties].concat();
         self.settle_blanks();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;

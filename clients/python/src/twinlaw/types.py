@@ -114,6 +114,7 @@ class FileOptions(TypedDict, total=False):
     part: str
     rename: bool
     same_piece: bool
+    missing_serial: str
     one_serial: bool
     columns: list[str]
     ignore: list[str]
@@ -123,6 +124,7 @@ class FileOptions(TypedDict, total=False):
     date_order: Literal["day-first", "month-first", "year-first"]
     gauge_list: Literal["one", "several"]
     blank_gauge: Literal["above", "none"]
+    blank_field: Literal["above", "none"]
     encoding: str
     utc_offset: str
 

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 use twinlaw_files::{
-    Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, Patches,
+    Beside, BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, Patches,
     UtcOffset,
 };
 use twinlaw_laws::{State, Warning};
@@ -33,6 +33,9 @@ struct Source {
     /// What an empty tolerance beside a filled one means: the nominal is the limit, or there is none
     #[arg(long, value_name = "zero|open")]
     blank_tolerance: Option<BlankTolerance>,
+    /// What an empty operation, part number or revision below a filled one means: the same, as in a merged cell, or none
+    #[arg(long, value_name = "above|none")]
+    blank_field: Option<BlankCell>,
     /// A column, label, QIF element or K-field that does not matter. Give it once for each
     #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
     ignore: Vec<String>,
@@ -50,9 +53,28 @@ impl Source {
         of_part: Options,
         convert: fn(&str, &[u8], &Options, Beside) -> Result<T, twinlaw_files::Error>,
     ) -> Result<T> {
-        let Source { file, columns, decimal, lower_tolerance, blank_tolerance, ignore, encoding, utc_offset } = self;
-        let options =
-            Options { columns, decimal, lower_tolerance, blank_tolerance, ignore, encoding, utc_offset, ..of_part };
+        let Source {
+            file,
+            columns,
+            decimal,
+            lower_tolerance,
+            blank_tolerance,
+            blank_field,
+            ignore,
+            encoding,
+            utc_offset,
+        } = self;
+        let options = Options {
+            columns,
+            decimal,
+            lower_tolerance,
+            blank_tolerance,
+            blank_field,
+            ignore,
+            encoding,
+            utc_offset,
+            ..of_part
+        };
         let name = if file == *"-" { "stdin".into() } else { file.file_name().unwrap_or_default().to_string_lossy() };
         let beside = |name: &str| read_input(&file.with_file_name(name)).map_err(std::io::Error::other);
         let bytes = read_input(&file)?;
@@ -75,6 +97,9 @@ pub struct Record {
     /// Results with the same serial number, or with none, are of one piece, where the file leaves it in doubt
     #[arg(long)]
     same_piece: bool,
+    /// The serial number of the one QIF component that has none
+    #[arg(long, value_name = "SERIAL")]
+    missing_serial: Option<String>,
     /// A serial such as 2026-0012 is that of one part and no list, although the tablet does not know or follow it
     #[arg(long)]
     one_serial: bool,
@@ -86,7 +111,7 @@ pub struct Record {
     gauge_list: Option<GaugeList>,
     /// Which gauge a value has that names none, below a value that does
     #[arg(long, value_name = "above|none")]
-    blank_gauge: Option<BlankGauge>,
+    blank_gauge: Option<BlankCell>,
     /// Check the patches and print them as JSON Lines, and record nothing
     #[arg(long)]
     dry_run: bool,
@@ -147,13 +172,16 @@ fn describe(loaded: &Value) -> Vec<String> {
 impl Record {
     pub fn run(self) -> Result<()> {
         let (file, written_before) = (self.source.file.clone(), written_at_ns(&self.source.file));
-        let Record { part, rename, same_piece, one_serial, date_order, gauge_list, blank_gauge, .. } = self;
+        let Record {
+            part, rename, same_piece, missing_serial, one_serial, date_order, gauge_list, blank_gauge, ..
+        } = self;
         let loading = Some(twinlaw_files::Loading::here_and_now());
         let of_part = Options {
             part,
             loading,
             rename,
             same_piece,
+            missing_serial,
             one_serial,
             date_order,
             gauge_list,

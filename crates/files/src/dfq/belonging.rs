@@ -6,12 +6,15 @@ use super::pieces;
 use crate::kept::{self, Kept};
 use crate::{Options, table};
 
+/// That of the part, and that of the characteristic.
+const OPERATIONS: [u16; 2] = [1086, 2311];
+
 /// Each name with its K-fields, the best first.
 const USUAL: [(&str, &[u16]); 10] = [
     (kept::PART_NUMBER, &[keys::PART_NUMBER]),
     (kept::PART_DESCRIPTION, &[1002]),
     (kept::REVISION, &[1004, 1042]),
-    (kept::OPERATION, &[1086, 2311]),
+    (kept::OPERATION, &OPERATIONS),
     (kept::LOT, &[6, 1302]),
     (kept::CAVITY, &[7]),
     (kept::WORK_ORDER, &[53, 1311, 1053]),
@@ -39,5 +42,11 @@ pub(super) fn of(file: &File, value: &Value, serial_keys: &[u16], options: &Opti
         let kept = table::kept_of_label(text(keys::label_of(key)?)?, text(key)?, options)?;
         Some(if kept.usual.is_some() { Kept { title: keys::name(key), ..kept } } else { kept })
     });
-    listed.chain(own).collect()
+    // Either may hold a name such as `Turning`. Two numbers have the same claim, so they must agree.
+    let are_numbers = OPERATIONS.into_iter().all(|key| text(key).is_some_and(|it| it.contains(char::is_numeric)));
+    let levelled = |kept: Kept| match kept.usual {
+        Some((kept::OPERATION, _)) if are_numbers => Kept { usual: Some((kept::OPERATION, 1)), ..kept },
+        _ => kept,
+    };
+    listed.map(levelled).chain(own).collect()
 }

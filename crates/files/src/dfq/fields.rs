@@ -205,7 +205,8 @@ impl<'a> File<'a> {
         match filled(field.text).filter(|&text| text != "0" && !is_ignored).map(|_| keys::use_of(key)) {
             // Programs also write their 0 for none with decimals.
             Some(Use::Unknown) if super::decimal(field.text).is_some_and(|it| number::sign(it).is_eq()) => {}
-            Some(Use::Unknown) if !is_serial => {
+            Some(Use::Setting) if field.text.trim().replace(',', ".").parse().is_ok_and(f64::is_finite) => {}
+            Some(Use::Unknown | Use::Setting) if !is_serial => {
                 return Err(format!("{} is not a known field; {}", keys::name(key), or_ignore(&keys::name(key))));
             }
             Some(Use::Harmless) => asides::check_harmless(&keys::name(key), field.text)?,

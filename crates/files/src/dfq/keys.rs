@@ -97,14 +97,19 @@ const HARMLESS: &[RangeInclusive<u16>] = &[
     2501..=2506, 2997..=2999,
     // What a statistics program adds when it saves a file: its settings for studies, standards and uncertainty.
     1212..=1212, 1215..=1215, 1401..=1411, 2170..=2186, 2212..=2215, 2217..=2217, 2434..=2434, 2436..=2436, 2438..=2438,
-    2440..=2448, 2600..=2746, 2996..=2996,
+    2440..=2448, 2996..=2996,
     5000..=5113, 8000..=8613,
 ];
+
+/// Further settings, most of them with no public meaning. Saved files have only numbers there, so a text is not known.
+const SETTINGS: RangeInclusive<u16> = 2600..=2746;
 
 #[derive(PartialEq)]
 pub(super) enum Use {
     Read,
     Harmless,
+    /// Harmless if it holds a number.
+    Setting,
     /// Lists of what may happen, which say nothing of what did.
     Catalogue,
     Unknown,
@@ -132,6 +137,7 @@ pub(super) fn use_of(key: u16) -> Use {
     match key {
         _ if is_label_or_type || lists.iter().any(|keys| keys.contains(&key)) => Use::Read,
         _ if HARMLESS.iter().any(|keys| keys.contains(&key)) => Use::Harmless,
+        _ if SETTINGS.contains(&key) => Use::Setting,
         4000..5000 => Use::Catalogue,
         _ => Use::Unknown,
     }

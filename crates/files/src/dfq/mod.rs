@@ -52,22 +52,33 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let mut tracing = Tracing::default();
     // The places with no result since each piece's last result. An empty field has one, and a filler has not.
     let mut gaps = HashMap::<_, usize>::new();
-    let mut only_serials = HashMap::new();
+    let (mut only_serials, mut serials_of_parts) = (HashMap::new(), HashMap::<_, HashSet<_>>::new());
     for (value, &serial) in file.values.iter().zip(&serials).filter(|(value, _)| !is_filler(value)) {
         let only = only_serials.entry(value.characteristic).or_insert(serial);
         *only = only.filter(|_| *only == serial);
+        serials_of_parts.entry(file.parts[&value.characteristic]).or_default().insert(serial);
     }
     for (value, serial) in file.values.iter().zip(serials) {
-        if is_filler(value) {
-            let serial = serial.or(only_serials.get(&value.characteristic).copied().flatten());
-            check_filler(value, characteristics[&value.characteristic].limits)?;
-            *gaps.entry((value.characteristic, serial)).or_default() +=
-                usize::from(value.get(ATTRIBUTE) == Some("255"));
-            continue;
-        }
         let characteristic = &characteristics[&value.characteristic];
         let part = characteristic.part;
         let (number, by) = (file.text(PART_NUMBER, part), file.text(INSPECTOR, part));
+        if is_filler(value) {
+            check_filler(value, characteristic.limits)?;
+            if value.get(ATTRIBUTE) == Some("255") {
+                let only = only_serials.get(&value.characteristic).copied().flatten();
+                *gaps.entry((value.characteristic, serial.or(only))).or_default() += 1;
+                let of_part =
+                    serials_of_parts.get(&part).filter(|all| all.len() == 1).and_then(|all| all.iter().next());
+                let stated = serial.or_else(|| pieces::real(file.text(PART_SERIAL, part)));
+                if let Some(serial) = stated.map(Some).or(of_part.copied()) {
+                    sheet.empty(
+                        Origin { line: value.line, serial, number, ..Origin::default() },
+                        &characteristic.name,
+                    )?;
+                }
+            }
+            continue;
+        }
         let trace = tracing.next(&file, value, options, sheet)?;
         let fields = sheet.keep(value.line, belonging::of(&file, value, &serial_keys, options))?;
         let origin = Origin { line: value.line, serial, number, by, when: trace.when, fields };

@@ -30,16 +30,17 @@ pub(super) struct Components<'a> {
 
 impl<'a> Components<'a> {
     /// Two components get one name only if they have one serial and one place in the product, and differ in no mark.
-    pub fn piece(&mut self, component: Element<'a>, options: &Options) -> Result<Piece<'a>, Error> {
+    pub fn piece(&mut self, component: Element<'a>, options: &'a Options) -> Result<Piece<'a>, Error> {
         schema::COMPONENT.check(component, options)?;
-        let serial = component.text_at("SerialNumber").filter(|serial| !words::is_nothing(serial));
+        let own = component.text_at("SerialNumber").filter(|serial| !words::is_nothing(serial));
+        let serial = own.or(options.missing_serial.as_deref());
         // The product may be in a file that is not at hand, which matters only if the serial comes twice.
         let path = component.at("AsmPathId").and_then(|id| id.target().ok());
         let piece = (
             serial,
             design(component).and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)),
         );
-        let place = path.filter(|_| serial.is_some()).map(Element::identity);
+        let place = path.filter(|_| own.is_some()).map(Element::identity);
         for tag in MARKS.into_iter().filter(|tag| !options.same_piece && !options.ignores(tag) && serial.is_some()) {
             let Some(text) = component.at("Traceability").and_then(|it| it.text_at(tag)) else { continue };
             let first = *self.marks.entry((piece, tag)).or_insert(text);

@@ -19,7 +19,7 @@ use crate::{Error, Options};
 
 struct Reader<'a, 's, 'o> {
     sheet: &'s mut Sheet<'o>,
-    options: &'s Options,
+    options: &'a Options,
     requirements: HashMap<(&'a str, usize), Requirement<'a>>,
     components: Components<'a>,
     said: Said<'a>,
@@ -108,9 +108,12 @@ impl<'a> Reader<'a, '_, '_> {
         if own.is_empty() {
             own.extend(only_component);
         }
-        let (mut pieces, mut seen) = (Vec::new(), HashSet::new());
-        for component in own.into_iter().filter(|component| seen.insert(component.identity())) {
-            pieces.push((self.components.piece(component, self.options)?, Some(component)));
+        let (mut pieces, mut named_pieces) = (Vec::new(), HashSet::new());
+        for component in own {
+            let piece = self.components.piece(component, self.options)?;
+            if named_pieces.insert(piece) {
+                pieces.push((piece, Some(component)));
+            }
         }
         if pieces.is_empty() {
             pieces.push((self.components.unnamed(results, self.options)?, None));
@@ -130,7 +133,14 @@ impl<'a> Reader<'a, '_, '_> {
                 (Some(id), _) => (self.components.piece(id.target()?, self.options)?, Some(id.target()?)),
                 (None, &[piece]) => piece,
                 (None, _) => {
-                    let fix = "give it an ActualComponentId, or its results only one component";
+                    let mut fix = "give it an ActualComponentId, or its results only one component".to_owned();
+                    if let [((Some(serial), _), _), ((None, _), _)] | [((None, _), _), ((Some(serial), _), _)] =
+                        pieces[..]
+                    {
+                        let serial = quoted(serial);
+                        fix +=
+                            &format!("; if both are the piece {serial}, give --missing-serial {serial} --same-piece");
+                    }
                     return Err(
                         measurement.error(format_args!("the measurement does not say which component it is of; {fix}"))
                     );

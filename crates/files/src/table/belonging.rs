@@ -65,6 +65,12 @@ pub(super) fn cells(row: &Row) -> impl Iterator<Item = (Field, Kept)> {
     })
 }
 
+/// Beside a serial, a label `Part` with a code such as `PN-2` is the part number, as that column is.
+fn is_a_part_number(kept: &Kept, serial: &str) -> bool {
+    let is_a_code = kept.text.contains(char::is_numeric) && !kept.text.contains(char::is_whitespace);
+    kept.usual.is_none() && is_a_code && !kept.text.ends_with(serial) && Heading::of(&kept.title).name == "part"
+}
+
 pub(super) struct Belonging {
     /// The labels below the last row. They are for all rows.
     closing: Vec<Kept>,
@@ -100,6 +106,11 @@ impl Belonging {
                 Some(_) => {}
                 None => all.push(below.clone()),
             }
+        }
+        if let [Some(serial), None] = part {
+            all.iter_mut()
+                .filter(|it| is_a_part_number(it, serial))
+                .for_each(|it| it.usual = Some((kept::PART_NUMBER, 1)));
         }
         Ok(all)
     }

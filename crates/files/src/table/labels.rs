@@ -1,6 +1,9 @@
 //! The rows outside a table: titles, and labels with values, such as `Serial Number: SN-2`.
 
+use std::sync::LazyLock;
+
 use csv::StringRecord;
+use regex::Regex;
 
 use super::fields::Field::{self, *};
 use super::fields::Heading;
@@ -38,6 +41,9 @@ const TITLE: &str = "title";
 /// Each patch repeats them, so those past this length are left out.
 const TITLES_MAX_BYTES: usize = 512;
 const MAX_PIECE_LABELS: usize = 100;
+static TITLED_OPERATION: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)\b(op|operation)\.?\s+(?:no\.?|nr\.?|#)?\s*([0-9]\w*)").expect("the pattern is fixed")
+});
 
 /// A label that gives a field.
 #[derive(Clone)]
@@ -66,7 +72,7 @@ pub(super) struct Labels {
     pub pieces: Vec<(String, String)>,
     /// Those in force that are kept as fields, each with whether it has come since the last row of results.
     kept: Vec<(Kept, bool)>,
-    /// The first label that was left empty where an earlier one is in force, with its line.
+    /// The line of the first label that was left empty where an earlier one is in force, and why that refuses the next row.
     pub blank: Option<(usize, String)>,
     /// A time has been given between rows of results.
     has_time_within: bool,
@@ -189,6 +195,18 @@ impl Labels {
         if self.kept.len() > MAX_PIECE_LABELS { Err("there are too many labels".into()) } else { Ok(()) }
     }
 
+    /// Whether this is an empty operation or revision, and the one above holds on. If nothing says so, rows below are refused.
+    fn leaves_in_force(&mut self, line: usize, kept: &Kept, options: &Options) -> bool {
+        let is_in_doubt = kept.text.is_empty() && kept.usual.is_some_and(|it| kept::DEMANDED.contains(&it.0));
+        let is_above =
+            |(it, is_fresh): &&(Kept, bool)| !is_fresh && it.has_the_name_of(kept) && !words::is_nothing(&it.text);
+        let Some((above, _)) = self.kept.iter().find(is_above).filter(|_| is_in_doubt) else { return false };
+        options.blank_field(&kept.title, &above.text).unwrap_or_else(|cause| {
+            self.blank.get_or_insert((line, cause));
+            false
+        })
+    }
+
     pub fn has_seen(&self, label: &str) -> bool {
         self.named.contains(&Heading::of(label).name)
     }
@@ -229,7 +247,7 @@ impl Labels {
         options: &Options,
     ) -> Result<(), String> {
         if let Some(title) = title_with_a_comma(cells, options) {
-            return self.title(line, &title, Text::Title, false);
+            return self.heading_of_rows(line, &title, false, options);
         }
         let last = (0..cells.len()).rfind(|&at| filled(&cells[at]).is_some());
         let mut cells = cells.iter().enumerate().filter_map(|(at, cell)| Some((at, filled(cell)?))).peekable();
@@ -253,7 +271,7 @@ impl Labels {
                 Some(value) => self.set(line, label, Some(value), options)?,
                 None if options.ignores(label) => {}
                 None if field_of(label, options).is_some() && !is_an_answer => self.set(line, label, None, options)?,
-                None => self.title(line, label, Text::Title, may_be_a_name)?,
+                None => self.heading_of_rows(line, label, may_be_a_name, options)?,
             }
         }
         Ok(())
@@ -271,7 +289,8 @@ impl Labels {
             Some(Other) if words::listed(DESIGNS, &heading.name) => Some(Some((kept::PART_DESCRIPTION, 0))),
             field => field.and_then(|field| belonging::kept_as(&heading, field, options)),
         };
-        usual.map(|usual| self.keep(Kept::new(label, usual, value.unwrap_or_default()))).transpose()?;
+        let kept = usual.map(|usual| Kept::new(label, usual, value.unwrap_or_default()));
+        kept.filter(|kept| !self.leaves_in_force(line, kept, options)).map(|kept| self.keep(kept)).transpose()?;
         let is_approving = words::split(label).iter().any(|word| APPROVING.iter().any(|it| word.starts_with(it)));
         let follows_an_approval = std::mem::replace(&mut self.is_approving, is_approving);
         let is_bare = field == Some(At) && is_a_bare_time(&heading, options);
@@ -284,7 +303,8 @@ impl Labels {
             }
             let field = field.filter(|&field| field != By);
             if field.is_some_and(|field| self.all(field).next().is_some() && self.all(field).all(|it| !it.is_fresh)) {
-                self.blank.get_or_insert((line, label.to_owned()));
+                let cause = "is empty here, and the one above may not be for these rows; fill it in";
+                self.blank.get_or_insert((line, format!("{} {cause}; {}", quoted(label), or_ignore(label))));
             }
             return Ok(());
         };
@@ -382,6 +402,20 @@ impl Labels {
             self.signed.retain(|label| label.is_fresh);
         }
         self.signed.extend(signed);
+    }
+
+    /// A title such as `Operation 20` or `Final inspection, op 20` states that operation, as a label does.
+    fn heading_of_rows(
+        &mut self,
+        line: usize,
+        text: &str,
+        may_be_a_name: bool,
+        options: &Options,
+    ) -> Result<(), String> {
+        for (_, [label, number]) in TITLED_OPERATION.captures_iter(text).map(|found| found.extract()) {
+            self.set(line, label, Some(number), options)?;
+        }
+        self.title(line, text, Text::Title, may_be_a_name)
     }
 
     fn title(&mut self, line: usize, text: &str, kind: Text, may_be_a_name: bool) -> Result<(), String> {

@@ -8,6 +8,7 @@ mod headings;
 mod labels;
 mod limits;
 mod marks;
+mod merged;
 mod results;
 mod row;
 mod rows;
@@ -22,6 +23,8 @@ pub(crate) use belonging::{given_as, of_label as kept_of_label};
 pub(crate) use fields::Field;
 pub(crate) use labels::field_of_label;
 use limits::{Judging, Numbers};
+use merged::Merged;
+use row::Row;
 use rows::Table;
 use sameness::Sameness;
 pub(crate) use verdicts::{FIELDS as VERDICTS, read as read_verdict, yes_or_no};
@@ -40,7 +43,10 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
     let (mut parts, mut above) = (BTreeSet::new(), results::Above::default());
     let (mut belonging, mut has_warned) = (Belonging::below(labels.closing_kept()), false);
+    let mut merged = Merged::of_results();
     table.each_row(|row| {
+        let cells = merged.fill(row, sorting::has_a_finding(row), options)?;
+        let row = &Row { cells: cells.as_ref().unwrap_or(row.cells), ..*row };
         let (serial, number) = (row.serial(options)?, row.of_part(Field::PartNumber)?);
         let serial = serial.as_deref();
         let when = dates.next(row, options, sheet)?;
@@ -117,7 +123,10 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
     let (mut belonging, mut revisions) = (Belonging::below(labels.closing_kept()), Vec::new());
     let (mut zero, mut has_a_one) = (None, false);
     let (mut plan, mut features, mut part_numbers) = (Vec::new(), Sameness::default(), PartNumbers::new());
+    let mut merged = Merged::of_a_plan();
     table.each_row(|row| {
+        let cells = merged.fill(row, true, options)?;
+        let row = &Row { cells: cells.as_ref().unwrap_or(row.cells), ..*row };
         let characteristic = row.characteristic()?;
         // One line of a plan is met by one measurement, so it cannot stand for two features.
         features.of_feature(row, &[Some(&characteristic)], &[Field::Feature, Field::Detail], "axis")?;

@@ -7,7 +7,7 @@ use super::headings::Headings;
 use super::labels::{self, Labels};
 use super::row::Row;
 use super::sorting::{self, Sort, is_number};
-use crate::report::{or_ignore, quoted};
+use crate::report::quoted;
 use crate::text::{Lines, filled};
 use crate::{Error, Options, phrases, words};
 
@@ -135,12 +135,8 @@ impl<'a> Table<'a> {
                 match sorting::sort(&row, shape.is_ok(), self.needs, self.options) {
                     Sort::Result => {
                         stray.take().map_or(shape, Err)?;
-                        if let Some((line, label)) = &labels.blank {
-                            let cause = "is empty here, and the one above may not be for these rows; fill it in";
-                            return Err(Error::at(
-                                *line,
-                                format_args!("{} {cause}; {}", quoted(label), or_ignore(label)),
-                            ));
+                        if let Some((line, cause)) = &labels.blank {
+                            return Err(Error::at(*line, cause));
                         }
                         row.check_columns()?;
                         visit(&row)?;

@@ -26,6 +26,10 @@ pub(super) fn is_number(cell: &str) -> bool {
     cell.chars().all(|c| c.is_ascii_digit() || ".,+-".contains(c)) && cell.contains(char::is_numeric)
 }
 
+pub(super) fn has_a_finding(row: &Row) -> bool {
+    FINDINGS.into_iter().any(|field| row.stated(field).is_some())
+}
+
 /// Whether a row that has the words of the header `other` holds a value or a verdict, as `S1,ID,Go/No-Go,FAIL` does.
 pub(super) fn has_a_result(row: &Row, other: &Headings) -> bool {
     let name = |headings: &Headings| headings.column(Field::Characteristic).map(|at| (at, headings.title(at)));
@@ -39,9 +43,8 @@ pub(super) fn has_a_result(row: &Row, other: &Headings) -> bool {
 pub(super) fn sort(row: &Row, is_whole: bool, needs: &[Field], options: &Options) -> Sort {
     let cells: Vec<_> = row.cells.iter().enumerate().filter_map(|(at, cell)| Some((at, filled(cell)?))).collect();
     let is_named = row.get(Field::Characteristic).is_some();
-    let has_any = |fields: &[Field]| fields.iter().any(|&field| row.all(field).next().is_some());
     let is_usual = is_whole && is_named && needs.iter().any(|&field| row.get(field).is_some());
-    let is_result = is_usual || is_whole && is_named && has_any(&FINDINGS);
+    let is_result = is_usual || is_whole && is_named && has_a_finding(row);
     let label = (!is_usual || cells.len() == 2).then(|| labels::first_label(row.cells, options)).flatten();
     let (Some(label), [(first, text), rest @ ..]) = (label, &cells[..]) else {
         return if cells.len() == 1 { Sort::Title } else { Sort::Result };

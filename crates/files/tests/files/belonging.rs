@@ -57,8 +57,8 @@ fn each_patch_of_a_row_has_its_fields_and_a_name_in_unlisted_words_is_kept() {
 fn a_label_holds_until_the_next_and_a_part_keeps_its_lot_in_every_row() {
     let table = |name| format!("Serial,Char,Value\nS1,{name},5\n");
     let [a, b, c] = ["A", "B", "C"].map(table);
-    assert_eq!(each(&format!("Operation: 20\n{a}Op: 60\n{b}Operation:\n{c}"), "operation"), ["20", "60", "_"]);
-    let rows = "Serial,Rev,Op,Char,Value\nS1,A,20,C1,5\nS2,,,C1,5\nS1,,,C2,5\n";
+    assert_eq!(each(&format!("Operation: 20\n{a}Op: 60\n{b}Operation: N/A\n{c}"), "operation"), ["20", "60", "_"]);
+    let rows = "Serial,Rev,Op,Char,Value\nS1,A,20,C1,5\nS2,-,-,C1,5\nS1,,,C2,5\n";
     assert_eq!(
         (each(rows, "revision"), each(rows, "operation")),
         (vec!["A".into(), "_".into(), "A".into()], vec!["20".into(), "_".into(), "_".into()])
@@ -152,7 +152,7 @@ fn step(file: &str, part: &str, rename: bool) -> Result<Value, String> {
 
 #[test]
 fn a_plan_demands_its_part_number_and_each_lines_operation() {
-    let columns = "Part Number,Op,Char,Zone,Upper,Lot\nPN-1,60,bore,B2,5,L\nPN-1,,pin,,5,L\n";
+    let columns = "Part Number,Op,Char,Zone,Upper,Lot\nPN-1,60,bore,B2,5,L\nPN-1,-,pin,,5,L\n";
     let revise = step(columns, "0042", false).unwrap();
     let [bore, pin] = [0, 1].map(|at| &revise["characteristics"][at]);
     assert_eq!((&revise["demands"], &bore["demands"]), (&json!({"part_number": "PN-1"}), &json!({"operation": "60"})));

@@ -97,3 +97,14 @@ fn the_fields_that_a_statistics_program_adds_need_no_option() {
     assert_eq!(read("K2211/1 N-4\n"), ["10.012 N-4"]);
     assert_refused("a.dfq", file("K2135/1 9.9\n"), &Options::default(), "K2135 is not a known field");
 }
+
+#[test]
+fn a_setting_with_no_public_meaning_may_hold_only_a_number() {
+    let file = |text| format!("K0100 1\nK1014 S1\nK2001/1 C1\nK2650/1 {text}\nK0001/1 5\n");
+    for text in ["1", "0,002", "-1E301"] {
+        assert_eq!(convert("a.dfq", file(text), &Options::default()).count, 1);
+    }
+    for text in ["weeps at the seam", "G-7"] {
+        crate::assert_refused("a.dfq", file(text), &Options::default(), "K2650 is not a known field");
+    }
+}

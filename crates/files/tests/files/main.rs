@@ -10,6 +10,8 @@ mod dfq_doubts;
 mod every_cell;
 mod form3;
 mod free_text;
+mod json_lines;
+mod merged;
 mod names;
 mod pieces;
 mod qif;

@@ -96,7 +96,11 @@ fn a_serial_with_a_sign_between_two_numbers_must_name_a_known_part() {
         assert!(refusal(&file, &pattern, serial).is_some_and(|it| it.contains("several serial")), "{file}");
         assert_eq!(refusal(&file, &plain, serial), None);
         assert_eq!(refusal(&file, &pattern, &format!("PN/{serial}")), None);
-        for options in [Options { one_serial: true, ..plain }, Options { rename: true, ..for_part(serial) }] {
+        let typed = Options { rename: true, ..for_part(serial) };
+        assert!(refusal(&file, &typed, "S1").is_some_and(|it| it.contains("--one-serial")), "{file}");
+        assert_eq!(refusal(&file, &typed, serial), None);
+        assert_eq!(refusal(&file, &Options { rename: true, ..for_part("X") }, ""), None);
+        for options in [plain, typed].map(|options| Options { one_serial: true, ..options }) {
             assert_eq!(refusal(&file, &options, ""), None);
             assert_eq!(fields(&convert("a", &file, &options), "part")[0], serial);
         }
@@ -112,6 +116,28 @@ fn a_serial_that_gets_only_a_note_is_not_in_doubt() {
     assert_eq!(fields(&convert("a", file("PASS"), &Options::default()), "kind"), ["note"]);
     assert_eq!(refusal(&file("PASS"), &Options::default(), ""), None);
     assert!(refusal(&file("FAIL"), &Options::default(), "").is_some());
+}
+
+#[test]
+fn a_qif_component_with_no_serial_is_refused_until_it_is_given_one() {
+    let (pass, fail) = (qif::measurement("PASS", "<Value>10.2</Value>"), qif::measurement("FAIL", "<Value>11</Value>"));
+    let file = |parts: &[_]| qif::document(&(qif::characteristic("Diameter", qif::OFFSETS) + &qif::results(parts)));
+    let naming = |serial: &str| Options { missing_serial: Some(serial.into()), ..Options::default() };
+    let (named, nameless) = (("S1", "PASS", &*pass), ("", "UNDEFINED", &*fail));
+    assert_refused("a", file(&[named, nameless]), &Options::default(), "--missing-serial");
+    assert_eq!(fields(&convert("a", file(&[named, nameless]), &naming("S2")), "part verdict"), ["S1 pass", "S2 fail"]);
+    assert_refused("a", file(&[named, nameless]), &naming("S1"), "--same-piece");
+    let placed = file(&[nameless, nameless])
+        .replace("<Results>", "<Product><AsmPaths><AsmPath id='50'/></AsmPaths></Product><Results>")
+        .replace("</ActualComponent>", "<AsmPathId>50</AsmPathId></ActualComponent>");
+    assert_refused("a", placed, &naming("S2"), "a second component");
+
+    // One inspection names a further component, which has no serial.
+    let further = qif::ordinary()
+        .replace("<Id>100</Id>", "<Id>100</Id><Id>101</Id>")
+        .replace("</ActualComponentSet>", "<ActualComponent id='101'/></ActualComponentSet>");
+    assert_refused("a", &further, &Options::default(), "give --missing-serial \"S1\" --same-piece");
+    assert_eq!(fields(&convert("a", &further, &Options { same_piece: true, ..naming("S1") }), "part"), ["S1"]);
 }
 
 #[test]

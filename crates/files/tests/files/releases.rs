@@ -87,7 +87,9 @@ fn a_qif_file_of_another_model_is_refused_although_its_component_has_no_place() 
 fn a_qif_inspection_that_was_not_measured_releases_nothing() {
     let file = qif("", "S1", "10.000").replace("PASS", "NOT_MEASURED").replace("UNDEFINED", "NOT_MEASURED");
     let file = file.replace("CharacteristicStatusEnum", "OtherCharacteristicStatus");
-    assert!(Shop::of(&["S1"]).is_stopped_by("S1", &file));
+    let mut shop = Shop::of(&["S1"]);
+    shop.record(&file).unwrap();
+    assert!(!shop.is_released("S1"));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A value keeps its part, each of its gauges and its time, wherever the file gives them.
 
-use twinlaw_files::{BlankGauge, DateOrder, GaugeList, Options};
+use twinlaw_files::{BlankCell, DateOrder, GaugeList, Options};
 
 use crate::every_cell::QIF;
 use crate::{alone, assert_refused, assert_twins, convert, fields, for_part, ignoring};
@@ -68,7 +68,7 @@ fn a_value_with_no_gauge_below_one_with_a_gauge_needs_an_option() {
     let keyed = format!("{BORE}K0001/1 10\nK0012/1 7\nK0001/1 10\n");
     for (name, text) in [("a.csv", "Char,Value,Gauge\nC1,10,7\nC2,5,\n"), ("a.dfq", &keyed)] {
         assert_refused(name, text, &for_part("S1"), "--blank-gauge");
-        for (blank, gauges) in [(BlankGauge::Above, "7"), (BlankGauge::None, "7 _")] {
+        for (blank, gauges) in [(BlankCell::Above, "7"), (BlankCell::None, "7 _")] {
             assert_eq!(all(name, text, &Options { blank_gauge: Some(blank), ..for_part("S1") }, "gauge"), gauges);
         }
     }
@@ -87,7 +87,7 @@ fn a_value_with_no_gauge_below_one_with_a_gauge_needs_an_option() {
     for text in dittos.iter().map(String::as_str).chain(merged) {
         assert_refused("a.csv", text, &for_part("S1"), "line 3: this value names no gauge");
         assert_eq!(
-            all("a.csv", text, &Options { blank_gauge: Some(BlankGauge::Above), ..for_part("S1") }, "gauge"),
+            all("a.csv", text, &Options { blank_gauge: Some(BlankCell::Above), ..for_part("S1") }, "gauge"),
             "7"
         );
     }
@@ -245,4 +245,12 @@ fn a_file_of_another_piece_or_of_none_is_refused() {
         assert_refused(name, &text, &Options::default(), "no serial number; name the part with --part");
         assert_eq!(all(name, &text, &for_part("{number}"), "part"), "PN-1");
     }
+}
+
+#[test]
+fn an_old_file_with_local_times_is_dated_in_the_past() {
+    let text = "char,value,date\nA,1,04.03.2021 10:00\nB,1,13/04/2021\n";
+    let options = Options { loading: Some(twinlaw_files::Loading::here_and_now()), ..for_part("P") };
+    let times = crate::fields(&convert("a.csv", text, &options), "at");
+    assert_eq!(Vec::from_iter(times.iter().map(|at| &at[..9])), ["2021-03-0", "2021-04-1"]);
 }

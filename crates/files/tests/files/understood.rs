@@ -1,6 +1,6 @@
 //! Text passes only if all of it is understood, and a gauge, a date or a part only if it is beyond doubt.
 
-use twinlaw_files::{BlankGauge, Options};
+use twinlaw_files::{BlankCell, Options};
 
 use crate::every_cell::QIF;
 use crate::free_text::{DFQ, TABLE, assert_heard, column, names, qif, remarks};
@@ -102,7 +102,7 @@ fn a_merged_gauge_cell_is_never_taken_for_none() {
     ] {
         assert_refused("a.csv", text, &for_part("S1"), "--blank-gauge");
         assert_eq!(
-            all("a.csv", text, &Options { blank_gauge: Some(BlankGauge::Above), ..for_part("S1") }, "gauge"),
+            all("a.csv", text, &Options { blank_gauge: Some(BlankCell::Above), ..for_part("S1") }, "gauge"),
             "G-7"
         );
     }

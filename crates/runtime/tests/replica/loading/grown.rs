@@ -290,3 +290,25 @@ fn loads_at_one_time_save_a_row_once() {
         assert_eq!(shop.values(&part), ["fail", "pass"]);
     }
 }
+
+#[test]
+fn a_row_of_a_log_meets_its_plans_unit_in_another_spelling() {
+    let (shop, mut log) = (Shop::with_plans(&["P"]), "Serial,Char,Value,Unit\n".to_owned());
+    for (unit, findings) in [("Millimeter", 0), ("inch", 1)] {
+        log += &format!("P,C1,10.0,{unit}\n");
+        assert_eq!((shop.load("a.csv", &log), shop.open_findings("P")), (1, findings));
+    }
+}
+
+#[test]
+fn an_option_that_gives_a_row_a_gauge_or_an_operation_makes_it_another_row() {
+    for heading in ["Gauge", "Op"] {
+        let (mut shop, sheet) =
+            (Shop::with_plans(&["S", "T"]), format!("Serial,Char,Value,{heading}\nS,C1,10,7\nT,C1,10,\n"));
+        [shop.options.blank_gauge, shop.options.blank_field] = ["none".parse().ok(); 2];
+        shop.load("d.csv", &sheet);
+        [shop.options.blank_gauge, shop.options.blank_field] = ["above".parse().ok(); 2];
+        shop.refuses("d.csv", &sheet, &["d.csv:3", "--replace"]);
+        assert_eq!((shop.load_with("d.csv", &sheet, Mode::Replace), shop.counting("T", "C1").0), (1, 1));
+    }
+}

@@ -250,3 +250,27 @@ fn a_value_of_json_lines_with_a_gauge_and_no_time_follows_no_void() {
         assert_eq!(shop.order(release("P")), "missing-measurement");
     }
 }
+
+#[test]
+fn a_dfq_value_that_is_marked_as_empty_is_an_emptied_row() {
+    let (head, other) = ("K0100 2\nK2001/1 C1\nK2001/2 C2\n", "K0001/2 5\nK0014/2 S2\n");
+    let own_serial = format!("{head}K0001/1 0\nK0002/1 255\nK0014/1 S1\n{other}");
+    let only_piece = format!("{head}K0001/1 0\nK0002/1 255\n{}", other.replace("S2", "S1"));
+    for emptied in [own_serial, only_piece] {
+        let shop = Shop::with_plans(&["S1"]);
+        shop.load("a.dfq", &format!("{head}K0001/1 10.01\nK0014/1 S1\n"));
+        shop.refuses("a.dfq", &emptied, &["a.dfq:4", "is empty", "--replace"]);
+        assert_eq!(shop.load_with("a.dfq", &emptied, Mode::Replace), 1);
+        assert_eq!(shop.order(release("S1")), "missing-measurement");
+    }
+}
+
+#[test]
+fn a_line_that_says_it_is_after_the_rework_needs_no_date() {
+    let (shop, mut value) = (Shop::with_plans(&["P"]), measure("P", "10.00"));
+    shop.record(measure("P", "11.00"));
+    shop.dispose("P", "rework");
+    value["at"] = "after-rework".into();
+    assert_eq!(shop.load("p.jsonl", &json_lines(&[value])), 1);
+    shop.accept(release("P"));
+}

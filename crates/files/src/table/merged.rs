@@ -1,0 +1,92 @@
+//! Empty cells of an operation, a part number or a revision, below a filled one.
+//!
+//! A spreadsheet saves a merged cell in the first of its rows only. A value that states none of these meets any plan, so
+//! to take such a cell for empty could release a part on a value from another operation.
+
+use std::collections::HashMap;
+
+use csv::StringRecord;
+
+use super::fields::Field;
+use super::row::Row;
+use crate::kept::{self, Usual};
+use crate::text::filled;
+use crate::{Error, Options, words};
+
+/// The last text of a column, and the serial number of the last row that had it.
+struct Above {
+    text: String,
+    serial: Option<String>,
+}
+
+pub(super) struct Merged {
+    names: &'static [&'static str],
+    /// By heading, since a second page repeats its header.
+    above: HashMap<String, Above>,
+}
+
+impl Merged {
+    pub fn of_results() -> Self {
+        Self { names: &kept::DEMANDED, above: HashMap::new() }
+    }
+
+    /// A plan has one part number and one revision, whichever row gives them.
+    pub fn of_a_plan() -> Self {
+        Self { names: &[kept::OPERATION], above: HashMap::new() }
+    }
+
+    /// Takes the next row, and returns its cells if any is to be read otherwise. Only a row that `decides` anything is
+    /// refused.
+    pub fn fill(&mut self, row: &Row, decides: bool, options: &Options) -> Result<Option<StringRecord>, Error> {
+        let columns = Vec::from_iter(columns(row).filter(|(_, (name, _))| self.names.contains(name)));
+        let heading = |at: usize| &row.headings.headings[at].name;
+        let own = |at: usize| row.cells.get(at).and_then(filled).filter(|text| !words::is_ditto(text));
+        self.above.retain(|name, _| columns.iter().any(|&(at, _)| heading(at) == name));
+        let mut changes = Vec::new();
+        for &(at, usual) in &columns {
+            let serial = row.serial(options)?;
+            match (own(at), self.above.get_mut(heading(at))) {
+                (Some(text), _) if words::is_nothing(text) => drop(self.above.remove(heading(at))),
+                (Some(text), _) => {
+                    let above = Above { text: text.to_owned(), serial: serial.map(Into::into) };
+                    self.above.insert(heading(at).clone(), above);
+                }
+                (None, None) => {}
+                (None, Some(above)) => {
+                    let stated = columns.iter().filter(|it| own(it.0).is_some_and(|text| !words::is_nothing(text)));
+                    let is_as_good = |other: Usual| other.0 == usual.0 && other.1 <= usual.1;
+                    let is_stated = stated.map(|it| it.1).chain(labels(row)).any(is_as_good);
+                    // One piece has one part number and one revision. With no serial, part numbers name the pieces.
+                    let is_of_its_piece = usual.0 != kept::OPERATION
+                        && above.serial.as_deref() == serial.as_deref()
+                        && (serial.is_some() || !row.headings.has(Field::PartNumber));
+                    let is_merged = match options.blank_field(&row.headings.title(at), &above.text) {
+                        _ if is_stated => false,
+                        _ if is_of_its_piece => true,
+                        Err(cause) if decides => return Err(row.error(cause)),
+                        answer => answer.unwrap_or(false),
+                    };
+                    if is_merged {
+                        above.serial = serial.map(Into::into);
+                    }
+                    changes.push((at, if is_merged { above.text.clone() } else { String::new() }));
+                }
+            }
+        }
+        let cell = |at| changes.iter().find(|it| it.0 == at).map(|it| &*it.1).or(row.cells.get(at)).unwrap_or_default();
+        Ok((!changes.is_empty()).then(|| (0..row.cells.len().max(row.headings.cells.len())).map(cell).collect()))
+    }
+}
+
+const PART_NUMBER: Usual = (kept::PART_NUMBER, 0);
+
+fn columns<'a>(row: &Row<'a>) -> impl Iterator<Item = (usize, Usual)> + use<'a> {
+    let numbers = row.headings.columns(Field::PartNumber).iter().map(|&at| (at, PART_NUMBER));
+    numbers.chain(row.headings.kept.iter().filter_map(|&(at, _, usual)| Some((at, usual?))))
+}
+
+/// What the labels above the row state.
+fn labels<'a>(row: &Row<'a>) -> impl Iterator<Item = Usual> + use<'a> {
+    let stated = row.labels.kept().filter(|it| !words::is_nothing(&it.text)).filter_map(|it| it.usual);
+    stated.chain(row.labels.get(Field::PartNumber).map(|_| PART_NUMBER))
+}
