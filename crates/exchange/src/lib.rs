@@ -39,7 +39,7 @@ mod watch;
 mod wiring;
 mod witnesses;
 
-pub use dial::{KnownPlant, reachable};
+pub use dial::{AddressNews, KnownPlant, reachable};
 pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;

@@ -44,6 +44,8 @@ pub(crate) enum Message {
     },
     /// Where plants listen.
     Plants(Vec<(WriterId, String)>),
+    /// The same for a tablet, with how far each is from the sender.
+    Neighbours(crate::dial::Neighbours),
     /// Starts another comparison, unless the history hashes are equal.
     Probe(Hash),
     Compare {
@@ -181,6 +183,7 @@ cbor_enum!(Message, "a kind of message" {
     55 => Ages(ages),
     52 => Referral { mate, address },
     53 => Queue(syncs),
+    56 => Neighbours(neighbours),
     19 => Level { entries, problem, tips },
     20 => Ready(tips),
     21 => Vouches,
@@ -219,9 +222,11 @@ pub(crate) struct Hello {
     pub is_new: bool,
     pub standing: Standing,
     pub listen: Option<String>,
+    /// From a tablet that wants a newer [`Message::Neighbours`], the digest of the one that it has.
+    pub neighbours: Option<u32>,
     pub offers: Vec<Offer>,
 }
-cbor_struct!(Hello { start, whole, loose, once, may_be_referred, is_new, standing, listen, offers });
+cbor_struct!(Hello { start, whole, loose, once, may_be_referred, is_new, standing, listen, neighbours, offers });
 
 /// One node of the trie of tips.
 #[derive(Debug, Clone, PartialEq, Eq)]

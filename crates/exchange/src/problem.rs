@@ -77,7 +77,11 @@ impl Problem {
 
     /// Whether it stays until somebody mends a disk or upgrades a node.
     pub(crate) fn is_lasting(&self) -> bool {
-        matches!(self, Problem::Refused(_)) || matches!(self.delay(), Some(Delay::DiskFull | Delay::DiskFailed))
+        matches!(self, Problem::Refused(_)) || self.is_of_the_disk()
+    }
+
+    pub(crate) fn is_of_the_disk(&self) -> bool {
+        matches!(self.delay(), Some(Delay::DiskFull | Delay::DiskFailed))
     }
 
     /// None unless it is a deferral.

@@ -65,6 +65,8 @@ tuning! {
     tablet_ping_ms: 4_000, 4_000..=8_000;
     /// The same for a plant that dials an address where nobody answers.
     redial_plant_ms: 500, 200..=3_000;
+    /// How long a tablet goes unserved by its own peers before it tries other plants.
+    fallback_ms: 5_000, 1_000..=8_000;
 
     // Fetching and relaying.
     /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.

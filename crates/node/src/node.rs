@@ -90,6 +90,9 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // A write past a limit on file size then fails like one to a full disk, and does not end the process.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    // The hooks of renewal tools send this, and a renewed certificate is taken up without it.
+    let is_renewed = matches!(settings.api_security, ApiSecurity::Certificate { .. });
+    let _hang_up = is_renewed.then(|| signal(SignalKind::hangup())).transpose()?;
     let mut signalled = std::pin::pin!(async {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     });

@@ -56,7 +56,7 @@ fn describe_list(list: &Value) -> Vec<String> {
 pub struct Sync {
     #[command(flatten)]
     target: Target,
-    /// The peer's address [default: one that the node was started with]
+    /// The peer's address [default: one that the node was started with, or else the nearest plant that it knows]
     #[arg(value_parser = twinlaw_node::address)]
     peer: Option<String>,
 }

@@ -1,10 +1,14 @@
 //! Which addresses to keep a link to, and when to try each again.
 
+mod fallback;
 mod hearsay;
+mod names;
 mod report;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use fallback::{Fallback, Neighbour, Neighbours};
+pub use names::AddressNews;
 pub use report::KnownPlant;
 
 use crate::link::Link;
@@ -12,6 +16,7 @@ use crate::message::Message;
 use crate::note::{self, Hint};
 use crate::{Config, Host, LinkId, Node};
 use hearsay::Hearsay;
+use names::Names;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Role, WriterId};
 
@@ -21,6 +26,11 @@ pub(crate) const OWN_ADDRESS: &str = "this address is the node's own";
 const DOUBT_MS: u64 = 1_000;
 /// A plant that has waited this long beside another with an empty disk looks for that one at its other addresses too.
 const CLONE_DOUBT_MS: u64 = 5_000;
+/// An address may lead to this node only now and then, as a balancer's does. It is its own after this many tries in a row.
+const OWN_TRIES: u32 = 16;
+/// The wait before such an address is tried again, and the longest after a refusal that only an operator can end.
+const SELDOM_MS: u64 = 30_000;
+const REFUSED_FIRST_MS: u64 = 1_000;
 const PLANTS_MAX: usize = 4_096;
 const ADDRESS_BYTES_MAX: usize = 300;
 
@@ -33,8 +43,14 @@ struct Target {
     configured: bool,
     /// The plant that is looked for there on hearsay alone.
     guess: Option<WriterId>,
-    /// This very process answered there, and not a clone of it.
-    is_own: bool,
+    /// How often in a row this very process answered there, and not a clone of it.
+    own_answers: u32,
+    /// It is dialled because the name of a `--peer` lists it.
+    is_listed: bool,
+    is_balanced: bool,
+    /// The network has said that the dial which is under way was refused.
+    is_refused: bool,
+    refusals: u32,
     /// Which start answered there last.
     start: Option<u64>,
     failures: u32,
@@ -48,6 +64,7 @@ pub(crate) struct Dialler {
     /// Where each other plant listens.
     plants: BTreeMap<WriterId, String>,
     hearsay: Hearsay,
+    names: Names,
     note: Hint,
     /// A `--peer` at which nobody has answered is no longer taken for a plant.
     overlooks_silent: bool,
@@ -76,13 +93,62 @@ impl Dialler {
         }
         self.plants.retain(|_, theirs| *theirs != address);
         if let Some(old) = self.plants.insert(writer, address.clone())
-            && self.targets.get(&old).is_some_and(|target| !target.configured)
+            && self.targets.get(&old).is_some_and(|target| !target.configured && !target.is_listed)
         {
             self.targets.remove(&old);
         }
         let target = self.targets.entry(address).or_default();
         (target.writer, target.guess) = (Some(writer), None);
         self.note.on_changed();
+    }
+
+    pub fn on_address(&mut self, node: &Node, address: &str, news: AddressNews) {
+        match (news, self.targets.get_mut(address)) {
+            (AddressNews::Lists(addresses), _) => {
+                self.names.set(address, addresses);
+                self.follow_names(node);
+            }
+            (AddressNews::IsBalanced, Some(target)) => target.is_balanced = true,
+            (AddressNews::Refuses, Some(target)) => target.is_refused = true,
+            (_, None) => {}
+        }
+    }
+
+    /// The addresses of the `--peer`s whose names may stand for several nodes.
+    pub fn listed_addresses(&self) -> impl Iterator<Item = &String> {
+        let is_split =
+            |(name, it): &(&String, &Target)| it.configured && (self.names.is_shared(name) || it.own_answers > 0);
+        self.targets.iter().filter(is_split).flat_map(|(name, _)| self.names.addresses(name))
+    }
+
+    /// At a plant each of those is a peer of its own. A tablet needs one at a time, and [falls back](Fallback) on the others.
+    fn follow_names(&mut self, node: &Node) {
+        if node.role() != Role::Plant {
+            return;
+        }
+        let listed = BTreeSet::from_iter(self.listed_addresses().cloned());
+        self.targets.retain(|address, target| {
+            let has_left = target.is_listed && !listed.contains(address) && target.link.is_none();
+            target.is_listed &= !has_left;
+            !has_left || target.configured || self.plants.values().any(|known| known == address)
+        });
+        for address in listed {
+            let target = self.targets.entry(address).or_default();
+            (target.is_listed, target.guess) = (true, None);
+        }
+    }
+
+    /// The name's other addresses, for a sync that has reached this IP address.
+    pub fn others_of(&self, name: &str, reached: Option<&str>) -> Vec<String> {
+        let is_other = |address: &&String| {
+            address.rsplit_once(':').is_some_and(|(ip, _)| Some(ip.trim_matches(['[', ']'])) != reached)
+        };
+        self.names.addresses(name).iter().filter(|_| self.names.is_shared(name)).filter(is_other).cloned().collect()
+    }
+
+    /// Those that last answered at a `--peer`.
+    pub fn own_peers(&self) -> Vec<WriterId> {
+        self.targets.values().filter(|target| target.configured).filter_map(|target| target.writer).collect()
     }
 
     /// Dials the other addresses that are told of each plant that is not found at its own, and stops once it is. Returns
@@ -151,9 +217,14 @@ impl Dialler {
         let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
         let linked = |target: &Target| node.links().values().any(|link| stands(link) && reaches(link, target));
         let due = self.targets.iter().filter(|(_, target)| target.link.is_none() && target.due_ms <= now_ms);
-        let due = due.filter(|(at, it)| it.configured || !it.writer.is_some_and(is_revoked) || vacated.contains(*at));
+        let due = due.filter(|(at, it)| {
+            it.configured || it.is_listed || !it.writer.is_some_and(is_revoked) || vacated.contains(*at)
+        });
         let (covered, due): (Vec<_>, Vec<_>) = due
-            .map(|(address, target)| (address.clone(), target.is_own || (linked(target) && !vacated.contains(address))))
+            .map(|(address, target)| {
+                let is_own = target.own_answers > 0 && node.config().advertise.as_ref() == Some(address);
+                (address.clone(), is_own || (linked(target) && !vacated.contains(address)))
+            })
             .partition(|(_, covered)| *covered);
         for (address, _) in covered {
             self.targets.entry(address).or_default().due_ms = now_ms + node.rng().u64(100..400);
@@ -182,23 +253,41 @@ impl Dialler {
 
     /// `link` is none if nobody answered.
     pub fn on_ended(&mut self, node: &mut Node, id: LinkId, reason: &str, link: Option<&Link>) {
-        let Some(target) = self.targets.values_mut().find(|target| target.link == Some(id)) else { return };
+        let Some((address, target)) = self.targets.iter_mut().find(|(_, it)| it.link == Some(id)) else { return };
         let was_level = link.is_some_and(|link| link.opening.level_sent);
-        target.is_own = target.writer == Some(node.me()) && reason.ends_with(OWN_ADDRESS);
+        let is_own = target.writer == Some(node.me()) && reason.ends_with(OWN_ADDRESS);
+        let own_answers = if node.config().advertise.as_ref() == Some(address) { OWN_TRIES } else { 1 };
+        target.own_answers = if is_own { target.own_answers.saturating_add(own_answers) } else { 0 };
+        let is_refused = std::mem::take(&mut target.is_refused) || link.is_some_and(|link| link.is_refused);
+        // The last words of a refusal may be lost with the connection.
+        let is_refused = is_refused || (target.refusals > 0 && link.is_some_and(|link| !link.greeted));
+        target.refusals = if is_refused { target.refusals.saturating_add(1) } else { 0 };
         target.failures = if was_level { 0 } else { target.failures.saturating_add(1) };
         let tuning = node.tuning();
         // A dial that nobody answers costs the other end nothing, and a plant that is away holds up the fleet.
         let is_urgent = link.is_none() && node.role() == Role::Plant;
         let most_ms = if is_urgent { tuning.redial_plant_ms } else { tuning.redial_max_ms };
-        let backoff_ms = (tuning.redial_first_ms << target.failures.min(10)).min(most_ms);
+        let backoff_ms = match (target.own_answers, target.refusals) {
+            (0, 0) => (tuning.redial_first_ms << target.failures.min(10)).min(most_ms),
+            (0, refusals) => (REFUSED_FIRST_MS << refusals.min(10)).min(SELDOM_MS),
+            (1..OWN_TRIES, _) => 0,
+            _ => SELDOM_MS,
+        };
         target.due_ms = node.now_ms() + node.rng().u64(backoff_ms / 2..=backoff_ms);
         (target.link, target.error) = (None, Some(reason.to_owned()));
+        if is_own {
+            self.follow_names(node);
+        }
     }
 
     /// Two plants have greeted each other.
     pub fn introduce(&mut self, node: &mut Node, id: LinkId, listen: Option<String>) {
         let link = &node.links()[&id];
-        let address = link.address.clone().or_else(|| reachable(listen?, link.ends.remote_ip.as_deref()));
+        // An address that leads to several plants is no plant's own, and a balancer hides where each listens.
+        let dialled = link.address.as_ref();
+        let is_balanced = dialled.and_then(|at| self.targets.get(at)).is_some_and(|target| target.is_balanced);
+        let address = dialled.filter(|at| !is_balanced && !self.names.is_shared(at)).cloned();
+        let address = address.or_else(|| reachable(listen?, link.ends.remote_ip.as_deref().filter(|_| !is_balanced)));
         if let Some(address) = address.filter(|_| link.peer.id() != node.me()) {
             let (peer, is_new) = (link.peer.id(), !self.plants.contains_key(&link.peer.id()));
             let earlier = self.plants.get(&peer).filter(|earlier| **earlier != address).cloned();

@@ -1,6 +1,7 @@
 //! What the addresses say of the fleet: which plants are known, and which cannot be reached.
 
-use super::Dialler;
+use super::names::is_ipv6;
+use super::{Dialler, OWN_TRIES, Target};
 use crate::Node;
 use crate::roster::Roster;
 use std::collections::BTreeSet;
@@ -19,12 +20,31 @@ impl KnownPlant<'_> {
     }
 }
 
+impl Target {
+    /// Who answered there, unless that was this node and the next try may reach another.
+    fn answerer(&self, me: WriterId) -> Option<WriterId> {
+        let is_clone = self.own_answers == 0 && self.start.is_some();
+        self.writer.filter(|writer| *writer != me || is_clone || self.own_answers >= OWN_TRIES)
+    }
+}
+
 impl Dialler {
+    /// Those that are no mere guess. Of a name's addresses it leaves out a family that has no answer, if the other has one.
+    fn certain(&self) -> impl Iterator<Item = (&String, &Target)> + Clone {
+        let answered = self.targets.iter().filter(|(_, target)| target.is_listed && target.writer.is_some());
+        let families = BTreeSet::from_iter(answered.map(|(address, _)| is_ipv6(address)));
+        self.targets.iter().filter(move |(address, target)| {
+            let is_unused = target.is_listed && !target.configured && target.error.is_some();
+            target.guess.is_none() && !(is_unused && !families.is_empty() && !families.contains(&is_ipv6(address)))
+        })
+    }
+
     pub fn known_plants(&self, node: &Node, roster: &Roster) -> BTreeSet<KnownPlant<'_>> {
-        let dialled = self.targets.iter().map(|(address, target)| match target.guess.or(target.writer) {
-            Some(writer) => KnownPlant::Writer(writer),
-            None => KnownPlant::Address(address),
-        });
+        let known = |(address, target): (_, &Target)| {
+            target.answerer(node.me()).map_or(KnownPlant::Address(address), KnownPlant::Writer)
+        };
+        let guessed = self.targets.values().filter_map(|target| target.guess).map(KnownPlant::Writer);
+        let dialled = self.certain().map(|(address, target)| known((address.as_str(), target))).chain(guessed);
         let linked = node.plants().map(|plant| KnownPlant::Writer(plant.peer.id()));
         let is_tablet = |id| node.links().values().any(|link| link.peer.id() == id && link.peer.role() != Role::Plant);
         let counts = |known: &KnownPlant<'_>| match *known {
@@ -42,11 +62,11 @@ impl Dialler {
     pub fn with_trouble(&self, node: &Node, roster: &Roster, reason: String) -> String {
         const NAMED_MAX: usize = 3;
         let linked = BTreeSet::from_iter(node.plants().map(|plant| plant.peer.id()).chain([node.me()]));
-        let failed = self.targets.iter().filter_map(|(address, target)| {
+        let failed = self.certain().filter_map(|(address, target)| {
             let is_needed = target
                 .writer
                 .map_or(!self.overlooks_silent, |plant| !linked.contains(&plant) && !roster.is_gone(plant));
-            let error = target.error.as_ref().filter(|_| is_needed && target.guess.is_none() && target.failures > 0)?;
+            let error = target.error.as_ref().filter(|_| is_needed && target.failures > 0)?;
             Some((target.writer.and_then(|plant| roster.name(plant)).unwrap_or("a peer"), address, error))
         });
         let named =
@@ -74,7 +94,6 @@ impl Dialler {
 
     /// Each address that is no mere guess, with who answered there last and why the last link to it ended.
     pub fn targets(&self) -> impl Iterator<Item = (&String, Option<WriterId>, Option<&String>)> {
-        let certain = self.targets.iter().filter(|(_, target)| target.guess.is_none());
-        certain.map(|(address, target)| (address, target.writer, target.error.as_ref()))
+        self.certain().map(|(address, target)| (address, target.writer, target.error.as_ref()))
     }
 }

@@ -55,3 +55,36 @@ fn a_plant_is_looked_for_at_an_address_that_was_that_of_one_which_is_linked_else
     dialler.sweep(bench.node());
     assert!(matches!(dials(&dialler)[..], [("a:1", _)]), "{dialler:?}");
 }
+
+/// When a node dials its one `--peer` in two minutes, if `end` says how each dial ends.
+fn dialled_ms(role: Role, end: impl Fn(&mut Dialler, &mut Node, LinkId)) -> Vec<u64> {
+    let mut bench = Bench::new(role);
+    let mut dialler = Dialler::new(&*bench.host, &Config { peers: vec!["a:1".to_owned()], ..Config::default() });
+    let times_ms = (0..120_000).step_by(50).filter(|_| {
+        dialler.sweep(bench.node());
+        let link = dials(&dialler).first().map(|(_, link)| *link);
+        link.inspect(|link| end(&mut dialler, bench.node(), *link));
+        bench.pass(50);
+        link.is_some()
+    });
+    times_ms.collect()
+}
+
+#[test]
+fn a_lasting_refusal_is_met_ever_more_seldom() {
+    let times_ms = dialled_ms(Role::Plant, |dialler, node, link| {
+        dialler.on_address(node, "a:1", AddressNews::Refuses);
+        dialler.on_ended(node, link, "another fleet", None);
+    });
+    assert!((8..=13).contains(&times_ms.len()), "{times_ms:?}");
+}
+
+#[test]
+fn an_address_is_the_nodes_own_only_after_many_tries_and_is_still_tried_now_and_then() {
+    let times_ms = dialled_ms(Role::Plant, |dialler, node, link| {
+        dialler.on_answered(link, node.me());
+        dialler.on_ended(node, link, OWN_ADDRESS, None);
+    });
+    let soon = times_ms.iter().filter(|ms| **ms < 10_000).count();
+    assert!(soon == OWN_TRIES as usize && (3..=8).contains(&(times_ms.len() - soon)), "{times_ms:?}");
+}

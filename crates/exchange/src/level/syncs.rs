@@ -5,6 +5,10 @@ use std::collections::BTreeMap;
 
 /// Syncs that may be under way at once.
 pub(super) const SYNCS_MAX: usize = 64;
+/// How long a dial has while there are other addresses to try. The first address gets its full time last.
+const PATIENCE_MS: u64 = 2_500;
+/// A sync that this many more peers than the `--peer`s have put off is not helped by asking on.
+const FURTHER_DEFERRALS_MAX: usize = 2;
 
 /// The outcome of one exchange, both ways. Bytes are those of messages, without TLS.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -29,6 +33,7 @@ pub(crate) struct Sync {
     pub failures: Vec<Problem>,
     pub reply: Reply<Synced>,
     pub called_ms: u64,
+    pub dialled_ms: u64,
     pub saved_ms: Option<u64>,
 }
 
@@ -55,14 +60,38 @@ impl Syncs {
             return false;
         }
         let called_ms = node.now_ms();
-        self.dial(node, Sync { address, spares: addresses, failures: Vec::new(), reply, called_ms, saved_ms: None });
+        self.dial(
+            node,
+            Sync {
+                address,
+                spares: addresses,
+                failures: Vec::new(),
+                reply,
+                called_ms,
+                dialled_ms: called_ms,
+                saved_ms: None,
+            },
+        );
         true
     }
 
     pub fn dial(&mut self, node: &mut Node, sync: Sync) -> LinkId {
         let link = node.dial(&sync.address);
-        self.0.insert(link, sync);
+        self.0.insert(link, Sync { dialled_ms: node.now_ms(), ..sync });
         link
+    }
+
+    /// The dials that must give way to the next address.
+    pub fn overdue(&mut self, now_ms: u64) -> Vec<LinkId> {
+        let is_overdue = |sync: &Sync| !sync.spares.is_empty() && now_ms >= sync.dialled_ms + PATIENCE_MS;
+        let overdue = self.0.iter_mut().filter(|(_, sync)| is_overdue(sync)).map(|(link, sync)| {
+            // Its link may only be slow.
+            if sync.failures.is_empty() {
+                sync.spares.insert(0, sync.address.clone());
+            }
+            *link
+        });
+        overdue.collect()
     }
 
     /// The dial has been answered, or has failed.
@@ -76,7 +105,9 @@ impl Syncs {
             return (sync.reply)(outcome);
         };
         sync.failures.push(problem);
-        if let Some(address) = sync.spares.pop() {
+        let deferrals = sync.failures.iter().filter(|it| it.delay().is_some()).count();
+        let may_ask_on = deferrals <= node.config().peers.len() + FURTHER_DEFERRALS_MAX;
+        if let Some(address) = sync.spares.pop().filter(|_| may_ask_on) {
             self.dial(node, Sync { address, saved_ms: None, ..sync });
             return;
         }

@@ -73,6 +73,12 @@ pub(crate) struct Link {
     pub may_be_referred: bool,
     /// The peer has been referred, so all else that it has sent is ignored.
     pub is_referred: bool,
+    /// It ends for a reason that only an operator can remove.
+    pub is_refused: bool,
+    /// The peer's disk did not take what it was last handed.
+    pub cannot_save: bool,
+    /// The digest of the list of plants that a tablet has.
+    pub neighbours: u32,
     pub vouch: Vouch,
 }
 
@@ -106,6 +112,9 @@ impl Link {
             unserved: Unserved::new(now_ms),
             may_be_referred: false,
             is_referred: false,
+            is_refused: false,
+            cannot_save: false,
+            neighbours: 0,
             vouch: Vouch::default(),
         }
     }
@@ -116,7 +125,7 @@ impl Link {
         (self.peer_ready, self.peer_whole, self.vouch.theirs) =
             (hello.standing.ready, hello.whole.is_some(), hello.standing);
         self.once |= hello.once;
-        self.peer_loose = hello.loose;
+        (self.peer_loose, self.neighbours) = (hello.loose, hello.neighbours.unwrap_or(0));
         self.mesh = own == Role::Plant && self.peer.role() == Role::Plant && !self.once;
     }
 

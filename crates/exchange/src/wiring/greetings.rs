@@ -30,6 +30,11 @@ impl Exchange {
         let loose = if self.node.role == Role::Tablet { self.held.loose_digest() } else { 0 };
         let may_be_referred = self.may_be_referred(id);
         let is_new = self.follower.is_new_to(self.node.links[&id].peer.id(), &self.node.list);
+        // A sync that brings nothing must stay small, and a list that is a little old does as well.
+        let is_worth_it = |digest: &u32| {
+            !self.node.links[&id].once || *digest == 0 || !self.carrier.is_own_saved(&self.node, &self.held)
+        };
+        let neighbours = (self.node.role == Role::Tablet).then(|| self.fallback.digest()).filter(is_worth_it);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         (link.spoke, link.may_be_referred, link.vouch.ours) = (true, may_be_referred, standing);
         let listen = link.ends.listen.clone().or_else(|| self.node.config.advertise.clone());
@@ -43,6 +48,7 @@ impl Exchange {
             is_new,
             standing,
             listen,
+            neighbours,
             offers,
         };
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
@@ -88,6 +94,9 @@ impl Exchange {
             self.held.list_for_start(&mut self.node, &self.fetch, id);
         }
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
+        if hello.neighbours.is_some() {
+            self.tell_neighbours([id]);
+        }
         if let Some(hash) = both_whole.filter(|_| listener) {
             self.on_history_hash(id, hash, true);
         }

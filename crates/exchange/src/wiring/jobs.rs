@@ -35,6 +35,7 @@ parts! {
     vouching: crate::vouch::Vouching,
     roster: crate::roster::Roster,
     dialler: crate::dial::Dialler,
+    fallback: crate::dial::Fallback,
     carrier: crate::tablet::Carrier,
     needs: crate::needs::Needs,
     told: crate::revoked::Told,

@@ -12,9 +12,13 @@ impl Exchange {
     /// A link has opened, and TLS has shown that the other end holds the key of `peer`.
     pub fn link_up(&mut self, id: LinkId, peer: Enrolment, ends: Ends) {
         self.node.notify(crate::Notice::Linked(Box::new(peer.clone())));
-        let sync = self.syncs.take(id);
+        let mut sync = self.syncs.take(id);
+        if let Some(sync) = &mut sync {
+            sync.spares.extend(self.dialler.others_of(&sync.address, ends.remote_ip.as_deref()).into_iter().rev());
+        }
         let address = sync.as_ref().map(|sync| sync.address.clone());
-        let address = address.or_else(|| self.dialler.on_answered(id, peer.id()));
+        let address =
+            address.or_else(|| self.dialler.on_answered(id, peer.id())).or_else(|| self.fallback.address_of(id));
         let link = Link::new(peer, ends, address, sync, self.node.now_ms());
         self.node.links.insert(id, link);
         self.node.stir(id);
@@ -27,6 +31,7 @@ impl Exchange {
     pub fn link_down(&mut self, id: LinkId, reason: &str) {
         let link = self.node.links.remove(&id);
         self.dialler.on_ended(&mut self.node, id, reason, link.as_ref());
+        self.fallback.on_ended(id, link.as_ref(), self.node.now_ms());
         let sync = self.syncs.take(id);
         let Some(mut link) = link else {
             if let Some(sync) = sync {
@@ -35,7 +40,7 @@ impl Exchange {
             }
             return;
         };
-        if !link.once && !link.is_referred {
+        if !link.once && !link.is_referred && !reason.ends_with(crate::dial::OWN_ADDRESS) {
             tracing::info!(peer = link.peer.name(), reason, "link ended");
         }
         if let Some(sync) = link.opening.sync.take() {
@@ -66,6 +71,12 @@ impl Exchange {
         self.hang_up(id, reason);
     }
 
+    /// As [`Exchange::close`], for a reason that only an operator can remove.
+    pub(super) fn refuse(&mut self, id: LinkId, reason: &str) {
+        self.node.links.entry(id).and_modify(|link| link.is_refused = true);
+        self.close(id, reason);
+    }
+
     pub(super) fn hang_up(&mut self, id: LinkId, reason: &str) {
         self.node.out.push_back(Output::Network(Command::Close(id)));
         self.link_down(id, reason);
@@ -83,10 +94,10 @@ impl Exchange {
         let (peer, log) = (&self.node.links[&id].peer, self.node.snapshot());
         let is_for_tablet = (self.node.role, peer.role()) == (Role::Plant, Role::Tablet);
         if log.is_revoked(peer.id()) {
-            self.close(id, &format!("{}{IS_REVOKED}", peer.name()));
+            self.refuse(id, &format!("{}{IS_REVOKED}", peer.name()));
         } else if is_for_tablet && (self.told.is_revoked() || log.is_revoked(self.node.me)) {
             let me = self.node.host.identity().enrolment().name();
-            self.close(id, &format!("{me} is a revoked plant, and can pass nothing on: sync with another"));
+            self.refuse(id, &format!("{me} is a revoked plant, and can pass nothing on: sync with another"));
         }
     }
 

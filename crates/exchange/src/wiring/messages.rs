@@ -43,7 +43,7 @@ impl Exchange {
             "{peer} speaks protocol version {theirs} and {me} speaks version {PROTOCOL_VERSION}: upgrade the older"
         );
         self.refusals.note(&self.node, Some(id), false, &reason);
-        self.close(id, &reason);
+        self.refuse(id, &reason);
     }
 
     pub(super) fn handle(&mut self, id: LinkId, message: Message) {
@@ -60,11 +60,14 @@ impl Exchange {
                 self.refuse_version(id, theirs);
                 return Ok(());
             }
+            // Whoever has no hello for this node will have none soon.
+            link.is_refused = !link.greeted;
             let reason = crate::status::shorten(reason);
             let own = self.node.host.identity().enrolment().name();
             if link.peer.role() == Role::Plant && reason.strip_suffix(IS_REVOKED) == Some(own) {
                 let plant = link.peer.id();
                 if self.node.role == Role::Tablet {
+                    self.fallback.on_revoked();
                     self.carrier.set_problem(crate::Problem::Refused(reason.clone()));
                 } else {
                     self.told.on_told(&mut self.node, plant);
@@ -99,6 +102,10 @@ impl Exchange {
                 link.peer_ready = ready;
             }
             Message::Plants(addresses) => self.dialler.on_plants(&self.node, id, addresses),
+            Message::Neighbours(told) if (self.node.role, link.peer.role()) == (Role::Tablet, Role::Plant) => {
+                self.fallback.on_neighbours(&mut self.node, id, told)
+            }
+            Message::Neighbours(_) => return Err("only a plant tells a tablet of its neighbours"),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
             Message::Keep(suffix) if link.mesh => {

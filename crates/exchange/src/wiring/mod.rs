@@ -8,6 +8,7 @@ mod arrears;
 #[cfg(test)]
 pub(crate) mod bench;
 mod census;
+mod fallback;
 mod fates;
 mod fetches;
 mod fleet;
@@ -49,6 +50,8 @@ pub struct Exchange {
     started_ms: u64,
     swept_ms: u64,
     dialler: dial::Dialler,
+    fallback: dial::Fallback,
+    told_neighbours_ms: u64,
     owed: level::Owed,
     syncs: level::Syncs,
     fetch: fetch::Fetch,
@@ -93,6 +96,8 @@ impl Exchange {
             started_ms: now.steady_ms,
             swept_ms: now.steady_ms,
             dialler: dial::Dialler::new(host, &node.config),
+            fallback: dial::Fallback::new(host, now.steady_ms),
+            told_neighbours_ms: now.steady_ms,
             owed: Default::default(),
             syncs: Default::default(),
             fetch: Default::default(),
@@ -153,6 +158,7 @@ impl Exchange {
             self.swept_ms = self.node.now.steady_ms;
             self.sweep_links();
             self.dialler.sweep(&mut self.node);
+            self.sweep_fallback();
             self.sweep_lag();
             self.sweep_held();
             self.sweep_streams();

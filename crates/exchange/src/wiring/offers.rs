@@ -122,6 +122,7 @@ impl Exchange {
         self.node.stir(id);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         link.opening.unanswered.remove(&(writer, tip));
+        link.cannot_save = matches!(&outcome, Outcome::Problem(problem) if problem.is_of_the_disk());
         let (peer, mesh, from_plant) = (link.peer.id(), link.mesh, link.peer.role() == Role::Plant);
         let (durable, is_standing, start) = (!matches!(outcome, Outcome::Problem(_)), !link.once, link.peer_start);
         if let Some(sync) = link.opening.sync.as_mut().filter(|_| durable && writer == self.node.me) {

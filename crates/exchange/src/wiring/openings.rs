@@ -6,9 +6,9 @@ use twinlaw_history::Role;
 
 impl Exchange {
     /// One exchange with the node at `address`, both ways, on a link of its own. Without an address, it is with the
-    /// first `--peer` that can be reached.
+    /// first `--peer` or other known plant that can serve it.
     pub fn sync(&mut self, address: Option<String>, reply: Reply<Synced>) {
-        let addresses = address.map_or_else(|| self.dialler.peers_to_try(&self.node), |address| vec![address]);
+        let addresses = address.map_or_else(|| self.peers_to_try(), |address| vec![address]);
         if self.syncs.begin(&mut self.node, addresses, reply) {
             self.sealer.hurry(&self.node);
         }

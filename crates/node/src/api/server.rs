@@ -1,5 +1,6 @@
 //! The API's sockets and connections.
 
+use super::certificate::Tls;
 use super::crowding::{Crowding, Patience};
 use super::door::Door;
 use super::problem::Problem;
@@ -22,7 +23,6 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use twinlaw_runtime::Code;
 use twinlaw_runtime::folder::DataFolder;
 
@@ -35,13 +35,13 @@ pub(crate) struct Server {
     main: (TcpListener, SocketAddr),
     /// For commands, when the main address is not one that loopback reaches.
     local: Option<(TcpListener, SocketAddr)>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Tls>>,
 }
 
 /// What the tasks of all connections share.
 struct Connections {
     routes: Routes,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Tls>>,
     crowding: Arc<Crowding>,
     stopping: SetOnce<()>,
 }
@@ -66,7 +66,7 @@ impl Server {
         let main = bind_api(address)?;
         let ip = main.1.ip();
         let local = (!ip.is_loopback() && ip != Ipv4Addr::UNSPECIFIED).then(|| bind_api("127.0.0.1:0")).transpose()?;
-        Ok(Server { main, local, tls: security.acceptor(ip, folder)? })
+        Ok(Server { main, local, tls: security.open(ip, folder)? })
     }
 
     /// Where this machine's own clients can use plain HTTP.
@@ -96,8 +96,9 @@ impl Server {
                 });
             }
         };
+        let renewing = futures_util::future::OptionFuture::from(shared.tls.clone().map(Tls::keep_renewing));
         tokio::select! {
-            _ = async { tokio::join!(accept_from(Some(self.main)), accept_from(self.local)) } => {}
+            _ = async { tokio::join!(accept_from(Some(self.main)), accept_from(self.local), renewing) } => {}
             () = api.crowding.keep_looking() => {}
             () = stop => {}
         }
@@ -118,7 +119,9 @@ impl Connections {
         let Some(1) = self.unless_evicted(idle, socket.socket.peek(&mut first)).await else { return };
         if first != [TLS_HANDSHAKE] {
             self.speak_http(socket, if local { self.routes.clone() } else { refuse_plain() }, idle).await;
-        } else if let Some(stream) = Box::pin(self.unless_evicted(limits::STALL_TIME, tls.accept(socket))).await {
+        } else if let Ok(tls) = socket.socket.local_addr().map(|called| tls.acceptor(called.ip()))
+            && let Some(stream) = Box::pin(self.unless_evicted(limits::STALL_TIME, tls.accept(socket))).await
+        {
             Box::pin(self.speak_http(stream, self.routes.clone(), idle)).await;
         }
     }
@@ -214,7 +217,7 @@ mod tests {
         let root = Identity::found(SecretKey::from_seed([0; 32]));
         let plant = root.enrol_with_secret(SecretKey::from_seed([1; 32]), "lyon", Role::Plant).unwrap();
         let folder = DataFolder::create(scratch.path(), &plant).unwrap();
-        let acceptor = |ip: Ipv4Addr| ApiSecurity::default().acceptor(ip.into(), &folder).unwrap();
+        let acceptor = |ip: Ipv4Addr| ApiSecurity::default().open(ip.into(), &folder).unwrap();
         assert!(acceptor(Ipv4Addr::LOCALHOST).is_none() && acceptor(Ipv4Addr::UNSPECIFIED).is_some());
 
         // Trusted before the next start, which must therefore keep it.

@@ -5,7 +5,7 @@
 use super::broker::{Errand, Switchboard};
 use super::outbox::Carries;
 use super::tls::Stream;
-use super::{Context, Socket, aside, race};
+use super::{Context, Socket, aside, limits, race};
 use foldhash::HashMap;
 use futures_util::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use twinlaw_history::{Enrolment, Role, WriterId};
+use twinlaw_runtime::AddressNews;
 
 /// Accepted sockets that wait for the other one of their link, by the dialler and its nonce.
 pub(super) type Halves = Mutex<HashMap<(WriterId, u128), oneshot::Sender<Socket>>>;
@@ -34,7 +35,30 @@ pub(super) async fn dial(context: &Context, address: &str) -> io::Result<Connect
         tokio::try_join!(TcpStream::connect(address), spare.map(Option::transpose))
     };
     let addresses = context.lookups.find(address).await?;
-    open(race::first(addresses, connect, |sockets| secure(context, sockets)).await?).await
+    if address.parse::<SocketAddr>().is_err() {
+        context.events.on_address(address, AddressNews::Lists(addresses.iter().map(ToString::to_string).collect()));
+    }
+    match race::first(addresses, connect, |sockets| secure(context, sockets)).await? {
+        (first, Some(second)) if first.1 != second.1 => {
+            context.events.on_address(address, AddressNews::IsBalanced);
+            open(two_at_one_node(context, vec![first, second]).await?).await
+        }
+        secured => open(secured).await,
+    }
+}
+
+/// A balancer gives each connection to any of its nodes, so this opens more until two have reached the same. It passes
+/// over the dialler itself, which may be among them.
+async fn two_at_one_node(context: &Context, mut odd: Vec<(Stream, Enrolment)>) -> io::Result<Secured> {
+    let balancer = odd[0].0.get_ref().0.socket.peer_addr()?;
+    while odd.len() < limits::BALANCED_NODES {
+        let (next, _) = secure(context, (TcpStream::connect(balancer).await?, None)).await?;
+        match odd.iter().position(|(_, peer)| *peer == next.1 && peer.id() != context.me) {
+            Some(index) => return Ok((odd.swap_remove(index), Some(next))),
+            None => odd.push(next),
+        }
+    }
+    Err(io::Error::other("too many nodes answer at this address"))
 }
 
 type Secured = ((Stream, Enrolment), Option<(Stream, Enrolment)>);

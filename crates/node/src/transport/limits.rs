@@ -30,3 +30,5 @@ pub const LINK_QUEUED_SHARE_BYTES: usize = 1 << 20;
 pub const SOCKET_UNHANDLED_BYTES: usize = 16 << 20;
 /// The same over all sockets, but for the plants' urgent ones, which bulk must never hold up.
 pub const NODE_UNHANDLED_BYTES: usize = 256 << 20;
+/// The most nodes behind one balancer that a plant can join through.
+pub const BALANCED_NODES: usize = 128;

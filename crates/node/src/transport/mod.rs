@@ -23,6 +23,7 @@ use crate::listener;
 use crate::tasks::Tasks;
 use bytes::Bytes;
 use foldhash::HashMap;
+use futures_util::TryFutureExt;
 use handshake::Connected;
 use outbox::{Carries, Ending, Outbox};
 use parking_lot::Mutex;
@@ -34,8 +35,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use twinlaw_history::{Enrolment, Identity, Role};
-use twinlaw_runtime::{Channel, Ends, LinkId, Network, Runtime};
+use twinlaw_history::{Enrolment, Identity, Role, WriterId};
+use twinlaw_runtime::{AddressNews, Channel, Ends, LinkId, Network, Runtime};
 
 /// Whom the transport tells about its links. None of these may block.
 pub trait Events: Send + Sync + 'static {
@@ -47,6 +48,8 @@ pub trait Events: Send + Sync + 'static {
     fn receiving(&self, link: LinkId);
     /// The last word on a link, also on one that was dialled and never came up.
     fn link_down(&self, link: LinkId, reason: String);
+    /// What a dial has found out about its address. It comes before that link is up or down.
+    fn on_address(&self, _address: &str, _news: AddressNews) {}
 }
 
 impl Events for Runtime {
@@ -68,6 +71,10 @@ impl Events for Runtime {
 
     fn link_down(&self, link: LinkId, reason: String) {
         Runtime::link_down(self, link, reason);
+    }
+
+    fn on_address(&self, address: &str, news: AddressNews) {
+        Runtime::on_address(self, address.to_owned(), news);
     }
 }
 
@@ -96,6 +103,7 @@ pub struct Driver {
     transport: Arc<Transport>,
     dials: mpsc::UnboundedReceiver<(LinkId, String, Arc<Outbox>)>,
     tls: tls::Tls,
+    me: WriterId,
     role: Role,
     traffic: Traffic,
     outpost: broker::Outpost,
@@ -111,6 +119,7 @@ struct Context {
     transport: Arc<Transport>,
     events: Box<dyn Events>,
     tls: tls::Tls,
+    me: WriterId,
     role: Role,
     traffic: Traffic,
     halves: handshake::Halves,
@@ -133,10 +142,10 @@ impl Transport {
             dials: sender,
             tasks: Tasks::default(),
         });
-        let (tls, role) = (tls::Tls::new(identity), identity.role());
+        let (tls, me, role) = (tls::Tls::new(identity), identity.id(), identity.role());
         (
             transport.clone(),
-            Driver { transport, dials, tls, role, traffic: Traffic::default(), outpost: Default::default() },
+            Driver { transport, dials, tls, me, role, traffic: Traffic::default(), outpost: Default::default() },
         )
     }
 
@@ -193,11 +202,12 @@ impl Driver {
 
     /// Dials and accepts until it is dropped. Links that are up live on until [`Transport::end`].
     pub async fn run(self, events: impl Events, listener: Option<TcpListener>) {
-        let Driver { transport, mut dials, tls, role, traffic, outpost } = self;
+        let Driver { transport, mut dials, tls, me, role, traffic, outpost } = self;
         let context = Arc::new(Context {
             transport,
             events: Box::new(events),
             tls,
+            me,
             role,
             traffic,
             halves: Mutex::default(),
@@ -251,8 +261,13 @@ async fn unless_crowded<T>(places: &Semaphore, step: impl Future<Output = io::Re
 
 impl Context {
     async fn dial(self: Arc<Self>, link: LinkId, address: String, outbox: Arc<Outbox>) {
+        let dialled = in_time(self.outpost.dial(&self, &address).inspect_err(|error| {
+            if tls::is_refusal(error) {
+                self.events.on_address(&address, AddressNews::Refuses);
+            }
+        }));
         let connected = tokio::select! {
-            connected = in_time(self.outpost.dial(&self, &address)) => connected,
+            connected = dialled => connected,
             _ = outbox.ending() => Err("this node gave up dialling".into()),
         };
         match connected {

@@ -112,6 +112,19 @@ pub(super) fn explain(error: &io::Error) -> String {
     }
 }
 
+/// Whether the same two nodes would fail in the same way again.
+pub(super) fn is_refusal(error: &io::Error) -> bool {
+    use AlertDescription::{CertificateUnknown, DecryptError, NoApplicationProtocol};
+    matches!(
+        error.get_ref().and_then(|inner| inner.downcast_ref()),
+        Some(
+            Error::InvalidCertificate(_)
+                | Error::NoApplicationProtocol
+                | Error::AlertReceived(CertificateUnknown | DecryptError | NoApplicationProtocol)
+        )
+    )
+}
+
 /// Accepts the plants and tablets of one fleet.
 #[derive(Debug)]
 struct Enrolled(FleetId);

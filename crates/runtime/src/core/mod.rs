@@ -167,8 +167,11 @@ impl Core {
 
     /// One exchange with `peer`, or with the first configured one, both ways and to its end.
     pub fn sync(&mut self, peer: Option<String>, reply: Reply<Synced>) {
-        if peer.is_none() && self.config.peers.is_empty() {
-            return reply(Err(Error::new(Code::BadInput, "no peer was named, and this node has no --peer")));
+        if peer.is_none() && !self.exchange.has_peers() {
+            return reply(Err(Error::new(
+                Code::BadInput,
+                "no peer was named, and this node has no --peer and knows no plant",
+            )));
         }
         self.exchange.sync(peer, relay(reply));
     }

@@ -289,6 +289,10 @@ impl Runtime {
         self.call(move |core| core.exchange().receiving(link));
     }
 
+    pub fn on_address(&self, address: String, news: twinlaw_exchange::AddressNews) {
+        self.call(move |core| core.exchange().on_address(&address, news));
+    }
+
     pub fn link_down(&self, link: LinkId, reason: String) {
         self.call(move |core| core.exchange().link_down(link, &reason));
     }

@@ -5,7 +5,7 @@ use super::node::Process;
 use super::{NodeId, World};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use twinlaw_exchange::{Channel, Command, LinkId, MESSAGE_BYTES_MAX};
+use twinlaw_exchange::{AddressNews, Channel, Command, LinkId, MESSAGE_BYTES_MAX};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const DIAL_TIMEOUT_MS: u64 = 3_000;
@@ -49,6 +49,8 @@ pub(super) struct Network {
     bytes_per_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// Who listens at each address that is not a node's name.
     listeners: BTreeMap<String, NodeId>,
+    /// The nodes that each name lists.
+    names: BTreeMap<String, Vec<NodeId>>,
     bytes_sent: u64,
     bytes_between: foldhash::HashMap<(NodeId, NodeId), u64>,
 }
@@ -75,7 +77,17 @@ impl World {
         self.config(node).advertise = Some(address.to_owned());
     }
 
-    fn resolve(&self, address: &str) -> Option<NodeId> {
+    /// Makes a name for the addresses of these nodes. A dial reaches the first that answers.
+    pub fn list_under(&mut self, name: &str, nodes: &[NodeId]) {
+        self.network.names.insert(name.to_owned(), nodes.to_vec());
+    }
+
+    fn resolve(&mut self, dialler: Process, address: &str) -> Option<NodeId> {
+        if let Some(nodes) = self.network.names.get(address).cloned() {
+            let (name, addresses) = (address.to_owned(), nodes.iter().map(|node| self.address(*node)).collect());
+            self.input(dialler, move |core| core.exchange().on_address(&name, AddressNews::Lists(addresses)));
+            return nodes.into_iter().find(|node| self.is_running(*node) && !self.is_cut(dialler.node, *node));
+        }
         if let Some(node) = self.network.listeners.get(address) {
             return Some(*node);
         }
@@ -215,7 +227,7 @@ impl World {
     pub(super) fn carry_out(&mut self, process: Process, command: Command) {
         match command {
             Command::Dial { link, address } => {
-                let target = self.resolve(&address);
+                let target = self.resolve(process, &address);
                 let delay_ms = target.map_or(0, |target| 3 * self.delay_ms(process.node, target));
                 self.schedule(delay_ms, super::Event::Network(Event::Dialled((process, link), target)));
             }

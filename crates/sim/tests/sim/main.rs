@@ -17,6 +17,7 @@ mod leaving;
 mod lines;
 mod overlapping;
 mod overload;
+mod reach;
 mod recalls;
 mod referrals;
 mod regressions;

@@ -55,7 +55,7 @@ pub fn message(kind: u64, fields: usize, write: impl FnOnce(&mut Writer<'_>)) ->
 pub fn hello(whole: bool) -> Vec<u8> {
     message(HELLO, 2, |w| {
         w.uint(4)
-            .array(9)
+            .array(10)
             .uint(fastrand::u64(..))
             .put(&whole.then(made_up_id))
             .uint(0)
@@ -63,6 +63,7 @@ pub fn hello(whole: bool) -> Vec<u8> {
             .bool(false)
             .bool(false)
             .uint(1)
+            .null()
             .null()
             .array(0);
     })

@@ -17,6 +17,8 @@ fn a_plant_that_knows_that_it_is_revoked_takes_nothing_from_a_tablet() {
         let (mut world, [good, revoked]) = fleet();
         let (offline, connected) = (world.add_tablet("offline", &[]), world.add_tablet("connected", &[revoked]));
         world.run_until_quiet();
+        // Or it would deliver there.
+        world.cut(connected, good);
         if is_told {
             revoke(&mut world, good, revoked);
         } else {

@@ -1,0 +1,79 @@
+//! Tells tablets of the fleet's plants, and takes a tablet to another when its own cannot serve it.
+
+use crate::dial::{Neighbour, Neighbours};
+use crate::message::Message;
+use crate::{AddressNews, Exchange, LinkId};
+use std::collections::BTreeMap;
+use twinlaw_history::Role;
+
+/// How often a plant looks whether its list has changed.
+const RENEWAL_MS: u64 = 5_000;
+
+impl Exchange {
+    /// The network has found something out while it dialled this address.
+    pub fn on_address(&mut self, address: &str, news: AddressNews) {
+        self.dialler.on_address(&self.node, address, news);
+    }
+
+    fn neighbours(&self) -> Neighbours {
+        let round_trips = self.node.plants().filter_map(|it| Some((it.peer.id(), it.pulse.least_round_trip_ms()?)));
+        let round_trips_ms = BTreeMap::from_iter(round_trips.chain([(self.node.me, 0)]));
+        let others = self.dialler.addresses().into_iter().filter(|(plant, _)| !self.is_gone(*plant));
+        let plants = others.chain([(self.node.me, String::new())]).map(|(plant, address)| {
+            let round_trip_ms = round_trips_ms.get(&plant).map_or(u32::MAX, |ms| *ms as u32);
+            Neighbour { plant, address, round_trip_ms }
+        });
+        Neighbours::new(plants.collect())
+    }
+
+    /// Sends the list to those of these tablets that have another. A plant that is catching up may know too few.
+    pub(super) fn tell_neighbours(&mut self, links: impl IntoIterator<Item = LinkId>) {
+        if self.node.role != Role::Plant || !self.node.host.is_ready() {
+            return;
+        }
+        let neighbours = self.neighbours();
+        for id in links {
+            let link = self.node.links.get_mut(&id).filter(|link| link.peer.role() == Role::Tablet);
+            if link.is_some_and(|it| std::mem::replace(&mut it.neighbours, neighbours.digest) != neighbours.digest) {
+                self.node.send(id, &Message::Neighbours(neighbours.clone()));
+            }
+        }
+    }
+
+    pub(super) fn sweep_fallback(&mut self) {
+        let now_ms = self.node.now_ms();
+        if self.node.role == Role::Plant {
+            if now_ms >= self.told_neighbours_ms + RENEWAL_MS {
+                self.told_neighbours_ms = now_ms;
+                self.tell_neighbours(self.node.link_ids(|link| link.greeted && !link.once && !link.mesh));
+            }
+            return;
+        }
+        let candidates = |fallback: &crate::dial::Fallback| {
+            let own = self.dialler.own_peers();
+            self.dialler.listed_addresses().chain(fallback.plants_but(&own)).cloned().collect()
+        };
+        for id in self.fallback.sweep(&mut self.node, candidates) {
+            self.hang_up(id, "this tablet does without this plant");
+        }
+        for id in self.syncs.overdue(now_ms) {
+            self.hang_up(id, "it did not answer in time");
+        }
+    }
+
+    /// The addresses that a sync tries if none is named: first those that answer on a standing link.
+    pub(super) fn peers_to_try(&self) -> Vec<String> {
+        let serving = self.fallback.serving(&self.node).cloned();
+        let others = self.fallback.some_plants_but(&self.dialler.own_peers());
+        let mut addresses = Vec::new();
+        for address in serving.into_iter().chain(self.dialler.peers_to_try(&self.node)).chain(others) {
+            addresses.extend((!addresses.contains(&address)).then_some(address));
+        }
+        addresses
+    }
+
+    /// Whether a sync that names no peer has any to try.
+    pub fn has_peers(&self) -> bool {
+        !self.peers_to_try().is_empty()
+    }
+}
