@@ -2,6 +2,7 @@
 
 import math
 from bisect import bisect_left
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -137,9 +138,20 @@ class Evidence:
 
     def other_copies_outlive(self, order: Call, until: float) -> bool:
         """Whether one of the unnamed other plants that `copies` counts must still have its copy, whichever they are."""
-        record, losers = self.record, 0
+        return bool(len(self._losers(order, until)) < order.json["copies"] - 1)
+
+    def other_sites_outlive(self, order: Call) -> bool:
+        """The same for the other sites that `sites` counts, until the end. Only a run with sites says where plants stand."""
+        site = {plant: self.record.members[plant].get("site") for plant in self.record.plants}
+        struck = {site[plant] for plant in self._losers(order, math.inf)} - {site[order.node]}
+        return len(set(site.values())) > 1 and len(struck) < order.json["sites"] - 1
+
+    def _losers(self, order: Call, until: float) -> set[str]:
+        """The other plants that may have lost a copy of the order by then."""
+        record, losers = self.record, set()
         for plant in set(record.plants) - {order.node}:
             first = record.life_at(plant, self.first_sent[order.body["key"]] - record.skew_s)
             last = record.life_at(plant, until + record.skew_s)
-            losers += not record.keeps(plant, first, order.answered + record.skew_s, last)
-        return bool(losers < order.json["copies"] - 1)
+            if not record.keeps(plant, first, order.answered + record.skew_s, last):
+                losers.add(plant)
+        return losers

@@ -28,13 +28,13 @@ def surviving(evidence: Evidence, part: str) -> Iterator[Copy]:
 
 
 def one_of_the_copies(order: Call, _: int) -> str:
-    return f"{order}, with {order.json['copies']} copies"
+    return f"{order}, with {order.json['copies']} copies at {order.json['sites']} sites"
 
 
 def counted_copies(evidence: Evidence) -> dict[str, list[Copy]]:
     copies: dict[str, list[Copy]] = defaultdict(list)
     for order in evidence.record.answered("orders"):
-        if evidence.other_copies_outlive(order, math.inf):
+        if evidence.other_copies_outlive(order, math.inf) or evidence.other_sites_outlive(order):
             for part, basis in order.json["bases"].items():
                 # Only the receipt itself: a keeper may have shelved the tick for want of its causes.
                 receipt = evidence.lanes[part].exactly(basis_ids(basis))
@@ -124,7 +124,9 @@ def catch_up(evidence: Evidence, verdict: Verdict) -> None:
         verdict.cases += 1
         if missed:
             order, gone = missed[0]
-            verdict.broken(f"{call} lacks {lane.name(gone)}, from {order} with {order.json['copies']} copies")
+            verdict.broken(
+                f"{call} lacks {lane.name(gone)}, from {order} with {order.json['copies']} copies at {order.json['sites']} sites"
+            )
         elif gone := evidence.lacks(call, mask, everywhere):
             verdict.broken(f"{call} lacks {lane.name(gone)}, which every other plant had shown")
 

@@ -102,6 +102,16 @@ def sites(cast: Cast, draw: random.Random) -> Iterator[Fault]:
     yield at_plant(4, draw.choice(["reset", "silent", "one-way"]), site + far_side, draw.choice([10, 39]), len(site))
 
 
+def lost_site(cast: Cast, draw: random.Random) -> Iterator[Fault]:
+    """One site loses power, and a machine stays dead for a while. Later a site is cut off and loses every disk."""
+    dead, *others = draw.choice(cast.sites)
+    yield Fault(5, "kill", (dead,), 10)
+    yield Fault(5, "blackout", tuple(others), 1)
+    site, cut_s = draw.choice(cast.sites), draw.choice([0.05, 1, 5])
+    yield Fault(20, "silent", tuple(site), cut_s + 1, tuple(plant for plant in cast.plants if plant not in site))
+    yield from (Fault(20 + cut_s, "wipe", (plant,), 3) for plant in site)
+
+
 def peak(cast: Cast, draw: random.Random) -> Iterator[Fault]:
     """Every tablet brings a full shift at once. Hubs, other plants and tablets are harmed while those spread."""
     yield from at_hubs(cast, draw, STORM_S + 0.5, STORM_S + 10)
@@ -203,6 +213,20 @@ THEMES = {
         sites,
         ("kill", "pause", "reset"),
         12,
+    ),
+    "lost-site": Theme(
+        lambda shape, draw: replace(
+            shape,
+            seconds=34,
+            plants_a_host=draw.choice([8, 10, 12]),
+            sites=draw.choice([2, 2, 3]),
+            tablets_a_host=4,
+            orders_a_second=60,
+            big_shift=1000,
+        ),
+        lost_site,
+        ("pause",),
+        20,
     ),
     "peak": Theme(
         lambda shape, draw: replace(

@@ -36,6 +36,15 @@ def three_copies_outlive_two_disks(story: Story, wrong: bool) -> None:
 
 
 @breaks("saved")
+def two_sites_outlive_every_disk_of_one(story: Story, wrong: bool) -> None:
+    for member in story.events[0]["members"]:
+        member["site"] = int(member["name"] not in ("p0", "p1"))
+    story.order("p0", "o", copies=2, sites=2 if wrong else 1)
+    story.destroy("p0")
+    story.destroy("p1")
+
+
+@breaks("saved")
 def a_disk_destroyed_before_the_order_is_no_excuse(story: Story, wrong: bool) -> None:
     story.destroy("p1" if wrong else "t1")
     story.order("p0", "o", copies=2)

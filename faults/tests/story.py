@@ -137,11 +137,12 @@ class Story:
         expect: str | None = None,
         min_copies: int = 1,
         allow_stale: bool = False,
+        sites: int = 1,
     ) -> Json:
         step = {"kind": kind, "part": "A"} | ({"expect": expect} if expect else {})
         receipt = self.judge(plant, key, step, allow_stale=allow_stale)
         answer = ACCEPTED | {"order": digest(key), "tick": receipt, "copies": copies, "waited_for_touch": False}
-        answer |= {"bases": {"A": basis_text(self.lane(plant, "A"))}}
+        answer |= {"sites": sites, "bases": {"A": basis_text(self.lane(plant, "A"))}}
         body = {"key": key, "by": "me", "steps": [step], "min_copies": min_copies, "allow_stale": allow_stale}
         self.call(plant, "orders", answer, body=body)
         return answer

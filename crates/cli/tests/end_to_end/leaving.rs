@@ -47,3 +47,43 @@ fn a_plant_with_no_peer_does_not_found_a_fleet_again_after_it_has_lost_its_store
     assert!(waits);
     site.serve("lyon", "--start-alone").accept("again", hold("P", "H-1"));
 }
+
+/// It follows "Replacing a site" in docs/sites.md.
+#[test]
+fn a_destroyed_site_loses_no_order_and_is_replaced_as_the_manual_says() {
+    let site = Site::new();
+    let enrol =
+        |name: &str, folder: &str| site.run(&format!("enrol fleet --role plant --name {name} --data {folder}")).ok();
+    enrol("west-0", "west-0");
+    let first = site.serve("west-0", "--site west");
+    let options = |name: &str| format!("--site {} --peer {}", &name[..4], first.address);
+    let start = |name: &str| (enrol(name, name), site.serve(name, &options(name))).1;
+    let (lost_names, west) =
+        (["east-0", "east-1", "east-2", "east-3"], ["west-1", "west-2", "west-3", "west-4"].map(start));
+    let east = lost_names.map(start);
+    let has_local_keepers =
+        |plant: &crate::harness::Node| plant.status()["keepers"].to_string().matches("east").count() == 3;
+    eventually("the site had its own keepers", || east.iter().all(has_local_keepers).then_some(()));
+    first.accept("plan", json!({"kind": "revise", "part": "P", "revision": "1", "characteristics": []}));
+    assert_eq!(east[0].accept("hold", hold("Q", "H-1"))["sites"], 2);
+    drop(east);
+
+    assert_eq!(first.accept("release", json!({"kind": "release", "part": "P"}))["sites"], 1);
+    west[3].await_status("Q", "held");
+    eventually("the links had ended", || {
+        site.command("retire --data west-0 east-0 east-1 east-2 east-3").output().ok()?.status.success().then_some(())
+    });
+    for name in lost_names {
+        site.run(&format!("revoke fleet --name {name} --data west-0")).ok();
+    }
+    let new = lost_names.map(|name| {
+        let folder = format!("new-{name}");
+        enrol(name, &folder);
+        site.serve(&folder, &options(name))
+    });
+    eventually("nine plants counted", || (first.status()["counted_plants"].as_array()?.len() == 9).then_some(()));
+    eventually("the site had its own keepers again", || new.iter().all(has_local_keepers).then_some(()));
+    let receipt = new[0].accept("again", hold("Q", "H-2"));
+    assert!(receipt["sites"] == 2 && receipt["copies"].as_u64() >= Some(2), "{receipt}");
+    assert_eq!(new[3].reading("Q")["status"], "held");
+}

@@ -20,6 +20,7 @@ fn start_plants(site: &Site, first: &str) -> [Node; 3] {
 
 fn go_on(site: &Site, plant_name: &str, tablet_name: &str) {
     let [plant, second, third] = &start_plants(site, plant_name);
+    assert_eq!(plant.status()["counted_plants"], json!(["plant", "second", "third"]));
     for part in PARTS {
         let old = site.read(&format!("{}.reading.json", part.replace('/', "-")));
         let old_status = serde_json::from_str::<serde_json::Value>(&old).unwrap()["status"].clone();

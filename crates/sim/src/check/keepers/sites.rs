@@ -41,9 +41,9 @@ impl Checker {
             self.tally.add("orders acknowledged with two sites", 1);
         } else if self.keepers.sites.are_named && self.count_sites(self.remaining_plants().map(|it| it.0)) > 1 {
             // A plant says where it stands with its first list of keepers, which `--keeper` may put off for good.
-            let is_calm = self.reach.are_all_linked_since(sent_ms.saturating_sub(OUTLASTS_MS))
-                && self.reach.overloaded_until_ms == 0
-                && self.keepers.with_named_keepers.is_empty();
+            let is_calm = self.reach.are_all_linked_since(sent_ms)
+                && self.reach.overloaded_until_ms <= sent_ms
+                && (self.keepers.with_named_keepers.is_empty() || self.plants().all(|(_, it)| !it.has_left));
             demand!("sites", !is_calm, "{plant} answered with one site of {tick:?}, though every plant was in reach");
         }
     }
