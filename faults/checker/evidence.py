@@ -2,7 +2,6 @@
 
 import math
 from bisect import bisect_left
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
