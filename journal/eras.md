@@ -59,14 +59,14 @@ Each level of a tree has objects of its own, so a merge streams, and objects can
 ## What the tests found
 
 The seeded test has three stores. One writes tiny eras. The second has another log order and drops, among faults on 30% of the requests to two places, crashes, lost indexes, damage, copies and wipes.
-The third drops nothing.
+The third drops nothing. Of seeds 0 to 9,999, 9,624 passed, with over 42,000 drops, and one failed and so ended its batch. After that fix, seeds 4,600 to 6,199 passed. The whole range was not run again.
 
-A second test compares readings, trails, exports, verdicts, retries and history hashes through `Replica`. The tests catch each of the eleven bugs in `crates/store/planted`.
+A second test compares readings, trails, exports, verdicts, retries and history hashes through `Replica`, and passes 200 seeds. The tests catch each of the eleven bugs in `crates/store/planted`.
 
 - An order's other lane was adopted in another era, and `orders` missed it. It now follows every lane that it finds.
 - A copy of a store took its snapshot's floor, which is not the log's while a floor is rising. The copy did not open.
 - A peer's locator reaches far back, so serving a peer that was nearly level was cold. Old seals now count only if the newer ones leave something to send.
-- Seed 4624, after about 9,000 had passed: a replay kept a declaration of keepers that had been superseded. It takes many commits at once, so it saw a later fork too early. That fork was at the first seal, and so had no amendment.
+- Seed 4624: a replay kept a declaration of keepers that had been superseded. It takes many commits at once, so it saw a later fork too early. That fork was at the first seal, and so had no amendment.
 - **A wrong guess that found a real fault.** Seed 171 failed on the order of packs, and I blamed twins. The test was at fault: it admitted half a tick. But the fault with twins is real. If the archive's first copy
   of an entry stays in the log, a dropped child comes before both copies. Such a floor is now refused until it can take both. The default seeds do not reach that, so it has a test of its own.
 
