@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use twinlaw_audit::{Dossier, Fault};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::*;
-use twinlaw_laws::testing::History;
+use twinlaw_laws::testing::{History, Site};
 use twinlaw_runtime::folder::suffix_file::{FIRST_LINE_BYTES, declared_bytes, holding};
 use twinlaw_runtime::{At, ExportRequest, Replica};
 use twinlaw_store::{MemoryDisk, Source};
@@ -132,7 +132,9 @@ pub fn history_seeds() -> Vec<Vec<u8>> {
             History::random_by(seed, actions, &ids(&PLANTS), &ids(&TABLETS));
         // Two lives of a tablet save one keyed call.
         for life in (0..2).filter(|_| seed % 4 < 2) {
-            let mut tablet = sites[2].clone();
+            // The patches have fields, which a tablet of an earlier release could not write.
+            let mut tablet = Site::new(sites[2].writer);
+            tablet.learn(&sites[2]);
             tablet.generation = life;
             tablet.record_call(&patches().concat(), Some([7; 8]));
             tablet.log.into_iter().skip(sites[2].log.len()).for_each(|run| history.admit(run));

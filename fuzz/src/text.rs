@@ -39,7 +39,8 @@ pub fn patches(input: &[u8]) -> Option<()> {
 
 pub fn patch_seeds() -> Vec<Vec<u8>> {
     let patches = fixtures::patches();
-    [patches.concat()].into_iter().chain(patches).map(String::into_bytes).collect()
+    let results = patches.chunk_by(|_, next| next.contains("further")).map(<[String]>::concat);
+    [patches.concat()].into_iter().chain(results).map(String::into_bytes).collect()
 }
 
 /// An order that parses must not fail its tick, which others share, and its receipt must be judged true again.
