@@ -13,7 +13,7 @@ One name serves all formats, since a plan from CSV must judge results from QIF. 
 | A column keeps its field whatever its role | The refusal for two operations of one characteristic advises `--column feature=Operation`. Had that dropped the field, the advice would have released the part. |
 | A label below the last row holds for all rows | Forms have footers. The same label between tables too is refused, since it may be for either side. |
 | A part's lot or revision holds in its later rows | It may not differ within a part anyway, and a merged cell gives it once. |
-| An empty operation states none | It may differ from row to row, so to carry it down would be a guess. A sheet with merged cells of operations is therefore judged by its first row of each only. |
+| An empty operation below a filled one is refused | It may differ from row to row, so to carry it down would be a guess. At first it stated none, which [released parts](independent-check-of-files.md). |
 | A drawing's revision is the revision, if there is no other | Plans are often named for it. A wrong guess here stops a release and says why, which is the safe side. |
 | No `Version` or `Revision` of QIF | Those are of a document, a model or a process. |
 | `plan` refuses a file whose revision is not `--revision` | Either of the two could be the mistake. |

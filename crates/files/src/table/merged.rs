@@ -42,11 +42,12 @@ impl Merged {
         let heading = |at: usize| &row.headings.headings[at].name;
         let own = |at: usize| row.cells.get(at).and_then(filled).filter(|text| !words::is_ditto(text));
         self.above.retain(|name, _| columns.iter().any(|&(at, _)| heading(at) == name));
-        let mut changes = Vec::new();
+        let serial = if columns.is_empty() { None } else { row.serial(options)? };
+        let (serial, mut changes) = (serial.as_deref(), Vec::new());
         for &(at, usual) in &columns {
-            let serial = row.serial(options)?;
             match (own(at), self.above.get_mut(heading(at))) {
                 (Some(text), _) if words::is_nothing(text) => drop(self.above.remove(heading(at))),
+                (Some(text), Some(above)) if above.text == text && above.serial.as_deref() == serial => {}
                 (Some(text), _) => {
                     let above = Above { text: text.to_owned(), serial: serial.map(Into::into) };
                     self.above.insert(heading(at).clone(), above);
@@ -58,7 +59,7 @@ impl Merged {
                     let is_stated = stated.map(|it| it.1).chain(labels(row)).any(is_as_good);
                     // One piece has one part number and one revision. With no serial, part numbers name the pieces.
                     let is_of_its_piece = usual.0 != kept::OPERATION
-                        && above.serial.as_deref() == serial.as_deref()
+                        && above.serial.as_deref() == serial
                         && (serial.is_some() || !row.headings.has(Field::PartNumber));
                     let is_merged = match options.blank_field(&row.headings.title(at), &above.text) {
                         _ if is_stated => false,

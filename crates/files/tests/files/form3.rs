@@ -302,3 +302,18 @@ fn an_extreme_of_another_gauge_stays_on_the_form() {
     part.record(&json!({"kind": "correct", "target": ids[0], "text": "the wrong piece"}).to_string());
     assert_eq!(part.table(&[4, 5, 7])[0], "8.02|G-3|");
 }
+
+#[test]
+fn a_characteristic_that_is_incomplete_for_no_stated_cause_is_not_measured_in_full() {
+    let mut part = planned();
+    part.record("char,value,unit\nC2,8.00,mm\n");
+    // An earlier release's further gauge with no value reads so.
+    let mut reading: Value = serde_json::from_str(&part.reading()).unwrap();
+    let says_so = |reading: &Value| {
+        let table = twinlaw_files::form3(&reading.to_string(), &part.trail(), &part.values(), None).unwrap();
+        table.contains("NOT MEASURED in full")
+    };
+    assert!(!says_so(&reading));
+    reading["measurements"]["C2"]["incomplete"] = true.into();
+    assert!(says_so(&reading));
+}
