@@ -67,6 +67,8 @@ impl Run {
         }
         if self.one_in(8) {
             self.damage_and_mend();
+        } else if self.one_in(4) {
+            self.cut_a_tablet_from_its_peers();
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod blind;
 mod ending;
+mod fallback;
 mod faults;
 mod forgery;
 mod leaving;

@@ -114,8 +114,9 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let mut change = self.shared.names.change(&[name]);
-        self.at(name, |path| fs::remove_file(path)).inspect(|()| change.set(name, None))
+        // Removing a large file takes long, and no sync must wait for that.
+        self.shared.names.change(&[name]).set(name, None);
+        self.at(name, |path| fs::remove_file(path))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
