@@ -39,8 +39,9 @@ pub fn patches(input: &[u8]) -> Option<()> {
 
 pub fn patch_seeds() -> Vec<Vec<u8>> {
     let patches = fixtures::patches();
-    let results = patches.chunk_by(|_, next| next.contains("further")).map(<[String]>::concat);
-    [patches.concat()].into_iter().chain(results).map(String::into_bytes).collect()
+    // A further value is valid only after its result's first, so it is in the first seed alone.
+    let singles = patches.iter().filter(|patch| !patch.contains("further")).cloned();
+    [patches.concat()].into_iter().chain(singles).map(String::into_bytes).collect()
 }
 
 /// An order that parses must not fail its tick, which others share, and its receipt must be judged true again.
