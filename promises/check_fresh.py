@@ -178,9 +178,9 @@ def held_by_most(judge: Judge, seen: list[tuple[Json, int]], time: float) -> int
     return lasted & reduce(int.__or__, (reduce(int.__and__, most) for most in majorities), 0)
 
 
-def sure_to_count(judge: Judge, order: Json, since: float, until: float) -> set[str]:
-    """The plants of which nobody in reach of this order's plant was changing whether they count."""
-    changes = [fault for kind in ("join", "retire", "replace", "revoke") for fault in judge.losses.of(kind)]
+def settled(judge: Judge, order: Json, since: float, *kinds: str) -> set[str]:
+    """The plants for which no change of these kinds, within reach of this order's plant, was under way."""
+    changes, until = [fault for kind in kinds for fault in judge.losses.of(kind)], order["t1"]
     return counted(judge, since) - {
         fault["node"]
         for fault in changes
@@ -216,11 +216,11 @@ def blind(judge: Judge) -> None:
         lacking = held_by_most(judge, seen[lane.part], at - TOUCH_S) & lane.kinds["receipt"] & ~lane.pasts[n]
         judge.demand("P9 not blind", not lacking, f"{place(order)} lacks {lacking and lane.first(lacking)['key']}")
         for split in (split for split in splits if split["t"] < asked and order["t1"] < split["until"]):
-            plants = counted(judge, split["t"]) - {f["node"] for f in judge.losses.of("retire") if f["t"] < at}
+            plants = settled(judge, order, split["t"], "retire")
             heard = plants & beside(order, split)
             judge.demand("P9 in touch", 2 * len(heard) >= len(plants), f"{place(order)} could hear only {heard}")
             heard = counted(judge, order["t1"]) & beside(order, split)
-            plants = sure_to_count(judge, order, split["t"], order["t1"]) | heard
+            plants = settled(judge, order, split["t"], "join", "retire", "replace", "revoke") | heard
             judge.demand("P9 over half", 2 * len(heard) > len(plants), f"{place(order)} heard {heard} of {plants}")
     for order in judge.record.of("order"):
         if order.get("problem") == "out-of-touch":

@@ -13,3 +13,17 @@ Three seconds into that start, the disk of plant 1 was healed, and plant 1 got t
 **Fix.** When an order is answered, the check notes the keepers in force and who has each list. It goes by that note. A plant in reach that has had the order since before the start still ends every excuse.
 
 **Test.** Both seeds pass with the change on top of 7f7db13, and each uses this one excuse once. The planted faults of `keepers` are still caught.
+
+## A second model's review
+
+It read the change beside the guarantees, and asked whether the check now excuses only what they list.
+
+| part of the change | finding |
+| --- | --- |
+| A tick from before the first list goes by that list. | It does. Those are the keepers that the order waited for, and the guarantee speaks of keepers. |
+| Who had a list is noted when the order is answered. | It was too wide. The guarantee says "every keeper that had it". A keeper that got the list after the answer, and still had it at the start, no longer ended the excuse. A start that heard this keeper and did not follow the list would have passed while the new keepers were out of reach. |
+| The ending looks for flipped bits once more. | It excuses nothing. |
+| At its deadline, the ending lets an operator drop parts from a grown list. | It does. [Lost causes](../../docs/guarantees.md#lost-causes) lists that wait and that end of it. The parts come from the checker's own model, and whatever is still deferred afterwards fails. |
+
+The check now also counts each keeper that has had the list since before the start. Plant 1 of seed 417006069 got it during the start, so by that account the seed keeps its excuse.
+The two seeds were not run again, since a seed means another run at a later commit.

@@ -106,8 +106,13 @@ impl Checker {
         let believed = log.declarations(machine.writer).last().and_then(|(_, lists)| lists.last());
         let believed = &believed.cloned().unwrap_or_default();
         let mut later = copied.lists.iter().filter(|(id, _)| !machine.holdings.seals.contains(id));
+        // A keeper that got the list after the answer leads to the order too, if it has had it since before this start.
+        let kept = |id: SealId| {
+            let has_kept = move |it: &Machine| it.held_from_ms.get(&id).is_some_and(|ms| *ms < machine.started_ms);
+            self.plants().filter(move |(_, it)| has_kept(it)).map(|(plant, _)| plant)
+        };
         self.is_taken_by_images(copied, copied.tick, &copied.holders, &copied.keepers)
-            || later.any(|(id, had)| self.is_taken_by_images(copied, *id, had, believed))
+            || later.any(|(id, had)| self.is_taken_by_images(copied, *id, &(had | &kept(*id).collect()), believed))
     }
 
     /// The last list up to this tick. A tick from before its plant's first list is answered under the first that follows.
