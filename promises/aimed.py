@@ -11,7 +11,7 @@ import clients
 from calls import order
 from nemesis import Nemesis
 from nodes import Node, cli, now, within
-from parts import CHANGING_LISTS, FOLLOWED, SHARED
+from parts import CHANGING_LISTS, FOLLOWED, SHARED, SHOP
 
 
 def work(nemesis: Nemesis, tablet: Node, size: int = 10) -> list[str]:
@@ -124,6 +124,27 @@ def restore_tablets(nemesis: Nemesis) -> None:
     for tablet in tablets:
         nemesis.lose_disk(tablet, 0.8)
     time.sleep(3)
+
+
+def doubts(nemesis: Nemesis) -> None:
+    """Two restores of one copy take the same call, and only one has heard that its gauge was voided."""
+    fleet, rng = nemesis.fleet, nemesis.rng
+    tablet, plant, parts = rng.choice(fleet.tablets[7:]), rng.choice(fleet.plants), rng.sample(SHOP, 8)
+    nemesis.copy(tablet)
+    name = f"doubt.{nemesis.count}"
+    values = [{"kind": "measure", "part": it, "characteristic": "C1", "sample": name, "value": "10"} for it in parts]
+    order(plant, name, [{"kind": "void", "part": part, "gauge": name, "text": "dropped"} for part in parts])
+    nemesis.lose_disk(tablet, 1)
+    within(10, lambda: tablet.sync(plant, 5, "aimed")["code"] == 200)
+    shift = clients.record(fleet, tablet, rng, name, 0, (value | {"gauge": name} for value in values))
+    tablet.sync(plant, 5, "aimed")
+    nemesis.split([tablet], "reset")
+    nemesis.lose_disk(tablet, 1)
+    clients.repeat_blind(tablet, shift)
+    nemesis.heal()
+    within(10, lambda: tablet.sync(plant, 5, "aimed")["code"] == 200)
+    time.sleep(6)  # Engineers resolve some. The rest are measured again.
+    clients.record(fleet, tablet, rng, f"{name}.again", 0, values)
 
 
 def roll_back_all(nemesis: Nemesis) -> None:

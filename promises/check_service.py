@@ -98,12 +98,15 @@ def service(judge: Judge) -> None:
 
 
 def is_failed_start(judge: Judge, crash: Json) -> bool:
-    """docs/storage.md: a start fails while its disk does. A node that has begun to serve must stay up."""
+    """docs/storage.md: a start fails if its disk does, or has no room for a new store. A serving node must stay up."""
     node, started = crash["node"], crash["started"]
-    served = any(it["node"] == node and started < it["t"] < crash["t"] for it in judge.record.of("serving"))
+    servings = [it["t"] for it in judge.record.of("serving") if it["node"] == node and it["t"] < crash["t"]]
+    served = max(servings, default=0)
+    is_new = any(wipe["node"] == node and served < wipe["t"] < started for wipe in judge.losses.of("wipe"))
     failing = (fault for fault in judge.losses.of("full-disk") if fault["node"] == node)
     is_failing = any(fault["t"] < crash["t"] and started < fault["until"] for fault in failing)
-    return crash["exit"] == 1 and "the disk failed" in crash["said"] and is_failing and not served
+    says_why = "the disk failed" in crash["said"] or is_new and "the disk is full" in crash["said"]
+    return crash["exit"] == 1 and says_why and is_failing and served < started
 
 
 def recovery(judge: Judge) -> None:

@@ -4,6 +4,7 @@ import base64
 import json
 import random
 from collections import Counter
+from collections.abc import Iterable
 
 import shop
 from calls import order
@@ -99,7 +100,7 @@ def send(tablet: Node, name: str, body: bytes) -> tuple[Json, Json | None]:
     return stamp, json.loads(answer) if stamp["code"] == 200 else None
 
 
-def record(fleet: Fleet, tablet: Node, rng: random.Random, name: str, size: int) -> Json:
+def record(fleet: Fleet, tablet: Node, rng: random.Random, name: str, size: int, more: Iterable[Json] = ()) -> Json:
     """Records one shift in one call. With no answer it is sent again under its key, but never to another disk."""
     shared = [rng.choice(BUSY), *rng.sample(SHARED, 3)] if tablet is not fleet.bulk else []
     life, began = tablet.life, now()
@@ -107,6 +108,7 @@ def record(fleet: Fleet, tablet: Node, rng: random.Random, name: str, size: int)
         tablet.read(part)
     patches = make_shift(rng, name, size, shared)
     patches += [patch for part in rng.sample(SHOP, 4) if shared for patch in shop.inspect(tablet, rng, part)]
+    patches += more
     patches = [patch | {"source": f"{name}#{n}"} for n, patch in enumerate(patches)]
     body = "".join(json.dumps(patch) + "\n" for patch in patches).encode()
     for patch in patches:

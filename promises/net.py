@@ -9,6 +9,7 @@ import multiprocessing
 import os
 import socket
 import struct
+from collections.abc import Iterator
 from multiprocessing.connection import Connection
 
 Pair = tuple[str, str]
@@ -27,18 +28,17 @@ def inode_of(source_port: int, port: int) -> int:
     return int(struct.unpack_from("I", answer, 84)[0]) if found else 0
 
 
-def has_socket(pid: int, inode: int) -> bool:
+def open_files(pid: int) -> Iterator[str]:
     with contextlib.suppress(OSError):
         for fd in os.listdir(f"/proc/{pid}/fd"):
             with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/{pid}/fd/{fd}") == f"socket:[{inode}]":
-                    return True
-    return False
+                yield os.readlink(f"/proc/{pid}/fd/{fd}")
 
 
 class Switch:
     def __init__(self) -> None:
         self.pids: dict[str, int] = {}
+        self.owners: dict[str, str] = {}
         self.cut: set[Pair] = set()
         self.reset = False
         self.sites: dict[str, int] = {}
@@ -70,6 +70,12 @@ class Switch:
                 await writer.drain()
         loop.call_at(due + 1e-6, writer.close)
 
+    def owner(self, inode: int) -> str | None:
+        """One look at all processes serves a whole burst of calls. A look for each would stall every link."""
+        if inode and f"socket:[{inode}]" not in self.owners:
+            self.owners = {file: node for node, pid in self.pids.items() for file in open_files(pid)}
+        return self.owners.get(f"socket:[{inode}]")
+
     def admits(self, caller: str, name: str) -> bool:
         behind_nat = name in self.hidden and caller.startswith("plant")
         return not behind_nat and not (self.reset and (caller, name) in self.cut)
@@ -79,8 +85,7 @@ class Switch:
 
         async def link(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.suppress(OSError, TypeError):
-                inode = inode_of(writer.get_extra_info("peername")[1], front)
-                caller = next((node for node, pid in self.pids.items() if has_socket(pid, inode)), None)
+                caller = self.owner(inode_of(writer.get_extra_info("peername")[1], front))
                 if caller and self.admits(caller, name):
                     far_reader, far_writer = await asyncio.open_connection("127.0.0.1", back)
                     self.links[writer] = self.links[far_writer] = (caller, name)

@@ -65,7 +65,7 @@ THEMES = {
         troubles=("slow_disk", "failing_disk", "lose_sectors"),
         aimed={"lost_cause": 0.4, "carried_away": 0.3, "restore_tablets": 0.3, "join": 0.15, "retire": 0.15},
     ),
-    "again": Theme(repeats_blind=True, aimed={"restore_tablets": 1}, once=("clone_tablet",)),
+    "again": Theme(repeats_blind=True, aimed={"restore_tablets": 1}, once=("doubts", "doubts", "clone_tablet")),
     "webbed": Theme(webbed=True, aimed={"lost_cause": 0.3, "carried_away": 0.3}),
     "webbed-no-loss": Theme(webbed=True, plant_losses=(0,), disk_trouble=0.2, troubles=("slow_disk",)),
     "power": Theme(power=True, plant_losses=(0,), aimed={"kill_during_import": 0.3, "flicker": 0.8, "join": 0.15}),
