@@ -418,6 +418,9 @@ impl Store {
         self.unexamined().into_iter().for_each(|position| self.snapshot().examine(position));
         let surveyed = self.unsurveyed().map_or(Ok(()), |damage| self.survey(damage));
         let mut maintainer = self.maintainer.lock();
+        if self.must_abandon(&maintainer) && !self.options.is_tablet {
+            self.snapshot().forget_readable_damage();
+        }
         if self.must_abandon(&maintainer) {
             Checkpoint::remove(&*self.disk)?;
             maintainer.abandoned = true;

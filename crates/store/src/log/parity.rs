@@ -104,6 +104,16 @@ pub(super) struct Remade {
     pub changed_bits: u64,
 }
 
+impl Remade {
+    fn new(block: u64, bytes: Vec<u8>, stored: &[u8]) -> Remade {
+        let changed_bits = bytes.iter().zip(stored).map(|(byte, was)| u64::from((byte ^ was).count_ones())).sum();
+        Remade { offset: block * BLOCK_BYTES, bytes, changed_bits }
+    }
+}
+
+/// Durably puts a block in its place.
+type WriteBack<'a> = &'a dyn Fn(Remade) -> io::Result<()>;
+
 /// How far a slot covers, and its bytes.
 type StoredSlot = (u64, Vec<u8>);
 
@@ -198,7 +208,7 @@ impl Parity {
     }
 
     /// Covers these committed bytes, and whatever else their slots lack before them. Says whether it wrote anything.
-    pub fn extend(&self, bytes: Range<u64>, place: Place) -> io::Result<bool> {
+    pub fn extend(&self, bytes: Range<u64>, place: Place, write_back: WriteBack<'_>) -> io::Result<bool> {
         let (mut blocks, mut has_written) = (blocks_of(bytes.clone()), false);
         if self.head.is_some() && place == Place::Beside {
             // All of a stripe's slots leave the head, also those that these bytes do not change.
@@ -207,13 +217,13 @@ impl Parity {
         for stripe in bytes.start / STRIPE_BYTES..bytes.end.div_ceil(STRIPE_BYTES) {
             let in_stripe = blocks.start.max(stripe * STRIPE_BLOCKS)..blocks.end.min((stripe + 1) * STRIPE_BLOCKS);
             for block in in_stripe.take(GROUPS as usize) {
-                has_written |= self.extend_slot(slot_of(block), bytes.end, place)?;
+                has_written |= self.extend_slot(slot_of(block), bytes.end, place, write_back)?;
             }
         }
         Ok(has_written)
     }
 
-    fn extend_slot(&self, number: u64, end: u64, place: Place) -> io::Result<bool> {
+    fn extend_slot(&self, number: u64, end: u64, place: Place, write_back: WriteBack<'_>) -> io::Result<bool> {
         let (mut slot, found_in) = self.find_slot(number)?;
         let covered = slot.end;
         for block in blocks_in(number).filter(|block| length_before(*block, covered) < length_before(*block, end)) {
@@ -222,6 +232,8 @@ impl Parity {
             if !slot.agrees(block, &bytes)
                 && let Some(sound) = self.remake_from(&slot, block)?
             {
+                // A power loss may tear the slot, which is all that can restore the block so far.
+                write_back(Remade::new(block, sound.clone(), &bytes))?;
                 bytes[..sound.len()].copy_from_slice(&sound);
             }
             let known_bytes = length_before(block, covered);
@@ -283,10 +295,7 @@ impl Parity {
         if !has_holes && slot.agrees(block, &stored) {
             return Ok(None);
         }
-        Ok(self.remake_from(&slot, block)?.map(|bytes| {
-            let changed_bits = bytes.iter().zip(stored).map(|(byte, was)| u64::from((byte ^ was).count_ones())).sum();
-            Remade { offset: block * BLOCK_BYTES, bytes, changed_bits }
-        }))
+        Ok(self.remake_from(&slot, block)?.map(|bytes| Remade::new(block, bytes, &stored)))
     }
 
     fn remake_from(&self, slot: &Slot, block: u64) -> io::Result<Option<Vec<u8>>> {

@@ -9,7 +9,7 @@ use super::parity::{Parity, Place, Remade, STRIPE_BYTES, blocks_of};
 use crate::disk::is_unreadable;
 use crate::{Error, Result};
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -180,7 +180,8 @@ impl Log {
                 parity.beside = Some(self.disk.create(&self.parity_name(start))?);
                 self.disk.sync_folder()?;
             }
-            let extended = parity.extend(from..to, place);
+            let extended =
+                parity.extend(from..to, place, &|block| self.write_back(start, block).map_err(io::Error::other));
             drop(no_restoring);
             match (extended, place) {
                 (Ok(true), Place::Beside) => parity.beside.iter().try_for_each(|file| file.sync())?,

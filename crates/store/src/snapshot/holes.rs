@@ -78,6 +78,16 @@ impl Snapshot {
         }
     }
 
+    /// A read that failed just before a mend may have said so just after it.
+    pub(crate) fn forget_readable_damage(&self) {
+        let positions = Vec::from_iter(self.shared.damage.lock().found.keys().copied());
+        for position in positions {
+            if matches!(self.shared.packs.log.record(position.0), Ok(Some(_))) {
+                self.shared.damage.lock().note_mended(position);
+            }
+        }
+    }
+
     fn try_to_examine(&self, position: LogPosition) -> Result<()> {
         let log = &self.shared.packs.log;
         // Mended packs have no sound commits between them yet, but parity may have restored one.

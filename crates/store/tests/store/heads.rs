@@ -220,3 +220,18 @@ fn a_plant_with_little_room_goes_on_in_plain_files_and_misses_no_lost_batch() {
     disk.power_loss();
     assert_whole(&disk, 3);
 }
+
+#[test]
+fn a_lost_sector_of_the_last_page_outlives_a_power_loss_that_tears_the_next_batchs_parity() {
+    let (sound, _) = written(&[5500]);
+    for operations in (0..10).flat_map(|operations| [operations; 20]) {
+        let disk = sound.snapshot();
+        let store = open(&disk);
+        disk.lose(&last_file(&disk), HEAD + PAGE..HEAD + PAGE + 512, operations % 2 == 0);
+        disk.fail_after(operations);
+        let is_saved = try_log_memo(&store, 1, 700).is_ok();
+        drop(store);
+        disk.power_loss();
+        assert_whole(&disk, 1 + usize::from(is_saved));
+    }
+}

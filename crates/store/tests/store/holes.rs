@@ -128,3 +128,18 @@ fn a_hole_that_had_more_than_sealed_packs_is_never_taken_for_whole() {
         assert!(try_open(&disk).unwrap().recovery().cut_at.is_some());
     }
 }
+
+/// A read that fails just before a mend may say so just after it, and the plant then finds that the copy did not help.
+#[test]
+fn a_pack_that_can_be_read_by_now_is_not_cut_out() {
+    let (disk, _, positions) = scene(None);
+    let store = try_open(&disk).unwrap();
+    let flip = || disk.scribble("log", positions[50] + 20..positions[50] + 28);
+    flip();
+    assert!(store.snapshot().scan().any(|pack| pack.is_err()));
+    settle(&store);
+    flip();
+    store.give_up_on(store.damage()[0].pack.unwrap());
+    settle(&store);
+    assert!(store.damage().is_empty() && !store.is_stuck());
+}
