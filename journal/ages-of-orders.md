@@ -22,7 +22,7 @@ A sync that brings none sends nothing more.
 ## What the plant keeps
 
 The plant keeps no time for each order. It keeps stretches of its log, each with the first and the last time of a commit in it, and finds an order's stretch through the index.
-Old stretches are joined up to 1/1,024 of their age, which bounds them at 2 MiB.
+Old stretches are joined up to 1/1,024 of their age, which bounds them at 2.5 MiB.
 
 The answer has two bounds, where the first plan had one. With a lower bound alone, a joined stretch would turn a value from just after the order into a sure escape. With both, a date between them is
 unsure, and a restart is simply an answer with no upper bound. What a plant fetches before it is ready gets none either, since a wiped plant may have held it before.
@@ -45,7 +45,7 @@ So an age costs about 50 bytes, and a sync that needs any costs a round trip and
 - **A gauge's mark stands for all its voids.** The void that reaches a tablet last may be the older of two, so the mark's news is the latest of any of them.
 - **Seconds.** A date in the second in which the tablet heard has always counted as after it. The same for the plant's time would let a value count that was taken 0.9 s before the order, so that is compared exactly.
 
-## Left
+## Another plant's order
 
-A plant that was cut off dates an order from when it got it. A value from the time of that split then counts as taken before the order, and can make an escape that `no-defect` ends.
-To call that unsure too would turn a true escape into a contest whenever a slow plant's order is served by its neighbour.
+At first a plant dated every order from when it got it. A value from the time of a split then counted as taken before the order, and made a false escape. To give no upper bound for another plant's order would
+turn a true escape into a contest whenever a slow plant's order is served by its neighbour. So the bound is when that plant was last heard without the order, which the questions for releases already tell, at no cost in messages.

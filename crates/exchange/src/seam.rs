@@ -101,7 +101,7 @@ pub trait Host: Send + Sync {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Given {
     pub by_ms: i64,
-    /// None if the plant has had the order since its start, or since it caught up.
+    /// None if the plant cannot say, as after a restart.
     pub not_before_ms: Option<i64>,
 }
 twinlaw_history::cbor_struct!(Given { by_ms, not_before_ms });
@@ -181,6 +181,8 @@ pub struct Commit {
     pub suffix: Arc<Verified>,
     pub range: Range<LogPosition>,
     pub new_entries: u64,
+    /// This node has just sealed it. An own seal may also come back, after a restore.
+    pub is_fresh: bool,
 }
 
 /// What became of one suffix that was given to the store.

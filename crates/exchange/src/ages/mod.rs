@@ -22,7 +22,7 @@ type OrderRun = (String, Position);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Age {
     least_ms: u64,
-    /// None if the plant has had the order since its start, or since it caught up.
+    /// None if the plant has had the order since its start or since it caught up, or has never heard the plant that took it.
     most_ms: Option<u64>,
 }
 cbor_struct!(Age { least_ms, most_ms });

@@ -3,6 +3,7 @@
 use super::timeline::Timeline;
 use super::{OrderRun, QUESTION_RUNS_MAX};
 use crate::message::Message;
+use crate::touch::Touch;
 use crate::{Class, Commit, LinkId, Node};
 use std::collections::BTreeSet;
 use twinlaw_history::Role;
@@ -18,9 +19,13 @@ impl Telling {
         Telling { timeline: Timeline::new(node.view().position(), node.now_ms()), asked: BTreeSet::new() }
     }
 
-    pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
+    /// An order that this plant has not just taken may have been long on its way. It was given after its plant was last heard without it.
+    pub fn on_commit(&mut self, node: &Node, commit: &Commit, touch: Option<&Touch>) {
         if node.role() == Role::Plant && !commit.suffix.turning_runs().is_empty() {
-            self.timeline.add(commit.range.end, node.now_ms(), node.host().is_ready());
+            let is_new = commit.is_fresh && !commit.suffix.has_adoptions();
+            let lacked_ms = |plant| if is_new { Some(node.now_ms()) } else { touch?.heard_ms(plant) };
+            let not_before_ms = commit.suffix.seals().iter().map(|seal| lacked_ms(seal.writer)).min().flatten();
+            self.timeline.add(commit.range.end, node.now_ms(), not_before_ms.filter(|_| node.host().is_ready()));
         }
     }
 

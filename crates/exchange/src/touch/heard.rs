@@ -37,6 +37,10 @@ impl Heard {
         self.plants.contains_key(&id)
     }
 
+    pub fn of(&self, id: WriterId) -> Option<u64> {
+        self.plants.get(&id)?.heard_ms
+    }
+
     pub fn on_heard(&mut self, id: WriterId, heard_ms: Option<u64>) {
         if let Some(plant) = self.plants.get_mut(&id).filter(|plant| plant.heard_ms < heard_ms) {
             (plant.heard_ms, self.until_ms) = (heard_ms, None);

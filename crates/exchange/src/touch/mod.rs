@@ -252,6 +252,11 @@ impl Touch {
         }
     }
 
+    /// This plant has every order that the other had taken by this time.
+    pub fn heard_ms(&self, plant: WriterId) -> Option<u64> {
+        self.heard.of(plant)
+    }
+
     /// The plants that have not been heard lately.
     pub fn unheard(&self, now_ms: u64) -> Vec<String> {
         self.heard.unheard(now_ms)

@@ -255,7 +255,7 @@ impl Exchange {
                 self.settle_owed(writer);
             }
             self.asking.on_commit(&mut self.node, &commit);
-            self.telling.on_commit(&self.node, &commit);
+            self.telling.on_commit(&self.node, &commit, self.touch.as_deref());
             self.photos.on_commit(&self.node, &commit);
             self.carrier.on_commit(&self.node, &commit);
             self.offer_commit(&commit);

@@ -70,7 +70,7 @@ impl Replica {
     pub fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Admission> {
         let Batch { mut writer, outcomes, added } =
             self.store.batch(&Vec::from_iter(suffixes.iter().map(|it| &**it)))?;
-        let (commits, moved) = self.commit(&mut writer, added.iter().map(|index| suffixes[*index].clone()))?;
+        let (commits, moved) = self.commit(&mut writer, added.iter().map(|index| suffixes[*index].clone()), false)?;
         let snapshot = writer.snapshot().clone();
         drop(writer);
 
@@ -93,6 +93,7 @@ impl Replica {
         &self,
         writer: &mut Writer<'_>,
         added: impl IntoIterator<Item = Arc<Verified>>,
+        is_fresh: bool,
     ) -> Result<(Vec<Commit>, Vec<WriterId>)> {
         let added = Vec::from_iter(added);
         if self.tablet.is_none() && added.iter().any(|suffix| suffix.has_voids_of_recalls()) {
@@ -100,7 +101,12 @@ impl Replica {
         }
         let done = writer.commit()?;
         let commits: Vec<_> = (added.into_iter().zip(done.suffixes))
-            .map(|(suffix, admitted)| Commit { suffix, range: admitted.range, new_entries: admitted.new_entries })
+            .map(|(suffix, admitted)| Commit {
+                suffix,
+                range: admitted.range,
+                new_entries: admitted.new_entries,
+                is_fresh,
+            })
             .collect();
         let mut ledger = self.ledger.lock();
         commits.iter().filter(|_| self.tablet.is_some()).for_each(|commit| ledger.hearing.on_commit(commit));
@@ -117,7 +123,7 @@ impl Replica {
     pub fn raise_floor(&self, position: LogPosition, era: &twinlaw_archive::Manifest) -> Result<bool> {
         let has_risen = self.store.raise_floor(position, era);
         // Also after an error, the ledger's snapshot may be of the old floor.
-        self.commit(&mut self.store.writer(), [])?;
+        self.commit(&mut self.store.writer(), [], false)?;
         Ok(has_risen?)
     }
 
@@ -131,7 +137,7 @@ impl Replica {
     ) -> Result<()> {
         let mut writer = self.store.writer();
         memos.into_iter().try_for_each(|(key, value)| writer.memo(key.as_ref(), value.as_ref()))?;
-        self.commit(&mut writer, []).map(drop)
+        self.commit(&mut writer, [], false).map(drop)
     }
 
     /// Stages packs that this node has just made.
@@ -143,12 +149,12 @@ impl Replica {
     pub(crate) fn commit_own(&self, writer: &mut Writer<'_>, suffix: Arc<Verified>, tip: Tip) -> Result<Sealed> {
         let (range, entries) = match writer.add(&suffix)? {
             Outcome::Ready => {
-                let commit = self.commit(writer, [suffix.clone()])?.0.pop().expect("one suffix was added");
+                let commit = self.commit(writer, [suffix.clone()], true)?.0.pop().expect("one suffix was added");
                 (commit.range, commit.new_entries)
             }
             // Another life of this node sealed the same items after the same seal.
             Outcome::Known => {
-                self.commit(writer, [])?;
+                self.commit(writer, [], false)?;
                 let end = writer.snapshot().position();
                 (end..end, 0)
             }

@@ -153,3 +153,40 @@ fn an_age_outlasts_a_restart_of_the_tablet_and_a_plant_knows_the_time_since_its_
         assert_eq!(shop.status(), "in-work");
     }
 }
+
+#[test]
+fn a_plant_that_was_cut_off_knows_only_that_an_order_came_during_the_split() {
+    // The value is from before the split, from the split, or from after it. The other plant's receipt would clear each.
+    for (which, status) in ["escape", "contested", "in-work"].into_iter().enumerate() {
+        let mut shop = Shop::new(only_p());
+        let (near, far) = (shop.plant, shop.world.add_plant("far", &[shop.plant]));
+        shop.world.run_for(61 * MINUTE_MS);
+        shop.world.jump_clock(far, -60 * MINUTE_MS as i64);
+        let before = shop.date();
+        shop.world.cut(near, far);
+        shop.plant = far;
+        shop.revise("12");
+        shop.plant = near;
+        let during = shop.date();
+        shop.world.heal();
+        let dates = [before, during, shop.date()];
+        shop.load("11", &dates[which]);
+        assert_eq!(shop.status(), status);
+    }
+}
+
+#[test]
+fn a_restored_plant_does_not_date_its_own_order_from_when_it_got_that_back() {
+    let mut shop = Shop::new(only_p());
+    let carrier = shop.world.add_tablet("carrier", &[]);
+    shop.world.set_work_list(carrier, WorkList::All).unwrap();
+    let backup = shop.world.backup(shop.plant);
+    shop.revise("12");
+    shop.world.sync(carrier, shop.plant).unwrap();
+    let at = shop.date();
+    shop.world.restore(shop.plant, &backup);
+    shop.world.run_for(MINUTE_MS);
+    shop.world.sync(carrier, shop.plant).unwrap();
+    shop.load("11", &at);
+    assert_eq!(shop.status(), "contested");
+}
