@@ -5,13 +5,19 @@ use crate::{Replica, Result};
 use twinlaw_history::entry::Outcome;
 use twinlaw_history::{Tip, Witness, WriterId};
 use twinlaw_laws::{RECALLS, Recall, State, order_of};
-use twinlaw_store::{RunPlace, Snapshot};
+use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// How many of a seal's witnesses are considered, in the order that they came.
 const WITNESSES_MAX: usize = 16;
 
-/// A plant that ended a recall, with the tick in which it did if that is known.
-type Ender = (WriterId, Option<Tip>);
+/// A plant that ended a recall.
+struct Ender {
+    plant: WriterId,
+    /// The tick in which it did, if that is known.
+    tick: Option<Tip>,
+    /// Where the end is in the log, if the plant is this one.
+    position: Option<LogPosition>,
+}
 
 impl Replica {
     /// The voids that `part`, whose state is `lane`, is owed for such values. It calls `before_loading` unless the states are
@@ -27,9 +33,9 @@ impl Replica {
         for recall in recalls.old_ends(lane) {
             before_loading()?;
             let enders = self.enders(snapshot, &recall)?;
-            let plants = Vec::from_iter(enders.iter().map(|(plant, _)| *plant));
+            let plants = Vec::from_iter(enders.iter().map(|ender| ender.plant));
             let void = self.with_passing_lane(part, snapshot, |it| {
-                let was_witnessed = |run: usize| was_witnessed(snapshot, &it.places[run], &enders);
+                let was_witnessed = |run: usize| was_witnessed(snapshot, &it.places[run], &recall, &enders);
                 recall.void_of_early_values((it.all.lane(), lane), &plants, was_witnessed)
             })?;
             owed.extend(void.map(|void| (part.to_owned(), void)));
@@ -43,25 +49,35 @@ impl Replica {
             let ends = lane.all.lane().runs().iter().zip(&lane.places).filter(|(it, _)| {
                 order_of(&it.run).is_some_and(|(_, it)| it.rejection.is_none() && it.outcomes.iter().any(ends_it))
             });
-            ends.map(|(it, place)| Ok((it.run.writer(), snapshot.proof(place)?.map(|proof| proof.seal.tip()))))
-                .collect()
+            let ender = |plant: WriterId, place: &RunPlace| {
+                let position = (plant == self.identity().id()).then_some(place.position);
+                Ok(Ender { plant, tick: snapshot.proof(place)?.map(|proof| proof.seal.tip()), position })
+            };
+            ends.map(|(it, place)| ender(it.run.writer(), place)).collect()
         })
     }
 }
 
 /// Whether one of these plants witnessed the run at `place` in its chain, no later than the tick that ended the recall. Seals
 /// are compared by descent, since a restored plant uses their numbers again.
-fn was_witnessed(snapshot: &Snapshot, place: &RunPlace, enders: &[Ender]) -> Result<bool> {
+///
+/// A run that came through another plant has only that one's witness. Then it must be before the end both in this plant's log, which
+/// a restore can reorder, and by the witness's clock, which can be slow.
+fn was_witnessed(snapshot: &Snapshot, place: &RunPlace, recall: &Recall<'_>, enders: &[Ender]) -> Result<bool> {
     let Some(seal) = snapshot.proof(place)?.map(|proof| proof.seal) else { return Ok(false) };
     let reaches =
         |writer, tip, earlier| Result::<_>::Ok(tip == earlier || snapshot.descends(writer, tip, earlier).known()?);
+    let is_logged_first = enders.iter().any(|ender| Some(place.position) < ender.position);
     for found in snapshot.witnesses(seal.writer, seal.tip().number, WITNESSES_MAX)? {
-        let Witness::Suffix { writer, tip, .. } = found.witness else { continue };
-        for end in enders.iter().filter(|(plant, _)| *plant == found.seal.writer).filter_map(|(_, end)| *end) {
-            if writer == seal.writer
-                && reaches(writer, tip, seal.tip())?
-                && reaches(found.seal.writer, end, found.seal.tip())?
-            {
+        let Witness::Suffix { writer, tip, at_ms } = found.witness else { continue };
+        if writer != seal.writer || !reaches(writer, tip, seal.tip())? {
+            continue;
+        }
+        if is_logged_first && recall.end.is_some_and(|end| at_ms <= end.at.unix_ms()) {
+            return Ok(true);
+        }
+        for end in enders.iter().filter(|ender| ender.plant == found.seal.writer).filter_map(|ender| ender.tick) {
+            if reaches(found.seal.writer, end, found.seal.tip())? {
                 return Ok(true);
             }
         }
