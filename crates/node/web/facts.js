@@ -27,7 +27,7 @@ const SETTLED_BY = new Map([
   ["release", "A change, and then a new release"],
   ["disposition", "A new disposition"],
   ["copies", "A resolve step or a new value. A patch was saved twice, and only one copy saw this order."],
-  ["age", "A resolve step. No plant knew whether this order came before a value's date."],
+  ["age", "A resolve step. The plant did not know whether this order came before a value's date."],
 ]);
 
 const LISTED_MAX = 20;
@@ -133,8 +133,13 @@ export function identity({ revisions, releases, installed_in, tags, counters, en
 export function openMatters(reading) {
   const { part, contests, holds, open_findings } = reading;
   /** @param {Reading["contests"][number]} contest */
-  const contest = ({ kind, finding, sides }) => [
-    el("b", "", joined(" of ", kind, finding && shortId(finding))),
+  const contest = ({ kind, finding, sides, entries }) => [
+    el(
+      "div",
+      "",
+      el("b", "", joined(" of ", kind, finding && shortId(finding))),
+      entries && listed(entries, (entry) => el("code", { title: entry }, shortId(entry))),
+    ),
     listed(sides, (side) => el("code", { title: side }, shortId(side))),
     SETTLED_BY.get(kind),
   ];

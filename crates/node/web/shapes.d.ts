@@ -55,7 +55,7 @@ export type Reading = {
   fields?: Record<string, string[]>;
   fields_left_out?: Record<string, number>;
   mismatched?: { characteristic: string; field: string; stated: string; demanded: string }[];
-  contests: { kind: string; finding: string | null; sides: string[] }[];
+  contests: { kind: string; finding: string | null; sides: string[]; entries?: string[] }[];
   tags: string[];
   counters: Record<string, string>;
   installed_in: string[];

@@ -187,7 +187,6 @@ test("a value that failed its own limits is never green, and the page says why t
     await hasRow(page, "Why", "Voided gauge", "M-1: worn");
     await hasRow(page, "Why", "none is left for sample a");
     assert.equal(await card(page, "Measurements").locator(".good").count(), 0);
-    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-why.png` });
   });
 });
 
@@ -234,7 +233,6 @@ test("a part shows what its values belong to, and a value from another operation
     assert.match(await card(page, "Part").innerText(), /part number PN-1.*L-77.*H-9/s);
     assert.equal(await page.locator(".pill.good").count(), 0);
     await settled(page);
-    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-fields.png` });
     await page.getByRole("link", { name: "bore: 12.701" }).click();
     await card(page, "As it stood at this entry").getByText("WO-1").waitFor();
   });
@@ -254,7 +252,6 @@ test("an assembly names the bad part deep inside it, also one that goes bad whil
     await hasStatus(page, verdict);
     await hasRow(page, "Components", "pin", "escape");
     assert.equal(await card(page, "Part").locator(".good").count(), 0);
-    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-assembly.png` });
     await page.goto(lyon.url + findLink("door"));
     await page.getByRole("link", { name: `door ${verdict}` }).waitFor();
   });
@@ -388,7 +385,6 @@ test("the fleet's page shows trouble as it comes", async (/** @type {TestContext
     assert.equal(await card(page, "Tablets not heard from").getByText("twin").count(), 0);
     await page.getByLabel("Silent for at least").selectOption("0");
     await hasRow(page, "Tablets not heard from", "twin", "porto");
-    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-fleet.png` });
 
     await porto.stop();
     await page.getByRole("alert").getByText("out of date").first().waitFor();
@@ -526,7 +522,6 @@ test("a held assembly names each kind of bad component, in its heading and in it
     await lyon.order("cowl-seal", { kind: "hold", ref: "H-2", text: "paperwork" });
     const crackToo = "Also, component cowl-clip is nonconforming.";
     await page.getByRole("status").getByText(crackToo).waitFor();
-    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-held.png` });
     await page.getByRole("button", { name: "Show the latest" }).click();
     await card(page, "Part").getByText(crackToo).waitFor();
   });
@@ -541,7 +536,6 @@ test("a table of components and the list of parts mark an assembly as its own pa
     await hasStatus(page, "in-work, but component gear-pin is escape");
     await hasRow(page, "Components", "gear-leg", "released, but component gear-pin is escape");
     assert.equal(await page.locator(".pill.good").count(), 0);
-    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-gear.png` });
     await page.goto(lyon.url + findLink("gear"));
     await page.getByRole("link", { name: "gear in-work, but component gear-pin is escape" }).waitFor();
     assert.equal(await page.locator(".pill:not(.bad)").count(), 0);
@@ -598,7 +592,6 @@ test("a long status and every step can be read on a phone", async () => {
     await assertInView(page, page.getByText("is escape"));
     await page.getByText("is escape").click();
     await assertInView(page, card(page, "Part").locator(".pill"));
-    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-phone.png` });
     await page.getByRole("link", { name: "1 more step: release" }).click();
     await hasRow(page, "Steps of this order", "Release, certificate CoC-4");
   });
@@ -672,6 +665,33 @@ test("a cycle of three is given as the reason for a contest", async (context) =>
   other.run("send", "--data", "oslo", "--output", "closed");
   other.run("receive", "--data", "porto", "closed");
   await visit(partLink("B"), (page) => hasRow(page, "Why", "Cycle", "A, B, C"), porto, porto.token);
+});
+
+test("a doubt names its value and its order, and the step that resolves it is in the history", async (context) => {
+  const { other, porto } = await ownFleet(context);
+  const tablet = await other.enrol("tablet", "bench");
+  await porto.order("P", ...RELEASED);
+  const characteristics = [{ characteristic: "Bore", upper: "2" }];
+  await porto.order("P", { kind: "revise", revision: "B", characteristics });
+  await tablet.record("P", [{ kind: "measure", characteristic: "Bore", value: "1", gauge: "G" }]);
+  await tablet.sync(porto, "P");
+  await porto.order("P", { kind: "release" }, { kind: "void", gauge: "G", text: "dropped" });
+  const at = new Date().toISOString();
+  await porto.stop();
+  const plant = await other.serve("porto");
+  await tablet.sync(plant);
+  const [id = ""] = await tablet.record("P", [
+    { kind: "measure", characteristic: "Bore", value: "1.5", gauge: "G", at },
+  ]);
+  await tablet.sync(plant);
+  const use = async (/** @type {Page} */ page) => {
+    await hasStatus(page, "contested");
+    await hasRow(page, "Contests", "age", id.slice(0, 8), "A resolve step");
+    await plant.order("P", { kind: "resolve", taken: "after", text: "asked the inspector" });
+    await hasStatus(page, "released");
+    await page.getByText("as taken after the order: asked the inspector").first().waitFor();
+  };
+  await visit(partLink("P"), use, plant, plant.token);
 });
 
 test("a minus sign stays before its number beside right-to-left text", async () => {
