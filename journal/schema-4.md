@@ -37,8 +37,8 @@ the numbers 3 and 1, and "the least" let the second correction win. "The greates
 Both histories have the same numbers, so no rule over numbers alone can tell them apart. The lists say which copy a correction saw.
 
 So numbers rank the corrections, and where a key is involved a correction still comes after those that it lists. A late copy's number is ignored, as its position
-is. With no keys there are no lists, also after damage. What is left needs two faults together: a keyed correction is repeated at a clone of the same generation, and damage takes
-every correction that its list names after the first 8, while one between those survives.
+is. With no keys there are no lists, also after damage. A list has all of a value's corrections, up to 256. What is left needs more corrections of one value than that, a keyed one that is repeated at a clone
+of the same generation, and damage that takes the 128 before it.
 
 ## A load is a call with no writer
 

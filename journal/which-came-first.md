@@ -35,7 +35,7 @@ command and the API, in a test build on a busy machine:
 
 Copies with one `at` saw whatever any of them saw. That is sound because a tablet holds a measurement's date against what it saw. Two kinds of patch do not fit:
 
-- A flag's date is held against nothing. A repeat after a revision would hide the escape that the first copy shows. So flags are never pooled, and can only be in doubt.
+- A flag's date is held against nothing. A repeat after a revision would hide the escape that the first copy shows. So a tablet now holds a keyed flag's date against the end too, and marks the run if it does not follow. Those flags and the ones of earlier releases are not pooled.
 - A value with no `at` is dated at its gauge's cut-off while the tablet's clock is behind that. Two copies then have one date although a rework came between them. Such a run now has a mark, and is not pooled.
 
 ## Values that were held before an old end
@@ -43,4 +43,4 @@ Copies with one `at` saw whatever any of them saw. That is sound because a table
 No plant moves an end any more, but a value that provably came before it is void on its own part. The order of the plant's log proved nothing after a restore, and needed a note of where the upgrade was. It gave way to
 two facts that are signed: the ending plant's witness of the value's shift, and a void with the recall open above the value. Witnesses are compared by descent and not by number, since a restored plant uses its numbers again.
 
-A value that reached the ending plant through another plant has no such witness. If a third plant with a later clock wrote its void, the value is only in doubt, and the corrected time strikes it.
+A value that reached the ending plant through another plant has no such witness. It is void if two weaker signs agree: it lies before the end in that plant's log, and its witness is dated before the end.

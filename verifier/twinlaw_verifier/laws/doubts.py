@@ -72,8 +72,8 @@ def _date(entry: Entry) -> int:
 
 def _own_date(entry: Entry) -> int | None:
     assert isinstance(entry.body, Patch)
-    is_own = isinstance(entry.body.content, Measure) and STAMPED not in entry.seen
-    return entry.body.at if is_own else None
+    is_earlier_flag = entry.schema < 4 and not isinstance(entry.body.content, Measure)
+    return None if is_earlier_flag or STAMPED in entry.seen else entry.body.at
 
 
 def _complement(id: Id) -> Id:

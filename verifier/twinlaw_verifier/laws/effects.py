@@ -82,6 +82,7 @@ class Effects:
     def __init__(self, part: str) -> None:
         self.part = part
         self.revisions = Register[tuple[str, Id]]()
+        self.revised_at = Bags[Id, int]()
         self.releases = Register[tuple[Release, Released]]()
         self.placement = Register[str | None]()
         self.moves = defaultdict[str, Register[bool]](Register)
@@ -114,6 +115,7 @@ class Effects:
             self._fields.change(step.id, step.fields, sign)
         if isinstance(action, Revise) and isinstance(outcome, Revised):
             self.revisions.change(step.id, (action.revision, action.plan), outcome.replaces, sign)
+            self.revised_at.change(step.id, copy.at, sign)
             self._count_as_change(step.id, outcome.ends, sign)
         elif isinstance(action, Hold) and isinstance(outcome, Held):
             self._holds.change(step.id, (action, outcome), sign)

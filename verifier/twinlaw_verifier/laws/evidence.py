@@ -171,6 +171,22 @@ class Evidence:
             pooled.dates
         )
 
+    def named(self, entry: Entry) -> frozenset[Id]:
+        """What a measurement or a fix has its plans from."""
+        targets = (self._cursor.patches.get(fix.target) for _, fix in patches_of([entry], Correct))
+        about = next(patches_of([entry, *filter(None, targets)], Measure), None)
+        if about is None or (pooled := self.pooled(about[0])) is None:
+            return entry.seen
+        revisions, times = self._effects.revisions, self._effects.revised_at
+        second = min(pooled.dates) // 1000
+        sure = (id for id in pooled.sure if any(at // 1000 <= second for at in times[id]))
+        granted = pooled.granted(self._stance) & pooled.seen
+        others = {id for id in (*sure, *granted) if id in revisions.copies} - entry.seen
+        if not others or len(self.copies(about[0])) == 1:
+            return entry.seen
+        ids = others.union(id for id in entry.seen if id in revisions.copies)
+        return frozenset(id for id in ids if not any(revisions.supersedes(it, id) for it in ids))
+
     def doubts(self, entry: Entry) -> dict[Id, Taken | None]:
         """The ids in doubt that can bear on a reading, each with what a `resolve` said of it."""
         effects, pooled = self._effects, self.pooled(entry)
@@ -183,10 +199,16 @@ class Evidence:
             findings = (self._finding(self._patches[it]) for it in ids if it in self._patches)
             return any(it.characteristic in names for it in findings if it is not None)
 
+        def is_later_revision(id: Id) -> bool:
+            return bool(names) and any(effects.revisions.supersedes(id, it) for it in pooled.open)
+
         return {
             id: said
             for id, said in pooled.open.items()
-            if effects.has_ended(id) or id in self._demanded(entry) or is_its_rework(id)
+            if effects.has_ended(id)
+            or id in self._demanded(entry)
+            or is_its_rework(id)
+            or is_later_revision(id)
         }
 
     def may_have_doubts(self) -> bool:
@@ -392,13 +414,14 @@ class Evidence:
         return self._binding[seen]
 
     def _own_lines(self, measurement: Measurement) -> list[Line]:
-        return list(self._lines(measurement.own.characteristic, measurement.entry.seen).values())
+        named = self.named(measurement.entry)
+        return list(self._lines(measurement.own.characteristic, named).values())
 
     def breaks(self, measure: Measure, value: Decimal | None, entry: Entry) -> list[Break]:
         """What `value` fails, as a value that `entry` gives for `measure`."""
         found = [broken(measure, value, None, None, self._laws)]
         shipped = self._shipped(self.sight_of_releases(entry))
-        lines = self._lines(measure.characteristic, entry.seen | shipped)
+        lines = self._lines(measure.characteristic, self.named(entry) | shipped)
         for plan, line in lines.items():
             found.append(broken(line, value, measure.unit, plan, self._laws))
         return list(filter(None, found))
@@ -564,7 +587,7 @@ class Evidence:
     def _fields_let_it_answer(self, measurement: Measurement) -> bool:
         if not self.mismatches(measurement, self._effects.revisions.standing):
             return True
-        seen = measurement.entry.seen
+        seen = self.named(measurement.entry)
         return bool(self._effects.plans_named(seen)) and not self.mismatches(measurement, seen)
 
     @cached_property

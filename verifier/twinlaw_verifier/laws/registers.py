@@ -48,6 +48,14 @@ class Register(Generic[T]):
     def is_replaced(self, effect: Id) -> bool:
         return effect in self._replaced_by
 
+    def supersedes(self, later: Id, earlier: Id) -> bool:
+        """Whether `later` can reach `earlier`, and cannot be reached from it."""
+
+        def below(effect: Id) -> set[Id]:
+            return reached(effect, lambda id: self._replaces[id])
+
+        return earlier in self.copies and earlier in below(later) and later not in below(earlier)
+
     def _cycle_through(self, effect: Id, may_pass: Callable[[Id], bool]) -> set[Id]:
         """The effects that both reach `effect` and are reached from it."""
         above = reached(effect, lambda id: filter(may_pass, self._replaced_by[id]))

@@ -30,12 +30,12 @@ pub struct News {
     pub heard: Time,
     /// A plant held it by this time, which is no later.
     pub given_by: Time,
-    /// That plant did not hold it before this time. None if no plant has said, as one that has restarted cannot.
+    /// It was not given before this time. None if no plant has said, as one that has restarted cannot.
     pub not_before: Option<Time>,
 }
 
 /// Files give their times to the second at best.
-pub(super) fn second(time: Time) -> i64 {
+pub(crate) fn second(time: Time) -> i64 {
     time.unix_ms().div_euclid(1000)
 }
 

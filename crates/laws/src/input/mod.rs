@@ -11,6 +11,7 @@ mod ties;
 mod timing;
 mod warning;
 
+pub(crate) use heard::second;
 pub use heard::{Heard, News, TurningPoint};
 pub use loading::Bearing;
 pub use order::Order;

@@ -102,7 +102,7 @@ impl Draft {
         let (Sight { follows, barred }, has) = (self.needs(state), |id| seen.binary_search(id).is_ok());
         let is_dated_alike = self.follows_no_end() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
         is_dated_alike
-            && if has(&STAMPED) { !self.is_dated() } else { !self.is_stamped(state) }
+            && if self.is_stamped(state) { has(&STAMPED) } else { !has(&STAMPED) || !self.is_dated() }
             && follows.iter().all(has)
             && !barred.iter().any(has)
             && !is_needlessly_long(follows.len())

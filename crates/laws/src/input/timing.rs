@@ -102,9 +102,9 @@ impl Sight {
 }
 
 impl Draft {
-    /// Whether it is a measurement with a date of its own, and so needs [`Draft::heard`].
+    /// Whether it is a measurement or a flag with a date of its own, and so needs [`Draft::heard`].
     pub fn is_dated(&self) -> bool {
-        matches!(self.taken, Taken::At(_)) && matches!(self.decoded().body, Body::Measure(_))
+        matches!(self.taken, Taken::At(_)) && matches!(self.decoded().body, Body::Measure(_) | Body::Flag(_))
     }
 
     /// Holds a date against a turning point of its lane, whose receipt has the time `claimed`.
@@ -246,12 +246,22 @@ impl Draft {
         }
     }
 
-    /// Whether it is a keyed measurement that [`Draft::date`] may give its gauge's cut-off.
+    /// Whether it is keyed, and its date does not show that its copies follow what it saw. [`Draft::date`] may give a measurement
+    /// its gauge's cut-off, and a flag sees the end of a release whatever its date.
     pub(super) fn is_stamped(&self, state: &State) -> bool {
         self.call.is_some()
-            && self.taken == Taken::Now
-            && self.may_meet_a_void(state)
-            && matches!(&self.decoded().body, Body::Measure(measure) if self.cut_off(measure, state).is_some())
+            && match self.taken {
+                Taken::Now => {
+                    self.may_meet_a_void(state)
+                        && matches!(&self.decoded().body, Body::Measure(it) if self.cut_off(it, state).is_some())
+                }
+                Taken::At(at) => state.decisions.standing_releases(true).into_iter().any(|release| {
+                    matches!(self.decoded().body, Body::Flag(_))
+                        && (self.is_ahead
+                            || self.against(at, &release, state.decisions.time_of_end(&release)) < Sequence::After)
+                }),
+                Taken::Unknown | Taken::AfterRework => false,
+            }
     }
 
     /// Values of its gauge that are dated before this are void.

@@ -69,7 +69,7 @@ pub(super) fn of_a_finding(state: &State, subject: Subject) -> Fields<'_> {
     let evidence = &*state.evidence;
     let Some(row) = evidence.measurement(subject) else { return Vec::new() };
     let value = if let Subject::Fix(index) = subject { evidence.fixes[index as usize].value } else { row.value };
-    let (own, seen) = (evidence.limits_of(row), &evidence.views[evidence.origin(subject).1 as usize]);
+    let (own, seen) = (evidence.limits_of(row), &evidence.named(&state.decisions, row, evidence.origin(subject).1));
     let ended = &evidence.followed(&state.decisions, subject).ids;
     let of_plans = state.decisions.revisions_that_can_fail(seen, ended).filter_map(|revision| {
         let line = revision.plan.get(evidence.name(row.characteristic))?;

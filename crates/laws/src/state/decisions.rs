@@ -43,6 +43,8 @@ pub(crate) struct Revision {
     pub name: String,
     pub plan_id: PlanId,
     pub plan: Arc<Plan>,
+    /// Of its earliest copy.
+    pub at: Time,
 }
 
 #[derive(Debug, Clone)]
@@ -142,7 +144,11 @@ impl Decisions {
         match (&effect.step.action, &effect.outcome) {
             (Action::Revise { revision, plan: plan_id }, Outcome::Revised { replaces, ends }) => {
                 let plan = effect.plan.clone().expect("a revise comes with its plan");
-                self.revisions.insert(id, Revision { name: revision.clone(), plan_id: *plan_id, plan }, replaces);
+                self.revisions.insert(
+                    id,
+                    Revision { name: revision.clone(), plan_id: *plan_id, plan, at: effect.at },
+                    replaces,
+                );
                 self.change(effect, ends);
             }
             (Action::Hold { reference, text }, Outcome::Held { ended }) => {
@@ -380,9 +386,11 @@ pub(super) fn update<K: Key + Clone + 'static, V: Clone + Default + 'static, T>(
 
 impl Merge for Revision {
     fn merge(&mut self, other: Self) {
+        let at = self.at.min(other.at);
         if (&other.name, other.plan_id) < (&self.name, self.plan_id) {
             *self = other;
         }
+        self.at = at;
     }
 }
 

@@ -7,6 +7,7 @@ use super::decisions::{Decisions, Stance};
 use super::evidence::{Evidence, NONE, Row, Subject};
 use super::{Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement};
 use crate::Laws;
+use crate::input::second;
 use std::borrow::Cow;
 use std::sync::Arc;
 use twinlaw_history::entry::{Doubt, Taken, Time};
@@ -70,6 +71,12 @@ struct Pooled {
     dates: (Time, Time),
 }
 
+impl Open {
+    fn is_granted(&self, stance: Stance) -> bool {
+        self.resolved.map_or(stance == Stance::Hopeful, |taken| taken == Taken::After)
+    }
+}
+
 /// The ids that a patch follows, ascending, and the date that a gauge's cut-off is held against.
 pub(crate) struct Followed<'a> {
     pub ids: Cow<'a, [EffectId]>,
@@ -90,16 +97,19 @@ impl Evidence {
     /// None for a patch whose own run says it all.
     #[cold]
     fn pooled(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
-        let (laws, (position, view)) = (decisions.laws, self.origin(subject));
+        let (position, view) = self.origin(subject);
+        let differ = self.copies(decisions.laws, &position.id).any(|copy| self.origin(copy).1 != view);
+        (differ || self.seen_by(subject).binary_search(&UNSURE).is_ok()).then(|| self.pool(decisions, subject))?
+    }
+
+    fn pool(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
         let has = |subject, id: &EffectId| self.seen_by(subject).binary_search(id).is_ok();
-        let copies = self.copies(laws, &position.id);
-        if !has(subject, &UNSURE) && copies.clone().all(|copy| self.origin(copy).1 == view) {
-            return None;
-        }
+        let (laws, copies) = (decisions.laws, self.copies(decisions.laws, &self.origin(subject).0.id));
         let copies = Vec::from_iter(copies.filter(|copy| *copy != subject).chain([subject]));
         let originals = Vec::from_iter(copies.iter().copied().filter(|copy| !self.is_late(laws, *copy)));
-        // A tablet holds only a measurement's date against what it saw.
-        let own_date = |it| (matches!(it, Subject::Measurement(_)) && !has(it, &STAMPED)).then(|| self.date(it));
+        // Before schema 4, no tablet held a flag's date against what it saw.
+        let is_earlier_flag = |it| matches!(it, Subject::Flag(index) if !self.flags[index as usize].is_of_schema_4);
+        let own_date = |it| (!is_earlier_flag(it) && !has(it, &STAMPED)).then(|| self.date(it));
         let alike = |of: Subject| {
             copies
                 .iter()
@@ -135,8 +145,7 @@ impl Evidence {
             let view = self.view_of_releases(decisions.laws, subject);
             return Followed { ids: Cow::Borrowed(&self.views[view as usize]), at: self.date(subject) };
         };
-        let hope = (decisions.stance == Stance::Hopeful).then_some(Taken::After);
-        let granted = open.iter().filter(|it| it.resolved.or(hope) == Some(Taken::After)).map(|it| it.id);
+        let granted = open.iter().filter(|it| it.is_granted(decisions.stance)).map(|it| it.id);
         // A copy that missed a void is then the repeat, and its date says nothing.
         let row = self.measurement(subject);
         let is_after_void = granted.clone().any(|id| row.is_some_and(|row| self.is_of_its_gauge(decisions, row, &id)));
@@ -152,6 +161,40 @@ impl Evidence {
             Some(index) => self.followed(decisions, Subject::Measurement(index)),
             None => Followed { ids: Cow::Borrowed(&self.views[row.view as usize]), at: row.at },
         }
+    }
+
+    /// The revisions that a value for `row` names, if that came in a run with `view` and another copy of `row` changes them.
+    ///
+    /// No tablet holds a date against a revision, so that is done here. A looser plan must not clear an old file that is loaded again.
+    #[inline]
+    pub fn renamed(&self, decisions: &Decisions, row: &Row, view: u32) -> Option<Vec<EffectId>> {
+        let has_copies =
+            decisions.laws >= Laws::Four && self.calls.copies_of(decisions.laws, &row.position.id).len() > 1;
+        if has_copies && decisions.revisions.count() > 0 { self.latest_revisions(decisions, row, view) } else { None }
+    }
+
+    #[cold]
+    fn latest_revisions(&self, decisions: &Decisions, row: &Row, view: u32) -> Option<Vec<EffectId>> {
+        let (revisions, own) = (&decisions.revisions, &self.views[view as usize]);
+        let is_other = |id: &EffectId| revisions.get(id).is_some() && own.binary_search(id).is_err();
+        if !self.copies(decisions.laws, &row.position.id).any(|copy| self.seen_by(copy).iter().any(is_other)) {
+            return None;
+        }
+        let Pooled { sure, open, dates: (earliest, _) } = self.pool(decisions, self.subject(&row.position.id)?)?;
+        let is_in_time = |id: &EffectId| revisions.get(id).is_some_and(|it| second(it.at) <= second(earliest));
+        let granted = open.iter().filter(|it| it.is_between_copies && it.is_granted(decisions.stance)).map(|it| it.id);
+        let mut all = Vec::from_iter(sure.into_iter().filter(is_in_time).chain(granted).filter(is_other));
+        if all.is_empty() {
+            return None;
+        }
+        all.extend(own.iter().filter(|id| revisions.get(id).is_some()));
+        let latest = all.iter().copied().filter(|id| !all.iter().any(|later| revisions.supersedes(*later, *id)));
+        Some(ascending(latest).collect())
+    }
+
+    /// What a value for `row`, in a run with `view`, has its plans from.
+    pub fn named(&self, decisions: &Decisions, row: &Row, view: u32) -> Cow<'_, [EffectId]> {
+        self.renamed(decisions, row, view).map_or(Cow::Borrowed(&self.views[view as usize]), Cow::Owned)
     }
 
     /// Whether a value must follow `id` for its gauge's voids to spare it.
@@ -171,9 +214,13 @@ impl Evidence {
             findings.any(|finding| self.characteristic_of(finding) == Some(row.characteristic))
         };
         let row = self.measurement(subject);
+        let ids = Vec::from_iter(open.iter().map(|it| it.id));
+        let is_later_revision = |id: &EffectId| ids.iter().any(|other| decisions.revisions.supersedes(*id, *other));
         open.retain(|Open { id, .. }| {
             decisions.ended.contains(id)
-                || row.is_some_and(|row| is_its_rework(row, id) || self.is_of_its_gauge(decisions, row, id))
+                || row.is_some_and(|row| {
+                    is_its_rework(row, id) || self.is_of_its_gauge(decisions, row, id) || is_later_revision(id)
+                })
         });
         open
     }

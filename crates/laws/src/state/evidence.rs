@@ -99,6 +99,7 @@ pub(crate) struct Flagged {
     pub reference: Option<Box<str>>,
     pub severity: Option<Box<str>>,
     pub fields: u32,
+    pub is_of_schema_4: bool,
 }
 
 /// An entry that can be a finding, by its index among its kind.
@@ -194,7 +195,7 @@ impl Evidence {
                 self.place_among_companions(&origin.life.0);
                 Saved::Subject(subject)
             }
-            Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, fields, origin.view)),
+            Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, fields, origin)),
             Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, fields, origin)?),
             Body::Note { .. } => return None,
             Body::Tag { tag } => {
@@ -283,7 +284,7 @@ impl Evidence {
         }) as u32
     }
 
-    fn flag(&mut self, position: Position, at: Time, flag: &Flag<'_>, fields: u32, view: u32) -> Subject {
+    fn flag(&mut self, position: Position, at: Time, flag: &Flag<'_>, fields: u32, origin: &Origin) -> Subject {
         self.other_bytes += 512 + flag.code.len() + flag.text.len();
         if let Some(reference) = flag.reference {
             self.flags_by_reference.entry(reference.into()).or_default().insert(position.id);
@@ -292,12 +293,13 @@ impl Evidence {
             position,
             at,
             characteristic: flag.characteristic.map_or(NONE, |name| self.characteristic(name)),
-            view,
+            view: origin.view,
             code: flag.code.into(),
             text: flag.text.into(),
             reference: flag.reference.map(Box::from),
             severity: flag.severity.map(Box::from),
             fields,
+            is_of_schema_4: origin.schema >= 4,
         };
         Subject::Flag(self.flags.insert_full(position.id, flagged).0 as u32)
     }

@@ -167,8 +167,12 @@ impl<'a> Examiner<'a> {
     fn view_followed(&mut self, row: &Row) -> u32 {
         match self.evidence.followed_by(self.decisions, row).ids {
             Cow::Borrowed(_) => row.view,
-            Cow::Owned(ids) => (self.evidence.views.len() + self.pooled_views.insert_full(ids).0) as u32,
+            Cow::Owned(ids) => self.pooled_view(ids),
         }
+    }
+
+    fn pooled_view(&mut self, ids: Vec<EffectId>) -> u32 {
+        (self.evidence.views.len() + self.pooled_views.insert_full(ids).0) as u32
     }
 
     /// The second view says which releases it saw end.
@@ -179,6 +183,7 @@ impl<'a> Examiner<'a> {
         (value, verdict): (Option<Decimal>, Option<Verdict>),
         [view, of_releases]: [u32; 2],
     ) -> Trial {
+        let view = self.evidence.renamed(self.decisions, row, view).map_or(view, |ids| self.pooled_view(ids));
         let (evidence, laws, sight) = (self.evidence, self.decisions.laws, self.sight(view));
         let bound = if of_releases == view { sight } else { self.sight(of_releases) };
         let mut trial = Trial::new(value, verdict, evidence.limits_of(row));
@@ -236,13 +241,9 @@ impl<'a> Examiner<'a> {
         };
         let reworks = self.sights[sight].reworks.get(&row.characteristic).into_iter().flatten();
         let (decisions, Row { characteristic, fields, view, .. }) = (self.decisions, *row);
-        let matches = move || {
-            decisions.lets_answer(
-                evidence.name(characteristic),
-                evidence.statements.get(fields),
-                &evidence.views[view as usize],
-            )
-        };
+        let named = evidence.named(decisions, row, view);
+        let matches =
+            move || decisions.lets_answer(evidence.name(characteristic), evidence.statements.get(fields), &named);
         reworks.filter(move |rework| {
             rework.sample.map_or(answers_a_flag, |wanted| wanted == sample) && matches() && all_saw(&rework.effect)
         })

@@ -15,8 +15,9 @@ use twinlaw_history::{EffectId, EntryId, Position};
 
 /// The most fixes of one measurement that a new one lists. Only writers that are apart leave more than one to list.
 const REPLACED_MAX: usize = 32;
-/// It also lists this many of the first and of the latest, since damage may take those that have listed them.
-const LISTED_AGAIN: usize = 8;
+/// It also lists this many of the first and of the latest, since damage may take those that have listed them. So it lists all,
+/// for any value that people have corrected, and a program that goes on and on adds 8 KiB for each.
+const LISTED_AGAIN: usize = 128;
 
 /// A number and a position.
 type Rank = (u32, Position);

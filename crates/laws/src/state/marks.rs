@@ -9,7 +9,8 @@ pub(crate) const UNDATED: EffectId = EffectId([0xff; 32]);
 /// The run has the [`complement`] of each id that they may or may not follow.
 pub(crate) const UNSURE: EffectId = EffectId([0xfd; 32]);
 
-/// They brought no dates, and may have been given their gauge's cut-off. Another copy can get the very same date at another time.
+/// Their dates do not vouch for what the run saw. They brought none, and may have been given their gauge's cut-off, which another
+/// copy can get at another time. Or they are flags that may be from before the end of a release.
 pub(crate) const STAMPED: EffectId = EffectId([0xfc; 32]);
 
 pub(crate) fn complement(id: &EffectId) -> EffectId {

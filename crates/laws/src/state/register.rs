@@ -95,6 +95,17 @@ impl<V: Merge> Register<V> {
         self.replaced.contains(effect)
     }
 
+    /// Whether `later` replaces `earlier`, directly or not, and is not replaced by it in turn.
+    pub fn supersedes(&self, later: EffectId, earlier: EffectId) -> bool {
+        let reaches = |from, to| {
+            let mut reached = BTreeSet::new();
+            let replaced = |id| self.effects.get(&id).filter(|_| id != to).into_iter().flat_map(|it| &it.replaces);
+            flood(from, &mut reached, |id| replaced(id).copied());
+            reached.contains(&to)
+        };
+        self.effects.contains_key(&earlier) && reaches(later, earlier) && !reaches(earlier, later)
+    }
+
     /// How many effects it has, standing or not.
     pub fn count(&self) -> usize {
         self.effects.size()

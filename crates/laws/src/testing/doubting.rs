@@ -9,6 +9,8 @@ const PART: &str = "P";
 const ASSEMBLY: &str = "A";
 /// Both are after every receipt, and not far enough ahead to be false.
 const DATES: [&str; 2] = ["2027-01-15T08:04:00Z", "2027-01-15T08:04:30Z"];
+/// Among the receipts.
+const AMID: &str = "2027-01-15T08:00:03Z";
 
 /// A random history that is full of doubts: repeats at restored tablets, orders of unknown age, recalls that ended under laws 2,
 /// and steps that resolve them. It returns a site that holds everything, in the order of writing.
@@ -148,7 +150,7 @@ impl Story {
             2..10 if name == "unplanned" => measure("C2", value),
             _ => measure(name, value),
         };
-        patch["at"] = self.pick(&[None, None, Some(DATES[0]), Some(DATES[1])]).into();
+        patch["at"] = self.pick(&[None, None, None, Some(DATES[0]), Some(DATES[1]), Some(AMID)]).into();
         patch
     }
 

@@ -81,6 +81,36 @@ fn other_copies_that_disagree_make_a_contest_until_a_resolve_or_a_new_value() {
 }
 
 #[test]
+fn a_copy_that_missed_a_looser_revision_is_no_finding_if_the_value_was_taken_after_that() {
+    let looser: fn(&mut Site) = |site| ["2.2", "3"].into_iter().for_each(|upper| site.accept(revise(upper)));
+    let dated = repeated(looser, &with(measure("2.5"), "at", DATE));
+    assert_eq!([dated.status(P), by_laws(Laws::Three, &dated).status(P)], [Status::Released, Status::Escape]);
+    assert_eq!(dated.reading(P)["measurements"]["C1"]["failing"], 0);
+    assert_eq!(repeated(looser, &with(measure("2.5"), "at", "2027-01-15T07:00:00Z")).status(P), Status::Escape);
+    for (taken, status) in [("after", Status::Released), ("before", Status::Escape)] {
+        let mut site = repeated(looser, &measure("2.5"));
+        assert_eq!(json!(site.reject(release(), Reason::Contested)), json!([site.reading(P)["revisions"][0]["id"]]));
+        site.accept(resolve(taken));
+        assert_eq!(site.status(P), status);
+    }
+}
+
+#[test]
+fn and_nor_is_the_repeat_of_a_correction_of_that_value() {
+    let mut site = revised();
+    let mut restored = site.clone();
+    site.accept(revise("3"));
+    for life in [&mut site, &mut restored] {
+        let target = call(life, &with(measure("1.5"), "at", DATE));
+        let fix = json!({"kind": "correct", "target": target, "text": "misread", "value": "2.5"});
+        life.record_call(&about_p(fix).to_string(), Some(*b"next key"));
+    }
+    site.accept(release());
+    site.learn(&restored);
+    assert_eq!([site.status(P), by_laws(Laws::Three, &site).status(P)], [Status::Released, Status::Escape]);
+}
+
+#[test]
 fn before_holds_over_after_whichever_plant_said_it_and_can_correct_it() {
     let mut north = repeated(ORDERS[0], &measure("1.5"));
     let (mut south, entries) = (peer(&north, 2), north.reading(P)["contests"][0]["entries"].clone());
@@ -131,15 +161,23 @@ fn copies_that_were_both_dated_at_their_gauges_cut_off_do_not_share_a_date() {
 }
 
 #[test]
-fn a_flag_whose_copies_disagree_on_the_end_of_a_release_is_no_sure_escape_whatever_its_date() {
-    let (mut site, flag) = (released(), json!({"kind": "flag", "code": "dent", "text": "seen", "at": DATE}));
-    let mut restored = site.clone();
-    site.accept(revise("3"));
-    [&mut site, &mut restored].into_iter().for_each(|life| _ = call(life, &flag));
-    site.learn(&restored);
-    assert_eq!(site.status(P), Status::Contested);
-    site.accept(resolve("after"));
-    assert_eq!(site.status(P), Status::Nonconforming);
+fn copies_of_a_flag_share_the_end_of_a_release_only_if_their_date_is_known_to_follow_that() {
+    let (early, ahead) = ("2027-01-15T07:00:00Z", "2027-01-16T08:00:00Z");
+    for (at, is_earlier, is_sure) in
+        [(DATE, false, true), (early, false, false), (ahead, false, false), (DATE, true, false)]
+    {
+        let (mut site, flag) = (released(), json!({"kind": "flag", "code": "dent", "text": "seen", "at": at}));
+        site.has_earlier_patches = is_earlier;
+        let mut restored = site.clone();
+        site.accept(revise("3"));
+        [&mut site, &mut restored].into_iter().for_each(|life| _ = call(life, &flag));
+        site.learn(&restored);
+        if !is_sure {
+            assert_eq!(site.status(P), Status::Contested, "{at}");
+            site.accept(resolve("after"));
+        }
+        assert_eq!(site.status(P), Status::Nonconforming, "{at}");
+    }
 }
 
 /// Saves a dated value at a tablet that heard of every order after that date, from a plant that knows their ages or does not.

@@ -1,7 +1,7 @@
 //! Results of several measurements, and numbered fixes, as schema 4 states them.
 
 use crate::*;
-use twinlaw_history::{Header, Height, Run, RunBuilder};
+use twinlaw_history::{EffectId, Header, Height, Run, RunBuilder};
 use twinlaw_laws::{Moved, parse_patches};
 
 fn lines(patches: &[Value]) -> String {
@@ -160,6 +160,33 @@ fn the_later_fix_wins_however_many_between_are_lost() {
     site.admit(moved(&site, &last, 0..1));
     site.learn(&other);
     assert_eq!(value(&site), "1.39");
+}
+
+#[test]
+fn it_also_wins_if_a_clone_has_saved_one_of_them_again_with_another_number() {
+    let mut early = revised();
+    let target = early.patch(measure("1.5"));
+    let fix =
+        |step: u32| json!({"kind": "correct", "target": target, "text": "misread", "value": format!("1.{step:03}")});
+    let keyed = |site: &mut Site| _ = site.record_call(&lines(&[fix(999)]), Some(*b"some key"));
+    let (mut long, mut short) = (early.clone(), early.clone());
+    (0..250).for_each(|step| _ = long.patch(fix(step)));
+    [&mut long, &mut short].into_iter().for_each(keyed);
+    for step in [0, 8, 125, 200, 249] {
+        // All that is left of the long life is one earlier fix, and its copy of the keyed one.
+        let mut site = early.clone();
+        site.admit(moved(&site, &long.log[early.log.len() + step], 0..1));
+        let (survivor, copy) = (site.log.last().unwrap().last().id, long.log.last().unwrap());
+        let lost = long.log[early.log.len() + step].last().id;
+        let renamed = copy.header().seen.iter().map(|id| if id.0 == lost.0 { EffectId(survivor.0) } else { *id });
+        let seen = Vec::from_iter(std::collections::BTreeSet::from_iter(renamed));
+        let mut run =
+            RunBuilder::in_schema(4, copy.writer(), &Header { parents: site.heads(P), seen, ..copy.header().clone() });
+        copy.entries().for_each(|(_, entry)| _ = run.push(&entry));
+        site.admit(run.finish().unwrap().into());
+        site.learn(&short);
+        assert_eq!(site.reading(P)["measurements"]["C1"]["value"], "1.999", "{step}");
+    }
 }
 
 #[test]
