@@ -688,6 +688,7 @@ test("a doubt names its value and its order, and the step that resolves it is in
     await hasStatus(page, "contested");
     await hasRow(page, "Contests", "age", id.slice(0, 8), "A resolve step");
     await plant.order("P", { kind: "resolve", taken: "after", text: "asked the inspector" });
+    await page.reload();
     await hasStatus(page, "released");
     await page.getByText("as taken after the order: asked the inspector").first().waitFor();
   };

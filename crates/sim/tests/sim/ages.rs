@@ -185,6 +185,7 @@ fn a_restored_plant_does_not_date_its_own_order_from_when_it_got_that_back() {
     shop.world.sync(carrier, shop.plant).unwrap();
     let at = shop.date();
     shop.world.restore(shop.plant, &backup);
+    shop.world.restart(shop.plant);
     shop.world.run_for(MINUTE_MS);
     shop.world.sync(carrier, shop.plant).unwrap();
     shop.load("11", &at);
