@@ -1,6 +1,7 @@
 //! A connected tablet loses all of its own peers.
 
 use super::Run;
+use crate::NodeId;
 use crate::check::demand;
 
 const DELIVERY_MS_MAX: u64 = 30_000;
@@ -14,7 +15,10 @@ impl Run {
         let peers = self.world.config(tablet).peers.clone();
         let (own, others): (Vec<_>, Vec<_>) =
             self.plants.iter().partition(|plant| peers.contains(&self.world.address(**plant)));
-        (!own.is_empty() && !others.is_empty()).then_some(())?;
+        // A clone of its own plant is no other plant, and no list has its address.
+        let id = |plant: &NodeId| self.world.identity(*plant).id();
+        let has_another = others.iter().any(|other| own.iter().all(|own| id(own) != id(other)));
+        (!own.is_empty() && has_another).then_some(())?;
         self.run_for(LEARNING_MS);
         tracing::info!(ms = self.world.now_ms(), "{tablet} is cut from its peers");
         own.iter().chain(&self.tablets).for_each(|node| self.world.cut(tablet, *node));
