@@ -214,7 +214,7 @@ impl Evidence {
             findings.any(|finding| self.characteristic_of(finding) == Some(row.characteristic))
         };
         let row = self.measurement(subject);
-        let ids = Vec::from_iter(open.iter().map(|it| it.id));
+        let ids = Vec::from_iter(open.iter().map(|it| it.id).filter(|id| decisions.revisions.get(id).is_some()));
         let is_later_revision = |id: &EffectId| ids.iter().any(|other| decisions.revisions.supersedes(*id, *other));
         open.retain(|Open { id, .. }| {
             decisions.ended.contains(id)
