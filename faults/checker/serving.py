@@ -1,5 +1,6 @@
 """The promises that nodes go on working, and refuse only what they should: P5, P7 and P8."""
 
+import itertools
 import math
 
 from .evidence import Evidence, Verdict
@@ -7,10 +8,10 @@ from .record import Call, Json, Record
 
 IDLE_SYNC_BYTES = 4096
 IDLE_SYNC_ROUND_TRIPS = 6
-SILENT_LINK_S = 6.5
+SILENT_LINK_S = {"plant": 6.5, "tablet": 20.5}
 
 BACKUP_VERBS = ("backup", "restore")
-PART_READS = ("reading", "trail", "deep", "export", "framed")
+PART_READS = ("reading", "trail", "deep", "export")
 BUSY = {"catching-up", "busy"}
 REFUSALS = {"refused", "bad-input"}
 EXPECTED_CODES = {
@@ -65,19 +66,21 @@ def idle_sync(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def behind(evidence: Evidence, verdict: Verdict) -> None:
-    """A status calls no plant level that has been dead, paused or cut off for longer than a silent link lasts."""
+    """A plant calls no peer level that has been dead, paused or cut off for longer than a silent link to it lasts."""
     record, windows = evidence.record, evidence.record.windows()
-    for call in record.answered("status") if record.begin["proxied"] else ():
-        since = call.sent - SILENT_LINK_S
+    statuses = record.answered("status") if record.begin["proxied"] else ()
+    for call, (role, silent_s) in itertools.product(statuses, SILENT_LINK_S.items()):
+        since = call.sent - silent_s
         lasting = [fault for fault, began, ended in windows if began < since and call.answered < ended]
         away = {node for fault in lasting if fault["kind"] == "pause" for node in fault["nodes"]}
         away |= set(record.plants) - evidence.trouble.in_reach(call.node, since, call.answered)
+        away = {node for node in away if record.members[node]["role"] == role}
         # A plant that was itself paused has yet to find out.
         pauses = (ended for fault, _, ended in windows if fault["kind"] == "pause" and call.node in fault["nodes"])
         if call.node in record.plants and not any(since < ended < call.answered + 1 for ended in pauses):
             for peer in call.json.get("peers", ()):
                 if peer["name"] in away and not verdict.holds(not peer["level"]):
-                    verdict.broken(f"{call} calls {peer['name']} level, which has been away for {SILENT_LINK_S} s")
+                    verdict.broken(f"{call} calls {peer['name']} level, which has been away for {silent_s} s")
 
 
 def verified(evidence: Evidence, verdict: Verdict) -> None:
@@ -139,14 +142,22 @@ def may_fail(record: Record, call: Call) -> bool:
     return call.code == "damaged" and not call.final and min(flips, default=math.inf) < call.sent
 
 
+def follows(change: Call, part: str) -> bool:
+    return bool(change.body.get("all") or part in change.body["parts"])
+
+
 def is_withheld(record: Record, call: Call) -> bool:
     """A tablet may refuse to show a part that has joined its work list, until a plant has served that list."""
     if call.verb not in PART_READS or call.code != "deferred" or "work list has changed" not in call.json["detail"]:
         return False
     syncs = (it for it in record.answered("sync") if (it.node, it.life) == (call.node, call.life))
     served = [it.sent for it in syncs if it.event["peer"] in record.plants and it.answered < call.sent]
-    changes = (it for it in record.calls("worklist") if it.node == call.node and it.sent < call.answered)
-    return any(it.answered > max(served, default=-math.inf) for it in changes)
+    served_at = max(served, default=-math.inf)
+    changes = [it for it in record.calls("worklist") if it.node == call.node and it.sent < call.answered]
+    unserved = [it for it in changes if it.answered > served_at]
+    before = [it for it in changes if it.answered <= served_at and it.life == call.life][-1:]
+    was_left_out = not any(it.ok for it in before) or not all(follows(it, call.part) for it in before + unserved)
+    return was_left_out and any(follows(it, call.part) for it in unserved)
 
 
 def progress(evidence: Evidence, verdict: Verdict) -> None:

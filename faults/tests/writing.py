@@ -159,6 +159,22 @@ def a_tablet_withholds_a_part_that_a_plant_has_served(story: Story, wrong: bool)
     story.call("t0", "reading", {"code": "deferred", "detail": "the work list has changed"}, 503, query={"part": "A"})
 
 
+@breaks("progress")
+def a_tablet_withholds_a_part_that_has_stayed_on_its_list(story: Story, wrong: bool) -> None:
+    story.call("t0", "worklist", {}, body={"parts": ["A"]})
+    story.sync("t0", "p0")
+    story.call("t0", "worklist", {}, body={"parts": ["A", "B"]})
+    refusal = {"code": "deferred", "detail": "the work list has changed"}
+    story.call("t0", "reading", refusal, 503, query={"part": "A" if wrong else "B"})
+
+
+@breaks("progress")
+def a_tablet_withholds_a_part_that_it_does_not_follow(story: Story, wrong: bool) -> None:
+    story.call("t0", "worklist", {}, body={"parts": ["A"]})
+    refusal = {"code": "deferred", "detail": "the work list has changed"}
+    story.call("t0", "reading", refusal, 503, query={"part": "B" if wrong else "A"})
+
+
 @breaks("backups")
 def a_backup_does_not_restore(story: Story, wrong: bool) -> None:
     story.event("command", node="t0", verb="restore", code=int(wrong), output="")
@@ -233,6 +249,14 @@ def a_call_is_saved_again_after_a_wipe_though_its_patch_is_back(story: Story, wr
     story.sync("t0", "p0")
     story.destroy("t0", keeping=frozenset(ids))
     story.call("t0", "repeat", {"ids": ["f" * 64] if wrong else ids, "repeated": not wrong}, key="s")
+
+
+@breaks("behind")
+def a_frozen_tablet_is_called_level_after_its_link_must_have_ended(story: Story, wrong: bool) -> None:
+    story.event("fault", id="f", kind="pause", nodes=["t0"], others=[])
+    story.now += 21 if wrong else 7
+    story.status("p0", peers=[{"name": "t0", "level": True}])
+    story.event("healed", id="f")
 
 
 @breaks("behind")
