@@ -74,9 +74,14 @@ pub(crate) struct Fallback {
     is_revoked: bool,
 }
 
+/// One of a name's addresses leads to the plant that the name does, and that plant may be slow to refuse a second time.
+fn cannot_save(node: &Node, link: &Link) -> bool {
+    link.cannot_save || node.links().values().any(|other| other.cannot_save && other.peer.id() == link.peer.id())
+}
+
 fn serves(node: &Node, link: &Link) -> bool {
     let is_heard = node.now_ms() < link.pulse.heard_ms() + node.tuning().tablet_ping_ms + SILENT_MS;
-    link.greeted && is_heard && !link.cannot_save && (link.peer_ready || link.peer.role() != Role::Plant)
+    link.greeted && is_heard && !cannot_save(node, link) && (link.peer_ready || link.peer.role() != Role::Plant)
 }
 
 impl Fallback {
@@ -124,10 +129,10 @@ impl Fallback {
     }
 
     /// `link` is none if nobody answered.
-    pub fn on_ended(&mut self, id: LinkId, link: Option<&Link>, now_ms: u64) {
+    pub fn on_ended(&mut self, node: &Node, id: LinkId, link: Option<&Link>) {
         let tries = self.links.remove(&id).and_then(|address| self.tries.get_mut(&address));
-        let could_not_serve = link.is_some_and(|link| !link.greeted || link.cannot_save || !link.peer_ready);
-        tries.into_iter().filter(|_| could_not_serve).for_each(|tries| tries.due_ms = now_ms + PASSED_OVER_MS);
+        let could_not_serve = link.is_some_and(|link| !link.greeted || cannot_save(node, link) || !link.peer_ready);
+        tries.into_iter().filter(|_| could_not_serve).for_each(|tries| tries.due_ms = node.now_ms() + PASSED_OVER_MS);
     }
 
     /// The addresses of the plants that are not among these, which the tablet reaches in its own way. The nearest come first.

@@ -31,7 +31,7 @@ impl Exchange {
     pub fn link_down(&mut self, id: LinkId, reason: &str) {
         let link = self.node.links.remove(&id);
         self.dialler.on_ended(&mut self.node, id, reason, link.as_ref());
-        self.fallback.on_ended(id, link.as_ref(), self.node.now_ms());
+        self.fallback.on_ended(&self.node, id, link.as_ref());
         let sync = self.syncs.take(id);
         let Some(mut link) = link else {
             if let Some(sync) = sync {

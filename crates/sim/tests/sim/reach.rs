@@ -124,3 +124,27 @@ fn plants_that_all_have_one_name_as_their_peer_found_one_fleet() {
         plants.iter().for_each(|plant| assert_eq!(linked(&mut world, *plant).len(), size - 1));
     }
 }
+
+/// The plant answers a second link only when it next tries to save, and so that link looks sound for a while.
+#[test]
+fn a_tablet_does_not_fall_back_on_the_failing_plant_that_its_peers_name_lists_first() {
+    let mut late = Vec::new();
+    for (seed, is_full) in (1..=8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut world = World::new(seed);
+        let plants = world.add_sites(&[(Site(0), 3)]);
+        world.run_until_quiet();
+        let tablet = world.enrol("bay", Role::Tablet);
+        world.list_under(NAME, &plants);
+        world.config(tablet).peers = vec![NAME.to_owned()];
+        world.start(tablet).unwrap();
+        world.run_for(1_000);
+        if is_full {
+            world.disk(plants[0]).set_capacity(Some(0))
+        } else {
+            world.disk(plants[0]).fail_after(0)
+        }
+        count(&mut world, tablet, "A");
+        late.extend((!world.run_until(7_500, |world| world.read(plants[2], "A").is_ok())).then_some((seed, is_full)));
+    }
+    assert_eq!(late, []);
+}
