@@ -460,8 +460,7 @@ fn a_rejected_order_does_not_make_a_name_known() {
 #[test]
 fn a_dated_value_follows_a_void_a_rework_or_a_releases_end_only_from_when_its_tablet_heard_of_it() {
     // No plant has told these orders' ages. Only that makes the last value an escape, so its part is contested.
-    for (taken_ms, statuses) in [(-1000, ["missing-measurement", "open-finding", "contested"]), (0, ["accepted"; 3])]
-    {
+    for (taken_ms, statuses) in [(-1000, ["missing-measurement", "open-finding", "contested"]), (0, ["accepted"; 3])] {
         let site = Site::new();
         let (plant, tablet) = (site.plant(), site.tablet());
         let parts = ["void", "rework", "end"];
