@@ -181,8 +181,7 @@ impl Shelf {
         let placed = appender.batch(|appender| {
             let place = |(suffix, staged): (&Verified, Option<Staged>)| {
                 let Some(staged) = staged else { return append(appender, suffix.id(), packs_of(suffix)) };
-                let start = appender.position()?;
-                appender.adopt(staged)?;
+                let start = appender.adopt(staged)?;
                 append(appender, suffix.id(), std::iter::empty()).map(|(id, packs)| (id, start..packs.end))
             };
             new.into_iter().map(place).collect()

@@ -168,11 +168,10 @@ impl<'a> Writer<'a> {
         let Some((plan, written, mut records)) = plan else { return Ok((outcomes, Vec::new())) };
         self.open = true;
         let Committer { appender, touched, sampler, .. } = &mut *self.committer;
-        let start = appender.position()?;
-        match written {
+        let start = match written {
             Written::InMemory(framed) => appender.append_all(framed)?,
             Written::InFile(staged) => appender.adopt(staged)?,
-        }
+        };
         records.iter_mut().for_each(|record| *record = start + record.start..start + record.end);
         let end = appender.position()?;
         sampler.add(&plan)?;

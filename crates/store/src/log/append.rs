@@ -329,12 +329,12 @@ impl Appender {
         Ok(position)
     }
 
-    /// Writes all these records with one call.
-    pub fn append_all(&mut self, Framed { bytes, summaries, .. }: Framed) -> Result<()> {
+    /// Writes all these records with one call, and returns where they start.
+    pub fn append_all(&mut self, Framed { bytes, summaries, .. }: Framed) -> Result<u64> {
         let (position, (start, file)) = (self.position()?, self.last_file()?);
         write_last(&*file, position - start, &bytes)?;
         self.pass(bytes.len() as u64, summaries);
-        Ok(())
+        Ok(position)
     }
 
     pub(super) fn pass(&mut self, written_bytes: u64, summaries: Vec<u64>) {

@@ -64,13 +64,14 @@ impl Appender {
         }
     }
 
-    /// Appends staged records without copying them.
-    pub fn adopt(&mut self, staged: Staged) -> Result<()> {
+    /// Appends staged records without copying them, and returns where they start. A mark may be written before them.
+    pub fn adopt(&mut self, staged: Staged) -> Result<u64> {
         let Staged { temporary, file, written_bytes, framed } = staged;
         let has_head = file.head.is_some();
         self.continue_in(|this, start| this.name_file(start, has_head, |name| temporary.keep_as(name).map(|_| file)))?;
+        let start = self.end.position;
         self.pass(written_bytes, framed.summaries);
-        Ok(())
+        Ok(start)
     }
 
     /// Starts a new file and returns its position, so that what came before can be dropped after the next commit.

@@ -172,3 +172,26 @@ fn a_batch_that_goes_on_in_a_new_file_is_durable_in_both() {
         assert!(names(&disk, "log.v").len() >= 2 && has_memo(&store, 0) && store.snapshot().entries() == 3000);
     }
 }
+
+/// A new file lacks even its mark if the disk had no room for that.
+#[test]
+fn a_staged_shift_is_read_where_it_lies_whatever_a_start_could_not_write() {
+    let (disk, store) = fresh();
+    admit(&store, &tick(&mut plant(1), 0));
+    store.close().unwrap();
+    drop(store);
+    let mut tablet = tablet(1);
+    let runs = Vec::from_iter((0..40).map(|part| tablet.patches(&format!("shift-{part}"), &[], 100)));
+    let (last, shift) = (runs[0].last(), tablet.seal(runs));
+    let mut starts = 0;
+    for operations in 0..60 {
+        let disk = disk.snapshot();
+        disk.fail_after(operations);
+        let Ok(store) = Store::open(Arc::new(disk.clone()), options()) else { continue };
+        disk.heal();
+        admit(&store, &shift);
+        assert_eq!(lane(&store.snapshot(), "shift-0").unwrap(), [last], "after {operations} operations");
+        starts += 1;
+    }
+    assert!(starts > 0);
+}
