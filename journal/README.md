@@ -21,6 +21,9 @@ For a first look, read these in order:
 - [The enrolment is the TLS certificate](enrolment-as-certificate.md)
 - [Recording what a writer saw](what-a-writer-saw.md)
 - [Laws 2 and schema 2](laws-2.md)
+- [Schema 4: writing down what the laws had guessed](schema-4.md)
+- [Saying that it is in doubt which came first](which-came-first.md)
+- [How a tablet learns when an order was given](ages-of-orders.md)
 - [Costs in the laws that grew faster than the work](costs-that-grew.md)
 - [Carrying a recall into every lane](gauge-recalls.md)
 - [What an export carries](exports.md)
@@ -35,6 +38,10 @@ For a first look, read these in order:
 - [Writing zeros ahead of a log](zeros-ahead.md)
 - [Import through the socket](import-speed.md)
 - [Making each imported tick and shift cheaper](cheaper-imports.md)
+- [The log's second format: where a batch's proof lives](log-format-2.md)
+- [Refilling a hole in place](refilling-holes.md)
+- [Syncing off the commit lock: a design that is not built](syncing-off-the-lock.md)
+- [Eras: an archive, and a floor under the store](eras.md)
 
 ## Orders
 
@@ -54,6 +61,9 @@ For a first look, read these in order:
 
 - [Keepers: who must have a tick, and who may say so](keepers.md)
 - [Being in touch: how a plant knows that it lacks no old hold](in-touch.md)
+- [Which plants count](which-plants-count.md)
+- [Sites: an order outlives its building, and a building starts by itself](sites.md)
+- [Finding plants through names, balancers and each other](finding-plants.md)
 - [A saved suffix whose cause is lost](lost-causes.md)
 - [Showing a piece only when its whole is gone for good](gone-for-good.md)
 - [Links in the field](links-in-the-field.md)
@@ -80,6 +90,7 @@ For a first look, read these in order:
 ## Tablets and work lists
 
 - [The tablet's journal](tablet-journal.md)
+- [Recovering a tablet's journal without guesses](journal-without-guesses.md)
 - [What a tablet keeps in memory, and when it seals](tablet-memory.md)
 - [The allocator: an idle tablet under 15 MiB](allocator.md)
 - [A tablet delivers what it acknowledged, and says truly how far it has got](delivering.md)
@@ -94,6 +105,9 @@ For a first look, read these in order:
 
 - [Reading inspection files](reading-inspection-files.md)
 - [Readers that fail closed](readers-fail-closed.md)
+- [Loading a file again](loading-a-file-again.md)
+- [Which texts of a file become fields](fields-from-files.md)
+- [Files that real programs write](ordinary-files.md)
 - [Recalls: a catalogue that follows the log, not rows written at import](recall-catalogue.md)
 - [The feed: read what the scheduler has folded, and stand back in a flood](feed.md)
 - [Reads that wait](waiting-reads.md)
@@ -104,6 +118,10 @@ For a first look, read these in order:
 
 - [A simulator that reads the logs](simulator.md)
 - [Checking real processes from outside](fault-runs.md)
+- [The promises, checked from outside](promises-from-outside.md)
+- [An independent check of loading files](independent-check-of-files.md)
+- [An independent check of laws 4](check-of-laws-4.md)
+- [An independent check of membership, sites and the log](independent-check-of-the-fleet.md)
 - [Measuring and checking a fleet whose hosts cannot talk](hosts-with-no-channel.md)
 - [Making 100 million earlier entries on each host](earlier-history.md)
 - [Sites on one machine](sites-on-one-machine.md)

@@ -55,4 +55,4 @@ These were left as they are:
 | The store's tests for format 2 | Names and offsets changed. The test of a torn tail now covers only plain files. |
 | The simulator's check of keepers | With a quorum of three it excused more than the guarantees listed. That follows from starting beside a dead machine, so the guarantees were mended. |
 | `is_withheld` in the fault runs | It excused any part after any change of a list. Now the part must have joined. |
-| `behind` in the fault runs | It held a paused tablet to a plant's 6 s, where the limits say 20 s, and so failed seed 1. Each role now has its limit. |
+| `behind` in the fault runs | It held a paused tablet to a plant's 6 s, where the limits say 20 s, and so failed seed 1. Each role now has its limit. Another model checked that against the limits, and that plants are still held to 6.5 s. |

@@ -54,7 +54,10 @@ fn expected_of(name: &str, lines: &[Value]) -> Value {
     let voids = lines.iter().filter(|line| line["key"].as_str().is_some_and(|key| key.starts_with("revocation/")));
     let steps = voids.filter_map(|line| line["steps"].as_array()).flatten();
     let voided = Vec::from_iter(steps.filter_map(|step| step["measurements"].as_array()).flatten());
-    if ids.iter().all(|id| voided.contains(id)) {
+    // A void of one copy holds for all.
+    let measurements = || lines.iter().filter(|line| line["characteristic"] == name);
+    let is_voided = |sample: &Value| measurements().any(|it| it["sample"] == *sample && voided.contains(&&it["id"]));
+    if measurements().all(|line| is_voided(&line["sample"])) {
         return json!([null, null]);
     }
     let corrections = lines.iter().filter(|line| ids.contains(&&line["target"]));
