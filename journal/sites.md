@@ -46,4 +46,6 @@ So it costs the round trip, and little else. Every receipt with the wait said `s
 
 - **That the questions to silent keepers needed no change.** They were repeated 50 ms after each tick, which is now the usual wait, and keepers that had not been asked were marked late. An answer now knows whether it waits for keepers or only for a site.
 - **That a site can be declared at once.** An idle fleet then changed its history hash at the upgrade. A fleet of one unnamed site now declares it with its next order.
+- **That eight slow round trips show a distance.** On a starved machine, a new plant passed for a fourth site for 16 s, and 150 receipts said `sites: 4`. Load makes round trips uneven and distance does not, so five of the eight must now be
+  about as quick as the quickest, or it takes 48. The kernel's own round trip would ignore load, but any proxy or broker hides the distance from it.
 - **That a quorum and one spare still spares a busy plant.** With a quorum of three that is the whole list. The spare is now left out if it is busy.

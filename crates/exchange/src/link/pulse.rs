@@ -15,9 +15,14 @@ const MUTE_MS: u64 = 700;
 
 /// Plants whose least round trip is shorter than this are at one site.
 const FAR_MS: u64 = 10;
-/// A plant is far only after so many round trips, this far apart, at times when both were ready.
+/// A plant is far only after so many round trips, at times when both were ready. Distance adds the same to each and load
+/// does not, so so many of them must be about as quick as the quickest. Failing that, it takes far more of them.
 const FAR_SAMPLES: u32 = 8;
-const SAMPLE_MS: u64 = 150;
+const ALIKE_SAMPLES: usize = 5;
+const UNEVEN_SAMPLES: u32 = 48;
+/// The gap between the first of them, and between the rest.
+const QUICK_SAMPLES: u32 = 16;
+const SAMPLE_MS: [u64; 2] = [150, 1_000];
 
 /// What a link's round trips show of where its plant stands.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,6 +43,8 @@ pub(crate) struct Pulse {
     /// The last ping has had its answer, and how many have while both ends were ready.
     is_answered: bool,
     samples: u32,
+    /// The quickest of those round trips, in order.
+    quickest_ms: [u64; ALIKE_SAMPLES],
     /// Something has been sent since anything was heard.
     is_used: bool,
     round_trip_ms: Option<u64>,
@@ -57,6 +64,7 @@ impl Pulse {
             pings: 0,
             is_answered: true,
             samples: 0,
+            quickest_ms: [u64::MAX; _],
             is_used: false,
             round_trip_ms,
             least_round_trip_ms,
@@ -126,20 +134,25 @@ impl Pulse {
     }
 
     /// Follows [`Pulse::on_pong`]. Pings that waited together behind one stall count once.
-    pub fn on_sample(&mut self, sent_ms: u64, are_ready: bool) {
-        if sent_ms == self.pinged_ms && !std::mem::replace(&mut self.is_answered, true) {
-            self.samples = self.samples.saturating_add(are_ready.into());
+    pub fn on_sample(&mut self, sent_ms: u64, are_ready: bool, now_ms: u64) {
+        if sent_ms == self.pinged_ms && !std::mem::replace(&mut self.is_answered, true) && are_ready {
+            let [.., slowest_ms] = &mut self.quickest_ms;
+            *slowest_ms = now_ms.saturating_sub(sent_ms).min(*slowest_ms);
+            self.quickest_ms.sort_unstable();
+            self.samples = self.samples.saturating_add(1);
         }
     }
 
     /// None while a slow plant could still pass for a far one.
     pub fn distance(&self) -> Option<Distance> {
-        let is_near = self.least_round_trip_ms? < FAR_MS;
-        if is_near { Some(Distance::Near) } else { (self.samples >= FAR_SAMPLES).then_some(Distance::Far) }
+        let (least_ms, [.., slowest_ms]) = (self.least_round_trip_ms?, self.quickest_ms);
+        let needed = if slowest_ms <= least_ms + 2 + least_ms / 8 { FAR_SAMPLES } else { UNEVEN_SAMPLES };
+        if least_ms < FAR_MS { Some(Distance::Near) } else { (self.samples >= needed).then_some(Distance::Far) }
     }
 
     pub fn is_sample_due(&self, now_ms: u64) -> bool {
-        self.distance().is_none() && self.is_answered && now_ms >= self.pinged_ms + SAMPLE_MS
+        let gap_ms = SAMPLE_MS[usize::from(self.samples >= QUICK_SAMPLES)];
+        self.distance().is_none() && self.is_answered && now_ms >= self.pinged_ms + gap_ms
     }
 
     /// This process stood still for `gap_ms`, so the peer was not silent then.
@@ -183,12 +196,25 @@ mod tests {
         let mut sample = |sent_ms, sample_ms, are_ready| {
             pulse.on_ping(sent_ms);
             pulse.on_pong(sample_ms);
-            pulse.on_sample(sent_ms, are_ready);
+            pulse.on_sample(sent_ms, are_ready, sent_ms + sample_ms);
             pulse.distance()
         };
         assert!((0..20).all(|sent_ms| sample(sent_ms, 500, false).is_none()));
         assert_eq!((20..40).position(|sent_ms| sample(sent_ms, 12, true) == Some(Distance::Far)), Some(7));
         assert_eq!([sample(50, 9, true), sample(51, 500, true)], [Some(Distance::Near); 2]);
+    }
+
+    #[test]
+    fn uneven_round_trips_may_be_a_busy_mates_and_take_far_longer_to_be_believed() {
+        let mut pulse = Pulse::new(0);
+        let is_far = |sent_ms| {
+            let sample_ms = 15 + sent_ms * 37 % 200;
+            pulse.on_ping(sent_ms);
+            pulse.on_pong(sample_ms);
+            pulse.on_sample(sent_ms, true, sent_ms + sample_ms);
+            pulse.distance().is_some()
+        };
+        assert_eq!((0..100).position(is_far), Some(47));
     }
 
     #[test]

@@ -98,7 +98,7 @@ impl Exchange {
             }
             Message::Pong { sent_ms, ready } => {
                 link.pulse.on_pong(self.node.now.steady_ms.saturating_sub(sent_ms));
-                link.pulse.on_sample(sent_ms, ready && self.node.host.is_ready());
+                link.pulse.on_sample(sent_ms, ready && self.node.host.is_ready(), self.node.now.steady_ms);
                 link.peer_ready = ready;
             }
             Message::Plants(addresses) => self.dialler.on_plants(&self.node, id, addresses),
