@@ -417,6 +417,8 @@ impl Run {
             self.cut_off(*keeper, &near, away_ms);
             self.cut_off(*keeper, &spared, away_ms + outage_ms);
         }
+        // In a calm fleet, nothing else tells the checkers of these cuts.
+        self.note_splits();
         self.order_new(plant, vec![serde_json::json!({"kind": "hold", "part": "P0", "ref": "H", "text": "wait"})]);
         self.later(away_ms - 1, move |run| {
             // A cut only holds up what was sent.

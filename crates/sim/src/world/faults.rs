@@ -128,6 +128,7 @@ impl World {
         self.config(clone).peers = self.config(node).peers.clone();
         self.config(clone).tuning = self.config(node).tuning;
         self.site(node).inspect(|site| self.place(&[clone], *site));
+        self.config(clone).site = self.config(node).site.clone();
         *self.options(clone) = self.options(node).clone();
         clone
     }
