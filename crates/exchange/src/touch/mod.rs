@@ -5,7 +5,7 @@
 //! through a pause bears an old time, so it counts for nothing. Any two majorities have a plant in common.
 //!
 //! A machine can also be paused together with its clocks. So a release counts only on questions that were sent after it
-//! came, and releases that come together share a round of them.
+//! came, and releases that come together share a round of them. A round does not wait for the one before.
 
 mod chains;
 mod events;
@@ -36,10 +36,15 @@ const WORRY_MS: u64 = 2_500;
 const LOOK_MS: u64 = 50;
 /// The same while a release waits.
 const HURRIED_LOOK_MS: u64 = 5;
-/// How long releases wait for a round that is under way before the next begins, and how soon after a round that was
-/// answered the next may.
-const HURRIED_ROUND_MS_MAX: u64 = 700;
-const HURRIED_ROUND_MS_MIN: u64 = 2;
+/// The gap between rounds for releases is this share of the time that one takes, within these bounds.
+const ROUNDS_UNDER_WAY: u64 = 8;
+const HURRIED_GAP_MS: std::ops::RangeInclusive<u64> = 2..=20;
+/// How soon a round that has failed at every plant is repeated.
+const REPEAT_MS: u64 = 700;
+/// A plant that owes this many answers is asked only that often.
+const OWED_MAX: usize = 16;
+/// A round that takes this much longer than expected is widened to every plant.
+const LATE_MS: u64 = 50;
 /// Echoes of one link that wait for their ticks.
 const AWAITED_MAX: usize = 8;
 
@@ -66,6 +71,8 @@ struct Peer {
     id: WriterId,
     asked_ms: Option<u64>,
     round_trip_ms: u64,
+    /// The times of the first questions since which it has not been heard.
+    owed: VecDeque<u64>,
     /// The time of the latest echo whose ticks are all held.
     heard_ms: Option<u64>,
     awaited: VecDeque<(u64, Lacking)>,
@@ -75,6 +82,11 @@ struct Peer {
 }
 
 impl Peer {
+    /// How long it would take to hear it, at the least.
+    fn cost_ms(&self, now_ms: u64) -> u64 {
+        self.round_trip_ms.max(self.owed.front().map_or(0, |asked_ms| now_ms - asked_ms))
+    }
+
     /// True if it should be asked again at once.
     fn on_unclear(&mut self) -> bool {
         self.is_unclear = true;
@@ -94,8 +106,11 @@ pub(crate) struct Touch {
     next_round_ms: u64,
     /// A release waits for the answers to questions that were sent after this time.
     wanted_after_ms: Option<u64>,
-    /// When the last round for releases began.
+    /// When the last round for releases began, and whether it has been widened to every plant.
     hurried_ms: Option<u64>,
+    is_widened: bool,
+    /// How long the quickest majority was last expected to take.
+    majority_ms: u64,
     /// When the next is due.
     hurry_ms: Option<u64>,
     looked_ms: u64,
@@ -121,6 +136,8 @@ impl Touch {
             next_round_ms: 0,
             wanted_after_ms: None,
             hurried_ms: None,
+            is_widened: false,
+            majority_ms: 0,
             hurry_ms: None,
             looked_ms: 0,
             next_look_ms: 0,
@@ -143,6 +160,7 @@ impl Touch {
             id,
             asked_ms: None,
             round_trip_ms: u64::MAX,
+            owed: VecDeque::new(),
             heard_ms: None,
             awaited: VecDeque::new(),
             is_unclear: false,
@@ -208,18 +226,29 @@ impl Touch {
 
     /// Has questions sent after this time, unless the plants have already been heard since.
     pub fn hear_after(&mut self, steady_ms: u64) {
+        if self.wanted_after_ms.is_none() {
+            // Echoes that have not been looked at would make their plants seem slow.
+            self.next_look_ms = self.looked_ms;
+        }
         self.wanted_after_ms = self.wanted_after_ms.max(Some(steady_ms));
         self.hurry_ms = self.hurried_round().map(|(due_ms, _)| due_ms);
     }
 
-    /// When the next round for releases is due, and whether the last is still unanswered.
+    /// When the next round for releases is due, and whether that is because the last has failed.
     fn hurried_round(&mut self) -> Option<(u64, bool)> {
         let until_ms = self.until_ms();
         self.wanted_after_ms.take_if(|wanted_ms| *wanted_ms + TOUCH_MS < until_ms);
-        let (wanted_ms, last_ms) = (self.wanted_after_ms?, self.hurried_ms);
-        let is_unanswered = last_ms.is_some_and(|last_ms| until_ms < last_ms + TOUCH_MS);
-        let gap_ms = if is_unanswered { HURRIED_ROUND_MS_MAX } else { HURRIED_ROUND_MS_MIN };
-        Some((last_ms.map_or(0, |last_ms| last_ms + gap_ms).max(wanted_ms + 1), is_unanswered))
+        let wanted_ms = self.wanted_after_ms?;
+        Some(match self.hurried_ms {
+            None => (wanted_ms + 1, false),
+            Some(last_ms) if last_ms <= wanted_ms => {
+                let gap_ms =
+                    (self.majority_ms / ROUNDS_UNDER_WAY).clamp(*HURRIED_GAP_MS.start(), *HURRIED_GAP_MS.end());
+                ((last_ms + gap_ms).max(wanted_ms + 1), false)
+            }
+            Some(last_ms) if self.is_widened => (last_ms + REPEAT_MS, true),
+            Some(last_ms) => (last_ms + REPEAT_MS.min(self.majority_ms.saturating_add(LATE_MS)), true),
+        })
     }
 
     /// Forgets all that has been heard, and asks again.
@@ -272,9 +301,12 @@ impl Touch {
         if !self.awaiting.is_empty() && now_ms >= self.next_look_ms {
             self.look_at_echoes(holdings, now_ms);
         }
-        if let Some((_, is_unanswered)) = self.hurried_round().filter(|(due_ms, _)| *due_ms <= now_ms) {
-            self.choose_whom_to_ask(now_ms, is_unanswered, 1);
-            self.hurried_ms = Some(now_ms);
+        if let Some((_, has_failed)) = self.hurried_round().filter(|(due_ms, _)| *due_ms <= now_ms) {
+            self.choose_whom_to_ask(now_ms, has_failed, 1);
+            // A plant that was slow once may be quick again.
+            let longest = self.peers.iter().min_by_key(|(_, peer)| peer.asked_ms);
+            self.urgent.extend(longest.filter(|it| it.1.asked_ms < now_ms.checked_sub(TOUCH_MS)).map(|it| *it.0));
+            (self.hurried_ms, self.is_widened) = (Some(now_ms), has_failed);
         } else if now_ms >= self.next_round_ms {
             self.choose_whom_to_ask(now_ms, false, self.round_ms / 2);
         }
@@ -284,6 +316,7 @@ impl Touch {
             let named = *named.get_or_insert_with(|| self.chains.summary(false, holdings).sum_of_named());
             let peer = self.peers.get_mut(&link).expect("a link's part goes with it");
             (peer.asked_ms, peer.was_unclear) = (Some(now_ms), std::mem::take(&mut peer.is_unclear));
+            peer.owed.extend((peer.owed.len() < OWED_MAX).then_some(now_ms));
             (link, Ask { sent_ms: now_ms, in_full: peer.was_unclear, named })
         };
         std::mem::take(&mut self.urgent).into_iter().map(ask).collect()
@@ -302,6 +335,7 @@ impl Touch {
                 found == Found::NotYet
             });
             peer.awaited.retain(|(sent_ms, _)| Some(*sent_ms) > peer.heard_ms);
+            peer.owed.retain(|asked_ms| Some(*asked_ms) > peer.heard_ms);
             self.urgent.extend((is_unclear && peer.on_unclear()).then_some(*link));
             self.heard.on_heard(peer.id, peer.heard_ms);
             !peer.awaited.is_empty()
@@ -314,15 +348,18 @@ impl Touch {
         self.next_look_ms = now_ms + if is_hurried { HURRIED_LOOK_MS } else { rest_ms };
     }
 
-    /// Asks as many as are needed and a few more, the quickest of those that were heard last time. It asks all if
-    /// that has not been enough. None is asked twice within `gap_ms`.
+    /// Asks as many as are needed and a few more, the quickest first. It asks all if that has not been enough. None is asked
+    /// twice within `gap_ms`.
     fn choose_whom_to_ask(&mut self, now_ms: u64, has_failed: bool, gap_ms: u64) {
         let (needed, until_ms) = (self.heard.needed(), self.until_ms());
         let wanted = if has_failed || until_ms <= now_ms + WORRY_MS { usize::MAX } else { needed + 1 + needed / 8 };
         let mut peers = Vec::from_iter(&self.peers);
-        peers
-            .sort_by_key(|(_, peer)| (!self.heard.matters(peer.id), peer.heard_ms < peer.asked_ms, peer.round_trip_ms));
-        let is_due = |peer: &Peer| peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + gap_ms);
+        peers.sort_by_cached_key(|(_, peer)| (!self.heard.matters(peer.id), peer.cost_ms(now_ms)));
+        self.majority_ms = peers.get(needed.saturating_sub(1)).map_or(0, |(_, peer)| peer.cost_ms(now_ms));
+        let is_due = |peer: &Peer| {
+            let gap_ms = if peer.owed.len() < OWED_MAX { gap_ms } else { gap_ms.max(REPEAT_MS) };
+            peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + gap_ms)
+        };
         self.urgent.extend(peers.into_iter().take(wanted).filter(|(_, peer)| is_due(peer)).map(|(link, _)| *link));
         self.next_round_ms = now_ms + self.round_ms;
     }

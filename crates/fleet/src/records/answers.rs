@@ -30,12 +30,14 @@ pub struct Answered {
     pub lanes: Vec<(u32, Tally)>,
 }
 
-/// Each order is in one of `prompt`, `waited` and `waited_for_touch`.
+/// Each order is in one of `prompt`, `releases`, `waited` and `waited_for_touch`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Answers {
-    /// A refused order is always among these, with the time until its last try was answered.
+    /// A refused order is always among these or the releases, with the time until its last try was answered.
     pub prompt: Histogram,
+    /// Orders that release, which take a round trip to a majority.
+    pub releases: Histogram,
     /// Orders that the plant says had to wait for patches that were still spreading.
     pub waited: Histogram,
     /// Releases that waited until their plant had heard from enough others.
@@ -55,6 +57,7 @@ impl Answers {
         let delays = match order {
             Answered { refused: false, waited_for_touch: true, .. } => &mut self.waited_for_touch,
             Answered { refused: false, waited: true, .. } => &mut self.waited,
+            _ if order.kind == "release" => &mut self.releases,
             _ => &mut self.prompt,
         };
         delays.add(order.delay_us);
@@ -77,6 +80,7 @@ impl Answers {
 
     pub fn merge(&mut self, other: &Answers) {
         self.prompt.merge(&other.prompt);
+        self.releases.merge(&other.releases);
         self.waited.merge(&other.waited);
         self.waited_for_touch.merge(&other.waited_for_touch);
         self.sent_late.merge(&other.sent_late);

@@ -137,6 +137,8 @@ fn orders(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Tim
     let label = format!("  goodput: orders answered within {} s", IN_TIME_US / 1_000_000);
     figures.add("goodput", &label, Some(goodput), Unit::PerSecond, NONE);
 
+    figures.time("release_p99", "apart: orders that release, p99", answers.releases.percentile_s(99), service.release);
+    figures.time("release_p50", "  median", answers.releases.percentile_s(50), NONE);
     let (waited, for_touch) = (&answers.waited, &answers.waited_for_touch);
     figures.share("waited_share", "apart: orders that waited for spreading patches", waited.count(), all, NONE);
     figures.time("waited_max", "  their longest time to a receipt", waited.percentile_s(100), service.waited);

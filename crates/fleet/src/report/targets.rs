@@ -29,6 +29,7 @@ pub struct Service {
     pub catch_up: Target,
     pub saved: Target,
     pub receipt: Target,
+    pub release: Target,
     pub hold: Target,
     pub waited: Target,
 }
@@ -36,7 +37,8 @@ pub struct Service {
 pub const STEADY: Service = Service {
     catch_up: above(0.2, 0.6, 0.35),
     saved: above(0.045, 0.17, 0.08),
-    receipt: aim(0.035, 0.015),
+    receipt: above(0.031, 0.06, 0.04),
+    release: above(0.211, 0.3, 0.24),
     hold: above(0.106, 0.2, 0.14),
     waited: NONE,
 };
@@ -44,11 +46,12 @@ pub const IN_A_STORM: Service = Service {
     catch_up: NONE,
     saved: aim(10.0, 5.0),
     receipt: aim(0.1, 0.05),
+    release: NONE,
     hold: aim(0.5, 0.25),
     waited: aim(10.0, 2.0),
 };
 pub const UNDER_FAULTS: Service =
-    Service { catch_up: NONE, saved: NONE, receipt: aim(0.1, 0.05), hold: NONE, waited: NONE };
+    Service { catch_up: NONE, saved: NONE, receipt: aim(0.1, 0.05), release: NONE, hold: NONE, waited: NONE };
 
 pub const STORM: Target = above(11.0, 45.0, 20.0);
 pub const CONVERGED: Target = above(3.0, 15.0, 6.0);
@@ -59,4 +62,5 @@ pub const OVERLOADED_HOLD: Target = aim(2.0, 0.5);
 pub const TWO_COPIES: Target = limit(0.999);
 
 /// Service is sound while these p99s hold.
-pub const SOUND: [(&str, f64); 3] = [("catch_up_p99", 3.0), ("receipt_p99", 0.1), ("hold_p99", 1.0)];
+pub const SOUND: [(&str, f64); 4] =
+    [("catch_up_p99", 3.0), ("receipt_p99", 0.1), ("release_p99", 0.5), ("hold_p99", 1.0)];

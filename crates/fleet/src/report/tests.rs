@@ -111,15 +111,20 @@ fn a_refused_hold_is_a_miss_however_soon_it_is_readable() {
 fn orders_that_waited_are_apart_and_refused_ones_are_not() {
     let mut answers = Answers::default();
     let order = |delay_us| Answered { kind: "release".into(), delay_us, ..Answered::default() };
-    answers.add(order(1_000));
+    answers.add(Answered { kind: "hold".into(), ..order(1_000) });
     answers.add(Answered { waited: true, ..order(5_000_000) });
     answers.add(Answered { waited_for_touch: true, ..order(9_000_000) });
     answers.add(Answered { waited: true, refused: true, ..order(2_000_000) });
     let report = Report::new(&right_run().0, &[Record::Orders { plant: 0, second: 0, answers }], &Faults::default());
-    for (key, expected) in [("receipt_p99", 2.0), ("waited_max", 5.0), ("touch_max", 9.0), ("goodput", 0.5)] {
+    for (key, expected) in
+        [("receipt_p99", 0.001), ("release_p99", 2.0), ("waited_max", 5.0), ("touch_max", 9.0), ("goodput", 0.5)]
+    {
         assert!((expected..expected * 1.032).contains(&value(&report, key)), "{key}");
     }
-    assert_eq!(["refused_share", "waited_share", "touch_share"].map(|key| value(&report, key)), [0.25; 3]);
+    assert_eq!(
+        ["refused_share", "waited_share", "touch_share"].map(|key| value(&report, key)),
+        [0.25, 0.25, 1.0 / 3.0]
+    );
 }
 
 #[test]

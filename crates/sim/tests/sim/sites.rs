@@ -1,6 +1,7 @@
 //! An order outlives its site, and a site starts by itself.
 
 use crate::keepers::{hold, is_ready};
+use serde_json::json;
 use twinlaw_runtime::{Code, OrderAnswer, Result};
 use twinlaw_sim::{NodeId, Site, World};
 
@@ -157,5 +158,47 @@ fn one_snapshot_and_one_dead_machine_hide_no_order_of_a_site_that_was_cut_off() 
         images.iter().for_each(|(plant, image)| world.restore(*plant, image));
         assert_takes_holds_within_15_s(&mut world, &[site[0], site[away], mates[0], mates[1]]);
         assert_eq!(world.read(site[0], "A").unwrap()["status"], "held");
+    }
+}
+
+/// Four sites of three plants, of which the third is 100 ms from the first, there and back. All plants take orders, and the
+/// first gets a release every 7 ms. Returns how long the slowest of the last 100 took.
+fn slowest_release_ms(harm: impl Fn(&mut World, &[NodeId])) -> u64 {
+    let mut world = World::new(1);
+    world.timing.stall_ms = 0;
+    let plants = world.add_sites(&[(Site(0), 3), (Site(6), 3), (Site(50), 3), (Site(100), 3)]);
+    world.run_for(20_000);
+    harm(&mut world, &plants);
+    let (mut pending, mut slowest_ms) = (Vec::new(), 0);
+    for now_ms in 0..6_000 {
+        if now_ms % 7 == 0 && now_ms < 5_000 {
+            let part = format!("P{now_ms}");
+            let revise = json!({"kind": "revise", "part": part, "revision": "1", "characteristics": []});
+            let order = json!({"key": part, "by": "quality", "steps": [revise, {"kind": "release", "part": part}]});
+            pending.push((now_ms, world.begin_order(plants[0], &order.to_string())));
+            world.begin_order(plants[1 + now_ms as usize / 7 % 11], &hold(&format!("H{now_ms}")));
+        }
+        world.run_for(1);
+        for (sent_ms, _) in pending.extract_if(.., |(_, it)| it.poll().is_some_and(|answer| answer.is_ok())) {
+            slowest_ms = slowest_ms.max(if sent_ms >= 4_300 { now_ms - sent_ms } else { 0 });
+        }
+    }
+    assert!(pending.is_empty());
+    slowest_ms
+}
+
+#[test]
+fn a_release_takes_one_round_trip_to_the_quickest_majority() {
+    let slowest_ms = slowest_release_ms(|_, _| {});
+    assert!((100..190).contains(&slowest_ms), "{slowest_ms}");
+}
+
+#[test]
+fn a_plant_on_a_slow_line_delays_no_release_elsewhere() {
+    for slow in 3..6 {
+        let slowest_ms = slowest_release_ms(|world, plants| {
+            plants.iter().for_each(|other| world.set_distance(plants[slow], *other, 250));
+        });
+        assert!(slowest_ms < 190, "{slow}: {slowest_ms}");
     }
 }

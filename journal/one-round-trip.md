@@ -1,0 +1,37 @@
+# A release takes one round trip
+
+**Problem.** A release counts only on questions that were sent after it came. A round of them began only once the last was answered, so under a stream of releases each waited for up to two round trips to a majority.
+And when one hub of twenty plants dropped to 1 Mbit/s, releases at the other sites took four times as long. That is not mended.
+
+## What was changed
+
+1. **Rounds overlap.** The gap is an eighth of the time that a round takes, from 2 to 20 ms. A plant that owes 16 answers is asked only every 700 ms, so a dead one is not flooded.
+2. **The quickest are asked.** Plants were ranked first by whether their last question was still open, which is always so once rounds overlap. They now go by their round trip, or by the age of their oldest open question if that is more.
+   A round that is 50 ms late is widened to every plant, where that took 700 ms.
+
+## Figures
+
+In the simulator, with twelve plants at four sites, a majority 100 ms away, a second site 12 ms away and a release every 7 ms. The times are the slowest of the last hundred releases.
+
+With no fault, or with one plant 500 ms away, that was 222 to 228 ms before, and is 141 to 145 ms. The two changes were not timed apart.
+
+With sixteen real plants of a debug build at eight sites and 400 orders a second, on a machine with a load of over 100, the runs could not tell the builds apart safely. Releases had a p99 of 319 to 705 ms. Before, all orders together had 344 to 442.
+The median of the other orders was 40 to 100 ms, against 28 to 56 before, so more rounds may cost more processor time than they seem to. That needs a quiet machine.
+
+A release that waits behind another order on its part still asks again when its turn comes, since the machine may have been paused meanwhile.
+
+## What failed: a hub on a slow line
+
+Asking other plants cannot help, if their echoes name ticks that the slow hub has yet to pass on. So the hub was made to call itself busy, and hand its work over, when its echoes came 100 ms late.
+These are the 50th and 90th percentiles of releases at the other sites, in ms, with twenty real plants on that machine. With no fault they were about 160 and 245.
+
+| the hub is busy if echoes are late | each run |
+| --- | --- |
+| Never | 522 / 1,077 |
+| From most plants | 178 / 257, 507 / 939 |
+| The same, twice running | 308 / 775 |
+| The same, also while it lags | 458 / 867, 493 / 919 |
+| From most of its neighbours in the tree | 497 / 896, 361 / 812, 158 / 240 |
+
+The first good run was taken for a fix, and was luck. None of these was kept. Nobody has looked at whether the hub became busy in the bad runs, or at which ticks the releases waited for, and that comes first.
+Fetching those ticks from the plant that named them is untried. An echo has only the seals' numbers, so it would need a request by number.
