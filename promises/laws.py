@@ -173,8 +173,25 @@ class State:
     def named(self, ids: Iterable[str]) -> list[Plan]:
         return [self.plan_of[id_] for id_ in ids if id_ in self.plan_of]
 
+    def supersedes(self, one: str, other: str) -> bool:
+        edges = defaultdict(set)
+        for copy in self.of["revise"]:
+            edges[copy["id"]].update(copy["out"]["replaces"])
+        return other in reach(edges, [one]) and one not in reach(edges, [other])
+
+    def names(self, m: Json, by: Json) -> list[Plan]:
+        """The plans that a measurement, or its fix `by`, names. It may gain some from what its copies saw."""
+        own, sight = self.lane.seen[by["id"]], self.sight(m)
+        if len(self.copies[m["source"]]) == 1:
+            return self.named(own)
+        second = int(min(instant(copy["at"]) for copy in self.timely(m)))
+        early = {copy["id"] for copy in self.of["revise"] if int(instant(copy["at"])) <= second}
+        gained = (sight.seen & (early | sight.doubted) & self.plan_of.keys()) - own
+        ids = gained | own & self.plan_of.keys()
+        return self.named(id_ for id_ in ids if not (gained and any(self.supersedes(other, id_) for other in ids)))
+
     def lines(self, m: Json, by: Json) -> list[Json]:
-        plans = self.named(self.lane.seen[by["id"]]) + self.in_force
+        plans = self.names(m, by) + self.in_force
         return [plan[m["characteristic"]] for plan in plans if m["characteristic"] in plan]
 
     def fails(self, m: Json, by: Json) -> bool:
@@ -198,7 +215,7 @@ class State:
 
     def shared_sight(self, copies: list[Json]) -> Sight:
         seen, ids = self.lane.seen, {copy["id"] for copy in copies}
-        dated = [copy for copy in copies if copy["kind"] == "measure" and STAMPED not in seen[copy["id"]]]
+        dated = [copy for copy in copies if STAMPED not in seen[copy["id"]]]
         parties = [
             seen[copy["id"]].union(*(seen[it["id"]] for it in dated if copy in dated and it["at"] == copy["at"]))
             for copy in self.timely(copies[0])
@@ -332,7 +349,7 @@ class State:
         return sorted(map(list, found))
 
     def is_for_its_plan(self, m: Json) -> bool:
-        named = self.named(self.lane.seen[m["id"]])
+        named = self.names(m, m)
         choices = [self.in_force, named] if named else [self.in_force]
         return any(not any(plan.mismatches(m) for plan in plans) for plans in choices)
 
@@ -449,7 +466,9 @@ class State:
             return self.ended
         reworks = (copy for copy in self.of["dispose"] if copy["verdict"] in ("rework", "repair"))
         own = {copy["id"] for copy in reworks if self.characteristic(copy["out"]["finding"]) == line["characteristic"]}
-        return self.ended | self.demanded[line.get("gauge", "")] | own
+        revisions = self.sight(line).doubted & self.plan_of.keys()
+        later = {id_ for id_ in revisions if any(self.supersedes(id_, other) for other in revisions)}
+        return self.ended | self.demanded[line.get("gauge", "")] | own | later
 
     def read_doubts(self) -> None:
         self.is_escape = bool(self.escapes)
