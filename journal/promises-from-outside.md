@@ -18,7 +18,7 @@ It read the store's source only for the system calls that the power loss must st
 
 ## The runs
 
-Two or three ran at once on four cores of a machine with 32, whose load average was 70 to 220. The builds were debug builds. No seed was played twice.
+Two or three ran at once, all but 71038 on the same four cores of a machine with 32, whose load average was 70 to 220. The builds were debug builds. No seed was played twice.
 Where the checker was at fault, it was mended and the same record was judged again.
 
 | seed | theme | commit | outcome |
@@ -37,7 +37,11 @@ Where the checker was at fault, it was mended and the same record was judged aga
 | 71020 | `everything` | b8484d29 | **Broken:** `sites` was too high, as in 71009. All else held. |
 | 71022 | `again`, with two rounds of `doubts` | b8484d29 | Not judged, since [a restore took over 90 s](#what-was-late) |
 | 71023 to 71026, 71038 | `site-power`, `wide`, `sectors`, `power`, `doubts` | b8484d29 | Held |
-MORE
+| 71027, 71028 | `site-loss`, `webbed` | b8484d29 | Held |
+| 71039 | `doubts` | b7496013 | Held |
+| 71040 | `everything` | next | Held. No plant joined. |
+
+"Next" is b7496013 with two changes that were then under way: a release takes one round trip, and uneven round trips are believed only after many more of them.
 
 No judged run lost anything that was promised, or gave a wrong reading or verdict. After a power cut, a site of four took holds in 5.4 to 8.4 s.
 
@@ -45,7 +49,7 @@ No judged run lost anything that was promised, or gave a wrong reading or verdic
 
 Seeds 71009 and 71020 had no `--site`. In each, a plant joined, and for 16 s and 10 s the fleet took it for a site of its own. Some 150 and 200 receipts counted one site more than the fleet had.
 No link to it was slowed on purpose, but its first eight round trips went through a starved machine. A `sites: 2` of that time could have meant two copies in one building. Nothing was destroyed then, so nothing was lost.
-The checker does not excuse this. FIX
+The checker does not excuse this. The second of those two changes is aimed at it. Only `--site` makes `sites` certain.
 
 ### A start with no room for a new store
 
@@ -67,4 +71,4 @@ The checker excuses it only for a node that has not served since its wipe.
 
 ## Not checked
 
-The archive of eras, dated values, further values, files that are loaded again, and folders of earlier releases. NOTRUN
+The archive of eras, dated values, further values, files that are loaded again, and folders of earlier releases. The themes `brokers`, `frayed`, `no-loss`, `slow-disks`, `clocks`, `webbed-no-loss` and `shift-change` were not run.

@@ -27,3 +27,4 @@ It read the change beside the guarantees, and asked whether the check now excuse
 
 The check now also counts each keeper that has had the list since before the start. Plant 1 of seed 417006069 got it during the start, so by that account the seed keeps its excuse.
 The two seeds were not run again, since a seed means another run at a later commit.
+With the narrower check, the simulator's tests pass, and so do the 1,000 seeds from 7100000 with the theme `losses`, which use this excuse 14 times.
