@@ -18,7 +18,7 @@ It read the store's source only for the system calls that the power loss must st
 
 ## The runs
 
-Two or three ran at once, all but 71038 on the same four cores of a machine with 32, whose load average was 70 to 220. The builds were debug builds. No seed was played twice.
+Two or three ran at once, all but 71038 on the same four cores of a machine with 32, whose load average was 45 to 220. The builds were debug builds. No seed was played twice.
 Where the checker was at fault, it was mended and the same record was judged again.
 
 | seed | theme | commit | outcome |
@@ -40,8 +40,10 @@ Where the checker was at fault, it was mended and the same record was judged aga
 | 71027, 71028 | `site-loss`, `webbed` | b8484d29 | Held |
 | 71039 | `doubts` | b7496013 | Held |
 | 71040 | `everything` | next | Held. No plant joined. |
+| 71035 | `counting` | next | Held |
+| 71036 | `sites` | next | **Broken:** [one order did not get its implied second site](#a-plant-that-has-just-joined-knows-of-no-other-site). All else held, and `sites` was never too high. |
 
-"Next" is b7496013 with two changes that were then under way: a release takes one round trip, and uneven round trips are believed only after many more of them.
+"Next" is b7496013 with two changes that were then under way: a release takes one round trip (4d332c1c), and uneven round trips are believed only after many more of them (521d9ec2).
 
 No judged run lost anything that was promised, or gave a wrong reading or verdict. After a power cut, a site of four took holds in 5.4 to 8.4 s.
 
@@ -50,6 +52,12 @@ No judged run lost anything that was promised, or gave a wrong reading or verdic
 Seeds 71009 and 71020 had no `--site`. In each, a plant joined, and for 16 s and 10 s the fleet took it for a site of its own. Some 150 and 200 receipts counted one site more than the fleet had.
 No link to it was slowed on purpose, but its first eight round trips went through a starved machine. A `sites: 2` of that time could have meant two copies in one building. Nothing was destroyed then, so nothing was lost.
 The checker does not excuse this. The second of those two changes is aimed at it. Only `--site` makes `sites` certain.
+
+### A plant that has just joined knows of no other site
+
+In 71036 a plant with no `--site` joined a fleet of three sites. For its first 11 s it answered with `sites: 1`, also one hold with `min_copies: 3`, which implies two sites.
+The receipt was true, and [the manual](../docs/sites.md#where-a-plant-stands) puts plants at one site while nothing is known. But the fleet had long known that it has several sites, and a client that relies on the implied second site got none.
+Nothing was lost. This is open, and the checker still fails it. The plant could refuse such an order while the history shows several sites and its own is unknown. Until then, give `--site` or `min_sites`.
 
 ### A start with no room for a new store
 
