@@ -62,6 +62,7 @@ For a first look, read these in order:
 - [Keepers: who must have a tick, and who may say so](keepers.md)
 - [Being in touch: how a plant knows that it lacks no old hold](in-touch.md)
 - [Which plants count](which-plants-count.md)
+- [A release takes one round trip](one-round-trip.md)
 - [Sites: an order outlives its building, and a building starts by itself](sites.md)
 - [Finding plants through names, balancers and each other](finding-plants.md)
 - [A saved suffix whose cause is lost](lost-causes.md)
@@ -117,6 +118,7 @@ For a first look, read these in order:
 ## Testing and measuring
 
 - [A simulator that reads the logs](simulator.md)
+- [A quicker CI](quick-ci.md)
 - [Checking real processes from outside](fault-runs.md)
 - [The promises, checked from outside](promises-from-outside.md)
 - [An independent check of loading files](independent-check-of-files.md)

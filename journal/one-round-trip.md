@@ -16,7 +16,20 @@ In the simulator, with twelve plants at four sites, a majority 100 ms away, a se
 With no fault, or with one plant 500 ms away, that was 222 to 228 ms before, and is 141 to 145 ms. The two changes were not timed apart.
 
 With sixteen real plants of a debug build at eight sites and 400 orders a second, on a machine with a load of over 100, the runs could not tell the builds apart safely. Releases had a p99 of 319 to 705 ms. Before, all orders together had 344 to 442.
-The median of the other orders was 40 to 100 ms, against 28 to 56 before, so more rounds may cost more processor time than they seem to. That needs a quiet machine.
+The median of the other orders was 40 to 100 ms, against 28 to 56 before, so more rounds may cost more processor time than they seem to. That was the machine's noise, or at least it does not reach the p99.
+
+On a quiet machine with 32 cores, release builds of 7c90c051 and 4d332c1c took turns at `twinlaw fleet --plants 16 --sites 8 --tablets 40 --order-rate 2000 --duration-s 20`. Every answer was right.
+
+| each run | before | after |
+| --- | --- | --- |
+| All orders together, p99, ms | 393, 401, 401 | |
+| Orders that release, p99, ms | | 270, 270, 270 |
+| The other orders, p99, ms | | 60.4, 63.5, 59.4 |
+| Holds at every plant, p99, ms | 143, 147, 143 | 147, 152, 147 |
+| The slowest of 40 catch-ups, ms | 401, 213, 369 | 311, 319, 336 |
+| Processor time of the whole run, s | 972, 1,015, 984 | 1,043, 1,055, 1,018 |
+
+The earlier build does not time releases apart. They are a fifth of the orders, so their p99 was at least that of all. The gain is therefore 393 ms or more against 270, for 6% more processor time. The 60 ms is no gain: those orders were never timed by themselves before.
 
 A release that waits behind another order on its part still asks again when its turn comes, since the machine may have been paused meanwhile.
 
