@@ -101,7 +101,7 @@ tuning! {
     adopt_stagger_ms: 1_500, 0..=3_000;
     /// How long the packs of a large suffix's causes are given to come, before its tablet is asked for their lanes.
     causes_grace_ms: 300, 0..=1_000;
-    /// The wait before a connected tablet is asked again for lanes that it did not give.
+    /// The wait before a connected tablet is asked again for lanes that it did not give. It doubles with each answer that tells nothing new, up to 256 times.
     causes_again_ms: 10_000, 2_000..=15_000;
     /// How long a tick that this plant is to keep waits for its cause before it is shelved.
     shelve_ms: 10, 0..=200;
