@@ -150,10 +150,13 @@ def is_withheld(record: Record, call: Call) -> bool:
     """A tablet may refuse to show a part that has joined its work list, until a plant has served that list."""
     if call.verb not in PART_READS or call.code != "deferred" or "work list has changed" not in call.json["detail"]:
         return False
-    syncs = (it for it in record.answered("sync") if (it.node, it.life) == (call.node, call.life))
+    changes = [it for it in record.calls("worklist") if it.node == call.node and it.sent < call.answered]
+    syncs = [it for it in record.answered("sync") if (it.node, it.life) == (call.node, call.life)]
+    # A sync during which the list was replaced need not have served the list that the tablet now has.
+    replaced = [it for it in changes if it.life == call.life]
+    syncs = [it for it in syncs if not any(it.sent < new.answered and new.sent < it.answered for new in replaced)]
     served = [it.sent for it in syncs if it.event["peer"] in record.plants and it.answered < call.sent]
     served_at = max(served, default=-math.inf)
-    changes = [it for it in record.calls("worklist") if it.node == call.node and it.sent < call.answered]
     unserved = [it for it in changes if it.answered > served_at]
     before = [it for it in changes if it.answered <= served_at and it.life == call.life][-1:]
     was_left_out = not any(it.ok for it in before) or not all(follows(it, call.part) for it in before + unserved)
