@@ -153,7 +153,8 @@ def is_withheld(record: Record, call: Call) -> bool:
     changes = [it for it in record.calls("worklist") if it.node == call.node and it.sent < call.answered]
     syncs = [it for it in record.answered("sync") if (it.node, it.life) == (call.node, call.life)]
     # A sync during which the list was replaced need not have served the list that the tablet now has.
-    replaced = [it for it in changes if it.life == call.life]
+    applied = [it for it in changes if it.life == call.life and it.status in (0, 200)]
+    replaced = [new for old, new in itertools.pairwise(applied) if new.body != old.body]
     syncs = [it for it in syncs if not any(it.sent < new.answered and new.sent < it.answered for new in replaced)]
     served = [it.sent for it in syncs if it.event["peer"] in record.plants and it.answered < call.sent]
     served_at = max(served, default=-math.inf)

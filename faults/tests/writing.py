@@ -175,6 +175,22 @@ def a_tablet_withholds_a_part_that_it_does_not_follow(story: Story, wrong: bool)
     story.call("t0", "reading", refusal, 503, query={"part": "B" if wrong else "A"})
 
 
+def withhold_after_a_sync_during_which_the_list_is_set(story: Story, parts: list[str]) -> None:
+    story.call("t0", "worklist", {}, body={"parts": ["A"]})
+    story.now += 1
+    story.call_takes_s, began = 0.1, story.now
+    story.sync("t0", "p0")
+    story.now = began + 0.05
+    story.call("t0", "worklist", {}, body={"parts": parts})
+    story.now += 1
+    story.call("t0", "reading", {"code": "deferred", "detail": "the work list has changed"}, 503, query={"part": "A"})
+
+
+@breaks("progress")
+def a_tablet_withholds_a_part_though_its_list_was_set_to_the_same(story: Story, wrong: bool) -> None:
+    withhold_after_a_sync_during_which_the_list_is_set(story, ["A"] if wrong else ["A", "B"])
+
+
 @breaks("backups")
 def a_backup_does_not_restore(story: Story, wrong: bool) -> None:
     story.event("command", node="t0", verb="restore", code=int(wrong), output="")
