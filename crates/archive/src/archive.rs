@@ -97,3 +97,9 @@ impl Archive {
         (found, outcome)
     }
 }
+
+impl std::fmt::Debug for Archive {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_list().entries(self.places.iter().map(ToString::to_string)).finish()
+    }
+}

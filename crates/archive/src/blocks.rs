@@ -1,51 +1,51 @@
 //! The blocks that are at hand, and getting those that are not.
 
-use crate::block::{Block, BlockRef};
-use crate::{Archive, Cache, Error, Result};
+use crate::block::{Block, BlockRef, hash};
+use crate::cold::{self, ColdBlock, Use};
+use crate::{Archive, Cache, Cold, MaybeCold, Result, noting};
+use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use twinlaw_history::{FleetId, Hash};
 
-/// Name sets have a cache of their own, so that no read of old parts makes a new serial number wait for a fetch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Use {
-    Names,
-    Other,
-}
+/// A stray past this many is forgotten. Whoever needs it asks again.
+const STRAYS_MAX: usize = 4_096;
 
-/// A read needs blocks that are not at hand. It says nothing about what they hold.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("some of this history is in the archive, and has yet to be fetched")]
-pub struct Cold(Vec<(BlockRef, Use)>);
-
-/// An error that may be [`Cold`].
-pub trait MaybeCold: From<Error> {
-    fn into_cold(self) -> Result<Cold, Self>;
-}
-
-impl MaybeCold for Error {
-    fn into_cold(self) -> Result<Cold> {
-        if let Error::Cold(cold) = self { Ok(cold) } else { Err(self) }
-    }
-}
-
-/// Collects many reads. If some are cold it goes on, so that one fetch gets what all of them lack.
-pub fn gather<T, E: MaybeCold>(reads: impl IntoIterator<Item = Result<T, E>>) -> Result<Vec<T>, E> {
-    let (mut found, mut lacking) = (Vec::new(), Vec::new());
-    for read in reads {
-        match read {
-            Ok(read) => found.push(read),
-            Err(error) => lacking.extend(error.into_cold()?.0),
-        }
-    }
-    if lacking.is_empty() { Ok(found) } else { Err(Error::Cold(Cold(lacking)).into()) }
+/// Copies of blocks on a node's own disk. It may forget any, and nothing that it gives is trusted.
+pub trait Stash: Send + Sync {
+    fn get(&self, hash: Hash) -> Option<Bytes>;
+    /// In place of any copy that it has.
+    fn put(&self, hash: Hash, bytes: &[u8]);
 }
 
 /// Keeps fetched blocks at hand, however small the cache is. Whoever holds one through all its tries gets to an end,
 /// since no block is then cold twice.
-#[derive(Default)]
-pub struct Pins(Vec<Arc<Block>>);
+#[derive(Clone, Default)]
+pub struct Pins {
+    blocks: Vec<Arc<Block>>,
+    size_bytes: usize,
+}
+
+impl Pins {
+    pub fn add(&mut self, more: &Pins) {
+        self.blocks.extend_from_slice(&more.blocks);
+        self.size_bytes += more.size_bytes;
+    }
+
+    /// About how much memory they hold.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    fn of(block: Arc<Block>) -> Pins {
+        Pins { size_bytes: block.size_bytes(), blocks: vec![block] }
+    }
+}
+
+/// Blocks that are now at hand, each with its pin.
+pub type Fetched = Vec<(ColdBlock, Pins)>;
 
 /// Checked and decoded blocks, within a bound. What is [pinned](Pins) comes on top of that.
 pub struct Blocks {
@@ -55,37 +55,96 @@ pub struct Blocks {
     /// By [`Use`].
     caches: [Cache<Hash, Block>; 2],
     pinned: Mutex<HashMap<Hash, Weak<Block>>>,
+    stash: Option<Box<dyn Stash>>,
+    strays: Mutex<BTreeSet<ColdBlock>>,
 }
 
 impl Blocks {
     pub fn new(fleet: FleetId, name_bytes: usize, other_bytes: usize) -> Blocks {
-        let caches = [name_bytes, other_bytes].map(Cache::new);
-        Blocks { fleet, kept_name_bytes: name_bytes / 2, caches, pinned: Mutex::default() }
+        let (caches, (pinned, stash, strays)) = ([name_bytes, other_bytes].map(Cache::new), Default::default());
+        Blocks { fleet, kept_name_bytes: name_bytes / 2, caches, pinned, stash, strays }
     }
 
     pub(crate) fn get(&self, block: &BlockRef, used: Use) -> Result<Arc<Block>> {
-        let found =
-            self.caches[used as usize].get(block.hash).or_else(|| self.pinned.lock().get(&block.hash)?.upgrade());
-        found.ok_or_else(|| Cold(vec![(*block, used)]).into())
+        let wanted = ColdBlock(*block, used);
+        self.at_hand(wanted).ok_or_else(|| {
+            if !cold::note(wanted) {
+                let mut strays = self.strays.lock();
+                let has_room = strays.len() < STRAYS_MAX;
+                strays.extend(has_room.then_some(wanted));
+            }
+            Cold(vec![wanted]).into()
+        })
+    }
+
+    fn at_hand(&self, block @ ColdBlock(BlockRef { hash, .. }, used): ColdBlock) -> Option<Arc<Block>> {
+        let in_memory = self.caches[used as usize].get(hash).or_else(|| self.pinned.lock().get(&hash)?.upgrade());
+        in_memory.or_else(|| self.decode(block, &cold::may_read_disk().then(|| self.stashed(hash))??).ok())
+    }
+
+    /// A block's bytes, if this node's own disk has them whole.
+    pub fn stashed(&self, block: Hash) -> Option<Bytes> {
+        self.stash.as_ref()?.get(block).filter(|bytes| hash(bytes) == block)
+    }
+
+    /// `bytes` have been checked.
+    fn decode(&self, ColdBlock(named, used): ColdBlock, bytes: &[u8]) -> Result<Arc<Block>> {
+        let block = Block::parse(bytes, self.fleet)?;
+        let size_bytes = block.size_bytes();
+        let mut pinned = self.pinned.lock();
+        if pinned.len() == pinned.capacity() {
+            pinned.retain(|_, block| block.strong_count() > 0);
+        }
+        // Another caller's pin must go on being found.
+        let block = pinned.get(&named.hash).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(block));
+        pinned.insert(named.hash, Arc::downgrade(&block));
+        drop(pinned);
+        Ok(self.caches[used as usize].put(named.hash, block, size_bytes))
+    }
+
+    fn keep(&self, block: ColdBlock, bytes: &[u8]) -> Result<(ColdBlock, Pins)> {
+        let decoded = self.decode(block, bytes)?;
+        self.stash.iter().for_each(|stash| stash.put(block.hash(), bytes));
+        Ok((block, Pins::of(decoded)))
+    }
+
+    /// What reads have found cold since the last call, while nobody was [`noting`].
+    pub fn take_strays(&self) -> Option<Cold> {
+        Cold::of(std::mem::take(&mut *self.strays.lock()))
+    }
+
+    /// Pins those of these blocks that need no archive, and gives the others.
+    pub fn pin(&self, wanted: &[ColdBlock]) -> (Fetched, Vec<ColdBlock>) {
+        let (mut fetched, mut lacking) = (Vec::new(), Vec::new());
+        for block in wanted.iter().copied() {
+            match self.at_hand(block) {
+                Some(found) => fetched.push((block, Pins::of(found))),
+                None => lacking.push(block),
+            }
+        }
+        (fetched, lacking)
+    }
+
+    /// Waits for the archive. It gives the blocks that came, and why another did not.
+    pub fn fetch_each(&self, wanted: &[ColdBlock], archive: &Archive) -> (Fetched, Result<()>) {
+        let (mut fetched, lacking) = self.pin(wanted);
+        let (found, mut outcome) = archive.read(&Vec::from_iter(lacking.iter().map(|block| block.0)));
+        for kept in lacking.into_iter().filter_map(|block| Some(self.keep(block, found.get(&block.0)?))) {
+            outcome = outcome.and(kept.map(|kept| fetched.push(kept)));
+        }
+        (fetched, outcome)
+    }
+
+    /// Takes those of a peer's copies that are among the `wanted` blocks.
+    pub fn accept(&self, wanted: &[ColdBlock], copies: &[Bytes]) -> Fetched {
+        let copies = HashMap::from_iter(copies.iter().map(|bytes| (hash(bytes), bytes)));
+        wanted.iter().filter_map(|block| self.keep(*block, copies.get(&block.hash())?).ok()).collect()
     }
 
     /// Waits for the archive. If it fails, the blocks that did come are kept.
-    pub fn fetch(&self, Cold(wanted): &Cold, archive: &Archive, pins: &mut Pins) -> Result<()> {
-        let (mut found, outcome) = archive.read(&Vec::from_iter(wanted.iter().map(|(block, _)| *block)));
-        for (named, used) in wanted {
-            let Some(bytes) = found.remove(named) else { continue };
-            let block = Block::parse(&bytes, self.fleet)?;
-            let size_bytes = block.size_bytes();
-            let mut pinned = self.pinned.lock();
-            if pinned.len() == pinned.capacity() {
-                pinned.retain(|_, block| block.strong_count() > 0);
-            }
-            // Another caller's pin must go on being found.
-            let block = pinned.get(&named.hash).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(block));
-            pinned.insert(named.hash, Arc::downgrade(&block));
-            drop(pinned);
-            pins.0.push(self.caches[*used as usize].put(named.hash, block, size_bytes));
-        }
+    pub fn fetch(&self, cold: &Cold, archive: &Archive, pins: &mut Pins) -> Result<()> {
+        let (fetched, outcome) = self.fetch_each(cold.blocks(), archive);
+        fetched.iter().for_each(|(_, pin)| pins.add(pin));
         outcome
     }
 
@@ -93,9 +152,9 @@ impl Blocks {
     pub fn warm<T, E: MaybeCold>(&self, archive: &Archive, mut read: impl FnMut() -> Result<T, E>) -> Result<T, E> {
         let mut pins = Pins::default();
         loop {
-            match read() {
-                Ok(found) => return Ok(found),
-                Err(error) => self.fetch(&error.into_cold()?, archive, &mut pins)?,
+            match noting(&mut read) {
+                (Ok(found), _) => return Ok(found),
+                (Err(error), missed) => self.fetch(&error.into_cold()?.and(missed), archive, &mut pins)?,
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Looking things up in an era and all before it. No call waits for a place: each gives [`Cold`](crate::Cold) instead.
 
 use crate::block::BlockRef;
-use crate::blocks::Use;
+use crate::cold::Use;
 use crate::manifest::Span;
 use crate::names::Name;
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};

@@ -224,6 +224,8 @@ pub enum Class {
     Heavy,
     /// Long merges of the index, which nobody waits for.
     Upkeep,
+    /// Waiting for the archive, perhaps for ever. It shares no thread, and a stop does not wait for it.
+    Fetch,
 }
 
 /// What a finished job does to the state machine that started it.

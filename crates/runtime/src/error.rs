@@ -1,6 +1,6 @@
 //! What a caller is told when a request cannot be carried out.
 
-use twinlaw_archive::Cold;
+use twinlaw_archive::{Cold, MaybeCold};
 use twinlaw_history::{Invalid, Refusal};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -148,6 +148,18 @@ impl From<Refusal> for Error {
 impl From<twinlaw_laws::BadInput> for Error {
     fn from(input: twinlaw_laws::BadInput) -> Self {
         Error::new(if input.too_large { Code::TooLarge } else { Code::BadInput }, input.to_string())
+    }
+}
+
+impl From<twinlaw_archive::Error> for Error {
+    fn from(error: twinlaw_archive::Error) -> Self {
+        twinlaw_store::Error::from(error).into()
+    }
+}
+
+impl MaybeCold for Error {
+    fn into_cold(mut self) -> Result<Cold> {
+        self.unfetched.take().map(|cold| *cold).ok_or(self)
     }
 }
 

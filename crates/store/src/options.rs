@@ -54,6 +54,8 @@ pub struct Options {
     /// Memory for what has been fetched from the archive: its name sets, and all else. Only a store with a floor uses it.
     pub name_cache_bytes: usize,
     pub archive_cache_bytes: usize,
+    /// Disk for copies of the same, in the files `cache.*`.
+    pub archive_disk_bytes: u64,
     /// How many plants get a table of 172 KiB, which makes checking their signatures about twice as quick.
     pub signers: usize,
     /// A suffix larger than this is spooled in a file, and is written and synced outside the commit lock.
@@ -83,6 +85,7 @@ impl Options {
             frame_cache_bytes: 32 << 20,
             name_cache_bytes: 64 << 20,
             archive_cache_bytes: 256 << 20,
+            archive_disk_bytes: 2 << 30,
             signers: 512,
             large_suffix_bytes: 1 << 20,
             first_dictionary_packs: 256,

@@ -1,5 +1,5 @@
 use crate::block::BlockRef;
-use crate::blocks::Use;
+use crate::cold::Use;
 use crate::{Blocks, Result, gather};
 
 /// Reads one table from the blocks at hand. `read` is given a row's key after the prefix, and its value.

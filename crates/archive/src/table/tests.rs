@@ -1,5 +1,5 @@
 use super::*;
-use crate::blocks::Use;
+use crate::cold::Use;
 use crate::{Archive, Blocks, MemoryPlace, Shape};
 use fastrand::Rng;
 use std::collections::BTreeMap;

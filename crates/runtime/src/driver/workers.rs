@@ -72,6 +72,9 @@ impl Workers {
     }
 
     pub fn run(&mut self, class: Class, work: Work) {
+        if class == Class::Fetch {
+            return drop(super::pool::spawn("fetch", work));
+        }
         let schedule = self.scheduled.handle();
         if class == Class::Urgent {
             let made = self.has_ticks.then(|| schedule.now());

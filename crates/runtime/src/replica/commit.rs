@@ -119,14 +119,6 @@ impl Replica {
         Ok((commits, done.moved))
     }
 
-    /// As [`Store::raise_floor`](twinlaw_store::Store::raise_floor). No node calls it yet.
-    pub fn raise_floor(&self, position: LogPosition, era: &twinlaw_archive::Manifest) -> Result<bool> {
-        let has_risen = self.store.raise_floor(position, era);
-        // Also after an error, the ledger's snapshot may be of the old floor.
-        self.commit(&mut self.store.writer(), [], false)?;
-        Ok(has_risen?)
-    }
-
     pub(crate) fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<()> {
         self.set_memos([(key, value)])
     }

@@ -9,6 +9,7 @@ mod commit;
 mod decree_file;
 mod disk_problem;
 mod excerpt;
+mod floor;
 mod heads_file;
 mod history_hash;
 mod lane_heads;
@@ -57,6 +58,8 @@ pub struct Options {
     /// Whether a running plant catalogues its parts in the background. If not, the first listing does it.
     pub catalogue_ahead: bool,
     pub store: twinlaw_store::Options,
+    /// Where a plant finds what is below its floor.
+    pub archive: Option<twinlaw_archive::Archive>,
 }
 
 impl Options {
@@ -69,7 +72,14 @@ impl Options {
             Role::Tablet => (4 << 20, twinlaw_store::Options::tablet(identity.fleet(), seed)),
             _ => (128 << 20, twinlaw_store::Options::plant(identity.fleet(), seed)),
         };
-        Options { cache_bytes, journal_bytes: 4 << 20, shift_bytes: 256 << 20, catalogue_ahead: true, store }
+        Options {
+            cache_bytes,
+            journal_bytes: 4 << 20,
+            shift_bytes: 256 << 20,
+            catalogue_ahead: true,
+            store,
+            archive: None,
+        }
     }
 }
 

@@ -1,10 +1,11 @@
 //! Look-ups below the floor. With no floor, each finds nothing at once. None waits: each may give [`Error::Cold`].
 
 use super::Floor;
-use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Witnessed};
+use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Store, Witnessed};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use twinlaw_archive::{BookRun, Heads, ItemAt, PackAt, Page, gather};
+use std::sync::Arc;
+use twinlaw_archive::{Blocks, BookRun, Heads, ItemAt, PackAt, Page, gather};
 use twinlaw_history::{
     Height, Item, KeyId, Pack, PhotoId, PlanId, Position, Proof, Refusal, Run, Seal, SealNumber, Tip, WriterId,
 };
@@ -22,6 +23,13 @@ pub(crate) struct OldItem {
     pub item: Item,
     pub proof: Option<Proof>,
     seal: Option<Seal>,
+}
+
+impl Store {
+    /// What is at hand of the archive.
+    pub fn blocks(&self) -> Arc<Blocks> {
+        self.snapshot().shared.blocks.clone()
+    }
 }
 
 impl Snapshot {
