@@ -1,70 +1,101 @@
 //! Checked reads and writes on the places that a plant has been given. Each call may block for long.
 
 use crate::block::{BlockRef, hash};
+use crate::place::{Watched, name_of};
 use crate::{Error, Manifest, Place, Result};
 use bytes::Bytes;
+use parking_lot::Mutex;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use twinlaw_history::Hash;
 
-/// A write goes to every place. A read takes the first that gives the right bytes.
+/// Objects, with their sizes in bytes.
+pub(crate) type Objects = BTreeMap<Hash, u64>;
+
+/// A write goes to every place. A read takes the first that gives the right bytes, and asks last one that has just
+/// failed or that hangs. It is cheap to clone.
 #[derive(Clone)]
 pub struct Archive {
-    places: Vec<Arc<dyn Place>>,
-}
-
-fn name_of(object: Hash) -> String {
-    format!("objects/{object:.2}/{object}")
-}
-
-fn name_of_claim(era: u32) -> String {
-    format!("eras/{era:010}")
-}
-
-fn failed(place: &dyn Place, name: &str) -> impl FnOnce(io::Error) -> Error {
-    move |cause| Error::Place { place: place.to_string(), name: name.to_owned(), cause }
-}
-
-fn get(place: &dyn Place, object: Hash) -> Result<Bytes> {
-    let name = name_of(object);
-    let bytes = place.get(&name).map_err(failed(place, &name))?;
-    if hash(&bytes) == object { Ok(bytes) } else { Err(Error::Damaged { place: place.to_string(), object }) }
+    pub(crate) places: Vec<Arc<Watched>>,
+    /// A write fails unless this many places give it back.
+    pub(crate) copies_min: usize,
+    is_called_off: Arc<AtomicBool>,
+    written: Option<Arc<Mutex<Objects>>>,
 }
 
 impl Archive {
     pub fn new(places: Vec<Arc<dyn Place>>) -> Archive {
         assert!(!places.is_empty(), "an archive has a place");
-        Archive { places }
+        Archive { copies_min: places.len(), places: Watched::all(places), is_called_off: Arc::default(), written: None }
     }
 
-    /// Returns once every place has given the very bytes back. So writing an object again mends it.
-    pub(crate) fn put(&self, bytes: Bytes) -> Result<Hash> {
-        let object = hash(&bytes);
-        let name = name_of(object);
-        for place in self.places.iter().map(|place| &**place) {
-            if get(place, object).is_err() {
-                place.put(&name, bytes.clone()).map_err(failed(place, &name))?;
-                get(place, object)?;
-            }
+    pub fn places(&self) -> impl ExactSizeIterator<Item = &Arc<dyn Place>> {
+        self.places.iter().map(|watched| &watched.place)
+    }
+
+    /// Just these of its places, by their indexes. A write there succeeds if `copies_min` of them give it back.
+    pub fn among(&self, indexes: &[usize], copies_min: usize) -> Archive {
+        assert!((1..=indexes.len()).contains(&copies_min), "there are places enough for the copies");
+        Archive {
+            places: indexes.iter().map(|index| self.places[*index].clone()).collect(),
+            copies_min,
+            ..self.clone()
         }
+    }
+
+    /// The same archive, whose every call fails once this flag is set.
+    pub fn until(&self, is_called_off: Arc<AtomicBool>) -> Archive {
+        Archive { is_called_off, ..self.clone() }
+    }
+
+    /// Fails once [that](Archive::until) has happened.
+    pub fn require_wanted(&self) -> Result<()> {
+        if self.is_called_off.load(Relaxed) { Err(Error::CalledOff) } else { Ok(()) }
+    }
+
+    /// The same archive, which notes what is put through it.
+    pub(crate) fn noting(&self) -> Archive {
+        Archive { written: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub(crate) fn written(&self) -> Objects {
+        self.written.as_ref().expect("it notes them").lock().clone()
+    }
+
+    fn best_first(&self) -> Vec<&Watched> {
+        let mut places = Vec::from_iter(self.places.iter().map(|place| &**place));
+        places.sort_by_cached_key(|place| Reverse(place.promise()));
+        places
+    }
+
+    /// Returns once enough places have given the very bytes back. So writing an object again mends it.
+    pub(crate) fn put(&self, bytes: Bytes) -> Result<Hash> {
+        self.require_wanted()?;
+        let object = hash(&bytes);
+        let put = |place: &Arc<Watched>| place.get(object).map(drop).or_else(|_| place.put(object, &bytes));
+        self.require_enough(self.places.iter().map(put))?;
+        self.written.iter().for_each(|written| _ = written.lock().insert(object, bytes.len() as u64));
         Ok(object)
     }
 
-    pub fn manifest(&self, id: Hash) -> Result<Manifest> {
-        let first = get(&*self.places[0], id);
-        Manifest::parse(self.places[1..].iter().fold(first, |found, place| found.or_else(|_| get(&**place, id)))?)
+    /// Goes through one outcome for each place, and fails if too many have. Otherwise it returns the failures.
+    pub(crate) fn require_enough(&self, outcomes: impl Iterator<Item = Result<()>>) -> Result<Vec<Error>> {
+        let mut failures = Vec::from_iter(outcomes.filter_map(Result::err));
+        if self.places.len() - failures.len() < self.copies_min { Err(failures.remove(0)) } else { Ok(failures) }
     }
 
-    /// Settles which of several plants' manifests the others should attest as this era, and returns the first that was
-    /// claimed. That is only the first place's word, and no reason to trust the manifest.
-    pub fn claim(&self, manifest: &Manifest) -> Result<Hash> {
-        let (place, name) = (&*self.places[0], name_of_claim(manifest.era()));
-        let claim = || {
-            place.put_if_absent(&name, format!("{}\n", manifest.id()).into())?;
-            String::from_utf8_lossy(&place.get(&name)?).trim_end().parse().map_err(io::Error::other)
-        };
-        claim().map_err(failed(place, &name))
+    /// A whole object.
+    pub(crate) fn get(&self, object: Hash) -> Result<Bytes> {
+        self.require_wanted()?;
+        let places = self.best_first();
+        places[1..].iter().fold(places[0].get(object), |found, place| found.or_else(|_| place.get(object)))
+    }
+
+    pub fn manifest(&self, id: Hash) -> Result<Manifest> {
+        Manifest::parse(self.get(id)?)
     }
 
     /// The blocks that could be read, and why another could not. Neighbours in an object take one request.
@@ -72,34 +103,39 @@ impl Archive {
         let (mut lacking, mut found, mut outcome) = (wanted.to_vec(), BTreeMap::new(), Ok(()));
         lacking.sort_unstable();
         lacking.dedup();
-        for place in self.places.iter().map(|place| &**place) {
+        for place in self.best_first() {
             if lacking.is_empty() {
                 break;
             }
-            let rows = Vec::from_iter(lacking.chunk_by(|a, b| a.object == b.object && a.end() == b.offset));
-            let range = |row: &&[BlockRef]| (name_of(row[0].object), row[0].offset..row[row.len() - 1].end());
-            let ranges = Vec::from_iter(rows.iter().map(range));
-            let mut answers = place.get_ranges(&ranges).into_iter();
-            outcome = Ok(());
-            for (row, (name, range)) in rows.into_iter().zip(&ranges) {
-                let answer = answers.next().unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into()));
-                let Ok(bytes) = answer.map_err(|cause| outcome = Err(failed(place, name)(cause))) else { continue };
-                for block in row {
-                    let own = bytes.get((block.offset - range.start) as usize..(block.end() - range.start) as usize);
-                    match own.filter(|own| hash(own) == block.hash) {
-                        Some(own) => _ = found.insert(*block, bytes.slice_ref(own)),
-                        None => outcome = Err(Error::Damaged { place: place.to_string(), object: block.object }),
-                    }
-                }
-            }
+            outcome = self.require_wanted().and_then(|()| place.watch(|| read_from(place, &lacking, &mut found)));
             lacking.retain(|block| !found.contains_key(block));
         }
         (found, outcome)
     }
 }
 
+/// `wanted` ascend.
+fn read_from(place: &Watched, wanted: &[BlockRef], found: &mut BTreeMap<BlockRef, Bytes>) -> Result<()> {
+    let rows = Vec::from_iter(wanted.chunk_by(|a, b| a.object == b.object && a.end() == b.offset));
+    let range = |row: &&[BlockRef]| (name_of(row[0].object), row[0].offset..row[row.len() - 1].end());
+    let ranges = Vec::from_iter(rows.iter().map(range));
+    let (mut answers, mut outcome) = (place.place.get_ranges(&ranges).into_iter(), Ok(()));
+    for (row, (name, range)) in rows.into_iter().zip(&ranges) {
+        let answer = answers.next().unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into()));
+        let Ok(bytes) = answer.map_err(|cause| outcome = Err(place.failed(name)(cause))) else { continue };
+        for block in row {
+            let own = bytes.get((block.offset - range.start) as usize..(block.end() - range.start) as usize);
+            match own.filter(|own| hash(own) == block.hash) {
+                Some(own) => _ = found.insert(*block, bytes.slice_ref(own)),
+                None => outcome = Err(place.damaged(block.object)),
+            }
+        }
+    }
+    outcome
+}
+
 impl std::fmt::Debug for Archive {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_list().entries(self.places.iter().map(ToString::to_string)).finish()
+        f.debug_list().entries(self.places().map(ToString::to_string)).finish()
     }
 }

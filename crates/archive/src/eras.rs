@@ -154,6 +154,25 @@ impl Eras {
         found.map(|(id, index)| (Tip { number, id }, PackAt { era, index })).ok_or_else(inconsistent)
     }
 
+    /// The eras that have the seals with these numbers on the way to the tip of one of the archive's branches.
+    pub fn sealing_eras(&self, writer: WriterId, branch: usize, numbers: RangeInclusive<u64>) -> Result<Vec<u32>> {
+        let (chain, mut next, mut eras) = (self.chain(writer).ok_or_else(inconsistent)?, *numbers.start(), Vec::new());
+        while next <= *numbers.end() {
+            let on = chain.ancestor_branch(branch, SealNumber(next));
+            let prefix = key(topic::SEAL, &[&writer.0, &(on as u16).to_be_bytes()]);
+            let read = |key: &[u8], _: &[u8]| {
+                Ok((u64::from_be_bytes(*key.first_chunk().ok_or_else(inconsistent)?), era_in(key, &[])?))
+            };
+            let rows = gather(self.directories().map(|table| table.first((&prefix, &next.to_be_bytes()), read)))?;
+            let (last, era) = rows.into_iter().flatten().next().ok_or_else(inconsistent)?;
+            eras.push(era);
+            // The way may leave this branch before the era does.
+            let forks = chain.branches.iter().map(|it| it.first.0).filter(|first| *first > next);
+            next = forks.fold(last + 1, u64::min);
+        }
+        Ok(eras)
+    }
+
     /// The branch and the pack of a seal, if the archive has it. One past every tip is never cold.
     pub fn find_seal(&self, writer: WriterId, tip: Tip) -> Result<Option<(usize, PackAt)>> {
         let branches = self.chain(writer).into_iter().flat_map(|chain| chain.branches.iter().enumerate());
@@ -238,7 +257,8 @@ mod tests {
         let names = TableWriter::new(&archive, shape).write((0..OLD).step_by(ROW_SERIALS as usize).map(row)).unwrap();
         let directory = TableWriter::new(&archive, shape).finish().unwrap();
         let (spans, (fleet, standing)) = (vec![Span { first_era: 1, last_era: 1, directory, names }], <_>::default());
-        let manifest = Manifest::new(Content { fleet, era: 1, previous: None, shape, spans, standing });
+        let objects = Default::default();
+        let manifest = Manifest::new(Content { fleet, era: 1, previous: None, shape, spans, standing, objects });
         let blocks = Arc::new(Blocks::new(fleet, 32 << 20, 0));
         let eras = Eras::new(manifest, blocks.clone());
 

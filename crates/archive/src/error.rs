@@ -1,6 +1,6 @@
 use crate::Cold;
 use std::io;
-use twinlaw_history::{Hash, Invalid, Refusal, cbor::Malformed};
+use twinlaw_history::{FleetId, Hash, Invalid, Refusal, cbor::Malformed};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -13,11 +13,25 @@ pub enum Error {
     Place { place: String, name: String, cause: io::Error },
     #[error("the archive {place} gave other bytes for object {object:.12} than were written")]
     Damaged { place: String, object: Hash },
+    #[error("the archive {place} is that of another fleet, {fleet:.12}")]
+    OtherFleet { place: String, fleet: FleetId },
+    #[error("the work on the archive was called off")]
+    CalledOff,
     /// The bytes are the ones that were written, so no other place has better ones.
     #[error("the archive was written in a form that this build does not read: {0}")]
     Format(String),
     #[error("these packs cannot be an era: {0}")]
     NotAnEra(&'static str),
+}
+
+impl Error {
+    /// The place that is at fault, if one is.
+    pub fn place(&self) -> Option<&str> {
+        match self {
+            Error::Place { place, .. } | Error::Damaged { place, .. } | Error::OtherFleet { place, .. } => Some(place),
+            _ => None,
+        }
+    }
 }
 
 impl From<Malformed> for Error {

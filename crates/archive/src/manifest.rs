@@ -1,5 +1,6 @@
 //! A manifest: the one object from which an era and all before it are found and checked.
 
+use crate::archive::Objects;
 use crate::block::{self, BlockRef, kind};
 use crate::{Chain, Error, Result};
 use bytes::Bytes;
@@ -63,8 +64,10 @@ pub(crate) struct Content {
     /// Oldest first.
     pub spans: Vec<Span>,
     pub standing: Standing,
+    /// Those that this era added.
+    pub objects: Objects,
 }
-cbor_struct!(Content { fleet, era, previous, shape, spans, standing });
+cbor_struct!(Content { fleet, era, previous, shape, spans, standing, objects });
 
 /// It is cheap to clone.
 #[derive(Clone)]
@@ -121,6 +124,12 @@ impl Manifest {
     /// As of the end of its era.
     pub fn standing(&self) -> &Standing {
         &self.content.standing
+    }
+
+    /// The objects that its era added, with their sizes in bytes. The last is the manifest itself.
+    pub fn objects(&self) -> impl Iterator<Item = (Hash, u64)> {
+        let others = self.content.objects.iter().map(|(object, size_bytes)| (*object, *size_bytes));
+        others.chain([(self.id, self.bytes.len() as u64)])
     }
 
     /// How many directories a look-up may have to read: at most eight for each eightfold of eras.

@@ -19,7 +19,7 @@ type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// It keeps the era's runs in memory until the end. After an error it must be dropped: what it wrote harms nothing.
 pub struct EraWriter<'a> {
-    archive: &'a Archive,
+    archive: Archive,
     fleet: FleetId,
     previous: Option<&'a Manifest>,
     shape: Shape,
@@ -37,13 +37,13 @@ pub struct EraWriter<'a> {
 }
 
 impl<'a> EraWriter<'a> {
-    pub fn new(archive: &'a Archive, fleet: FleetId, previous: Option<&'a Manifest>, shape: Shape) -> Self {
+    pub fn new(archive: &Archive, fleet: FleetId, previous: Option<&'a Manifest>, shape: Shape) -> Self {
         assert!(previous.is_none_or(|previous| previous.fleet() == fleet), "an archive is one fleet's");
         let (suffix, runs, directory, side_table, highest) = Default::default();
         let (next, volume) = (PackAt { era: previous.map_or(0, Manifest::era) + 1, index: 0 }, ObjectWriter::new());
         let block_start = 0;
         EraWriter {
-            archive,
+            archive: archive.noting(),
             fleet,
             previous,
             shape,
@@ -121,7 +121,7 @@ impl<'a> EraWriter<'a> {
             let first = std::mem::replace(&mut self.block_start, self.next.index);
             self.volume.push((first, self.next.index - 1), &Packs::block(&std::mem::take(&mut self.suffix)));
         }
-        for ((first, last), block) in self.volume.close(object_bytes, self.archive)? {
+        for ((first, last), block) in self.volume.close(object_bytes, &self.archive)? {
             self.side_table.insert(key(topic::VOLUME, &[&last.to_be_bytes()]), (first, block).to_cbor());
         }
         Ok(())
@@ -143,7 +143,7 @@ impl<'a> EraWriter<'a> {
             let page = rest.split_off(..count).expect("they were counted");
             object.push(page, &Page::block(page, self.fleet)?);
             let object_bytes = if rest.is_empty() { 0 } else { self.shape.object_bytes };
-            object.close(object_bytes, self.archive)?.into_iter().for_each(|(runs, page)| self.note_page(runs, page));
+            object.close(object_bytes, &self.archive)?.into_iter().for_each(|(runs, page)| self.note_page(runs, page));
         }
         for lane in lanes(&runs) {
             let parents = BTreeSet::from_iter(lane.iter().flat_map(|it| it.run.parents()));
@@ -151,7 +151,7 @@ impl<'a> EraWriter<'a> {
             let heads = heads.expect("nothing builds on the highest end").ends().to_vec();
             self.directory.insert(lane_key(lane[0].run.part()), heads.to_cbor());
         }
-        TableWriter::new(self.archive, self.shape).write(names::rows(lanes(&runs).map(|lane| lane[0].run.part())))
+        TableWriter::new(&self.archive, self.shape).write(names::rows(lanes(&runs).map(|lane| lane[0].run.part())))
     }
 
     fn note_page(&mut self, runs: &[BookRun], page: BlockRef) {
@@ -163,9 +163,9 @@ impl<'a> EraWriter<'a> {
         }
     }
 
-    /// Returns once every place has given back each new object. `standing` is as of the last pack.
+    /// Returns once enough places have given back each new object. `standing` is as of the last pack.
     pub fn finish(mut self, standing: Standing) -> Result<Manifest> {
-        let (archive, shape, PackAt { era, index: packs }) = (self.archive, self.shape, self.next);
+        let (archive, shape, PackAt { era, index: packs }) = (&self.archive.clone(), self.shape, self.next);
         if packs == 0 {
             return Err(Error::NotAnEra("none of them is new"));
         }
@@ -181,7 +181,8 @@ impl<'a> EraWriter<'a> {
         let mut spans = self.previous.map_or(Vec::new(), |previous| previous.content.spans.clone());
         spans.push(Span { first_era: era, last_era: era, directory, names });
         merge_spans(&mut spans, archive, shape)?;
-        let manifest = Manifest::new(Content { fleet: self.fleet, era, previous, shape, spans, standing });
+        let (fleet, objects) = (self.fleet, archive.written());
+        let manifest = Manifest::new(Content { fleet, era, previous, shape, spans, standing, objects });
         archive.put(manifest.bytes().clone())?;
         Ok(manifest)
     }

@@ -57,9 +57,7 @@ fn write_again(archive: &Archive, manifest: &Manifest, packs: &[Pack]) -> Result
 }
 
 fn volume(archive: &Archive, manifest: &Manifest) -> Vec<Pack> {
-    let ((blocks, eras), era) = (reader(manifest), manifest.era());
-    let packs = blocks.warm(archive, || gather((0..eras.packs_in(era)?).map(|index| eras.pack(PackAt { era, index }))));
-    packs.unwrap().into_iter().map(|bytes| Pack::parse(bytes, manifest.fleet()).unwrap()).collect()
+    archive.volume(manifest).map(|bytes| Pack::parse(bytes.unwrap(), manifest.fleet()).unwrap()).collect()
 }
 
 #[test]
@@ -112,44 +110,111 @@ fn a_bad_place_can_only_withhold_and_a_good_one_makes_up_for_it() {
 }
 
 #[test]
-fn of_plants_that_share_a_folder_one_claims_each_era() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = |path: &Path| Archive::new(vec![Arc::new(Folder::new(path))]);
-    let claim = |node_bytes| {
-        let (archive, mut line) = (archive(folder.path()), Line::new(Shape { node_bytes, ..Shape::default() }));
-        let own = line.add(&archive);
-        (own.id(), archive.claim(&own).unwrap(), line.busy)
-    };
-    let claims = std::thread::scope(|scope| {
-        Vec::from_iter((0..8).map(|plant| scope.spawn(move || claim(plant))))
-            .into_iter()
-            .map(|it| it.join().unwrap())
-            .collect::<Vec<_>>()
-    });
-    let (archive, (_, winner, busy)) = (archive(folder.path()), &claims[0]);
-    assert!(claims.iter().all(|(_, claimed, _)| claimed == winner));
-    assert_eq!(claims.iter().filter(|(own, ..)| own == winner).count(), 1);
-    assert_eq!(lane(&archive, &archive.manifest(*winner).unwrap(), "busy").unwrap(), *busy);
-
-    let unmounted = folder.path().join("share");
-    assert!(Folder::new(&unmounted).put("objects/ab/abc", "bytes".into()).is_err() && !unmounted.exists());
+fn a_place_that_has_failed_is_asked_last() {
+    let [dead, good] = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+    let (archive, mut line) = (Archive::new(vec![dead.clone(), good]), Line::new(Shape::default()));
+    let manifest = line.add(&archive);
+    dead.set_faults(&[Fault::Failure], 1.0);
+    let before = dead.round_trips();
+    (0..10).for_each(|_| assert_eq!(lane(&archive, &manifest, "busy").unwrap(), line.busy));
+    assert_eq!(dead.round_trips() - before, 1);
 }
 
-/// What is archived must read for ever, and plants of different builds must agree on an era's bytes. So a change that fails
-/// this needs a new kind of block, or a new format of manifest.
+#[test]
+fn plants_that_share_a_folder_agree_on_its_id_under_any_name() {
+    let (folder, fleet) = (tempfile::tempdir().unwrap(), root().fleet());
+    let archive = |path: &Path| Archive::new(vec![Arc::new(Folder::new(path))]);
+    assert_eq!(archive(folder.path()).place_id(0, fleet, None).unwrap(), None);
+    let name = |plant| archive(folder.path()).place_id(0, fleet, Some(Hash([plant; 32]))).unwrap();
+    let ids = std::thread::scope(|scope| {
+        let plants = Vec::from_iter((0..8).map(|plant| scope.spawn(move || name(plant))));
+        Vec::from_iter(plants.into_iter().map(|it| it.join().unwrap()))
+    });
+    let id = archive(&folder.path().join(".")).place_id(0, fleet, None).unwrap();
+    assert!(id.is_some() && ids.iter().all(|it| *it == id));
+    let refused = archive(folder.path()).place_id(0, FleetId([1; 32]), Some(Hash([9; 32])));
+    assert!(matches!(refused, Err(Error::OtherFleet { .. })));
+
+    let label = std::fs::read_to_string(folder.path().join("id")).unwrap();
+    std::fs::write(folder.path().join("id"), label.replace("place 0", "place 1")).unwrap();
+    assert_eq!(archive(folder.path()).place_id(0, fleet, None).unwrap(), None, "damage makes no other place of it");
+
+    let unmounted = folder.path().join("share");
+    assert!(archive(&unmounted).place_id(0, fleet, Some(Hash([9; 32]))).is_err() && !unmounted.exists());
+}
+
+#[test]
+fn securing_an_era_mends_each_place_from_the_other_or_fails() {
+    let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+    let both = Archive::new(vec![places[0].clone(), places[1].clone()]);
+    let mut line = Line::new(Shape { node_bytes: 200, object_bytes: 500, ..Shape::default() });
+    let eras = Vec::from_iter((0..10).map(|era| line.add(&both.among(&[0, 1][..1 + era % 2], 1))));
+    places[1].set_faults(&[Fault::Failure], 1.0);
+    assert!(both.secure(&eras[0], Depth::Size).is_err());
+    assert!(!both.among(&[0, 1], 1).secure(&eras[0], Depth::Size).unwrap().failures.is_empty());
+    places[1].set_faults(&[], 0.0);
+    eras.iter().for_each(|era| _ = both.secure(era, Depth::Size).unwrap());
+    assert!(places[0].objects() == places[1].objects(), "the eras' lists have every object");
+
+    let (object, size_bytes) = eras[3].objects().next().unwrap();
+    let rot = |place: &MemoryPlace| {
+        place.edit(|all| _ = all.insert(format!("objects/{object:.2}/{object}"), vec![0; size_bytes as usize].into()));
+    };
+    rot(&places[0]);
+    assert_eq!(both.secure(&eras[3], Depth::Bytes).unwrap().mended, 1);
+    assert!(places[0].objects() == places[1].objects());
+    places.iter().for_each(|place| rot(place));
+    assert!(both.secure(&eras[3], Depth::Bytes).is_err());
+}
+
+#[test]
+fn the_latest_certificate_is_one_that_a_plant_of_the_fleet_has_signed() {
+    let (place, fleet) = (Arc::new(MemoryPlace::new(1)), root().fleet());
+    let archive = Archive::new(vec![place.clone()]);
+    let signed = |root: &Identity, role, number| {
+        let signer = root.enrol_with_secret(SecretKey::from_seed([7; 32]), "lyon", role).unwrap();
+        let era = EraId { number, manifest: Hash([1; 32]) };
+        Certificate { era, attestations: vec![Attestation::new(&signer, era)] }
+    };
+    assert_eq!(archive.latest(fleet).unwrap(), None);
+    let [first, second] = [1, 2].map(|number| signed(&root(), Role::Plant, number));
+    let stranger = Identity::found(SecretKey::from_seed([9; 32]));
+    let moved = Certificate { era: EraId { number: 3, ..second.era }, ..second.clone() };
+    for false_one in [signed(&root(), Role::Tablet, 3), signed(&stranger, Role::Plant, 3), moved] {
+        [&second, &first, &false_one].into_iter().for_each(|it| archive.publish(it, fleet).unwrap());
+        assert_eq!(archive.latest(fleet).unwrap().as_ref(), Some(&second));
+    }
+    place.set_faults(&[Fault::Failure], 1.0);
+    assert!(archive.latest(fleet).is_err());
+}
+
+/// What is archived must read for ever, and plants of different builds must agree on an era's bytes. So once a release has
+/// written eras, a change that fails this needs a new kind of block, or a new format of manifest. Before that,
+/// `TWINLAW_WRITE_EXPECTED` makes the sample again from `sample.cbor`, which has its shape, standing and packs.
 #[test]
 fn the_sample_era_reads_and_is_written_again_to_the_byte() {
-    let sample = Arc::new(Folder::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sample")));
-    let id = std::str::from_utf8(&sample.get("eras/0000000001").unwrap()).unwrap().trim_end().parse().unwrap();
-    let sample = Archive::new(vec![sample]);
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sample");
+    let (sample, given) = (Archive::new(vec![Arc::new(Folder::new(&path))]), include_bytes!("sample.cbor"));
+    let ((shape, standing), packs): ((Shape, Standing), Vec<bytes::Bytes>) = cbor::Codec::from_cbor(given).unwrap();
+    let packs = Vec::from_iter(packs.into_iter().map(|bytes| Pack::parse(bytes, root().fleet()).unwrap()));
+    let write = |archive: &Archive| {
+        let mut era = EraWriter::new(archive, root().fleet(), None, shape);
+        packs.iter().for_each(|pack| era.push(pack, 0).unwrap());
+        era.finish(standing.clone()).unwrap().id()
+    };
+    if std::env::var_os("TWINLAW_WRITE_EXPECTED").is_some() {
+        std::fs::remove_dir_all(path.join("objects")).unwrap();
+        std::fs::write(path.join("manifest"), format!("{}\n", write(&sample))).unwrap();
+        panic!("the sample has been written again");
+    }
+    let id = std::fs::read_to_string(path.join("manifest")).unwrap().trim_end().parse().unwrap();
     let manifest = sample.manifest(id).unwrap();
-    let packs = volume(&sample, &manifest);
+    assert!(volume(&sample, &manifest).iter().map(Pack::bytes).eq(packs.iter().map(Pack::bytes)));
     let runs = Vec::from_iter(packs.iter().flat_map(|pack| pack.items().unwrap()).filter_map(Item::into_run));
     assert_eq!(runs.len(), 6);
     for part in runs.iter().map(Run::part) {
         let ends = Vec::from_iter(runs.iter().filter(|run| run.part() == part).map(Run::last));
         assert_eq!(lane(&sample, &manifest, part).unwrap(), ends);
     }
-    let empty = Archive::new(vec![Arc::new(MemoryPlace::new(1))]);
-    assert_eq!(write_again(&empty, &manifest, &packs).unwrap().id(), id);
+    assert_eq!(write(&Archive::new(vec![Arc::new(MemoryPlace::new(1))])), id);
 }

@@ -22,6 +22,7 @@ pub enum Domain {
     ChainFrontier = b'C',
     LaneFrontier = b'L',
     Statement = b't',
+    Era = b'a',
 }
 
 impl Domain {

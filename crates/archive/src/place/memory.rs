@@ -51,6 +51,11 @@ impl MemoryPlace {
         self.0.lock().objects.clone()
     }
 
+    /// Changes what it keeps, as rot or an operator would.
+    pub fn edit(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>)) {
+        change(&mut self.0.lock().objects);
+    }
+
     /// How many objects and ranges have been asked for.
     pub fn reads(&self) -> u64 {
         self.0.lock().reads

@@ -2,9 +2,11 @@
 
 mod folder;
 mod memory;
+mod watched;
 
 pub use folder::Folder;
 pub use memory::{Fault, MemoryPlace};
+pub(crate) use watched::{Watched, name_of};
 
 use bytes::Bytes;
 use std::ops::Range;

@@ -1,0 +1,82 @@
+//! Making sure that an era is in enough places, and that those are different ones.
+
+use crate::block::hash;
+use crate::place::Watched;
+use crate::{Archive, Error, Manifest, Result};
+use bytes::Bytes;
+use twinlaw_history::{FleetId, Hash};
+
+const LABEL: &str = "id";
+
+/// How closely a copy is looked at.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    /// It is there, and is not cut short.
+    Size,
+    Bytes,
+}
+
+/// What [`Archive::secure`] did.
+#[derive(Debug, Default)]
+pub struct Secured {
+    /// How many copies it made.
+    pub mended: u64,
+    /// Why some places still lack an object. Enough others have it.
+    pub failures: Vec<Error>,
+}
+
+fn label(fleet: FleetId, id: Hash) -> Bytes {
+    let text = format!("fleet {fleet}\nplace {id}\n");
+    format!("{text}check {}\n", hash(text.as_bytes())).into()
+}
+
+fn parse_label(bytes: &[u8]) -> Option<(FleetId, Hash)> {
+    let mut values = std::str::from_utf8(bytes).ok()?.split_whitespace().skip(1).step_by(2);
+    let (fleet, id) = (values.next()?.parse().ok()?, values.next()?.parse().ok()?);
+    (label(fleet, id) == bytes).then_some((fleet, id))
+}
+
+impl Archive {
+    /// The id of one of its places, which is the same under each name that the place has. A place that has none, or a
+    /// damaged one, gets `fresh`, which must be random. Without that it is None, and nothing is written.
+    pub fn place_id(&self, index: usize, fleet: FleetId, fresh: Option<Hash>) -> Result<Option<Hash>> {
+        let watched @ Watched { place, .. } = &*self.places[index];
+        let mut found = watched.find(LABEL)?;
+        if let Some(fresh) = fresh.filter(|_| found.as_deref().and_then(parse_label).is_none()) {
+            let written = match found {
+                None => place.put_if_absent(LABEL, label(fleet, fresh)).map(drop),
+                Some(_) => place.put(LABEL, label(fleet, fresh)),
+            };
+            written.map_err(watched.failed(LABEL))?;
+            found = watched.find(LABEL)?;
+        }
+        match found.as_deref().and_then(parse_label) {
+            Some((other, _)) if other != fleet => Err(Error::OtherFleet { place: place.to_string(), fleet: other }),
+            label => Ok(label.map(|(_, id)| id)),
+        }
+    }
+
+    /// Looks in every place for each object that an era added, and copies it to those that lack it. It fails unless enough
+    /// places then have each.
+    pub fn secure(&self, manifest: &Manifest, depth: Depth) -> Result<Secured> {
+        let mut secured = Secured::default();
+        for (object, size_bytes) in manifest.objects() {
+            self.require_wanted()?;
+            let mut sound = None;
+            let looks = Vec::from_iter(self.places.iter().map(|place| match depth {
+                Depth::Size => place.touch(object, size_bytes),
+                Depth::Bytes => place.get(object).map(|bytes| sound = Some(bytes)),
+            }));
+            if looks.iter().all(Result::is_ok) {
+                continue;
+            }
+            let bytes = sound.map_or_else(|| self.get(object), Ok)?;
+            let mend = |place: &Watched| place.put(object, &bytes);
+            let outcomes = (self.places.iter().zip(looks))
+                .map(|(place, look)| look.or_else(|_| mend(place).map(|()| secured.mended += 1)));
+            let failures = self.require_enough(outcomes)?;
+            secured.failures.extend(failures);
+        }
+        Ok(secured)
+    }
+}

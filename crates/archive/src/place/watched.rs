@@ -1,0 +1,96 @@
+//! A place, with what its latest requests say of it. That needs no clock: requests are numbered as they begin and end.
+
+use super::Place;
+use crate::block::hash;
+use crate::{Error, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use twinlaw_history::Hash;
+
+pub(crate) struct Watched {
+    pub place: Arc<dyn Place>,
+    /// All places of an archive share it.
+    steps: Arc<AtomicU64>,
+    record: Mutex<Record>,
+}
+
+#[derive(Default)]
+struct Record {
+    under_way: usize,
+    /// The step at which it last answered, or at which it was given work while it had none.
+    heard_at: u64,
+    has_failed: bool,
+}
+
+pub(crate) fn name_of(object: Hash) -> String {
+    format!("objects/{object:.2}/{object}")
+}
+
+impl Watched {
+    pub fn all(places: Vec<Arc<dyn Place>>) -> Vec<Arc<Watched>> {
+        let steps = Arc::<AtomicU64>::default();
+        let watched = |place| Arc::new(Watched { place, steps: steps.clone(), record: Mutex::default() });
+        places.into_iter().map(watched).collect()
+    }
+
+    /// The place for which this is highest is the best to ask. It stays low for one that hangs or has failed.
+    pub fn promise(&self) -> u64 {
+        let record = self.record.lock();
+        if record.under_way == 0 && !record.has_failed { u64::MAX } else { record.heard_at }
+    }
+
+    pub fn watch<T>(&self, request: impl FnOnce() -> Result<T>) -> Result<T> {
+        let mut record = self.record.lock();
+        if record.under_way == 0 {
+            record.heard_at = self.steps.fetch_add(1, Relaxed);
+        }
+        record.under_way += 1;
+        let answer = parking_lot::MutexGuard::unlocked(&mut record, request);
+        record.under_way -= 1;
+        (record.heard_at, record.has_failed) = (self.steps.fetch_add(1, Relaxed), answer.is_err());
+        answer
+    }
+
+    pub fn failed(&self, name: &str) -> impl FnOnce(io::Error) -> Error {
+        move |cause| Error::Place { place: self.place.to_string(), name: name.to_owned(), cause }
+    }
+
+    pub fn damaged(&self, object: Hash) -> Error {
+        Error::Damaged { place: self.place.to_string(), object }
+    }
+
+    /// None if nothing has this name.
+    pub fn find(&self, name: &str) -> Result<Option<Bytes>> {
+        self.watch(|| match self.place.get(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            found => found.map(Some).map_err(self.failed(name)),
+        })
+    }
+
+    pub fn get(&self, object: Hash) -> Result<Bytes> {
+        self.watch(|| {
+            let name = name_of(object);
+            let bytes = self.place.get(&name).map_err(self.failed(&name))?;
+            if hash(&bytes) == object { Ok(bytes) } else { Err(self.damaged(object)) }
+        })
+    }
+
+    /// Fails unless the place has an object of at least this size, which it does not read.
+    pub fn touch(&self, object: Hash, size_bytes: u64) -> Result<()> {
+        self.watch(|| {
+            let name = name_of(object);
+            let last = self.place.get_ranges(&[(name.clone(), size_bytes.saturating_sub(1)..size_bytes)]).pop();
+            last.unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into())).map(drop).map_err(self.failed(&name))
+        })
+    }
+
+    /// Returns once the place has given the very bytes back.
+    pub fn put(&self, object: Hash, bytes: &Bytes) -> Result<()> {
+        let name = name_of(object);
+        self.watch(|| self.place.put(&name, bytes.clone()).map_err(self.failed(&name)))?;
+        self.get(object).map(drop)
+    }
+}
