@@ -4,16 +4,26 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 use tempfile::NamedTempFile;
 
+/// Ranges are read one by one until that has taken this long, and then on threads, since a share may be far away.
+const SLOW: Duration = Duration::from_millis(5);
+const READERS_MAX: usize = 32;
+
 /// A folder, which several plants may share. Each object is a file.
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    /// The last read was.
+    is_slow: AtomicBool,
+}
 
 impl Folder {
     /// The folder must exist by the first write. It is never made, since a share that is not mounted would then fill the
     /// plant's own disk, and pass for a second copy.
     pub fn new(path: impl Into<PathBuf>) -> Folder {
-        Folder(path.into())
+        Folder { path: path.into(), is_slow: false.into() }
     }
 
     /// Writes the bytes beside where they belong, and has `publish` give them their name.
@@ -23,7 +33,7 @@ impl Folder {
         bytes: &[u8],
         publish: impl FnOnce(NamedTempFile, &Path) -> io::Result<File>,
     ) -> io::Result<bool> {
-        let mut folders = vec![self.0.clone()];
+        let mut folders = vec![self.path.clone()];
         for word in Path::new(name).parent().into_iter().flatten() {
             let folder = folders[folders.len() - 1].join(word);
             unless_taken(fs::create_dir(&folder))?;
@@ -35,14 +45,14 @@ impl Folder {
         draft.write_all(bytes)?;
         // The name must never reach the disk before the bytes do.
         draft.as_file().sync_all()?;
-        let is_new = unless_taken(publish(draft, &self.0.join(name)))?;
+        let is_new = unless_taken(publish(draft, &self.path.join(name)))?;
         // Also if another plant made the name or a folder, since that one may not have synced it yet.
         folders.iter().rev().try_for_each(|folder| File::open(folder)?.sync_all())?;
         Ok(is_new)
     }
 
     fn get_range(&self, name: &str, range: &Range<u64>) -> io::Result<Bytes> {
-        let (mut file, mut bytes) = (File::open(self.0.join(name))?, vec![0; (range.end - range.start) as usize]);
+        let (mut file, mut bytes) = (File::open(self.path.join(name))?, vec![0; (range.end - range.start) as usize]);
         file.seek(SeekFrom::Start(range.start))?;
         file.read_exact(&mut bytes)?;
         Ok(bytes.into())
@@ -58,11 +68,23 @@ fn unless_taken<T>(made: io::Result<T>) -> io::Result<bool> {
 
 impl Place for Folder {
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        fs::read(self.0.join(name)).map(Bytes::from)
+        fs::read(self.path.join(name)).map(Bytes::from)
     }
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
-        ranges.iter().map(|(name, range)| self.get_range(name, range)).collect()
+        let read = |(name, range): &(String, Range<u64>)| self.get_range(name, range);
+        let (began, mut found) = (Instant::now(), Vec::new());
+        let is_quick = || !self.is_slow.load(Relaxed) && began.elapsed() < SLOW;
+        found.extend(ranges.iter().take_while(|_| is_quick()).map(read));
+        let rest = &ranges[found.len()..];
+        std::thread::scope(|scope| {
+            let shares = rest.chunks(rest.len().div_ceil(READERS_MAX).max(1));
+            let readers =
+                Vec::from_iter(shares.map(|share| scope.spawn(move || Vec::from_iter(share.iter().map(read)))));
+            found.extend(readers.into_iter().flat_map(|reader| reader.join().expect("reading does not panic")));
+        });
+        self.is_slow.store(began.elapsed() >= SLOW, Relaxed);
+        found
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -76,6 +98,6 @@ impl Place for Folder {
 
 impl std::fmt::Display for Folder {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.display().fmt(f)
+        self.path.display().fmt(f)
     }
 }
