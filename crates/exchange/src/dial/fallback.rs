@@ -93,11 +93,15 @@ impl Fallback {
         self.known.digest
     }
 
-    /// The sender is among them, with no address. It is kept at the one that was dialled, if any was.
+    /// The sender is among them, with no address. It is kept at the one that was dialled. If the sender has called this
+    /// tablet, it stays where an earlier list had it.
     pub fn on_neighbours(&mut self, node: &mut Node, link: LinkId, mut told: Neighbours) {
         let Link { peer, address, .. } = &node.links()[&link];
         let sender = told.plants.iter_mut().find(|it| it.plant == peer.id());
-        sender.into_iter().for_each(|sender| sender.address = address.clone().unwrap_or_default());
+        let earlier = self.known.plants.iter().find(|it| it.plant == peer.id()).map(|it| &it.address);
+        sender
+            .into_iter()
+            .for_each(|sender| sender.address = address.as_ref().or(earlier).cloned().unwrap_or_default());
         told.plants.retain(|it| (1..=ADDRESS_BYTES_MAX).contains(&it.address.len()));
         told.plants.truncate(PLANTS_MAX);
         // The tablets of a lost site are to spread over the next one.

@@ -80,6 +80,21 @@ fn a_tablet_with_no_peer_stays_offline_and_its_sync_goes_to_the_nearest_plant_th
 }
 
 #[test]
+fn a_tablet_still_knows_where_a_plant_is_after_that_plant_has_called_it() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 1), (Site(15), 1)]);
+    world.run_until_quiet();
+    let tablet = tablet_at_home(&mut world, &plants[..1]);
+    world.run_for(3_000);
+    world.cut(tablet, plants[0]);
+    // A tablet asks for the caller's list only if it has something to deliver.
+    count(&mut world, tablet, "A");
+    world.sync(plants[1], tablet).unwrap();
+    count(&mut world, tablet, "B");
+    assert!(world.run_until(30_000, |world| world.read(plants[1], "B").is_ok()));
+}
+
+#[test]
 fn a_tablet_goes_on_from_a_plant_whose_disk_is_full() {
     let (mut world, plants) = sites();
     let tablet = tablet_at_home(&mut world, &plants[..1]);
