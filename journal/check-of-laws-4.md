@@ -21,7 +21,7 @@ Each history was exported, and the node, `replay` and the Python verifier gave t
 | A value from the time of a split made a false escape, and so did one after a plant's restore. | A plant dated each order from when it got it, even its own that came back. | [Only a new order of its own is dated exactly.](ages-of-orders.md#another-plants-order) |
 | A future-dated value that came through another plant supported a release once the recall's end was confirmed. | The ending plant writes no witness for it, and a lane gets only one open void. | [Its log and the other plant's witness must agree.](which-came-first.md#values-that-were-held-before-an-old-end) |
 | Copies of a dated flag made a contest. | Flags were never pooled. | They are, unless the date may be from before the release ended. |
-| With 18 corrections of one value, a clone and damage, an earlier correction could win. | A keyed correction listed only 16 others. | It lists 256. A version vector would have no bound, but two copies of a running machine share a life, so the lists would have to stay beside it. |
+| With 18 corrections of one value, a clone and damage, an earlier correction could win. | A keyed correction listed only 16 others. | It listed 256, and now [lists all](bugs/later-correction-loses-after-damage.md#whole-lists). |
 | The page of a doubt did not name the value. | | It does. |
 
 An undated value whose gauge has a cut-off is still not pooled. That is right, since it has no `at`.

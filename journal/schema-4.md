@@ -37,8 +37,7 @@ the numbers 3 and 1, and "the least" let the second correction win. "The greates
 Both histories have the same numbers, so no rule over numbers alone can tell them apart. The lists say which copy a correction saw.
 
 So numbers rank the corrections, and where a key is involved a correction still comes after those that it lists. A late copy's number is ignored, as its position
-is. With no keys there are no lists, also after damage. A list has all of a value's corrections, up to 256. What is left needs more corrections of one value than that, a keyed one that is repeated at a clone
-of the same generation, and damage that takes the 128 before it.
+is. With no keys there are no lists, also after damage. A list has [all of a value's corrections](bugs/later-correction-loses-after-damage.md#whole-lists).
 
 ## A load is a call with no writer
 

@@ -21,3 +21,24 @@ fix lost to a moved one with a greater first height.
 
 **The cause removed.** In [schema 4](../schema-4.md#numbers-did-not-replace-the-lists-of-corrections) a fix has a number, and the greatest wins. The test is `the_later_fix_wins_however_many_between_are_lost`.
 An earlier release refuses schema 4, so it never corrects on top of such a fix: `earlier_tablets_correction_loses_to_a_moved_one`.
+
+## Whole lists
+
+Numbers left one hole. A keyed fix that is repeated at a clone has two numbers, and the laws take the least. Only its list then puts it after the fixes that it saw, and the list had
+the first 128 and the latest 128. With 900 fixes and damage, the 201st won over the 901st.
+
+| remedy | verdict |
+| --- | --- |
+| Presume that a fix saw every lower number in its list's gap | It is a guess. If two fixes are in each other's gaps, through different copies, either may have seen the other. |
+| A version vector | Two copies of a running machine share a life. |
+| Read the part as contested in that case | It is right, but needs a new kind of contest in the laws, the verifier and the pages, for a value that has been corrected hundreds of times. |
+| **List every fix, and refuse a fix whose list would pass 1,024** | The laws do not change, and nothing is guessed. |
+
+No short label can do better. Damage may leave any two fixes alone, and a life may fork unseen at any fix, so the later fix must carry something of each earlier one. The lists of one
+measurement take at most 16 MiB. A measurement with no keyed fix needs no list and has no limit, and a withdrawal is never refused.
+
+Reading for this showed a second hole. If damage took a value's only keyed fix, later fixes had no list. When a backup brought that fix back, with a high number from its first copy,
+the fix that listed it came after the later ones. So a fix with a list and no key also lists its target, which keeps the lists going.
+
+**Tests.** `it_also_wins_if_a_clone_has_saved_one_of_them_again_with_another_number`, `a_fix_that_could_not_list_all_the_others_is_refused` and
+`fixes_keep_their_order_if_damage_takes_the_repeat_that_they_follow`.

@@ -6,7 +6,7 @@ use crate::State;
 use crate::state::{CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, ascending};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Writer;
-use twinlaw_history::entry::{Body, Correction, Time};
+use twinlaw_history::entry::{Body, Time};
 use twinlaw_history::{Domain, EffectId, Nonce};
 
 /// A new run also lists what the drafts after its first need: of at most this many, until it has this many ids for them.
@@ -121,9 +121,10 @@ impl Draft {
     /// What decides whether it counts, and which reworks it answers.
     fn needs_to_count(&self, state: &State) -> Sight {
         if self.reads_state()
-            && let Body::Correct(Correction { target, .. }) = self.decoded().body
+            && let Body::Correct(fix) = self.decoded().body
+            && !fix.is_withdrawal()
         {
-            let follows = state.evidence.fixes_to_replace(state.laws(), &target, self.call.is_some());
+            let follows = state.evidence.fixes_to_replace(state.laws(), &fix.target, self.call.is_some());
             return Sight { follows, barred: Vec::new() };
         }
         if state.decisions.reworks.is_empty() && !self.may_meet_a_void(state) {

@@ -2,7 +2,7 @@
 
 use super::{BadInput, Draft, Fault, Place, failure};
 use crate::State;
-use crate::state::{Mismatch, Subject};
+use crate::state::{LISTED_FIXES_MAX, Mismatch, Subject};
 use twinlaw_history::EntryId;
 use twinlaw_history::entry::limits::MAX_IDS;
 use twinlaw_history::entry::{Body, Correction, Flag, Measure, Patch, Verdict};
@@ -40,8 +40,20 @@ pub enum Warning {
 }
 
 impl Draft {
-    /// Refuses a `correct` whose target `state` shows to be no measurement. Anything else gets at most a warning.
+    /// Refuses a `correct` whose target `state` shows to be no measurement, or to have too many fixes.
+    /// Anything else gets at most a warning.
     pub fn check(&self, state: &State) -> Result<Option<Warning>, BadInput> {
+        if self.reads_state()
+            && let Body::Correct(fix) = self.decoded().body
+            && !fix.is_withdrawal()
+            && !state.evidence.can_list_fixes(state.laws(), &fix.target, self.call.is_some())
+        {
+            let cause = format!(
+                "field \"target\": {} has been corrected over {LISTED_FIXES_MAX} times. Withdraw it, and record the value anew",
+                fix.target
+            );
+            return Err(Fault::from(cause).at(Place::Line(self.line)));
+        }
         self.warning(state, None)
     }
 

@@ -73,10 +73,8 @@ pub(crate) struct Amendment {
     pub greatest_number: u32,
     /// By position alone, as before laws 4, and by number first.
     pub last: [Option<LastFixes>; 2],
-    /// One is of a keyed call, or was moved and has no number. It may come again with another rank.
-    pub has_keyed_fix: bool,
-    /// The latest fixes that no other has listed.
-    pub unlisted: Vec<EffectId>,
+    /// Some fix of the measurement may come again with another rank: it is of a keyed call, or was moved and has no number.
+    pub needs_lists: bool,
 }
 
 /// What one gauge measured.
@@ -335,12 +333,8 @@ impl Evidence {
         if self.mentioned.contains(&EffectId(position.id.0)) || amendment.has_any_above(&fix, seen, &self.fixes) {
             self.calls.note_move();
         }
-        amendment.add(
-            index,
-            &fix,
-            seen,
-            origin.placed.is_of_a_call() || (origin.placed.moved_from.is_some() && number == 0),
-        );
+        let may_come_again = origin.placed.is_of_a_call() || (origin.placed.moved_from.is_some() && number == 0);
+        amendment.add(index, &fix, may_come_again || seen.binary_search(&EffectId(target.0)).is_ok());
         Some(Subject::Fix(index))
     }
 

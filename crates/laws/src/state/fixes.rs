@@ -13,11 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Decimal, Verdict};
 use twinlaw_history::{EffectId, EntryId, Position};
 
-/// The most fixes of one measurement that a new one lists. Only writers that are apart leave more than one to list.
-const REPLACED_MAX: usize = 32;
-/// It also lists this many of the first and of the latest, since damage may take those that have listed them. So it lists all,
-/// for any value that people have corrected, and a program that goes on and on adds 8 KiB for each.
-const LISTED_AGAIN: usize = 128;
+/// The most fixes of one measurement that a new one can list. Damage may leave any two fixes with none between them, so a
+/// list must be whole, and a tablet refuses a fix whose list would be longer.
+pub(crate) const LISTED_FIXES_MAX: usize = 1024;
 
 /// A number and a position.
 type Rank = (u32, Position);
@@ -57,15 +55,12 @@ impl Amendment {
         })
     }
 
-    /// Takes in the fix with this index, whose run has `seen`.
-    pub(super) fn add(&mut self, index: u32, fix: &Fix, seen: &[EffectId], is_keyed: bool) {
+    /// Takes in the fix with this index.
+    pub(super) fn add(&mut self, index: u32, fix: &Fix, needs_lists: bool) {
         self.fixes.push(index);
         self.greatest_number = self.greatest_number.max(fix.number);
         self.last = std::array::from_fn(|at| LastFixes::with(self.last[at], RANKINGS[at], fix));
-        self.has_keyed_fix |= is_keyed;
-        self.unlisted.retain(|id| seen.binary_search(id).is_err());
-        self.unlisted.drain(..self.unlisted.len().saturating_sub(REPLACED_MAX - 1));
-        self.unlisted.push(EffectId(fix.position.id.0));
+        self.needs_lists |= needs_lists;
     }
 }
 
@@ -127,17 +122,24 @@ impl Evidence {
         Vec::from_iter(in_order(replaced).into_iter().map(|(_, place)| &self.fixes[&place.id]))
     }
 
-    /// What the run of a new fix of `target` must list. It is nothing unless it or one of them is keyed, or was moved and has no number.
+    /// Those whose fixes a new fix of `target` must list.
+    fn amendments_to_list(&self, laws: Laws, target: &EntryId, is_keyed: bool) -> impl Iterator<Item = &Amendment> {
+        let is_needed = is_keyed || self.amendments_of(laws, target).any(|it| it.needs_lists);
+        self.amendments_of(laws, target).filter(move |_| is_needed)
+    }
+
+    pub fn can_list_fixes(&self, laws: Laws, target: &EntryId, is_keyed: bool) -> bool {
+        self.amendments_to_list(laws, target, is_keyed).map(|it| it.fixes.len()).sum::<usize>() <= LISTED_FIXES_MAX
+    }
+
+    /// What the run of a new fix of `target` must list.
+    ///
+    /// A fix with no key lists the target too. That asks later fixes for lists, even if damage takes every keyed one.
     pub fn fixes_to_replace(&self, laws: Laws, target: &EntryId, is_keyed: bool) -> Vec<EffectId> {
-        let is_needed = is_keyed || self.amendments_of(laws, target).any(|it| it.has_keyed_fix);
-        let mut ids = BTreeSet::new();
-        for amendment in self.amendments_of(laws, target).filter(|_| is_needed) {
-            let again =
-                amendment.fixes.iter().take(LISTED_AGAIN).chain(amendment.fixes.iter().rev().take(LISTED_AGAIN));
-            ids.extend(again.map(|index| EffectId(self.fixes[*index as usize].position.id.0)));
-            ids.extend(&amendment.unlisted);
-        }
-        Vec::from_iter(ids)
+        let fixes = self.amendments_to_list(laws, target, is_keyed).flat_map(|it| &it.fixes);
+        let mut ids = Vec::from_iter(fixes.map(|index| EffectId(self.fixes[*index as usize].position.id.0)));
+        ids.extend((!is_keyed && !ids.is_empty()).then_some(EffectId(target.0)));
+        ids
     }
 }
 

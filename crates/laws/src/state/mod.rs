@@ -43,6 +43,7 @@ pub use calls::{is_of_a_load, place_in_call};
 pub(crate) use decisions::{Effect, Release};
 pub(crate) use demands::Mismatch;
 pub(crate) use evidence::{Evidence, Limits, Subject};
+pub(crate) use fixes::LISTED_FIXES_MAX;
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
 pub(crate) use marks::{STAMPED, UNDATED, UNSURE, complement};

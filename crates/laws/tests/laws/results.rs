@@ -170,9 +170,9 @@ fn it_also_wins_if_a_clone_has_saved_one_of_them_again_with_another_number() {
         |step: u32| json!({"kind": "correct", "target": target, "text": "misread", "value": format!("1.{step:03}")});
     let keyed = |site: &mut Site| _ = site.record_call(&lines(&[fix(999)]), Some(*b"some key"));
     let (mut long, mut short) = (early.clone(), early.clone());
-    (0..250).for_each(|step| _ = long.patch(fix(step)));
+    (0..900).for_each(|step| _ = long.patch(fix(step)));
     [&mut long, &mut short].into_iter().for_each(keyed);
-    for step in [0, 8, 125, 200, 249] {
+    for step in [0, 8, 125, 200, 249, 450, 770, 899] {
         // All that is left of the long life is one earlier fix, and its copy of the keyed one.
         let mut site = early.clone();
         site.admit(moved(&site, &long.log[early.log.len() + step], 0..1));
@@ -187,6 +187,49 @@ fn it_also_wins_if_a_clone_has_saved_one_of_them_again_with_another_number() {
         site.learn(&short);
         assert_eq!(site.reading(P)["measurements"]["C1"]["value"], "1.999", "{step}");
     }
+}
+
+fn fix(target: EntryId, value: &str) -> String {
+    lines(&[json!({"kind": "correct", "target": target, "text": "misread", "value": value})])
+}
+
+#[test]
+fn a_fix_that_could_not_list_all_the_others_is_refused() {
+    let mut site = revised();
+    let target = site.patch(measure("1.5"));
+    let refusal = |site: &Site, line: String, is_keyed: bool| {
+        let mut drafts = parse_patches(line.as_bytes()).unwrap();
+        is_keyed.then(|| twinlaw_laws::mark_as_keyed(&mut drafts, *b"next key", 0, Default::default()));
+        drafts[0].check(&site.state(P)).err().map(|it| it.to_string())
+    };
+    (0..1024).for_each(|_| _ = site.record(&fix(target, "1.1")));
+    assert_eq!(refusal(&site, fix(target, "1.2"), true), None);
+    let mut keyed = site.clone();
+    keyed.record_call(&fix(target, "1.2"), Some(*b"some key"));
+    assert!(refusal(&keyed, fix(target, "1.3"), false).unwrap().contains("over 1024 times. Withdraw it"));
+    assert_eq!(refusal(&keyed, lines(&[withdraw(target)]), true), None);
+    site.record(&fix(target, "1.2"));
+    assert_eq!([false, true].map(|is_keyed| refusal(&site, fix(target, "1.3"), is_keyed).is_some()), [false, true]);
+}
+
+#[test]
+fn fixes_keep_their_order_if_damage_takes_the_repeat_that_they_follow() {
+    let mut site = revised();
+    let target = site.patch(measure("1.5"));
+    let (mut restored, mut damaged) = (site.clone(), site.clone());
+    restored.generation = 1;
+    (0..5).for_each(|_| _ = site.record(&fix(target, "1.1")));
+    site.record_call(&fix(target, "1.2"), Some(*b"some key"));
+    restored.record_call(&fix(target, "1.2"), Some(*b"some key"));
+    restored.record(&fix(target, "1.3"));
+    let kept = restored.log.last().unwrap();
+    let mut run =
+        RunBuilder::in_schema(4, kept.writer(), &Header { parents: damaged.heads(P), ..kept.header().clone() });
+    kept.entries().for_each(|(_, entry)| _ = run.push(&entry));
+    damaged.admit(run.finish().unwrap().into());
+    damaged.record(&fix(target, "1.4"));
+    [restored, damaged].iter().for_each(|life| site.learn(life));
+    assert_eq!(site.reading(P)["measurements"]["C1"]["value"], "1.4");
 }
 
 #[test]
