@@ -74,6 +74,75 @@ fn a_fleet_of_one_site_waits_for_no_other_though_a_mate_has_become_slow() {
     }
 }
 
+/// Starts a plant with no name for its site, and returns as soon as it is ready. Its links take `slower_ms` longer each way.
+fn join(world: &mut World, site: Site, slower_ms: u64) -> NodeId {
+    let plants = Vec::from_iter(world.nodes());
+    let newcomer = world.add_plant("newcomer", &plants[..1]);
+    world.place(&[newcomer], site);
+    slow_links(world, newcomer, slower_ms);
+    assert!(world.run_until(15_000, |world| is_ready(world, newcomer)));
+    newcomer
+}
+
+fn slow_links(world: &mut World, plant: NodeId, slower_ms: u64) {
+    for other in world.nodes() {
+        let [here, there] = [plant, other].map(|it| world.site(it).unwrap().0);
+        world.set_distance(plant, other, here.abs_diff(there) + slower_ms);
+    }
+}
+
+#[test]
+fn a_plant_that_has_just_joined_gets_its_first_order_to_a_second_site() {
+    for options in ["", r#""min_copies":2,"#, r#""min_sites":2,"#] {
+        let (mut world, mut site, others) = company(4);
+        site.push(join(&mut world, Site(0), 15));
+        assert_eq!(copies_and_sites(&mut world, site[4], "A", options).map(|it| it.1 > 1), Ok(true), "{options}");
+        world.isolate(&site);
+        world.run_for(10_000);
+        assert!(others.iter().all(|plant| world.read(*plant, "A").unwrap()["status"] == "held"));
+    }
+}
+
+#[test]
+fn a_plant_that_has_just_joined_a_site_that_is_then_cut_off_refuses_what_implies_a_second_site() {
+    let (mut world, mut site, _) = company(4);
+    site.push(join(&mut world, Site(0), 15));
+    world.run_for(800);
+    world.isolate(&site);
+    world.run_for(8_000);
+    assert_eq!(copies_and_sites(&mut world, site[4], "A", r#""min_copies":2,"#), Err(Code::TooFewCopies));
+    assert_eq!(copies_and_sites(&mut world, site[4], "B", r#""min_copies":2,"min_sites":1,"#), Ok((true, 1)));
+}
+
+#[test]
+fn a_mate_that_is_slow_from_its_first_start_passes_for_no_other_site() {
+    // A full queue delays each message alike, for a while. A starved machine does so unevenly, for as long as it likes.
+    for (seconds, unevenness_ms) in [(25, 0), (60, 150)] {
+        let mut world = World::new(1);
+        let plants = world.add_sites(&[(Site(0), 4)]);
+        world.run_for(20_000);
+        let (newcomer, mut rng) = (join(&mut world, Site(0), 15), fastrand::Rng::with_seed(1));
+        let until_ms = world.now_ms() + seconds * 1_000;
+        while world.now_ms() < until_ms {
+            slow_links(&mut world, newcomer, 6 + rng.u64(..=unevenness_ms));
+            world.run_for(300);
+        }
+        for plant in [plants[0], newcomer] {
+            assert_eq!(copies_and_sites(&mut world, plant, &plant.to_string(), ""), Ok((true, 1)), "{seconds}");
+        }
+    }
+}
+
+#[test]
+fn a_plant_that_stands_alone_is_a_site_within_a_minute() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 4), (Site(20), 1)]);
+    world.run_for(60_000);
+    for plant in plants {
+        assert_eq!(copies_and_sites(&mut world, plant, &plant.to_string(), ""), Ok((true, 2)));
+    }
+}
+
 #[test]
 fn named_sites_go_by_their_names_however_near_they_are() {
     let mut world = World::new(1);
