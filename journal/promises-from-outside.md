@@ -51,13 +51,13 @@ No judged run lost anything that was promised, or gave a wrong reading or verdic
 
 Seeds 71009 and 71020 had no `--site`. In each, a plant joined, and for 16 s and 10 s the fleet took it for a site of its own. Some 150 and 200 receipts counted one site more than the fleet had.
 No link to it was slowed on purpose, but its first eight round trips went through a starved machine. A `sites: 2` of that time could have meant two copies in one building. Nothing was destroyed then, so nothing was lost.
-The checker does not excuse this. The second of those two changes is aimed at it. Only `--site` makes `sites` certain.
+The checker does not excuse this. The second of those two changes is aimed at it.
 
 ### A plant that has just joined knows of no other site
 
 In 71036 a plant with no `--site` joined a fleet of three sites. For its first 11 s it answered with `sites: 1`, also one hold with `min_copies: 3`, which implies two sites.
 The receipt was true, and [the manual](../docs/sites.md#where-a-plant-stands) puts plants at one site while nothing is known. But the fleet had long known that it has several sites, and a client that relies on the implied second site got none.
-Nothing was lost. This is open, and the checker still fails it. The plant could refuse such an order while the history shows several sites and its own is unknown. Until then, give `--site` or `min_sites`.
+Nothing was lost. [Both faults are mended](bugs/joining-plant-misjudges-its-site.md).
 
 ### A start with no room for a new store
 

@@ -41,6 +41,8 @@ pub(crate) enum Message {
     Pong {
         sent_ms: u64,
         ready: bool,
+        /// The sender has quick round trips to some plant.
+        quick: bool,
     },
     /// Where plants listen.
     Plants(Vec<(WriterId, String)>),
@@ -163,7 +165,7 @@ cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
     1 => Bye(reason),
     2 => Ping { sent_ms, ready },
-    3 => Pong { sent_ms, ready },
+    3 => Pong { sent_ms, ready, quick },
     4 => Plants(addresses),
     5 => Probe(hash),
     6 => Compare { opening, spans },

@@ -15,7 +15,7 @@ use crate::spread::sites::Place;
 use crate::status::Unserved;
 use crate::vouch::{Standing, Vouch};
 pub use pulse::Distance;
-use pulse::Pulse;
+use pulse::{Pulse, Worth};
 use twinlaw_history::{Enrolment, Role};
 
 /// How long a ping to a plant may go unanswered before the plant is out of reach, and before its link is ended.
@@ -127,6 +127,17 @@ impl Link {
         self.once |= hello.once;
         (self.peer_loose, self.neighbours) = (hello.loose, hello.neighbours.unwrap_or(0));
         self.mesh = own == Role::Plant && self.peer.role() == Role::Plant && !self.once;
+    }
+
+    /// `are_quick` says that both ends have quick round trips to other plants.
+    pub fn on_pong(&mut self, sent_ms: u64, are_ready: bool, are_quick: bool, now_ms: u64) {
+        let worth = match (are_ready && !self.ends.is_brokered, are_quick) {
+            (false, _) => Worth::Nothing,
+            (true, false) => Worth::Plain,
+            (true, true) => Worth::Vouched,
+        };
+        self.pulse.on_pong(now_ms.saturating_sub(sent_ms));
+        self.pulse.on_sample(sent_ms, worth, now_ms);
     }
 
     /// Keeps a message that cannot be handled yet, and otherwise gives it back.

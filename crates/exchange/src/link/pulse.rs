@@ -15,11 +15,12 @@ const MUTE_MS: u64 = 700;
 
 /// Plants whose least round trip is shorter than this are at one site.
 const FAR_MS: u64 = 10;
-/// A plant is far only after so many round trips, at times when both were ready. Distance adds the same to each and load
-/// does not, so so many of them must be about as quick as the quickest. Failing that, it takes far more of them.
-const FAR_SAMPLES: u32 = 8;
+/// A plant is far only after round trips over so long a time, while both were ready.
+const FAR_SPAN_MS: u64 = 30_000;
+/// So many are enough if both ends had a quick round trip to some mate then, which shows that neither machine is slow.
+const VOUCHED_SAMPLES: u32 = 8;
+/// Distance adds the same to each round trip and load does not. So this many must be about as quick as the quickest.
 const ALIKE_SAMPLES: usize = 5;
-const UNEVEN_SAMPLES: u32 = 48;
 /// The gap between the first of them, and between the rest.
 const QUICK_SAMPLES: u32 = 16;
 const SAMPLE_MS: [u64; 2] = [150, 1_000];
@@ -29,6 +30,18 @@ const SAMPLE_MS: [u64; 2] = [150, 1_000];
 pub enum Distance {
     Near,
     Far,
+    /// It is far, which took more than the first few seconds to show.
+    FarAtLength,
+}
+
+/// What one slow round trip is worth as evidence of distance.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Worth {
+    /// An end was still catching up, or the way led through a broker.
+    Nothing,
+    Plain,
+    /// Both ends had quick round trips to other plants.
+    Vouched,
 }
 
 #[derive(Debug)]
@@ -40,9 +53,12 @@ pub(crate) struct Pulse {
     /// When the oldest ping went of those since anything was heard.
     asked_ms: Option<u64>,
     pings: u32,
-    /// The last ping has had its answer, and how many have while both ends were ready.
+    /// The last ping has had its answer, and how many of those answers were worth anything.
     is_answered: bool,
     samples: u32,
+    vouched_samples: u32,
+    /// When the first and the last of them were asked for.
+    sampled_ms: (u64, u64),
     /// The quickest of those round trips, in order.
     quickest_ms: [u64; ALIKE_SAMPLES],
     /// Something has been sent since anything was heard.
@@ -64,6 +80,8 @@ impl Pulse {
             pings: 0,
             is_answered: true,
             samples: 0,
+            vouched_samples: 0,
+            sampled_ms: (0, 0),
             quickest_ms: [u64::MAX; _],
             is_used: false,
             round_trip_ms,
@@ -134,25 +152,39 @@ impl Pulse {
     }
 
     /// Follows [`Pulse::on_pong`]. Pings that waited together behind one stall count once.
-    pub fn on_sample(&mut self, sent_ms: u64, are_ready: bool, now_ms: u64) {
-        if sent_ms == self.pinged_ms && !std::mem::replace(&mut self.is_answered, true) && are_ready {
+    pub fn on_sample(&mut self, sent_ms: u64, worth: Worth, now_ms: u64) {
+        if sent_ms == self.pinged_ms && !std::mem::replace(&mut self.is_answered, true) && worth != Worth::Nothing {
             let [.., slowest_ms] = &mut self.quickest_ms;
             *slowest_ms = now_ms.saturating_sub(sent_ms).min(*slowest_ms);
             self.quickest_ms.sort_unstable();
+            self.sampled_ms = (if self.samples == 0 { sent_ms } else { self.sampled_ms.0 }, sent_ms);
             self.samples = self.samples.saturating_add(1);
+            self.vouched_samples = self.vouched_samples.saturating_add(u32::from(worth == Worth::Vouched));
         }
+    }
+
+    /// Whether its latest round trips were those of one site.
+    pub fn is_quick(&self) -> bool {
+        self.round_trip_ms.is_some_and(|ms| ms < FAR_MS)
     }
 
     /// None while a slow plant could still pass for a far one.
     pub fn distance(&self) -> Option<Distance> {
         let (least_ms, [.., slowest_ms]) = (self.least_round_trip_ms?, self.quickest_ms);
-        let needed = if slowest_ms <= least_ms + 2 + least_ms / 8 { FAR_SAMPLES } else { UNEVEN_SAMPLES };
-        if least_ms < FAR_MS { Some(Distance::Near) } else { (self.samples >= needed).then_some(Distance::Far) }
+        let are_enough = self.is_long_sampled() || self.vouched_samples >= VOUCHED_SAMPLES;
+        let is_far = are_enough && slowest_ms <= least_ms + 2 + least_ms / 8;
+        let far = if self.samples <= QUICK_SAMPLES { Distance::Far } else { Distance::FarAtLength };
+        if least_ms < FAR_MS { Some(Distance::Near) } else { is_far.then_some(far) }
     }
 
+    fn is_long_sampled(&self) -> bool {
+        self.sampled_ms.1 >= self.sampled_ms.0 + FAR_SPAN_MS
+    }
+
+    /// Round trips that stay uneven are left to the usual pings.
     pub fn is_sample_due(&self, now_ms: u64) -> bool {
         let gap_ms = SAMPLE_MS[usize::from(self.samples >= QUICK_SAMPLES)];
-        self.distance().is_none() && self.is_answered && now_ms >= self.pinged_ms + gap_ms
+        self.distance().is_none() && !self.is_long_sampled() && self.is_answered && now_ms >= self.pinged_ms + gap_ms
     }
 
     /// This process stood still for `gap_ms`, so the peer was not silent then.
@@ -190,31 +222,27 @@ mod tests {
         assert_eq!(pulse.unanswered_ms(20_000), 0);
     }
 
-    #[test]
-    fn a_plant_is_far_only_after_many_slow_round_trips_and_near_for_good_after_one_quick_one() {
-        let mut pulse = Pulse::new(0);
-        let mut sample = |sent_ms, sample_ms, are_ready| {
-            pulse.on_ping(sent_ms);
-            pulse.on_pong(sample_ms);
-            pulse.on_sample(sent_ms, are_ready, sent_ms + sample_ms);
-            pulse.distance()
-        };
-        assert!((0..20).all(|sent_ms| sample(sent_ms, 500, false).is_none()));
-        assert_eq!((20..40).position(|sent_ms| sample(sent_ms, 12, true) == Some(Distance::Far)), Some(7));
-        assert_eq!([sample(50, 9, true), sample(51, 500, true)], [Some(Distance::Near); 2]);
+    fn sample(pulse: &mut Pulse, sample_ms: u64, worth: Worth) -> Option<Distance> {
+        let sent_ms = pulse.pinged_ms + 1_000;
+        pulse.on_ping(sent_ms);
+        pulse.on_pong(sample_ms);
+        pulse.on_sample(sent_ms, worth, sent_ms + sample_ms);
+        pulse.distance()
     }
 
     #[test]
-    fn uneven_round_trips_may_be_a_busy_mates_and_take_far_longer_to_be_believed() {
+    fn a_plant_is_far_only_after_many_slow_round_trips_and_near_for_good_after_one_quick_one() {
+        for (worth, needed) in [(Worth::Nothing, None), (Worth::Plain, Some(31)), (Worth::Vouched, Some(8))] {
+            let mut pulse = Pulse::new(0);
+            assert_eq!((1..100).find(|_| sample(&mut pulse, 12, worth).is_some()), needed);
+            assert_eq!([9, 500].map(|sample_ms| sample(&mut pulse, sample_ms, worth)), [Some(Distance::Near); 2]);
+        }
+    }
+
+    #[test]
+    fn uneven_round_trips_may_be_a_busy_mates_and_show_no_distance() {
         let mut pulse = Pulse::new(0);
-        let is_far = |sent_ms| {
-            let sample_ms = 15 + sent_ms * 37 % 200;
-            pulse.on_ping(sent_ms);
-            pulse.on_pong(sample_ms);
-            pulse.on_sample(sent_ms, true, sent_ms + sample_ms);
-            pulse.distance().is_some()
-        };
-        assert_eq!((0..100).position(is_far), Some(47));
+        assert!((0..100).all(|n| sample(&mut pulse, 15 + n * 37 % 200, Worth::Vouched).is_none()));
     }
 
     #[test]

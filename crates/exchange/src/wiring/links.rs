@@ -127,6 +127,16 @@ impl Exchange {
         self.node.send(id, &Message::Ping { sent_ms: self.node.now.steady_ms, ready: self.node.host.is_ready() });
     }
 
+    pub(super) fn on_pong(&mut self, id: LinkId, sent_ms: u64, are_ready: bool, are_quick: bool) {
+        let now_ms = self.node.now.steady_ms;
+        self.node.links.entry(id).and_modify(|link| link.on_pong(sent_ms, are_ready, are_quick, now_ms));
+    }
+
+    /// Whether this plant has quick round trips to another, so that slow ones are not its own machine's doing.
+    pub(super) fn is_quick(&self) -> bool {
+        self.node.plants().any(|link| link.pulse.is_quick())
+    }
+
     pub(super) fn sweep_links(&mut self) {
         let now_ms = self.node.now.steady_ms;
         for id in self.node.link_ids(|link| link.is_dead(now_ms)) {

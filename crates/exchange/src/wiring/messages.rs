@@ -94,12 +94,12 @@ impl Exchange {
             _ if !link.greeted => return Err("a hello was expected"),
             Message::Ping { sent_ms, ready } => {
                 link.peer_ready = ready;
-                self.node.send(id, &Message::Pong { sent_ms, ready: self.node.host.is_ready() });
+                let (ready, quick) = (self.node.host.is_ready(), self.is_quick());
+                self.node.send(id, &Message::Pong { sent_ms, ready, quick });
             }
-            Message::Pong { sent_ms, ready } => {
-                link.pulse.on_pong(self.node.now.steady_ms.saturating_sub(sent_ms));
-                link.pulse.on_sample(sent_ms, ready && self.node.host.is_ready(), self.node.now.steady_ms);
+            Message::Pong { sent_ms, ready, quick } => {
                 link.peer_ready = ready;
+                self.on_pong(id, sent_ms, ready && self.node.host.is_ready(), quick && self.is_quick());
             }
             Message::Plants(addresses) => self.dialler.on_plants(&self.node, id, addresses),
             Message::Neighbours(told) if (self.node.role, link.peer.role()) == (Role::Tablet, Role::Plant) => {

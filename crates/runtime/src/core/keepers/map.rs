@@ -58,7 +58,7 @@ impl SiteMap {
     }
 
     /// The first of these plants, and each later one that is apart from all that were taken before it.
-    pub fn one_of_each(&self, plants: impl IntoIterator<Item = WriterId>) -> Vec<WriterId> {
+    fn one_of_each(&self, plants: impl IntoIterator<Item = WriterId>) -> Vec<WriterId> {
         let mut taken = Vec::new();
         for plant in plants {
             if taken.iter().all(|other| self.are_apart(*other, plant)) {
@@ -66,6 +66,23 @@ impl SiteMap {
             }
         }
         taken
+    }
+
+    /// Whether any two plants are apart.
+    pub fn has_several(&self) -> bool {
+        !self.far.is_empty() || self.names.values().min() != self.names.values().max()
+    }
+
+    /// Plants at as many sites as can be told apart, out of `me` and the `others`, of which the best come first. A plant that
+    /// does not know its site may share it with any other. It is then left out, and two others stand for two sites.
+    pub fn spread_over(&self, me: WriterId, others: &[WriterId]) -> Vec<WriterId> {
+        let with_me = self.one_of_each([me].iter().chain(others).copied());
+        if others.iter().all(|other| self.are_apart(me, *other) || self.are_together(me, *other)) {
+            return with_me;
+        }
+        let is_placed = |plant: &WriterId| others.iter().any(|other| self.are_apart(*plant, *other));
+        let without_me = self.one_of_each(others.iter().copied().filter(is_placed));
+        if without_me.len() > with_me.len() { without_me } else { with_me }
     }
 
     /// The name that an operator has given to this plant's site, here or at a mate.
@@ -99,6 +116,15 @@ mod tests {
         assert!(map.are_apart(id(3), id(2)), "one measurement serves the whole site");
         assert!(!map.are_apart(id(0), id(4)) && !map.are_together(id(0), id(4)));
         assert_eq!(map.one_of_each((0..5).map(id)), [id(0), id(3)]);
+    }
+
+    #[test]
+    fn a_plant_that_does_not_know_its_site_adds_none_to_those_of_the_others() {
+        let map = map_of(&[("", &[], &[]), ("", &[], &[]), ("", &[3], &[4]), ("", &[], &[]), ("", &[], &[])]);
+        assert!(map.has_several());
+        assert_eq!(map.spread_over(id(0), &[1, 2, 3, 4].map(id)), [id(2), id(4)]);
+        assert_eq!(map.spread_over(id(0), &[1, 4].map(id)), [id(0)]);
+        assert_eq!(map.spread_over(id(3), &[0, 2, 4].map(id)), [id(3), id(4)]);
     }
 
     #[test]

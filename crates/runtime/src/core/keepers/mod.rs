@@ -153,7 +153,9 @@ impl Keepers {
 
 impl Core {
     pub(super) fn advance_keepers(&mut self) {
-        let is_due = self.now.steady_ms >= self.plant.keepers.look_ms;
+        // Its first order must not find a plant that has yet to read where the others stand.
+        let has_just_started = self.replica.is_ready() && self.plant.keepers.sites.own.is_none();
+        let is_due = has_just_started || self.now.steady_ms >= self.plant.keepers.look_ms;
         if is_due {
             self.plant.keepers.look_ms = self.now.steady_ms + self.config.tuning.keepers_look_ms;
             self.look_at_plants();

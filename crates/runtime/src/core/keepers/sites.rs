@@ -13,6 +13,8 @@ use twinlaw_history::{Site, Tip, WriterId};
 
 /// Plants whose round trips differ by less are taken as equally near, so that not all ask the same one.
 const ALIKE_MS: u64 = 8;
+/// A round trip this short is no lucky ping to a plant that is just too far to be a mate.
+const PLAINLY_NEAR_MS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Sites {
@@ -20,10 +22,12 @@ pub(super) struct Sites {
     pub own: Option<Site>,
     /// The history lacks some of that.
     pub is_undeclared: bool,
+    /// That should not wait for the next order.
+    is_pressing: bool,
     pub map: SiteMap,
     /// The plants in the map, each with its latest declaration.
     mapped: Vec<(WriterId, Option<Tip>)>,
-    /// Some plant that has not left stands elsewhere.
+    /// The plants that have not left stand at more than one site, whether or not this one knows its own.
     pub are_several: bool,
     /// How many sites could have a tick now, this one included.
     pub in_reach: usize,
@@ -33,8 +37,9 @@ pub(super) struct Sites {
 
 impl Sites {
     /// Whether the site is worth a declaration. An idle fleet of one unnamed site has nothing to gain from one.
+    /// What only a long wait or a lucky ping has shown could come at any time, and an idle fleet should write nothing.
     pub fn is_due(&self, is_busy: bool) -> bool {
-        self.is_undeclared && (is_busy || self.are_several || self.own.as_ref().is_some_and(|own| own.name.is_some()))
+        self.is_undeclared && (is_busy || self.is_pressing)
     }
 }
 
@@ -58,7 +63,7 @@ impl Core {
             return;
         }
         let (me, snapshot) = (self.replica.identity().id(), self.replica.store().snapshot());
-        let has_measured = self.note_distances();
+        let has_measured = self.recall_own_site() || self.note_distances();
         let others = self.exchange.other_plants().keys();
         let latest = Vec::from_iter(others.map(|id| (*id, snapshot.declarations(*id).last().map(|(tip, _)| tip))));
         if has_measured || latest != self.plant.keepers.sites.mapped {
@@ -66,56 +71,64 @@ impl Core {
             let sites = &mut self.plant.keepers.sites;
             let plants = declared.iter().map(|(id, site)| (*id, site.as_ref())).chain([(me, sites.own.as_ref())]);
             sites.map = SiteMap::new(&BTreeMap::from_iter(plants));
-            sites.are_several = latest.iter().any(|(id, _)| sites.map.are_apart(me, *id));
+            sites.are_several = sites.map.has_several();
             sites.mapped = latest;
         }
         self.choose_plants_elsewhere();
     }
 
+    /// True the first time after a start.
+    fn recall_own_site(&mut self) -> bool {
+        if self.plant.keepers.sites.own.is_some() {
+            return false;
+        }
+        // A plant whose site has another name may have moved, so it measures anew.
+        let declared = self.declared_site(self.replica.identity().id()).unwrap_or_default();
+        let has_moved = declared.name != self.config.site;
+        let own = if has_moved { Site { name: self.config.site.clone(), ..Site::default() } } else { declared };
+        let sites = &mut self.plant.keepers.sites;
+        (sites.is_undeclared, sites.is_pressing, sites.own) = (has_moved, has_moved, Some(own));
+        true
+    }
+
     /// Whether what this plant knows of its own site has changed.
     fn note_distances(&mut self) -> bool {
-        let (me, is_first) = (self.replica.identity().id(), self.plant.keepers.sites.own.is_none());
-        if is_first {
-            // A plant whose site has another name may have moved, so it measures anew.
-            let declared = self.declared_site(me).unwrap_or_default();
-            let own = match declared.name == self.config.site {
-                true => declared.clone(),
-                false => Site { name: self.config.site.clone(), ..Site::default() },
-            };
-            let sites = &mut self.plant.keepers.sites;
-            (sites.is_undeclared, sites.own) = (own != declared, Some(own));
-        }
-        // On a link with jitter a lucky ping can come at any time, and an idle fleet should write nothing.
-        let is_busy = self.plant.unanswered() > 0;
-        let Sites { own, is_undeclared, .. } = &mut self.plant.keepers.sites;
+        let Sites { own, is_undeclared, is_pressing, are_several, .. } = &mut self.plant.keepers.sites;
         let (own, mut has_news) = (own.get_or_insert_default(), false);
-        for (id, distance) in self.exchange.plants().map(|plant| (plant.enrolment.id(), plant.distance)) {
-            has_news |= match distance {
-                Some(Distance::Near) if is_busy || !own.far.contains(&id) => own.far.remove(&id) | own.near.insert(id),
-                Some(Distance::Far) => !own.near.contains(&id) && own.far.insert(id),
-                _ => false,
+        *is_pressing &= *is_undeclared;
+        for plant in self.exchange.plants() {
+            let id = plant.enrolment.id();
+            let (is_news, presses) = match plant.distance {
+                Some(Distance::Near) if own.far.remove(&id) => {
+                    (own.near.insert(id), plant.round_trip_ms <= Some(PLAINLY_NEAR_MS))
+                }
+                Some(Distance::Near) => (own.near.insert(id), *are_several || own.name.is_some()),
+                Some(far) => (!own.near.contains(&id) && own.far.insert(id), far == Distance::Far),
+                None => (false, false),
             };
+            (has_news, *is_pressing) = (has_news || is_news, *is_pressing || (is_news && presses));
         }
         *is_undeclared |= has_news;
-        is_first || has_news
+        has_news
     }
 
     /// One at each further site that some order wants, the nearest first, and one to spare.
     fn choose_plants_elsewhere(&mut self) {
         let (me, keepers) = (self.replica.identity().id(), &mut self.plant.keepers);
-        let map = &keepers.sites.map;
-        let is_able = |it: &&Neighbour| it.responsive && it.ready && it.can_write && map.are_apart(me, it.id);
-        let mut able = Vec::from_iter(keepers.reach.all().filter(is_able));
+        let (map, are_several) = (&keepers.sites.map, keepers.sites.are_several);
+        let is_able = |it: &&Neighbour| it.responsive && it.ready && it.can_write && !map.are_together(me, it.id);
+        let mut able = Vec::from_iter(keepers.reach.all().filter(|_| are_several).filter(is_able));
         let nearest_ms = able.iter().filter_map(|it| it.round_trip_ms).min().unwrap_or(0);
         able.sort_by_key(|it| {
             let distance = it.round_trip_ms.map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
             (keepers.late.contains(&it.id), distance, it.busy, it.id < me, it.id)
         });
-        let mut asked = map.one_of_each(able.iter().map(|it| it.id));
-        keepers.sites.in_reach = 1 + asked.len();
-        asked.truncate(keepers.uncopied.most_sites_wanted().max(2) - 1);
-        let spare = able.iter().map(|it| it.id).find(|id| !asked.contains(id));
-        keepers.sites.asked = asked.into_iter().chain(spare).collect();
+        let able = Vec::from_iter(able.iter().map(|it| it.id));
+        let mut asked = map.spread_over(me, &able);
+        keepers.sites.in_reach = asked.len();
+        asked.truncate(keepers.uncopied.most_sites_wanted().max(2));
+        let spare = able.into_iter().find(|id| !asked.contains(id) && map.are_apart(asked[0], *id));
+        keepers.sites.asked = asked.into_iter().filter(|id| *id != me).chain(spare).collect();
     }
 
     /// How many sites are known to have a tick and its causes.
@@ -125,7 +138,7 @@ impl Core {
             return 1;
         }
         let said = keepers.kept.keys().filter(|(_, writer, depth)| (*writer, *depth) == (tick.0, Depth::Admitted));
-        let elsewhere = said.map(|(plant, ..)| *plant).filter(|plant| keepers.sites.map.are_apart(me, *plant));
-        1 + keepers.sites.map.one_of_each(elsewhere.filter(|plant| self.has_at(Depth::Admitted, *plant, tick))).len()
+        let holders = said.map(|(plant, ..)| *plant).filter(|plant| self.has_at(Depth::Admitted, *plant, tick));
+        keepers.sites.map.spread_over(me, &Vec::from_iter(holders)).len()
     }
 }
