@@ -175,3 +175,16 @@ fn runs_with_other_rates_start_from_one_prepared_folder() {
         assert!(!passed && log.contains(cause), "{log}");
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_destroyed_site_loses_no_shift_and_no_order_with_two_sites() {
+    let folder = tempfile::tempdir().unwrap();
+    let shape = "--plants 6 --tablets 12 --patches 1000 --order-rate 100 --duration-s 8";
+    let words = format!("fleet {shape} --sites 3 --destroy-s 4 --data data --json");
+    let (passed, output) = Running::start(folder.path(), &words).finish();
+    assert!(passed, "{output}");
+    assert!(figure(&serde_json::from_str(&output).unwrap(), "displaced_max") >= 0.105, "{output}");
+    let is_there = |plant| folder.path().join(format!("data/plant-0{plant}")).exists();
+    assert_eq!([0, 1, 2].map(is_there), [false, false, true]);
+}

@@ -30,10 +30,11 @@ pub struct FleetArgs {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Start from a copy of this folder, which is prepared first if it is new
-    #[arg(long, value_name = "DIR")]
+    // Its tablets would know the other plants at ports that have gone.
+    #[arg(long, value_name = "DIR", conflicts_with = "destroy_s")]
     prepared: Option<PathBuf>,
     /// Play the run again and again, to find the greatest --rate-factor at which service stays sound
-    #[arg(long, conflicts_with_all = ["rate_factor", "storm", "split_s", "kill_s", "data", "records", "plot"])]
+    #[arg(long, conflicts_with_all = ["rate_factor", "storm", "split_s", "kill_s", "destroy_s", "data", "records", "plot"])]
     find_capacity: bool,
     #[command(flatten)]
     shape: Shape,
@@ -121,6 +122,7 @@ pub fn fleet(args: FleetArgs, binary: &Path) -> Result<()> {
     match args.command {
         None => {
             let plan = Plan::on_this_machine(args.shape, args.checking)?.with_rig(args.rig)?;
+            plan.check()?;
             if args.find_capacity {
                 return capacity::find(&plan, binary, args.prepared, args.output.json);
             }

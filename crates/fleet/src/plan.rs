@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, site_name};
 use crate::workload::{Node, Shape, Workload};
 
 /// Up to this many trail lines over all plants, every plant checks every part.
@@ -65,7 +65,33 @@ impl Plan {
     /// Only for a plan on this machine.
     pub(crate) fn with_rig(self, rig: Rig) -> Result<Plan> {
         rig.check(&self.shape)?;
-        Ok(Plan { rig, ..self })
+        Ok(Plan { rig, ..self }.with_doomed_plants())
+    }
+
+    fn with_doomed_plants(mut self) -> Plan {
+        let is_doomed = |plant: &u32| self.shape.destroy_s.is_some() && self.site(*plant) == self.site(0);
+        self.shape.doomed_plants = (0..self.shape.plants).filter(is_doomed).collect();
+        self
+    }
+
+    /// Whether the plan can be played. A plan on one machine has its sites only once it has its rig.
+    pub fn check(&self) -> Result<()> {
+        self.shape.check()?;
+        self.rig.check(&self.shape)?;
+        let most_survive = 2 * self.shape.doomed_plants.len() < self.shape.plants as usize;
+        ensure!(most_survive, "--destroy-s needs over half of the plants at other sites than plant 0");
+        Ok(())
+    }
+
+    pub fn site(&self, plant: u32) -> String {
+        match self.rig.sites {
+            Some(_) => site_name(self.rig.site(plant, self.shape.plants)),
+            None => self.host_of_plant(plant).site.clone(),
+        }
+    }
+
+    pub fn has_several_sites(&self) -> bool {
+        (1..self.shape.plants).any(|plant| self.site(plant) != self.site(0))
     }
 
     /// `hosts` has a line `NAME SITE plants|tablets|both` for each host. Plants are dealt out in turn. A tablet goes
@@ -91,14 +117,13 @@ impl Plan {
             let emptiest = *near.iter().min_by_key(|&&host| hosts[host].tablets.len()).expect("a host takes tablets");
             hosts[emptiest].tablets.push(tablet);
         }
-        Ok(Plan { shape, checking, first_port, hosts, rig: Rig::default() })
+        Ok(Plan { shape, checking, first_port, hosts, rig: Rig::default() }.with_doomed_plants())
     }
 
     pub fn read(path: &Path) -> Result<Plan> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read the plan {}", path.display()))?;
         let plan: Plan = serde_json::from_slice(&bytes).with_context(|| format!("{} is no plan", path.display()))?;
-        plan.shape.check()?;
-        plan.rig.check(&plan.shape)?;
+        plan.check()?;
         let mut placed: Vec<Node> = plan.hosts.iter().flat_map(Host::nodes).collect();
         placed.sort_unstable();
         let all = (0..plan.shape.plants).map(Node::Plant).chain((0..plan.shape.all_tablets()).map(Node::Tablet));
@@ -107,6 +132,7 @@ impl Plan {
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
+        self.check()?;
         let text = serde_json::to_string(self)? + "\n";
         std::fs::write(path, text).with_context(|| format!("cannot write the plan {}", path.display()))
     }
@@ -125,6 +151,8 @@ impl Plan {
             storm: false,
             shifts: 0,
             gap_s: 0,
+            destroy_s: None,
+            doomed_plants: Vec::new(),
             ..self.shape.clone()
         };
         Plan { shape, checking: Checking::default(), rig: Rig::default(), ..self.clone() }.digest()
@@ -140,12 +168,9 @@ impl Plan {
 
     /// Where a tablet goes while its own plant does not answer: another at that site, if there is one.
     pub fn stand_in(&self, home: u32, tablet: u32) -> u32 {
-        let site = &self.host_of_plant(home).site;
-        let near = self.hosts.iter().filter(|host| host.site == *site);
-        let imitated_site = |plant: u32| self.rig.site(plant, self.shape.plants);
-        let is_other = |plant: &&u32| **plant != home && imitated_site(**plant) == imitated_site(home);
-        let near: Vec<_> = near.flat_map(|host| &host.plants).filter(is_other).collect();
-        near.get(tablet as usize % near.len().max(1)).map_or(home, |plant| **plant)
+        let site = self.site(home);
+        let near = Vec::from_iter((0..self.shape.plants).filter(|&plant| plant != home && self.site(plant) == site));
+        near.get(tablet as usize % near.len().max(1)).copied().unwrap_or(home)
     }
 
     pub fn is_one_host(&self) -> bool {
@@ -168,7 +193,9 @@ impl Plan {
         let plants = self.shape.plants;
         let thorough = self.checking.thorough_plants.unwrap_or(if self.is_small() { plants } else { 1 });
         // The last plants are the thorough ones, since the first is the busiest.
-        if plants - plant <= thorough { (0..plants).collect() } else { [plant, (plant + 1) % plants].into() }
+        let (count, rank) = (self.shape.survivors().count(), self.shape.survivors().filter(|it| *it < plant).count());
+        let is_own = |slice: u32| [rank, (rank + 1) % count].contains(&(slice as usize % count));
+        (0..plants).filter(|slice| count - rank <= thorough as usize || is_own(*slice)).collect()
     }
 
     /// At most how many parts of each tablet's work list are read on it and on its plant. `None` is all of them.
@@ -224,6 +251,15 @@ mod tests {
         let plan = plan("--reference", "a x both").unwrap();
         assert_eq!((plan.slices(0).len(), plan.slices(39).len()), (2, 40));
         assert!((0..40).all(|slice| (0..40).filter(|&plant| plan.slices(plant).contains(&slice)).count() >= 2));
+    }
+
+    #[test]
+    fn the_survivors_of_a_destroyed_site_check_every_slice_twice() {
+        let plan = plan("--reference --destroy-s 300", "a x both\nb y both\nc z both").unwrap();
+        assert!(plan.shape.doomed_plants.iter().copied().eq((0..40).step_by(3)));
+        let checkers = |slice| plan.shape.survivors().filter(|&plant| plan.slices(plant).contains(&slice)).count();
+        assert!((0..40).all(|slice| checkers(slice) >= 2));
+        assert!(self::plan("--destroy-s 3", "a x both\nb y both").unwrap().check().is_err());
     }
 
     #[test]

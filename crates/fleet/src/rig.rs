@@ -44,12 +44,17 @@ pub fn span_us(seconds: &Option<Vec<u32>>) -> Option<(i64, i64)> {
     Some((i64::from(from_s) * 1_000_000, i64::from(to_s) * 1_000_000))
 }
 
+pub fn site_name(site: u32) -> String {
+    format!("site-{site}")
+}
+
 impl Rig {
     pub fn check(&self, shape: &Shape) -> Result<()> {
         ensure!(self.site_count() <= shape.plants, "--sites must not exceed --plants");
         let splits = (1..self.site_count()).contains(&self.split_site_count());
         ensure!(self.split_s.is_none() || splits, "a split needs at least one site on each side");
         ensure!(self.kill_s.is_none() || shape.plants > 1, "--kill-s needs at least two plants");
+        ensure!(self.kill_s.is_none() || shape.destroy_s.is_none(), "--kill-s does not go with --destroy-s");
         let end_s = i64::from(shape.shifts) * i64::from(shape.duration_s + shape.gap_s) - i64::from(shape.gap_s);
         let fits = |(from_us, to_us)| from_us < to_us && to_us <= end_s * 1_000_000;
         ensure!(self.faults_us().all(fits), "a fault must begin before it ends, and end within the run's {end_s} s");

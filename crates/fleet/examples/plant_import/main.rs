@@ -142,6 +142,7 @@ impl Bench<'_> {
         let listen = matches!(node, Node::Plant(_)).then(|| "127.0.0.1:0".to_owned());
         let (binary, peers) = (self.args.binary.clone(), peer.into_iter().collect());
         let started = Process::start(Launch {
+            options: Vec::new(),
             node,
             binary,
             data,

@@ -126,6 +126,7 @@ async fn start(args: &Args, node: Node, scratch: &Path) -> Result<Process> {
         advertise: None,
         peers: Vec::new(),
         patience,
+        options: Vec::new(),
         cores: Default::default(),
     })
     .await

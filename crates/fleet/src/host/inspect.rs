@@ -49,6 +49,8 @@ struct StepLine<'a> {
 struct Trail {
     lines: u64,
     writers: BTreeMap<Node, Tally>,
+    /// A destroyed site's last orders, by key. They are not among the `writers`' tallies.
+    last_orders: BTreeMap<String, Tally>,
     has_failure: bool,
 }
 
@@ -77,7 +79,11 @@ impl Trail {
                 (Some(node), "receipt") if !matches!(part, Part::End(_)) => {
                     if let Some((order, key)) = line.order.and_then(|order| keys.get_key_value(order)) {
                         let verdict = line.verdict.unwrap_or_default();
-                        *trail.writers.entry(node).or_default() += Tally::order(&name, key, order, verdict);
+                        let sum = match share.last_orders.0.contains(*key) {
+                            true => trail.last_orders.entry((*key).into()).or_default(),
+                            false => trail.writers.entry(node).or_default(),
+                        };
+                        *sum += Tally::order(&name, key, order, verdict);
                     }
                 }
                 _ => {}
@@ -122,7 +128,7 @@ pub async fn inspect_plants(share: &Arc<Share>) -> Result<()> {
         let touched = touched.clone();
         async move { inspect_plant(&share, plant, &touched).await }
     };
-    share.each(share.host.plants.clone(), inspect).await
+    share.each(share.survivors(), inspect).await
 }
 
 /// Syncs each of this host's tablets that recorded a shift, and reads its work list. The fleet must be quiet.
@@ -133,28 +139,31 @@ pub async fn inspect_tablets(share: &Arc<Share>) -> Result<()> {
 
 async fn inspect_plant(share: &Arc<Share>, plant: u32, touched: &[Part]) -> Result<()> {
     let (api, plants, slices) = (share.api(Node::Plant(plant)), share.plan.shape.plants, share.plan.slices(plant));
-    for tablet in (0..share.plan.shape.tablets).filter(|&tablet| share.workload.home(tablet) == plant) {
+    for tablet in (0..share.plan.shape.tablets).filter(|&tablet| share.workload.final_home(tablet) == plant) {
         read_worklist(share, &api, tablet).await?;
     }
     let mut readings: BTreeMap<u32, Tally> = slices.iter().map(|&slice| (slice, Tally::default())).collect();
-    let mut writers = BTreeMap::<Node, Tally>::new();
+    let (mut writers, mut last_orders) = (BTreeMap::<Node, Tally>::new(), BTreeMap::<String, Tally>::new());
     let parts: Vec<Part> = touched.iter().copied().filter(|part| slices.contains(&part.slice(plants))).collect();
     let mut parts =
         stream::iter(parts).map(|part| inspect_part(share, &api, part)).buffer_unordered(READS_IN_FLIGHT_MAX);
     while let Some((part, reading, trail)) = parts.try_next().await? {
         *readings.entry(part.slice(plants)).or_default() += reading;
         trail.writers.into_iter().for_each(|(writer, tally)| *writers.entry(writer).or_default() += tally);
+        trail.last_orders.into_iter().for_each(|(key, tally)| *last_orders.entry(key).or_default() += tally);
     }
     for (slice, readings) in readings {
         share.journal.add(Record::Read { node: api.node, parts: PartSet::Slice(slice), readings });
     }
-    share.journal.add(Record::Found { plant, slices, writers });
+    share.journal.add(Record::Found { plant, slices, writers, last_orders });
     Ok(())
 }
 
 async fn inspect_part(share: &Arc<Share>, api: &Api, part: Part) -> Result<(Part, Tally, Trail)> {
     let (Some(bytes), Some(trail)) = (api.reading(part, "").await?, api.trail(part).await?) else {
-        share.wrong(format!("{} does not know {part}", api.node));
+        if !share.last_orders.1.contains(&part) {
+            share.wrong(format!("{} does not know {part}", api.node));
+        }
         return Ok((part, Tally::default(), Trail::default()));
     };
     let api = api.clone();
@@ -177,7 +186,7 @@ async fn inspect_tablet(share: &Share, tablet: u32) -> Result<()> {
     let _turn = share.cores.acquire().await?;
     let api = share.api(Node::Tablet(tablet));
     share.expect_call(api.node);
-    api.sync(&tablets::home_address(share, tablet)).await?;
+    api.sync(&tablets::final_address(share, tablet)).await?;
     read_worklist(share, &api, tablet).await
 }
 

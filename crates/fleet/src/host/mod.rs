@@ -5,6 +5,7 @@
 
 pub mod api;
 mod clock;
+mod destruction;
 pub mod folders;
 mod http;
 mod inspect;
@@ -18,7 +19,7 @@ mod usage;
 mod wind_down;
 mod wires;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -41,7 +42,7 @@ use self::wires::Wires;
 use crate::keys::Keys;
 use crate::plan::{Host, Plan};
 use crate::records::{Journal, Record};
-use crate::workload::{Node, Workload};
+use crate::workload::{Node, Part, Workload};
 
 /// How often nodes are checked for life and the journal is saved. A power loss takes the records of this long.
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
@@ -55,6 +56,8 @@ pub struct Share {
     host: Host,
     /// The nodes by the ids that trails show. Only a host with plants reads trails.
     writers: HashMap<String, Node>,
+    /// The keys of a destroyed site's last orders, and the parts that may be lost with them.
+    last_orders: (HashSet<String>, HashSet<Part>),
     binary: PathBuf,
     data: PathBuf,
     _lock: File,
@@ -83,6 +86,14 @@ impl Share {
         prepared.map(|prepared| folders::copy_prepared(prepared, data, &plan, &host.name)).transpose()?;
         Ok(Arc::new(Share {
             writers: if host.plants.is_empty() { HashMap::new() } else { Keys::new(&workload).writers()? },
+            last_orders: (
+                workload.last_orders().map(|order| order.key).collect(),
+                workload
+                    .last_orders()
+                    .flat_map(|it| it.lanes())
+                    .filter(|it| !workload.has_earlier_history(*it))
+                    .collect(),
+            ),
             _lock: lock,
             journal: Journal::open(&data.join("journal.jsonl"))?,
             nodes: Nodes::default(),
@@ -184,6 +195,11 @@ impl Share {
 
     pub fn holds_plants(&self) -> bool {
         !self.host.plants.is_empty()
+    }
+
+    /// This host's plants that are there at the end.
+    fn survivors(&self) -> Vec<u32> {
+        self.host.plants.iter().copied().filter(|plant| !self.plan.shape.is_doomed(*plant)).collect()
     }
 
     pub fn api(&self, node: Node) -> Api {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::api::Api;
 use super::clock::{Clock, elapsed_us, micros};
 use super::usage::Meter;
-use super::{Share, inspect};
+use super::{Share, destruction, inspect};
 use crate::records::{Answered, Histogram, Record, Tally};
 use crate::workload::orders::Order;
 use crate::workload::{Node, Part};
@@ -30,6 +30,14 @@ pub async fn await_ready(share: &Share, plant: u32) -> Result<()> {
 }
 
 pub async fn play(share: &Share, clock: Clock, plant: u32) -> Result<()> {
+    let play = play_shifts(share, clock, plant);
+    match share.plan.shape.doom_us(plant) {
+        Some(doom_us) => destruction::destroy(share, clock, (plant, doom_us), play).await,
+        None => play.await,
+    }
+}
+
+async fn play_shifts(share: &Share, clock: Clock, plant: u32) -> Result<()> {
     let api = share.api(Node::Plant(plant));
     let answered = share.journal.collect(|record| match record {
         Record::Answered(order) if order.plant == plant => Some(order.key.clone()),
@@ -126,9 +134,14 @@ impl Plant<'_> {
             let tally = Tally::order(&part.to_string(), &order.key, &receipt.order, &receipt.verdict);
             (part.slice(self.share.plan.shape.plants), tally)
         };
+        let mut lanes = order.lanes().into_iter().map(tally).collect();
+        if self.share.plan.shape.is_last(self.number, order.due_us) {
+            let (key, lanes) = (order.key.clone(), std::mem::take(&mut lanes));
+            self.share.journal.add(Record::LastOrder { key, sites: receipt.sites, lanes });
+        }
         self.share.journal.add(Record::Answered(Answered {
             plant: self.number,
-            lanes: order.lanes().into_iter().map(tally).collect(),
+            lanes,
             key: order.key,
             kind: kind.into(),
             due_us: order.due_us,
@@ -185,7 +198,7 @@ impl Plant<'_> {
             let bytes = self.share.nodes.rss_anon_bytes(self.api.node);
             *peak_bytes = bytes.unwrap_or(0).max(*peak_bytes);
             let asked_at = Instant::now();
-            if self.probes.reading(self.share.workload.ordinary_part(&mut rng), "").await?.is_some() {
+            if self.probes.reading(self.share.workload.part_of_any_age(shift, &mut rng), "").await?.is_some() {
                 times.add(elapsed_us(asked_at));
             }
             sleep(micros(SAMPLE_PERIOD_US - elapsed_us(asked_at))).await;

@@ -1,5 +1,6 @@
 //! One node as a child process, which never outlives this one.
 
+use std::ffi::OsString;
 use std::fs::OpenOptions;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,8 @@ pub struct Launch {
     pub listen: Option<String>,
     pub advertise: Option<String>,
     pub peers: Vec<String>,
+    /// Further options of `twinlaw serve`.
+    pub options: Vec<OsString>,
     /// The cores that it is pinned to, if any.
     pub cores: Vec<usize>,
     pub patience: Duration,
@@ -73,6 +76,7 @@ impl Process {
         command.args(launch.listen.iter().flat_map(|address| ["--listen", address]));
         command.args(launch.advertise.iter().flat_map(|address| ["--advertise", address]));
         command.args(launch.peers.iter().flat_map(|address| ["--peer", address]));
+        command.args(&launch.options);
         // Else only root could see which sockets the node has.
         command.env("TWINLAW_DUMPABLE", "1");
         // In a group of its own, a node does not see Ctrl-C and so is not mistaken for one that crashed.

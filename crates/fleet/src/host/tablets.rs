@@ -1,12 +1,12 @@
 //! What a host does with each of its tablets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
-use super::Share;
 use super::clock::{Clock, elapsed_us};
+use super::{Share, destruction};
 use crate::records::{PatchFields, Record, Synced, Tally};
 use crate::workload::patches::Patch;
 use crate::workload::{Node, Part};
@@ -50,11 +50,11 @@ pub async fn prepare(share: &Arc<Share>, tablet: u32) -> Result<()> {
     if share.plan.shape.tricklers().contains(&tablet) {
         return api.follow(&[Part::Bench(tablet)]).await;
     }
-    if tablet < share.plan.shape.tablets && !has_recorded(share, tablet, 0) {
+    if tablet < share.plan.shape.tablets && recorded_shifts(share, tablet).is_empty() {
         let turn = share.cores.acquire().await?;
         api.follow(&share.workload.worklist(0, tablet)).await?;
         share.expect_call(api.node);
-        api.sync(&home_address(share, tablet)).await?;
+        api.sync(&share.plant_address(share.workload.home(tablet))).await?;
         drop(turn);
         record_shift(share, tablet, 0).await?;
     }
@@ -63,15 +63,21 @@ pub async fn prepare(share: &Arc<Share>, tablet: u32) -> Result<()> {
 
 pub async fn play(share: &Arc<Share>, clock: Clock, tablet: u32) -> Result<()> {
     let shape = &share.plan.shape;
+    let recorded = recorded_shifts(share, tablet);
+    let synced: BTreeSet<u32> = share.journal.collect(|record| match record {
+        Record::Synced(sync) if sync.tablet == tablet => Some(sync.shift),
+        _ => None,
+    });
     for shift in 0..shape.shifts {
         if tablet < shape.tablets {
-            if !has_recorded(share, tablet, shift) {
+            if !recorded.contains(&shift) {
                 record_shift(share, tablet, shift).await?;
             }
-            if !share.has_record(|r| matches!(r, Record::Synced(s) if (s.tablet, s.shift) == (tablet, shift))) {
+            if !synced.contains(&shift) {
                 reconnect(share, clock, tablet, shift).await?;
+                destruction::sync_again(share, clock, tablet).await?;
             }
-        } else if shape.tricklers().contains(&tablet) && !has_recorded(share, tablet, shift) {
+        } else if shape.tricklers().contains(&tablet) && !recorded.contains(&shift) {
             trickle(share, clock, tablet, shift).await?;
         }
         clock.until(share.workload.shift_end_us(shift)).await;
@@ -79,13 +85,15 @@ pub async fn play(share: &Arc<Share>, clock: Clock, tablet: u32) -> Result<()> {
     Ok(())
 }
 
-pub fn home_address(share: &Share, tablet: u32) -> String {
-    share.plant_address(share.workload.home(tablet))
+pub fn final_address(share: &Share, tablet: u32) -> String {
+    share.plant_address(share.workload.final_home(tablet))
 }
 
-fn has_recorded(share: &Share, tablet: u32, number: u32) -> bool {
-    let wanted = (Node::Tablet(tablet), number);
-    share.has_record(|record| matches!(record, Record::Acknowledged { node, shift, .. } if (*node, *shift) == wanted))
+fn recorded_shifts(share: &Share, tablet: u32) -> BTreeSet<u32> {
+    share.journal.collect(|record| match record {
+        Record::Acknowledged { node, shift, .. } if *node == Node::Tablet(tablet) => Some(*shift),
+        _ => None,
+    })
 }
 
 /// Records a shift offline and swaps the work list, so that the reconnect finds it swapped.
@@ -117,14 +125,15 @@ async fn reconnect(share: &Share, clock: Clock, tablet: u32, shift: u32) -> Resu
     clock.until(due_us).await;
     share.expect_call(api.node);
 
-    let plants =
-        [home_address(share, tablet), share.plant_address(share.plan.stand_in(share.workload.home(tablet), tablet))];
-    let (exchange, answer) = api.sync_any(&[&plants[0], &plants[1]]).await?;
+    let home = share.workload.home(tablet);
+    let plants = [home, share.plan.stand_in(home, tablet)].map(|plant| share.plant_address(plant));
+    // A tablet whose site is gone is told of no other plant, and must find one by itself.
+    let has_site = || share.plan.shape.doom_us(home).is_none_or(|doom_us| clock.now_us() < doom_us);
+    let (exchange, answer) = api.sync_any(|failed| has_site().then_some(&*plants[failed as usize % 2])).await?;
     let sent_us = clock.now_us() - elapsed_us(answer.sent_at);
     if let Some(part) = swapped_in
         && api.reading(part, "").await?.is_none()
-        && share.plan.shape.earlier_patches + share.plan.shape.earlier_orders > 0
-        && matches!(part, Part::Serial(_))
+        && share.workload.has_earlier_history(part)
     {
         share.wrong(format!("{} cannot read {part}, which is on its work list, after a sync", api.node));
     }

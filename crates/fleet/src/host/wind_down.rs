@@ -29,14 +29,14 @@ const LOOKOUT_PERIOD: Duration = Duration::from_secs(1);
 type Hashes = Mutex<BTreeMap<u32, BTreeSet<String>>>;
 
 pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
-    let (plants, many_hosts) = (0..share.plan.shape.plants, !share.plan.is_one_host());
+    let (shape, many_hosts) = (&share.plan.shape, !share.plan.is_one_host());
     let (hashes, lookout) = (Hashes::default(), lookout(share, &share.host).filter(|_| many_hosts));
-    plants_await(share, plants.map(Part::End)).await?;
+    plants_await(share, shape.survivors().map(Part::End)).await?;
     if many_hosts {
         // One plant speaks for all. If each did, each mark would end the quiet of those still waiting.
-        if share.host.plants.contains(&0) {
+        if let Some(first) = shape.survivors().next().filter(|first| share.host.plants.contains(first)) {
             await_quiet(share, &hashes).await?;
-            plants::mark(share, 0, Part::Quiet).await?;
+            plants::mark(share, first, Part::Quiet).await?;
         }
         plants_await(share, [Part::Quiet].into_iter()).await?;
     }
@@ -57,7 +57,7 @@ pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
         let api = share.api(Node::Tablet(tablet));
         let note = json!({"kind": "note", "part": Part::Checked(tablet).to_string(), "text": "checked"});
         api.record("checked", note.to_string().into_bytes()).await?;
-        api.sync(&tablets::home_address(share, tablet)).await.map(drop)
+        api.sync(&tablets::final_address(share, tablet)).await.map(drop)
     };
     let inspection = async {
         tokio::try_join!(inspect::inspect_plants(share), tablets)?;
@@ -80,7 +80,7 @@ pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
     if share.holds_plants() {
         share.say("killing and restarting each plant");
     }
-    for &plant in &share.host.plants {
+    for plant in share.survivors() {
         restart::restart(share, plant).await?;
     }
     Ok(())
@@ -94,7 +94,7 @@ fn lookout(share: &Share, host: &Host) -> Option<u32> {
 /// One question to each plant covers all the markers, of which there may be one for each host.
 async fn plants_await(share: &Share, markers: impl Iterator<Item = Part>) -> Result<()> {
     let markers: &[Part] = &markers.collect::<Vec<_>>();
-    for &plant in &share.host.plants {
+    for plant in share.survivors() {
         let (api, lacking) = (&share.api(Node::Plant(plant)), &Mutex::new(None));
         let shown = || async move {
             let unknown = api.unknown(markers).await?;
@@ -107,7 +107,7 @@ async fn plants_await(share: &Share, markers: impl Iterator<Item = Part>) -> Res
 }
 
 async fn tablet_awaits_quiet(share: &Share, tablet: u32) -> Result<()> {
-    let (api, home) = (&share.api(Node::Tablet(tablet)), &tablets::home_address(share, tablet));
+    let (api, home) = (&share.api(Node::Tablet(tablet)), &tablets::final_address(share, tablet));
     let worklist = share.workload.worklist(share.plan.shape.shifts, tablet);
     api.follow(&[if tablet < share.plan.shape.tablets { &worklist[..] } else { &[] }, &[Part::Quiet]].concat()).await?;
     let shown = || async {
@@ -144,7 +144,7 @@ async fn watch_hashes(share: &Share, hashes: &Hashes) -> Result<()> {
 /// Notes each plant's history hash. Returns the sum of their entries, and how many different hashes they show.
 async fn look_at_plants(share: &Share, hashes: &Hashes) -> Result<(u64, usize)> {
     let (mut entries, mut distinct) = (0, BTreeSet::new());
-    for &plant in &share.host.plants {
+    for plant in share.survivors() {
         let status = share.api(Node::Plant(plant)).status().await?;
         entries += status.entries;
         distinct.insert(status.history_hash.clone());

@@ -49,6 +49,17 @@ pub enum Record {
     },
     /// A tablet reconnected, and could then read its new work list.
     Synced(Synced),
+    /// A tablet that had synced just before its site's end was served elsewhere, this long after that end.
+    SyncedAgain {
+        tablet: u32,
+        delay_us: i64,
+    },
+    /// One of a destroyed site's last orders, with the slice and tally of each lane. It is not among `Acknowledged`.
+    LastOrder {
+        key: String,
+        sites: u32,
+        lanes: Vec<(u32, Tally)>,
+    },
     /// A plant could first read a part that it was watched for.
     Seen {
         plant: u32,
@@ -79,6 +90,7 @@ pub enum Record {
         plant: u32,
         slices: BTreeSet<u32>,
         writers: BTreeMap<Node, Tally>,
+        last_orders: BTreeMap<String, Tally>,
     },
     /// The reading bytes that a node gave for a set of parts.
     Read {

@@ -15,6 +15,7 @@ pub fn check(plan: &Plan, workload: &Workload, records: &[Record]) -> Vec<String
     wrong.extend(hosts_finished(plan, records));
     wrong.extend(load_was_played(workload, records));
     wrong.extend(trails_hold_what_was_acknowledged(plan, records));
+    wrong.extend(super::destruction::last_orders_survive(plan, records));
     wrong.extend(readings_agree(plan, workload, records));
     wrong.extend(one_history_hash(plan, records));
     wrong
@@ -46,7 +47,7 @@ fn hosts_finished(plan: &Plan, records: &[Record]) -> Vec<String> {
 /// Every planned patch and order was acknowledged, and every reconnect and probe was timed.
 fn load_was_played(workload: &Workload, records: &[Record]) -> Vec<String> {
     let shape = &workload.shape;
-    let (mut patches, mut orders) = (0, 0);
+    let (mut patches, mut orders, mut last_orders) = (0, 0, 0);
     let (mut synced, mut seen) = (BTreeSet::new(), BTreeSet::<(u32, Part)>::new());
     for record in records {
         match record {
@@ -54,16 +55,17 @@ fn load_was_played(workload: &Workload, records: &[Record]) -> Vec<String> {
                 patches += slices.values().copied().sum::<Tally>().count();
             }
             Record::Orders { answers, .. } => orders += answers.count(),
+            Record::LastOrder { .. } => last_orders += 1,
             Record::Synced(sync) => drop(synced.insert((sync.tablet, sync.shift))),
-            Record::Seen { plant, part, .. } => drop(seen.insert((*plant, *part))),
+            Record::Seen { plant, part, .. } if !shape.is_doomed(*plant) => drop(seen.insert((*plant, *part))),
             _ => {}
         }
     }
     let for_each_shift = [
         ("acknowledged patches", patches, shape.shift_patches()),
-        ("answered orders", orders, workload.shift_orders()),
+        ("answered orders", orders - last_orders, workload.shift_orders() - workload.last_orders().count() as u64),
         ("reconnects", synced.len() as u64, u64::from(shape.tablets)),
-        ("sightings at plants", seen.len() as u64, workload.probes(0).len() as u64 * u64::from(shape.plants)),
+        ("sightings at plants", seen.len() as u64, workload.probes(0).len() as u64 * shape.survivors().count() as u64),
     ];
     let short = |(what, found, planned): (&str, u64, u64)| {
         let planned = planned * u64::from(shape.shifts);
@@ -75,14 +77,16 @@ fn load_was_played(workload: &Workload, records: &[Record]) -> Vec<String> {
 fn trails_hold_what_was_acknowledged(plan: &Plan, records: &[Record]) -> Vec<String> {
     let mut wrong = Vec::new();
     let found: BTreeMap<u32, _> = pick(records, |record| match record {
-        Record::Found { plant, slices, writers } if *slices == plan.slices(*plant) => Some((*plant, (slices, writers))),
+        Record::Found { plant, slices, writers, .. } if *slices == plan.slices(*plant) => {
+            Some((*plant, (slices, writers)))
+        }
         _ => None,
     });
     let acknowledged: Vec<_> = pick(records, |record| match record {
         Record::Acknowledged { node, slices, .. } => Some((*node, slices)),
         _ => None,
     });
-    for plant in 0..plan.shape.plants {
+    for plant in plan.shape.survivors() {
         let at = Node::Plant(plant);
         let Some((slices, writers)) = found.get(&plant) else {
             wrong.push(format!("{at}'s trails were not checked"));
@@ -112,13 +116,14 @@ fn readings_agree(plan: &Plan, workload: &Workload, records: &[Record]) -> Vec<S
         _ => None,
     });
     let mut readers = BTreeMap::<PartSet, Vec<Node>>::new();
-    for plant in 0..plan.shape.plants {
+    for plant in plan.shape.survivors() {
         for slice in plan.slices(plant) {
             readers.entry(PartSet::Slice(slice)).or_default().push(Node::Plant(plant));
         }
     }
     for tablet in 0..plan.shape.tablets {
-        readers.insert(PartSet::WorklistOf(tablet), vec![Node::Plant(workload.home(tablet)), Node::Tablet(tablet)]);
+        readers
+            .insert(PartSet::WorklistOf(tablet), vec![Node::Plant(workload.final_home(tablet)), Node::Tablet(tablet)]);
     }
     let mut wrong = Vec::new();
     for (parts, nodes) in readers {
@@ -146,8 +151,8 @@ pub fn common_hash(plan: &Plan, records: &[Record]) -> Option<String> {
         Record::Hashes { plant, hashes } => Some((*plant, hashes)),
         _ => None,
     });
-    let everywhere = |hash: &&String| (0..plan.shape.plants).all(|n| shown.get(&n).is_some_and(|s| s.contains(*hash)));
-    shown.get(&0)?.iter().find(everywhere).cloned()
+    let everywhere = |hash: &&String| plan.shape.survivors().all(|n| shown.get(&n).is_some_and(|s| s.contains(*hash)));
+    shown.values().next()?.iter().find(everywhere).cloned()
 }
 
 fn one_history_hash(plan: &Plan, records: &[Record]) -> Option<String> {

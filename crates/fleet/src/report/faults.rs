@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::records::Record;
-use crate::rig::{Rig, span_us};
+use crate::rig::{Rig, site_name, span_us};
 use crate::workload::{Part, Workload};
 
 #[derive(clap::Args, Clone, Debug, Default)]
@@ -15,13 +15,17 @@ pub struct Faults {
     /// The fleet was split between these seconds of the run: time apart what the split held up
     #[arg(long, num_args = 2, value_names = ["FROM", "TO"])]
     pub split_s: Option<Vec<u32>>,
+    /// This site was nearest to the destroyed one: time its later receipts apart, since they need a farther site
+    #[arg(long, value_name = "NAME")]
+    pub nearest_site: Option<String>,
 }
 
 impl Faults {
     /// These faults, and those that the run caused itself.
     pub fn with(&self, rig: &Rig) -> Faults {
         let lost_plant = self.lost_plant.or(rig.kill_s.as_ref().map(|_| 0));
-        Faults { lost_plant, split_s: self.split_s.clone().or(rig.split_s.clone()) }
+        let nearest_site = self.nearest_site.clone().or(rig.sites.map(|_| site_name(1)));
+        Faults { lost_plant, split_s: self.split_s.clone().or(rig.split_s.clone()), nearest_site }
     }
 
     /// The split's start and end.

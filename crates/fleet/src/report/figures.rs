@@ -8,6 +8,7 @@ use super::Faults;
 use super::check::pick;
 use super::targets::{self, NONE, Service, Target, limit};
 use super::timings::{CatchUp, HEAVY_ENTRIES, Timings};
+use crate::plan::Plan;
 use crate::records::{Histogram, IN_TIME_US, Record};
 use crate::workload::{Node, Shape};
 
@@ -62,15 +63,16 @@ impl Figures {
     }
 }
 
-pub fn figures(shape: &Shape, faults: &Faults, timings: &Timings, all_orders: u64, records: &[Record]) -> Vec<Figure> {
-    let service = match (faults.any(), shape.storm) {
+pub fn figures(plan: &Plan, faults: &Faults, timings: &Timings, all_orders: u64, records: &[Record]) -> Vec<Figure> {
+    let shape = &plan.shape;
+    let service = match (faults.any() || shape.destroy_s.is_some(), shape.storm) {
         (true, _) => &targets::UNDER_FAULTS,
         (false, true) => &targets::IN_A_STORM,
         (false, false) => &targets::STEADY,
     };
     let mut figures = Figures::default();
     tablets(&mut figures, shape, service, timings);
-    orders(&mut figures, shape, service, timings);
+    orders(&mut figures, plan, service, timings);
     under_faults(&mut figures, faults, timings);
     replays(&mut figures, timings, records);
     disk(&mut figures, shape, all_orders as f64, records);
@@ -122,14 +124,15 @@ fn tablets(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Ti
     figures.time("trickle_p99", "connected tablet's patch at every plant, p99", trickles, NONE);
 }
 
-fn orders(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Timings) {
-    let (answers, all) = (&timings.answers, timings.answers.count());
+fn orders(figures: &mut Figures, plan: &Plan, service: &Service, timings: &Timings) {
+    let (shape, answers, all) = (&plan.shape, &timings.answers, timings.answers.count());
     figures.time("receipt_p99", "order to receipt, p99", answers.prompt.percentile_s(99), service.receipt);
     figures.time("receipt_max", "  maximum", answers.prompt.percentile_s(100), NONE);
     figures.time("receipt_p50", "  median", answers.prompt.percentile_s(50), NONE);
     figures.time("sent_late_p99", "  lost in the generator, p99", answers.sent_late.percentile_s(99), NONE);
     figures.share("two_copies", "  receipts on two plants", answers.two_copies, all, targets::TWO_COPIES);
-    figures.share("two_sites", "  receipts at two sites", answers.two_sites, all, NONE);
+    let target = if plan.has_several_sites() { targets::TWO_COPIES } else { NONE };
+    figures.share("two_sites", "  receipts at two sites", answers.two_sites, all, target);
     let accepted = answers.kinds.values().map(|[accepted, _]| accepted).sum();
     figures.share("accepted", "  orders accepted", accepted, all, NONE);
     figures.share("refused_share", "  orders refused, and sent again", answers.refused, all, NONE);
@@ -162,6 +165,21 @@ fn under_faults(figures: &mut Figures, faults: &Faults, timings: &Timings) {
     let label = "with a plant lost, the longest catch-up";
     figures.time("lost_catch_up_max", label, longest_us.map(seconds), targets::LOST_CATCH_UP);
     figures.time("converged", "converging after the split", timings.converged_us.map(seconds), targets::CONVERGED);
+    let (displaced, target) = (&timings.displaced, targets::SERVED_ELSEWHERE);
+    figures.time(
+        "displaced_max",
+        "a destroyed site's tablets served elsewhere, longest",
+        displaced.percentile_s(100),
+        target,
+    );
+    figures.time("displaced_p50", "  median", displaced.percentile_s(50), NONE);
+    let nearest = timings.nearest_sites_receipts.percentile_s(99);
+    figures.time("nearest_receipt_p99", "  apart: the nearest site's later receipts, p99", nearest, NONE);
+    if displaced.count() > 0 {
+        let mut releases = timings.answers.releases.clone();
+        releases.merge(&timings.answers.waited_for_touch);
+        figures.time("release_max", "  the longest release of the run", releases.percentile_s(100), target);
+    }
 }
 
 fn replays(figures: &mut Figures, timings: &Timings, records: &[Record]) {

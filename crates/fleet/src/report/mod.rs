@@ -2,6 +2,7 @@
 
 mod breakdown;
 mod check;
+mod destruction;
 mod faults;
 mod figures;
 mod plot;
@@ -68,8 +69,11 @@ pub struct Report {
 impl Report {
     pub fn new(plan: &Plan, records: &[Record], faults: &Faults) -> Report {
         let (workload, faults) = (Workload::new(plan.shape.clone()), &faults.with(&plan.rig));
-        let (timed, converged_us) = faults.sift(&workload, records);
-        let timings = Timings { converged_us, ..Timings::join(&workload, &timed, plan.patience_us()) };
+        let (mut timed, converged_us) = faults.sift(&workload, records);
+        let nearest = faults.nearest_site.as_ref().map(|site| destruction::take_later_receipts(plan, site, &mut timed));
+        let nearest_sites_receipts = nearest.unwrap_or_default();
+        let timings =
+            Timings { converged_us, nearest_sites_receipts, ..Timings::join(&workload, &timed, plan.patience_us()) };
         // Those of a lost plant too, which are not timed.
         let mut answers = Answers::default();
         for record in records {
@@ -77,7 +81,7 @@ impl Report {
                 answers.merge(more);
             }
         }
-        let figures = figures::figures(&plan.shape, faults, &timings, answers.count(), records);
+        let figures = figures::figures(plan, faults, &timings, answers.count(), records);
         let (unsound, wrong) = (figures::unsound(&figures), check::check(plan, &workload, records));
         Report {
             shape: plan.shape.clone(),
@@ -122,8 +126,8 @@ impl Report {
 
 fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) -> Vec<String> {
     let plants = plan.shape.plants;
-    let thorough = (0..plants).filter(|&plant| plan.slices(plant).len() == plants as usize).count();
-    let mut notes = vec![if thorough == plants as usize {
+    let thorough = plan.shape.survivors().filter(|&plant| plan.slices(plant).len() == plants as usize).count();
+    let mut notes = vec![if thorough == plan.shape.survivors().count() {
         "Each plant's trails and readings were checked on every part that the run wrote to.".to_owned()
     } else if thorough == 0 {
         format!("Trails and readings of every part were checked at two plants, each of which took 2/{plants} of them.")
@@ -138,6 +142,10 @@ fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) ->
         faults.lost_plant.map(|plant| format!("Times leave out plant {plant} and its holds, but not its tablets.")),
     );
     notes.extend(plan.rig.notes());
+    notes.extend(plan.shape.destroy_s.map(|second| {
+        let count = plan.shape.doomed_plants.len();
+        format!("A site of {count} plants was destroyed at {second} s. From then on, its tablets are timed apart.")
+    }));
     if timings.answers.sent_late.percentile_s(99) > Some(GENERATOR_LATE_S) {
         notes.push("The generator itself ran late, so its machine was short of cores.".into());
     }

@@ -35,8 +35,8 @@ pub struct Service {
 }
 
 pub const STEADY: Service = Service {
-    catch_up: above(0.2, 0.6, 0.35),
-    saved: above(0.045, 0.17, 0.08),
+    catch_up: above(0.2, 0.55, 0.35),
+    saved: above(0.02, 0.12, 0.06),
     receipt: above(0.031, 0.06, 0.04),
     release: above(0.211, 0.3, 0.24),
     hold: above(0.106, 0.2, 0.14),
@@ -44,19 +44,20 @@ pub const STEADY: Service = Service {
 };
 pub const IN_A_STORM: Service = Service {
     catch_up: NONE,
-    saved: aim(10.0, 5.0),
-    receipt: aim(0.1, 0.05),
+    saved: aim(5.0, 2.0),
+    receipt: aim(0.1, 0.06),
     release: NONE,
     hold: aim(0.5, 0.25),
-    waited: aim(10.0, 2.0),
+    waited: aim(20.0, 2.0),
 };
 pub const UNDER_FAULTS: Service =
     Service { catch_up: NONE, saved: NONE, receipt: aim(0.1, 0.05), release: NONE, hold: NONE, waited: NONE };
 
-pub const STORM: Target = above(11.0, 45.0, 20.0);
+pub const STORM: Target = above(5.0, 35.0, 15.0);
 pub const CONVERGED: Target = above(3.0, 15.0, 6.0);
 pub const LOST_CATCH_UP: Target = aim(5.0, 2.0);
-pub const CAPACITY: Target = aim(3.0, 6.0);
+pub const SERVED_ELSEWHERE: Target = aim(30.0, 5.0);
+pub const CAPACITY: Target = aim(2.5, 6.0);
 /// At twice the capacity.
 pub const OVERLOADED_HOLD: Target = aim(2.0, 0.5);
 pub const TWO_COPIES: Target = limit(0.999);

@@ -48,7 +48,12 @@ fn right_run() -> (Plan, Vec<Record>) {
         let (node, delay_us) = (Node::Plant(plant), i64::from(plant + 1) * 1_000_000);
         all.extend(workload.probes(0).into_iter().map(|(_, part)| Record::Seen { plant, part, delay_us }));
         all.extend((0..3).map(|slice| Record::Read { node, parts: PartSet::Slice(slice), readings: Tally(4, 6) }));
-        all.push(Record::Found { plant, slices: plan.slices(plant), writers: writers.clone() });
+        all.push(Record::Found {
+            plant,
+            slices: plan.slices(plant),
+            writers: writers.clone(),
+            last_orders: BTreeMap::new(),
+        });
         all.push(Record::Hashes { plant, hashes: ["same".into(), format!("only at {plant}")].into() });
     }
     let folder = tempfile::tempdir().unwrap();
@@ -133,11 +138,11 @@ fn faults_change_what_is_timed_and_not_what_is_checked() {
     let figure = |records: &[Record], faults: &Faults, key: &str| {
         Report::new(&plan, records, faults).figures.into_iter().find(|figure| figure.key == key).unwrap().value
     };
-    let lost = Faults { lost_plant: Some(2), split_s: None };
+    let lost = Faults { lost_plant: Some(2), ..Faults::default() };
     assert_eq!(figure(&records, &lost, "lost_catch_up_max"), 2.0);
     assert!(Report::new(&plan, &records, &lost).to_string().contains("1000 acknowledged patches and 80 orders"));
     let last_due_us = Workload::new(plan.shape.clone()).probes(0).last().unwrap().0;
-    let split = Faults { lost_plant: None, split_s: Some(vec![0, 2]) };
+    let split = Faults { split_s: Some(vec![0, 2]), ..Faults::default() };
     assert_eq!(figure(&records, &split, "converged"), (last_due_us + 1_000_000) as f64 / 1e6);
     records.retain(|record| !matches!(record, Record::Seen { plant: 2, .. }));
     assert!(!Report::new(&plan, &records, &lost).wrong.is_empty());
@@ -207,5 +212,26 @@ fn no_record_of_a_right_run_can_go_missing_unnoticed() {
         let mut records = right.clone();
         records.remove(index);
         assert!(!check::check(&plan, &workload, &records).is_empty(), "{record:?}");
+    }
+}
+
+#[test]
+fn a_destroyed_sites_last_order_may_be_lost_only_if_it_had_one_site() {
+    let (answered, other) = (Tally(1, 7), Tally(1, 8));
+    for (sites, found, is_right) in [
+        (2, Some(answered), true),
+        (1, None, true),
+        (2, None, false),
+        (1, Some(other), false),
+        (2, Some(Tally(2, 14)), false),
+    ] {
+        let (plan, mut records) = right_run();
+        for record in &mut records {
+            if let Record::Found { plant, last_orders, .. } = record {
+                last_orders.extend(if *plant == 2 { found } else { Some(answered) }.map(|tally| ("k".into(), tally)));
+            }
+        }
+        records.push(Record::LastOrder { key: "k".into(), sites, lanes: vec![(1, answered)] });
+        assert_eq!(destruction::last_orders_survive(&plan, &records).is_empty(), is_right, "{sites} {found:?}");
     }
 }

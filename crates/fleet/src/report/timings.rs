@@ -28,6 +28,10 @@ impl CatchUp {
 #[derive(Default)]
 pub struct Timings {
     pub catch_ups: Vec<CatchUp>,
+    /// Until a tablet of a destroyed site was served elsewhere. Such a tablet is not among the `catch_ups`.
+    pub displaced: Histogram,
+    /// The later receipts of the site nearest to that one. They are not among the `answers`' times.
+    pub nearest_sites_receipts: Histogram,
     /// Until the slowest plant showed a probe hold, or a connected tablet's last patch.
     pub holds: Histogram,
     pub trickles: Histogram,
@@ -55,6 +59,7 @@ impl Timings {
                 }
                 Record::RefusedProbe { part } => drop(refused.insert(*part)),
                 Record::Synced(sync) => syncs.push(sync.clone()),
+                Record::SyncedAgain { delay_us, .. } => timings.displaced.add(*delay_us),
                 Record::Orders { second, answers, .. } => {
                     timings.seconds.entry(*second).or_default().merge(answers);
                     timings.answers.merge(answers);
@@ -67,7 +72,12 @@ impl Timings {
             let Synced { shift, tablet, .. } = sync;
             // A shift that no plant showed has no time; the checks report it.
             let Some(&spread_us) = slowest_us.get(&Part::FirstArticle { shift, tablet }) else { continue };
-            timings.catch_ups.push(CatchUp { sync, due_us: workload.reconnect_due_us(shift, tablet), spread_us });
+            let catch_up = CatchUp { sync, due_us: workload.reconnect_due_us(shift, tablet), spread_us };
+            let done_us = catch_up.due_us + catch_up.delay_us();
+            match workload.shape.doom_us(workload.home(tablet)).filter(|doom_us| done_us > *doom_us) {
+                Some(doom_us) => timings.displaced.add(done_us - doom_us.max(catch_up.due_us)),
+                None => timings.catch_ups.push(catch_up),
+            }
         }
         for (due_us, part) in (0..workload.shape.shifts).flat_map(|shift| workload.probes(shift)) {
             let Some(&delay_us) = slowest_us.get(&part) else { continue };

@@ -3,6 +3,8 @@
 //! Every host computes from it both what to send and what the others will have sent. Times are microseconds after
 //! the run's start.
 
+mod destruction;
+mod generations;
 pub mod inspection;
 mod names;
 pub mod orders;
@@ -109,7 +111,8 @@ impl Workload {
     /// The parts that each plant is watched for during a shift change, with the times from which their delays count.
     pub fn probes(&self, shift: u32) -> Vec<(i64, Part)> {
         let article = |tablet| (self.reconnect_due_us(shift, tablet), Part::FirstArticle { shift, tablet });
-        let holds = self.hold_probes(shift).map(|(_, order)| (order.due_us, order.steps[0].part));
+        let holds = self.hold_probes(shift).filter(|(plant, order)| !self.shape.is_last(*plant, order.due_us));
+        let holds = holds.map(|(_, order)| (order.due_us, order.steps[0].part));
         let mut probes: Vec<_> = (0..self.shape.tricklers().end).map(article).chain(holds).collect();
         probes.sort_unstable();
         probes
@@ -118,7 +121,8 @@ impl Workload {
     /// Every part that the run writes to.
     pub fn touched_parts(&self) -> BTreeSet<Part> {
         let shape = &self.shape;
-        let mut parts: BTreeSet<Part> = (0..shape.plants).map(Part::End).collect();
+        let mut parts: BTreeSet<Part> = shape.survivors().map(Part::End).collect();
+        parts.extend(self.last_orders().flat_map(|order| order.lanes()));
         parts.extend(shape.tricklers().filter(|_| shape.duration_s > 1).map(Part::Bench));
         for shift in 0..shape.shifts {
             parts.extend(self.probes(shift).into_iter().map(|(_, part)| part));

@@ -26,7 +26,7 @@ pub enum Part {
     HoldProbe { shift: u32, number: u32 },
     /// Held by this plant once it has every shift and has answered every order.
     End(u32),
-    /// Held by plant 0 once it has seen every `End`, and then nothing new for a while.
+    /// Held by the first surviving plant once it has seen every `End`, and then nothing new for a while.
     Quiet,
     /// Noted by this tablet once its host has checked its tablets, and needs no plant any more.
     Checked(u32),

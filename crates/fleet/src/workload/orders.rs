@@ -82,7 +82,7 @@ impl Workload {
         let rate = f64::from(count) / f64::from(self.shape.duration_s);
         let pairs_a_second = (rate / 2.0).ceil() as u32;
         let mut jitter = self.stream("order times", &[shift, plant]);
-        (0..count).map(move |number| {
+        let orders = (0..count).map(move |number| {
             let steps = match (number % 2, (number / 2).checked_sub(pairs_a_second)) {
                 (0, _) => self.pair(shift, plant, number / 2).0,
                 (_, Some(opened)) => self.pair(shift, plant, opened).1,
@@ -92,7 +92,8 @@ impl Workload {
             let offset_us = (f64::from(number) + jitter.f64()) / rate * 1e6;
             let due_us = self.shift_start_us(shift) + offset_us as i64;
             Order { key: format!("{KEY_PREFIX}{shift}-{plant}-{number}"), due_us, steps }
-        })
+        });
+        orders.take_while(move |order| self.shape.exists_at(plant, order.due_us))
     }
 
     fn order_count(&self, plant: u32) -> u32 {
@@ -101,44 +102,51 @@ impl Workload {
 
     /// The orders of one shift change at all plants, hold probes included.
     pub fn shift_orders(&self) -> u64 {
-        let probes = u64::from(self.shape.hold_probe_rate) * u64::from(self.shape.duration_s);
-        (0..self.shape.plants).map(|plant| u64::from(self.order_count(plant))).sum::<u64>() + probes
+        let count = |plant| match self.shape.is_doomed(plant) {
+            true => self.orders(0, plant).count() as u64,
+            false => u64::from(self.order_count(plant)),
+        };
+        (0..self.shape.plants).map(count).sum::<u64>() + self.hold_probes(0).count() as u64
     }
 
     /// The hold probes of one shift change, each with the plant that takes it.
     pub fn hold_probes(&self, shift: u32) -> impl Iterator<Item = (u32, Order)> {
         let rate = self.shape.hold_probe_rate;
         let mut rng = self.stream("hold probes", &[shift]);
-        (0..rate * self.shape.duration_s).map(move |number| {
+        let probes = (0..rate * self.shape.duration_s).map(move |number| {
             let offset_us = (f64::from(number) + rng.f64()) / f64::from(rate) * 1e6;
             let order = Order::marker(Part::HoldProbe { shift, number }, self.shift_start_us(shift) + offset_us as i64);
             (self.plant_at(rng.f64()), order)
-        })
+        });
+        probes.filter(|(plant, order)| self.shape.exists_at(*plant, order.due_us))
     }
 
     fn pair(&self, shift: u32, plant: u32, number: u32) -> (Vec<Step>, Vec<Step>) {
         let mut rng = self.stream("orders", &[shift, plant, number]);
-        let mut parts = vec![self.popular_part(&mut rng)];
+        let mut parts = vec![self.in_or_before_shift(shift, self.popular_part(&mut rng), &mut rng)];
         let (first, second) = match rng.u32(..100) {
             kind @ 0..45 => {
-                let another = self.popular_part(&mut rng);
+                let another = self.in_shift(shift, self.popular_part(&mut rng));
                 if kind < 5 && another != parts[0] {
                     parts.push(another);
                 }
                 let reference = format!("H-{shift}-{plant}-{number}");
                 (Action::Hold { reference: reference.clone() }, Action::Lift { reference })
             }
+            // A new part has no flag to dispose of, and needs a plan.
+            45..74 if self.shape.new_parts && shift > 0 => (Action::Revise { revision: 0 }, Action::Release),
             45..74 => {
                 let verdicts = ["use-as-is", "use-as-is", "use-as-is", "use-as-is", "no-defect", "rework", "repair"];
                 (Action::Dispose { verdict: pick(&mut rng, &verdicts) }, Action::Release)
             }
             74 => {
                 // Scrap is final. On a popular part it would make most later orders cheap rejections.
-                parts = vec![self.ordinary_part(&mut rng)];
+                parts = vec![self.in_shift(shift, self.ordinary_part(&mut rng))];
                 (Action::Dispose { verdict: "scrap" }, Action::Release)
             }
             75..90 => {
                 let assembly = Part::Assembly(rng.u32(..self.shape.parts().div_ceil(PARTS_AN_ASSEMBLY)));
+                let assembly = self.in_shift(shift, assembly);
                 (Action::Install { assembly }, Action::Remove { assembly })
             }
             90..95 => (Action::Revise { revision: rng.u32(1..REVISIONS.len() as u32) as usize }, Action::Release),

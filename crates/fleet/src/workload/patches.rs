@@ -58,20 +58,21 @@ pub struct Visit {
 
 impl Workload {
     /// The parts that a tablet is given for one shift. The shifts of all tablets walk through the serial numbers.
-    fn own_parts(&self, shift: u32, tablet: u32) -> impl Iterator<Item = Part> + use<> {
+    fn own_parts(&self, shift: u32, tablet: u32) -> impl Iterator<Item = Part> {
         let shape = &self.shape;
         let listed = u64::from(shape.tablet_parts().max(shape.worklist_parts) - shape.shared_parts() - 1);
         let first = (u64::from(shift) * u64::from(shape.tablets) + u64::from(tablet)) * listed;
         let parts = u64::from(shape.parts());
-        (first..first + listed).map(move |n| Part::Serial((n % parts) as u32))
+        let mut rng = self.stream("returning parts", &[shift, tablet]);
+        (first..first + listed).map(move |n| self.in_or_before_shift(shift, Part::Serial((n % parts) as u32), &mut rng))
     }
 
-    /// The parts that a tablet keeps through every shift.
-    fn shared_parts(&self, tablet: u32) -> Vec<Part> {
+    /// The parts that a tablet keeps through every shift, unless parts retire.
+    fn shared_parts(&self, shift: u32, tablet: u32) -> Vec<Part> {
         let mut rng = self.stream("shared parts", &[tablet]);
         let mut parts = BTreeSet::new();
         while parts.len() < self.shape.shared_parts() as usize {
-            parts.insert(self.popular_part(&mut rng));
+            parts.insert(self.in_shift(shift, self.popular_part(&mut rng)));
         }
         parts.into_iter().collect()
     }
@@ -80,7 +81,7 @@ impl Workload {
     pub fn worklist(&self, shift: u32, tablet: u32) -> Vec<Part> {
         let assembly = (tablet < self.shape.assembly_tablets).then_some(Part::SharedAssembly);
         let mut listed = BTreeSet::new();
-        let parts = self.own_parts(shift, tablet).chain(self.shared_parts(tablet)).chain(assembly);
+        let parts = self.own_parts(shift, tablet).chain(self.shared_parts(shift, tablet)).chain(assembly);
         parts.filter(|part| listed.insert(*part)).collect()
     }
 
@@ -89,7 +90,7 @@ impl Workload {
         let shape = &self.shape;
         let count = shape.tablet_parts();
         let own = self.own_parts(shift, tablet).take((count - shape.shared_parts() - 1) as usize);
-        let parts = own.chain(self.shared_parts(tablet)).chain([Part::FirstArticle { shift, tablet }]);
+        let parts = own.chain(self.shared_parts(shift, tablet)).chain([Part::FirstArticle { shift, tablet }]);
         let visit = |(index, part)| {
             let share = |total: u32| total / count + u32::from(index < total % count);
             Visit { part, measurements: share(shape.patches), notes: share(shape.notes), photos: share(shape.photos) }

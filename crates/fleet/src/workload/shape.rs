@@ -95,6 +95,18 @@ pub struct Shape {
     /// Time between shift changes, in which tablets record their next shift
     #[arg(long, default_value = "15", default_value_if("reference", "true", "120"))]
     pub gap_s: u32,
+    /// Give each shift change parts of its own, so that earlier ones retire
+    #[arg(long)]
+    pub new_parts: bool,
+    /// With --new-parts, the share of the orders and of the listed parts for which a retired part comes back
+    #[arg(long, default_value_t = 0.01)]
+    pub returning_share: f64,
+    /// Destroy every plant at the largest plant's site, at this second of the run
+    #[arg(long, value_name = "SECOND")]
+    pub destroy_s: Option<u32>,
+    /// The plants at that site, which the plan fills in.
+    #[arg(skip)]
+    pub doomed_plants: Vec<u32>,
     /// Parts with earlier history [default: tablets * patches / 150, at least 1,000]
     #[arg(long)]
     pub parts: Option<u32>,
@@ -131,6 +143,11 @@ impl Shape {
         let earlier = self.earlier_patches.max(self.earlier_orders);
         ensure!(earlier <= EARLIER_MAX, "--earlier-patches and --earlier-orders must be at most {EARLIER_MAX}");
         ensure!(u64::from(self.parts()) <= PARTS_MAX, "--parts must be at most {PARTS_MAX}");
+        let fits = !self.new_parts || self.parts().checked_mul(self.shifts.saturating_add(1)).is_some();
+        ensure!(fits, "with --new-parts, --parts times --shifts must stay below 2^32");
+        ensure!((0.0..=1.0).contains(&self.returning_share), "--returning-share must be from 0 to 1");
+        let is_inside = |second| self.shifts == 1 && (1..self.duration_s).contains(&second);
+        ensure!(self.destroy_s.is_none_or(is_inside), "--destroy-s must be inside a run of one shift change");
         let needed = 2 * u64::from(self.tablet_parts().max(self.worklist_parts));
         ensure!(u64::from(self.parts()) >= needed, "--parts must be at least {needed}, twice a tablet's work list");
         Ok(())

@@ -25,6 +25,8 @@ use crate::plan::Plan;
 use crate::rig::{Rig, span_us};
 use crate::workload::{Node, Workload};
 
+/// A year into the run.
+const NEVER_US: i64 = 365 * 86_400_000_000;
 const PLANTS_A_THREAD: usize = 6;
 /// Connections that wait at a door. In a storm every tablet calls at once.
 const BACKLOG: i32 = 4_096;
@@ -47,6 +49,8 @@ struct Network {
 
 struct Place {
     site: u32,
+    /// When the node is destroyed.
+    doom_us: Option<i64>,
     up: Arc<Cap>,
     down: Arc<Cap>,
 }
@@ -60,7 +64,8 @@ impl Wires {
                 Node::Plant(plant) => (plant, rig.caps_mbit_s().0),
                 Node::Tablet(tablet) => (workload.home(tablet), rig.caps_mbit_s().1),
             };
-            (node, Place { site: rig.site(plant, plants), up: Cap::new(mbit_s), down: Cap::new(mbit_s) })
+            let doom_us = plan.shape.doom_us(plant).filter(|_| node == Node::Plant(plant));
+            (node, Place { site: rig.site(plant, plants), doom_us, up: Cap::new(mbit_s), down: Cap::new(mbit_s) })
         };
         let places = plan.hosts[0].nodes().map(place).collect();
         let network = Arc::new(Network {
@@ -136,11 +141,12 @@ impl Network {
         let split = span_us(&rig.split_s).filter(|_| rig.is_split_off(sender.site) != rig.is_split_off(receiver.site));
         // A machine without power does not close its connections, so its peers hear nothing until it is back.
         let dark = span_us(&rig.kill_s).filter(|_| [from, to].contains(&Node::Plant(0)));
+        let ended = sender.doom_us.or(receiver.doom_us).map(|doom_us| (doom_us, NEVER_US));
         Route {
             up: sender.up.clone(),
             delay: Duration::from_micros(rig.round_trip_ms(sender.site, receiver.site) * 500),
             down: receiver.down.clone(),
-            outages_us: split.into_iter().chain(dark).collect(),
+            outages_us: split.into_iter().chain(dark).chain(ended).collect(),
             clock: self.clock.clone(),
         }
     }
