@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use twinlaw_archive::Blocks;
 use twinlaw_history::{Tip, WriterId};
 
-const LOG_NAME: &str = "log";
+pub(crate) const LOG_NAME: &str = "log";
 /// When maintenance is this many checkpoints behind, writers do it themselves: that bounds the index's memory.
 const MAX_CHECKPOINTS_BEHIND: u64 = 4;
 /// How many times maintenance finds the index waiting for a peer's copy of a pack, before the store stops waiting.
@@ -32,7 +32,7 @@ struct Cuts {
 
 /// One node's history. Any number of threads may share it.
 pub struct Store {
-    disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<dyn Disk>,
     options: Options,
     pub(crate) temporaries: Arc<Temporaries>,
     manifest: Arc<Manifest>,
@@ -51,6 +51,7 @@ pub struct Store {
     /// Only a cut can undo some damage, and history or a photo waits for that.
     has_given_up: AtomicBool,
     cuts: Mutex<Cuts>,
+    pub(crate) is_to_leap: AtomicBool,
 }
 
 impl Store {
@@ -68,6 +69,7 @@ impl Store {
 
     fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
         let manifest = Arc::new(Manifest::read(disk.clone())?);
+        floor::finish_leap(&*disk, &manifest)?;
         let layout =
             Layout { manifest: manifest.clone(), file_bytes: options.file_bytes, has_heads: options.has_heads };
         // A plant with no readable record is left to its operator. A tablet has a journal to deliver.
@@ -156,6 +158,7 @@ impl Store {
             stalls: 0.into(),
             has_given_up: false.into(),
             cuts: Mutex::default(),
+            is_to_leap: false.into(),
             raising: Mutex::default(),
             long_step: Mutex::default(),
         };
@@ -357,11 +360,12 @@ impl Store {
 
     /// Whether the store must be opened again, which cuts a damaged record out of the log. No peer has mended that record,
     /// and either its chain or its photos wait for it, or commits do because a damaged index must be rebuilt from it.
-    /// It also must if it lies on a [`StandIn`], and the disk has more room now.
+    /// It also must if it lies on a [`StandIn`], and the disk has more room now, or if it is to [leap](Store::request_leap).
     pub fn is_stuck(&self) -> bool {
         let stalls = self.stalls.load(Relaxed);
         (self.has_given_up.load(Relaxed) && self.maintainer.try_lock().is_some_and(|maintainer| maintainer.abandoned))
             || stalls >= MAX_STALLS
+            || self.is_to_leap.load(Relaxed)
             || self.disk.has_more_room()
             || (stalls > 0 && self.damage().iter().any(|damage| damage.pack.is_none()))
     }

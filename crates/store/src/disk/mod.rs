@@ -2,6 +2,7 @@
 
 mod memory;
 mod overlay;
+mod prefixed;
 mod real;
 mod small;
 mod stand_in;
@@ -10,6 +11,7 @@ mod unreadable;
 
 pub use memory::MemoryDisk;
 pub use overlay::Overlay;
+pub(crate) use prefixed::Prefixed;
 pub use real::RealDisk;
 pub(crate) use small::overwrite_file;
 pub use small::{read_file, replace_file};

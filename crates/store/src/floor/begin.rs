@@ -2,22 +2,28 @@
 
 use super::{Floor, Footing};
 use crate::log::{Appender, End, Log};
+use crate::manifest::Extent;
+use crate::store::LOG_NAME;
 use crate::upkeep::Checkpoint;
-use crate::{Disk, Error, Holding, Options, Result, Store};
+use crate::{Disk, Error, Holding, Manifest, Options, Result, Store};
 use std::sync::Arc;
 use twinlaw_archive::Manifest as EraManifest;
 
 /// Logged only so that the floor is above 0.
 const FIRST_MEMO: &[u8] = b"floor";
 
-/// Makes a log that ends at `end` stand for just this era. No checkpoint may be written until the store is opened again.
-fn stand_on(manifest: &EraManifest, end: End, appender: &mut Appender, log: &Log) -> Result<()> {
-    let disk = &*log.disk;
+fn footing_on(manifest: &EraManifest, end: End) -> Footing {
     let base = manifest.standing().clone();
     let forked = base.chains.iter().filter(|(_, chain)| chain.branches.len() > 1);
     let homes = forked.map(|(writer, chain)| (*writer, (0..chain.branches.len() as u32).collect())).collect();
+    Footing { base, settled_at: end.position, homes }
+}
+
+/// Makes a log that ends at `end` stand for just this era. No checkpoint may be written until the store is opened again.
+fn stand_on(manifest: &EraManifest, end: End, appender: &mut Appender, log: &Log) -> Result<()> {
+    let disk = &*log.disk;
     Checkpoint::remove(disk)?;
-    appender.drop_below(end, Footing { base, settled_at: end.position, homes }.save(manifest, disk)?)?;
+    appender.drop_below(end, footing_on(manifest, end).save(manifest, disk)?)?;
     Floor::remove_others(log)
 }
 
@@ -44,6 +50,16 @@ impl Store {
         stand_on(manifest, end, &mut store.committer.lock().appender, &held.shared.packs.log)?;
         drop((store, held));
         Store::open(disk, options)
+    }
+
+    /// The same in an empty folder that is thrown away after a crash. The log begins at `position`, which is above 0.
+    pub(super) fn found(disk: Arc<dyn Disk>, options: Options, manifest: &EraManifest, position: u64) -> Result<Store> {
+        // No cursor of another log fits this one.
+        let floor = End { position, digest: crate::checksum::checksum(&manifest.id().0, [position, 0]) };
+        let floor_value = footing_on(manifest, floor).save(manifest, &*disk)?;
+        Manifest::write_for_copy(&*disk, LOG_NAME, Extent { floor, floor_value, ..Extent::default() })?;
+        let store = Store::open(disk, options)?;
+        store.require_fit_for(manifest).map(|()| store)
     }
 
     pub(super) fn require_fit_for(&self, manifest: &EraManifest) -> Result<()> {

@@ -11,17 +11,25 @@
 //! | `amendment` | what lets a start index the log with no archive |
 //! | `begin` | beginning from an era, with nothing else |
 //! | `raise` | dropping what eras have |
-//! | `era` | writing an era |
+//! | `compare` | what the log has that an era lacks |
+//! | `era`, `groups` | writing an era |
+//! | `leap` | going on from an era that is not held |
 
 mod amendment;
 mod begin;
+mod compare;
 mod era;
+mod groups;
+mod leap;
 mod raise;
 mod reading;
 
 pub(crate) use amendment::AMENDMENT_MEMO;
 pub(crate) use begin::begin_again;
+pub use compare::Comparison;
 pub use era::NewEra;
+pub(crate) use leap::finish_leap;
+pub use raise::Rise;
 pub(crate) use reading::place_of;
 
 use crate::log::{End, Log};

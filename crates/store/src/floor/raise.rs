@@ -1,5 +1,6 @@
 //! Raising the floor, which drops history. Nothing goes that the era does not have.
 
+use super::compare::Unsealed;
 use super::{Floor, Footing};
 use crate::log::End;
 use crate::{Error, LogPosition, Result, Snapshot, Store};
@@ -8,8 +9,8 @@ use foldhash::quality::FixedState;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use twinlaw_archive::{Branch, Chain, Eras, Manifest as EraManifest, Standing, gather};
-use twinlaw_history::{Domain, Header, Item, Pack, PackHead, PhotoId, PlanId, Refusal, SealNumber, WriterId};
+use twinlaw_archive::{Branch, Chain, Manifest as EraManifest, Standing, gather};
+use twinlaw_history::{Header, Pack, PackHead, Refusal, SealNumber, WriterId};
 
 fn refused<T>(why: String) -> Result<T> {
     Err(Error::Floor(why))
@@ -58,7 +59,7 @@ impl Snapshot {
             let before = self.chain_before(*writer, chain, LogPosition(end.position))?;
             base.chains.extend((!before.branches.is_empty()).then_some((*writer, before)));
         }
-        let eras = Eras::new(manifest.clone(), self.shared.blocks.clone());
+        let eras = self.eras(manifest);
         let floor = Floor { end, eras, footing: Footing { base, settled_at: u64::MAX, homes } };
         for (writer, dropped) in &floor.footing.base.chains {
             for (index, Branch { tip, .. }) in dropped.branches.iter().enumerate() {
@@ -73,18 +74,10 @@ impl Snapshot {
     /// Fails unless the new floor's era has all that came without a seal, from the present floor up to it.
     fn require_unsealed_in(&self, floor: &Floor) -> Result<()> {
         let (eras, start) = (&floor.eras, self.floor_position());
-        let has = |item: &Item| -> Result<bool> {
-            Ok(match item {
-                Item::Photo(bytes) => eras.photo(PhotoId(Domain::Photo.hash(bytes)))?.is_some(),
-                Item::Plan(bytes) => eras.plan(PlanId(Domain::Plan.hash(bytes)))?.is_some(),
-                Item::Enrolment(own) => eras.manifest().standing().enrolments.iter().any(|it| it.id() == own.id()),
-                _ => false,
-            })
-        };
         let checks = self.packs_between(start..floor.position()).map(|pack| {
             let (position, bytes) = pack?;
             let is_sealed = PackHead::sealer(&bytes, self.fleet()).map_err(Refusal::from)?.is_some();
-            if is_sealed || !gather(Pack::parse(bytes, self.fleet())?.items()?.iter().map(has))?.contains(&false) {
+            if is_sealed || Unsealed::are_in(&Unsealed::all_in(bytes, self.fleet())?, eras)? {
                 return Ok(());
             }
             refused(format!("the era lacks a photo, a plan or an enrolment in the pack at byte {}", position.0))
@@ -137,6 +130,12 @@ impl Snapshot {
     }
 }
 
+/// A rise of the floor that has been checked.
+pub struct Rise {
+    from: Option<Arc<Floor>>,
+    to: Floor,
+}
+
 impl Store {
     /// Drops the log and the index below the end of a [closed](Store::closed) stretch, and reads that from an era instead.
     /// The caller must know that the era is attested and safely kept, and should give the oldest that will do, since
@@ -145,8 +144,12 @@ impl Store {
     /// It fails with [`Error::Floor`] unless the era has all that would go, and nothing that is not held. It is false, and
     /// may be called again, while the saved checkpoint does not cover the stretch. After a crash the store has either floor.
     pub fn raise_floor(&self, position: LogPosition, manifest: &EraManifest) -> Result<bool> {
+        self.plan_rise(position, manifest)?.map_or(Ok(false), |rise| self.rise(rise))
+    }
+
+    /// The checks of [`Store::raise_floor`], which read all that would go. It changes nothing, and takes no lock for long.
+    pub fn plan_rise(&self, position: LogPosition, manifest: &EraManifest) -> Result<Option<Rise>> {
         self.require_fit_for(manifest)?;
-        let _one_at_a_time = self.raising.lock();
         let held = self.snapshot();
         let log = &*held.shared.packs.log;
         let end = log.extent().closed.into_iter().find(|end| end.position == position.0);
@@ -154,19 +157,28 @@ impl Store {
             return refused(format!("no closed stretch above the floor ends at byte {}", position.0));
         };
         // What came without a seal below the present floor is not looked at again.
-        if let Some((_, present)) = held.floor() {
-            let eras = Eras::new(manifest.clone(), held.shared.blocks.clone());
-            if eras.manifest_of(present.era())? != Some(present.id()) {
-                return refused(format!("era {} does not follow era {} of the floor", manifest.era(), present.era()));
-            }
+        if let Some((_, present)) = held.floor()
+            && held.eras(manifest).manifest_of(present.era())? != Some(present.id())
+        {
+            return refused(format!("era {} does not follow era {} of the floor", manifest.era(), present.era()));
         }
         if self.maintainer.lock().saved_position().is_none_or(|saved| saved < position.0) {
-            return Ok(false);
+            return Ok(None);
         }
-        let mut floor = held.floor_at(end, manifest)?;
+        let floor = held.floor_at(end, manifest)?;
         held.require_unsealed_in(&floor)?;
         held.require_twins_in_order(&floor)?;
+        Ok(Some(Rise { from: held.floor.clone(), to: floor }))
+    }
 
+    /// The rest of [`Store::raise_floor`], which is never cold. It is false too if the floor has moved since the plan.
+    pub fn rise(&self, Rise { from, to: mut floor }: Rise) -> Result<bool> {
+        let _one_at_a_time = self.raising.lock();
+        let (held, position, manifest) = (self.snapshot(), floor.position(), &floor.eras.manifest().clone());
+        let log = &*held.shared.packs.log;
+        if held.floor.as_ref().map(Arc::as_ptr) != from.as_ref().map(Arc::as_ptr) {
+            return Ok(false);
+        }
         // Admissions go by the new floor from the amendment on. A start can do with either until the log has been dropped.
         let mut writer = self.writer();
         writer.amend()?;

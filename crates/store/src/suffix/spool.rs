@@ -175,7 +175,7 @@ impl Spool {
     }
 }
 
-pub(super) fn raw_bytes_of(head: &PackHead) -> u64 {
+pub(crate) fn raw_bytes_of(head: &PackHead) -> u64 {
     head.spans().iter().map(|span| span.raw_len as u64).sum()
 }
 
