@@ -156,6 +156,8 @@ pub(crate) enum Message {
         number: u64,
         inventory: crate::census::Inventory,
     },
+    /// All that the sender has to say of eras, in place of what it said before. Only the two runtimes read it.
+    Eras(Bytes),
     /// A tablet asks a plant how long it has held the orders with these parts and ends.
     HowLong(Vec<(String, twinlaw_history::Position)>),
     /// One for each of those, or none where the sender lacks the order.
@@ -202,6 +204,7 @@ cbor_enum!(Message, "a kind of message" {
     26 => Filler(bytes),
     41 => Ask(ask),
     42 => Echo(echo),
+    100 => Eras(word),
     80 => Tally(tally),
     81 => Confirm(tallies),
     82 => Census { number, of },

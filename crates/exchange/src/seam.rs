@@ -226,6 +226,8 @@ pub enum Class {
     Upkeep,
     /// Waiting for the archive, perhaps for ever. It shares no thread, and a stop does not wait for it.
     Fetch,
+    /// Making eras and checking what is to be dropped. It is as [`Class::Fetch`], and takes only time that nothing else wants.
+    Era,
 }
 
 /// What a finished job does to the state machine that started it.
@@ -281,6 +283,8 @@ pub enum Notice {
     /// Ticks may now build on a suffix. It has a `start` in the log if it was spreading, and `parts` if a tablet handed
     /// it to this plant.
     Settled { start: Option<LogPosition>, parts: Vec<String> },
+    /// What a plant now [says of eras](Exchange::say_of_eras).
+    Eras(PlantStart, Bytes),
     /// A link has opened, and its peer has shown that it holds this enrolment's key.
     Linked(Box<twinlaw_history::Enrolment>),
 }

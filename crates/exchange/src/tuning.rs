@@ -148,6 +148,14 @@ tuning! {
     /// How long a tablet waits for the plant that it was referred to, beyond twice the time that the first plant took.
     referral_patience_ms: 500, 50..=2_000;
 
+    // Eras.
+    /// How often a plant with an archive looks at whether an era is due.
+    era_look_ms: 250, 50..=1_000;
+    /// How often it asks its archives whether they are there, and tries again what failed there.
+    era_retry_ms: 2_000, 200..=3_000;
+    /// How long the next plant in line waits for an era to be written or attested, before it does that itself.
+    era_turn_ms: 15_000, 500..=15_000;
+
     // Thresholds, past which a plant works in another way. Low ones bring that on in a small fleet.
     /// A plant that is more ticks behind than this fetches them as one stream from one peer.
     lag_ticks: 4_000, 4..=4_000;

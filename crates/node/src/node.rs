@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use twinlaw_archive::Archive;
 use twinlaw_history::Role;
 use twinlaw_runtime::folder::{DataFolder, FolderError};
 use twinlaw_runtime::{Config, Replica, Runtime};
@@ -35,6 +36,8 @@ pub struct Settings {
     pub api: String,
     pub api_security: ApiSecurity,
     pub listen: Option<String>,
+    /// Where a plant keeps its old history.
+    pub archive: Option<Archive>,
     pub runtime: Config,
 }
 
@@ -51,6 +54,8 @@ pub enum NodeError {
     Certificate(String),
     #[error("the store must be opened again, and is still in use after {REOPENING_TIME:?}: start the node again")]
     StillOpen,
+    #[error("this plant's older history is in an archive: give --archive, as when it last ran")]
+    NoArchive,
     #[error("cannot start: {0}")]
     System(#[from] io::Error),
 }
@@ -96,14 +101,14 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
     let mut signalled = std::pin::pin!(async {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     });
-    while let Some((running, replica)) = run_once(&settings, &mut signalled).await? {
+    while let Some((running, replica, is_leap)) = run_once(&settings, &mut signalled).await? {
         let keep_port = |address: &mut String, bound: SocketAddr| {
             *address = address.strip_suffix(":0").map_or(address.clone(), |host| format!("{host}:{}", bound.port()));
         };
         keep_port(&mut settings.api, running.api);
         settings.listen.iter_mut().zip(running.listen).for_each(|(address, bound)| keep_port(address, bound));
         // The operator spoke for the store as it was. Opening it again may cut its log.
-        settings.runtime.start_alone = false;
+        settings.runtime.start_alone &= is_leap;
         // A long read may still have the store open.
         let began = Instant::now();
         while replica.strong_count() > 0 {
@@ -133,11 +138,12 @@ fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
 }
 
-/// Serves until a signal, or until the data must be opened again. In that case it returns what it had open.
+/// Serves until a signal, or until the data must be opened again. In that case it returns what it had open, and whether
+/// that is for a leap, which loses nothing.
 async fn run_once(
     settings: &Settings,
     signalled: impl Future<Output = ()>,
-) -> Result<Option<(Running, Weak<Replica>)>, NodeError> {
+) -> Result<Option<(Running, Weak<Replica>, bool)>, NodeError> {
     let folder = DataFolder::open(&settings.data)?;
     let (identity, tokens) = (folder.identity()?, Tokens::open(&folder)?);
     let (peers, listen) = match &settings.listen {
@@ -154,7 +160,13 @@ async fn run_once(
 
     // Opening the store takes any room that is left, and commands cannot deliver from a node that they cannot find.
     drop(running.draft(&settings.data));
-    let replica = Arc::new(folder.open_replica()?);
+    let replica = Arc::new(folder.open_replica_with(|options| {
+        options.archive.clone_from(&settings.archive);
+        settings.archive.iter().for_each(|_| settings.runtime.archiving.fit(options));
+    })?);
+    if replica.store().snapshot().floor().is_some() && settings.archive.is_none() {
+        return Err(NodeError::NoArchive);
+    }
     let mut published = match replica.with_reserve(|| running.publish(&settings.data)) {
         // A node that cannot start cannot hand over what only it has.
         Err(FolderError::Io { cause, path }) if is_full(&cause) => {
@@ -211,5 +223,5 @@ async fn run_once(
     let _ = tokio::time::timeout(CLOSING_TIME, closed).await;
     transport.end().await;
     tracing::info!("stopped");
-    Ok(reopening.then(|| (running, Arc::downgrade(&replica))))
+    Ok(reopening.then(|| (running, Arc::downgrade(&replica), replica.store().is_to_leap())))
 }

@@ -97,6 +97,7 @@ function overview(status) {
     status.joining_awaits.length > 0 && `This plant does not count yet, and awaits ${status.joining_awaits.join(", ")}`,
     status.start_alone && "This plant started without waiting for its keepers",
     status.disk_problem && `The disk is in trouble: ${status.disk_problem}`,
+    status.archive?.stalled && `The archive is stalled: ${status.archive.stalled}`,
     status.problem && `The latest suffix was not admitted: ${status.problem}`,
     status.damage.length > 0 && `The log is damaged: ${status.damage.join("; ")}`,
     cut_at !== null && `The log was damaged, and was cut at byte ${number(cut_at)}. Peers must send what was lost`,

@@ -2,6 +2,7 @@
 
 pub mod core;
 mod driver;
+mod eras;
 mod error;
 mod export;
 pub mod folder;
@@ -11,8 +12,9 @@ mod recall;
 mod replica;
 mod tablet;
 
-pub use core::{Adoption, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status};
+pub use core::{Adoption, ArchiveStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status};
 pub use driver::{Network, Runtime, wall_ms};
+pub use eras::{Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, PlaceStatus};
 pub use error::{Code, Error, Result};
 pub use export::ExportRequest;
 pub use plant::{

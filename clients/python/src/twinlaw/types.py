@@ -308,6 +308,25 @@ class CatchUp(TypedDict):
     max_ms: int
 
 
+class ArchivePlace(TypedDict):
+    place: str
+    id: str | None
+    problem: str | None
+
+
+class Archive(TypedDict):
+    places: list[ArchivePlace]
+    min_archives: int
+    budget_bytes: int
+    store_bytes: int
+    era: int
+    manifest: str | None
+    floor_era: int
+    floor_bytes: int
+    unarchived_bytes: int
+    stalled: str | None
+
+
 class Status(TypedDict):
     name: str
     role: Literal["plant", "tablet"]
@@ -324,6 +343,7 @@ class Status(TypedDict):
     protocol: int
     disk_free_bytes: int | None
     disk_problem: str | None
+    archive: Archive | None
     spreading: int
     catch_up: CatchUp
     peers: list[Peer]

@@ -7,6 +7,7 @@ pub mod exchange;
 pub mod gauges;
 mod grounds;
 pub mod ordering;
+mod places;
 pub mod reading;
 pub mod recalls;
 pub mod recording;

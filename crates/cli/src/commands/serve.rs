@@ -2,12 +2,15 @@
 
 use crate::log::Log;
 use anyhow::Result;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use tracing::level_filters::LevelFilter;
+use twinlaw_archive::{Archive, Place};
 use twinlaw_history::Role;
 use twinlaw_node::{ApiSecurity, Settings, address};
-use twinlaw_runtime::Config;
 use twinlaw_runtime::folder::DataFolder;
+use twinlaw_runtime::{Archiving, Config, DISK_BUDGET_BYTES_MIN};
 
 /// Run a node, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -38,6 +41,15 @@ pub struct Serve {
     /// Take orders without first catching up with the keepers
     #[arg(long)]
     start_alone: bool,
+    /// A folder that all plants share, to which old history moves. Give it once for each, and keep them at different sites
+    #[arg(long = "archive", value_name = "PLACE", value_parser = super::places::place)]
+    archives: Vec<Arc<dyn Place>>,
+    /// The disk that a plant with an archive stays within, such as 500GiB
+    #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = budget)]
+    disk_budget: u64,
+    /// How many different archives must have some history before this plant drops it
+    #[arg(long, value_name = "N", default_value = "2")]
+    min_archives: NonZeroUsize,
     /// The API's certificate chain, in PEM [default: a self-signed one, if the API is not on loopback]
     #[arg(long, value_name = "FILE", requires = "api_key")]
     api_cert: Option<PathBuf>,
@@ -81,17 +93,30 @@ impl Serve {
         if DataFolder::open(&data).and_then(|folder| folder.identity()).is_ok_and(|own| own.role() == Role::Plant) {
             #[cfg(target_os = "linux")]
             crate::allocator::keep_freed_pages_longer();
+        } else if !self.archives.is_empty() {
+            DataFolder::open(&data)?.identity()?;
+            anyhow::bail!("a tablet takes no --archive: its plants keep the fleet's history");
         }
         if let Ok(folder) = DataFolder::open(&data) {
             crate::bad_sector::forget_indexes_on_bus_error(&folder.store_path())?;
         }
-        let runtime = Config { peers, keepers, site, start_alone, advertise, ..Config::default() };
-        let served = twinlaw_node::serve(Settings { data, api, api_security, listen, runtime });
+        let archive = (!self.archives.is_empty()).then(|| Archive::new(self.archives));
+        let archiving =
+            Archiving { budget_bytes: self.disk_budget, copies_min: self.min_archives.get(), ..Archiving::default() };
+        let runtime = Config { peers, keepers, site, start_alone, advertise, archiving, ..Config::default() };
+        let served = twinlaw_node::serve(Settings { data, api, api_security, listen, archive, runtime });
         if !log.finish() {
             // Printing an error would hang too.
             std::process::exit(served.is_err().into());
         }
         Ok(served?)
+    }
+}
+
+fn budget(text: &str) -> Result<u64, String> {
+    match text.parse::<bytesize::ByteSize>() {
+        Ok(size) if size.0 >= DISK_BUDGET_BYTES_MIN => Ok(size.0),
+        _ => Err(format!("give a size of at least {}MiB, such as 8GiB", DISK_BUDGET_BYTES_MIN >> 20)),
     }
 }
 

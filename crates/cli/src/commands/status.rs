@@ -61,7 +61,9 @@ fn describe_status(status: &Value) -> Vec<String> {
     let text = |name: &str| words(&status[name]);
     let said_if = |name: &str, remark: &str| if status[name] == true { remark.to_owned() } else { String::new() };
     let count = |name: &str| if number(&status[name]) > 0 { text(name) } else { String::new() };
-    let [log, index] = ["log_bytes", "index_bytes"].map(|name| output::size(number(&status[name])));
+    let archive = &status["archive"];
+    let log = output::size(number(&status["log_bytes"]).saturating_sub(number(&archive["floor_bytes"])));
+    let index = output::size(number(&status["index_bytes"]));
     let state = if status["ready"] == true { "ready" } else { "catching up" };
     let delivery = match number(&status["unsent"]) {
         _ if status["role"] != "tablet" => String::new(),
@@ -93,6 +95,8 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("history", format!("{}, hash {}", entries(&status["entries"]), text("history_hash"))),
         ("disk", format!("{log} of log, {index} of indexes{}", free.unwrap_or_default())),
         ("disk problem", text("disk_problem")),
+        ("archive", describe_archive(archive)),
+        ("archive stalled", words(&archive["stalled"])),
         ("syncs", catch_ups),
         ("delivery", delivery),
         ("not admitted", text("problem")),
@@ -109,6 +113,10 @@ fn describe_status(status: &Value) -> Vec<String> {
     [
         summary,
         section("peers", table(list("peers").map(describe_peer))),
+        section(
+            "archives",
+            table(items(&archive["places"]).iter().map(|it| [words(&it["place"]), words(&it["problem"])])),
+        ),
         section("deferred", table(list("deferred").map(describe_deferred))),
         section("stranded", table(list("stranded").map(describe_stranded))),
         section("refusals", table(list("refusals").map(describe_refusal))),
@@ -117,6 +125,15 @@ fn describe_status(status: &Value) -> Vec<String> {
         section("recovered from", describe_recovery(&status["recovery"])),
     ]
     .concat()
+}
+
+fn describe_archive(archive: &Value) -> String {
+    let [era, floor] = ["era", "floor_era"].map(|name| number(&archive[name]));
+    let [store, budget, rest] =
+        ["store_bytes", "budget_bytes", "unarchived_bytes"].map(|it| output::size(number(&archive[it])));
+    let dropped = if floor == 0 { "nothing dropped".to_owned() } else { format!("dropped up to era {floor}") };
+    let line = || format!("{era} eras and {rest} of later log, {dropped}, {store} used of {budget}");
+    archive.is_object().then(line).unwrap_or_default()
 }
 
 fn describe_recovery(recovery: &Value) -> Vec<String> {

@@ -104,6 +104,11 @@ impl Exchange {
         self.lone.has_shared_causes(tip)
     }
 
+    /// Tells this to each plant that is linked, now or later.
+    pub fn say_of_eras(&mut self, word: bytes::Bytes) {
+        self.node.send_to_plants(self.word_of_eras.insert(Message::Eras(word)));
+    }
+
     pub(super) fn advance_roster(&mut self) {
         if self.node.role() != Role::Plant {
             return;

@@ -85,6 +85,7 @@ impl Exchange {
             self.roster.on_greeted(&self.node, id);
             self.dialler.introduce(&mut self.node, id, hello.listen);
             self.node.mesh.push(id);
+            self.word_of_eras.iter().for_each(|word| self.node.send(id, word));
             self.spread.on_greeted(&mut self.node, id);
             self.vouching.on_greeted(&self.node, id);
             self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.node.links[&id].peer.id()));

@@ -140,6 +140,10 @@ impl Exchange {
             }
             Message::Tally(tally) if link.mesh => self.arrears.as_mut().map_or(Ok(()), |it| it.on_tally(id, tally))?,
             Message::Confirm(count) if link.mesh => self.arrears.iter_mut().for_each(|it| it.on_confirmed(id, count)),
+            Message::Eras(word) if link.mesh => {
+                let plant = (link.peer.id(), link.peer_start);
+                self.node.notify(crate::Notice::Eras(plant, word));
+            }
             Message::Census { number, of } if link.mesh => self.on_census(id, number, &of),
             Message::Inventory { number, inventory } if link.mesh => {
                 self.censuses.on_inventory(number, link.peer.id(), inventory)
@@ -148,6 +152,7 @@ impl Exchange {
             | Message::Census { .. }
             | Message::Inventory { .. }
             | Message::Tally(_)
+            | Message::Eras(_)
             | Message::Confirm(_)
             | Message::Ask(_)
             | Message::Echo(_)

@@ -74,6 +74,8 @@ pub struct Exchange {
     asking: crate::ages::Asking,
     telling: crate::ages::Telling,
     censuses: crate::census::Censuses,
+    /// What each plant is told of eras as its link opens.
+    word_of_eras: Option<crate::message::Message>,
     catch_ups: crate::status::CatchUps,
     vouching: vouch::Vouching,
     watches: watch::Watches,
@@ -118,6 +120,7 @@ impl Exchange {
             asking: Default::default(),
             telling: crate::ages::Telling::new(&node),
             censuses: Default::default(),
+            word_of_eras: None,
             catch_ups: Default::default(),
             vouching: vouch::Vouching::new(host),
             follower: Default::default(),

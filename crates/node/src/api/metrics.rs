@@ -16,7 +16,7 @@ use std::borrow::Cow;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 use twinlaw_history::Role;
-use twinlaw_runtime::{Status, WriterStatus};
+use twinlaw_runtime::{ArchiveStatus, Status, WriterStatus};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
 struct Call {
@@ -73,6 +73,7 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
+        status.archive.iter().for_each(|archive| register_archive(&mut registry, archive));
         if let Some(bytes) = status.disk_free_bytes {
             registry.register("disk_free_bytes", "Room that is left for the store", ConstGauge::new(bytes));
         }
@@ -102,6 +103,22 @@ fn labelled<'a>(
         gauge.set(figure.max(gauge.get()));
     }
     family
+}
+
+fn register_archive(registry: &mut Registry, archive: &ArchiveStatus) {
+    let sound = archive.places.iter().filter(|place| place.problem.is_none()).count();
+    for (name, help, value) in [
+        ("archive_era", "The latest era that is known to be attested", archive.era.into()),
+        ("archive_floor_era", "The era from which dropped history is read", archive.floor_era.into()),
+        ("archive_floor_bytes", "Where the log begins", archive.floor_bytes),
+        ("archive_unarchived_bytes", "Log that is in no attested era", archive.unarchived_bytes),
+        ("archive_store_bytes", "Size of the store, less its cache", archive.store_bytes),
+        ("archive_budget_bytes", "The disk budget", archive.budget_bytes),
+        ("archive_sound_places", "Different archives that answer", sound as u64),
+        ("archive_stalled", "1 if eras cannot be made or history cannot be dropped", archive.stalled.is_some().into()),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
 }
 
 fn register_others(registry: &mut Registry, status: &Status, writers: &[WriterStatus]) {

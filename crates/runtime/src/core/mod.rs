@@ -4,6 +4,7 @@
 
 mod adopt;
 mod blocked;
+mod eras;
 mod host;
 mod keepers;
 mod plant;
@@ -19,6 +20,7 @@ mod suffix_file;
 mod sweeping;
 
 pub use adopt::Adoption;
+pub use eras::ArchiveStatus;
 pub use plant::OrderAnswer;
 pub use status::{Fork, Recovery, Status};
 pub use suffix_file::Contents;
@@ -48,6 +50,8 @@ pub struct Config {
     /// Where other plants can reach this one.
     pub advertise: Option<String>,
     pub tuning: exchange::Tuning,
+    /// Only a plant that has an [archive](crate::Options::archive) goes by it.
+    pub archiving: crate::Archiving,
     /// The filler that opens a long link's windows. A network that has no windows needs none.
     pub warming_bytes: usize,
 }
@@ -80,6 +84,8 @@ pub struct Core {
     config: Config,
     exchange: Exchange,
     plant: plant::Plant,
+    /// None with no archive.
+    eras: Option<Box<eras::Eras>>,
     now: Now,
     clock: releases::Clock,
     out: VecDeque<Output>,
@@ -118,6 +124,7 @@ impl Core {
         let plant = plant::Plant::new(now);
         let clock = releases::Clock::Told(Arc::new(now.steady_ms.into()));
         Core {
+            eras: eras::Eras::new(&replica, config.archiving, seed, now.steady_ms),
             replica,
             config,
             exchange,
@@ -208,6 +215,7 @@ impl Core {
             self.replica.set_unsaved_history(self.exchange.unsaved_history().cloned());
             self.answer_retirements();
             self.answer_censuses();
+            self.advance_eras();
             self.advance_start();
             self.adopt_orphans();
             self.advance_plant();
@@ -222,7 +230,8 @@ impl Core {
     pub fn wake_ms(&self) -> u64 {
         let sweep_ms =
             self.plant.sweeping.wake_ms().filter(|_| self.replica.role() == Role::Plant && self.replica.is_ready());
-        self.plant.wake_ms().into_iter().chain(sweep_ms).fold(self.exchange.wake_ms(), u64::min)
+        let eras_ms = self.eras.as_ref().map(|eras| eras.wake_ms());
+        self.plant.wake_ms().into_iter().chain(sweep_ms).chain(eras_ms).fold(self.exchange.wake_ms(), u64::min)
     }
 
     pub fn poll(&mut self) -> Option<Output> {

@@ -160,6 +160,7 @@ impl Core {
                     plant.keepers.kept(keeper, (writer, tip), admitted);
                 }
             }
+            Notice::Eras(plant, word) => self.on_word_of_eras(plant, &word),
             Notice::CannotKeep(keeper) => plant.keepers.cannot_keep(keeper),
             Notice::Settled { start, parts } => {
                 start.into_iter().for_each(|start| plant.blocked.settled(start));

@@ -38,6 +38,8 @@ pub struct Status {
     pub disk_free_bytes: Option<u64>,
     /// Why the disk keeps this node from saving history, if it does.
     pub disk_problem: Option<String>,
+    /// None unless this is a plant with an archive.
+    pub archive: Option<super::ArchiveStatus>,
     /// A tablet's entries and photos that no plant is known to have saved.
     pub unsent: u64,
     pub keepers: Vec<String>,
@@ -119,6 +121,7 @@ impl Core {
             index_bytes: snapshot.index_bytes(),
             disk_free_bytes: None,
             disk_problem: None,
+            archive: self.archive_status(),
             unsent: 0,
             keepers: snapshot.keepers(enrolment.id()).into_iter().flatten().map(|id| self.plant_name(*id)).collect(),
             site: self.site_name(),

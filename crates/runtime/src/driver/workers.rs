@@ -13,6 +13,7 @@ const COMMIT_THREADS: usize = 2;
 const CORES_MAX: usize = 8;
 /// Scheduled jobs yield the processor to all others.
 const NICENESS: i32 = 10;
+const ERA_NICENESS: i32 = 19;
 
 impl Queue for VecDeque<Work> {
     fn push(&mut self, _: Class, work: Work) {
@@ -74,6 +75,12 @@ impl Workers {
     pub fn run(&mut self, class: Class, work: Work) {
         if class == Class::Fetch {
             return drop(super::pool::spawn("fetch", work));
+        }
+        if class == Class::Era {
+            return drop(super::pool::spawn("era", || {
+                super::pool::lower_priority(ERA_NICENESS);
+                work();
+            }));
         }
         let schedule = self.scheduled.handle();
         if class == Class::Urgent {

@@ -120,7 +120,13 @@ impl DataFolder {
     /// Opens the node's history to run it. This alone recovers from a crash and repairs damage, and it puts on record
     /// whatever it has to give up.
     pub fn open_replica(&self) -> crate::Result<Replica> {
-        let (identity, seed, options) = self.new_life()?;
+        self.open_replica_with(|_| {})
+    }
+
+    /// The same, with other options than the defaults.
+    pub fn open_replica_with(&self, change: impl FnOnce(&mut Options)) -> crate::Result<Replica> {
+        let (identity, seed, mut options) = self.new_life()?;
+        change(&mut options);
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
         let births = Births::of(&self.store_path());
         let replica = Replica::start(disk, identity, seed, options)?;

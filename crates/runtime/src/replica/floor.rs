@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::Result;
 use twinlaw_archive::{Archive, Manifest};
-use twinlaw_store::LogPosition;
+use twinlaw_store::{LogPosition, Rise};
 
 impl Replica {
     pub fn archive(&self) -> Option<&Archive> {
@@ -21,7 +21,12 @@ impl Replica {
 
     /// As [`Store::raise_floor`](twinlaw_store::Store::raise_floor). It waits for the archive.
     pub fn raise_floor(&self, position: LogPosition, era: &Manifest) -> Result<bool> {
-        let has_risen = self.fetching(|| Ok(self.store.raise_floor(position, era)?));
+        self.fetching(|| Ok(self.store.plan_rise(position, era)?))?.map_or(Ok(false), |rise| self.rise(rise))
+    }
+
+    /// As [`Store::rise`](twinlaw_store::Store::rise). It does not wait for the archive.
+    pub(crate) fn rise(&self, rise: Rise) -> Result<bool> {
+        let has_risen = self.store.rise(rise).map_err(Into::into);
         // Also after an error, the ledger's snapshot may be of the old floor.
         self.set_memos(None::<(&[u8], &[u8])>)?;
         has_risen

@@ -99,6 +99,8 @@ pub struct Replica {
     store: Store,
     /// Some loss was on record once it had been opened.
     had_losses: bool,
+    /// Why this start did not make the leap that the last life asked for.
+    pub(crate) leap_failure: Option<String>,
     ready: AtomicBool,
     reason_to_wait: Mutex<String>,
     unsaved_history: Mutex<Option<twinlaw_exchange::Deferral>>,
@@ -159,6 +161,7 @@ impl Replica {
             }
             store => store,
         }?;
+        let (store, leap_failure) = crate::eras::leap_if_asked(store, options.archive.as_ref(), open_store)?;
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = identity.role() == Role::Tablet;
         let open_tablet = || Tablet::open(disk.clone(), &identity, &store, &work_list, rescue);
@@ -171,6 +174,7 @@ impl Replica {
         let busy_bytes = if is_tablet { options.cache_bytes * BUSY_CACHE_FACTOR } else { 0 };
         let replica = Replica {
             tablet,
+            leap_failure,
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
             reason_to_wait: Mutex::new("starting".to_owned()),

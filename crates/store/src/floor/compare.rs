@@ -163,6 +163,22 @@ impl Comparison<'_> {
             };
             batch.push(((position, bytes), things));
         }
+        self.unless_archived(batch)
+    }
+
+    /// Those of another node's packs that have no seal, and that the era lacks.
+    pub fn unsealed_and_lacked(&self, packs: Vec<Bytes>) -> Result<Vec<Bytes>> {
+        let (fleet, mut batch) = (self.held.fleet(), Vec::new());
+        for pack in packs {
+            if PackHead::sealer(&pack, fleet).map_err(Refusal::from)?.is_none() {
+                batch.push((pack.clone(), Some(Unsealed::all_in(pack, fleet)?)));
+            }
+        }
+        self.unless_archived(batch)
+    }
+
+    /// Each pack comes with what is in it, if it has no seal.
+    fn unless_archived<T>(&self, batch: Vec<(T, Option<Vec<Unsealed>>)>) -> Result<Vec<T>> {
         let is_archived = |things: &Option<Vec<_>>| match things.as_ref().zip(self.eras.as_ref()) {
             Some((things, eras)) => Unsealed::are_in(things, eras),
             None => Ok(false),

@@ -58,6 +58,10 @@ impl Store {
         Ok(())
     }
 
+    pub fn is_to_leap(&self) -> bool {
+        self.is_to_leap.load(Relaxed)
+    }
+
     /// The era that was last asked for. It is given once, so that no archive holds up two starts in a row.
     pub fn take_leap_request(&self) -> Result<Option<EraManifest>> {
         let Some(read) = read_file(&*self.disk, REQUEST_FILE).transpose() else { return Ok(None) };

@@ -58,6 +58,14 @@ impl Core {
         Some(self.config.site.as_ref().or(sites.map.name_of(me.id())).map_or(first, |name| name).to_owned())
     }
 
+    pub(in crate::core) fn has_several_sites(&self) -> bool {
+        self.plant.keepers.sites.are_several
+    }
+
+    pub(in crate::core) fn are_at_different_sites(&self, a: WriterId, b: WriterId) -> bool {
+        self.plant.keepers.sites.map.are_apart(a, b)
+    }
+
     pub(super) fn look_at_sites(&mut self) {
         if !self.replica.is_ready() {
             return;

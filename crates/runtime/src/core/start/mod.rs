@@ -104,6 +104,9 @@ impl Core {
         if !self.exchange.has_started() {
             return Some("reading the suffixes that it holds unadmitted".to_owned());
         }
+        if let waiting @ Some(_) = self.reason_to_wait_for_archive() {
+            return waiting;
+        }
         if self.config.start_alone {
             return None;
         }

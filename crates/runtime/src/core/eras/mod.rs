@@ -1,0 +1,305 @@
+//! When a plant that has an archive writes, attests, drops and leaps. `crate::eras` does the work, in jobs.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `words` | what plants say to each other |
+//! | `rule` | whose word is enough |
+//! | `turns` | which era is attested, and who makes the next |
+//! | `status` | what an operator is shown |
+//! | this one | gathers the facts for those, and runs the jobs |
+
+mod rule;
+mod status;
+mod turns;
+mod words;
+
+pub use status::ArchiveStatus;
+
+use super::Core;
+use crate::eras::{Attested, Errand, LeapRule, Report, Tender, Writing};
+use crate::{Archiving, Replica, Result};
+use rule::Fleet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use turns::{Facts, STALE_TURNS, Task, Turns, number};
+use twinlaw_archive::{Archive, Attestation, EraId};
+use twinlaw_exchange::{Class, PlantStart};
+use twinlaw_history::cbor::Codec;
+use twinlaw_store::Rise;
+use words::Word;
+
+/// A starting plant fetches up to this many of the largest eras from its peers, which takes seconds.
+const FETCHED_ERAS_MAX: u64 = 2;
+
+/// Calls a job's work on the archive off when it is dropped.
+#[derive(Default)]
+struct Leash(Arc<AtomicBool>);
+
+impl Drop for Leash {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+pub(super) struct Eras {
+    archive: Archive,
+    turns: Turns,
+    /// What the other plants have been told.
+    said: Option<Word>,
+    due_ms: u64,
+    making: Option<(Task, Leash)>,
+    writes_from_ms: u64,
+    /// Why the last era was not made.
+    problem: Option<String>,
+    /// None while a job has it.
+    tender: Option<Tender>,
+    leash: Leash,
+    /// What the last round went by, with the log's end and the time when it began.
+    round: Option<(Errand, u64, u64)>,
+    round_due_ms: u64,
+    report: Report,
+    started_ms: u64,
+    /// The store had no history at this start.
+    was_empty: bool,
+    /// Since when no other plant has had this era to give.
+    unsupplied: Option<(EraId, u64)>,
+}
+
+impl Eras {
+    /// None for a node with no archive.
+    pub fn new(replica: &Replica, config: Archiving, seed: u64, now_ms: u64) -> Option<Box<Eras>> {
+        Some(Box::new(Eras {
+            archive: replica.archive().filter(|_| replica.role() == twinlaw_history::Role::Plant)?.clone(),
+            turns: Turns::default(),
+            said: None,
+            due_ms: now_ms,
+            making: None,
+            writes_from_ms: now_ms,
+            problem: None,
+            tender: Some(Tender::new(config, seed)),
+            leash: Leash::default(),
+            round: None,
+            round_due_ms: now_ms,
+            report: Report::default(),
+            started_ms: now_ms,
+            was_empty: replica.store().snapshot().all_tips().next().is_none(),
+            unsupplied: None,
+        }))
+    }
+
+    pub fn wake_ms(&self) -> u64 {
+        self.due_ms
+    }
+}
+
+impl Core {
+    /// For a job's result, which may make the next step due.
+    fn stirred_eras(&mut self) -> &mut Eras {
+        let eras = self.eras.as_mut().expect("only a plant with an archive has such jobs");
+        eras.due_ms = 0;
+        eras
+    }
+
+    pub(super) fn on_word_of_eras(&mut self, plant: PlantStart, word: &[u8]) {
+        let fleet = self.replica.identity().fleet();
+        // A plant that cannot be understood takes no part in eras, and the status names it.
+        if let Some(word) = Word::from_cbor(word).ok().filter(|_| self.eras.is_some()) {
+            self.stirred_eras().turns.words.hear(fleet, plant, word);
+        }
+    }
+
+    fn with_era_facts<T>(&self, judge: impl FnOnce(&Facts<'_>) -> T) -> T {
+        let (me, snapshot) = (self.replica.identity().enrolment(), self.replica.store().snapshot());
+        let counted = self.exchange.counted_plants();
+        let in_reach = self.exchange.plants().filter(|it| it.responsive && it.ready);
+        judge(&Facts {
+            me: (me.id(), me.name()),
+            fleet: Fleet {
+                counted: counted.iter().map(String::as_str).chain([me.name()]).collect(),
+                has_several_sites: self.has_several_sites(),
+                are_apart: &|a, b| self.are_at_different_sites(a, b),
+            },
+            in_reach: in_reach.map(|it| ((it.enrolment.id(), it.start), it.enrolment.name())).collect(),
+            is_gone: &|plant| self.exchange.is_gone(plant) || snapshot.is_revoked(plant),
+            floor: snapshot.floor().map(|(_, era)| era.into()),
+            position: snapshot.position(),
+            now_ms: self.now.steady_ms,
+            turn_ms: self.config.tuning.era_turn_ms,
+        })
+    }
+
+    /// Whether this plant can tell whose word is enough for an era.
+    fn judges_eras(&self) -> bool {
+        self.replica.is_ready() && !self.exchange.quorums().is_empty()
+    }
+
+    pub(super) fn advance_eras(&mut self) {
+        let Some(mut eras) = self.eras.take_if(|eras| eras.due_ms <= self.now.steady_ms) else { return };
+        eras.due_ms = self.now.steady_ms + self.config.tuning.era_look_ms;
+        let is_linked = |plant: &PlantStart| self.exchange.plants().any(|it| (it.enrolment.id(), it.start) == *plant);
+        eras.turns.words.others.retain(|plant, _| is_linked(plant));
+        let places = eras.report.sound_places(&eras.archive).filter(|_| self.judges_eras());
+        let may_restart = !self.replica.is_ready() || self.out_of_touch_with().is_empty();
+        let (task, errand) = self.with_era_facts(|facts| {
+            let (own, report) = (&mut eras.turns.words.own, &eras.report);
+            (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
+            own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
+            own.era_bytes = self.config.archiving.era_bytes();
+            if self.judges_eras() {
+                eras.turns.count(facts);
+            }
+            eras.making
+                .iter()
+                .filter(|(task, _)| !eras.turns.needs(*task, facts.floor))
+                .for_each(|(_, leash)| leash.0.store(true, Relaxed));
+            let base = eras.turns.base(facts.floor);
+            let covered = report.covered.filter(|(era, _)| *era == base && facts.now_ms >= eras.writes_from_ms);
+            let is_free = eras.making.is_none() && places.is_some();
+            let task = is_free.then(|| eras.turns.next(facts, covered.map(|(_, position)| position))).flatten();
+            let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
+            (task, Errand { base, attested, leap: self.leap_in_view(&mut eras, facts).filter(|_| may_restart) })
+        });
+        if eras.said.as_ref() != Some(&eras.turns.words.own) {
+            self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
+        }
+        task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
+        self.tend_archive(&mut eras, errand);
+        self.eras = Some(eras);
+    }
+
+    /// A leap is a restart, after which a plant must hear its keepers. So one that is ready leaps only if it is in touch,
+    /// and lacks more than its disk could take.
+    fn leap_in_view(&self, eras: &mut Eras, facts: &Facts<'_>) -> Option<(EraId, LeapRule)> {
+        let (is_ready, config) = (self.replica.is_ready(), &self.config.archiving);
+        // Until then it does not know which plants are revoked.
+        let knows_fleet = self.config.start_alone || !self.exchange.quorums().is_empty();
+        let is_resting =
+            self.replica.leap_failure.is_some() && facts.now_ms < eras.started_ms + STALE_TURNS * facts.turn_ms;
+        let era =
+            eras.turns.trusted(facts).filter(|era| era.number > number(facts.floor) && knows_fleet && !is_resting)?;
+        let is_level_with = |name: &&str| self.exchange.plants().any(|it| it.caught_up && it.enrolment.name() == *name);
+        let has_heard_all =
+            self.config.start_alone || facts.fleet.counted.iter().all(|it| *it == facts.me.1 || is_level_with(it));
+        let others = || eras.turns.words.others.values();
+        let since_ms = eras.unsupplied.filter(|(it, _)| *it == era).map_or(facts.now_ms, |(_, since_ms)| since_ms);
+        eras.unsupplied = (has_heard_all && others().all(|word| word.held < era.number)).then_some((era, since_ms));
+        let is_unsupplied =
+            eras.unsupplied.is_some() && (others().len() == 0 || facts.now_ms >= since_ms + facts.turn_ms);
+        let rule = LeapRule {
+            lag_bytes: if is_ready { config.kept_bytes() } else { FETCHED_ERAS_MAX * config.era_bytes_max() },
+            is_unsupplied,
+            is_newcomer: eras.was_empty && !is_ready && (is_unsupplied || others().any(|word| word.has_floor)),
+        };
+        Some((era, rule))
+    }
+
+    /// With no other plant to hear, only the archive can show that this plant's disk is old.
+    pub(super) fn reason_to_wait_for_archive(&self) -> Option<String> {
+        let eras = self.eras.as_ref()?;
+        let is_alone = self.config.start_alone || self.exchange.other_plants().is_empty();
+        let is_young = self.now.steady_ms < eras.started_ms + self.config.tuning.era_turn_ms;
+        let has_looked = eras.round.is_some() && eras.tender.is_some();
+        match self.replica.store().is_to_leap() {
+            true => Some("starting again from the archive's latest era".to_owned()),
+            false => {
+                (is_alone && is_young && !has_looked).then(|| "looking for later history in the archive".to_owned())
+            }
+        }
+    }
+
+    fn make_era(&mut self, eras: &mut Eras, task: Task, places: &Archive) {
+        let archive = places.until(eras.making.insert((task, Leash::default())).1.0.clone());
+        match task {
+            Task::Write { base, left, is_due } => {
+                let (config, (_, from)) = (self.config.archiving, eras.report.covered.expect("the base is held"));
+                let writing =
+                    Writing { base, from, size_bytes: config.era_bytes_max(), shape: config.shape, left, is_due };
+                self.job(
+                    Class::Era,
+                    move |replica| replica.write_era(&archive, writing),
+                    move |core, written| {
+                        let floor = core.floor_era();
+                        let turns = &mut core.stirred_eras().turns;
+                        let written = written.map(|written| written.filter(|_| turns.needs(task, floor)));
+                        written.iter().flatten().for_each(|written| turns.on_written(*written, left));
+                        core.on_era_made(
+                            task,
+                            written.map(|it| it.map_or(Attested::Early, |it| Attested::Same(it.era))),
+                        );
+                    },
+                );
+            }
+            Task::Attest(era) => {
+                let known = eras.turns.known(self.floor_era());
+                self.job(
+                    Class::Era,
+                    move |replica| replica.attest_era(&archive, era, &known),
+                    move |core, it| core.on_era_made(task, it),
+                );
+            }
+        }
+    }
+
+    fn floor_era(&self) -> Option<EraId> {
+        self.replica.store().snapshot().floor().map(|(_, era)| era.into())
+    }
+
+    fn on_era_made(&mut self, task: Task, outcome: Result<Attested>) {
+        let (now_ms, tuning, replica) = (self.now.steady_ms, self.config.tuning, self.replica.clone());
+        let eras = self.stirred_eras();
+        let is_called_off = eras.making.take().is_some_and(|(_, leash)| leash.0.load(Relaxed));
+        let (problem, rest_ms) = match outcome {
+            Ok(Attested::Same(era)) => {
+                tracing::debug!(era = era.number, manifest = %era.manifest, ?task, "signed an era");
+                eras.problem = None;
+                return eras.turns.on_signed(era, Attestation::new(replica.identity(), era));
+            }
+            Ok(Attested::False(why)) => {
+                (Some(format!("another plant's era cannot be attested: {why}")), STALE_TURNS * tuning.era_turn_ms)
+            }
+            Err(error) if !is_called_off => (Some(format!("an era could not be made: {error}")), tuning.era_retry_ms),
+            Ok(Attested::Early) | Err(_) => (None, tuning.era_look_ms),
+        };
+        problem.iter().filter(|_| problem != eras.problem).for_each(|problem| tracing::warn!("{problem}"));
+        eras.problem = problem;
+        eras.turns.on_failed(task, now_ms + rest_ms);
+        if matches!(task, Task::Write { .. }) {
+            eras.writes_from_ms = now_ms + tuning.era_retry_ms;
+        }
+    }
+
+    fn tend_archive(&mut self, eras: &mut Eras, errand: Errand) {
+        let (now_ms, end) = (self.now.steady_ms, self.replica.store().snapshot().position());
+        let is_same =
+            |(last, at, _): &(Errand, u64, u64)| *last == errand && end.0 < at + self.config.archiving.era_bytes();
+        let is_due = now_ms >= eras.round_due_ms || !eras.round.as_ref().is_some_and(is_same);
+        let Some(mut tender) = eras.tender.take_if(|_| is_due && !self.replica.store().is_to_leap()) else { return };
+        eras.round = Some((errand.clone(), end.0, now_ms));
+        let unsettled = self.exchange.unsettled().iter().map(|range| range.start).fold(end, Ord::min);
+        let archive = eras.archive.until(eras.leash.0.clone());
+        let tend = move |replica: &Replica| (tender.tend(replica, &archive, &errand, unsettled), tender);
+        self.job(Class::Era, tend, |core, (rise, tender)| core.on_tended(tender, rise));
+    }
+
+    fn on_tended(&mut self, mut tender: Tender, rise: Option<Rise>) {
+        let Some(rise) = rise else { return self.end_round(tender, false) };
+        // It takes the commit lock, so it must not wait for the processor.
+        self.job(
+            Class::Commit,
+            |replica| replica.rise(rise),
+            |core, risen| {
+                tender.report.problem = risen.as_ref().err().map(ToString::to_string);
+                core.end_round(tender, matches!(risen, Ok(true)));
+            },
+        );
+    }
+
+    fn end_round(&mut self, tender: Tender, has_risen: bool) {
+        let (now_ms, tuning, fleet) = (self.now.steady_ms, self.config.tuning, self.replica.identity().fleet());
+        let (eras, report) = (self.stirred_eras(), tender.report.clone());
+        report.problem.iter().filter(|_| report.problem != eras.report.problem).for_each(|it| tracing::warn!("{it}"));
+        eras.turns.words.published = report.published.clone().flatten().map(|it| eras.turns.words.checked(fleet, it));
+        eras.round_due_ms = now_ms + if has_risen { 0 } else { tuning.era_retry_ms };
+        (eras.report, eras.tender) = (report, Some(tender));
+    }
+}

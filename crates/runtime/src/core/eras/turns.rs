@@ -1,0 +1,227 @@
+//! Which era is attested, and when this plant writes or attests one. Nothing here has a clock, a link or an archive.
+//!
+//! No step needs plants to agree. The plant that wrote the latest era writes the next, and those that attested it attest
+//! the next. Each other waits its turn for as long as eras keep coming, so it takes over from one that is dead or slow.
+
+use super::rule::{Fleet, Named};
+use super::words::{SIGNED_MAX, Word, Words};
+use crate::eras::Written;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_archive::{Attestation, Certificate, EraId, SIGNATURES_MAX};
+use twinlaw_history::{Hash, WriterId};
+use twinlaw_store::LogPosition;
+
+/// A writer is at most this many eras ahead of the attested one.
+const WRITTEN_MAX: usize = 2;
+/// An era that is still not attested after this many turns is written anew, and a false one is tried again.
+pub(super) const STALE_TURNS: u64 = 10;
+
+/// What a ready plant knows at one moment.
+pub(super) struct Facts<'a> {
+    pub me: Named<'a>,
+    pub fleet: Fleet<'a>,
+    /// The other plants that are ready, and answer.
+    pub in_reach: Vec<(twinlaw_exchange::PlantStart, &'a str)>,
+    pub is_gone: &'a dyn Fn(WriterId) -> bool,
+    pub floor: Option<EraId>,
+    pub position: LogPosition,
+    pub now_ms: u64,
+    pub turn_ms: u64,
+}
+
+impl Facts<'_> {
+    /// Later turns are longer, so that a long merge does not set every plant to work.
+    fn has_waited(&self, since_ms: u64, turns: u64) -> bool {
+        self.now_ms >= since_ms + turns * turns * self.turn_ms
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Task {
+    Write { base: Option<EraId>, left: Option<Hash>, is_due: bool },
+    Attest(EraId),
+}
+
+/// An era that some plant has signed, and too few.
+struct Open {
+    since_ms: u64,
+    rests_until_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Turns {
+    pub words: Words,
+    open: BTreeMap<EraId, Open>,
+    /// The eras that this plant has signed, the latest last.
+    signed: Vec<Certificate>,
+    /// Those that it has written on top of the attested one, each with what another plant had left for it.
+    written: Vec<(Written, Option<Hash>)>,
+    /// Since when an era has been due, and no plant was seen to write one.
+    neglected_ms: Option<u64>,
+}
+
+fn signers(certificate: &Certificate) -> Vec<Named<'_>> {
+    certificate.attestations.iter().map(|it| (it.plant.id(), it.plant.name())).collect()
+}
+
+pub(super) fn number(era: Option<EraId>) -> u32 {
+    era.map_or(0, |era| era.number)
+}
+
+impl Turns {
+    pub fn attested(&self) -> Option<EraId> {
+        self.words.own.attested.as_ref().map(|it| it.era)
+    }
+
+    /// The era that the next is to follow. Of two with one number, a plant stays with the one that it has.
+    pub fn base(&self, floor: Option<EraId>) -> Option<EraId> {
+        if number(self.attested()) > number(floor) { self.attested() } else { floor }
+    }
+
+    /// All that is known to be signed of an era, by plants that have not left.
+    fn certificate(&self, facts: &Facts<'_>, era: EraId) -> Certificate {
+        let mut seen = BTreeSet::new();
+        let counts = |it: &&Attestation| !(facts.is_gone)(it.plant.id()) && seen.insert(it.plant.id());
+        Certificate { era, attestations: self.words.of(era).filter(counts).take(SIGNATURES_MAX).cloned().collect() }
+    }
+
+    /// An era's certificate, if that is enough for the fleet as it is now.
+    pub fn sufficient(&self, facts: &Facts<'_>, era: EraId) -> Option<Certificate> {
+        Some(self.certificate(facts, era)).filter(|it| facts.fleet.are_enough(&signers(it)))
+    }
+
+    /// The latest era that a plant which lacks it may go on from.
+    pub fn trusted(&self, facts: &Facts<'_>) -> Option<EraId> {
+        let is_trusted =
+            |era: &EraId| facts.fleet.are_enough_without(facts.me.1, &signers(&self.certificate(facts, *era)));
+        let later = self.words.claimed().map(|it| it.era).filter(|era| era.number > number(self.attested()));
+        BTreeSet::from_iter(later).into_iter().rfind(is_trusted).or(self.attested())
+    }
+
+    /// The eras that this plant need not write again in order to trust those after them.
+    pub fn known(&self, floor: Option<EraId>) -> Vec<EraId> {
+        self.signed.iter().map(|it| it.era).chain(self.attested()).chain(floor).collect()
+    }
+
+    /// Takes in what has been signed since the last call.
+    pub fn count(&mut self, facts: &Facts<'_>) {
+        let is_open = |turns: &Turns, era: EraId| {
+            let base = turns.base(facts.floor);
+            era.number > number(base) || Some(era) == base
+        };
+        let eras = self.words.certificates().map(|it| it.era).chain(facts.floor);
+        let eras = BTreeSet::from_iter(eras.filter(|era| is_open(self, *era)));
+        let attested = eras.iter().rev().find_map(|era| self.sufficient(facts, *era));
+        let done = attested.as_ref().map(|it| it.era);
+        if let Some(era) = done.filter(|_| done != self.attested()) {
+            let own = self.written.iter().position(|(it, _)| it.era == era);
+            self.written.drain(..own.map_or(self.written.len(), |index| index + 1));
+            (self.words.own.is_writer, self.neglected_ms) = (own.is_some(), None);
+        }
+        self.words.own.attested = attested.or(self.words.own.attested.take());
+        let eras = Vec::from_iter(eras.into_iter().filter(|era| is_open(self, *era) && Some(*era) != done));
+        self.open.retain(|era, _| eras.contains(era));
+        for era in eras {
+            self.open.entry(era).or_insert_with(|| {
+                self.neglected_ms = None;
+                Open { since_ms: facts.now_ms, rests_until_ms: 0 }
+            });
+        }
+        let since_ms = self.written.first().and_then(|(it, _)| self.open.get(&it.era)).map(|it| it.since_ms);
+        if since_ms.is_some_and(|ms| facts.now_ms >= ms + STALE_TURNS * facts.turn_ms) && self.can_attest(facts) {
+            let stale = std::mem::take(&mut self.written);
+            self.open.retain(|era, _| stale.iter().all(|(it, _)| it.era != *era));
+        }
+        let base = number(self.attested());
+        self.words.own.signed = self.signed.iter().filter(|it| it.era.number >= base).cloned().collect();
+    }
+
+    /// The plants that could work on an era, each with its word.
+    fn able<'a>(&'a self, facts: &Facts<'a>) -> Vec<(Named<'a>, &'a Word)> {
+        let others =
+            facts.in_reach.iter().filter_map(|(plant, name)| Some(((plant.0, *name), self.words.others.get(plant)?)));
+        others.chain([(facts.me, &self.words.own)]).filter(|(_, word)| word.is_able).collect()
+    }
+
+    pub fn can_attest(&self, facts: &Facts<'_>) -> bool {
+        facts.fleet.are_enough(&Vec::from_iter(self.able(facts).into_iter().map(|(plant, _)| plant)))
+    }
+
+    /// The plants that count, and could not work on an era.
+    pub fn unable(&self, facts: &Facts<'_>) -> Vec<String> {
+        let able = self.able(facts);
+        let is_unable = |name: &&&str| able.iter().all(|((_, other), _)| other != *name);
+        facts.fleet.counted.iter().filter(is_unable).map(|name| (*name).to_owned()).collect()
+    }
+
+    /// Whether a task that has begun is still of use.
+    pub fn needs(&self, task: Task, floor: Option<EraId>) -> bool {
+        match task {
+            Task::Attest(era) => self.open.contains_key(&era),
+            Task::Write { base, .. } => base == self.written.last().map(|(it, _)| it.era).or(self.base(floor)),
+        }
+    }
+
+    /// `covered` is the position before which the base has all of the log, if the base is held.
+    pub fn next(&mut self, facts: &Facts<'_>, covered: Option<LogPosition>) -> Option<Task> {
+        let to_write = covered.filter(|_| self.can_attest(facts)).and_then(|covered| self.to_write(facts, covered));
+        self.neglected_ms = to_write.map(|_| self.neglected_ms.unwrap_or(facts.now_ms));
+        let has_waited = |since_ms| facts.has_waited(since_ms, self.turns_to_write(facts));
+        self.to_attest(facts).map(Task::Attest).or(to_write.filter(|_| self.neglected_ms.is_some_and(has_waited)))
+    }
+
+    fn to_attest(&self, facts: &Facts<'_>) -> Option<EraId> {
+        let last = Vec::from_iter(self.words.own.attested.iter().flat_map(signers));
+        let mut able = Vec::from_iter(self.able(facts).into_iter().map(|(plant, _)| plant));
+        able.sort_by_key(|plant| (!last.contains(plant), *plant));
+        let is_due = |(era, open): &(&EraId, &Open)| {
+            let certificate = self.certificate(facts, **era);
+            let signers = signers(&certificate);
+            facts.now_ms >= open.rests_until_ms
+                && !self.words.of(**era).any(|it| it.plant.id() == facts.me.0)
+                && facts.fleet.are_enough(&[&signers[..], &able].concat())
+                && facts.has_waited(open.since_ms, facts.fleet.turns_to_attest(facts.me.0, &signers, &able))
+        };
+        self.open.iter().rev().find(is_due).map(|(era, _)| *era)
+    }
+
+    fn to_write(&self, facts: &Facts<'_>, covered: LogPosition) -> Option<Task> {
+        let (able, last) = (self.able(facts), self.written.last().map(|(it, _)| *it));
+        let era_bytes = able.iter().map(|(_, word)| word.era_bytes).min()?;
+        let is_due = facts.position.0.saturating_sub(last.map_or(covered, |it| it.end).0) >= era_bytes.max(1);
+        let is_new = |left: &Hash| self.written.iter().all(|(_, taken)| *taken != Some(*left));
+        // They take turns, so that one which cannot be used keeps no other waiting.
+        let left = Vec::from_iter(able.iter().filter_map(|(_, word)| word.left).filter(is_new));
+        let left = left.get((facts.now_ms / facts.turn_ms) as usize % left.len().max(1)).copied();
+        let base = last.map(|it| it.era).or(self.base(facts.floor));
+        ((is_due || left.is_some()) && self.written.len() < WRITTEN_MAX).then_some(Task::Write { base, left, is_due })
+    }
+
+    fn turns_to_write(&self, facts: &Facts<'_>) -> u64 {
+        let rank = |((id, _), word): &(Named<'_>, &Word)| (!word.is_writer, *id);
+        let ahead = self.able(facts).iter().filter(|it| rank(it) < rank(&(facts.me, &self.words.own))).count();
+        let is_anothers =
+            |era: &EraId| era.number as usize > number(self.base(facts.floor)) as usize + self.written.len();
+        (ahead as u64).max(self.open.keys().any(is_anothers).into())
+    }
+
+    pub fn on_signed(&mut self, era: EraId, attestation: Attestation) {
+        self.signed.retain(|it| it.era != era);
+        self.signed.drain(..self.signed.len().saturating_sub(SIGNED_MAX - 1));
+        self.signed.push(Certificate { era, attestations: vec![attestation] });
+        self.words.own.signed.clone_from(&self.signed);
+    }
+
+    pub fn on_written(&mut self, written: Written, left: Option<Hash>) {
+        self.written.push((written, left));
+        self.words.own.is_writer = true;
+    }
+
+    /// The task came to nothing. If it was to write, the other plants get their turns again first.
+    pub fn on_failed(&mut self, task: Task, until_ms: u64) {
+        match task {
+            Task::Attest(era) => _ = self.open.entry(era).and_modify(|open| open.rests_until_ms = until_ms),
+            Task::Write { .. } => self.neglected_ms = None,
+        }
+    }
+}

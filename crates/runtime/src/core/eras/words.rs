@@ -1,0 +1,72 @@
+//! What plants say to each other about eras.
+
+use std::collections::BTreeMap;
+use twinlaw_archive::{Attestation, Certificate, EraId, SIGNATURES_MAX};
+use twinlaw_exchange::PlantStart;
+use twinlaw_history::{FleetId, Hash, cbor_struct};
+
+/// A plant names no more eras as signed by itself.
+pub(super) const SIGNED_MAX: usize = 8;
+
+/// All that one plant has to say. It stands until the next, or until the link ends.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Word {
+    /// The latest era that it knows to be attested.
+    pub attested: Option<Certificate>,
+    /// Its own attestations of later ones.
+    pub signed: Vec<Certificate>,
+    /// The number of the latest era that it knows itself to hold.
+    pub held: u32,
+    pub has_floor: bool,
+    /// It is ready, and some place answers it.
+    pub is_able: bool,
+    /// It wrote the latest era, and so goes on.
+    pub is_writer: bool,
+    /// Its budget needs an era for this much log.
+    pub era_bytes: u64,
+    /// Packs that it has left in the archive for the next era.
+    pub left: Option<Hash>,
+}
+cbor_struct!(Word { attested, signed, held, has_floor, is_able, is_writer, era_bytes, left });
+
+/// Every attestation here has been checked.
+#[derive(Default)]
+pub(super) struct Words {
+    pub own: Word,
+    pub others: BTreeMap<PlantStart, Word>,
+    /// What the archive showed at the start.
+    pub published: Option<Certificate>,
+}
+
+impl Words {
+    /// Leaves out the attestations that are not valid. Most are known already, and need no check.
+    pub fn checked(&self, fleet: FleetId, Certificate { era, mut attestations }: Certificate) -> Certificate {
+        attestations.truncate(SIGNATURES_MAX);
+        attestations.retain(|new| self.of(era).any(|known| known == new) || new.is_valid(fleet, era));
+        Certificate { era, attestations }
+    }
+
+    pub fn hear(&mut self, fleet: FleetId, plant: PlantStart, word: Word) {
+        let attested = word.attested.map(|it| self.checked(fleet, it));
+        let signed = word.signed.into_iter().take(SIGNED_MAX).map(|it| self.checked(fleet, it)).collect();
+        self.others.insert(plant, Word { attested, signed, ..word });
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Word> {
+        [&self.own].into_iter().chain(self.others.values())
+    }
+
+    /// The certificates that someone has found to be enough.
+    pub fn claimed(&self) -> impl Iterator<Item = &Certificate> {
+        self.all().filter_map(|word| word.attested.as_ref()).chain(&self.published)
+    }
+
+    pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.claimed().chain(self.all().flat_map(|word| &word.signed)).filter(|it| !it.attestations.is_empty())
+    }
+
+    /// One may come several times.
+    pub fn of(&self, era: EraId) -> impl Iterator<Item = &Attestation> {
+        self.certificates().filter(move |it| it.era == era).flat_map(|it| &it.attestations)
+    }
+}

@@ -1,0 +1,57 @@
+//! Choosing what to drop, and making sure that it is safe to.
+
+use super::Archiving;
+use crate::{Replica, Result};
+use twinlaw_archive::{Archive, Depth, Manifest};
+use twinlaw_store::{Error, LogPosition, Rise};
+
+/// The cache has a bound of its own.
+const CACHE_PREFIX: &str = "cache.";
+
+impl Replica {
+    /// The size of the store's files, less its cache.
+    pub(super) fn kept_bytes(&self) -> Result<u64> {
+        let names = self.disk.list().map_err(Error::from)?;
+        // A file may be removed at any moment.
+        let size = |name: &String| self.disk.open(name).and_then(|file| file.size_bytes()).unwrap_or(0);
+        Ok(names.iter().filter(|name| !name.starts_with(CACHE_PREFIX)).map(size).sum())
+    }
+
+    /// The floor that brings the store within its budget, or else the highest up to `limit`.
+    pub(super) fn wanted_floor(&self, config: &Archiving, kept_bytes: u64, limit: LogPosition) -> Option<LogPosition> {
+        let (held, stretches) = (self.store().snapshot(), self.store().closed());
+        let (floor, excess_bytes) = (stretches.first()?.start, kept_bytes.checked_sub(config.kept_bytes())?);
+        // The index and the parity shrink with the log.
+        let share = excess_bytes as f64 / kept_bytes as f64;
+        let wanted = LogPosition(floor.0 + ((held.position().0 - floor.0) as f64 * share) as u64);
+        let ends = || stretches.iter().map(|stretch| stretch.end).take_while(|end| *end <= limit);
+        let end = ends().find(|end| *end >= wanted).or_else(|| ends().last())?;
+        // Each rise logs a memo, which must not be the reason for the next.
+        held.packs_between(floor..limit).next().map(|_| end)
+    }
+
+    /// Checks a rise with the oldest era that will do. Then it reads, from every place, each era that the floor would come
+    /// to rest on, and mends what is lacking there. So whatever others have seen, this plant has seen enough copies.
+    pub(super) fn plan_drop(&self, archive: &Archive, attested: &Manifest, floor: LogPosition) -> Result<Option<Rise>> {
+        let held = self.store().snapshot();
+        let present = held.floor().map_or(0, |(_, era)| era.era());
+        for number in present.max(1)..=attested.era() {
+            let era = self.manifest_among(archive, attested, number)?;
+            if held.compare(archive, Some(&era))?.first_sealed() < floor {
+                continue;
+            }
+            let rise = match self.store().warm(archive, || self.store().plan_rise(floor, &era)) {
+                Err(Error::Floor(_)) if number < attested.era() => continue,
+                planned => planned?,
+            };
+            for number in (present + 1..=number).filter(|_| rise.is_some()) {
+                let secured = archive.secure(&self.manifest_among(archive, &era, number)?, Depth::Bytes)?;
+                if secured.mended > 0 {
+                    tracing::warn!(era = number, objects = secured.mended, "copied what an archive lacked");
+                }
+            }
+            return Ok(rise);
+        }
+        Ok(None)
+    }
+}

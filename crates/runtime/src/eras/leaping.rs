@@ -1,0 +1,72 @@
+//! Whether a plant goes on from the latest era, rather than fetch all that it lacks.
+
+use crate::{Replica, Result};
+use twinlaw_archive::{Archive, Depth, Manifest};
+use twinlaw_store::Store;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LeapRule {
+    /// A plant leaps if it lacks eras of more than this size, besides the latest.
+    pub lag_bytes: u64,
+    /// No other plant has the era, so it leaps if it lacks any of it.
+    pub is_unsupplied: bool,
+    /// Its log has nothing that it ever answered for, so the leap is no drop.
+    pub is_newcomer: bool,
+}
+
+/// Makes the leap that the last life asked for. It gives the store, and why the leap failed if it did.
+pub(crate) fn leap_if_asked(
+    store: Store,
+    archive: Option<&Archive>,
+    open: impl FnOnce() -> twinlaw_store::Result<Store>,
+) -> Result<(Store, Option<String>)> {
+    let Some((archive, asked)) = archive.and_then(|it| Some((it, store.take_leap_request().transpose()?))) else {
+        return Ok((store, None));
+    };
+    let failure = match asked.and_then(move |era| store.leap(archive, &era).map(|()| era.era())) {
+        Ok(era) => {
+            tracing::info!(era, "going on from the archive's latest era");
+            None
+        }
+        Err(error) => {
+            tracing::error!(%error, "cannot go on from the archive's latest era");
+            Some(format!("this plant could not go on from the latest era, and will try again: {error}"))
+        }
+    };
+    Ok((open()?, failure))
+}
+
+impl Replica {
+    /// For an era that is not held. A merge of directories counts as no more than `era_bytes_max`.
+    pub(super) fn is_far_behind(
+        &self,
+        archive: &Archive,
+        latest: &Manifest,
+        (lag_bytes, era_bytes_max): (u64, u64),
+    ) -> Result<bool> {
+        let (mut next, mut lacked_bytes) = (latest.previous(), 0);
+        while let Some(id) = next.filter(|_| lacked_bytes <= lag_bytes) {
+            let era = archive.manifest(id)?;
+            if self.holds_era(archive, &era)? {
+                break;
+            }
+            // An era takes about twice the room of its log.
+            lacked_bytes += era_bytes_max.min(era.objects().map(|(_, size_bytes)| size_bytes).sum::<u64>() / 2);
+            next = era.previous();
+        }
+        Ok(lacked_bytes > lag_bytes)
+    }
+
+    /// A leap drops the whole log, so each era that has some of it must be in enough places. To read them all would take
+    /// minutes. The plants that pass them one by one do that.
+    pub(super) fn secure_for_leap(&self, archive: &Archive, latest: &Manifest) -> Result<()> {
+        let held = self.store().snapshot();
+        let mut numbers = held.compare(archive, Some(latest))?.eras_with_log()?;
+        let first_rival = self.store().rival_eras(archive, latest)?.first().map(Manifest::era);
+        numbers.extend(first_rival.unwrap_or(latest.era())..=latest.era());
+        for number in numbers {
+            archive.secure(&self.manifest_among(archive, latest, number)?, Depth::Size)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! Writing an era from the log, and attesting another plant's by writing it again.
+
+use crate::{Replica, Result};
+use bytes::Bytes;
+use std::sync::Arc;
+use twinlaw_archive::{Archive, EraId, Manifest, Shape};
+use twinlaw_history::Hash;
+use twinlaw_store::{Comparison, Error, LogPosition, MemoryDisk, NewEra, Options, Source};
+
+pub(crate) struct Writing {
+    /// The era before, which is held.
+    pub base: Option<EraId>,
+    /// It has all of the log before this.
+    pub from: LogPosition,
+    pub size_bytes: u64,
+    pub shape: Shape,
+    /// Packs that another plant has left in the archive.
+    pub left: Option<Hash>,
+    /// If not, only those are a reason to write.
+    pub is_due: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Written {
+    pub era: EraId,
+    /// It has the log's sealed packs before this.
+    pub end: LogPosition,
+}
+
+#[derive(Debug)]
+pub(crate) enum Attested {
+    /// This plant got the same bytes for this era, which is the one that it was asked about or leads to it.
+    Same(EraId),
+    /// The era has history that has yet to come here.
+    Early,
+    False(String),
+}
+
+impl Replica {
+    fn new_era<'a>(
+        &self,
+        archive: &'a Archive,
+        previous: Option<&'a Manifest>,
+        shape: Shape,
+        source: Source,
+    ) -> NewEra<'a> {
+        let options = Options { has_heads: false, archive_disk_bytes: 0, ..self.store().options().clone() };
+        NewEra { archive, previous, shape, source, scratch: Arc::new(MemoryDisk::new(0)), options }
+    }
+
+    /// None if there is nothing to write.
+    pub(crate) fn write_era(&self, archive: &Archive, writing: Writing) -> Result<Option<Written>> {
+        let (held, base) = (self.store().snapshot(), writing.base.map(|era| self.manifest(archive, era)).transpose()?);
+        let comparison = held.compare(archive, base.as_ref())?;
+        let left = writing.left.map_or(Ok(Vec::new()), |object| self.left_packs(archive, &comparison, object));
+        // That plant offers them again, and must not hold up the eras of all.
+        let left = left.inspect_err(|error| tracing::warn!(%error, "cannot use the packs that a plant has left"));
+        let left = left.unwrap_or_default();
+        let logged = comparison.lacked(writing.from.max(held.floor_position())..held.position());
+        let is_wanted = writing.is_due || !left.is_empty();
+        let mut packs = left.into_iter().map(Ok).chain(logged.map(|pack| Ok(pack?.1))).peekable();
+        if !is_wanted || packs.peek().is_none() {
+            return Ok(None);
+        }
+        let manifest =
+            self.new_era(archive, base.as_ref(), writing.shape, Source::Own).write_up_to(writing.size_bytes, packs)?;
+        Ok(Some(Written { era: (&manifest).into(), end: held.compare(archive, Some(&manifest))?.first_sealed() }))
+    }
+
+    /// Those that are valid, have no seal, and are in no era.
+    fn left_packs(&self, archive: &Archive, base: &Comparison<'_>, object: Hash) -> Result<Vec<Bytes>> {
+        let packs = base.unsealed_and_lacked(archive.left_packs(object)?)?;
+        let mut spool = self.store().outgoing_spool();
+        packs.iter().try_for_each(|pack| spool.append_pack(pack))?;
+        self.store().verify(spool, Source::Peer)?;
+        Ok(packs)
+    }
+
+    /// Writes one era again: the first that leads to `sought` and that this plant does not trust, or else `sought`
+    /// itself. It trusts the `known` eras, and all before them.
+    pub(crate) fn attest_era(&self, archive: &Archive, sought: EraId, known: &[EraId]) -> Result<Attested> {
+        let sought = self.manifest(archive, sought)?;
+        let trusted = self.last_trusted(archive, &sought, known)?;
+        let next = self.manifest_among(archive, &sought, trusted.map_or(0, |era| era.number) + 1)?;
+        if !self.holds_era(archive, &next)? {
+            return Ok(Attested::Early);
+        }
+        let previous = trusted.map(|era| self.manifest(archive, era)).transpose()?;
+        let again = self.new_era(archive, previous.as_ref(), next.shape(), Source::Peer);
+        Ok(match again.write(archive.volume(&next).map(|pack| Ok(pack?))) {
+            Ok(again) if again.id() == next.id() => Attested::Same((&next).into()),
+            Ok(_) => Attested::False(
+                "this plant gets other bytes from its packs, perhaps as another release wrote it".into(),
+            ),
+            Err(error @ (Error::Refused(_) | Error::Missing(_))) => Attested::False(error.to_string()),
+            Err(error) => return Err(error.into()),
+        })
+    }
+
+    /// The last era before `sought` that is known, or comes before one that is.
+    fn last_trusted(&self, archive: &Archive, sought: &Manifest, known: &[EraId]) -> Result<Option<EraId>> {
+        let latest = known.iter().max().map(|era| self.manifest(archive, *era)).transpose()?;
+        let Some(latest) = latest else { return Ok(None) };
+        for number in (1..=latest.era().min(sought.era().saturating_sub(1))).rev() {
+            let theirs = self.era_among(archive, sought, number)?;
+            if theirs.is_some_and(|it| known.contains(&it)) || theirs == self.era_among(archive, &latest, number)? {
+                return Ok(theirs);
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,102 @@
+//! A plant's work on the archive. Every call here may wait for a place, however long that takes.
+//!
+//! `core/eras` decides what is done when.
+
+mod dropping;
+mod leaping;
+mod making;
+mod places;
+mod tending;
+
+pub(crate) use leaping::{LeapRule, leap_if_asked};
+pub(crate) use making::{Attested, Writing, Written};
+pub use places::PlaceStatus;
+pub(crate) use tending::{Errand, Report, Tender};
+
+use crate::{Options, Replica, Result};
+use twinlaw_archive::{Archive, EraId, Manifest, Shape};
+
+/// The least budget whose shares are large beside a commit and a floor's file.
+pub const DISK_BUDGET_BYTES_MIN: u64 = 32 << 20;
+pub const DISK_BUDGET_BYTES: u64 = 8 << 30;
+/// An era is sorted in memory, which takes several times this.
+const ERA_BYTES_MAX: u64 = 32 << 20;
+
+/// How a plant that has an archive uses it. Plants need not agree on any of this.
+#[derive(Debug, Clone, Copy)]
+pub struct Archiving {
+    pub budget_bytes: u64,
+    /// Nothing is dropped until this many different places have it.
+    pub copies_min: usize,
+    pub shape: Shape,
+    /// Without this, eras are made and the log grows all the same. It stays off until the simulator has passed 10,000 seeds
+    /// with it: see `journal/eras.md`.
+    pub drops: bool,
+}
+
+impl Default for Archiving {
+    fn default() -> Archiving {
+        Archiving { budget_bytes: DISK_BUDGET_BYTES, copies_min: 2, shape: Shape::default(), drops: false }
+    }
+}
+
+impl Archiving {
+    /// An era is due once this much of the log is in none.
+    pub(crate) fn era_bytes(&self) -> u64 {
+        (self.budget_bytes / 64).min(ERA_BYTES_MAX)
+    }
+
+    /// Eras that have fallen behind grow to this size, since each has a fixed cost.
+    pub(crate) fn era_bytes_max(&self) -> u64 {
+        (self.budget_bytes / 8).min(ERA_BYTES_MAX)
+    }
+
+    /// History is dropped while the store, less its cache, is larger. The cache has a quarter of the budget, and the last
+    /// quarter is for merges, bursts, and eras that are late.
+    pub(crate) fn kept_bytes(&self) -> u64 {
+        self.budget_bytes / 2
+    }
+
+    /// Scales a plant's files and its cache to the budget.
+    pub fn fit(&self, options: &mut Options) {
+        let store = &mut options.store;
+        store.file_bytes = store.file_bytes.min(self.budget_bytes / 32);
+        store.checkpoint_bytes = store.checkpoint_bytes.min(store.file_bytes);
+        store.archive_disk_bytes = self.budget_bytes / 4;
+    }
+}
+
+impl Replica {
+    /// The manifest of an era that plants have signed.
+    fn manifest(&self, archive: &Archive, era: EraId) -> Result<Manifest> {
+        let manifest = match self.store().snapshot().floor() {
+            Some((_, floor)) if floor.id() == era.manifest => floor.clone(),
+            _ => archive.manifest(era.manifest)?,
+        };
+        if (manifest.era(), manifest.fleet()) != (era.number, self.identity().fleet()) {
+            return Err(
+                twinlaw_archive::Error::Format(format!("{manifest:?} is not this fleet's era {}", era.number)).into()
+            );
+        }
+        Ok(manifest)
+    }
+
+    /// The era with this number among those of a manifest. None for 0, which stands for the time before the first.
+    fn era_among(&self, archive: &Archive, latest: &Manifest, number: u32) -> Result<Option<EraId>> {
+        let eras = self.store().snapshot().eras(latest);
+        Ok(self.store().warm(archive, || Ok(eras.manifest_of(number)?))?.map(|manifest| EraId { number, manifest }))
+    }
+
+    /// The same for a number from 1 to that of `latest`.
+    fn manifest_among(&self, archive: &Archive, latest: &Manifest, number: u32) -> Result<Manifest> {
+        let unlisted = || twinlaw_archive::Error::Format(format!("{latest:?} does not list era {number}"));
+        match number == latest.era() {
+            true => Ok(latest.clone()),
+            false => self.manifest(archive, self.era_among(archive, latest, number)?.ok_or_else(unlisted)?),
+        }
+    }
+
+    fn holds_era(&self, archive: &Archive, manifest: &Manifest) -> Result<bool> {
+        Ok(self.store().warm(archive, || self.store().snapshot().holds_era(manifest).known())?)
+    }
+}
