@@ -34,8 +34,7 @@ A made-up name for passing pieces alone was also turned down, since the real pie
 
 ## What is left
 
-- Two tablets that load different versions of a timed log while apart count its old rows twice. That can revive a withdrawn value, or raise a closed finding again.
-  A mark for each row would cost a run for each row. A mark for each part misses a part whose rows straddle the versions, and takes a retest with a stale time for a copy.
+- Two tablets that loaded different versions of a timed log while apart counted its old rows twice. [Row marks](bugs/timed-log-counted-twice.md) have mended that since.
 - `Operation Name` or K2311 with a text such as `Turning` states that operation, and so does not meet a plan for `60`. `record` says so.
 - A revision `-`, DFQ's 0, and an `Index`, `Version` or `Item` state nothing that a plan demands.
 

@@ -203,7 +203,7 @@ class Story:
         self._write(writer, state, nonce, self._some(seen), patches)
 
     def _tail(self, kind: int, own: Tree, schema: int) -> Tree:
-        """A source, and any fields, tie and number that it may have, whether or not they fit."""
+        """A source, and any fields, tie, number and row mark, whether or not they fit."""
         pick = self.random.choice
         source = pick([None, "a:1", "a:1", "a:2"])
         if schema < 4:
@@ -211,7 +211,9 @@ class Story:
         tie = pick([None, None, None, 1, -1, -1, -2]) if kind == 0 else None
         is_fix = kind == 6 and own[2:] != [None, None]
         number = pick([None, None, 1, 1, 2]) if kind == 0 or is_fix else None
-        return [source, pick([None, None, *FIELDS]), *([tie, number] if self.has_ties else [])]
+        row_mark = pick([None, 1, 2, 3]) if self.random.random() < self.keyed_chance / 2 else None
+        ties = [tie, number] if self.has_ties else [None, None]
+        return [source, pick([None, None, *FIELDS]), *ties, row_mark]
 
     def _patch(self, kind: int, state: State) -> Tree:
         pick = self.random.choice

@@ -100,6 +100,7 @@ class Patch:
     fields: Fields | None = None
     tie: int | None = None
     number: int = 0
+    row_mark: int | None = None
 
 
 def is_fix(correct: Correct) -> bool:
@@ -112,11 +113,12 @@ def parse(kind: int, record: Record, schema: int) -> Patch:
         return Patch(at, by, content, record.maybe(name))
     source, stated, tie = record.maybe(name), record.maybe(stated_fields), record.maybe(_tie)
     number = record.maybe(lambda value: fields.integer(value, 1, 2**32 - 1)) or 0
+    row_mark = record.maybe(lambda value: fields.integer(value, 1, 2**62))
     if not isinstance(content, Measure):
         require(tie is None, "only a measurement has a tie")
         has_number = isinstance(content, Correct) and is_fix(content)
         require(number == 0 or has_number, "only a measurement or a fix has a number")
-    return Patch(at, by, content, source, stated, tie, number)
+    return Patch(at, by, content, source, stated, tie, number, row_mark)
 
 
 def _tie(value: Value) -> int:

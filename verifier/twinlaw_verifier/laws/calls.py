@@ -26,12 +26,21 @@ def saving(entry: Entry) -> bytes:
     return (entry.call_mark or bytes(32))[16:24]
 
 
+def _row_mark(entry: Entry) -> int | None:
+    assert isinstance(entry.body, Patch)
+    return entry.body.row_mark
+
+
+def _generation(entry: Entry) -> bytes:
+    return bytes(2) if _row_mark(entry) else saving(entry)[:2]
+
+
 def is_late(entry: Entry, copies: Iterable[Entry]) -> bool:
     def date(of: Entry) -> int:
         assert isinstance(of.body, Patch)
         return of.body.at
 
-    return any(saving(it)[:2] < saving(entry)[:2] and date(it) <= date(entry) for it in copies)
+    return any(_generation(it) < _generation(entry) and date(it) <= date(entry) for it in copies)
 
 
 def first_life(entry: Entry) -> Hashable:
@@ -62,6 +71,8 @@ def _call(entry: Entry, mark: Id) -> Hashable:
 
 def spot(entry: Entry, distance: int = 0) -> Hashable:
     """Its own, or the one that is this far from it."""
+    if row_mark := _row_mark(entry):
+        return row_mark + distance
     if (mark := entry.call_mark) is None:
         return first_life(entry), first_height(entry) + distance
     return _call(entry, mark), _place(entry, mark) + distance
@@ -71,9 +82,10 @@ def _is_of_a_load(entry: Entry) -> bool:
     return entry.call_mark is not None and entry.call_mark[27] != KEYED
 
 
-def _in_call(entry: Entry, mark: Id) -> Hashable:
+def _in_call(entry: Entry) -> Hashable:
+    """Of a patch with a call mark or a row mark."""
     assert isinstance(entry.body, Patch)
-    return _call(entry, mark), _place(entry, mark), type(entry.body.content).__name__
+    return spot(entry), type(entry.body.content).__name__
 
 
 class Calls:
@@ -88,13 +100,15 @@ class Calls:
 
     def change(self, entry: Entry, sign: int) -> None:
         life, mark, said = first_life(entry), entry.call_mark, _said(entry)
-        if said is not None and mark is not None:
-            self._in_call.change(_in_call(entry, mark), entry.id, sign)
+        if said is not None and (mark or _row_mark(entry)):
+            self._in_call.change(_in_call(entry), entry.id, sign)
         if _is_of_a_load(entry):
             return
         self._marked.change(life, (mark or entry.move_mark) is not None, sign)
         if mark is None:
             self._unmarked_starts.change(life, first_height(entry) - entry.index, sign)
+        if _row_mark(entry):
+            return
         if said is not None and mark is None:
             self._at_height.change((said, first_height(entry)), entry.id, sign)
         elif said is not None and mark is not None:
@@ -108,13 +122,15 @@ class Calls:
 
     def copies(self, entry: Entry, laws: int) -> list[Id]:
         """With the patch itself."""
-        if laws < (4 if _is_of_a_load(entry) else 3):
+        if laws < (4 if _is_of_a_load(entry) or _row_mark(entry) else 3):
             return [entry.id]
+        if _row_mark(entry):
+            return list(self._in_call[_in_call(entry)]) if _said(entry) else [entry.id]
         mark, is_mixed = entry.call_mark, self.is_mixed(entry)
         if (mark is None and not is_mixed) or (said := _said(entry)) is None:
             return [entry.id]
         if mark is not None and not is_mixed:
-            return list(self._in_call[_in_call(entry, mark)])
+            return list(self._in_call[_in_call(entry)])
         lowest = min(self._unmarked_starts[first_life(entry)])
         place = first_height(entry) - lowest if mark is None else _place(entry, mark)
         return [*self._at_place[said, place], *self._at_height[said, lowest + place]]

@@ -209,8 +209,12 @@ impl Story {
         let mut file = crate::stated::result(self.pick(&CHARACTERISTICS), self.value());
         file.push(self.patch(tablet, part));
         let (nonce, is_shared) = (self.rng.u64(..).to_be_bytes(), self.rng.bool());
+        let marks = self.rng.bool().then(|| Vec::from_iter((self.rng.u64(1..1 << 61)..).take(file.len())));
         for loader in [tablet, self.pick(&TABLETS)] {
-            let run = self.world.run_of_load(loader, part, &file, nonce, is_shared);
+            let run = match &marks {
+                Some(marks) => self.world.run_of_rows(loader, part, &file, self.rng.u64(..).to_be_bytes(), marks),
+                None => self.world.run_of_load(loader, part, &file, nonce, is_shared),
+            };
             let count = if self.one_in(4) { self.rng.u32(1..=run.count()) } else { run.count() };
             self.world.seal(loader, vec![twinlaw_history::Item::Run(run.prefix(count).unwrap())], false);
         }

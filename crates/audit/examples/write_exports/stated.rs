@@ -99,6 +99,24 @@ fn numbered_fixes() -> World {
     world
 }
 
+/// One tablet loads a log and withdraws its result. Another loads it with a further row on top.
+fn grown_log() -> World {
+    let mut world = upgraded();
+    let row = |value, at, first_mark: u64| {
+        (first_mark..).zip(result("bore", value).into_iter().map(move |patch| with(patch, json!({"at": at}))))
+    };
+    let (old, new) = (row("12.702", "2026-12-31T08:00:01Z", 100), row("12.701", "2026-12-31T09:00:01Z", 200));
+    for (tablet, nonce, rows) in [(ANA, b"one row.", vec![old.clone()]), (BO, b"two rows", vec![new, old])] {
+        let (marks, file): (Vec<_>, Vec<_>) = rows.into_iter().flatten().unzip();
+        let run = world.run_of_rows(tablet, PART, &file, *nonce, &marks);
+        let target = run.entries().nth(1).expect("that is the result").0.id;
+        world.seal(tablet, vec![Item::Run(run)], false);
+        (tablet == ANA).then(|| world.record(ANA, PART, &[withdraw(target)]));
+        world.pass(tablet, NORTH);
+    }
+    world
+}
+
 /// Two tablets load one dated file under different names, and one of them withdraws its result.
 fn loaded_twice() -> World {
     let mut world = upgraded();
@@ -123,6 +141,7 @@ pub fn valid() -> Vec<(&'static str, Vec<u8>)> {
         ("extreme-after-a-flag", extreme_after_a_flag()),
         ("numbered-fixes", numbered_fixes()),
         ("loaded-twice", loaded_twice()),
+        ("grown-log", grown_log()),
     ];
     stories.map(|(name, world)| (name, world.draft(NORTH, &[PART]).sign())).into()
 }

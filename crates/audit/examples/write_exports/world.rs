@@ -131,6 +131,14 @@ impl World {
         })
     }
 
+    /// The same for timed rows, with a row mark for each patch.
+    pub fn run_of_rows(&mut self, name: &str, part: &str, patches: &[Value], nonce: Nonce, marks: &[u64]) -> Run {
+        self.marked_run(name, part, patches, Some(nonce), |drafts, nonce, generation, now| {
+            mark_as_loaded(drafts, nonce, false, generation, now);
+            drafts.iter_mut().zip(marks).for_each(|(draft, mark)| draft.set_row_mark(*mark));
+        })
+    }
+
     fn marked_run(
         &mut self,
         name: &str,

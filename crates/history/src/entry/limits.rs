@@ -22,3 +22,4 @@ pub const MAX_FIELD_NAME_BYTES: usize = 128;
 pub const MAX_FIELD_TEXT_BYTES: usize = 4096;
 /// The distance from a further value to its result, either way.
 pub const MAX_TIE: u16 = 1024;
+pub const MAX_ROW_MARK: u64 = 1 << 62;

@@ -1,4 +1,4 @@
-use super::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES};
+use super::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES, MAX_ROW_MARK};
 use super::record::{self, Field, Record, maybe, name, positive, set, text, unless_zero};
 use super::{Decimal, FieldsRef, Tie, Verdict};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
@@ -46,6 +46,8 @@ pub struct Patch<'a> {
     pub by: Option<&'a str>,
     pub source: Option<&'a str>,
     pub fields: FieldsRef<'a>,
+    /// Of a file's row that has its own time of day, and otherwise 0. Patches with one mark are copies.
+    pub row_mark: u64,
     pub body: Body<'a>,
 }
 
@@ -157,18 +159,19 @@ impl<'a> Body<'a> {
 impl<'a> Patch<'a> {
     /// With no author, source or fields.
     pub fn new(at: Time, body: Body<'a>) -> Self {
-        Patch { at, by: None, source: None, fields: FieldsRef::default(), body }
+        Patch { at, by: None, source: None, fields: FieldsRef::default(), row_mark: 0, body }
     }
 
     /// The first schema that has all that it says.
     pub fn schema(&self) -> u64 {
-        if self.fields.is_empty() && self.body.additions() == (None, 0) { 1 } else { 4 }
+        if self.fields.is_empty() && self.body.additions() == (None, 0) && self.row_mark == 0 { 1 } else { 4 }
     }
 
     /// Writes the patch as an entry.
     pub fn encode(&self, w: &mut Writer<'_>) {
-        let (tie, number) = self.body.additions();
-        let last: [&dyn Field; 4] = [&maybe(&self.source), &self.fields, &maybe(&tie), &unless_zero(&number)];
+        let ((tie, number), row_mark) = (self.body.additions(), Some(self.row_mark).filter(|mark| *mark != 0));
+        let last: [&dyn Field; 5] =
+            [&maybe(&self.source), &self.fields, &maybe(&tie), &unless_zero(&number), &maybe(&row_mark)];
         let mut write = |fields: &[&dyn Field]| {
             record::write_between(w, &[&self.body.number(), &self.at, &maybe(&self.by)], fields, &last);
         };
@@ -204,7 +207,7 @@ impl<'a> Patch<'a> {
         f.check(kind < super::SUBMISSION, "a known kind of entry")?;
         let (at, by) = (f.required(Time::decode)?, f.optional(name)?);
         let body = if kind == 0 { Body::Measure(Measure::read(f)?) } else { Body::read_other(kind, f)? };
-        let mut patch = Patch { at, by, body, source: f.optional(name)?, fields: FieldsRef::default() };
+        let mut patch = Patch { by, source: f.optional(name)?, ..Patch::new(at, body) };
         if !f.is_done() {
             patch.read_additions(f)?;
         }
@@ -215,6 +218,9 @@ impl<'a> Patch<'a> {
     fn read_additions(&mut self, f: &mut Record<'_, 'a>) -> Result<(), Malformed> {
         self.fields = f.optional(FieldsRef::read)?.unwrap_or_default();
         let (tie, number) = (f.optional(Tie::decode)?, f.optional(positive)?.unwrap_or(0));
+        let row_mark = f.optional(Reader::uint)?;
+        f.check(row_mark.is_none_or(|mark| (1..=MAX_ROW_MARK).contains(&mark)), "a row mark from 1 to 2^62")?;
+        self.row_mark = row_mark.unwrap_or(0);
         match &mut self.body {
             Body::Measure(measure) => (measure.tie, measure.further_count) = (tie, number),
             Body::Correct(correction) if !correction.is_withdrawal() => correction.number = number,

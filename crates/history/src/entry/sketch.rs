@@ -17,7 +17,7 @@ pub struct Sketch<'a> {
     pub judges_itself: bool,
     pub sample: Option<&'a [u8]>,
     pub fields: FieldsRef<'a>,
-    /// It is a further value, or has some.
+    /// It is a further value or has some, or it has a row mark and so may have copies.
     pub is_tied: bool,
 }
 
@@ -25,7 +25,7 @@ impl<'a> Sketch<'a> {
     /// Passes over the next entry, which must be well formed, if it is a measurement.
     #[inline(always)]
     pub fn take(r: &mut Reader<'a>) -> Option<Sketch<'a>> {
-        let [0x85..=0x8f, 0x00, ..] = r.rest() else { return None };
+        let [0x85..=0x90, 0x00, ..] = r.rest() else { return None };
         Some(Sketch::read(r).expect("a run's entries were checked when it was parsed"))
     }
 
@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn it_agrees_with_the_decoder_whichever_fields_are_there() {
-        for (present, integer) in (0..1 << 13).flat_map(|present| [0, 5, i128::from(u64::MAX)].map(|n| (present, n))) {
+        for (present, integer) in (0..1 << 14).flat_map(|present| [0, 5, i128::from(u64::MAX)].map(|n| (present, n))) {
             let has = |bit: u32| present >> bit & 1 == 1;
             let text = |bit, text| has(bit).then_some(text);
             let number = |bit, integer| Decimal::new(integer, 1).filter(|_| has(bit));
@@ -105,13 +105,20 @@ mod tests {
             let fields = Fields::new(has(10).then_some(("lot", "7"))).unwrap();
             let fields = fields.borrowed();
             let (by, source, body) = (text(7, "ana"), text(8, "row 4"), Body::Measure(measure));
-            let bytes =
-                Entry::Patch(Patch { at: Time::saturating_from_unix_ms(-1), by, source, fields, body }).to_cbor();
+            let bytes = Entry::Patch(Patch {
+                at: Time::saturating_from_unix_ms(-1),
+                by,
+                source,
+                fields,
+                row_mark: has(13).into(),
+                body,
+            })
+            .to_cbor();
             let is_outside = has(0) && (has(5) && integer < 1 || has(6) && integer > 9);
             let expected = Sketch {
                 at_ms: -1,
                 fields,
-                is_tied: has(11) || has(12),
+                is_tied: has(11) || has(12) || has(13),
                 judges_itself: measure.verdict.is_some() || has(5) || has(6),
                 sample: measure.sample.map(str::as_bytes),
                 characteristic: "Ø17".as_bytes(),

@@ -122,6 +122,8 @@ fn of_schema_4() -> Vec<Entry<'static>> {
         Patch::new(at, tied(Some(Tie::Gauge { ahead: 1 }), 0)),
         Patch::new(at, tied(None, 3)),
         Patch::new(at, Body::Correct(fix)),
+        Patch { row_mark: limits::MAX_ROW_MARK, ..Patch::new(at, tied(None, 0)) },
+        Patch { row_mark: 1, ..Patch::new(at, Body::Tag { tag: "t" }) },
         Patch { fields, ..Patch::new(at, Body::Tag { tag: "t" }) },
     ];
     patches.map(Entry::Patch).into()

@@ -77,6 +77,12 @@ impl Draft {
         Ok(())
     }
 
+    pub fn set_row_mark(&mut self, row_mark: u64) {
+        let mut encoded = Vec::new();
+        Patch { row_mark, ..self.decoded() }.encode(&mut Writer::new(&mut encoded));
+        self.encoded = encoded;
+    }
+
     /// Says of a value whose time is unknown that it was measured after its part's reworks.
     pub fn set_after_rework(&mut self) {
         if self.taken == Taken::Unknown {

@@ -95,7 +95,8 @@ impl Draft {
         let reads_state = matches!(body, Body::Untag { .. } | Body::Correct(_));
         let is_further = matches!(body, Body::Measure(Measure { tie: Some(_), .. }));
         let mut encoded = Vec::with_capacity(64);
-        Patch { at, by, source, fields: o.fields("fields")?.borrowed(), body }.encode(&mut Writer::new(&mut encoded));
+        Patch { at, by, source, fields: o.fields("fields")?.borrowed(), row_mark: 0, body }
+            .encode(&mut Writer::new(&mut encoded));
         let photo = attachment.map(|attachment| attachment.photo).zip(bytes);
         Ok(Draft {
             line,

@@ -5,7 +5,8 @@
 //! Patches at one place of one call are *copies*, and under laws 3 they count as one. The mark also has a [`Saving`], which
 //! may show which of them was the repeat.
 //!
-//! A file's load is such a call too, of a [kind](CallKind) that laws 4 added.
+//! A file's load is such a call too, of a [kind](CallKind) that laws 4 added. A timed row can come in many versions of its
+//! file, so its patches have *row marks*, which stand in for their call and their places.
 //!
 //! The release with laws 2 gave such a run its key's nonce, and no mark. Only a marked run with that nonce shows that it
 //! is a key's. The nonce is then *mixed*, and its patches are copies if they say the same at the same place.
@@ -151,13 +152,15 @@ enum Content {
     Count(u32, i64),
 }
 
-/// What copies share. Each starts with an index and a place.
+/// What copies share. The first two start with an index and a place.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Slot {
     /// With a kind of patch.
     OfCall(u32, u64, Discriminant<Saved>, Option<Discriminant<Subject>>),
     /// With the index of a content.
     OfMixedNonce(u32, u64, u32),
+    /// A row mark, and a kind of patch.
+    RowMark(u64, Discriminant<Saved>, Option<Discriminant<Subject>>),
 }
 
 /// A run's nonce and call by their indexes, and the place of a patch at some height. With no call, that is the height.
@@ -173,7 +176,7 @@ pub(super) struct Placed {
     pub moved_from: Option<Nonce>,
 }
 
-/// A place in a call, or else a first height in a life. Both are by their indexes.
+/// A place in a call, or a first height in a life, both by their indexes. With neither, it is a row mark.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Spot {
     call: Option<u32>,
@@ -193,7 +196,10 @@ impl Placed {
     }
 
     #[inline]
-    pub fn spot(&self, position: Position) -> Spot {
+    pub fn spot(&self, position: Position, row_mark: u64) -> Spot {
+        if row_mark != 0 {
+            return Spot { call: None, life: None, place: row_mark as i64 };
+        }
         let place = (self.place + (position.height.0 - self.height.0)) as i64;
         Spot { call: self.call, life: self.life.filter(|_| self.call.is_none()), place }
     }
@@ -313,7 +319,12 @@ impl Evidence {
 
     /// Takes in a run's patch at `position`.
     #[inline]
-    pub(super) fn place_patch(&mut self, run: Placed, position: Position, new: Saved) {
+    pub(super) fn place_patch(&mut self, run: Placed, position: Position, row_mark: u64, new: Saved) {
+        if row_mark != 0 {
+            // It has no generation, since those of two tablets do not say which was first.
+            return self
+                .fill(Slot::RowMark(row_mark, discriminant(&new), new.subject().as_ref().map(discriminant)), new);
+        }
         let place = run.place + (position.height.0 - run.height.0);
         if run.saving.generation > 0 && new.subject().is_some() {
             self.calls.generations.insert(position.id, run.saving.generation);
@@ -405,7 +416,11 @@ impl Calls {
 
     /// Laws 1 and 2 know of no copies, and laws 3 of none that a load has made.
     fn is_known(&self, laws: Laws, slot: &Slot) -> bool {
-        let is_of_a_load = || matches!(slot, Slot::OfCall(call, ..) if self.calls[*call as usize].1 != CallKind::Keyed);
+        let is_of_a_load = || match slot {
+            Slot::OfCall(call, ..) => self.calls[*call as usize].1 != CallKind::Keyed,
+            Slot::OfMixedNonce(..) => false,
+            Slot::RowMark(..) => true,
+        };
         laws >= Laws::Four || (laws == Laws::Three && !is_of_a_load())
     }
 

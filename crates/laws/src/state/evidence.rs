@@ -157,8 +157,8 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    pub fn spot(&self, position: Position) -> Spot {
-        self.placed.spot(position)
+    pub fn spot(&self, position: Position, row_mark: u64) -> Spot {
+        self.placed.spot(position, row_mark)
     }
 }
 
@@ -189,7 +189,7 @@ impl Evidence {
         let saved = match &patch.body {
             Body::Measure(measure) => {
                 let subject = self.measure(position, patch, measure, fields, origin);
-                self.place_among_ties(origin.spot(position), measure);
+                self.place_among_ties(origin.spot(position, patch.row_mark), measure);
                 self.place_among_companions(&origin.life.0);
                 Saved::Subject(subject)
             }
@@ -208,7 +208,7 @@ impl Evidence {
                 self.calls.count(counter, *delta)
             }
         };
-        self.place_patch(origin.placed, position, saved);
+        self.place_patch(origin.placed, position, patch.row_mark, saved);
         saved.subject()
     }
 

@@ -190,7 +190,7 @@ impl State {
                     Body::Measure(measure) => {
                         let (writer, height) = (head.life.0, position.height.0);
                         let near = evidence.near(writer, height).chain(evidence.extremes_above(writer, height));
-                        near.chain(evidence.kin_of_new(origin.spot(position), measure)).collect()
+                        near.chain(evidence.kin_of_new(origin.spot(position, patch.row_mark), measure)).collect()
                     }
                     _ => Vec::new(),
                 };

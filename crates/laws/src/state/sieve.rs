@@ -247,7 +247,7 @@ impl Sifted {
         evidence.passed = passed;
         let mut state = self.with(decisions);
         state.fold_run(&head, kept);
-        Some(Sifted::of(state))
+        (state.evidence.calls.repeats() == 0).then(|| Sifted::of(state))
     }
 }
 

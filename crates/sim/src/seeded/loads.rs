@@ -54,6 +54,31 @@ impl Run {
         self.check.on_saved(tablet, Saved { patches, photos: Vec::new() });
         self.look_at(tablet);
         self.maybe_strike(tablet);
+        if self.rng.usize(..3) == 0 {
+            self.load_elsewhere(tablet);
+        }
+        let delay_ms = self.rng.u64(..20_000);
+        self.later(delay_ms, move |run| _ = run.count_rows(tablet));
+        Some(())
+    }
+
+    /// Another tablet loads this version of the log, whichever rows it has heard of.
+    fn load_elsewhere(&mut self, owner: NodeId) -> Option<()> {
+        let other = self.awake(self.tablets.clone()).filter(|other| *other != owner)?;
+        let Log { part, text, rows, .. } = &self.work.logs[&owner];
+        rows.iter().for_each(|row| self.check.allow_copy_of_call(*row));
+        let answer = self.world.load(other, "log.jsonl", text, Mode::OnlyNew);
+        let loaded = answer.inspect_err(|error| self.check.check_error(other, error, &[])).ok()?;
+        let patches = loaded.recorded.ids.into_iter().map(|id| (part.clone(), id)).collect();
+        self.check.on_saved(other, Saved { patches, photos: Vec::new() });
+        self.look_at(other);
+        Some(())
+    }
+
+    fn count_rows(&mut self, owner: NodeId) -> Option<()> {
+        let (plant, Log { part, rows, .. }) = (self.awake(self.plants.clone())?, &self.work.logs[&owner]);
+        let count = self.world.read(plant, part).ok()?["measurements"][format!("log of {owner}")]["count"].as_u64()?;
+        demand!("loads", count <= rows.len() as u64, "{count} values count from {owner}'s log of {} rows", rows.len());
         Some(())
     }
 

@@ -113,6 +113,7 @@ fn declarations_photos_and_memos_survive_a_checkpoint_and_a_rebuild() {
     for photo in photos {
         let attachment = Some(Attachment { name: "n", media_type: "image/png", photo, length_bytes: 4 });
         run.push(&Entry::Patch(Patch {
+            row_mark: 0,
             fields: Default::default(),
             at: Time::default(),
             by: None,

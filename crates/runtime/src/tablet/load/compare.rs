@@ -3,6 +3,7 @@
 use super::Mode;
 use super::file::{File, FileRow, Share};
 use super::held::{Held, Standing};
+use super::marks::Marks;
 use super::memory::{Known, Log, Start};
 use super::refusal::{Doubt, Doubts};
 use super::rivals::Rivals;
@@ -40,6 +41,8 @@ pub(super) struct Findings {
     pub old: Vec<usize>,
     /// The drafts whose samples change.
     pub samples: Vec<(usize, String)>,
+    /// The drafts that get a row mark.
+    pub marks: Vec<(usize, u64)>,
     /// The drafts with no date that would answer a rework.
     pub early: Vec<usize>,
     pub doubts: Doubts,
@@ -106,6 +109,7 @@ impl<'a> Comparison<'a> {
             }
         }
         let samples = renumber(&rows, &twins, held);
+        let mut marks = Marks::new(&share.patches, held, self.file.outline.text.is_none(), self.mode == Mode::Again);
         for (index, row) in rows.iter().enumerate() {
             let bearing = bearings[index];
             found.has_untimed |= row.clock == Clock::None;
@@ -125,6 +129,9 @@ impl<'a> Comparison<'a> {
             );
             doubt.into_iter().for_each(|doubt| found.doubts.add(row.line, part, row.row.characteristic(), doubt));
             found.repeated.extend(twin.filter(|it| it.row.characteristic().is_some()).map(|it| it.log));
+            if !is_old {
+                found.marks.extend(marks.give(row));
+            }
             for (draft, patch) in row.row.patches() {
                 let own = measure(patch).and_then(|it| it.sample);
                 let sample = samples.get(&index).map(|sample| match row.row.addition(own) {

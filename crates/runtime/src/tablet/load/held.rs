@@ -85,11 +85,12 @@ pub(super) fn file_of<'a>(patch: &Patch<'a>) -> Option<&'a str> {
     Some(Source::parse(patch.source?)?.file)
 }
 
-/// The copies of a load count once.
+/// Copies count once. A row is of the log of the first of its copies that this tablet remembers loading.
 pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) -> Result<Vec<Held<'a>>> {
     let (mut rows, mut corrections) = (Vec::new(), Vec::new());
     let mut gatherers = HashMap::<(WriterId, Nonce), _>::default();
     let (mut firsts, mut copies) = (HashMap::default(), HashMap::default());
+    let mut later_loads = HashMap::<EntryId, Vec<Nonce>>::default();
     for (run, held) in lane.runs().iter().map(|it| (&*it.run, it.held as usize)).filter(|(run, _)| !run.is_order()) {
         let (is_loaded, is_earlier, nonce) = (is_of_a_load(run), run.schema() < STATING_SCHEMA, run.header().nonce);
         let counts_all =
@@ -103,9 +104,11 @@ pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) 
             if !counts_all && file_of(&patch).is_none() {
                 continue;
             }
-            match first_place.map(|first| firsts.entry((call, first + index))) {
+            let in_call = first_place.map(|first| (Some(call), first + index));
+            match (patch.row_mark != 0).then_some((None, patch.row_mark)).or(in_call).map(|it| firsts.entry(it)) {
                 Some(Slot::Occupied(first)) => {
                     copies.insert(position.id, *first.get());
+                    later_loads.entry(*first.get()).or_default().push(nonce);
                     continue;
                 }
                 Some(Slot::Vacant(first)) => _ = first.insert(position.id),
@@ -122,7 +125,9 @@ pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) 
     corrections
         .into_iter()
         .for_each(|it| corrected.entry(*copies.get(&it.target).unwrap_or(&it.target)).or_default().push(it));
-    let nonces = HashSet::from_iter(gatherers.into_keys().map(|(_, nonce)| nonce));
+    let nonces = HashSet::from_iter(
+        gatherers.into_keys().map(|(_, nonce)| nonce).chain(later_loads.values().flatten().copied()),
+    );
     let loads = nonces.into_iter().map(|nonce| Ok((nonce, memory.load(&nonce)?))).collect::<Result<HashMap<_, _>>>()?;
     let held = |row: Row<'a, (EntryId, &'a Run)>| {
         let of = |id: &EntryId| corrected.get(id).into_iter().flatten();
@@ -131,7 +136,9 @@ pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) 
         let standing = withdrawals.map(|it| if it.text == REPLACED { Standing::Replaced } else { Standing::Withdrawn });
         let fixes = row.patches().flat_map(|((id, _), _)| of(id)).filter(|it| !it.is_withdrawal());
         let values = row.patches().filter_map(|(_, patch)| measure(patch)).map(|it| (it.value, it.verdict));
-        let (nonce, loaded) = (run.header().nonce, loads.get(&run.header().nonce).copied().flatten());
+        let nonce = run.header().nonce;
+        let mut of_copies = [&nonce].into_iter().chain(later_loads.get(id).into_iter().flatten());
+        let loaded = of_copies.find_map(|nonce| *loads.get(nonce)?);
         let by_name = |file: &str| nonce_of(name("earlier", &[&run.writer().0, &nonce, file.as_bytes()]));
         Held {
             content: row.content(),

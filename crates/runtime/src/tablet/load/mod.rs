@@ -6,6 +6,7 @@
 mod compare;
 mod file;
 mod held;
+mod marks;
 mod memory;
 mod raw;
 mod refusal;
@@ -136,6 +137,9 @@ impl Transaction<'_> {
         let lacking = replaced.and_then(|log| found.lacking.get(&Some(log))).map_or(&[][..], Vec::as_slice);
         stage.add(Call::of_drafts(self.withdrawals(lacking)?, None, now))?;
         mark_as_loaded(&mut drafts, nonce, is_shared, self.replica.generation(), now);
+        if !self.repeats_a_load_as_new(&found, &known) {
+            found.marks.iter().for_each(|(index, mark)| drafts[*index].set_row_mark(*mark));
+        }
         let (new, mut old) = self.settle(drafts, &found)?;
         let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now))?;
         stage.keep_lost_photos(&mut old)?;
@@ -160,11 +164,15 @@ impl Transaction<'_> {
         }
     }
 
+    fn repeats_a_load_as_new(&self, found: &Findings, known: &Known) -> bool {
+        matches!(self.load.mode, Mode::Again | Mode::Replace) && (known.is_whole || found.is_held)
+    }
+
     /// Loads with one nonce are copies, so rows that the user says are new must not get that of their earlier load.
     fn choose_nonce(&self, found: &Findings, known: &Known, nonces: &Nonces) -> Result<(Nonce, bool)> {
         let is_said_to_be_new = matches!(self.load.mode, Mode::Again | Mode::Replace);
         match (found.has_untimed, found.has_untimed_harm, nonces.written) {
-            (false, ..) if !(is_said_to_be_new && (known.is_whole || found.is_held)) => {
+            (false, ..) if !self.repeats_a_load_as_new(found, known) => {
                 return Ok((nonces.shared, true));
             }
             _ if is_said_to_be_new => {}

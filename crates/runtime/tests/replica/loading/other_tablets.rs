@@ -79,3 +79,77 @@ fn a_corrected_file_replaces_the_copies_of_a_load_as_one() {
     shop.load_with("test.csv", &file.replace("10.01", "10.03"), Mode::Replace);
     assert_eq!([shop.counting("S1", "C1"), shop.counting("S1", "C2")], [(1, "10.03".into()), (1, "5".into())]);
 }
+
+const ROWS: [&str; 3] =
+    ["S1,C1,10.20,2026-03-02 07:00:01", "S1,C1,10.01,2026-03-02 07:01:01", "S1,C1,10.02,2026-03-02 07:02:01"];
+
+#[test]
+fn a_timed_row_counts_once_whichever_version_of_its_log_each_tablet_loads() {
+    let [failed, withdrawn, new] = ROWS;
+    let grown = [failed, withdrawn, new].join(";");
+    let newest_first = [new, withdrawn, failed].join(";");
+    let (rolled, saved_again) = ([withdrawn, new].join(";"), grown.replace("10.20", "10.2"));
+    for version in [format!("{grown};S1,C2,5,"), grown, newest_first, rolled, saved_again] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        shop.load("log.csv", &text(TIMED_VALUES, &ROWS[..2].join(";")));
+        shop.withdraw("S1", "10.01");
+        shop.dispose("S1", "use-as-is");
+        shop.change_tablet();
+        shop.load("other.csv", &text(TIMED_VALUES, &version));
+        shop.sync();
+        assert_eq!((shop.counting("S1", "C1").0, shop.open_findings("S1")), (2, 0), "{version}");
+    }
+}
+
+#[test]
+fn equal_timed_rows_count_as_often_as_one_version_has_them() {
+    let (mut shop, log) = (Shop::with_plans(&["S1"]), |rows| text(TIMED_VALUES, &vec![ROWS[1]; rows].join(";")));
+    for versions in [&[1, 3][..], &[2, 4], &[3]] {
+        shop.change_tablet();
+        versions.iter().for_each(|rows| _ = shop.load("log.csv", &log(*rows)));
+    }
+    shop.sync();
+    assert_eq!(shop.counting("S1", "C1").0, 4);
+    shop.load_with("retest.csv", &log(5), Mode::Again);
+    assert_eq!(shop.counting("S1", "C1").0, 9);
+}
+
+#[test]
+fn rows_of_one_time_and_value_are_no_copies_if_their_samples_or_fields_differ() {
+    for column in ["Sample", "Operation"] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        for cell in [1, 2] {
+            shop.change_tablet();
+            shop.load("log.csv", &format!("Serial,Char,Value,Timestamp,{column}\n{},{cell}\n", ROWS[0]));
+        }
+        shop.sync();
+        assert_eq!(shop.open_findings("S1"), 2);
+    }
+}
+
+#[test]
+fn a_withdrawal_takes_the_further_values_of_each_version() {
+    let (mut shop, head) = (Shop::with_plans(&["S1"]), "Serial,Char,Value,Measured Max,Timestamp\n");
+    let row = "S1,C1,10.01,10.30,2026-03-02 07:00:01";
+    assert_eq!(shop.load("log.csv", &text(head, row)), 2);
+    shop.dispose("S1", "no-defect");
+    shop.withdraw("S1", "10.01");
+    shop.change_tablet();
+    shop.load("log.csv", &text(head, &format!("S1,C1,10.02,10.03,2026-03-02 07:05:01;{row}")));
+    shop.sync();
+    assert_eq!((shop.counting("S1", "C1").0, shop.open_findings("S1")), (2, 0));
+    shop.accept(release("S1"));
+}
+
+#[test]
+fn a_corrected_log_replaces_rows_that_another_tablet_loaded_from_an_earlier_version() {
+    for _ in 0..8 {
+        let (mut shop, grown) = (Shop::new(), text(TIMED_VALUES, &ROWS[1..].join(";")));
+        shop.load("log.csv", &text(TIMED_VALUES, ROWS[1]));
+        shop.change_tablet();
+        shop.load("log.csv", &grown);
+        shop.sync();
+        shop.load_with("log.csv", &grown.replace("10.01", "10.03"), Mode::Replace);
+        assert_eq!(shop.counting("S1", "C1").0, 2);
+    }
+}

@@ -1,0 +1,66 @@
+//! Row marks, by which the laws count a timed row once, whichever tablets load it and from whichever version of its file.
+//!
+//! A mark is a hash of what the row says, with its time. Nothing else in the file goes into it, so a log may grow at either
+//! end, drop its oldest rows or be sorted. Rows that are equal in all of that get the first marks of one sequence.
+//! The hash is a stored format: a later build must give a row the same mark.
+
+use super::file::FileRow;
+use super::held::Held;
+use super::memory::name;
+use foldhash::{HashMap, HashSet};
+use twinlaw_files::Clock;
+use twinlaw_history::KeyId;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::entry::limits::MAX_ROW_MARK;
+
+/// Gives out the marks for one part's new rows.
+pub(super) struct Marks<'t> {
+    /// The part's drafts, by their ascending indexes.
+    drafts: &'t [usize],
+    /// With the content, since a row that damage has left incomplete is mended by a copy.
+    held: HashSet<(u64, &'t [u8])>,
+    /// How far each sequence has been used.
+    used: HashMap<KeyId, u64>,
+    has_own_sources: bool,
+    /// The user says that the rows were measured again.
+    are_again: bool,
+}
+
+impl<'t> Marks<'t> {
+    pub fn new(drafts: &'t [usize], held: &'t [Held<'_>], has_own_sources: bool, are_again: bool) -> Self {
+        let held = held.iter().map(|it| (it.row.head.1.row_mark, &*it.content)).filter(|(mark, _)| *mark != 0);
+        Marks { drafts, held: held.collect(), used: HashMap::default(), has_own_sources, are_again }
+    }
+
+    /// The mark of each draft of a row that is to be saved. A row gets none if it has no time of day of its own, or if it
+    /// was measured again and yet restates a recorded row, since its time is then false.
+    pub fn give(&mut self, row: &FileRow<'_>) -> Vec<(usize, u64)> {
+        let Some(date) = row.date.filter(|_| row.clock == Clock::Own) else { return Vec::new() };
+        // Ties go by the distances between marks, as they do by those between places in a call.
+        let place = |draft: &usize| self.drafts.partition_point(|it| it < draft) as i64;
+        let distances = row.row.patches().map(|(draft, _)| (*draft, place(draft) - place(&row.row.head.0)));
+        let distances = Vec::from_iter(distances);
+        // Outside JSON Lines, the author may be only whoever loads the file.
+        let (by, source, fields) = row.row.details(self.has_own_sources);
+        let sample = if row.number.is_some() { row.series() } else { row.row.sample() };
+        let texts = [by.filter(|_| self.has_own_sources), source, sample].map(|it| it.map(str::to_owned).to_cbor());
+        let layout = Vec::from_iter(distances.iter().flat_map(|(_, distance)| distance.to_be_bytes()));
+        let sizes = [fields.len(), layout.len()].map(|size| (size as u64).to_be_bytes()).concat();
+        let sequence =
+            name("row", &[&date.unix_ms().to_be_bytes(), &sizes, &texts.concat(), &fields, &layout, &row.content]);
+        let used = self.used.entry(sequence).or_default();
+        loop {
+            let hash = name("row mark", &[&sequence.0, &used.to_be_bytes()]).0;
+            // The middle half of the range leaves room for any distance.
+            let number = u64::from_be_bytes(*hash.first_chunk().expect("8 of 32 bytes"));
+            let mark = MAX_ROW_MARK / 4 + number % (MAX_ROW_MARK / 2);
+            if !self.held.contains(&(mark, &*row.content)) {
+                *used += 1;
+                return distances.into_iter().map(|(draft, it)| (draft, mark.wrapping_add_signed(it))).collect();
+            } else if self.are_again {
+                return Vec::new();
+            }
+            *used += 1;
+        }
+    }
+}
