@@ -11,7 +11,8 @@ CODES = {
     409: "basis-not-held key-reused stale-cursor",
     422: "refused",
     502: "unreachable",
-    503: "catching-up busy deferred out-of-touch too-few-copies releases-stopped stopping storage damaged",
+    503: "catching-up busy deferred out-of-touch too-few-copies releases-stopped archive-stalled "
+    "stopping storage damaged",
     507: "disk-full",
 }
 

@@ -20,11 +20,32 @@ pub trait Stash: Send + Sync {
     fn put(&self, hash: Hash, bytes: &[u8]);
 }
 
+/// A block in memory. Its bytes are kept for the plants that may ask for them.
+pub(crate) struct Held {
+    block: Block,
+    bytes: Bytes,
+    size_bytes: usize,
+}
+
+impl Held {
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+}
+
+impl std::ops::Deref for Held {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        &self.block
+    }
+}
+
 /// Keeps fetched blocks at hand, however small the cache is. Whoever holds one through all its tries gets to an end,
 /// since no block is then cold twice.
 #[derive(Clone, Default)]
 pub struct Pins {
-    blocks: Vec<Arc<Block>>,
+    blocks: Vec<Arc<Held>>,
     size_bytes: usize,
 }
 
@@ -39,7 +60,7 @@ impl Pins {
         self.size_bytes
     }
 
-    fn of(block: Arc<Block>) -> Pins {
+    fn of(block: Arc<Held>) -> Pins {
         Pins { size_bytes: block.size_bytes(), blocks: vec![block] }
     }
 }
@@ -53,8 +74,8 @@ pub struct Blocks {
     /// This much stays in the cache of name sets, as long as nothing is added to it.
     pub(crate) kept_name_bytes: usize,
     /// By [`Use`].
-    caches: [Cache<Hash, Block>; 2],
-    pinned: Mutex<HashMap<Hash, Weak<Block>>>,
+    caches: [Cache<Hash, Held>; 2],
+    pinned: Mutex<HashMap<Hash, Weak<Held>>>,
     stash: Option<Box<dyn Stash>>,
     strays: Mutex<BTreeSet<ColdBlock>>,
 }
@@ -65,7 +86,7 @@ impl Blocks {
         Blocks { fleet, kept_name_bytes: name_bytes / 2, caches, pinned, stash, strays }
     }
 
-    pub(crate) fn get(&self, block: &BlockRef, used: Use) -> Result<Arc<Block>> {
+    pub(crate) fn get(&self, block: &BlockRef, used: Use) -> Result<Arc<Held>> {
         let wanted = ColdBlock(*block, used);
         self.at_hand(wanted).ok_or_else(|| {
             if !cold::note(wanted) {
@@ -77,20 +98,30 @@ impl Blocks {
         })
     }
 
-    fn at_hand(&self, block @ ColdBlock(BlockRef { hash, .. }, used): ColdBlock) -> Option<Arc<Block>> {
+    fn at_hand(&self, block @ ColdBlock(BlockRef { hash, .. }, used): ColdBlock) -> Option<Arc<Held>> {
         let in_memory = self.caches[used as usize].get(hash).or_else(|| self.pinned.lock().get(&hash)?.upgrade());
         in_memory.or_else(|| self.decode(block, &cold::may_read_disk().then(|| self.stashed(hash))??).ok())
     }
 
-    /// A block's bytes, if this node's own disk has them whole.
-    pub fn stashed(&self, block: Hash) -> Option<Bytes> {
+    pub fn name_of(bytes: &[u8]) -> Hash {
+        hash(bytes)
+    }
+
+    /// A block's bytes, if they are at hand.
+    pub fn copy(&self, block: Hash) -> Option<Bytes> {
+        let held = self.pinned.lock().get(&block).and_then(Weak::upgrade);
+        held.map(|held| held.bytes.clone()).or_else(|| self.stashed(block))
+    }
+
+    fn stashed(&self, block: Hash) -> Option<Bytes> {
         self.stash.as_ref()?.get(block).filter(|bytes| hash(bytes) == block)
     }
 
     /// `bytes` have been checked.
-    fn decode(&self, ColdBlock(named, used): ColdBlock, bytes: &[u8]) -> Result<Arc<Block>> {
+    fn decode(&self, ColdBlock(named, used): ColdBlock, bytes: &[u8]) -> Result<Arc<Held>> {
         let block = Block::parse(bytes, self.fleet)?;
-        let size_bytes = block.size_bytes();
+        let size_bytes = block.size_bytes() + bytes.len();
+        let block = Held { block, bytes: Bytes::copy_from_slice(bytes), size_bytes };
         let mut pinned = self.pinned.lock();
         if pinned.len() == pinned.capacity() {
             pinned.retain(|_, block| block.strong_count() > 0);
@@ -127,24 +158,25 @@ impl Blocks {
 
     /// Waits for the archive. It gives the blocks that came, and why another did not.
     pub fn fetch_each(&self, wanted: &[ColdBlock], archive: &Archive) -> (Fetched, Result<()>) {
-        let (mut fetched, lacking) = self.pin(wanted);
-        let (found, mut outcome) = archive.read(&Vec::from_iter(lacking.iter().map(|block| block.0)));
-        for kept in lacking.into_iter().filter_map(|block| Some(self.keep(block, found.get(&block.0)?))) {
+        let (found, mut outcome) = archive.read(&Vec::from_iter(wanted.iter().map(|block| block.0)));
+        let mut fetched = Vec::new();
+        for kept in wanted.iter().filter_map(|block| Some(self.keep(*block, found.get(&block.0)?))) {
             outcome = outcome.and(kept.map(|kept| fetched.push(kept)));
         }
         (fetched, outcome)
     }
 
-    /// Takes those of a peer's copies that are among the `wanted` blocks.
-    pub fn accept(&self, wanted: &[ColdBlock], copies: &[Bytes]) -> Fetched {
-        let copies = HashMap::from_iter(copies.iter().map(|bytes| (hash(bytes), bytes)));
-        wanted.iter().filter_map(|block| self.keep(*block, copies.get(&block.hash())?).ok()).collect()
+    /// Takes those of a peer's copies that are right.
+    pub fn accept(&self, copies: Vec<(ColdBlock, Bytes)>) -> Fetched {
+        let right = copies.into_iter().filter(|(block, bytes)| hash(bytes) == block.hash());
+        right.filter_map(|(block, bytes)| self.keep(block, &bytes).ok()).collect()
     }
 
     /// Waits for the archive. If it fails, the blocks that did come are kept.
     pub fn fetch(&self, cold: &Cold, archive: &Archive, pins: &mut Pins) -> Result<()> {
-        let (fetched, outcome) = self.fetch_each(cold.blocks(), archive);
-        fetched.iter().for_each(|(_, pin)| pins.add(pin));
+        let (at_hand, lacking) = self.pin(cold.blocks());
+        let (fetched, outcome) = self.fetch_each(&lacking, archive);
+        at_hand.iter().chain(&fetched).for_each(|(_, pin)| pins.add(pin));
         outcome
     }
 

@@ -213,7 +213,9 @@ impl Eras {
     /// The runs of `writer` that plants have adopted, in the archive's order.
     pub fn adoptions(&self, writer: WriterId) -> Result<Vec<ItemAt>> {
         let prefix = key(topic::ADOPTION, &[&writer.0]);
-        gather(self.directories().map(|table| table.all((&prefix, &[]), &item_in))).map(flattened)
+        // Holds need these few rows, so reads of old parts must not push them out.
+        let tables = self.directories().map(|table| Table { used: Use::Names, ..table });
+        gather(tables.map(|table| table.all((&prefix, &[]), &item_in))).map(flattened)
     }
 
     /// The runs of one era that may be under this key, in the archive's order. Only its lanes tell an order's era.

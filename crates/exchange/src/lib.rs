@@ -10,6 +10,7 @@
 mod ages;
 mod arrears;
 mod census;
+mod cold;
 mod dial;
 mod fetch;
 mod follow;
@@ -39,6 +40,7 @@ mod watch;
 mod wiring;
 mod witnesses;
 
+pub use cold::Patience;
 pub use dial::{AddressNews, KnownPlant, reachable};
 pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};

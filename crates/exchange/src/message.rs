@@ -67,6 +67,10 @@ pub(crate) enum Message {
     Place(Place),
     /// Means nothing. It opens a long link's windows before a shift needs them.
     Filler(Bytes),
+    /// Asks a plant for its copies of these blocks of the archive.
+    WantBlocks(Vec<Hash>),
+    /// Some of them. A plant that has none says nothing.
+    Blocks(Vec<Bytes>),
     /// Asks which pack holds a cause.
     Need(Missing),
     Outcome {
@@ -174,6 +178,8 @@ cbor_enum!(Message, "a kind of message" {
     7 => Offers(offers),
     8 => Keep(suffix),
     9 => Need(missing),
+    110 => WantBlocks(hashes),
+    111 => Blocks(copies),
     10 => Outcome { writer, tip, outcome },
     12 => Want { transfer, want, staged },
     13 => Resumed(transfer),

@@ -19,7 +19,7 @@ impl Needs {
             return;
         }
         *self.0.entry(id).or_default() += 1;
-        node.job(
+        node.read(
             Class::Urgent,
             move |host| host.store().snapshot().holder(&missing),
             move |Needs(counts), node, found| {

@@ -28,6 +28,7 @@ impl Deferral {
             store::Error::Missing(_) => Delay::MissingCause,
             store::Error::Full(_) => Delay::DiskFull,
             store::Error::Io(_) => Delay::DiskFailed,
+            store::Error::Cold(_) | store::Error::BelowFloor(_) => Delay::Archive,
             _ => Delay::Other,
         };
         Deferral { delay, reason: error.to_string() }
@@ -56,8 +57,10 @@ pub enum Delay {
     DiskFailed,
     /// It is busy, or has other trouble of its own.
     Other,
+    /// Old history has yet to be fetched, or has just been dropped.
+    Archive,
 }
-cbor_enum!(Delay, "a kind of delay" { 0 => MissingCause, 1 => DiskFull, 2 => DiskFailed, 3 => Other });
+cbor_enum!(Delay, "a kind of delay" { 0 => MissingCause, 1 => DiskFull, 2 => DiskFailed, 3 => Other, 4 => Archive });
 
 impl Problem {
     pub(crate) fn deferred(reason: impl ToString) -> Problem {

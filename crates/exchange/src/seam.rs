@@ -20,6 +20,13 @@ pub trait Host: Send + Sync {
     fn store(&self) -> &Store;
     /// The store's folder.
     fn disk(&self) -> Arc<dyn Disk>;
+    fn archive(&self) -> Option<&twinlaw_archive::Archive> {
+        None
+    }
+    /// Cold until these lanes, and the plans that they cite, can be read.
+    fn touch_lanes(&self, snapshot: &Snapshot, parts: &[&str]) -> Result<(), Deferral> {
+        Ok(snapshot.touch_lanes(parts.iter().copied()).map(drop)?)
+    }
     fn is_ready(&self) -> bool;
     fn work_list(&self) -> Arc<WorkList>;
     /// Whether a part has joined the work list since a whole-history node last brought it up to date.
@@ -144,6 +151,10 @@ pub struct Kept(pub Bytes);
 /// An answer to a work list, which jobs make a few milliseconds at a time.
 pub trait Answer: Send {
     fn step(&mut self) -> Result<Step, Deferral>;
+    /// Cold until the next step can be taken. Unlike a step, it can be tried again.
+    fn touch(&mut self) -> Result<(), Deferral> {
+        Ok(())
+    }
 }
 
 #[derive(Debug, Default)]

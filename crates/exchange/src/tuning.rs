@@ -55,6 +55,10 @@ tuning! {
     busy_sweep_ms: 10, 2..=20;
     /// How long the store's upkeep rests after an error.
     upkeep_retry_ms: 1_000, 100..=2_000;
+    /// An archive that has not answered for this long is slow. Holds are then written without it.
+    archive_slow_ms: 500, 50..=1_000;
+    /// How long a read or an order waits for an archive that gives it nothing.
+    archive_wait_ms: 10_000, 3_000..=20_000;
 
     // Links.
     /// The wait before a peer is dialled again. It doubles with each failure.

@@ -71,6 +71,8 @@ codes! {
     /// A release at a plant that has not heard from over half of the fleet lately.
     OutOfTouch = 503 "out-of-touch",
     TooFewCopies = 503 "too-few-copies",
+    /// It needs old history, and the archive has not given that.
+    ArchiveStalled = 503 "archive-stalled",
     Stopping = 503 "stopping",
     /// A read, a write or an fsync failed.
     Storage = 503 "storage",
@@ -86,11 +88,12 @@ pub struct Error {
     detail: String,
     retry_after_ms: u64,
     unfetched: Option<Box<Cold>>,
+    is_below_floor: bool,
 }
 
 impl Error {
     pub fn new(kind: Code, detail: impl Into<String>) -> Self {
-        Error { kind, detail: detail.into(), retry_after_ms: RETRY_AFTER_MS, unfetched: None }
+        Error { kind, detail: detail.into(), retry_after_ms: RETRY_AFTER_MS, unfetched: None, is_below_floor: false }
     }
 
     /// For a 503 whose cause is expected to last this long.
@@ -117,6 +120,11 @@ impl Error {
     /// What to [fetch](twinlaw_store::Store::fetch) from the archive before trying again, if that is all that is wrong.
     pub fn unfetched(&self) -> Option<&Cold> {
         self.unfetched.as_deref()
+    }
+
+    /// Whether the floor rose during a read, which has only to be done again.
+    pub fn is_below_floor(&self) -> bool {
+        self.is_below_floor
     }
 
     pub fn retry_after_ms(&self) -> Option<u64> {
@@ -169,9 +177,9 @@ impl From<twinlaw_store::Error> for Error {
         let kind = match &error {
             Store::Refused(refusal) => code_of(&refusal.reason),
             Store::Missing(_) => Code::Deferred,
-            Store::Cold(_) | Store::Archive(_) | Store::Floor(_) => Code::Storage,
+            Store::Cold(_) | Store::Archive(_) | Store::BelowFloor(_) => Code::ArchiveStalled,
             Store::Full(_) => Code::DiskFull,
-            Store::Io(_) | Store::BelowFloor(_) => Code::Storage,
+            Store::Io(_) | Store::Floor(_) => Code::Storage,
             Store::Damaged(_)
             | Store::Lost(_)
             | Store::Unreadable(_)
@@ -183,6 +191,7 @@ impl From<twinlaw_store::Error> for Error {
         };
         let detail = error.to_string();
         Error {
+            is_below_floor: matches!(error, Store::BelowFloor(_)),
             unfetched: if let Store::Cold(cold) = error { Some(cold.into()) } else { None },
             ..Error::new(kind, detail)
         }

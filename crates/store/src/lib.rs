@@ -30,7 +30,7 @@ mod upkeep;
 pub use admit::{Admitted, Batch, Commit, Missing, Outcome, Prepared, Writer};
 pub use disk::{Disk, File, MemoryDisk, Overlay, RealDisk, StandIn, is_unreadable, read_file, replace_file};
 pub use error::{Damage, Error, Result};
-pub use floor::{Comparison, NewEra, Rise};
+pub use floor::{Comparison, NewEra, Rise, nonce_after};
 pub use log::{Gap, RecordFile, records_offset};
 pub use lookup::Lookup;
 pub use loss::Loss;

@@ -29,6 +29,11 @@ impl Lookup {
         matches!(self, Lookup::No)
     }
 
+    /// Whether a fetch will tell.
+    pub fn is_cold(&self) -> bool {
+        matches!(self, Lookup::Unknown(Error::Cold(_)))
+    }
+
     pub fn known(self) -> Result<bool> {
         match self {
             Lookup::Yes => Ok(true),

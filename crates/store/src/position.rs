@@ -1,5 +1,6 @@
 use std::cmp::Ordering;
 use twinlaw_archive::PackAt;
+use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
 
 /// Marks a pack in the archive. The bits below have its era, and its index there.
 const ARCHIVED: u64 = 1 << 62;
@@ -19,6 +20,16 @@ impl From<PackAt> for LogPosition {
     fn from(at: PackAt) -> LogPosition {
         assert!(at.era < 1 << 30, "an era each second would take 34 years to get here");
         LogPosition(ARCHIVED | u64::from(at.era) << 32 | u64::from(at.index))
+    }
+}
+
+impl Codec for LogPosition {
+    fn encode(&self, w: &mut Writer<'_>) {
+        self.0.encode(w);
+    }
+
+    fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        u64::decode(r).map(LogPosition)
     }
 }
 

@@ -33,7 +33,8 @@ impl Telling {
         if node.role() != Role::Plant || runs.len() > QUESTION_RUNS_MAX || !self.asked.insert(link) {
             return Err("the ages of orders were asked of a tablet, twice at once, or past a limit");
         }
-        let log = node.view().clone();
+        // A dropped order has no position in the log any more, and so no age.
+        let log = node.view().log_alone();
         let find = move |(part, end): &OrderRun| Ok(log.run_ending_with(part, *end)?.map(|place| place.position));
         let count = runs.len();
         node.job(

@@ -203,6 +203,8 @@ impl Fetch {
         let everything = !mesh || !node.host().is_ready() || (thorough && !self.leaves_shifts_to_routes(node, holders));
         let mut tips = Vec::from_iter(behind.tips.iter().copied());
         tips.retain(|(writer, _)| everything || !self.is_left_to_queue(node, holders, id, *writer, thorough));
+        // A peer that is far behind shows seals that were dropped here. They are being looked up.
+        tips.retain(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).is_cold());
         let behind = node.behind_mut(id).expect("it was just found");
         self.wants.stir();
         behind.left = None;

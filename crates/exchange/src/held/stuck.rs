@@ -36,7 +36,7 @@ pub(super) struct Stuck {
 }
 
 /// The missing entries that the log does not have at another height either, up to a position.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Searched {
     entries: BTreeSet<(String, Position)>,
     through: LogPosition,
@@ -48,7 +48,7 @@ impl Searched {
         let (log, mut lanes) = (host.store().snapshot(), BTreeMap::<_, Vec<_>>::new());
         for lack in lacks {
             let Missing::Entry { part, position } = lack else { continue };
-            let is_old = self.entries.contains(&(part.clone(), *position));
+            let is_old = self.entries.contains(&(part.clone(), *position)) && !log.has_dropped(self.through);
             lanes.entry((part, if is_old { self.through } else { LogPosition(0) })).or_default().push(*position);
         }
         // A lane that cannot be read is searched again next time.
@@ -121,8 +121,12 @@ impl Held {
         let now_ms = node.now_ms();
         let plants = node.plants().filter(|it| !self.room.is_empty() && it.is_responsive(now_ms));
         let in_reach = BTreeSet::from_iter(plants.map(|it| it.peer.id()));
-        let mut found = BTreeSet::new();
+        let (mut found, mut cold) = (BTreeSet::new(), BTreeSet::new());
         let is_stuck = move |(key @ (writer, _), waiting): &(&ChainTip, &Waiting)| {
+            // What waits for the archive is not known to lack anything.
+            if waiting.is_cold() || waiting.awaited().is_some_and(|before| cold.contains(&before)) {
+                return !cold.insert(**key);
+            }
             // A plant's own ticks may have come from the sender's shelf.
             let sender = waiting.origin.link.filter(|_| *writer != node.me()).and_then(|id| node.link(id));
             let has_help = in_reach.contains(writer)
@@ -146,6 +150,8 @@ impl Held {
     /// as soon as it is no longer stuck, which may be long before the next survey ends.
     pub(super) fn unlisted(&self) -> Unlisted {
         let (listed, mut unlisted) = (self.copies.names(), Unlisted::default());
+        // Any suffix may then be merely waiting for the archive, and have an entry that another lacks.
+        let has_cold = self.room.heads().any(|(_, waiting)| waiting.is_cold());
         let is_listed = |it: &Verified| self.stuck.ids.contains(&it.id()) && listed.contains(&name_of(it));
         for (_, waiting) in self.room.all().filter(|(_, it)| it.stage() != Stage::Adopted && !is_listed(it.suffix())) {
             let suffix = waiting.suffix();
@@ -158,7 +164,7 @@ impl Held {
                     .and_modify(|lowest| *lowest = number.min(*lowest))
                     .or_insert(number);
             }
-            if waiting.is_shelved() && suffix.seals().iter().any(|seal| seal.role == Role::Plant) {
+            if has_cold || (waiting.is_shelved() && suffix.seals().iter().any(|seal| seal.role == Role::Plant)) {
                 unlisted.parts.extend(suffix.parts().map(str::to_owned));
             }
         }
@@ -201,7 +207,7 @@ impl Held {
         let lacks = self.stuck.findings.iter().flat_map(|finding| &finding.lacks).map(|lack| lack.what.clone());
         let (lacks, mut searched) = (Vec::from_iter(lacks), std::mem::take(&mut self.stuck.searched));
         (self.stuck.is_busy, self.stuck.is_stale) = (true, false);
-        node.job(
+        node.read(
             Class::Bulk,
             move |host| {
                 let found = look(host, &stuck, (!must_survey).then_some(&lacks));
@@ -211,7 +217,7 @@ impl Held {
                     }
                     _ => searched.go_on(host, lacks.iter()),
                 }
-                (found, stuck, searched)
+                (found, stuck.clone(), searched.clone())
             },
             move |held: &mut Self, node, (found, stuck, searched)| {
                 held.stuck.searched = searched;

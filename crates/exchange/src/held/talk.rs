@@ -113,9 +113,9 @@ impl Held {
             let writers = BTreeSet::from_iter(packs.iter().map(|(writer, _)| *writer));
             let tips =
                 writers.into_iter().flat_map(|writer| log.tips(writer).into_iter().map(move |tip| (writer, tip)));
-            Talk::Denied(packs.iter().map(is_lacked).collect(), tips.chain(carried).collect())
+            Talk::Denied(packs.iter().map(is_lacked).collect(), tips.chain(carried.iter().copied()).collect())
         };
-        node.job(Class::Bulk, look, move |held: &mut Self, node, denied| {
+        node.read(Class::Bulk, look, move |held: &mut Self, node, denied| {
             held.answering.remove(&id);
             tell(node, id, denied);
         });

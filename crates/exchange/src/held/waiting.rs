@@ -45,7 +45,14 @@ impl Held {
     pub fn awaits_retry(&self, node: &Node, writer: WriterId) -> bool {
         let snapshot = node.snapshot();
         let others = self.room.heads().take(if node.role() == Role::Tablet { usize::MAX } else { 0 });
-        self.room.of(writer).chain(others).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).is_yes())
+        self.room.of(writer).chain(others).any(|(_, waiting)| {
+            (waiting.is_cold() && !node.is_archive_down()) || snapshot.may_hold(waiting.missing()).is_yes()
+        })
+    }
+
+    pub fn on_blocks_fetched(&mut self) {
+        self.room.stir(|waiting| waiting.is_cold());
+        self.retries.due = true;
     }
 
     pub fn deferred_by_part(&self) -> Deferred {
@@ -114,7 +121,7 @@ impl Held {
         let (mut ready, mut hopeful) = ([Vec::new(), Vec::new()], Vec::new());
         for ((writer, tip), waiting) in room.heads() {
             let moot = snapshot.holds_seal(*writer, *tip).is_yes();
-            if moot || !snapshot.may_hold(waiting.missing()).is_no() {
+            if moot || waiting.is_stirred || !snapshot.may_hold(waiting.missing()).is_no() {
                 ready[usize::from(is_large(waiting))].push((*writer, *tip));
             } else if !is_large(waiting) && (now_ms < waiting.since_ms + 1_000 || waiting.is_tick_lacking_entry()) {
                 hopeful.push((*writer, *tip));
@@ -139,6 +146,7 @@ impl Held {
             batch.sort_by_key(|(_, waiting)| waiting.since_ms);
             let (keys, suffixes): (Vec<_>, Vec<_>) =
                 batch.iter().map(|(key, waiting)| (**key, waiting.suffix().clone())).unzip();
+            keys.iter().for_each(|key| self.room.get_mut(key).expect("it was just listed").is_stirred = false);
             self.retries.running[large] = true;
             let class = if large == 1 { Class::Commit } else { Class::Urgent };
             node.job(
@@ -189,6 +197,8 @@ impl Held {
             self.retries.expired_ms = now_ms;
             let expiry_ms = node.tuning().waiting_expiry_ms;
             self.drop_waiting(|waiting| now_ms > waiting.since_ms + expiry_ms);
+            let floor = node.view().floor_position();
+            self.room.stir(|waiting| std::mem::replace(&mut waiting.floor, floor) != floor || waiting.is_cold());
         }
         let unasked = self.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
         // A plant that is working off its inbox will most likely find the causes there.

@@ -18,6 +18,15 @@ pub(crate) struct Batch {
     pub(super) arrivals: Vec<Arc<Arrival>>,
     pub(super) bytes: u64,
     pub(super) shelve: bool,
+    /// Its source can wait while old history is fetched for it.
+    pub(super) may_wait: bool,
+}
+
+impl Batch {
+    /// Whether its import has left some suffixes for later.
+    pub fn is_cold(&self) -> bool {
+        !self.arrivals.is_empty()
+    }
 }
 
 /// Batches that share one fsync. They agree on whether to shelve.
@@ -39,10 +48,16 @@ impl Import {
         Import { batches: vec![batch], sharing: Sharing::Alone }
     }
 
-    /// The fate of each suffix, in order. Only a `whole`-history node admits them.
+    /// The fate of each suffix, in order. Only a `whole`-history node admits them. The batches keep those that are cold.
     pub fn run(&mut self, host: &dyn Host, whole: bool) -> Vec<Fate> {
-        let arrivals = self.batches.iter_mut().flat_map(|batch| std::mem::take(&mut batch.arrivals)).collect();
-        import::import(host, arrivals, whole, self.batches[0].shelve)
+        // Sources that share a commit do not wait for each other's fetches. But nothing would answer a file later.
+        let may_wait = |it: &Batch| it.may_wait && (self.batches.len() == 1 || matches!(it.source, Source::File(_)));
+        let may_wait = self.batches.iter().any(may_wait);
+        let arrivals = self.batches.iter().flat_map(|batch| &batch.arrivals).cloned().collect();
+        let fates = import::import(host, arrivals, whole, self.batches[0].shelve, may_wait);
+        let mut each = fates.iter();
+        self.batches.iter_mut().for_each(|batch| batch.arrivals.retain(|_| matches!(each.next(), Some(Fate::Cold))));
+        fates
     }
 }
 

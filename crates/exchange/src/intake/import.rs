@@ -2,7 +2,7 @@
 
 use super::arrival::Arrival;
 use super::{cut, is_compound};
-use crate::{Admit, Host, Problem};
+use crate::{Admit, Deferral, Delay, Host, Problem};
 use std::sync::Arc;
 use twinlaw_history::{Hash, Item, Pack, PackBuilder, Role};
 use twinlaw_store::{self as store, Missing, Verified};
@@ -26,6 +26,8 @@ pub(crate) enum Fate {
     /// A file that is past the limits of one suffix.
     Halved(Box<[store::Spool; 2]>),
     Failed(Problem),
+    /// It, or one that came with it, needs old history. It stays in its queue while that is fetched.
+    Cold,
 }
 
 impl Fate {
@@ -67,7 +69,10 @@ fn hold(host: &dyn Host, suffixes: &[&Verified], shelve: bool) -> Result<(), sto
 
 /// Commits `suffixes`. One that lacks a cause is held, or cut if it is compound. With `shelve`, what is held is durable.
 pub(crate) fn admit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelve: bool) -> Vec<Fate> {
-    let mut fates = commit(host, suffixes, shelve);
+    hold_all(host, commit(host, suffixes, shelve), shelve)
+}
+
+fn hold_all(host: &dyn Host, mut fates: Vec<Fate>, shelve: bool) -> Vec<Fate> {
     for fate in &mut fates {
         if let Fate::Deferred { suffix, .. } = fate
             && is_compound(suffix)
@@ -90,9 +95,37 @@ fn deferred_in(fates: &[Fate]) -> impl Iterator<Item = &Verified> {
     fates.iter().filter_map(|it| if let Fate::Deferred { suffix, .. } = it { Some(&**suffix) } else { None })
 }
 
+type Outcomes = Result<Vec<Admit>, Deferral>;
+
+/// None if one of them is cold, which keeps them all out.
+fn admit_if_warm(host: &dyn Host, suffixes: &[Arc<Verified>]) -> Option<Outcomes> {
+    let outcomes = if suffixes.is_empty() { Ok(Vec::new()) } else { host.admit(suffixes) };
+    Some(outcomes).filter(|it| !matches!(it, Err(Deferral { delay: Delay::Archive, .. })))
+}
+
+/// Defers those that are cold, and admits the others without them.
+fn admit_around_cold(host: &dyn Host, suffixes: &[Arc<Verified>]) -> Outcomes {
+    if let Some(outcomes) = admit_if_warm(host, suffixes) {
+        return outcomes;
+    }
+    let log = host.store().snapshot();
+    let is_cold = |suffix: &Verified| suffixes.len() == 1 || matches!(log.check(suffix), Err(store::Error::Cold(_)));
+    let (indexes, warm): (Vec<_>, Vec<_>) = suffixes.iter().cloned().enumerate().filter(|(_, it)| !is_cold(it)).unzip();
+    // One that builds on another of them shows that it is cold only once that one is in.
+    let (first, second) = warm.split_at(if warm.len() == suffixes.len() { warm.len() / 2 } else { 0 });
+    let mut outcomes = vec![Admit::Deferred(Missing::Unfetched); suffixes.len()];
+    let admitted = [admit_around_cold(host, first)?, admit_around_cold(host, second)?].concat();
+    indexes.into_iter().zip(admitted).for_each(|(index, outcome)| outcomes[index] = outcome);
+    Ok(outcomes)
+}
+
 /// What this calls deferred has yet to be held.
 fn commit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelved: bool) -> Vec<Fate> {
-    let outcomes = match if suffixes.is_empty() { Ok(Vec::new()) } else { host.admit(&suffixes) } {
+    fates_of(admit_around_cold(host, &suffixes), suffixes, shelved)
+}
+
+fn fates_of(outcomes: Outcomes, suffixes: Vec<Arc<Verified>>, shelved: bool) -> Vec<Fate> {
+    let outcomes = match outcomes {
         Ok(outcomes) => outcomes,
         Err(deferral) => return suffixes.iter().map(|_| Fate::Failed(Problem::Deferred(deferral.clone()))).collect(),
     };
@@ -118,10 +151,24 @@ fn hold_deferred(host: &dyn Host, fates: &mut [Fate], shelve: bool) {
     }
 }
 
-/// The fate of each spool, in order.
-pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, shelve: bool) -> Vec<Fate> {
+/// The fate of each spool, in order. If they `may_wait`, the last ones may be [cold](Fate::Cold).
+pub(super) fn import(
+    host: &dyn Host,
+    arrivals: Vec<Arc<Arrival>>,
+    whole: bool,
+    shelve: bool,
+    may_wait: bool,
+) -> Vec<Fate> {
     let (mut fates, mut batch) = (Vec::new(), Vec::new());
-    let flush = |fates: &mut Vec<Fate>, batch: &mut Vec<_>| fates.extend(admit(host, std::mem::take(batch), shelve));
+    let flush = |fates: &mut Vec<Fate>, batch: &mut Vec<_>| {
+        let batch = std::mem::take(batch);
+        fates.extend(match may_wait.then(|| admit_if_warm(host, &batch)) {
+            None => admit(host, batch, shelve),
+            Some(Some(outcomes)) => hold_all(host, fates_of(outcomes, batch, shelve), shelve),
+            Some(None) => batch.iter().map(|_| Fate::Cold).collect(),
+        });
+    };
+    let is_cold = |fates: &[Fate]| matches!(fates.last(), Some(Fate::Cold));
     if arrivals.len() > 1 {
         Arrival::verify_early(arrivals.iter(), host.store());
     }
@@ -133,6 +180,7 @@ pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, 
             verified = arrival.verify(host.store());
         }
         let fate = match verified {
+            _ if is_cold(&fates) => Ok(Fate::Cold),
             Ok(suffix) if !whole && suffix.has_unsealed_runs() => Ok(Fate::Failed(Problem::Refused(LANES.to_owned()))),
             Ok(suffix) if whole || suffix.seals().iter().all(|seal| seal.role == Role::Root) => {
                 batch.push(suffix);
@@ -144,6 +192,7 @@ pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, 
             Err(error) => Err(error),
         };
         flush(&mut fates, &mut batch);
+        let fate = if is_cold(&fates) { Ok(Fate::Cold) } else { fate };
         fates.push(fate.unwrap_or_else(|error| Fate::Failed(Problem::of_store(&error))));
     }
     flush(&mut fates, &mut batch);

@@ -24,6 +24,7 @@ use arrival::Arrival;
 use batch::Early;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use twinlaw_archive::Pins;
 use twinlaw_history::{PackHead, Role, WriterId};
 use twinlaw_store::Spool;
 
@@ -88,6 +89,10 @@ struct Queue {
     spools: VecDeque<(Arc<Arrival>, Option<Origin>)>,
     bytes: u64,
     busy: bool,
+    /// What has been fetched for its first suffixes.
+    pins: Pins,
+    /// It has waited for the archive in vain, so from now on what is cold is deferred.
+    is_impatient: bool,
 }
 
 #[derive(Default)]
@@ -217,9 +222,20 @@ impl Intake {
     /// Call it once the fates of this batch's suffixes have been dealt with.
     pub fn on_imported(&mut self, batch: &Batch) {
         let queue = self.queues.get_mut(&batch.source).expect("a busy queue stays");
-        (queue.busy, queue.bytes) = (false, queue.bytes - batch.bytes);
+        (queue.busy, queue.bytes, queue.pins) = (false, queue.bytes - batch.bytes, Pins::default());
         if queue.spools.is_empty() {
             self.queues.remove(&batch.source);
+        }
+    }
+
+    /// In place of [`Intake::on_imported`] for a cold batch, once its fetch has ended, with or without `pins`.
+    pub fn put_back(&mut self, Batch { source, arrivals, origins, bytes, .. }: Batch, pins: Option<Pins>) {
+        let queue = self.queues.get_mut(&source).expect("a busy queue stays");
+        (queue.busy, queue.bytes, queue.is_impatient) = (false, queue.bytes - bytes, pins.is_none());
+        pins.iter().for_each(|pins| queue.pins.add(pins));
+        for (arrival, origin) in arrivals.into_iter().rev().zip(origins.into_iter().rev()) {
+            queue.bytes += cost(arrival.spool());
+            queue.spools.push_front((arrival, Some(origin)));
         }
     }
 
@@ -253,7 +269,9 @@ impl Queue {
             origins.push(own.unwrap_or(origin));
         }
         self.busy = true;
-        (Batch { source, arrivals, origins, bytes, shelve }, work_bytes)
+        // All plants' ticks share one queue, and a start waits for the shelf's.
+        let may_wait = !self.is_impatient && matches!(source, Source::Transfer(_) | Source::File(_));
+        (Batch { source, arrivals, origins, bytes, shelve, may_wait }, work_bytes)
     }
 }
 

@@ -108,6 +108,11 @@ impl Owed {
         *postponed.tips.entry(tip).or_default() |= asked;
     }
 
+    /// The writers of the tips that are owed.
+    pub fn writers(&self) -> std::collections::BTreeSet<WriterId> {
+        self.tips.keys().map(|(writer, ..)| *writer).collect()
+    }
+
     pub fn postponed_links(&self) -> Vec<LinkId> {
         self.postponed.keys().copied().collect()
     }

@@ -7,8 +7,9 @@ use super::flow::Flows;
 use super::lists::Owner;
 use super::making::{Made, Next, Request, Stage};
 use super::message::{Ending, Response, Token};
-use crate::{Class, Host, LinkId};
+use crate::{Class, Deferral, Host, LinkId, Problem};
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_archive::{Cold, Pins};
 use twinlaw_history::WriterId;
 
 /// A request for up to this many lanes is quick for this many steps.
@@ -39,6 +40,7 @@ enum State {
     Running,
     Idle(Stage),
     AwaitsReply(Box<Request>),
+    AwaitsArchive(Stage),
     /// All has been made.
     Ending(Ending),
 }
@@ -53,6 +55,8 @@ struct Serving {
     steps: u32,
     /// The memory of its statement.
     size_bytes: usize,
+    /// What has been fetched for its next step.
+    pins: Pins,
 }
 
 /// One step of one answer. Any thread may run it.
@@ -72,7 +76,7 @@ pub(crate) struct Stepped {
 
 impl Task {
     pub fn run(self, host: &dyn Host) -> Stepped {
-        Stepped { link: self.link, number: self.number, speed: self.speed, made: self.stage.step(host) }
+        Stepped { link: self.link, number: self.number, speed: self.speed, made: self.stage.step_if_warm(host) }
     }
 }
 
@@ -82,6 +86,8 @@ pub(super) struct Answers {
     runnable: BTreeSet<(Place, LinkId)>,
     running: [usize; TURNS.len()],
     flows: Flows,
+    /// What must be fetched, for the answer with this link and number.
+    pub cold: Vec<(LinkId, u64, Cold)>,
     tickets: u64,
     size_bytes: usize,
 }
@@ -119,7 +125,10 @@ impl Answers {
             Place { speed, is_between_batches: true, ticket: self.tickets },
             State::Idle(Stage::Asked(Box::new(request))),
         );
-        self.serving.insert(link, Serving { number: self.tickets, owner, token, state, place, steps: 0, size_bytes });
+        self.serving.insert(
+            link,
+            Serving { number: self.tickets, owner, token, state, place, steps: 0, size_bytes, pins: Pins::default() },
+        );
         self.runnable.insert((place, link));
     }
 
@@ -159,7 +168,11 @@ impl Answers {
     pub fn on_step(&mut self, Stepped { link, number, speed, made }: Stepped, out: &mut Vec<Response>) {
         self.running[speed as usize] -= 1;
         let Some(serving) = self.serving.get_mut(&link).filter(|serving| serving.number == number) else { return };
-        serving.steps += 1;
+        if let Next::Fetch(stage, cold) = made.next {
+            serving.state = State::AwaitsArchive(stage);
+            return self.cold.push((link, number, cold));
+        }
+        (serving.steps, serving.pins) = (serving.steps + 1, Pins::default());
         serving.place.is_between_batches = !made.step.is_midway;
         if serving.steps >= QUICK_STEPS {
             serving.place.speed = Speed::Long;
@@ -169,7 +182,7 @@ impl Answers {
             (serving.place.ticket, serving.steps) = (self.tickets, 0);
         }
         serving.state = match made.next {
-            Next::Step(stage) => State::Idle(stage),
+            Next::Step(stage) | Next::Fetch(stage, _) => State::Idle(stage),
             Next::Query(request, query) => {
                 out.extend(query);
                 State::AwaitsReply(request)
@@ -179,6 +192,19 @@ impl Answers {
         };
         self.flows.send(link, made.step.chunks, out);
         self.go_on(link, out);
+    }
+
+    pub fn on_fetched(&mut self, link: LinkId, number: u64, pins: Result<Pins, Deferral>, out: &mut Vec<Response>) {
+        let Some(serving) = self.serving.get_mut(&link).filter(|serving| serving.number == number) else { return };
+        let State::AwaitsArchive(stage) = std::mem::replace(&mut serving.state, State::Running) else {
+            unreachable!("nothing else ends that wait")
+        };
+        match pins {
+            Ok(pins) => serving.pins.add(&pins),
+            Err(deferral) => return self.end(link, Ending::Failed(Problem::Deferred(deferral)), out),
+        }
+        serving.state = State::Idle(stage);
+        self.runnable.insert((serving.place, link));
     }
 
     pub fn on_more(&mut self, link: LinkId, out: &mut Vec<Response>) {

@@ -73,6 +73,11 @@ impl Watches {
     }
 
     pub fn start_steps(&mut self, node: &mut Node) {
+        for (link, number, cold) in self.answers.cold.drain(..) {
+            node.fetch(cold, crate::Patience::Long, move |watches: &mut Watches, _, pins| {
+                watches.answering(link, |answers, out| answers.on_fetched(link, number, pins, out));
+            });
+        }
         while let Some((class, task)) = self.answers.next_task() {
             node.job(class, |host| task.run(host), |watches: &mut Watches, _, stepped| watches.on_step(stepped));
         }

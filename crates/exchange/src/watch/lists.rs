@@ -37,9 +37,16 @@ pub(super) struct Watch {
     /// The link to tell, once, when a lane moves.
     pub listener: Option<LinkId>,
     pub used_ms: u64,
+    /// No lane moved in this much of the log, from the last request on.
+    pub quiet: std::ops::Range<u64>,
 }
 
 impl Watch {
+    /// Whether all that has moved since a token is above the store's `floor`.
+    pub fn has_news_in_log(&self, token: Token, floor: LogPosition) -> bool {
+        token.position >= floor.0 || (self.quiet.start <= token.position && floor.0 <= self.quiet.end)
+    }
+
     /// Those of these lanes in which a tablet's runs could show the asker part of a tick or shift. The tablet has all of
     /// each in the lanes of its `closed` list. The lane of recalls is no part, and any of it is better than none.
     pub fn exposed(&self, lanes: &[LaneRequest], closed: Option<&WorkList>) -> BTreeSet<String> {
@@ -99,6 +106,8 @@ pub(super) struct Lists {
     owners: BTreeMap<Owner, usize>,
     watchers: HashMap<Arc<str>, Watchers, foldhash::fast::RandomState>,
     lanes: usize,
+    /// Where the commit that is being marked starts.
+    marking: LogPosition,
 }
 
 impl Lists {
@@ -126,6 +135,7 @@ impl Lists {
             behind: BTreeMap::new(),
             listener,
             used_ms: 0,
+            quiet: 0..0,
         });
         self.owners.insert(owner, slot);
         slot
@@ -262,6 +272,7 @@ impl Lists {
         if self.is_empty() {
             return listeners;
         }
+        self.marking = commit.range.start;
         for part in commit.suffix.parts() {
             self.mark_part(part, commit.range.end, sources, &mut listeners);
         }
@@ -273,6 +284,7 @@ impl Lists {
         *last_end = end;
         for index in *told..slots.len() {
             let watch = self.slots[slots[index] as usize].as_mut().expect("a watcher's slot is filled");
+            watch.quiet.end = watch.quiet.end.min(self.marking.0);
             watch.moved.extend(watch.parts.get(part).cloned());
             if !watch.listener.is_some_and(|link| sources.contains(&link)) {
                 listeners.extend(watch.listener.take());

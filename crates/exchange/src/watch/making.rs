@@ -4,7 +4,7 @@ use super::doubt;
 use super::fingerprint::{self, Fingerprint, GROUP_LANES};
 use super::message::{Ending, Response, Stated};
 use crate::held::Lanes;
-use crate::{Answer, Deferral, Host, Kept, LaneRequest, Problem, Step};
+use crate::{Answer, Deferral, Delay, Host, Kept, LaneRequest, Problem, Step};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::Position;
@@ -12,7 +12,7 @@ use twinlaw_history::compact::Proven;
 use twinlaw_store::Snapshot;
 
 /// The stated lanes that one step looks up.
-const SURVEY_LANES: usize = 8 * GROUP_LANES;
+pub(super) const SURVEY_LANES: usize = 8 * GROUP_LANES;
 /// The groups in one [`Response::Differ`], which then has about 8 KiB.
 const DIFFER_GROUPS: usize = 32;
 /// The lanes in one [`Response::Behind`], and the positions that it gives for each.
@@ -56,6 +56,11 @@ impl Survey {
     pub fn new(parts: Vec<String>, salt: u64, sums: Vec<u64>, restates: bool) -> Option<Survey> {
         let is_sound = parts.len() <= fingerprint::SUMMED_LANES_MAX && parts.len().div_ceil(GROUP_LANES) == sums.len();
         (is_sound && parts.is_sorted()).then(|| Survey { parts, salt, sums, restates, ..Survey::default() })
+    }
+
+    /// Those that the next step compares.
+    pub fn next_parts(&self) -> impl Iterator<Item = &String> {
+        self.parts.iter().skip(self.groups_done * GROUP_LANES).take(SURVEY_LANES)
     }
 
     /// Returns whether all groups have been compared.
@@ -121,11 +126,15 @@ impl Request {
 pub(super) enum Stage {
     Asked(Box<Request>),
     Answering(Box<dyn Answer>),
+    /// A step has met something cold, and so cannot go on.
+    Broken,
 }
 
 /// What comes after a step.
 pub(super) enum Next {
     Step(Stage),
+    /// The same, once these blocks are at hand.
+    Fetch(Stage, twinlaw_archive::Cold),
     /// The tablet is to be sent these, and the request waits for its reply.
     Query(Box<Request>, Vec<Response>),
     /// With none, the answer is whole.
@@ -146,7 +155,11 @@ impl Stage {
         let (mut step, mut ahead, mut shared, mut notice) = Default::default();
         let next = self.try_step(host, &mut step, &mut ahead, &mut shared, &mut notice);
         Made {
-            next: next.unwrap_or_else(|reason| Next::End(Some(Ending::Failed(Problem::deferred(reason))))),
+            next: next.unwrap_or_else(|reason| match reason.delay {
+                // The tablet keeps what has come, and asks for the rest.
+                Delay::Archive => Next::End(Some(Ending::Forgotten)),
+                _ => Next::End(Some(Ending::Failed(Problem::deferred(reason)))),
+            }),
             step,
             ahead,
             shared,
@@ -164,6 +177,7 @@ impl Stage {
     ) -> Result<Next, Deferral> {
         let mut answer = match self {
             Stage::Answering(answer) => answer,
+            Stage::Broken => return Ok(Next::End(Some(Ending::Forgotten))),
             Stage::Asked(mut request) => {
                 *ahead = request.find_ahead(shared)?;
                 let is_surveyed =

@@ -13,6 +13,7 @@
 //! | `driving` | messages and jobs, in and out |
 
 mod answers;
+mod cold;
 pub(crate) mod doubt;
 mod driving;
 pub(crate) mod fingerprint;
@@ -212,7 +213,10 @@ impl Watches {
             self.actions.push_back(Action::Send(link, Response::End(Ending::Failed(busy))));
             return Ok(());
         }
-        let Some(slot) = self.slot_for(owner, since) else {
+        let slot = self.slot_for(owner, since);
+        let is_in_log =
+            |slot: &usize| since.is_none_or(|it| self.lists.watch(*slot).has_news_in_log(it, view.floor_position()));
+        let Some(slot) = slot.filter(is_in_log) else {
             self.actions.push_back(Action::Send(link, Response::End(Ending::Forgotten)));
             return Ok(());
         };
@@ -223,8 +227,10 @@ impl Watches {
         let locators: Ahead = locators.map(|lane| (lane.part.clone(), lane.held.clone())).collect();
         let after = since.map_or(0, |since| since.position);
         let floor = LogPosition(after.min(saved.unwrap_or(after)));
-        let lanes = self.lists.requests(slot, floor, LogPosition(after), statement);
+        let mut lanes = self.lists.requests(slot, floor, LogPosition(after), statement);
+        lanes.iter_mut().filter(|it| it.after.0 > 0).for_each(|it| it.after = it.after.max(view.floor_position()));
         let watch = self.lists.watch(slot);
+        watch.quiet = view.position().0..u64::MAX;
         (watch.listener, watch.used_ms) = (listens.then_some(link).or(watch.listener), now_ms);
         let token = Token { watch: watch.id, position: view.position().0 };
         let partial = match source {

@@ -14,6 +14,7 @@ impl Exchange {
             self.held.on_shelved_read(fate.failure());
         }
         match (fate, source) {
+            (Fate::Cold, _) => {}
             (Fate::Halved(halves), Some(Source::File(file))) => self.intake.push_halves(file, *halves, origin),
             (fate, Some(Source::File(file))) => {
                 let result = self.act_on_fate(fate, origin, source);
@@ -100,6 +101,7 @@ impl Exchange {
                 Err(problem)
             }
             Fate::Cut(id, fates) => self.act_on_cut(id, fates, origin, source),
+            Fate::Cold => unreachable!("it stays in its queue"),
             Fate::Halved(_) => unreachable!("only a file is halved"),
             Fate::Failed(problem) => {
                 self.on_failed(&problem, origin, source);

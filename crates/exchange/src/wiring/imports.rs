@@ -3,7 +3,8 @@
 use crate::fetch::Haste;
 use crate::intake::{Batch, Import, Origin, Pushed, Source, Terms, Work};
 use crate::transfer::Purpose;
-use crate::{Class, Exchange, Host, Imported, Reply};
+use crate::{Class, Exchange, Host, Imported, Patience, Reply};
+use twinlaw_archive::{Cold, noting};
 use twinlaw_history::{Role, Witness};
 use twinlaw_store::Spool;
 
@@ -84,20 +85,33 @@ impl Exchange {
 
     fn run_import(&mut self, class: Class, mut import: Import) {
         let whole = self.node.is_whole();
-        let run = move |host: &dyn Host| (import.run(host, whole).into_iter(), import);
-        self.job(class, run, move |exchange, (mut fates, Import { batches, sharing })| {
-            for batch in &batches {
+        let run = move |host: &dyn Host| (noting(|| import.run(host, whole).into_iter()), import);
+        self.job(class, run, move |exchange, ((mut fates, missed), Import { batches, sharing })| {
+            let is_awaited = batches.iter().any(Batch::is_cold);
+            for batch in batches {
                 for (origin, fate) in batch.origins.iter().zip(&mut fates) {
                     exchange.on_fate(fate, *origin, Some(batch.source));
                 }
-                exchange.on_imported(batch);
+                if batch.is_cold() {
+                    exchange.await_archive(batch, missed.clone())
+                } else {
+                    exchange.on_imported(&batch)
+                }
             }
+            exchange.node.cold.extend(missed.filter(|_| !is_awaited).map(|cold| (cold, Patience::Long, None)));
             exchange.intake.on_job_ended(sharing);
             // The work list has changed its kind meanwhile, and the shelf was read again without these.
             if whole != exchange.node.is_whole() {
                 exchange.held.reload(&mut exchange.node);
             }
         });
+    }
+
+    /// With nothing `cold`, the floor rose during the import.
+    fn await_archive(&mut self, batch: Batch, cold: Option<Cold>) {
+        let Some(cold) = cold else { return self.intake.put_back(batch, None) };
+        let patience = if matches!(batch.source, Source::File(_)) { Patience::Long } else { Patience::Short };
+        self.fetch_cold(cold, patience, |exchange, pins| exchange.intake.put_back(batch, pins.ok()));
     }
 
     fn on_imported(&mut self, batch: &Batch) {

@@ -1,7 +1,8 @@
 //! Handing out jobs, and bringing each result back to the part that asked for it.
 
 use super::Node;
-use crate::{Class, Exchange, Host, Job, Output};
+use crate::{Class, Exchange, Host, Job, Output, Patience};
+use twinlaw_archive::{Cold, noting};
 
 /// A part that runs jobs of its own.
 pub(crate) trait Part: 'static {
@@ -9,6 +10,15 @@ pub(crate) trait Part: 'static {
 
     /// Routes what the part has made of a result.
     fn after_job(_: &mut Exchange) {}
+
+    /// Makes what the part does with a result into what the exchange does.
+    fn lift<R>(then: impl FnOnce(&mut Self, &mut Node, R) + Send) -> impl FnOnce(&mut Exchange, R) + Send {
+        |exchange, result| {
+            let (part, node) = Self::within(exchange);
+            then(part, node, result);
+            Self::after_job(exchange);
+        }
+    }
 }
 
 macro_rules! parts {
@@ -37,6 +47,7 @@ parts! {
     dialler: crate::dial::Dialler,
     fallback: crate::dial::Fallback,
     carrier: crate::tablet::Carrier,
+    cold: crate::cold::Fetcher,
     needs: crate::needs::Needs,
     told: crate::revoked::Told,
     watches: crate::watch::Watches,
@@ -50,25 +61,23 @@ impl Node {
         work: impl FnOnce(&dyn Host) -> R + Send + 'static,
         then: impl FnOnce(&mut P, &mut Node, R) + Send + 'static,
     ) {
-        self.push_job(class, work, |exchange, result| {
-            let (part, node) = P::within(exchange);
-            then(part, node, result);
-            P::after_job(exchange);
-        });
+        self.push_job(class, work, P::lift(then));
     }
 
-    fn push_job<R: Send + 'static>(
+    /// What `work` finds cold is fetched afterwards, for whoever tries again.
+    pub(super) fn push_job<R: Send + 'static>(
         &mut self,
         class: Class,
         work: impl FnOnce(&dyn Host) -> R + Send + 'static,
         then: impl FnOnce(&mut Exchange, R) + Send + 'static,
     ) {
         let host = self.host.clone();
-        let then = |exchange: &mut Exchange, result| {
+        let then = |exchange: &mut Exchange, (result, missed): (R, Option<Cold>)| {
             exchange.take_commits();
             then(exchange, result);
+            exchange.node.cold.extend(missed.map(|cold| (cold, Patience::Long, None)));
         };
-        self.out.push_back(Output::Job(Job::new(class, move || work(&*host), then)));
+        self.out.push_back(Output::Job(Job::new(class, move || noting(|| work(&*host)), then)));
     }
 }
 

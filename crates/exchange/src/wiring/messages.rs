@@ -118,6 +118,8 @@ impl Exchange {
             }
             Message::Route(route) if link.mesh => self.on_route(id, route),
             Message::Filler(_) if link.mesh => {}
+            Message::WantBlocks(hashes) if link.mesh => self.cold.on_want(&mut self.node, id, hashes),
+            Message::Blocks(copies) if link.mesh => self.cold.on_copies(&mut self.node, copies),
             Message::Place(place) if link.mesh => self.on_place(id, place),
             Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
             Message::Introduced(listing) if link.mesh => {
@@ -163,6 +165,8 @@ impl Exchange {
             | Message::Keep(_)
             | Message::Relayed { .. }
             | Message::Route(_)
+            | Message::WantBlocks(_)
+            | Message::Blocks(_)
             | Message::Place(_)
             | Message::Filler(_)
             | Message::Ready(_)

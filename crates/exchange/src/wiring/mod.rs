@@ -8,6 +8,7 @@ mod arrears;
 #[cfg(test)]
 pub(crate) mod bench;
 mod census;
+mod cold;
 mod fallback;
 mod fates;
 mod fetches;
@@ -84,6 +85,7 @@ pub struct Exchange {
     detours: referral::Detours,
     photos: photo::Photos,
     refusals: crate::status::Refusals,
+    cold: crate::cold::Fetcher,
     needs: needs::Needs,
     witnesses: witnesses::Witnesses,
 }
@@ -128,6 +130,7 @@ impl Exchange {
             detours: Default::default(),
             photos: Default::default(),
             refusals: Default::default(),
+            cold: Default::default(),
             needs: Default::default(),
             witnesses: Default::default(),
             node,
@@ -175,7 +178,9 @@ impl Exchange {
             self.carrier.sweep(&mut self.node, || self.held.shelf().offers());
             self.sweep_photos();
             self.sweep_arrears();
+            self.cold.sweep(&mut self.node);
         }
+        self.advance_cold();
         self.seal_if_due();
         self.follower.advance(&mut self.node);
         self.act_on_follower();
@@ -195,7 +200,7 @@ impl Exchange {
     pub fn wake_ms(&self) -> u64 {
         let idle =
             self.node.links.is_empty() && self.dialler.is_idle() && self.detours.is_idle() && self.held.is_idle();
-        let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
+        let sweep_ms = self.swept_ms + if idle && self.cold.is_idle() { PAUSE_MS } else { self.sweep_ms() };
         let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
         [self.intake.wake_ms(), self.spread.wake_ms(), self.roster.wake_ms(), touch_ms]
             .into_iter()

@@ -32,6 +32,9 @@ pub(crate) struct Node {
     /// The links whose opening may be able to go on.
     pub(super) stirred: BTreeSet<LinkId>,
     pub(super) out: VecDeque<Output>,
+    /// The fetches that have been asked for, and not yet begun.
+    pub(super) cold: Vec<(twinlaw_archive::Cold, crate::Patience, Option<crate::cold::Then>)>,
+    pub(super) is_archive_down: bool,
     dials: u64,
 }
 
@@ -52,6 +55,8 @@ impl Node {
             mesh: Vec::new(),
             stirred: BTreeSet::new(),
             out: VecDeque::new(),
+            cold: Vec::new(),
+            is_archive_down: false,
             dials: 0,
             host,
             config,

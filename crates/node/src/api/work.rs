@@ -5,6 +5,7 @@ use super::problem::{Answer, Problem};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::{Semaphore, oneshot};
+use twinlaw_archive::{Pins, noting};
 use twinlaw_runtime::{Code, Reply, Runtime};
 
 /// Threads for one kind of work, so that no kind waits behind another.
@@ -20,6 +21,37 @@ impl Pool {
             runtime: runtime.clone(),
             threads: Semaphore::new(threads).into(),
             queue: Semaphore::new(QUEUED_REQUESTS),
+        }
+    }
+
+    /// As [`Pool::run`], for work that changes nothing. While it finds history cold, that is fetched and the work is done
+    /// again. It holds no thread meanwhile.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        mut work: impl FnMut(&Runtime) -> Answer<T> + Send + 'static,
+    ) -> Answer<T> {
+        let mut pins = Pins::default();
+        loop {
+            let attempt = move |runtime: &Runtime| {
+                let floor = || runtime.replica().store().snapshot().floor_position();
+                let (before, tried) = (floor(), noting(|| work(runtime)));
+                Ok((tried.0.is_err() && floor() != before, tried, work))
+            };
+            let (has_risen, (outcome, missed), same) = self.run(attempt).await?;
+            work = same;
+            let cold = match &outcome {
+                // An answer may say that it is incomplete.
+                Ok(_) => missed,
+                Err(Problem(error)) if has_risen && error.is_below_floor() => continue,
+                Err(Problem(error)) => error.unfetched().map(|cold| cold.clone().and(missed)),
+            };
+            let Some(cold) = cold else { return outcome };
+            let (reply, fetched) = reply();
+            self.runtime.fetch(cold, reply);
+            match fetched.await {
+                Ok(more) => pins.add(&more),
+                Err(stalled) => return outcome.or(Err(stalled)),
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! The replica, as the exchange sees it.
 
-use crate::{Code, Error, IncomingLanes, LaneAnswer, Replica};
+use crate::replica::Windows;
+use crate::{Code, Error, IncomingLanes, Replica};
 use bytes::Bytes;
 use std::sync::Arc;
 use twinlaw_exchange::{
@@ -16,6 +17,7 @@ impl From<Error> for Deferral {
         let delay = match error.kind() {
             Code::DiskFull => Delay::DiskFull,
             Code::Storage => Delay::DiskFailed,
+            Code::ArchiveStalled if error.unfetched().is_some() || error.is_below_floor() => Delay::Archive,
             _ => Delay::Other,
         };
         Deferral { delay, reason: error.to_string() }
@@ -25,7 +27,11 @@ impl From<Error> for Deferral {
 /// Some work in steps, with the replica that it is done at.
 struct At<T>(Arc<Replica>, T);
 
-impl Answer for At<LaneAnswer> {
+impl Answer for At<Windows> {
+    fn touch(&mut self) -> Result<(), Deferral> {
+        self.1.touch(&self.0).map_err(Deferral::from)
+    }
+
     fn step(&mut self) -> Result<Step, Deferral> {
         self.1.step(&self.0).map_err(Deferral::from)
     }
@@ -68,6 +74,14 @@ impl twinlaw_exchange::Host for Host {
 
     fn disk(&self) -> Arc<dyn Disk> {
         self.0.disk.clone()
+    }
+
+    fn archive(&self) -> Option<&twinlaw_archive::Archive> {
+        self.0.archive()
+    }
+
+    fn touch_lanes(&self, snapshot: &Snapshot, parts: &[&str]) -> Result<(), Deferral> {
+        Ok(self.0.touch_lanes(snapshot, parts.iter().copied())?)
     }
 
     fn is_ready(&self) -> bool {
@@ -141,8 +155,7 @@ impl twinlaw_exchange::Host for Host {
         rest: Vec<twinlaw_history::compact::Proven>,
     ) -> Result<Option<Box<dyn Answer>>, Deferral> {
         self.0.end_open_shift(&snapshot)?;
-        Ok(LaneAnswer::new(snapshot, lanes, kept)?
-            .map(|answer| Box::new(At(self.0.clone(), answer.ending_with(rest))) as _))
+        Ok(Windows::new(snapshot, lanes, kept, rest)?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
     }
 
     fn prepare_lane(&self, part: &str) -> Result<(), Deferral> {

@@ -4,6 +4,7 @@
 
 mod adopt;
 mod blocked;
+mod cold;
 mod eras;
 mod host;
 mod keepers;
@@ -86,6 +87,7 @@ pub struct Core {
     plant: plant::Plant,
     /// None with no archive.
     eras: Option<Box<eras::Eras>>,
+    cold: cold::Awaited,
     now: Now,
     clock: releases::Clock,
     out: VecDeque<Output>,
@@ -129,6 +131,7 @@ impl Core {
             config,
             exchange,
             plant,
+            cold: Default::default(),
             now,
             clock,
             out: VecDeque::new(),
@@ -168,7 +171,13 @@ impl Core {
                 }
                 self.plant.queue.submit(order, Some(reply), self.now.steady_ms);
             }
-            Err(error) => reply(Err(error)),
+            Err(error) => match error.unfetched() {
+                Some(cold) => self.fetch_then(cold.clone(), exchange::Patience::Long, |core, pins| match pins {
+                    Ok(_) => core.order(order, reply),
+                    Err(error) => reply(Err(error)),
+                }),
+                None => reply(Err(error)),
+            },
         }
     }
 
@@ -218,6 +227,7 @@ impl Core {
             self.advance_eras();
             self.advance_start();
             self.adopt_orphans();
+            self.advance_cold();
             self.advance_plant();
             self.take_from_exchange();
         }

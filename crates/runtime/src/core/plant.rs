@@ -309,16 +309,22 @@ impl Core {
         self.exchange.witnesses_sealed();
         let answers = match output {
             Ok(output) => output.answers,
+            // The caches let go of a block between an order's judgement and the commit.
+            Err(error) if error.unfetched().is_some() => vec![Answer::Failed(error); given.orders.len()],
             Err(error) => return given.orders.into_iter().for_each(|submitted| submitted.answer(Err(error.clone()))),
         };
         let now_ms = self.now.steady_ms;
         for (mut submitted, answer) in given.orders.into_iter().zip(answers) {
             match answer {
                 Answer::Decided(decision) => {
-                    submitted.warmed = None;
+                    (submitted.warmed, submitted.pins) = Default::default();
                     self.await_copies(submitted, decision);
                 }
                 Answer::Failed(error) => {
+                    if let Some(cold) = error.unfetched() {
+                        self.await_archive(submitted, cold.clone());
+                        continue;
+                    }
                     if error.kind() == Code::Damaged {
                         self.exchange.reread_deferred();
                     }

@@ -64,7 +64,7 @@ impl Core {
             return;
         }
         self.plant.revoking = true;
-        self.job(Class::Bulk, Replica::search_for_revoked_entries, |core, found| {
+        self.read(Class::Bulk, Replica::search_for_revoked_entries, |core, found| {
             let plant = &mut core.plant;
             // A search leaves out the orders that have receipts, so one that finds none shows that all were taken.
             let unfinished = !found.orders.is_empty() || found.trouble.is_some();

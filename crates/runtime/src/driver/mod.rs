@@ -118,7 +118,7 @@ impl Runtime {
         let catalogues = replica.role() == Role::Plant && replica.options.catalogue_ahead;
         let cataloguer = catalogues.then(|| Cataloguer::start(replica.clone()));
         let thread = pool::spawn("core", move || {
-            driver.run(&receiver);
+            twinlaw_archive::without_waiting(|| driver.run(&receiver));
             drop(cataloguer);
         });
         Runtime(Arc::new(Shared {
@@ -251,6 +251,11 @@ impl Runtime {
     /// Asks a connected peer for a photo that is not held here. Read it from the replica afterwards.
     pub fn fetch_photo(&self, id: PhotoId, reply: Reply<()>) {
         self.ask(reply, move |core, reply| core.fetch_photo(id, reply));
+    }
+
+    /// As [`Core::fetch`].
+    pub fn fetch(&self, cold: twinlaw_archive::Cold, reply: Reply<twinlaw_archive::Pins>) {
+        self.ask(reply, |core, reply| core.fetch(cold, reply));
     }
 
     /// `listener` is called after anything has become readable. It must not block.

@@ -28,6 +28,7 @@ pub(super) fn choose(replica: &Replica, snapshot: &Snapshot, part: &str, withhel
     let (mut chosen, mut named, mut entries, mut runs) = (Vec::new(), Vec::new(), 0, 0);
     let (mut waiting, mut met) = (VecDeque::from([part.to_owned()]), BTreeSet::from([part.to_owned()]));
     while let Some(part) = waiting.pop_front() {
+        replica.touch_with(snapshot, &part, waiting.iter().chain(&named))?;
         if withheld.has(&part)? {
             continue;
         }
@@ -50,7 +51,9 @@ pub(super) fn choose(replica: &Replica, snapshot: &Snapshot, part: &str, withhel
         chosen.push(subject);
     }
     let mut room = CONTEXT_ENTRIES_MAX;
-    for part in named.into_iter().filter(|part| met.insert(part.clone())) {
+    named.retain(|part| met.insert(part.clone()));
+    snapshot.touch_lanes(named.iter().map(String::as_str))?;
+    for part in named {
         if !withheld.has(&part)?
             && let Some(left) = room.checked_sub(entries_in(&snapshot.lane(&part, LogPosition::default())?))
         {

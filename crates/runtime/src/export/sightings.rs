@@ -24,15 +24,17 @@ pub(super) fn gather(
 ) -> Result<(Vec<Sighting>, BTreeSet<EntryId>)> {
     let mut search = Search { snapshot, sightings: BTreeMap::new() };
     let (mut covered, mut room) = (BTreeSet::new(), RUNS_MAX);
+    let (mut reader, mut looks) = (snapshot.run_reader(), Vec::new());
     for chosen in lanes.iter().filter(|chosen| chosen.is_subject) {
         for run in worth_witnessing(replica, chosen, room)? {
             room -= 1;
-            let Some(proof) = snapshot.proof(&chosen.places[run])? else { continue };
-            if search.cover(proof.seal.writer, proof.seal.tip())? {
-                covered.insert(chosen.lane.runs()[run].run.last().id);
-            }
+            let Some(proof) = reader.proof(&chosen.part, &chosen.places[run])? else { continue };
+            let (end, is_covered) =
+                (chosen.lane.runs()[run].run.last().id, search.cover(proof.seal.writer, proof.seal.tip()));
+            looks.push(is_covered.map(|is_covered| covered.extend(is_covered.then_some(end))));
         }
     }
+    twinlaw_archive::gather(looks)?;
     Ok((search.sightings.into_values().collect(), covered))
 }
 

@@ -4,6 +4,7 @@
 //! for long, readers never see an order that is not yet durable, and a tick that fails leaves nothing behind.
 
 mod recalled;
+mod unsighted;
 
 use super::culprit::Grounds;
 use super::folded::{FoldedLane, Moment, Unsettled, in_causal_order};
@@ -14,11 +15,12 @@ use crate::{Code, Error, Replica, Result};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use twinlaw_archive::gather;
 use twinlaw_exchange::name_of;
 use twinlaw_history::entry::{Action, Entry, Time};
-use twinlaw_history::{Basis, EffectId, Hash, Header, LaneRun, Run, RunBuilder, limits};
+use twinlaw_history::{Basis, EffectId, Hash, Header, LaneRun, Nonce, Run, RunBuilder, limits};
 use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, RECALLS, Since, Stamp, State, judge, since};
-use twinlaw_store::{LogPosition, RunPlace, Snapshot};
+use twinlaw_store::{RunPlace, Snapshot};
 
 pub(super) type Handles = BTreeMap<String, Handle<FoldedLane>>;
 
@@ -39,6 +41,10 @@ pub(super) struct Bench<'a> {
     lanes: BTreeMap<String, OpenLane>,
     /// The tick's runs, in a causal order.
     pub runs: Vec<Arc<Run>>,
+    /// The lanes in which the hold that is being judged builds on nothing, for want of the archive.
+    unsighted: BTreeSet<String>,
+    /// The lanes that have got such a hold. No later order of this tick reads them.
+    closed: BTreeSet<String>,
 }
 
 pub(super) enum Judged {
@@ -102,7 +108,15 @@ impl<'a> Bench<'a> {
             budget: Default::default(),
             skips_patches: false,
         };
-        Bench { moment, input, handles, lanes: BTreeMap::new(), runs: Vec::new() }
+        Bench {
+            moment,
+            input,
+            handles,
+            lanes: BTreeMap::new(),
+            runs: Vec::new(),
+            unsighted: BTreeSet::new(),
+            closed: BTreeSet::new(),
+        }
     }
 
     /// Lets go of the states. While a clone is held, a patch that lands copies its lane's measurements.
@@ -145,6 +159,9 @@ impl<'a> Bench<'a> {
     }
 
     fn open(&mut self, part: &str) -> Result<&OpenLane> {
+        if self.closed.contains(part) {
+            return Err(super::budget::needs_warming());
+        }
         if !self.lanes.contains_key(part) {
             let deferred = &self.input.deferred;
             let lane = self.with_lane(part, |lane, moment, unsettled| {
@@ -169,6 +186,9 @@ impl<'a> Bench<'a> {
                     unfolded: Vec::new(),
                 })
             })?;
+            if lane.settled.head_count() > limits::RUN_PARENTS {
+                self.moment.snapshot.touch_lanes([part])?;
+            }
             self.lanes.insert(part.to_owned(), lane);
             while self.open(part)?.settled.head_count() > limits::RUN_PARENTS {
                 let heads = self.lanes[part].settled.heads();
@@ -190,9 +210,14 @@ impl<'a> Bench<'a> {
         let stamp = Stamp { at, token: &waiting.token_name, root: self.moment.replica.root_seal() };
         let mut source = Source { bench: self, widest: false, read: BTreeSet::new() };
         let settled = judge(&waiting.order, &stamp, &mut source);
+        if let Err(JudgeError::Lanes(error)) = &settled
+            && error.unfetched().is_some()
+            && waiting.releases()
+        {
+            gather([Err(error.clone()), source.bench.touch_components(source.read.iter())])?;
+        }
         // A hold only makes a part safer, so nothing that is still spreading is a reason to delay it.
-        let is_plain_hold = waiting.is_hold() && waiting.order.steps().all(|(_, step)| step.expect.is_none());
-        if !is_plain_hold && !waiting.is_voiding() && source.lanes().any(|lane| lane.widest.is_some()) {
+        if !waiting.is_plain_hold() && !waiting.is_voiding() && source.lanes().any(|lane| lane.widest.is_some()) {
             source.widest = true;
             let is_unknown = |source: &Source<'_, '_>| source.lanes().any(|lane| lane.is_unknown);
             let widest = judge(&waiting.order, &stamp, &mut source);
@@ -233,7 +258,12 @@ impl<'a> Bench<'a> {
 
     /// Adds a judged order's runs to the tick: all, or on an error none.
     pub fn write(&mut self, order: &Arc<Order>, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
-        let (writer, nonce) = (self.moment.replica.identity.id(), self.moment.replica.nonce);
+        self.touch_causes(&judgement)?;
+        self.write_under(self.moment.replica.nonce, order, judgement)
+    }
+
+    fn write_under(&mut self, nonce: Nonce, order: &Arc<Order>, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
+        let writer = self.moment.replica.identity.id();
         let runs = judgement.writes.into_iter().map(|write| write.into_run(writer, nonce).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
         for run in &runs {
@@ -257,6 +287,7 @@ impl<'a> Bench<'a> {
     }
 
     fn write_join(&mut self, part: &str, parents: Basis) -> Result<()> {
+        self.moment.snapshot.touch_basis(part, &parents)?;
         let header = Header { part: part.to_owned(), nonce: self.moment.replica.nonce, parents, seen: Vec::new() };
         let mut run = RunBuilder::new(self.moment.replica.identity.id(), &header);
         run.push(&Entry::Join);
@@ -287,7 +318,8 @@ impl Replica {
         if self.folded.peek(part).is_some() {
             return Ok(true);
         }
-        let places = snapshot.lane(part, LogPosition::default())?;
+        // Heads that were dropped wait for the lane's next order, or each old part of a shift would be fetched whole.
+        let places = snapshot.lane(part, snapshot.floor_position())?;
         let starts: BTreeSet<_> = places.iter().map(|it| it.last_height.0 + 1 - u64::from(it.entries)).collect();
         Ok(places.len() + 1 > starts.len() + HEADS_MAX)
     }
@@ -317,6 +349,9 @@ impl Lanes for Source<'_, '_> {
     type Error = Error;
 
     fn lane(&mut self, part: &str) -> Result<(State, Basis)> {
+        if self.bench.unsighted.contains(part) {
+            return Ok(Default::default());
+        }
         let lane = self.bench.open(part)?;
         let standing = lane.widest.as_ref().filter(|_| self.widest).unwrap_or(&lane.settled);
         let found = (standing.state.clone(), standing.heads());

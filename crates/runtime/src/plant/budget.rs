@@ -20,6 +20,10 @@ pub(super) struct Budget {
     spent: Cell<u64>,
 }
 
+pub(super) fn needs_warming() -> Error {
+    Error::new(Code::Busy, "the order must be warmed")
+}
+
 /// Nothing else that judging calls gives this kind of error.
 pub(super) fn is_cold(error: &Error) -> bool {
     error.kind() == Code::Busy
@@ -36,7 +40,7 @@ impl Budget {
 
     pub fn spend(&self, runs: u64) -> Result<()> {
         let Some(left) = self.left.get() else { return Ok(()) };
-        let left = left.checked_sub(runs).ok_or_else(|| Error::new(Code::Busy, "the order must be warmed"))?;
+        let left = left.checked_sub(runs).ok_or_else(needs_warming)?;
         self.left.set(Some(left));
         self.spent.set(self.spent.get() + runs);
         Ok(())

@@ -17,7 +17,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::{EffectId, EntryId, Hash, LaneRun, Position, Run};
+use twinlaw_history::{EffectId, EntryId, Hash, KeyId, LaneRun, Position, Run};
 use twinlaw_store::{LogPosition, RunPlace, Snapshot, Verified};
 
 /// A lane with this many entries keeps two standings even while they are the same. To part them again would copy every
@@ -63,6 +63,10 @@ pub(super) fn in_causal_order(runs: impl IntoIterator<Item = Arc<Run>>) -> Vec<A
     runs
 }
 
+fn short_key(key: KeyId) -> u64 {
+    u64::from_be_bytes(*key.0.first_chunk().expect("an id has 32 bytes"))
+}
+
 /// A tablet's run that is not settled.
 struct Pending {
     run: LaneRun,
@@ -74,8 +78,10 @@ struct Pending {
 pub(crate) struct FoldedLane {
     /// It has all of the lane's runs that are before this position.
     through: LogPosition,
-    /// Its places hold only under this floor.
+    /// The highest floor under which it has been loaded.
     floor: LogPosition,
+    /// The first bytes of its orders' keys, at a plant with an archive.
+    keys: foldhash::HashSet<u64>,
     /// Where its last run is, and its last one by a tablet.
     last: Option<LogPosition>,
     last_tablets: Option<LogPosition>,
@@ -104,7 +110,7 @@ pub(crate) struct FoldedLane {
 impl Cached for FoldedLane {
     fn size_bytes(&self) -> usize {
         let states = self.settled.state.size_bytes() + self.whole.as_ref().map_or(0, |whole| whole.state.size_bytes());
-        states + self.repeats.size_bytes() + self.tablets_bytes.min(UNFOLDED_BYTES_MAX)
+        states + self.keys.capacity() * 9 + self.repeats.size_bytes() + self.tablets_bytes.min(UNFOLDED_BYTES_MAX)
     }
 
     /// A few runs can hold a million patches, which would not fit among the short lanes even for one order.
@@ -150,9 +156,13 @@ impl FoldedLane {
 
     fn load(&mut self, part: &str, moment: &Moment<'_>) -> Result<()> {
         let snapshot = &moment.snapshot;
-        if self.floor != snapshot.floor_position() {
-            *self = FoldedLane { floor: snapshot.floor_position(), is_scheduled: self.is_scheduled, ..<_>::default() };
+        // It outlasts a rise, unless runs that it has yet to read are no longer where they were.
+        let floor = snapshot.floor_position();
+        let has_moved = || self.through < floor || self.unread.iter().any(|it| snapshot.has_dropped(it.position));
+        if floor < self.floor || (floor > self.floor && has_moved()) {
+            *self = FoldedLane { is_scheduled: self.is_scheduled, ..<_>::default() };
         }
+        self.floor = floor;
         if !moment.skips_patches {
             self.read_unread(part, moment)?;
         }
@@ -178,6 +188,7 @@ impl FoldedLane {
     }
 
     fn add(&mut self, moment: &Moment<'_>, place: RunPlace, run: Arc<Run>) -> Result<()> {
+        self.keys.extend(moment.replica.archive().and_then(|_| run.summary().key).map(short_key));
         self.last = Some(place.position);
         self.last_tablets = if is_tablets(&run) { self.last } else { self.last_tablets };
         let repeated = self.repeats.add(&moment.snapshot, &run, place)?;
@@ -263,6 +274,11 @@ impl FoldedLane {
     /// Works out now what judging an order on its patches would.
     pub(super) fn prepare(&self, is_for_release: bool) {
         [&self.settled].into_iter().chain(&self.whole).for_each(|standing| standing.state.prepare(is_for_release));
+    }
+
+    /// Whether it is known that no order before this position has the key.
+    pub(super) fn lacks_key_before(&self, key: KeyId, position: LogPosition) -> bool {
+        self.through >= position && !self.keys.contains(&short_key(key))
     }
 
     pub(super) fn settled(&self) -> &Standing {

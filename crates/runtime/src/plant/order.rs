@@ -39,6 +39,8 @@ pub struct WaitingOrder {
     pub(crate) came_ms: u64,
     /// The plant made it itself.
     is_own: bool,
+    /// It is a hold that has waited for the archive in vain, and is now judged without what is cold.
+    pub is_unsighted: bool,
 }
 
 impl WaitingOrder {
@@ -69,6 +71,7 @@ impl WaitingOrder {
             is_unwarmed: false,
             came_ms: 0,
             is_own: true,
+            is_unsighted: false,
         }
     }
 
@@ -129,6 +132,11 @@ impl WaitingOrder {
         self.is_hold
     }
 
+    /// Whether it is accepted whatever its parts' history is.
+    pub(crate) fn is_plain_hold(&self) -> bool {
+        self.is_hold && self.order.steps().all(|(_, step)| step.expect.is_none())
+    }
+
     /// The size of its JSON.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
@@ -153,7 +161,7 @@ impl WaitingOrder {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Answer {
     Decided(Decision),
-    /// It has no receipt, and gets none from this tick.
+    /// It has no receipt, and gets none from this tick. If it only needs a [fetch](Error::unfetched), it has kept its turn.
     Failed(Error),
     /// Runs that are still spreading would change its receipt. They are in these of the tick's unsettled ranges, by
     /// index, and in the deferred suffixes with these names.

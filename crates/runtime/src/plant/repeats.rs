@@ -1,6 +1,7 @@
 //! Telling which of a run's entries a lane has already, without keeping the lane's runs.
 
 use crate::Result;
+use crate::replica::possible_twins;
 use foldhash::fast::FixedState;
 use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
@@ -52,7 +53,15 @@ impl Repeats {
     /// As [`Repeats::add`], for a run that is not to be noted.
     pub fn held(&mut self, snapshot: &Snapshot, run: &Run) -> Result<Option<u32>> {
         let Some(first) = self.firsts.get_mut(&header_hash(run)) else { return Ok(None) };
-        for first in snapshot.load(run.part(), first.as_slice())? {
+        let places = match first.filter(|first| snapshot.has_dropped(first.position)) {
+            Some(_) => {
+                let mut places = possible_twins(&snapshot.lane(run.part(), Default::default())?, run);
+                places.retain(|place| place.position < snapshot.floor_position());
+                places
+            }
+            None => Vec::from_iter(*first),
+        };
+        for first in snapshot.load(run.part(), &places)? {
             self.twinned.extend(first.entries().map(|(position, _)| position.id));
         }
         *first = None;

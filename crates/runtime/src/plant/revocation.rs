@@ -55,7 +55,7 @@ impl RevocationOrders {
     fn add(&mut self, found: Result<Vec<WaitingOrder>>) {
         match found {
             Ok(mut orders) => self.orders.append(&mut orders),
-            Err(error) => self.trouble = Some(error),
+            Err(error) => self.trouble = self.trouble.take().filter(|it| it.unfetched().is_some()).or(Some(error)),
         }
     }
 }

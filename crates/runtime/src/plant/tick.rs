@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_exchange::{Deferred, Lease, name_of};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Item, KeyId, PlanId, Role, Run, seal_suffix};
-use twinlaw_store::{LogPosition, Missing, Snapshot};
+use twinlaw_history::{Item, KeyId, PlanId, Role, Run, Tip, seal_suffix};
+use twinlaw_store::{LogPosition, Missing, Snapshot, nonce_after};
 
 /// A tick takes no further orders once its runs and plans have this many bytes.
 const TICK_TARGET_BYTES: usize = 2 << 20;
@@ -89,16 +89,19 @@ struct Batch<'a> {
     written: BTreeMap<KeyId, (twinlaw_laws::Answer, Vec<Arc<Run>>)>,
     plans: BTreeMap<PlanId, Item>,
     size_bytes: usize,
+    /// The seal before this tick.
+    previous: Option<Tip>,
 }
 
 impl Batch<'_> {
     fn answer(&mut self, waiting: &WaitingOrder) -> Pending {
         let answer = match waiting.lines().iter().any(|part| self.put_off.contains(part)) {
             true => Answer::Later,
-            false => match self.decide(waiting) {
+            false => match self.decide(waiting, None).or_else(|error| self.decide_unsighted(waiting, error)) {
                 Ok(Pending::Final(answer @ (Answer::Later | Answer::OutOfTouch | Answer::Waiting { .. }))) => answer,
                 Ok(pending) => return pending,
                 Err(error) if is_cold(&error) => Answer::Cold,
+                Err(error) if error.unfetched().is_some() => Answer::Failed(error),
                 Err(error) => return Pending::Final(Answer::Failed(error)),
             },
         };
@@ -106,7 +109,20 @@ impl Batch<'_> {
         Pending::Final(answer)
     }
 
-    fn decide(&mut self, waiting: &WaitingOrder) -> Result<Pending> {
+    fn decide_unsighted(&mut self, waiting: &WaitingOrder, error: Error) -> Result<Pending> {
+        if !waiting.is_unsighted || error.unfetched().is_none() {
+            return Err(error);
+        }
+        let parts = BTreeSet::from_iter(waiting.order.parts());
+        if self.bench.runs.iter().any(|run| parts.contains(run.part())) {
+            return Ok(Pending::Final(Answer::Later));
+        }
+        self.decide(waiting, Some(error))
+    }
+
+    /// With the error of a `cold` try, it does without the archive. A dropped hold's retry is then written again, and the
+    /// laws take the two for one.
+    fn decide(&mut self, waiting: &WaitingOrder, cold: Option<Error>) -> Result<Pending> {
         waiting.check_authority()?;
         let order = &waiting.order;
         if let Some((answer, runs)) = self.written.get(&order.key_id()) {
@@ -114,8 +130,10 @@ impl Batch<'_> {
             return if is_same { Ok(Pending::Written(answer.clone(), runs.clone())) } else { Err(key_reused(order)) };
         }
         let unused_before = self.unused_keys.get(&order.key_id()).copied().unwrap_or_default();
-        if self.snapshot.may_have_order(order.key_id(), parts_of(order), unused_before).known()?
-            && let Some(decision) = Decision::stored(self.snapshot, order)?
+        let log = cold.is_some().then(|| self.snapshot.log_alone());
+        let snapshot = log.as_ref().unwrap_or(self.snapshot);
+        if snapshot.may_have_order(order.key_id(), old_lanes_of(order, &self.bench), unused_before).known()?
+            && let Some(decision) = Decision::stored(snapshot, order)?
         {
             return Ok(Pending::Final(Answer::Decided(decision)));
         }
@@ -149,7 +167,11 @@ impl Batch<'_> {
         if self.size_bytes >= TICK_TARGET_BYTES {
             return Ok(Pending::Final(Answer::Later));
         }
-        let judgement = match self.bench.judge_after_recalls(waiting)? {
+        let judged = match &cold {
+            None => self.bench.judge_after_recalls(waiting)?,
+            Some(cold) => self.bench.judge_unsighted(waiting, self.previous)?.ok_or_else(|| cold.clone())?,
+        };
+        let judgement = match judged {
             Judged::Now(judgement) => judgement,
             Judged::Waits { unsettled, deferred } => {
                 return Ok(Pending::Final(Answer::Waiting { unsettled, deferred }));
@@ -166,7 +188,10 @@ impl Batch<'_> {
             }
         }
         let answer = judgement.answer.clone();
-        let runs = self.bench.write(order, judgement)?;
+        let runs = match cold {
+            None => self.bench.write(order, judgement)?,
+            Some(_) => self.bench.write_unsighted(nonce_after(self.previous), order, judgement)?,
+        };
         let sizes = runs.iter().map(|run| run.bytes().len()).chain(plans.iter().map(|(_, bytes)| bytes.len()));
         self.size_bytes += sizes.sum::<usize>();
         self.plans.extend(plans.into_iter().map(|(id, bytes)| (id, Item::Plan(bytes.into()))));
@@ -194,7 +219,9 @@ impl Replica {
         // From here to the commit no import becomes visible.
         let mut writer = self.store().writer();
         let snapshot = writer.snapshot().clone();
+        let previous = chain.or_else(|| self.best_own_tip(&snapshot));
         let mut batch = Batch {
+            previous,
             bench: Bench::new(self, &input, snapshot.clone(), handles),
             snapshot: &snapshot,
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
@@ -212,7 +239,7 @@ impl Replica {
         let merged: BTreeSet<_> = bench.runs.iter().map(|run| run.part().to_owned()).collect();
         for part in joins.into_iter().filter(|part| !merged.contains(*part)) {
             // A lane that cannot be read must not stop the tick.
-            if let Err(error) = bench.consider_join(part) {
+            if let Some(error) = bench.consider_join(part).err().filter(|error| error.unfetched().is_none()) {
                 tracing::warn!(part, %error, "a lane cannot be considered for a join");
             }
         }
@@ -221,7 +248,6 @@ impl Replica {
 
         let mut tick = None;
         if !items.is_empty() {
-            let previous = chain.or_else(|| self.best_own_tip(&snapshot));
             let packs = seal_suffix(&self.identity, previous, items, false)?;
             let tip = packs.last().and_then(|pack| pack.seal()).expect("a suffix has a sealed pack").tip();
             tick = Some(self.commit_own(&mut writer, self.stage_own(&packs)?, tip)?);
@@ -253,7 +279,7 @@ impl Replica {
                 && bench.runs.len() > before
         };
         let joins = input.joins.iter().filter(wants_join).cloned().collect();
-        Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, input.orders.iter()), joins }
+        Warmed { unused_keys: unused_keys(&snapshot, &bench, input.orders.iter()), handles: bench.finish().1, joins }
     }
 
     /// Brings a tick's lanes up to date just before it, so that imports wait only while the last few runs are folded.
@@ -266,20 +292,25 @@ impl Replica {
             input.orders.iter().filter(|it| !it.is_unwarmed && it.part_hashes().len() <= HANDED_LANES_MAX);
         let parts = warmed_parts.flat_map(|it| it.order.parts()).chain(input.joins.iter().map(String::as_str));
         drop(bench.preload(BTreeSet::from_iter(parts).into_iter()));
-        Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, orders), joins: Vec::new() }
+        Warmed { unused_keys: unused_keys(&snapshot, &bench, orders), handles: bench.finish().1, joins: Vec::new() }
     }
 }
 
-/// They are listed only if they are asked for, which takes a floor.
-fn parts_of(order: &twinlaw_laws::Order) -> impl Iterator<Item = &str> {
-    [order].into_iter().flat_map(twinlaw_laws::Order::parts)
+/// The lanes that may have a dropped order under its key. They are listed only if they are asked for, which takes a floor.
+fn old_lanes_of<'a>(order: &'a twinlaw_laws::Order, bench: &Bench<'_>) -> impl Iterator<Item = &'a str> {
+    let parts = [order].into_iter().flat_map(twinlaw_laws::Order::parts);
+    parts.filter(|part| bench.may_have_dropped_order(part, order.key_id()))
 }
 
-fn unused_keys<'a>(snapshot: &Snapshot, orders: impl Iterator<Item = &'a WaitingOrder>) -> Vec<(KeyId, LogPosition)> {
+fn unused_keys<'a>(
+    snapshot: &Snapshot,
+    bench: &Bench<'_>,
+    orders: impl Iterator<Item = &'a WaitingOrder>,
+) -> Vec<(KeyId, LogPosition)> {
     let if_unused = |WaitingOrder { order, .. }: &WaitingOrder| {
         let key = order.key_id();
         snapshot
-            .may_have_order(key, parts_of(order), LogPosition::default())
+            .may_have_order(key, old_lanes_of(order, bench), LogPosition::default())
             .is_no()
             .then(|| (key, snapshot.position()))
     };

@@ -128,6 +128,7 @@ impl Replica {
                 found.as_ref().map(|(state, heads, _)| Standing { basis: heads.to_string(), status: state.status() });
             parts.insert(name.to_owned(), standing);
             let Some((state, heads, own)) = found else { return Ok(None) };
+            self.touch_lanes(&reader.snapshot, state.components().filter(|it| !self.is_folded(it)))?;
             reading = reading.take().or(own);
             if !is_atomic {
                 let here = Links::of(&reader.lane(name, Some(&heads))?);

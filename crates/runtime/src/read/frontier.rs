@@ -4,6 +4,7 @@ use super::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_archive::gather;
 use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, SealNumber, Tip, Trusted, WriterId};
 use twinlaw_store::{LogPosition, Snapshot};
 
@@ -95,8 +96,10 @@ fn sample(seal: Option<Tip>) -> String {
     hex::encode(&seal.map_or([0; 32], |seal| seal.id.0)[..SAMPLE_BYTES])
 }
 
+/// They stop at the floor. A branch that parts below it is sent from its start.
 fn samples(log: &Snapshot, writer: WriterId, tip: Tip) -> Result<String> {
-    sampled(tip).map(|number| Ok(sample(log.ancestor(writer, tip, number)?))).collect()
+    let is_logged = |number: &SealNumber| log.dropped_tips(writer).iter().all(|dropped| dropped.number < *number);
+    sampled(tip).take_while(is_logged).map(|number| Ok(sample(log.ancestor(writer, tip, number)?))).collect()
 }
 
 impl FrontierFile {
@@ -139,13 +142,15 @@ impl FrontierFile {
         if self.fleet != reader.replica.identity.fleet() {
             return Err(Error::new(Code::BadInput, format!("this frontier is of another fleet, {:.12}", self.fleet)));
         }
-        for (writer, tip) in self.chains.iter().flat_map(|(writer, tips)| tips.iter().map(move |tip| (writer, tip))) {
+        let tips = self.chains.iter().flat_map(|(writer, tips)| tips.iter().map(move |tip| (writer, tip)));
+        let checks = tips.map(|(writer, tip)| {
             if !reader.snapshot.holds_seal(*writer, *tip).known()? {
                 let detail = format!("seal {} of writer {writer:.12} in this frontier is not held here", tip.number);
                 return Err(Error::new(Code::BasisNotHeld, detail));
             }
-        }
-        Ok(())
+            Ok(())
+        });
+        gather(checks).map(drop)
     }
 
     pub(super) fn leaves_out(&self, part: &str) -> bool {
@@ -167,20 +172,22 @@ impl FrontierFile {
         if !self.chains.is_empty() {
             // The cache keeps one place for a run, and it may have been sealed twice.
             let all = reader.snapshot.lane(part, LogPosition::default())?;
-            for pack in all.chunk_by(|a, b| a.position == b.position) {
-                if self.names_pack(reader, pack[0].position)? {
+            let mut runs = reader.snapshot.run_reader();
+            gather(all.chunk_by(|a, b| a.position == b.position).map(|pack| -> Result<()> {
+                if self.names_pack(reader, runs.holder(part, &pack[0])?)? {
                     places.extend_from_slice(pack);
                 }
-            }
+                Ok(())
+            }))?;
         }
         let sealed = reader.snapshot.load(part, &places)?.into_iter().map(|run| run.last());
         Ok(sealed.chain(named.iter().flat_map(|basis| basis.positions()).copied()).collect())
     }
 
-    fn names_pack(&self, reader: &Reader<'_>, position: LogPosition) -> Result<bool> {
-        let Some(seal) = reader.snapshot.seal_at(position)? else { return Ok(false) };
-        for tip in self.chains.get(&seal.writer).into_iter().flatten() {
-            if reader.snapshot.descends(seal.writer, *tip, seal.tip()).known()? {
+    fn names_pack(&self, reader: &Reader<'_>, holder: Option<(WriterId, Tip)>) -> Result<bool> {
+        let Some((writer, seal)) = holder else { return Ok(false) };
+        for tip in self.chains.get(&writer).into_iter().flatten() {
+            if reader.snapshot.descends(writer, *tip, seal).known()? {
                 return Ok(true);
             }
         }

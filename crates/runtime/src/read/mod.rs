@@ -113,6 +113,7 @@ impl Replica {
     pub fn has_gained(&self, part: &str, after: &mut LogPosition) -> Result<bool> {
         let reader = self.reader();
         let after = std::mem::replace(after, reader.snapshot.position());
+        let after = if reader.snapshot.has_dropped(after) { LogPosition::default() } else { after };
         Ok(reader.unsealed(part).is_some() || !reader.snapshot.lane(part, after)?.is_empty())
     }
 

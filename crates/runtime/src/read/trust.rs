@@ -2,6 +2,7 @@
 
 use crate::{Replica, Result};
 use std::collections::BTreeMap;
+use twinlaw_archive::gather;
 use twinlaw_history::{Item, Pack, Proof, Role, Run, SealId, SealNumber, Tip, Trusted, WriterId};
 use twinlaw_store::Snapshot;
 
@@ -32,8 +33,9 @@ impl Replica {
         let mut held = self.on_the_shelf()?;
         let snapshot = self.store().snapshot();
         let is_wanted = |writer: &WriterId| of.is_none_or(|of| of == *writer);
-        for writer in snapshot.enrolments().map(|it| it.id()).filter(is_wanted) {
-            snapshot.adopted(writer)?.into_iter().for_each(|(run, proof)| add_run(&mut held, &run, proof));
+        for adopted in gather(snapshot.enrolments().map(|it| it.id()).filter(is_wanted).map(|it| snapshot.adopted(it)))?
+        {
+            adopted.into_iter().for_each(|(run, proof)| add_run(&mut held, &run, proof));
         }
         held.retain(|writer, _| is_wanted(writer));
         held.iter_mut().try_for_each(|(writer, loose)| tidy(&snapshot, *writer, loose))?;

@@ -3,6 +3,7 @@
 use crate::{Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
+use twinlaw_archive::gather;
 use twinlaw_history::{Enrolment, Role, SealNumber, Tip, Witness, WriterId};
 use twinlaw_store::Snapshot;
 
@@ -48,7 +49,7 @@ impl Replica {
             Ok(WriterStatus { name, role, writer, revoked, seals, witness })
         };
         let writers = snapshot.enrolments().filter(|enrolment| enrolment.role() != Role::Root);
-        let mut writers = writers.map(describe).collect::<Result<Vec<_>>>()?;
+        let mut writers = gather::<_, crate::Error>(writers.map(describe))?;
         writers.sort_by(|a, b| (a.role, &a.name, a.writer).cmp(&(b.role, &b.name, b.writer)));
         Ok(writers)
     }

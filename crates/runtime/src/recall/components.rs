@@ -34,6 +34,7 @@ impl Moment<'_> {
         let (mut waiting, mut met) = (Vec::from_iter(assemblies.clone()), assemblies);
         let (mut above, mut unreleased) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         while let Some(part) = waiting.pop() {
+            self.replica.touch_with(&self.snapshot, &part, waiting.iter().rev())?;
             let show = |state: &State| (state.status(), state.components().map(str::to_owned).collect::<Vec<_>>());
             let (status, components) = self.state(&part, show)?.unzip();
             for component in components.into_iter().flatten() {

@@ -34,7 +34,8 @@ impl Replica {
     /// mistake in the name. It folds no lane.
     pub fn require_parts(&self, parts: &BTreeSet<String>) -> Result<()> {
         self.require_ready()?;
-        parts.iter().try_for_each(|part| if self.has_effects(part)? { Ok(()) } else { Err(no_such_part(part)) })
+        let require = |part: &String| if self.has_effects(part)? { Ok(()) } else { Err(no_such_part(part)) };
+        twinlaw_archive::gather(parts.iter().map(require)).map(drop)
     }
 
     /// The opposite of [`State::is_blank`]. The first run nearly always settles it.
@@ -63,6 +64,7 @@ impl Replica {
         asked.iter().try_for_each(|part| moment.withheld.refuse(part))?;
         let (mut found, mut waiting, mut assemblies) = (BTreeMap::new(), asked.clone(), BTreeSet::new());
         while let Some(part) = waiting.pop_first() {
+            self.touch_with(&moment.snapshot, &part, &waiting)?;
             let place = |state: &State| {
                 let has_components = state.components().next().is_some();
                 let is_typo = state.is_blank() && asked.contains(&part);

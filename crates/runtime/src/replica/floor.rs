@@ -2,8 +2,12 @@
 
 use super::Replica;
 use crate::Result;
-use twinlaw_archive::{Archive, Manifest};
-use twinlaw_store::{LogPosition, Rise};
+use twinlaw_archive::{Archive, Manifest, gather};
+use twinlaw_laws::RECALLS;
+use twinlaw_store::{LogPosition, Rise, Snapshot};
+
+/// The most lanes that a walk fetches ahead.
+const AHEAD_LANES: usize = 1_024;
 
 impl Replica {
     pub fn archive(&self) -> Option<&Archive> {
@@ -17,6 +21,30 @@ impl Replica {
             Some(archive) => self.store.blocks().warm(archive, attempt),
             None => attempt(),
         }
+    }
+
+    /// Cold until these lanes can be folded.
+    pub(crate) fn touch_lanes<'a>(&self, snapshot: &Snapshot, parts: impl IntoIterator<Item = &'a str>) -> Result<()> {
+        gather(snapshot.touch_lanes(parts)?.into_iter().map(|plan| self.plan(plan))).map(drop)
+    }
+
+    /// For a walk from lane to lane. If this one is cold, those that come `next` are fetched with it.
+    pub(crate) fn touch_with<'a>(
+        &self,
+        snapshot: &Snapshot,
+        part: &'a str,
+        next: impl IntoIterator<Item = &'a String>,
+    ) -> Result<()> {
+        match snapshot.floor().is_none() || self.is_folded(part) || self.touch_lanes(snapshot, [part]).is_ok() {
+            true => Ok(()),
+            false => self.touch_lanes(snapshot, next.into_iter().map(String::as_str).take(AHEAD_LANES).chain([part])),
+        }
+    }
+
+    /// Cold until all is at hand that any hold, release or work list needs besides its own parts.
+    pub(crate) fn touch_essentials(&self) -> Result<()> {
+        let snapshot = self.store.snapshot();
+        gather([snapshot.touch_for_holds().map_err(Into::into), self.touch_lanes(&snapshot, [RECALLS])]).map(drop)
     }
 
     /// As [`Store::raise_floor`](twinlaw_store::Store::raise_floor). It waits for the archive.

@@ -31,6 +31,7 @@ pub use verify::{Verification, VerifyProgress};
 
 pub(crate) use cache::{Cached, Handle};
 pub(crate) use cached_lane::{BUSY_RUNS, CachedLane, load_in_batches, possible_twins};
+pub(crate) use excerpt::Windows;
 pub(crate) use losses::describe_loss;
 pub(crate) use provenance::UNCOPIED_NOTES;
 pub(crate) use view::View;

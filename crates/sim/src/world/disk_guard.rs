@@ -21,7 +21,7 @@ pub(super) fn on_core<T>(work: impl FnOnce() -> T) -> T {
     }
     IS_ON_CORE.set(true);
     let _leave = Leave;
-    work()
+    twinlaw_archive::without_waiting(work)
 }
 
 /// A disk, or one of its files.

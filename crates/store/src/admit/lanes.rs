@@ -2,8 +2,8 @@
 
 use crate::floor::place_of;
 use crate::index::{Bucket, Keys, Row, Topic};
-use crate::suffix::{Facts, Mention, RunFacts};
-use crate::{Holding, Result, RunPlace, Snapshot, Verified};
+use crate::suffix::{Facts, Mention, PackFacts, RunFacts};
+use crate::{Error, Holding, Result, RunPlace, Snapshot, Verified, nonce_after};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use twinlaw_archive::gather;
@@ -39,7 +39,8 @@ fn lanes(facts: &Facts) -> impl Iterator<Item = Range<usize>> {
 
 impl Survey {
     /// Leaves out the runs of the packs that are not `wanted`.
-    pub fn take(held: &Snapshot, facts: &Facts, wanted: &[bool]) -> Result<Survey> {
+    pub fn take(held: &Snapshot, suffix: &Verified, wanted: &[bool]) -> Result<Survey> {
+        let facts = suffix.facts();
         let mut survey = Survey { parent_held: vec![false; facts.parents.len()], twins: Vec::new() };
         let (keys, lanes): (Vec<u64>, Vec<_>) =
             lanes(facts).map(|lane| (facts.runs[lane.start].row.key(), lane)).unzip();
@@ -69,9 +70,35 @@ impl Survey {
         })?;
         if held.floor.is_some() {
             survey.twins.retain(|(_, _, place)| place.position >= held.floor_position());
-            gather(lanes.into_iter().map(|lane| survey.look_below_floor(held, facts, wanted, lane)))?;
+            gather(lanes.into_iter().map(|lane| match survey.look_below_floor(held, facts, wanted, lane.clone()) {
+                Err(Error::Cold(_)) if survey.needs_no_archive(held, suffix, &facts.runs[lane])? => Ok(()),
+                looked => looked,
+            }))?;
         }
         Ok(survey)
+    }
+
+    /// Whether these runs of one lane are holds that were written with no archive. They build only on the log, and their
+    /// [nonce](nonce_after) rules out an old twin.
+    fn needs_no_archive(&self, held: &Snapshot, suffix: &Verified, lane: &[RunFacts]) -> Result<bool> {
+        let packs = &suffix.facts().packs;
+        for facts in lane {
+            let (own, parents) = (&packs[facts.pack()], facts.parents.start as usize..facts.parents.end as usize);
+            // A tick may have several packs, and its runs were written before the first.
+            let is_in_tick = |it: &&PackFacts| it.member == own.member && it.seal.is_some_and(|seal| seal.more);
+            let first = packs[..facts.pack()].iter().rev().take_while(is_in_tick).last().unwrap_or(own).seal;
+            let Some(first) = first.filter(|_| facts.is_ordered() && !self.parent_held[parents].contains(&false))
+            else {
+                return Ok(false);
+            };
+            let run = suffix.load(vec![facts])?.remove(0);
+            if (run.writer(), run.header().nonce) != (first.writer, nonce_after(first.previous))
+                || !held.rules_out_old_twins(run.part(), first.writer, first.previous)?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// A run that builds on the archive's highest heads, or on the log above them, needs no page of the book.

@@ -34,16 +34,25 @@ pub enum Outcome {
 /// A cause that a node does not hold.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Missing {
-    Seal { writer: WriterId, tip: Tip },
-    Entry { part: String, position: Position },
+    Seal {
+        writer: WriterId,
+        tip: Tip,
+    },
+    Entry {
+        part: String,
+        position: Position,
+    },
     Plan(PlanId),
     Enrolment(WriterId),
+    /// Nothing is known to be lacking, but the causes cannot be checked until some old history has been fetched.
+    Unfetched,
 }
 cbor_enum!(Missing, "a kind of cause" {
     0 => Seal { writer, tip },
     1 => Entry { part, position },
     2 => Plan(plan),
     3 => Enrolment(writer),
+    4 => Unfetched,
 });
 
 impl fmt::Display for Missing {
@@ -55,6 +64,7 @@ impl fmt::Display for Missing {
             }
             Missing::Plan(plan) => write!(f, "plan {plan:.12}"),
             Missing::Enrolment(writer) => write!(f, "the enrolment of writer {writer:.12}"),
+            Missing::Unfetched => f.write_str("old history that has yet to come from the archive"),
         }
     }
 }

@@ -47,7 +47,7 @@ impl Plan {
                 None,
             ));
         }
-        let survey = Survey::take(held, facts, &seals.wanted)?;
+        let survey = Survey::take(held, suffix, &seals.wanted)?;
         let (outcomes, order) = Causes::new(held, suffix, &seals, &survey, holding)?.judge()?;
         if order.is_empty() {
             return Ok((outcomes, None));
@@ -70,7 +70,7 @@ impl Plan {
     /// For packs that are being read back from the log, whose causes were checked when they went in.
     pub fn replayed(held: &Snapshot, suffix: &Verified) -> Result<Plan> {
         let wanted = vec![true; suffix.facts().packs.len()];
-        let novelty = Survey::take(held, suffix.facts(), &wanted)?.novelty(held, suffix, &wanted, &[0])?;
+        let novelty = Survey::take(held, suffix, &wanted)?.novelty(held, suffix, &wanted, &[0])?;
         Ok(Plan::new(suffix, &wanted, &[0], &novelty))
     }
 

@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | this one | the floor, and its file |
 //! | `reading` | look-ups below it |
+//! | `touch` | finding out what is cold, ahead of work that needs it |
 //! | `amendment` | what lets a start index the log with no archive |
 //! | `begin` | beginning from an era, with nothing else |
 //! | `raise` | dropping what eras have |
@@ -23,6 +24,7 @@ mod groups;
 mod leap;
 mod raise;
 mod reading;
+mod touch;
 
 pub(crate) use amendment::AMENDMENT_MEMO;
 pub(crate) use begin::begin_again;
@@ -31,6 +33,7 @@ pub use era::NewEra;
 pub(crate) use leap::finish_leap;
 pub use raise::Rise;
 pub(crate) use reading::place_of;
+pub use touch::nonce_after;
 
 use crate::log::{End, Log};
 use crate::state::State;

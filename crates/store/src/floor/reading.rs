@@ -33,6 +33,10 @@ impl Store {
 }
 
 impl Snapshot {
+    pub fn blocks(&self) -> &Arc<Blocks> {
+        &self.shared.blocks
+    }
+
     /// None also during a replay.
     pub(super) fn below(&self) -> Option<&Floor> {
         self.floor.as_deref().filter(|_| !self.is_replaying)

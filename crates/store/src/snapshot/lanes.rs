@@ -184,7 +184,7 @@ impl Snapshot {
                 }
             }
         }
-        if !higher.is_empty() {
+        if !higher.is_empty() && (self.floor.is_none() || !self.is_replaying) {
             let (key, mut absent) = (self.keys().key(Topic::Run, part.as_bytes()), self.shared.absent.lock());
             if absent.len() >= MAX_ABSENT_ENTRIES {
                 absent.clear();
@@ -211,16 +211,22 @@ impl Snapshot {
 
     /// As [`Snapshot::holds`], but from the index alone. It is also true of an entry that may be in the middle of a run,
     /// until a search or an admission has looked there, and of one that an admission would refuse for its height.
+    ///
+    /// It is for a cause that an admission has lacked, which can only have come by way of the log. So it is never cold, and
+    /// misses a cause that has come and been dropped since.
     pub fn may_hold(&self, cause: &crate::Missing) -> Lookup {
-        let crate::Missing::Entry { part, position } = cause else { return self.holds(cause) };
-        self.may_hold_entry(part, *position).into()
+        match cause {
+            _ if self.floor.is_some() && !self.is_replaying => self.log_alone().may_hold(cause),
+            crate::Missing::Entry { part, position } => self.may_hold_entry(part, *position).into(),
+            crate::Missing::Unfetched => Lookup::No,
+            _ => self.holds(cause),
+        }
     }
 
     fn may_hold_entry(&self, part: &str, entry: Position) -> Result<bool> {
         Ok(self.run_ending_with(part, entry)?.is_some()
             || self.is_known_false(entry)
-            || self.unsearched(part, &[entry])?.iter().any(|row| spans(row, &[entry]))
-            || (self.floor.is_some() && !self.find_inside(part, &[entry])?.is_empty()))
+            || self.unsearched(part, &[entry])?.iter().any(|row| spans(row, &[entry])))
     }
 
     /// The index of the first of a suffix's runs, from `from` on, that is an order which is not known to be held. It

@@ -138,6 +138,7 @@ impl Snapshot {
             Missing::Entry { part, position } => Lookup::of(self.find(part, *position), |place| place.is_some()),
             Missing::Plan(plan) => Lookup::of(self.plan_at(*plan), |found| found.is_some()),
             Missing::Enrolment(writer) => Ok(self.enrolment(*writer).is_some()).into(),
+            Missing::Unfetched => Lookup::Unknown(Error::Missing(Missing::Unfetched)),
         }
     }
 
@@ -148,6 +149,7 @@ impl Snapshot {
             Missing::Seal { writer, tip } => self.seal_position(*writer, *tip)?,
             Missing::Entry { part, position } => self.find(part, *position)?.map(|place| place.position),
             Missing::Plan(plan) => self.plan_at(*plan)?.map(|(position, _)| position),
+            Missing::Unfetched => return Err(Error::Missing(Missing::Unfetched)),
             Missing::Enrolment(writer) => {
                 self.chain(*writer).map(|_| self.branch_positions(*writer, 0, 1, 1)).transpose()?.map(|first| first[0])
             }

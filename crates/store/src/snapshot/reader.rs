@@ -6,7 +6,7 @@ use crate::packs::Opened;
 use crate::{LogPosition, Result, RunPlace, Snapshot};
 use std::sync::Arc;
 use twinlaw_archive::{BookRun, Page};
-use twinlaw_history::{Frame, Position, Proof, Run};
+use twinlaw_history::{Frame, Position, Proof, Run, Tip, WriterId};
 
 /// It keeps the last frame, so the runs and proofs of one tick take one read of the log.
 pub struct RunReader<'a> {
@@ -51,11 +51,19 @@ impl RunReader<'_> {
         }
     }
 
-    /// As [`Snapshot::proof`].
-    pub fn proof(&mut self, place: &RunPlace) -> Result<Option<Proof>> {
+    /// The seal of the pack that a run of this part is in, unless that is unsealed.
+    pub fn holder(&mut self, part: &str, place: &RunPlace) -> Result<Option<(WriterId, Tip)>> {
+        match place.archived() {
+            Some(at) => Ok(self.snapshot.old_run(part, at, &mut self.page)?.map(|old| old.holder())),
+            None => Ok(self.snapshot.seal_at(place.position)?.map(|seal| (seal.writer, seal.tip()))),
+        }
+    }
+
+    /// As [`Snapshot::proof`], for a run of this part.
+    pub fn proof(&mut self, part: &str, place: &RunPlace) -> Result<Option<Proof>> {
         let snapshot = self.snapshot;
-        if place.archived().is_some() {
-            return snapshot.proof(place);
+        if let Some(at) = place.archived() {
+            return Ok(snapshot.old_run(part, at, &mut self.page)?.and_then(|old| Some(*old.proof?)));
         }
         if let Some(proof) = self.frame(place)?.proof_in_bare(place.item, snapshot.fleet()) {
             return Ok(Some(proof));

@@ -170,9 +170,10 @@ impl Verifier {
 
     /// Whether this seal is known to be of another writer.
     fn is_anothers(&self, writer: WriterId, tip: Tip) -> bool {
+        let log = self.held.log_alone();
         let mut others = self.held.enrolments().map(Enrolment::id).filter(|other| *other != writer);
         self.seals.iter().any(|seal| seal.tip == tip && seal.writer != writer)
-            || others.any(|other| self.held.holds_seal(other, tip).is_yes())
+            || others.any(|other| log.holds_seal(other, tip).is_yes())
     }
 
     fn item(&mut self, pack: &Pack, index: u32, item: Item) -> Result<()> {

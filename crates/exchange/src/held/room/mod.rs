@@ -157,6 +157,14 @@ impl Room {
         self.heads.iter().map(|key| (key, &self.waiting[key]))
     }
 
+    /// Has those of the heads tried again for which `is_due` says so.
+    pub fn stir(&mut self, mut is_due: impl FnMut(&mut Waiting) -> bool) {
+        for key in &self.heads {
+            let waiting = self.waiting.get_mut(key).expect("the sets follow the map");
+            waiting.is_stirred |= is_due(waiting);
+        }
+    }
+
     fn followers_of(&self, key: ChainTip) -> Vec<ChainTip> {
         let all = (key, (WriterId([0; 32]), FIRST_TIP))..=(key, (WriterId([0xff; 32]), LAST_TIP));
         self.followers.range(all).map(|(_, follower)| *follower).collect()
@@ -190,6 +198,8 @@ impl Room {
             origin,
             since_ms: times.now_ms,
             ask_ms: times.ask_ms,
+            is_stirred: false,
+            floor: Default::default(),
         };
         if let Some(old) = self.waiting.get(&key) {
             // Another copy may have other bytes. The one on the shelf counts.
@@ -199,6 +209,7 @@ impl Room {
             if old.is_shelved() {
                 new.stage = old.stage;
             }
+            (new.is_stirred, new.floor) = (old.is_stirred, old.floor);
             new.origin = if origin.keep { origin } else { old.origin };
             new.ask_ms = if new.missing == old.missing { old.ask_ms } else { new.ask_ms };
             (new.since_ms, new.asked, new.unfilled_by) = (old.since_ms, old.asked.clone(), old.unfilled_by.clone());

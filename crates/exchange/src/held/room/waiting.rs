@@ -42,6 +42,10 @@ pub(crate) struct Waiting {
     pub since_ms: u64,
     /// When to ask for its cause.
     pub ask_ms: u64,
+    /// It is to be tried again, whatever the log has.
+    pub is_stirred: bool,
+    /// The floor for whose rise it was last tried again. Its cause may have come and been dropped.
+    pub floor: twinlaw_store::LogPosition,
 }
 
 impl Waiting {
@@ -77,7 +81,12 @@ impl Waiting {
 
     /// It is durable, and a tablet may have a cause of it that this node does not.
     pub fn lacks_support(&self) -> bool {
-        matches!(self.stage, Stage::Shelved | Stage::Stranded)
+        matches!(self.stage, Stage::Shelved | Stage::Stranded) && !self.is_cold()
+    }
+
+    /// It waits only for the archive, as far as is known.
+    pub fn is_cold(&self) -> bool {
+        self.missing == Missing::Unfetched
     }
 
     /// No wait will make more of it readable.

@@ -11,6 +11,7 @@ use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use std::io::Cursor;
+use std::sync::Arc;
 use tokio_util::io::ReaderStream;
 use twinlaw_runtime::folder::{FolderError, suffix_file};
 use twinlaw_runtime::{Adoption, Code, Contents, FrontierFile, Imported, Runtime, Synced};
@@ -88,8 +89,10 @@ async fn send(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<im
 
 async fn receive(State(api): State<Api>, _: NoQuery, body: Arriving) -> Answer<Json<Imported>> {
     let suffix = spooled(&api, body).await?.ok_or_else(not_a_suffix)?;
-    let check = |runtime: &Runtime| Ok(runtime.replica().check_carried_revocations(&suffix).map(|()| suffix)?);
-    let suffix = api.writes.run(check).await?;
+    let suffix = Arc::new(suffix);
+    let check =
+        move |runtime: &Runtime| Ok(runtime.replica().check_carried_revocations(&suffix).map(|()| suffix.clone())?);
+    let suffix = Arc::into_inner(api.writes.read(check).await?).expect("the check has ended");
     let (reply, imported) = work::reply();
     api.runtime.import(suffix, reply);
     imported.await.map(Json)

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use twinlaw_runtime::{Status, wall_ms};
+use twinlaw_runtime::{Runtime, Status, wall_ms};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new()
@@ -30,7 +30,7 @@ async fn status(State(api): State<Api>, _: NoQuery) -> Answer<Json<Status>> {
 }
 
 async fn writers(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
-    api.writers.run(|runtime| Ok(Json(json!({ "writers": runtime.replica().writers()?, "now_ms": wall_ms() })))).await
+    api.writers.read(|runtime| Ok(Json(json!({ "writers": runtime.replica().writers()?, "now_ms": wall_ms() })))).await
 }
 
 async fn progress(State(api): State<Api>, _: NoQuery) -> Json<Value> {
@@ -41,8 +41,10 @@ async fn progress(State(api): State<Api>, _: NoQuery) -> Json<Value> {
 
 async fn metrics(State(api): State<Api>, query: NoQuery) -> Answer<impl IntoResponse> {
     let Json(status) = status(State(api.clone()), query).await?;
-    let writers = api.writers.run(|runtime| Ok(runtime.replica().writers()?)).await;
-    // An index that cannot be read must not hide the metrics that tell of it.
+    let writers = |runtime: &Runtime| Ok(runtime.replica().writers()?);
+    let may_wait = status.exchange.archive_stalled.is_none();
+    let writers = if may_wait { api.writers.read(writers).await } else { api.writers.run(writers).await };
+    // An index or an archive that cannot be read must not hide the metrics that tell of it.
     let rendered = api.metrics.render(&status, &writers.unwrap_or_default(), api.waiting.count());
     Ok(typed("application/openmetrics-text; version=1.0.0; charset=utf-8", rendered))
 }

@@ -119,7 +119,7 @@ async fn fetch_once_held<T: Send + 'static>(
     let asked = Arc::new((part, at));
     let attempt = || {
         let asked = asked.clone();
-        api.reads.run(move |runtime| {
+        api.reads.read(move |runtime| {
             let (replica, (part, at)) = (runtime.replica(), &*asked);
             let held = as_held.then(|| replica.basis_held(part).map(At::Basis)).transpose()?;
             Ok(fetch(replica, part, held.as_ref().unwrap_or(at))?)
@@ -143,7 +143,7 @@ async fn fetch_once_held<T: Send + 'static>(
 }
 
 async fn frontier(State(api): State<Api>, _: NoQuery) -> Answer<Response> {
-    api.reads.run(|runtime| Ok(Json(runtime.replica().frontier()?).into_response())).await
+    api.reads.read(|runtime| Ok(Json(runtime.replica().frontier()?).into_response())).await
 }
 
 #[derive(serde::Deserialize)]
@@ -163,7 +163,7 @@ async fn changes(State(api): State<Api>, Query(asked): Query<Changes>) -> Answer
         let limit = if is_flood { 1 } else { limit };
         // Taken first, so that an entry that comes while the page is made ends the wait.
         let (entries, page) = (api.reads)
-            .run(move |runtime| Ok((runtime.replica().entries(), runtime.replica().changes(after.as_deref(), limit)?)))
+            .read(move |runtime| Ok((runtime.replica().entries(), runtime.replica().changes(after.as_deref(), limit)?)))
             .await?;
         if !page.changes.is_empty() && !page.more {
             api.pace.gather();
@@ -186,7 +186,7 @@ struct Photo {
 
 /// The type that a patch claims for its attachment is the user's text, so it never becomes a header.
 async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Answer<impl IntoResponse> {
-    let attempt = || api.reads.run(move |runtime| Ok(runtime.replica().photo(id)?));
+    let attempt = || api.reads.read(move |runtime| Ok(runtime.replica().photo(id)?));
     let bytes = match attempt().await {
         // A tablet gets other writers' photos only on demand.
         Err(Problem(error)) if error.kind() == Code::NoSuchPhoto => {

@@ -41,7 +41,7 @@ async fn parts(State(api): State<Api>, Query(asked): Query<Listing>) -> Answer<J
     let Listing { status: names, prefix, tag, gauge, writer, after, limit } = asked;
     let statuses = names.iter().flat_map(|names| names.split(',')).map(status).collect::<Answer<_>>()?;
     let (filter, limit) = (Filter { statuses, prefix, tag, gauge, writer }, page_limit(limit)?);
-    api.recalls.run(move |runtime| Ok(Json(runtime.replica().parts(&filter, after.as_deref(), limit)?))).await
+    api.recalls.read(move |runtime| Ok(Json(runtime.replica().parts(&filter, after.as_deref(), limit)?))).await
 }
 
 #[derive(serde::Deserialize)]
@@ -57,7 +57,7 @@ struct Many {
 }
 
 async fn uses_of_one(State(api): State<Api>, Query(One { part }): Query<One>) -> Answer<Json<Uses>> {
-    api.reads.run(move |runtime| Ok(Json(runtime.replica().uses(&[part].into())?))).await
+    api.reads.read(move |runtime| Ok(Json(runtime.replica().uses(&[part.clone()].into())?))).await
 }
 
 fn many(body: &JsonUpload) -> Answer<BTreeSet<String>> {
@@ -69,14 +69,14 @@ fn many(body: &JsonUpload) -> Answer<BTreeSet<String>> {
 }
 
 async fn uses_of_many(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<Json<Uses>> {
-    api.recalls.run(move |runtime| Ok(Json(runtime.replica().uses(&many(&body)?)?))).await
+    api.recalls.read(move |runtime| Ok(Json(runtime.replica().uses(&many(&body)?)?))).await
 }
 
 async fn known(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<Json<serde_json::Value>> {
-    api.recalls.run(move |runtime| Ok(runtime.replica().require_parts(&many(&body)?)?)).await?;
+    api.recalls.read(move |runtime| Ok(runtime.replica().require_parts(&many(&body)?)?)).await?;
     Ok(Json(serde_json::json!({})))
 }
 
 async fn recalls(State(api): State<Api>, _: NoQuery) -> Answer<Json<serde_json::Value>> {
-    api.reads.run(|runtime| Ok(Json(serde_json::json!({ "recalls": runtime.replica().recalls()? })))).await
+    api.reads.read(|runtime| Ok(Json(serde_json::json!({ "recalls": runtime.replica().recalls()? })))).await
 }

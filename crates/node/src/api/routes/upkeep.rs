@@ -120,5 +120,5 @@ async fn chain(State(api): State<Api>, Query(query): Query<ChainOf>) -> Answer<J
         let revocations = snapshot.decrees().iter().filter_map(Decree::revocation).filter(|it| it.0 == writer);
         Ok(Json(Chain { held, revocations: revocations.map(|it| it.1).collect() }))
     };
-    api.reads.run(find).await
+    api.reads.read(find).await
 }

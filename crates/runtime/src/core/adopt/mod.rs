@@ -60,7 +60,7 @@ impl Adoptions {
 }
 
 /// The lanes may have all of a shift that waits here, which is then no piece.
-fn prepare(replica: &Replica, lanes: Option<Spool>, deferred: &Deferred) -> Result<Goods> {
+fn prepare(replica: &Replica, lanes: Option<&Spool>, deferred: &Deferred) -> Result<Goods> {
     let mut stock = stock::Stock::new(replica);
     lanes.iter().try_for_each(|lanes| stock.add(lanes).map(drop))?;
     let waiting = stock.lanes.keys().flat_map(|part| deferred.touching(part));
@@ -71,6 +71,14 @@ fn prepare(replica: &Replica, lanes: Option<Spool>, deferred: &Deferred) -> Resu
     stock.into_goods()
 }
 
+/// Cold until the goods can be committed. That takes the place of a tick, and so cannot wait for the archive.
+fn warm(replica: &Replica, goods: Goods) -> Result<Goods> {
+    let runs = goods.items.iter().filter_map(Item::run);
+    let named = runs.clone().flat_map(|run| run.summary().named.iter().map(|(part, _)| part.as_str()));
+    replica.touch_lanes(&replica.store().snapshot(), BTreeSet::from_iter(runs.map(|run| run.part()).chain(named)))?;
+    Ok(goods)
+}
+
 impl Core {
     pub fn adopt(&mut self, Adoption { lanes, name }: Adoption, reply: Reply<Imported>) {
         let writers = match self.check_ready_plant("adoptions").and_then(|()| self.held_writers(name.as_deref())) {
@@ -78,9 +86,9 @@ impl Core {
             Err(error) => return reply(Err(error)),
         };
         let deferred = self.exchange.deferred_by_part();
-        self.job(
+        self.read(
             Class::Heavy,
-            move |replica| prepare(replica, lanes, &deferred),
+            move |replica| prepare(replica, lanes.as_ref(), &deferred).and_then(|goods| warm(replica, goods)),
             |core, goods| match goods {
                 Ok(goods) => {
                     let call = Some(Call { writers, entries: 0, reply });
@@ -100,8 +108,8 @@ impl Core {
     pub(super) fn adopt_orphans(&mut self) {
         self.answer_adoption_calls();
         let Some(orphans) = self.exchange.take_orphans() else { return };
-        let work = move |replica: &Replica| choose::choose(replica, &orphans);
-        self.job(Class::Heavy, work, |core, goods| match goods {
+        let work = move |replica: &Replica| choose::choose(replica, &orphans)?.map(|it| warm(replica, it)).transpose();
+        self.read(Class::Heavy, work, |core, goods| match goods {
             Ok(None) => core.exchange.orphans_done(Adopted::Later),
             Ok(Some(goods)) if goods.items.is_empty() => core.exchange.orphans_done(Adopted::Nothing),
             Ok(Some(goods)) => core.plant.adoptions.prepared.push_back(Prepared { goods, call: None }),
@@ -133,7 +141,9 @@ impl Core {
         let commit = move |replica: &Replica| {
             // Some may have come since they were chosen, as in another plant's adoption.
             let log = replica.store().snapshot();
-            items.retain(|it| it.run().is_none_or(|run| !matches!(log.find(run.part(), run.last()), Ok(Some(_)))));
+            let is_new = |it: &Item| it.run().map_or(Ok(true), |run| Ok(log.find(run.part(), run.last())?.is_none()));
+            let looked = twinlaw_archive::gather::<_, Error>(items.iter().map(is_new)).map(Vec::into_iter);
+            let looked = looked.map(|mut is_new| items.retain(|_| is_new.next() == Some(true)));
             let runs = || items.iter().filter_map(Item::run);
             let pieces = || runs().filter(|run| !intact.contains(&run.last().id));
             let entries = runs().map(|run| u64::from(run.count())).sum();
@@ -142,7 +152,7 @@ impl Core {
                 parts: pieces().map(|run| run.part().to_owned()).collect(),
             };
             let mut holds = Vec::new();
-            let held = replica.hold_half_moves(&items, now_ms, &mut holds);
+            let held = looked.and_then(|()| replica.hold_half_moves(&items, now_ms, &mut holds));
             let output = held.and_then(|()| replica.mark_pieces(&items, &intact, now_ms)).and_then(|marks| {
                 let extras = items.into_iter().chain(marks).filter(|_| entries > 0).collect();
                 replica.tick(TickInput { extras, now_ms, ..TickInput::default() })

@@ -54,6 +54,8 @@ pub(super) struct Submitted {
     pub must_ask_again: bool,
     /// The spreading suffixes that were last hurried for it.
     pub hurried: Vec<LogPosition>,
+    /// What has been fetched for it from the archive.
+    pub pins: twinlaw_archive::Pins,
     ticket: Ticket,
 }
 
@@ -165,6 +167,7 @@ impl Queue {
             was_out_of_touch: false,
             must_ask_again: false,
             hurried: Vec::new(),
+            pins: Default::default(),
             ticket: self.tickets,
         };
         let stage = submitted.first_stage(self.warms_all(now_ms));
@@ -184,6 +187,19 @@ impl Queue {
         let stage = self.entries.get(&ticket)?.submitted.first_stage(self.warms_all(now_ms));
         self.change(ticket, |entry| entry.stage = stage);
         self.entries.get_mut(&ticket).map(|entry| &mut entry.submitted)
+    }
+
+    /// Takes a parked order out, unless it has been dropped meanwhile.
+    pub fn unpark(&mut self, ticket: Ticket) -> Option<Submitted> {
+        self.entries.contains_key(&ticket).then(|| self.remove(ticket))
+    }
+
+    /// Whether this order is no hold, and one waits behind it.
+    pub fn delays_a_hold(&self, ticket: Ticket) -> bool {
+        let order = self.entries.get(&ticket).map(|entry| &entry.submitted.order).filter(|order| !order.is_hold());
+        let parts = order.into_iter().flat_map(WaitingOrder::lines);
+        let mut behind = parts.flat_map(|part| self.lines.range((*part, ticket)..=(*part, Ticket::MAX)));
+        behind.any(|(_, other)| self.entries[other].submitted.order.is_hold())
     }
 
     /// Makes room for others, and lets those behind them go on. A hold is kept, unless its token has been removed.

@@ -8,7 +8,7 @@ use super::blocks::BUSY_RUNS;
 use super::busy::{BusyLane, Progress};
 use super::chunk::{CHUNK_RUNS, Cutter, Sender};
 use super::loading::Loading;
-use super::mark::{Mark, spot};
+use super::mark::{Mark, Spot, cursor_of, spot};
 use super::wanted::Wanted;
 use crate::replica::Cached;
 use crate::{LaneRequest, Replica, Result};
@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use twinlaw_exchange::{Kept, Step};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::compact::Proven;
-use twinlaw_store::{Cursor, LogPosition, RunPlace, Snapshot};
+use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// The work of one step, in the units of [`Loading::read`].
 const STEP_UNITS: usize = 512;
@@ -58,7 +58,7 @@ enum Work {
 
 pub struct LaneAnswer {
     snapshot: Snapshot,
-    requests: VecDeque<LaneRequest>,
+    pub(super) requests: VecDeque<LaneRequest>,
     /// The indexes of those that may go first, the largest last. None before the first step.
     ready: Option<Vec<usize>>,
     /// Lanes that come before those, and that have been looked up.
@@ -74,7 +74,7 @@ pub struct LaneAnswer {
     /// It reads through caches of its own. A few lanes' news does not, since other tablets will ask for that too.
     is_long: bool,
     /// Runs that are not in the log.
-    rest: Vec<Proven>,
+    pub(super) rest: Vec<Proven>,
 }
 
 impl LaneAnswer {
@@ -84,9 +84,7 @@ impl LaneAnswer {
             return Ok(None);
         };
         for mark in &kept {
-            if let Mark::Lanes { cursor, .. } | Mark::Lane { cursor, .. } = mark
-                && !cursor.parse::<Cursor>().map_or(Ok(false), |cursor| snapshot.continues(&cursor))?
-            {
+            if !mark.is_good_for(&snapshot)? {
                 return Ok(None);
             }
         }
@@ -142,7 +140,7 @@ impl LaneAnswer {
     }
 
     fn mark(&self, first: &str, last: &str, through: Option<&RunPlace>) -> Option<Mark> {
-        let (cursor, first, last) = (self.snapshot.cursor().to_string(), first.to_owned(), last.to_owned());
+        let (cursor, first, last) = (cursor_of(&self.snapshot), first.to_owned(), last.to_owned());
         (!self.has_gap).then_some(Mark::Lanes { cursor, first, last, through: through.map(spot) })
     }
 
@@ -173,12 +171,21 @@ impl LaneAnswer {
         }
     }
 
+    fn next_spot(&self, part: &str) -> Option<Spot> {
+        self.kept.iter().filter_map(|mark| mark.next_spot(part)).max()
+    }
+
+    /// Where a lane is read from.
+    pub(super) fn start_of(&self, request: &LaneRequest) -> LogPosition {
+        self.next_spot(&request.part).map_or(request.after, |(next, _)| next.max(request.after))
+    }
+
     /// Leaves out what the tablet has kept.
     fn find(&self, replica: &Replica, mut request: LaneRequest) -> Result<Wanted> {
-        let next = self.kept.iter().filter_map(|mark| mark.next_spot(&request.part)).max().unwrap_or_default();
-        request.after = request.after.max(LogPosition(next.0));
+        let next = self.next_spot(&request.part);
+        request.after = self.start_of(&request);
         let mut wanted = Wanted::find(replica, &self.snapshot, request)?;
-        wanted.places.retain(|place| spot(place) >= next);
+        wanted.places.retain(|place| Some(spot(place)) >= next);
         Ok(wanted)
     }
 
@@ -311,11 +318,8 @@ impl LaneAnswer {
         let progress = lane.advance(replica, &self.snapshot, units, &mut blocks)?;
         let part = &lane.wanted.request.part;
         for (body, through) in blocks.iter().flat_map(|block| block.iter()) {
-            let alone = |_| Mark::Lane {
-                cursor: self.snapshot.cursor().to_string(),
-                part: part.clone(),
-                through: spot(through),
-            };
+            let alone =
+                |_| Mark::Lane { cursor: cursor_of(&self.snapshot), part: part.clone(), through: spot(through) };
             let mark = index.map(alone).or_else(|| self.mark(part, part, Some(through)));
             self.sender.send(replica, &self.snapshot, body, mark, &mut step.chunks)?;
         }

@@ -8,7 +8,7 @@ use crate::replica::Cached;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::compact::Body;
-use twinlaw_store::RunPlace;
+use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// Longer blocks compress better, but leave more of a lane's end to be encoded for each tablet.
 pub(super) const BLOCK_RUNS: usize = 512;
@@ -26,15 +26,31 @@ pub(super) struct Span {
     /// The first and the last of the runs that it relies on.
     next: RunPlace,
     last: RunPlace,
+    setting: Setting,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Setting {
     /// How many writers were revoked when its proofs were chosen. None is ever restored.
     revocations: usize,
+    /// A rise can reorder the runs of a block that lies across it.
+    floor: LogPosition,
+}
+
+impl Setting {
+    pub fn of(snapshot: &Snapshot) -> Setting {
+        Setting { revocations: snapshot.revoked().count(), floor: snapshot.floor_position() }
+    }
 }
 
 impl Span {
     /// Of the block that a lane's `places` start with, if they are enough for one.
-    pub fn of(places: &[RunPlace], revocations: usize) -> Option<Span> {
+    pub fn of(places: &[RunPlace], mut setting: Setting) -> Option<Span> {
         let last = *places.get(BUSY_RUNS - 1)?;
-        Some(Span { first: places[0], next: places[BLOCK_RUNS], last, revocations })
+        if places[0].position >= setting.floor || last.position < setting.floor {
+            setting.floor = LogPosition::default();
+        }
+        Some(Span { first: places[0], next: places[BLOCK_RUNS], last, setting })
     }
 }
 
@@ -65,8 +81,8 @@ impl Blocks {
         self.by_first.get(&span.first).filter(|(kept, _)| *kept == span).map(|(_, block)| block.clone())
     }
 
-    pub(super) fn next(&self) -> Option<RunPlace> {
-        self.next
+    pub(super) fn next(&self, snapshot: &Snapshot) -> Option<RunPlace> {
+        self.next.filter(|next| !snapshot.has_dropped(next.position))
     }
 
     /// It takes the place of any that start within it.

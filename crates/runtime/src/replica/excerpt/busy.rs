@@ -1,6 +1,6 @@
 //! Finding or making the [blocks](super::blocks) of one busy lane: for an answer, or before any tablet asks.
 
-use super::blocks::{BLOCK_RUNS, BUSY_RUNS, Block, Blocks, LATER_RUNS, Span};
+use super::blocks::{BLOCK_RUNS, BUSY_RUNS, Block, Blocks, LATER_RUNS, Setting, Span};
 use super::chunk::Cutter;
 use super::loading::Loading;
 use super::wanted::Wanted;
@@ -53,7 +53,7 @@ impl BusyLane {
     pub fn new(snapshot: &Snapshot, wanted: Wanted, may_repeat: bool) -> Result<BusyLane> {
         let all = snapshot.distinct_lane(&wanted.request.part)?;
         let (mut places, mut stretches) = (Vec::with_capacity(wanted.places.len()), Vec::new());
-        let (mut rest, revocations) = (wanted.places.iter().peekable(), snapshot.revoked().count());
+        let (mut rest, setting) = (wanted.places.iter().peekable(), Setting::of(snapshot));
         for (first, range) in (0..).step_by(BLOCK_RUNS).zip(all.chunks(BLOCK_RUNS)) {
             let start = places.len();
             for place in range {
@@ -64,11 +64,11 @@ impl BusyLane {
                 places.truncate(start);
                 places.extend(range);
             }
-            let span = Span::of(&all[first..], revocations);
+            let span = Span::of(&all[first..], setting);
             stretches.extend((start < places.len()).then_some(Stretch { places: start..places.len(), span }));
         }
         for Stretch { places: own, span } in &mut stretches {
-            span.take_if(|span| Span::of(&places[own.start..], revocations) != Some(*span));
+            span.take_if(|span| Span::of(&places[own.start..], setting) != Some(*span));
         }
         // The end of the lane compresses better in one piece.
         if let [.., before @ Stretch { span: None, .. }, last] = &mut stretches[..] {
@@ -155,7 +155,7 @@ impl Replica {
     /// looks only at the runs after it.
     pub fn prepare_lane(&self, part: &str) -> Result<()> {
         let snapshot = self.store.snapshot();
-        let mut places = match self.blocks.peek(part).and_then(|blocks| blocks.lock().next()) {
+        let mut places = match self.blocks.peek(part).and_then(|blocks| blocks.lock().next(&snapshot)) {
             Some(next) => {
                 let mut places = snapshot.lane(part, next.position)?;
                 places.retain(|place| *place >= next);
@@ -166,9 +166,9 @@ impl Replica {
         };
         let count = places.len().saturating_sub(LATER_RUNS) / BLOCK_RUNS;
         places.drain(..count.saturating_sub(PREPARED_BLOCKS_MAX) * BLOCK_RUNS);
-        let revocations = snapshot.revoked().count();
+        let setting = Setting::of(&snapshot);
         let block = |first| {
-            let span = Span::of(places.get(first..)?, revocations)?;
+            let span = Span::of(places.get(first..)?, setting)?;
             Some(Stretch { places: first..first + BLOCK_RUNS, span: Some(span) })
         };
         let stretches: VecDeque<_> = (0..).step_by(BLOCK_RUNS).map_while(block).collect();

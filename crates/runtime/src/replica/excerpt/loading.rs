@@ -86,7 +86,11 @@ impl Loading {
             *units = units.saturating_sub(1 + place.entries as usize / ENTRIES_A_UNIT + frame_units);
             last = place;
             let Some(run) = reader.run_to_send(&self.wanted[lane].request.part, &place)? else { continue };
-            let proof = if self.met.insert((lane, run.writer())) { reader.proof(&place)?.map(Box::new) } else { None };
+            let proof = if self.met.insert((lane, run.writer())) {
+                reader.proof(run.part(), &place)?.map(Box::new)
+            } else {
+                None
+            };
             let proven = (run, proof);
             self.size_bytes += compact::size_bytes(&proven);
             self.loaded[lane].push((place, proven));
@@ -109,7 +113,7 @@ impl Loading {
                 if !is_needed && !self.keeps_all_proofs && !revoked.contains(&run.writer()) {
                     *proof = None;
                 } else if proof.is_none() {
-                    *proof = reader.proof(place)?.map(Box::new);
+                    *proof = reader.proof(run.part(), place)?.map(Box::new);
                 }
                 if is_needed && proof.is_none() {
                     return Ok((wanted, None));

@@ -3,13 +3,26 @@
 use twinlaw_exchange::Kept;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::cbor_enum;
-use twinlaw_store::{Cursor, RunPlace};
+use twinlaw_store::{Cursor, LogPosition, Result, RunPlace, Snapshot};
 
 /// A pack's position in the sender's log, and an item of it.
-pub(super) type Spot = (u64, u32);
+pub(super) type Spot = (LogPosition, u32);
 
 pub(super) fn spot(place: &RunPlace) -> Spot {
-    (place.position.0, place.item)
+    (place.position, place.item)
+}
+
+/// Stands between a mark's cursor and the floor, if there is one. Dropped runs have other spots under another floor.
+const ABOVE: char = '/';
+
+pub(super) fn cursor_of(snapshot: &Snapshot) -> String {
+    let floor = snapshot.floor().map(|(floor, _)| format!("{ABOVE}{}", floor.0));
+    format!("{}{}", snapshot.cursor(), floor.unwrap_or_default())
+}
+
+fn parse(text: &str) -> Option<(Cursor, LogPosition)> {
+    let (cursor, floor) = text.split_once(ABOVE).unwrap_or((text, "0"));
+    Some((cursor.parse().ok()?, LogPosition(floor.parse().ok()?)))
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,6 +45,17 @@ cbor_enum!(Mark, "a mark" {
 impl Mark {
     pub fn to_kept(&self) -> Kept {
         Kept(self.to_cbor().into())
+    }
+
+    /// Whether it came from this log, and what it says of that still holds.
+    pub fn is_good_for(&self, snapshot: &Snapshot) -> Result<bool> {
+        let (text, through) = match self {
+            Mark::Lanes { cursor, through, .. } => (cursor, *through),
+            Mark::Lane { cursor, through, .. } => (cursor, Some(*through)),
+            Mark::Bytes { .. } | Mark::Plans { .. } => return Ok(true),
+        };
+        let (Some((cursor, then)), now) = (parse(text), snapshot.floor_position()) else { return Ok(false) };
+        Ok((then == now || through.is_none_or(|(position, _)| position >= now)) && snapshot.continues(&cursor)?)
     }
 
     /// Whether an earlier mark says nothing more that is of use.
@@ -60,7 +84,7 @@ impl Mark {
         match through.filter(|_| part >= first.as_str()) {
             _ if part > last.as_str() => None,
             Some((position, item)) => Some((position, item.saturating_add(1))),
-            None => Some((cursor.parse::<Cursor>().ok()?.position().0, 0)),
+            None => Some((parse(cursor)?.0.position(), 0)),
         }
     }
 }

@@ -18,11 +18,13 @@ mod mark;
 mod packs;
 mod staging;
 mod wanted;
+mod windows;
 
 pub use answer::LaneAnswer;
 pub(super) use blocks::Blocks;
 pub use incoming::IncomingLanes;
 pub use packs::Excerpt;
+pub(crate) use windows::Windows;
 
 use super::Replica;
 use crate::{Error, Result};

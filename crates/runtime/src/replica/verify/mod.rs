@@ -63,7 +63,7 @@ impl Verification {
     /// Reports an error as a fault of the history, unless it is the disk that failed.
     fn unless_fault<T>(&mut self, place: impl Display, result: Result<T>) -> Result<Option<T>> {
         match result {
-            Err(error) if error.kind() == Code::Storage => Err(error),
+            Err(error) if matches!(error.kind(), Code::Storage | Code::ArchiveStalled) => Err(error),
             result => Ok(result.inspect_err(|error| self.fault(format_args!("{place}: {error}"))).ok()),
         }
     }

@@ -47,7 +47,10 @@ fn whole_lane(held: &Snapshot, part: &str) -> Result<impl PartialEq + Debug + us
         assert!(run.parents().iter().all(|parent| entries.contains(parent)), "a lane is in a causal order");
         entries.extend(run.entries().map(|(position, _)| position));
         assert_eq!(reader.run_to_send(part, place)?.unwrap().bytes(), run.bytes());
-        assert_eq!((place.last_height, place.entries, &reader.proof(place)?), (run.last().height, run.count(), &proof));
+        assert_eq!(
+            (place.last_height, place.entries, &reader.proof(run.part(), place)?),
+            (run.last().height, run.count(), &proof)
+        );
         found.push((run.last(), proof, seal.map(|seal| seal.tip())));
     }
     assert_eq!(found.len(), places.len());
@@ -92,7 +95,7 @@ pub fn compare(ours: &Snapshot, theirs: &Snapshot, subjects: &Subjects, rng: &mu
             let entry = Missing::Entry { part: part.to_owned(), position };
             same!(|held| (held.holds(&entry).known()?, held.holder(&entry)?.is_some()));
             same!(|held| held.run_ending_with(part, position)?.map(|place| place.last_height));
-            same!(|held| !held.holds(&entry).known()? || held.may_hold(&entry).known()?);
+            same!(|held| !held.log_alone().holds(&entry).known()? || held.may_hold(&entry).known()?);
             same!(|held| sorted(held.load(part, &held.lane_beyond(part, &[position])?)?.iter().map(Run::last)));
         }
         if let Some(key) = run.summary().key {

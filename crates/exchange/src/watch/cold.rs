@@ -1,0 +1,44 @@
+//! Answers whose lanes are partly in the archive. A step cannot be begun again, so what it will read is fetched first.
+
+use super::making::{Made, Next, Request, SURVEY_LANES, Stage};
+use super::message::Ending;
+use crate::{Deferral, Host};
+use twinlaw_archive::noting;
+
+impl Request {
+    /// The lanes that its next step reads. The first of the answer's go with them, which saves round trips.
+    fn next_lanes(&self) -> Vec<&str> {
+        let stated = self.locators.iter().rev().take(SURVEY_LANES).map(|(part, _)| part);
+        let whole = self.lanes.iter().filter(|lane| self.partial.is_some() || self.snapshot.has_dropped(lane.after));
+        let asked = whole.take(if self.partial.is_some() { usize::MAX } else { 2 * SURVEY_LANES }).map(|it| &it.part);
+        let mut lanes = Vec::from_iter(stated.chain(self.survey.next_parts()).chain(asked).map(String::as_str));
+        lanes.sort_unstable();
+        lanes.dedup();
+        lanes
+    }
+}
+
+impl Stage {
+    fn touch(&mut self, host: &dyn Host) -> Result<(), Deferral> {
+        match self {
+            Stage::Asked(request) => host.touch_lanes(&request.snapshot, &request.next_lanes()),
+            Stage::Answering(answer) => answer.touch(),
+            Stage::Broken => Ok(()),
+        }
+    }
+
+    /// Takes a step, unless something must be fetched first.
+    pub fn step_if_warm(mut self, host: &dyn Host) -> Made {
+        let has_floor = host.store().snapshot().floor().is_some();
+        if let Some((Err(_), Some(cold))) = has_floor.then(|| noting(|| self.touch(host))) {
+            let (step, ahead, shared, notice) = Default::default();
+            return Made { next: Next::Fetch(self, cold), step, ahead, shared, notice };
+        }
+        let (mut made, missed) = noting(|| self.step(host));
+        // The caches have let go of something meanwhile, so the tablet is to ask again once that is back.
+        if let (Next::End(Some(Ending::Forgotten)), Some(cold)) = (&made.next, missed) {
+            made.next = Next::Fetch(Stage::Broken, cold);
+        }
+        made
+    }
+}

@@ -1,0 +1,136 @@
+//! Orders, reads and jobs that need history from the archive. None holds a thread while it waits.
+
+use super::queue::{Submitted, Ticket};
+use super::{Core, Reply};
+use crate::{Code, Error, Replica, Result};
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use twinlaw_archive::{Cold, Pins};
+use twinlaw_exchange::{Class, Deferral, Done, Patience};
+use twinlaw_store::LogPosition;
+
+/// How often waiting orders are searched for those that a hold is behind.
+const LOOK_MS: u64 = 20;
+
+pub(super) struct Awaited {
+    /// What the exchange has fetched or read for the core.
+    results: (Sender<Done<Core>>, Receiver<Done<Core>>),
+    /// The orders that are parked for a fetch, and since when.
+    orders: BTreeMap<Ticket, u64>,
+    look_ms: u64,
+    /// The floor under which all that holds need was last fetched.
+    warm_floor: LogPosition,
+    is_warming: bool,
+}
+
+impl Default for Awaited {
+    fn default() -> Self {
+        let (orders, look_ms, warm_floor, is_warming) = Default::default();
+        Awaited { results: channel(), orders, look_ms, warm_floor, is_warming }
+    }
+}
+
+fn stalled(deferral: Deferral) -> Error {
+    Error::new(Code::ArchiveStalled, deferral.reason)
+}
+
+impl Core {
+    /// Fetches what a read has found [cold](Error::unfetched). The read should keep the pins through all its later tries.
+    pub fn fetch(&mut self, cold: Cold, reply: Reply<Pins>) {
+        self.exchange.fetch_cold(cold, Patience::Long, |_, fetched| reply(fetched.map_err(stalled)));
+    }
+
+    fn later<R: Send + 'static, F: FnOnce(&mut Core, R) + Send + 'static>(
+        &self,
+        then: F,
+    ) -> impl FnOnce(R) + use<R, F> {
+        let results = self.cold.results.0.clone();
+        move |result| _ = results.send(Box::new(move |core| then(core, result)))
+    }
+
+    pub(super) fn fetch_then(
+        &mut self,
+        cold: Cold,
+        patience: Patience,
+        then: impl FnOnce(&mut Core, Result<Pins>) + Send + 'static,
+    ) {
+        let then = self.later(then);
+        self.exchange.fetch_cold(cold, patience, |_, fetched| then(fetched.map_err(stalled)));
+    }
+
+    /// As [`Core::job`], for work that is done again after all that it found cold has been fetched.
+    pub(super) fn read<R: Send + 'static>(
+        &mut self,
+        class: Class,
+        mut work: impl FnMut(&Replica) -> R + Send + 'static,
+        then: impl FnOnce(&mut Core, R) + Send + 'static,
+    ) {
+        let (replica, then) = (self.replica.clone(), self.later(then));
+        self.exchange.read(class, move || work(&replica), then);
+    }
+
+    /// Parks an order until these blocks are at hand. A hold that has waited for a moment is written without them.
+    pub(super) fn await_archive(&mut self, submitted: Submitted, cold: Cold) {
+        let can_do_without = submitted.order.is_plain_hold() && !submitted.order.is_unsighted;
+        let ticket = self.plant.queue.park(submitted);
+        self.cold.orders.insert(ticket, self.now.steady_ms);
+        self.fetch_then(cold, if can_do_without { Patience::Short } else { Patience::Long }, move |core, fetched| {
+            let queue = &mut core.plant.queue;
+            let Some(mut submitted) = core.cold.orders.remove(&ticket).and_then(|_| queue.unpark(ticket)) else {
+                return;
+            };
+            match fetched {
+                Ok(pins) => submitted.pins.add(&pins),
+                Err(_) if can_do_without => submitted.order.is_unsighted = true,
+                Err(error) => return submitted.answer(Err(error)),
+            }
+            // Its lanes have yet to be loaded, and it has waited for company once already.
+            submitted.warmed = None;
+            submitted.must_ask_again = true;
+            let is_large = submitted.is_large();
+            queue.put_back(submitted, is_large);
+            core.plant.gathering.cut_short();
+        });
+    }
+
+    pub(super) fn advance_cold(&mut self) {
+        self.let_holds_pass();
+        self.warm_for_holds();
+        loop {
+            self.exchange.advance_cold();
+            let Ok(done) = self.cold.results.1.try_recv() else { return };
+            done(self);
+        }
+    }
+
+    /// No order passes an earlier one on its part, so one that keeps a hold waiting for a slow archive is refused.
+    fn let_holds_pass(&mut self) {
+        let now_ms = self.now.steady_ms;
+        if self.cold.orders.is_empty() || now_ms < self.cold.look_ms {
+            return;
+        }
+        self.cold.look_ms = now_ms + LOOK_MS;
+        let wait_ms = if self.exchange.is_archive_down() { 0 } else { self.config.tuning.archive_slow_ms };
+        let queue = &mut self.plant.queue;
+        let is_in_the_way =
+            |ticket: &Ticket, since_ms: &mut u64| now_ms >= *since_ms + wait_ms && queue.delays_a_hold(*ticket);
+        for (ticket, _) in Vec::from_iter(self.cold.orders.extract_if(.., is_in_the_way)) {
+            let detail = "this order needs history from the archive, which is slow, and a hold on its part cannot wait";
+            queue.unpark(ticket).into_iter().for_each(|it| it.answer(Err(Error::new(Code::ArchiveStalled, detail))));
+        }
+    }
+
+    fn warm_for_holds(&mut self) {
+        let floor = self.exchange.floor_position();
+        if floor == self.cold.warm_floor || std::mem::replace(&mut self.cold.is_warming, true) {
+            return;
+        }
+        self.read(Class::Bulk, Replica::touch_essentials, move |core, touched| {
+            core.cold.is_warming = false;
+            // Any other error is met again, and reported, by whatever needs that history.
+            if touched.is_ok() || touched.is_err_and(|error| error.unfetched().is_none()) {
+                core.cold.warm_floor = floor;
+            }
+        });
+    }
+}

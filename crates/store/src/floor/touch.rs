@@ -1,0 +1,74 @@
+//! Reads that only find out what is cold, so that work which cannot be begun again meets nothing cold halfway.
+
+use crate::{LogPosition, Result, Snapshot};
+use std::collections::BTreeSet;
+use twinlaw_archive::gather;
+use twinlaw_history::{Basis, Height, Nonce, PlanId, Position, Role, Tip, WriterId};
+
+/// A run with this nonce cannot have been written before the seal was, so it has no twin among what came before.
+pub fn nonce_after(seal: Option<Tip>) -> Nonce {
+    seal.map_or(Nonce::default(), |tip| *tip.id.0.first_chunk().expect("an id is longer than a nonce"))
+}
+
+impl Snapshot {
+    /// A view that takes the log for all of history. It is never cold, and what it does not find may well be held.
+    pub fn log_alone(&self) -> Snapshot {
+        let mut alone = self.clone();
+        alone.is_replaying = true;
+        alone
+    }
+
+    /// Cold until these lanes can be read whole. It gives the plans that their dropped runs cite.
+    pub fn touch_lanes<'a>(&self, parts: impl IntoIterator<Item = &'a str>) -> Result<BTreeSet<PlanId>> {
+        let (parts, mut plans) = (parts.into_iter().take_while(|_| self.below().is_some()), BTreeSet::new());
+        gather(parts.map(|part| self.visit_old_lane(part, |old| plans.extend(&old.run.summary().plans))))?;
+        Ok(plans)
+    }
+
+    /// Cold until a run that builds on `basis`, or names it, can be admitted.
+    pub fn touch_basis(&self, part: &str, basis: &Basis) -> Result<()> {
+        let Some(heads) = self.old_heads(part)? else { return Ok(()) };
+        let first = Height(basis.positions().last().map_or(0, |top| top.height.0) + 1);
+        let twins = self.visit_old_at(part, (first <= heads.top()).then_some(first).into_iter(), |_| {});
+        let doubtful = basis.positions().iter().filter(|it| it.height <= heads.top() && !heads.ends().contains(it));
+        let parents = self.old_ends(part, &heads, self.unlogged(part, doubtful)?.into_iter()).map(drop);
+        gather([parents, twins]).map(drop)
+    }
+
+    /// Those of these entries that end no run in the log.
+    pub fn unlogged<'a>(&self, part: &str, entries: impl IntoIterator<Item = &'a Position>) -> Result<Vec<Position>> {
+        let (log, mut lacked) = (self.log_alone(), Vec::new());
+        for entry in entries {
+            lacked.extend(log.run_ending_with(part, *entry)?.is_none().then_some(*entry));
+        }
+        Ok(lacked)
+    }
+
+    /// Whether no dropped run can be a twin of one that has the [nonce](nonce_after) of this seal. Such a twin would be
+    /// under a later seal of its writer, or adopted.
+    pub fn rules_out_old_twins(&self, part: &str, writer: WriterId, seal: Option<Tip>) -> Result<bool> {
+        Ok(self.dropped_tips(writer).iter().all(|tip| Some(tip.number) <= seal.map(|seal| seal.number))
+            && self.old_adoptions(writer)?.iter().all(|item| item.run().is_none_or(|run| run.part() != part)))
+    }
+
+    /// Cold until all is at hand that a tick of holds can need, whatever its parts.
+    pub fn touch_for_holds(&self) -> Result<()> {
+        let of_plant = |plant: WriterId| {
+            let forked = self.declarations(plant).filter(|_| self.tips(plant).len() > 1);
+            let declared = forked.map(|(tip, _)| self.branch_of(plant, tip).map(drop));
+            gather(declared.chain([self.old_adoptions(plant).map(drop)])).map(drop)
+        };
+        let plants = self.enrolments().filter(|it| it.role() == Role::Plant);
+        gather(plants.map(|plant| of_plant(plant.id())).chain([self.touch_names()])).map(drop)
+    }
+
+    /// The last seal below the floor on each branch of a chain that has any there.
+    pub fn dropped_tips(&self, writer: WriterId) -> Vec<Tip> {
+        (0..).map_while(|branch| self.dropped_tip(writer, branch)).collect()
+    }
+
+    /// Whether this was a position in the log, and has been dropped. What was there has another position now.
+    pub fn has_dropped(&self, position: LogPosition) -> bool {
+        position.archived().is_none() && position < self.floor_position()
+    }
+}
