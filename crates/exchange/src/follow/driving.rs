@@ -264,6 +264,16 @@ impl Follower {
         }
     }
 
+    /// If the list has changed during a fetch, the parts that are on both lists have been served all the same.
+    fn on_earlier_list_served(&mut self, node: &mut Node, served: &Arc<WorkList>) {
+        if Arc::ptr_eq(served, node.list()) || !self.is_last_asked(served) || node.is_whole() {
+            return;
+        }
+        if node.host().on_rest_fetched(node.list(), &WorkList::Parts(parts(served) & parts(node.list()))) {
+            node.job(Class::Bulk, |host| host.save_list_fetched(), |_: &mut Self, _, ()| {});
+        }
+    }
+
     /// What has come over a link that has ended is still kept.
     pub fn on_link_down(&mut self, node: &mut Node, id: LinkId, ended: &Link) {
         // It fails if no answer was arriving.
@@ -359,6 +369,7 @@ impl Follower {
             if node.link(id).is_some_and(|link| link.peer_whole || link.peer.role() == Role::Plant) {
                 self.note_closed(&list);
                 self.on_level_with_whole(node, &list);
+                self.on_earlier_list_served(node, &list);
             }
             let may_have_loose = |link: &Link| link.peer_whole || link.peer_loose != 0;
             if !carried.is_empty() && node.tablet_at(id).is_some() && may_have_loose(&node.links()[&id]) {

@@ -1,21 +1,37 @@
 //! P7: an exchange costs what is missing, and a fleet that is level says next to nothing.
 
-use super::demand;
+use super::{Checker, demand};
 use crate::NodeId;
+use foldhash::HashSet;
 use twinlaw_runtime::Synced;
 
 const LEVEL_BYTES_MAX: u64 = 500;
 /// Each further branch of a tablet's own chain, and the root's chain, is offered and answered both ways.
 const TIP_BYTES_MAX: u64 = 400;
+/// A plant asks for each photo that it lacks, in one more round trip.
+const PHOTO_BYTES_MAX: u64 = 34;
+const PHOTO_QUESTION_BYTES_MAX: u64 = 300;
 const ONE_RUN_BYTES_MAX: u64 = 8_000;
 const ONE_RUN_ROUND_TRIPS_MAX: u64 = 4;
 /// Heartbeats, comparisons that find nothing, and offers to a fleet with no second plant.
 const IDLE_LINK_BYTES_PER_S: u64 = 150;
 const IDLE_NODE_BYTES_PER_S: u64 = 300;
 
-pub(crate) fn check_nothing_missing(tablet: NodeId, synced: &Synced, further_tips: usize) {
-    let bytes_max = LEVEL_BYTES_MAX + TIP_BYTES_MAX * further_tips as u64;
-    let cheap = synced.round_trips <= 1 && synced.bytes_sent + synced.bytes_received <= bytes_max;
+impl Checker {
+    /// The photos that a plant's log or shelf cites and that it lacks, as when their last copy was destroyed.
+    pub fn lacked_photos(&self, plant: NodeId) -> usize {
+        let held = &self.machines[&plant].holdings;
+        let cited = held.runs().chain(held.shelved().flat_map(|pack| &pack.runs)).flat_map(|run| &run.photos);
+        let lacked = cited.filter(|photo| !held.things.contains(*photo) && !held.shelved().any(|pack| pack.has(photo)));
+        HashSet::from_iter(lacked).len()
+    }
+}
+
+pub(crate) fn check_no_entry_missing(tablet: NodeId, synced: &Synced, further_tips: usize, lacked_photos: usize) {
+    let (further_tips, questions) = (further_tips as u64, u64::from(lacked_photos > 0));
+    let photo_bytes = questions * PHOTO_QUESTION_BYTES_MAX + PHOTO_BYTES_MAX * lacked_photos as u64;
+    let bytes_max = LEVEL_BYTES_MAX + TIP_BYTES_MAX * further_tips + photo_bytes * (1 + further_tips);
+    let cheap = synced.round_trips <= 1 + questions && synced.bytes_sent + synced.bytes_received <= bytes_max;
     demand!("P7", cheap && synced.sent + synced.received == 0, "{tablet} lacked nothing, and had {synced:?}");
 }
 

@@ -5,7 +5,7 @@ use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use twinlaw_history::entry::Entry;
-use twinlaw_history::{Domain, EntryId, FleetId, Item, KeyId, Pack, Run, SealId, WriterId};
+use twinlaw_history::{Domain, EntryId, FleetId, Item, KeyId, Pack, Position, Run, SealId, WriterId};
 use twinlaw_laws::Answer;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -24,6 +24,9 @@ pub(super) struct RunFacts {
     /// It is in another pack than its writer sealed it in.
     pub is_adopted: bool,
     pub ids: Vec<EntryId>,
+    pub last: Position,
+    /// The photos that it cites.
+    pub photos: Vec<Thing>,
     /// Its parents and the plans that it cites.
     pub causes: Vec<Thing>,
     /// The entries that its receipt names in other lanes, which are causes where the whole history is held.
@@ -62,6 +65,8 @@ impl RunFacts {
         RunFacts {
             part: run.part().to_owned(),
             is_adopted,
+            last: run.last(),
+            photos: summary.photos.iter().map(|(photo, _)| photo.0).collect(),
             causes: parents.chain(summary.plans.iter().map(|plan| plan.0)).collect(),
             named: summary.named.iter().flat_map(|(_, basis)| basis.positions()).map(|named| named.id.0).collect(),
             order: summary.key.zip(Answer::of(run).map(|answer| answer.is_accepted())),

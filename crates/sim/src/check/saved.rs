@@ -138,8 +138,15 @@ impl Checker {
             let photo = PhotoId(*id);
             demand!("P1", world.replica(node).photo(photo).is_ok(), "{node} restarted without the photo {photo:?}");
         }
-        for RunFacts { part, ids, .. } in &pack.runs {
-            match self.read(world, node, part, &At::Latest) {
+        for RunFacts { part, ids, last, .. } in &pack.runs {
+            let read = match self.read(world, node, part, &At::Latest) {
+                // A withheld part can still be read at a basis.
+                Err(error) if error.kind() == Code::Deferred && self.may_withhold(world, node, part) => {
+                    self.read(world, node, part, &At::Basis([*last].into_iter().collect()))
+                }
+                read => read,
+            };
+            match read {
                 Err(error) if error.kind() != Code::NoSuchPart => self.check_read_error(world, node, &error),
                 read => {
                     let is_shown = read.is_ok_and(|read| ids.iter().all(|id| read.ids.contains(id)));

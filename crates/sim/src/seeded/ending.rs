@@ -400,12 +400,12 @@ impl Run {
         let (level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());
         let own = snapshot.tips(self.world.identity(tablet).id()).len();
         let tips = snapshot.all_tips().map(|(_, tips)| tips.len()).sum::<usize>();
-        // A photo whose last copy was destroyed is always missing.
-        if self.world.replica(plant).store().snapshot().wanted_photos(Default::default()).next().is_some() {
-            return;
-        }
+        let lacked_photos = self.check.lacked_photos(plant);
         if self.check.packs() == packs {
-            cost::check_nothing_missing(tablet, &level, tips - own.min(1) + carried);
+            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, lacked_photos);
+        }
+        if lacked_photos > 0 {
+            return self.check.tally.add("syncs that were asked for photos that are gone", 1);
         }
         let hold = r#"{"key":"last","by":"quality","steps":[{"kind":"hold","part":"last","ref":"H","text":"wait"}]}"#;
         let pending = self.world.begin_order(plant, hold);

@@ -695,3 +695,26 @@ fn a_part_that_joins_with_only_the_tablets_own_patches_waits_until_it_is_served(
         assert_eq!(held(&world, tablet), [true; 2]);
     }
 }
+
+#[test]
+fn a_part_that_was_served_is_shown_though_the_list_grew_again_during_that_sync() {
+    let (mut world, [plant]) = fleet();
+    let tablet = following(&mut world, &["A"]);
+    world.order(plant, &hold("A")).unwrap();
+    ["B", "C"].into_iter().for_each(|part| count(&mut world, tablet, part));
+    world.sync(tablet, plant).unwrap();
+    world.follow(tablet, &["A", "B"]).unwrap();
+    assert_eq!(world.read(tablet, "B").unwrap_err().kind(), Code::Deferred);
+    world.set_distance(tablet, plant, 500);
+    let (sync, before) = (world.begin_sync(tablet, plant), world.bytes_sent());
+    assert!(world.run_until(10_000, |world| world.bytes_sent() > before));
+    world.run_for(100);
+    world.follow(tablet, &["A", "B", "C"]).unwrap();
+    world.wait(sync).unwrap();
+    world.run_until_quiet();
+    for _ in 0..2 {
+        assert_eq!(world.read(tablet, "B").unwrap()["counters"]["cycles"], "1");
+        assert_eq!(world.read(tablet, "C").unwrap_err().kind(), Code::Deferred);
+        world.restart(tablet);
+    }
+}

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::split_fleet::count;
+use twinlaw_runtime::Code;
 
 fn everything(world: &World, node: NodeId) -> Vec<u8> {
     let mut file = Vec::new();
@@ -242,4 +243,27 @@ fn plants_fall_quiet_though_hundreds_of_photos_are_gone_for_good() {
         (world.bytes_sent() - before) / 128 / 2
     });
     assert!(with_loss <= usual + 300, "it goes on asking: a plant sends {with_loss} B/s, and {usual} with no loss");
+}
+
+#[test]
+fn a_lost_photo_of_a_deferred_shift_costs_each_sync_one_short_question_until_it_turns_up() {
+    let (mut world, [plant]) = fleet();
+    let [writer] = tablets(&mut world);
+    count(&mut world, writer, "A");
+    world.sync(writer, plant).unwrap();
+    let backup = world.run_backup(writer);
+    count(&mut world, writer, "A");
+    world.replica(writer).seal(Vec::new()).unwrap();
+    let photo = photograph(&mut world, writer, 1);
+    let file = everything(&world, writer);
+    let last = packs(&without_photos(&file)).pop().unwrap().to_vec();
+    assert_eq!(world.import(plant, &last).unwrap_err().kind(), Code::Deferred);
+    world.restore(writer, &backup);
+    world.start(writer).unwrap();
+    world.sync(writer, plant).unwrap();
+    let synced = world.sync(writer, plant).unwrap();
+    assert!(synced.round_trips == 2 && synced.bytes_sent + synced.bytes_received < 900, "{synced:?}");
+    world.import(writer, packs(&file).iter().find(|pack| pack.len() > 100_000).unwrap()).unwrap();
+    world.sync(writer, plant).unwrap();
+    assert!(has_photo(&world, plant, photo));
 }
