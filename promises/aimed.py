@@ -300,7 +300,7 @@ def power_cut(nemesis: Nemesis, has_link: bool) -> None:
     nemesis.blackout(plants + tablets)
     if not has_link:
         nemesis.split(plants + tablets)
-    dead = rng.sample(plants, int(has_link or len(plants) > 4 and not is_in_turn))
+    dead = rng.sample(plants, int(has_link))
     began, returning = now(), [plant for plant in plants if plant not in dead]
     for node in returning + tablets:
         node.start()

@@ -87,7 +87,7 @@ impl Checker {
     }
 
     /// Whether an image has taken the pack from each plant in `list` that has had it. A wipe or a restore leaves a trace,
-    /// until the plant has been ready without the order. With a quorum of three, images at two hide it if at most one other has it.
+    /// until the plant has been ready without the order. With a quorum of three, images at two hide it if the start could wait for no holder.
     fn is_taken_by_images(&self, copied: &Copied, pack: SealId, had: &BTreeSet<NodeId>, list: &List) -> bool {
         let Machine { writer, started_ms, .. } = self.machines[&copied.plant];
         // With no list, all other plants stand for one.
@@ -97,7 +97,15 @@ impl Checker {
         let is_image = |it: &NodeId| self.is_image(*it, pack, started_ms);
         let (taken, left): (Vec<NodeId>, Vec<_>) =
             keepers.partition(|it| has_lacked(it) && (is_image(it) || copied.was_missed.get()));
-        taken.iter().any(is_image) && (left.is_empty() || (list.quorum > 2 && left.len() == 1 && taken.len() >= 2))
+        let is_one_left = list.quorum > 2 && left.len() == 1 && taken.len() >= 2;
+        let holders = self
+            .remaining_plants()
+            .map(|(it, _)| it)
+            .filter(|it| self.has_logged_throughout(&self.machines[it], pack, copied.plant));
+        let holders = BTreeSet::from_iter(holders.chain(left.iter().copied()));
+        let is_beyond_waiting =
+            holders.len() == 1 || holders.iter().all(|it| self.count_sites([copied.plant, *it].into_iter()) > 1);
+        taken.iter().any(is_image) && (left.is_empty() || (is_one_left && is_beyond_waiting))
     }
 
     /// Whether that is so of the tick and its own keepers, or of a later list and the keepers that this start believes in.

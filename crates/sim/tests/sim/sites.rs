@@ -225,7 +225,27 @@ fn one_snapshot_and_one_dead_machine_hide_no_order_of_a_site_that_was_cut_off() 
         assert_eq!(copies_and_sites(&mut world, site[0], "A", ""), Ok((true, 1)));
         site.iter().for_each(|plant| world.crash(*plant));
         images.iter().for_each(|(plant, image)| world.restore(*plant, image));
+        world.heal();
         assert_takes_holds_within_15_s(&mut world, &[site[0], site[away], mates[0], mates[1]]);
+        assert_eq!(world.read(site[0], "A").unwrap()["status"], "held");
+    }
+}
+
+#[test]
+fn two_snapshots_and_one_dead_machine_hide_no_order_that_another_site_has() {
+    for away in 1..5 {
+        let (mut world, site, _) = company(5);
+        let mates = Vec::from_iter(site[1..].iter().copied().filter(|it| *it != site[away]));
+        let images = [site[0], mates[0], mates[1]].map(|it| (it, world.backup(it)));
+        world.kill(site[away]);
+        assert_eq!(copies_and_sites(&mut world, site[0], "A", ""), Ok((true, 2)));
+        world.isolate(&site);
+        site.iter().for_each(|plant| world.crash(*plant));
+        images.iter().for_each(|(plant, image)| world.restore(*plant, image));
+        site.iter().filter(|it| **it != mates[2]).for_each(|plant| world.start(*plant).unwrap());
+        assert!(!world.run_until(20_000, |world| is_ready(world, site[0])));
+        world.heal();
+        assert!(world.run_until(15_000, |world| is_ready(world, site[0])));
         assert_eq!(world.read(site[0], "A").unwrap()["status"], "held");
     }
 }

@@ -49,11 +49,16 @@ impl Core {
         snapshot.declarations(plant).last()?.1.last()?.site.as_deref().cloned()
     }
 
+    /// The names of the other plants at this one's site.
+    pub(in crate::core) fn mates(&self) -> impl Iterator<Item = &String> {
+        let (map, me) = (&self.plant.keepers.sites.map, self.replica.identity().id());
+        self.exchange.other_plants().iter().filter(move |(id, _)| map.are_together(me, **id)).map(|(_, name)| name)
+    }
+
     /// The name that was given to this plant's site, or else the first of its plants' names.
     pub(in crate::core) fn site_name(&self) -> Option<String> {
         let (sites, me) = (&self.plant.keepers.sites, self.replica.identity().enrolment());
-        let mates = self.exchange.other_plants().iter().filter(|(id, _)| sites.map.are_together(me.id(), **id));
-        let first = mates.map(|(_, name)| &**name).fold(me.name(), Ord::min);
+        let first = self.mates().map(String::as_str).fold(me.name(), Ord::min);
         sites.own.as_ref()?;
         Some(self.config.site.as_ref().or(sites.map.name_of(me.id())).map_or(first, |name| name).to_owned())
     }
@@ -67,22 +72,29 @@ impl Core {
     }
 
     pub(super) fn look_at_sites(&mut self) {
-        if !self.replica.is_ready() {
-            return;
+        if self.replica.is_ready() {
+            self.map_sites();
+            self.choose_plants_elsewhere();
         }
+    }
+
+    /// A plant that is still starting goes by what it has declared.
+    pub(in crate::core) fn map_sites(&mut self) {
         let (me, snapshot) = (self.replica.identity().id(), self.replica.store().snapshot());
-        let has_measured = self.recall_own_site() || self.note_distances();
-        let others = self.exchange.other_plants().keys();
+        let has_measured = self.replica.is_ready() && (self.recall_own_site() || self.note_distances());
+        let others = self.exchange.other_plants().keys().chain([&me]);
         let latest = Vec::from_iter(others.map(|id| (*id, snapshot.declarations(*id).last().map(|(tip, _)| tip))));
         if has_measured || latest != self.plant.keepers.sites.mapped {
             let declared = Vec::from_iter(latest.iter().map(|(id, _)| (*id, self.declared_site(*id))));
             let sites = &mut self.plant.keepers.sites;
-            let plants = declared.iter().map(|(id, site)| (*id, site.as_ref())).chain([(me, sites.own.as_ref())]);
+            let plants = declared
+                .iter()
+                .map(|(id, site)| (*id, site.as_ref()))
+                .chain(sites.own.iter().map(|own| (me, Some(own))));
             sites.map = SiteMap::new(&BTreeMap::from_iter(plants));
             sites.are_several = sites.map.has_several();
             sites.mapped = latest;
         }
-        self.choose_plants_elsewhere();
     }
 
     /// True the first time after a start.

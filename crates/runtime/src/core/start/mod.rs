@@ -69,6 +69,7 @@ impl Core {
             let away = known.filter(|id| !heard.contains_key(&self.plant_name(*id))).count();
             self.plant.start.doubts_fleet |= silent > away && heard.values().any(|it| it.established);
         }
+        self.map_sites();
         if let Some(reason) = self.reason_to_wait() {
             return self.replica.set_reason_to_wait(reason);
         }
@@ -221,6 +222,7 @@ impl Core {
         let mut facts = Facts {
             heard: self.plant.start.heard.clone(),
             counting: self.exchange.counted_plants(),
+            mates: self.mates().cloned().collect(),
             ticked: snapshot.plants_with_ticks(),
             doubts_fleet: self.plant.start.doubts_fleet,
             lists: self.own_lists().into_iter().map(keepers).collect(),

@@ -2,8 +2,9 @@
 //!
 //! It hears other plants until no quorum of its latest list could be hiding a tick. A keeper could hide one if it has not
 //! been heard, or does not vouch for this plant. So could one that has restarted since it last met this plant ready, because
-//! a snapshot leaves no trace, but two of those are believed. A plant that has heard every plant that it knows is done in
-//! any case, which is how a fleet starts from empty disks.
+//! a snapshot leaves no trace. Such keepers are believed only if no keeper is missing, or in the two cases in which a large
+//! site must start by itself. A plant that has heard every plant that it knows is done in any case, which is how a fleet
+//! starts from empty disks.
 
 use super::listed;
 use crate::core::keepers::{majority, may_keep};
@@ -27,6 +28,8 @@ pub(super) struct Facts<'a> {
     /// Every other plant that is known, and those of them that count.
     pub plants: BTreeSet<String>,
     pub counting: BTreeSet<String>,
+    /// Those at this plant's site.
+    pub mates: BTreeSet<String>,
     /// The plants of which the history has a tick.
     pub ticked: BTreeSet<&'a str>,
     /// Each `--peer` at which nobody has answered.
@@ -46,7 +49,7 @@ pub(super) struct Facts<'a> {
 
 impl List {
     /// The plants that must yet be heard for this list's sake, with the reason.
-    fn awaited(&self, heard: &Heard, unheard: &[&String]) -> Option<String> {
+    fn awaited(&self, Facts { heard, mates, .. }: &Facts<'_>, unheard: &[&String]) -> Option<String> {
         let doubted = self.left.iter().filter(|name| !heard.get(*name).is_some_and(|it| it.vouches));
         let (emptied, absent): (Vec<_>, Vec<_>) = doubted.partition(|name| heard.contains_key(*name));
         let why = match emptied.is_empty() {
@@ -64,7 +67,13 @@ impl List {
         }
         let has_restarted = |name: &&String| heard.get(*name).is_some_and(|it| it.vouches && !it.is_unbroken);
         let restarted = Vec::from_iter(self.left.iter().filter(has_restarted));
-        if restarted.is_empty() || emptied.len() + absent.len() <= beyond(2) {
+        let missing = emptied.len() + absent.len();
+        if missing == 0 || missing + restarted.len() <= beyond(1) {
+            return None;
+        }
+        let is_local = beyond(2) > 0 && self.left.iter().filter(|name| mates.contains(*name)).count() >= self.quorum;
+        let is_link_down = unheard.iter().all(|name| !mates.contains(*name));
+        if is_local && emptied.is_empty() && (unheard.len() == 1 || is_link_down) {
             return None;
         }
         let restarted = format!("{} restarted too and may have an old disk", listed(restarted));
@@ -95,7 +104,7 @@ impl Facts<'_> {
         if self.lists.is_empty() && !self.has_tick && !counting.is_empty() {
             return Some(format!("{}, since a plant with no tick must hear every plant that counts", listed(counting)));
         }
-        let of_lists = self.lists.iter().find_map(|list| list.awaited(&self.heard, &unheard));
+        let of_lists = self.lists.iter().find_map(|list| list.awaited(self, &unheard));
         let too_few = || format!("{}, since too few plants can say what it may have lost", listed(unheard.clone()));
         of_lists.or_else(|| (!self.has_heard_half(unheard.len() - self.addresses.len())).then(too_few))
     }
@@ -145,45 +154,81 @@ mod tests {
     }
     use Fate::*;
 
-    /// A plant with an old disk and these keepers. One further plant is dead.
-    fn starts(fates: &[Fate], quorum: usize) -> bool {
-        let named = || fates.iter().enumerate().map(|(index, fate)| (index.to_string(), *fate));
-        let left = Vec::from_iter(named().filter(|(_, fate)| *fate != Revoked).map(|(name, _)| name));
-        let standing = |fate| Standing { vouches: fate != Wiped, is_unbroken: fate == Running, ..Standing::default() };
-        let heard = named().filter(|(_, fate)| ![Silent, Revoked].contains(fate));
-        let facts = Facts {
-            heard: heard.map(|(name, fate)| (name, standing(fate))).collect(),
-            plants: left.iter().cloned().chain(["dead".to_owned()]).collect(),
-            lists: vec![List { gone: fates.len() - left.len(), left, quorum }],
-            is_established: true,
-            has_tick: true,
-            ..Facts::default()
-        };
-        facts.awaited().is_none()
+    /// A plant's company: first its keepers, of which the first `mates` are at its site, and then a mate and a plant elsewhere.
+    #[derive(Debug, Clone, Copy)]
+    struct Shape {
+        keepers: usize,
+        quorum: usize,
+        mates: usize,
     }
 
+    impl Shape {
+        fn is_mate(self, place: usize) -> bool {
+            place < self.mates || place == self.keepers
+        }
+
+        /// Whether the plant starts from an old disk.
+        fn starts(self, fates: &[Fate]) -> bool {
+            let names = |test: &dyn Fn(usize) -> bool| {
+                Vec::from_iter(
+                    (0..fates.len()).filter(|it| fates[*it] != Revoked && test(*it)).map(|it| it.to_string()),
+                )
+            };
+            let left = names(&|place| place < self.keepers);
+            let standing =
+                |fate| Standing { vouches: fate != Wiped, is_unbroken: fate == Running, ..Standing::default() };
+            let heard = fates.iter().enumerate().filter(|(_, fate)| ![Silent, Revoked].contains(fate));
+            let facts = Facts {
+                heard: heard.map(|(place, fate)| (place.to_string(), standing(*fate))).collect(),
+                plants: BTreeSet::from_iter(names(&|_| true)),
+                mates: BTreeSet::from_iter(names(&|place| self.is_mate(place))),
+                lists: vec![List { gone: self.keepers - left.len(), left, quorum: self.quorum }],
+                is_established: true,
+                has_tick: true,
+                ..Facts::default()
+            };
+            facts.awaited().is_none()
+        }
+    }
+
+    const SITE_OF_FIVE: Shape = Shape { keepers: 4, quorum: 3, mates: 4 };
+    const ONE_KEEPER_ELSEWHERE: Shape = Shape { mates: 3, ..SITE_OF_FIVE };
+
     #[test]
-    fn a_start_misses_a_tick_only_if_snapshots_took_it_from_two_keepers_or_from_each_that_is_left() {
+    fn a_start_misses_a_tick_only_if_snapshots_took_it_from_each_keeper_or_from_all_that_a_large_site_can_wait_for() {
         const FATES: [Fate; 6] = [Running, Restarted, RolledBack, Wiped, Silent, Revoked];
-        for (size, quorum) in [(1, 1), (2, 1), (3, 2), (4, 2), (4, 3)] {
-            for number in 0..FATES.len().pow(size) {
-                let fates = Vec::from_iter((0..size).map(|place| FATES[number / FATES.len().pow(place) % FATES.len()]));
-                for holders in (0..1_u32 << size).filter(|set| set.count_ones() as usize >= quorum) {
+        let usual = [(1, 1), (2, 1), (3, 2), (4, 2)].map(|(keepers, quorum)| Shape { keepers, quorum, mates: keepers });
+        for shape in usual.into_iter().chain([SITE_OF_FIVE, ONE_KEEPER_ELSEWHERE]) {
+            let size = shape.keepers as u32;
+            for number in 0..4 * FATES.len().pow(size) {
+                let keepers = (0..size).map(|place| FATES[number / 4 / FATES.len().pow(place) % FATES.len()]);
+                let fates =
+                    Vec::from_iter(keepers.chain([1, 2].map(|bit| if number & bit == 0 { Silent } else { Restarted })));
+                let silent = Vec::from_iter((0..fates.len()).filter(|place| fates[*place] == Silent));
+                let must_start =
+                    shape.quorum == 3 && (silent.len() == 1 || !silent.iter().any(|it| shape.is_mate(*it)));
+                for holders in (0..1_u32 << size).filter(|set| set.count_ones() as usize >= shape.quorum) {
                     let holding = || fates.iter().enumerate().filter(|(place, _)| holders >> place & 1 == 1);
                     let count = |wanted: &[Fate]| holding().filter(|(_, fate)| wanted.contains(fate)).count();
-                    let is_hidden = count(&[RolledBack]) >= 2 || count(&[Wiped, Silent]) == 0;
-                    let is_missed = starts(&fates, quorum) && count(&[Running, Restarted]) == 0;
-                    assert!(!is_missed || (is_hidden && count(&[RolledBack]) > 0), "{fates:?} {quorum} {holders:b}");
+                    let is_hidden = count(&[Wiped]) == 0
+                        && count(&[RolledBack]) > count(&[Silent])
+                        && (count(&[Silent]) == 0 || must_start);
+                    let is_missed = !silent.is_empty() && count(&[Running, Restarted]) == 0 && shape.starts(&fates);
+                    assert!(!is_missed || is_hidden, "{fates:?} {shape:?} {holders:b}");
                 }
             }
         }
     }
 
     #[test]
-    fn one_dead_keeper_stops_a_start_only_after_a_power_cut_and_only_with_a_quorum_of_two() {
-        assert!(starts(&[Silent, Running, Running], 2) && starts(&[Restarted; 4], 2));
-        assert!(!starts(&[Silent, Restarted, Restarted, Restarted], 2));
-        assert!(starts(&[Silent, Restarted, Restarted, Restarted], 3));
+    fn after_a_power_cut_only_a_large_site_starts_beside_a_dead_keeper_or_with_no_link() {
+        let usual = Shape { quorum: 2, ..SITE_OF_FIVE };
+        let one_dead = [Silent, Restarted, Restarted, Restarted, Restarted, Running];
+        assert!(usual.starts(&[Silent, Running, Running, Running, Silent, Silent]) && !usual.starts(&one_dead));
+        assert!(SITE_OF_FIVE.starts(&one_dead) && ONE_KEEPER_ELSEWHERE.starts(&one_dead));
+        assert!(SITE_OF_FIVE.starts(&[Restarted, Restarted, Restarted, Restarted, Silent, Silent]));
+        assert!(SITE_OF_FIVE.starts(&[Silent, Restarted, Running, Running, Silent, Silent]));
+        assert!(ONE_KEEPER_ELSEWHERE.starts(&[Restarted, Restarted, Restarted, Silent, Restarted, Silent]));
     }
 
     #[test]

@@ -24,7 +24,7 @@ impl Checker {
         self.keepers.sites.are_named = is_named;
     }
 
-    fn count_sites(&self, plants: impl Iterator<Item = NodeId>) -> usize {
+    pub(super) fn count_sites(&self, plants: impl Iterator<Item = NodeId>) -> usize {
         let writers = plants.map(|plant| self.machines[&plant].writer);
         BTreeSet::from_iter(writers.map(|writer| self.keepers.sites.of.get(&writer).map(|site| site.0).ok_or(writer)))
             .len()
