@@ -52,8 +52,8 @@ impl MemoryPlace {
     }
 
     /// Changes what it keeps, as rot or an operator would.
-    pub fn edit(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>)) {
-        change(&mut self.0.lock().objects);
+    pub fn edit<T>(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> T {
+        change(&mut self.0.lock().objects)
     }
 
     /// How many objects and ranges have been asked for.
@@ -100,7 +100,9 @@ impl Content {
 
     fn write(&mut self, name: &str, bytes: Bytes) -> io::Result<()> {
         let fault = self.fault();
-        if fault != Some(Fault::Absence) && (fault != Some(Fault::Failure) || self.rng.bool()) {
+        // A write that spoilt the very same bytes could take their last copy, which a test must do on purpose.
+        let is_kept = self.objects.get(name) == Some(&bytes);
+        if !is_kept && fault != Some(Fault::Absence) && (fault != Some(Fault::Failure) || self.rng.bool()) {
             let bytes = self.spoil(bytes, fault);
             self.objects.insert(name.to_owned(), bytes);
         }

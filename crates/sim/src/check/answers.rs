@@ -19,6 +19,8 @@ pub(super) struct Calls {
     unreadable: BTreeSet<NodeId>,
     /// A bit was flipped in a suffix that was only staged. It has no checksum, so it is rightly refused when it moves on.
     pub staging_damaged: bool,
+    /// The archive has been made to fail.
+    has_archive_failed: bool,
 }
 
 /// What a tablet's sync with a plant must bring about, if it succeeds.
@@ -46,6 +48,10 @@ impl Checker {
         _ = if failing { self.calls.failing.insert(node) } else { self.calls.failing.remove(&node) };
     }
 
+    pub fn on_archive_trouble(&mut self, has_failed: bool) {
+        self.calls.has_archive_failed = has_failed;
+    }
+
     pub(super) fn has_failed(&self, node: NodeId) -> bool {
         self.calls.failing.contains(&node)
     }
@@ -69,6 +75,7 @@ impl Checker {
             Code::Storage | Code::DiskFull => self.calls.failing.contains(&node),
             Code::Damaged => self.calls.damaged.contains(&node),
             Code::Deferred => self.calls.failing.contains(&node) || self.calls.damaged.contains(&node),
+            Code::ArchiveStalled => self.calls.has_archive_failed,
             Code::Refused => self.calls.staging_damaged,
             _ => false,
         };

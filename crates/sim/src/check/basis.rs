@@ -44,8 +44,7 @@ fn check_extent(node: NodeId, part: &str, basis: &Basis, reading: &Reading, trai
 
 impl Checker {
     pub(super) fn read(&mut self, world: &World, node: NodeId, part: &str, at: &At) -> Result<Rc<Read>> {
-        let replica = world.replica(node);
-        let (bytes, trail) = (replica.reading(part, at)?, replica.trail(part, at)?);
+        let (bytes, trail) = world.fetching(node, |it| Ok((it.reading(part, at)?, it.trail(part, at)?)))?;
         let reading: Reading = serde_json::from_slice(&bytes).expect("a reading is JSON");
         let basis: Basis = reading.basis.parse().expect("a reading names its basis");
         demand!(

@@ -54,7 +54,9 @@ impl Checker {
             if let Some(id) = plant.seals.difference(&held.seals).next().filter(|_| machine.is_whole) {
                 return Some(format!("{node} lacks the pack {id:?}"));
             }
-            if machine.role == Role::Plant && replica.recalls().is_ok_and(|all| all.iter().any(|it| !it.applied)) {
+            if machine.role == Role::Plant
+                && world.fetching(*node, |it| it.recalls()).is_ok_and(|all| all.iter().any(|it| !it.applied))
+            {
                 return Some(format!("{node} has not applied a recall"));
             }
             let list = replica.work_list();
@@ -172,7 +174,7 @@ impl Checker {
     }
 
     pub fn check_log(&self, world: &World, node: NodeId) {
-        let report = world.replica(node).verify(&mut |_| {}).expect("a healthy disk can be verified");
+        let report = world.fetching(node, |it| it.verify(&mut |_| {})).expect("a healthy disk can be verified");
         // An adoption brings the lanes that a tablet had, which may be one side of an order.
         let Machine { role, holdings, .. } = &self.machines[&node];
         let is_complete = *role == Role::Plant && !holdings.runs().any(|run| run.is_adopted);

@@ -48,13 +48,13 @@ impl Checker {
         demand!("backup", taken.is_ok(), "that of {node} cannot be restored: {taken:?}");
         let opened = Replica::open(Arc::new(disk.clone()), identity, 0, options);
         let copy = opened.unwrap_or_else(|error| panic!("backup: that of {node} does not open: {error}"));
-        let report = copy.verify(&mut |_| {});
+        let report = copy.fetching(|| copy.verify(&mut |_| {}));
         demand!("backup", report.as_ref().is_ok_and(|it| it.is_sound()), "that of {node} is not sound: {report:?}");
 
         // It has all the node's log and shelf. A tablet's start may move its own shifts from the one to the other.
         let (ours, mut theirs, mut catalogue) = (&self.machines[&node], Holdings::default(), Catalogue::default());
         theirs.read_shelf(&copy, &disk, &mut catalogue);
-        theirs.read_log(&copy, &disk, &mut catalogue).into_iter().for_each(|(pack, _)| theirs.add(pack));
+        theirs.read_log(world, &copy, &disk, &mut catalogue).into_iter().for_each(|(pack, _)| theirs.add(pack));
         let is_own = |pack: &&Rc<PackFacts>| ours.role == Role::Tablet && pack.writer() == Some(ours.writer);
         let movable = HashSet::from_iter(ours.holdings.shelved().filter(is_own).flat_map(|pack| pack.ids()));
         let moved = HashSet::from_iter(

@@ -125,6 +125,7 @@ pub(super) struct Catalogue {
     by_bytes: HashMap<u128, Rc<PackFacts>>,
     pub sealed: BTreeMap<SealId, Rc<PackFacts>>,
     logged: HashSet<SealId>,
+    volumes: BTreeMap<twinlaw_history::Hash, Vec<Rc<PackFacts>>>,
 }
 
 impl Catalogue {
@@ -135,6 +136,16 @@ impl Catalogue {
             facts
         });
         facts.clone()
+    }
+
+    /// The packs of one era.
+    pub fn volume(&mut self, world: &crate::World, era: &twinlaw_archive::Manifest) -> Vec<Rc<PackFacts>> {
+        if !self.volumes.contains_key(&era.id()) {
+            let packs = world.perfect_archive().volume(era).map(|pack| pack.expect("eras: a volume was never written"));
+            let packs = packs.map(|bytes| self.facts(bytes, era.fleet())).collect();
+            self.volumes.insert(era.id(), packs);
+        }
+        self.volumes[&era.id()].clone()
     }
 
     /// Also says whether no log has had it before. A shelf may have, if its writer lost power just after passing it on.

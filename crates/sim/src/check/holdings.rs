@@ -29,14 +29,19 @@ fn copy_of(replica: &Replica, disk: &MemoryDisk) -> twinlaw_store::Result<Store>
 
 impl Holdings {
     /// The packs that have been committed since the last call, each with whether it is new to every log.
+    /// The first call begins with the eras of the floor.
     pub fn read_log(
         &mut self,
+        world: &crate::World,
         replica: &Replica,
         disk: &MemoryDisk,
         catalogue: &mut Catalogue,
     ) -> Vec<(Rc<PackFacts>, bool)> {
         let snapshot = replica.store().snapshot();
         let from = std::mem::replace(&mut self.read_to, snapshot.position());
+        let line = super::eras::line_of(world, snapshot.floor().filter(|_| from.0 == 0).map(|(_, era)| era.id()));
+        let old = Vec::from_iter(line.iter().flat_map(|era| catalogue.volume(world, era)));
+        let from = from.max(snapshot.floor_position());
         let read = |log: &Snapshot| log.packs_between(from..self.read_to).collect::<Result<Vec<_>, _>>();
         let packs = read(&snapshot).or_else(|error| {
             // A lost sector is restored by writing it, which a failing disk cannot do and a copy of it can.
@@ -56,7 +61,10 @@ impl Holdings {
             let is_own = |pack: &&Rc<PackFacts>| pack.writer().map_or(pack.runs.is_empty(), |it| it == me.id());
             self.in_memory.extend(unsaved.filter(is_own).cloned());
         }
-        packs.into_iter().map(|(_, pack)| pack).collect()
+        let archived = BTreeSet::from_iter(old.iter().filter_map(|pack| pack.id()));
+        let logged = packs.into_iter().map(|(_, pack)| pack);
+        let logged = logged.filter(|(pack, _)| pack.id().is_none_or(|id| !archived.contains(&id)));
+        old.into_iter().map(|pack| (pack, false)).chain(logged).collect()
     }
 
     pub fn add(&mut self, pack: Rc<PackFacts>) {

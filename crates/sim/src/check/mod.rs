@@ -17,6 +17,7 @@
 //! | `stated` | a result counts whole, by its last correction, and only for its own operation |
 //! | `pieces` | no piece of a shift or an order is shown until the whole is gone for good |
 //! | `delivery` | a status claims no delivery that has not happened, and a backup restores |
+//! | `eras` | a plant drops only what attested eras have, in enough places |
 //! | `convergence` | in the end every node has all that it should |
 
 mod agreement;
@@ -26,6 +27,7 @@ mod blind;
 mod convergence;
 pub(crate) mod cost;
 mod delivery;
+pub(crate) mod eras;
 mod facts;
 mod holdings;
 mod keepers;
@@ -71,6 +73,7 @@ struct Machine {
     /// It last went back to a list with a run that lacked its pack, and no start since has found that list served.
     went_back_waiting: bool,
     holdings: Holdings,
+    floor: eras::Floor,
     /// All that its log has had, on any disk.
     ever_logged: foldhash::HashSet<facts::Thing>,
     /// Since when its disk has had each pack without a break, in the log or on the shelf.
@@ -134,6 +137,7 @@ impl Checker {
             is_whole: role == Role::Plant,
             went_back_waiting: false,
             holdings: Holdings::default(),
+            floor: Default::default(),
             ever_logged: Default::default(),
             held_from_ms: BTreeMap::new(),
             logged_from_ms: BTreeMap::new(),
@@ -188,6 +192,9 @@ impl Checker {
             self.note_lacking(node, world.now_ms());
             self.look_at_disk(world, node, before.0 != seen.0);
         }
+        if world.replica(node).archive().is_some() {
+            self.look_at_floor(world, node, before.0 != seen.0);
+        }
         if self.machines[&node].role == Role::Plant {
             self.note_shelved_failures(world, node);
             if world.replica(node).is_ready() && self.machines[&node].ready_ms.is_none() {
@@ -210,7 +217,7 @@ impl Checker {
         }
         let mut unshelved = machine.holdings.read_shelf(replica, world.disk(node), &mut self.catalogue);
         let (mut new_packs, is_tablet) = (Vec::new(), machine.role == Role::Tablet);
-        for (pack, is_new) in machine.holdings.read_log(replica, world.disk(node), &mut self.catalogue) {
+        for (pack, is_new) in machine.holdings.read_log(world, replica, world.disk(node), &mut self.catalogue) {
             if is_new {
                 self.check_new_pack(world, node, &pack);
                 new_packs.extend((pack.seal.is_some() && !is_tablet).then(|| pack.clone()));

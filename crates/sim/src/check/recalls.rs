@@ -49,7 +49,8 @@ impl Checker {
         let orders = machine.holdings.runs().filter_map(|run| run.order);
         let accepted = orders.filter(|(_, is_accepted)| *is_accepted).map(|(key, _)| key).collect();
         for part in self.parts_at(plant) {
-            let lines = trail::parse(&world.replica(plant).trail(&part, &At::Latest).expect("a healthy plant reads"));
+            let lines =
+                trail::parse(&world.fetching(plant, |it| it.trail(&part, &At::Latest)).expect("a healthy plant reads"));
             let measurements = lines.iter().filter(|line| line.kind.as_deref() == Some("measure"));
             let (void, others): (Vec<_>, Vec<_>) = measurements.partition(|it| self.recalls.is_void(it.id, &accepted));
             let reading = world.read(plant, &part).expect("a healthy plant reads");

@@ -119,7 +119,11 @@ impl Checker {
         let is_kept = |thing| held.things.contains(thing) || unsealed.contains(thing);
         demand!("P1", earlier.things.iter().all(is_kept), "{node} restarted without something that it had shown");
         for id in saved.iter().flat_map(|saved| &saved.photos).filter(|id| !held.things.contains(&id.0)) {
-            demand!("P1", world.replica(node).photo(*id).is_ok(), "{node} restarted without the photo {id:?}");
+            demand!(
+                "P1",
+                world.fetching(node, |it| it.photo(*id)).is_ok(),
+                "{node} restarted without the photo {id:?}"
+            );
         }
         let unsealed = saved.iter().flat_map(|saved| &saved.patches).filter(|(_, id)| !held.things.contains(&id.0));
         for part in unsealed.map(|(part, _)| part.clone()).collect::<BTreeSet<_>>() {

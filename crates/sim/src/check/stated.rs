@@ -20,7 +20,7 @@ impl Checker {
     pub fn check_stated(&mut self, world: &World) {
         let (plant, _) = self.remaining_plants().next().expect("a fleet has a plant");
         for part in self.parts_at(plant) {
-            let trail = world.replica(plant).trail(&part, &At::Latest).expect("a healthy plant reads");
+            let trail = world.fetching(plant, |it| it.trail(&part, &At::Latest)).expect("a healthy plant reads");
             let lines = serde_json::Deserializer::from_slice(&trail).into_iter::<Value>();
             let lines = Vec::from_iter(lines.map(|line| line.expect("a trail is JSON Lines")));
             let reading = world.read(plant, &part).expect("a healthy plant reads");

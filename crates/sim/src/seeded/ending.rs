@@ -38,6 +38,7 @@ impl Run {
         self.converge();
         self.strike_a_calm_fleet();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
+        self.check.on_archive_trouble(false);
         self.find_flipped_bits();
         self.try_stopped_releases();
         self.deliver_from_a_full_disk();
@@ -50,6 +51,7 @@ impl Run {
         self.check.check_calls_whole();
         self.check.tally.add("seeds that end with orphans", self.check.has_orphans().into());
         self.give_up_orphans();
+        self.check_archived();
         self.go_quiet();
         self.measure_syncs();
         self.retire_and_return();
@@ -173,7 +175,7 @@ impl Run {
     /// The read that finds a damaged index fails, and the index is then rebuilt. None may fail after that.
     fn find_flipped_bits(&mut self) {
         for node in self.faults.flipped.clone() {
-            drop(self.world.replica(node).verify(&mut |_| {}));
+            drop(self.world.fetching(node, |it| it.verify(&mut |_| {})));
             self.check.parts_at(node).iter().for_each(|part| _ = self.check.read_latest(&self.world, node, part));
             self.run_for(REBUILD_MS);
         }

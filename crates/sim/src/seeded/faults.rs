@@ -76,6 +76,7 @@ pub(super) struct Faults {
     pub marked: BTreeMap<NodeId, Vec<NodeId>>,
     backups: BTreeMap<NodeId, Replacement>,
     clones: usize,
+    pub troubles: super::eras::Troubles,
     pub departures: Vec<super::leaving::Departure>,
 }
 

@@ -89,7 +89,9 @@ impl Run {
         self.cut_off(source, &self.plants.clone(), 3 * CUT_MS);
         self.order_new(source, vec![hold(&unread)]);
         self.later(CUT_MS / 2, move |run| {
-            let Some(Ok(before)) = run.awake([source]).map(|_| run.world.replica(source).frontier()) else { return };
+            let Some(Ok(before)) = run.awake([source]).map(|_| run.world.fetching(source, |it| it.frontier())) else {
+                return;
+            };
             run.order_new(source, vec![hold(&read), hold(&unread)]);
             run.later(CUT_MS, move |run| {
                 run.write_file(source, &Contents::Beyond(before)).inspect(|file| run.import_at(other, file));

@@ -15,6 +15,10 @@ impl Run {
         if self.rng.bool() { self.damage_a_plant() } else { self.damage_a_tablet() }
     }
 
+    fn reading(&self, node: NodeId, part: &str) -> twinlaw_runtime::Result<Vec<u8>> {
+        self.world.fetching(node, |it| it.reading(part, &At::Latest))
+    }
+
     /// A few bytes or a sector, and the parity. The first record says what the file is, and is spared.
     fn damage_log(&mut self, node: NodeId) -> Option<()> {
         let disk = self.world.disk(node).clone();
@@ -52,10 +56,10 @@ impl Run {
             self.run_and_reopen(tablet);
         }
         demand!("P1", self.world.read(plant, "mended").is_ok(), "{tablet} cannot deliver after damage");
-        let (ours, theirs) = (self.world.replica(tablet), self.world.replica(plant));
+        let ours = self.world.replica(tablet);
         for (counted, part) in before {
             demand!("P8", counters(self, &part) == counted, "the counters of {part} change with damage to {tablet}");
-            let is_level = || ours.reading(&part, &At::Latest) == theirs.reading(&part, &At::Latest);
+            let is_level = || self.reading(tablet, &part) == self.reading(plant, &part);
             demand!("P8", !ours.work_list().follows(&part) || is_level(), "{tablet} misreads damaged {part}");
         }
         let report = ours.verify(&mut |_| {});
@@ -80,11 +84,12 @@ impl Run {
         let parts = self.check.parts_at(peer);
         let is_mended = |run: &Run| {
             let (ours, theirs) = (run.world.replica(plant), run.world.replica(peer));
-            let mut is_whole = ours.verify(&mut |_| {}).is_ok_and(|report| report.is_sound());
+            let mut is_whole =
+                run.world.fetching(plant, |it| it.verify(&mut |_| {})).is_ok_and(|report| report.is_sound());
             for part in &parts {
-                match ours.reading(part, &At::Latest) {
+                match run.reading(plant, part) {
                     Err(error) if matches!(error.kind(), Code::Damaged | Code::CatchingUp) => is_whole = false,
-                    read => demand!("P8", read == theirs.reading(part, &At::Latest), "{plant} misreads damaged {part}"),
+                    read => demand!("P8", read == run.reading(peer, part), "{plant} misreads damaged {part}"),
                 }
             }
             is_whole && ours.history_hash() == theirs.history_hash()

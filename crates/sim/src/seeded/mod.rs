@@ -2,6 +2,7 @@
 
 mod blind;
 mod ending;
+mod eras;
 mod fallback;
 mod faults;
 mod forgery;

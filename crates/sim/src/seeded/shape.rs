@@ -26,6 +26,7 @@ pub(super) struct Shape {
     /// One answered call in this many is followed at once by the loss of its node's power, or disk.
     pub sudden_odds: Option<u32>,
     pub loses_disks: bool,
+    pub has_eras: bool,
     /// How many more times the work may be more than a batch takes.
     pub overflows: u8,
     pub theme: Option<Theme>,
@@ -34,7 +35,7 @@ pub(super) struct Shape {
     deck: Vec<Action>,
 }
 
-fn among<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub(super) fn among<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
@@ -57,7 +58,12 @@ impl Shape {
         let themed =
             faults::ACTIONS.iter().chain(faults::LOSSES).filter(|it| theme.is_some_and(|theme| theme.has(it.0)));
         themed.for_each(|action| deck.extend(std::iter::repeat_n(*action, among(rng, &[4, 8, 16]))));
+        let has_eras = theme == Some(Theme::Eras);
+        for action in super::eras::FAULTS.iter().filter(|_| has_eras) {
+            deck.extend(std::iter::repeat_n(*action, among(rng, &[0, 0, 3, 8])));
+        }
         Shape {
+            has_eras,
             actions: if rng.u8(..8) == 0 { rng.usize(60..150) } else { rng.usize(15..60) },
             parts: rng.usize(1..6),
             failure_odds: among(rng, &[4, 20, 100]),
@@ -102,6 +108,7 @@ impl Run {
         self.plants = (0..plants).map(|index| self.enrol(&format!("plant-{index}"), Role::Plant)).collect();
         self.tablets = (0..tablets).map(|index| self.enrol(&format!("tablet-{index}"), Role::Tablet)).collect();
         self.draw_sites();
+        self.draw_archives();
         let is_mesh = self.rng.bool();
         for (index, plant) in self.plants.clone().into_iter().enumerate().filter(|_| plants > 1) {
             // In a tree the first plant often has no peer, like that of a fleet that grew from one.

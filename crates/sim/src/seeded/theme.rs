@@ -15,6 +15,8 @@ pub enum Theme {
     Leaving,
     /// Large fleets, whose sites are cut off, lose power or are destroyed.
     Sites,
+    /// Tiny eras, faulty archives, and plants that fall behind them.
+    Eras,
 }
 
 impl Theme {
@@ -30,6 +32,7 @@ impl Theme {
             }
             Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
             Theme::Sites => &["site cut off", "site without power", "site destroyed", "rollback beside a keeper"],
+            Theme::Eras => &["wipe", "restore", "partition", "power loss in a job"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
         };
         action.strip_prefix("fault: ").is_some_and(|fault| faults.contains(&fault))

@@ -194,7 +194,12 @@ impl Run {
     pub(super) fn write_file(&mut self, node: NodeId, contents: &Contents) -> Option<Vec<u8>> {
         let (node, mut file) = (self.awake([node])?, Vec::new());
         tracing::info!("{node} writes a file");
-        let written = self.world.directly(node, |world| world.replica(node).write_suffix(contents, &mut file));
+        let written = self.world.directly(node, |world| {
+            world.fetching(node, |replica| {
+                file.clear();
+                replica.write_suffix(contents, &mut file)
+            })
+        });
         self.look_at(node);
         let size_bytes = written.inspect_err(|error| self.check.check_error(node, error, &[])).ok()?;
         (size_bytes > 0).then_some(file)

@@ -140,6 +140,7 @@ impl World {
     /// A part's latest reading. [`World::replica`] has the other reads.
     pub fn read(&self, node: NodeId, part: &str) -> Result<serde_json::Value> {
         self.process(node).ok_or_else(down)?;
-        Ok(serde_json::from_slice(&self.replica(node).reading(part, &At::Latest)?).expect("a reading is JSON"))
+        Ok(serde_json::from_slice(&self.fetching(node, |it| it.reading(part, &At::Latest))?)
+            .expect("a reading is JSON"))
     }
 }

@@ -24,13 +24,17 @@ pub(super) fn on_core<T>(work: impl FnOnce() -> T) -> T {
     twinlaw_archive::without_waiting(work)
 }
 
+pub(super) fn require_job(what: &str) {
+    let is_allowed = !IS_ON_CORE.get() || std::thread::panicking();
+    crate::check::demand!("jobs", is_allowed, "the core's own thread uses the disk, to {what}");
+}
+
 /// A disk, or one of its files.
 pub(super) struct Guarded<T>(pub T);
 
 impl<T> Guarded<T> {
     fn used_to(&self, what: &str) -> &T {
-        let is_allowed = !IS_ON_CORE.get() || std::thread::panicking();
-        crate::check::demand!("jobs", is_allowed, "the core's own thread uses the disk, to {what}");
+        require_job(what);
         &self.0
     }
 }

@@ -130,6 +130,8 @@ impl World {
         self.site(node).inspect(|site| self.place(&[clone], *site));
         self.config(clone).site = self.config(node).site.clone();
         *self.options(clone) = self.options(node).clone();
+        self.mount(clone, &self.nodes[node.0].mounts.places.clone());
+        self.config(clone).archiving = self.config(node).archiving;
         clone
     }
 }

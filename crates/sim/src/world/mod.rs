@@ -1,5 +1,6 @@
 //! The nodes, the clock, and the queue of what happens next.
 
+mod archive;
 mod calls;
 mod disk_guard;
 mod faults;
@@ -69,6 +70,7 @@ pub struct World {
     root: Identity,
     nodes: Vec<Node>,
     network: Network,
+    places: archive::Places,
     committed_ms: u64,
     digest: Xxh3Default,
 }
@@ -84,6 +86,7 @@ impl World {
             tuning: Tuning::default(),
             root: Identity::found(random_key(&mut rng)),
             network: Network::new(rng.u64(..)),
+            places: Default::default(),
             rng,
             now_ms: 0,
             events: BTreeMap::new(),

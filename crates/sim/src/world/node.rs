@@ -64,6 +64,7 @@ pub(super) struct Node {
     pub disk: MemoryDisk,
     pub config: Config,
     pub options: Options,
+    pub mounts: super::archive::Mounts,
     pub skew_ms: i64,
     pub slowed_ms: u64,
     /// The power fails once the disk has been asked for more operations than this.
@@ -125,6 +126,7 @@ impl World {
             options: Options::new(&identity, self.rng.u64(..)),
             disk: MemoryDisk::new(self.rng.u64(..)),
             identity,
+            mounts: Default::default(),
             skew_ms: 0,
             slowed_ms: 0,
             doomed_after: None,
@@ -190,6 +192,16 @@ impl World {
     /// Whether the node is running, and every job that it has handed out has ended.
     pub fn has_no_jobs(&self, node: NodeId) -> bool {
         self.nodes[node.0].running.as_ref().is_some_and(|running| running.jobs == 0)
+    }
+
+    /// Whether a plant may be between its last look at the archive and a drop.
+    pub(crate) fn may_be_dropping(&self, plant: NodeId) -> bool {
+        self.is_running(plant) && (!self.has_no_jobs(plant) || self.is_paused(plant))
+    }
+
+    /// How many plants count for one that is running.
+    pub(crate) fn counted_plants(&self, plant: NodeId) -> usize {
+        self.nodes[plant.0].running.as_ref().expect("the node is running").core.counted_plants().len()
     }
 
     /// When the core of a node handed out the job that ran last.

@@ -91,6 +91,11 @@ impl Core {
         self.exchange.known_plants()
     }
 
+    /// The names of the plants that count.
+    pub fn counted_plants(&self) -> BTreeSet<String> {
+        self.exchange.counted_plants()
+    }
+
     /// The name of another plant, or the start of its id.
     pub(super) fn plant_name(&self, id: WriterId) -> String {
         let snapshot = self.replica.store().snapshot();

@@ -1,0 +1,121 @@
+//! A plant drops only what attested eras have, in enough different places.
+//!
+//! What a plant with a floor holds is worked out from the volumes of its eras and from its log. So every other checker
+//! holds its books and directories to what a plant that drops nothing would show.
+
+use super::holdings::Holdings;
+use super::{Checker, demand};
+use crate::{NodeId, World};
+use std::collections::BTreeSet;
+use twinlaw_archive::{Blocks, EraId, Manifest, MemoryPlace};
+use twinlaw_history::Hash;
+use twinlaw_store::LogPosition;
+
+/// What is known of one life of a plant.
+#[derive(Default)]
+pub(super) struct Floor {
+    position: LogPosition,
+    era: Option<EraId>,
+    /// The fewest plants that it has counted while it was ready.
+    fewest_plants: Option<usize>,
+    was_empty: bool,
+    is_to_leap: bool,
+}
+
+/// An era and those before it, the oldest first.
+pub(super) fn line_of(world: &World, last: Option<Hash>) -> Vec<Manifest> {
+    let archive = world.perfect_archive();
+    let read = |id| archive.manifest(id).expect("eras: a floor rests on a manifest that was never written");
+    let mut line = Vec::from_iter(std::iter::successors(last.map(read), |era| era.previous().map(read)));
+    line.reverse();
+    line
+}
+
+pub(crate) fn name_of(object: Hash) -> String {
+    format!("objects/{object:.2}/{object}")
+}
+
+/// How many places have an object that passes `test`.
+fn copies(world: &World, object: Hash, test: impl Fn(&[u8]) -> bool) -> usize {
+    let has = |place: &MemoryPlace| place.edit(|all| all.get(&name_of(object)).is_some_and(|bytes| test(bytes)));
+    world.places().iter().filter(|place| has(place)).count()
+}
+
+impl Checker {
+    /// Call this once its log has been read.
+    pub(super) fn look_at_floor(&mut self, world: &World, plant: NodeId, restarted: bool) {
+        let (replica, machine) = (world.replica(plant), self.machines.get_mut(&plant).expect("the node was added"));
+        let (log, floor) = (replica.store().snapshot(), &mut machine.floor);
+        let (position, era) = (log.floor_position(), log.floor().map(|(_, era)| EraId::from(era)));
+        if restarted {
+            let earlier = floor.era.filter(|_| floor.is_to_leap && era != floor.era);
+            let line = line_of(world, earlier.and(era).map(|it| it.manifest));
+            let has_changed_lines = earlier.is_some_and(|earlier| line.iter().all(|it| it.id() != earlier.manifest));
+            self.tally.add("eras: leaps", (floor.is_to_leap && era > floor.era).into());
+            self.tally.add("eras: leaps to a rival line of eras", (has_changed_lines && era > floor.era).into());
+            *floor = Floor { position, era, was_empty: machine.holdings.seals.is_empty(), ..Floor::default() };
+        }
+        if let counted @ 1.. = if replica.is_ready() { world.counted_plants(plant) } else { 0 } {
+            floor.fewest_plants = Some(floor.fewest_plants.map_or(counted, |fewest| fewest.min(counted)));
+        }
+        let has_risen = std::mem::replace(&mut floor.position, position) != position || floor.era != era;
+        let earlier = std::mem::replace(&mut floor.era, era).map_or(0, |era| era.number);
+        if replica.store().is_to_leap() && !std::mem::replace(&mut floor.is_to_leap, true) {
+            self.check_leap(world, plant);
+        }
+        if has_risen {
+            self.check_drop(world, plant, earlier);
+        }
+    }
+
+    fn check_drop(&mut self, world: &World, plant: NodeId, earlier: u32) {
+        let mut left = Holdings::default();
+        left.read_log(world, world.replica(plant), world.disk(plant), &mut self.catalogue)
+            .into_iter()
+            .for_each(|(pack, _)| left.add(pack));
+        let (machine, fleet) = (&self.machines[&plant], world.root().fleet());
+        let lost = machine.holdings.seals.difference(&left.seals).next();
+        demand!("eras", lost.is_none(), "{plant} dropped the pack {lost:?}, which its era lacks");
+        demand!("eras", machine.holdings.things.is_subset(&left.things), "{plant} dropped what its era lacks");
+        demand!("eras", left.seals == machine.holdings.seals, "{plant} stands on an era that it does not hold");
+
+        let (era, needed) = (machine.floor.era.expect("it has risen"), machine.floor.fewest_plants.unwrap_or(3).min(3));
+        let is_attested = world.certificates().iter().rev().any(|it| {
+            BTreeSet::from_iter(it.signers(fleet).map(|plant| plant.name())).len() >= needed
+                && line_of(world, Some(it.era.manifest)).iter().any(|it| it.id() == era.manifest)
+        });
+        demand!("eras", is_attested, "{plant} dropped history for {era:?}, which fewer than {needed} plants signed");
+        for era in &line_of(world, Some(era.manifest))[earlier as usize..] {
+            for (object, _) in era.objects() {
+                let copies = copies(world, object, |bytes| Blocks::name_of(bytes) == object);
+                let is_safe = copies >= world.archiving(plant).copies_min;
+                demand!("eras", is_safe, "{plant} dropped history for {era:?}, with {copies} copies of {object:?}");
+            }
+        }
+        // The era may have photos and plans that never came to this plant.
+        let gained = left.log.iter().filter(|pack| !pack.things().all(|it| machine.holdings.things.contains(&it)));
+        Vec::from_iter(gained.cloned()).into_iter().for_each(|pack| self.machine(plant).holdings.add(pack));
+        self.tally.add("eras: drops", 1);
+    }
+
+    fn check_leap(&mut self, world: &World, plant: NodeId) {
+        let machine = &self.machines[&plant];
+        if machine.floor.was_empty {
+            return;
+        }
+        let asked = twinlaw_store::read_file(&world.disk(plant).snapshot(), "leap").ok().flatten();
+        let era = Manifest::parse(asked.expect("it has just been written").into()).expect("it is a manifest");
+        let in_log = |pack: &super::facts::PackFacts| pack.id().is_some_and(|id| machine.holdings.seals.contains(&id));
+        let floor =
+            BTreeSet::from_iter(line_of(world, machine.floor.era.map(|it| it.manifest)).iter().map(Manifest::id));
+        for era in line_of(world, Some(era.id())).iter().filter(|era| !floor.contains(&era.id())) {
+            let is_relied_on = self.catalogue.volume(world, era).iter().any(|pack| in_log(pack));
+            for (object, size_bytes) in era.objects().filter(|_| is_relied_on) {
+                let copies = copies(world, object, |bytes| bytes.len() as u64 >= size_bytes);
+                let is_safe = copies >= world.archiving(plant).copies_min;
+                demand!("eras", is_safe, "{plant} gives up its log for {era:?}, with {copies} copies of {object:?}");
+            }
+        }
+        self.tally.add("eras: leaps asked for by plants with history", 1);
+    }
+}

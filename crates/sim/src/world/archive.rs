@@ -1,0 +1,133 @@
+//! The fleet's archive: its places, each plant's way to them, and a record of all that plants ever wrote there.
+
+use super::{NodeId, World};
+use bytes::Bytes;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::{fmt, io};
+use twinlaw_archive::{Archive, Certificate, MemoryPlace, Place};
+use twinlaw_history::cbor::Codec;
+use twinlaw_runtime::{Archiving, Replica, Result};
+
+/// No fault reaches it.
+struct Record {
+    objects: Arc<MemoryPlace>,
+    certificates: Mutex<Vec<Certificate>>,
+}
+
+pub(super) struct Places {
+    places: Vec<Arc<MemoryPlace>>,
+    record: Arc<Record>,
+}
+
+impl Default for Places {
+    fn default() -> Places {
+        let record = Record { objects: Arc::new(MemoryPlace::new(0)), certificates: Mutex::default() };
+        Places { places: Vec::new(), record: Arc::new(record) }
+    }
+}
+
+/// What a plant has been given.
+#[derive(Default)]
+pub(super) struct Mounts {
+    pub places: Vec<usize>,
+    is_cut_off: Arc<AtomicBool>,
+}
+
+/// One name of a place, at one plant.
+struct Mount {
+    name: usize,
+    place: Arc<MemoryPlace>,
+    is_cut_off: Arc<AtomicBool>,
+    record: Arc<Record>,
+}
+
+impl Mount {
+    fn reach(&self) -> io::Result<&MemoryPlace> {
+        super::disk_guard::require_job("wait for the archive");
+        if self.is_cut_off.load(Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(&self.place) }
+    }
+
+    fn note(&self, name: &str, bytes: &Bytes) -> io::Result<()> {
+        if name.starts_with("eras/") {
+            self.record.certificates.lock().expect("no holder panics").extend(Certificate::from_cbor(bytes));
+        }
+        self.record.objects.put(name, bytes.clone())
+    }
+}
+
+impl Place for Mount {
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        self.reach()?.get(name)
+    }
+
+    fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        self.reach().map_or_else(|error| vec![Err(error)], |place| place.get_ranges(ranges))
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.note(name, &bytes).and_then(|()| self.reach()?.put(name, bytes))
+    }
+
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        self.note(name, &bytes).and_then(|()| self.reach()?.put_if_absent(name, bytes))
+    }
+}
+
+impl fmt::Display for Mount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "archive-{}", self.name)
+    }
+}
+
+impl World {
+    /// For the plant's next start. Places are numbered from 0, and are made as they are named. One that is named twice has two
+    /// names there.
+    pub fn give_archive(&mut self, plant: NodeId, places: &[usize], archiving: Archiving) {
+        self.mount(plant, places);
+        archiving.fit(self.options(plant));
+        self.config(plant).archiving = archiving;
+    }
+
+    pub(super) fn mount(&mut self, plant: NodeId, numbers: &[usize]) {
+        let (Places { places, record }, machine) = (&mut self.places, &mut self.nodes[plant.0]);
+        let Some(last) = numbers.iter().max() else { return };
+        places.resize_with(places.len().max(last + 1), || Arc::new(MemoryPlace::new(self.rng.u64(..))));
+        let mount = |(name, number): (usize, &usize)| {
+            let (place, is_cut_off) = (places[*number].clone(), machine.mounts.is_cut_off.clone());
+            Arc::new(Mount { name, place, is_cut_off, record: record.clone() }) as Arc<dyn Place>
+        };
+        machine.options.archive = Some(Archive::new(numbers.iter().enumerate().map(mount).collect()));
+        machine.mounts.places = numbers.to_vec();
+    }
+
+    /// For their faults.
+    pub fn places(&self) -> &[Arc<MemoryPlace>] {
+        &self.places.places
+    }
+
+    /// Makes each of a plant's requests to its archive fail, or ends that.
+    pub fn cut_off_from_archive(&mut self, plant: NodeId, is_cut_off: bool) {
+        self.nodes[plant.0].mounts.is_cut_off.store(is_cut_off, Relaxed);
+    }
+
+    /// It has each object that a plant ever tried to write.
+    pub(crate) fn perfect_archive(&self) -> Archive {
+        Archive::new(vec![self.places.record.objects.clone()])
+    }
+
+    /// All that plants have tried to publish.
+    pub(crate) fn certificates(&self) -> Vec<Certificate> {
+        self.places.record.certificates.lock().expect("no holder panics").clone()
+    }
+
+    pub(crate) fn archiving(&self, plant: NodeId) -> Archiving {
+        self.nodes[plant.0].config.archiving
+    }
+
+    /// Reads from a running node, and fetches what is cold as its API does.
+    pub fn fetching<T>(&self, node: NodeId, mut read: impl FnMut(&Arc<Replica>) -> Result<T>) -> Result<T> {
+        self.replica(node).fetching(|| read(self.replica(node)))
+    }
+}
