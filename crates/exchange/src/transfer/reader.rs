@@ -7,6 +7,7 @@ use crate::Problem;
 use crate::link::encode;
 use crate::message::{Message, TransferId};
 use bytes::Bytes;
+use twinlaw_archive::{Cold, Pins};
 use twinlaw_store::Error;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -26,30 +27,38 @@ pub(super) struct Reader {
     /// What is left of the last piece.
     rest: Option<Piece>,
     message_bytes: usize,
+    /// What has been fetched for the next piece.
+    pub pins: Pins,
 }
 
 /// What one job has read.
 pub(super) struct Batch {
     pub messages: Vec<Bytes>,
     pub cost_bytes: u64,
+    /// What must be fetched before the reader can go on.
+    pub cold: Option<Cold>,
     /// The reader, unless the transfer has come to its end.
     pub next: Result<Reader, End>,
 }
 
 impl Reader {
     pub fn new(recipe: Recipe, staged: Option<Staged>) -> Reader {
-        Reader { recipe, staged, pieces: None, rest: None, message_bytes: MESSAGE_BYTES }
+        Reader { recipe, staged, pieces: None, rest: None, message_bytes: MESSAGE_BYTES, pins: Pins::default() }
     }
 
     pub fn read(mut self, transfer: TransferId, hops: u64, is_mesh: bool) -> Batch {
         self.message_bytes = if is_mesh { MESH_MESSAGE_BYTES } else { MESSAGE_BYTES };
-        let (mut messages, mut cost_bytes) = (Vec::new(), 0);
+        let (mut messages, mut cost_bytes, mut cold) = (Vec::new(), 0, None);
         let next = match self.fill(transfer, &mut messages, &mut cost_bytes) {
             Ok(true) => Ok(self),
             Ok(false) => Err(End::Done),
+            Err(Error::Cold(lacked)) => {
+                cold = Some(lacked);
+                Ok(self)
+            }
             Err(error) => Err(End::Failed(Problem::deferred(format!("the peer cannot read its copy: {error}")))),
         };
-        Batch { messages: messages.iter().map(|message| encode(hops, message)).collect(), cost_bytes, next }
+        Batch { messages: messages.iter().map(|message| encode(hops, message)).collect(), cost_bytes, cold, next }
     }
 
     fn next(&mut self, bytes_max: u64) -> Result<Option<Piece>, Error> {
@@ -57,6 +66,7 @@ impl Reader {
         let Some((mut bytes, last)) = self.rest.take().map(Ok).or_else(|| pieces.next()).transpose()? else {
             return Ok(None);
         };
+        self.pins = Pins::default();
         if bytes.len() as u64 <= bytes_max {
             return Ok(Some((bytes, last)));
         }
@@ -68,7 +78,9 @@ impl Reader {
     fn resume(&mut self, staged: Staged) -> Result<bool, Error> {
         let (mut hasher, mut left) = (Xxh3Default::new(), staged.bytes);
         while left > 0 {
-            let Some((bytes, false)) = self.next(left)?.filter(|(bytes, _)| !bytes.is_empty()) else { break };
+            // Sending it all again is simpler than resuming across a fetch.
+            let next = self.next(left).or_else(|error| if let Error::Cold(_) = error { Ok(None) } else { Err(error) });
+            let Some((bytes, false)) = next?.filter(|(bytes, _)| !bytes.is_empty()) else { break };
             hasher.update(&bytes);
             left -= bytes.len() as u64;
         }

@@ -12,6 +12,7 @@ use twinlaw_store::{Error, LoggedPack, Shelved, Snapshot, Source, Spool};
 
 /// A piece of a suffix, and whether it is the last. An empty one that is not says that the next is still being made.
 pub(crate) type Piece = (Bytes, bool);
+/// [`Error::Cold`] takes the place of no piece. Once that has been fetched, they go on.
 pub(crate) type Pieces = Box<dyn Iterator<Item = Result<Piece, Error>> + Send>;
 
 pub(crate) const READ_BYTES: u64 = 256 << 10;
@@ -25,6 +26,21 @@ pub(crate) fn fallible<I: IntoIterator<Item = Result<Piece, Error>, IntoIter: Se
         Ok(pieces) => Box::new(pieces.into_iter()),
         Err(error) => Box::new(iter::once(Err(error))),
     }
+}
+
+/// Maps each item with `read`. One for which that is cold is read again at the next call.
+fn map_across_fetches<T, U>(
+    mut items: impl Iterator<Item = Result<T, Error>>,
+    mut read: impl FnMut(&T) -> Result<U, Error>,
+) -> impl Iterator<Item = Result<U, Error>> {
+    let mut cold = None;
+    iter::from_fn(move || {
+        Some(cold.take().map(Ok).or_else(|| items.next())?.and_then(|item| {
+            let found = read(&item);
+            cold = matches!(found, Err(Error::Cold(_))).then_some(item);
+            found
+        }))
+    })
 }
 
 fn framed(pack: Bytes, last: bool) -> [Result<Piece, Error>; 2] {
@@ -104,22 +120,28 @@ fn shifts(
     chains: &[(WriterId, Vec<Tip>)],
 ) -> impl Iterator<Item = Result<LoggedPack, Error>> + use<> {
     let mut open = Vec::new();
-    snapshot.missing(chains).flat_map(move |pack| {
+    let log = snapshot.clone();
+    let with_earlier = move |pack: &LoggedPack| {
         let mut earlier = Vec::new();
-        let pack = pack.and_then(|pack| {
-            if pack.more {
-                open.push((pack.writer, pack.tip()?));
-                return Ok(pack);
-            }
-            for (writer, tip) in open.iter().filter(|(writer, _)| *writer == pack.writer) {
-                earlier.extend(snapshot.descends(*writer, pack.tip()?, *tip).known()?.then_some((*writer, *tip)));
-            }
-            open.retain(|it| !earlier.contains(it));
-            Ok(pack)
-        });
+        if pack.more {
+            open.push((pack.writer, pack.tip()?));
+            return Ok((earlier, None));
+        }
+        for (writer, tip) in open.iter().filter(|(writer, _)| *writer == pack.writer) {
+            earlier.extend(log.descends(*writer, pack.tip()?, *tip).known()?.then_some((*writer, *tip)));
+        }
+        open.retain(|it| !earlier.contains(it));
+        Ok((earlier, Some(pack.clone())))
+    };
+    map_across_fetches(snapshot.missing_across_fetches(chains), with_earlier).flat_map(move |shift| {
+        let (earlier, last) = match shift {
+            Ok((earlier, last)) => (earlier, last.map(Ok)),
+            Err(error) => (Vec::new(), Some(Err(error))),
+        };
         let snapshot = snapshot.clone();
-        let earlier = earlier.into_iter().filter_map(move |(writer, tip)| snapshot.pack(writer, tip).transpose());
-        earlier.chain(Some(pack).filter(|pack| !pack.as_ref().is_ok_and(|pack| pack.more)))
+        let earlier =
+            map_across_fetches(earlier.into_iter().map(Ok), move |(writer, tip)| snapshot.pack(*writer, *tip));
+        earlier.filter_map(Result::transpose).chain(last)
     })
 }
 
@@ -138,7 +160,9 @@ pub(crate) fn is_bare(pack: &Pack) -> Result<bool, Error> {
 /// runs. They are from repeated calls, and the packs of an earlier life cite them.
 pub fn uncited_photos(pack: &LoggedPack, log: &Snapshot) -> Result<Vec<PhotoId>, Error> {
     let mut photos = Vec::new();
+    // An era knows nothing of commits. Every plant has its photos, and the packs that cite them.
     if log.enrolment(pack.writer).is_none_or(|it| it.role() != Role::Tablet)
+        || pack.position < log.floor_position()
         || !is_bare(&Pack::parse(pack.bytes.clone(), log.fleet())?)?
     {
         return Ok(photos);
@@ -156,7 +180,7 @@ pub fn uncited_photos(pack: &LoggedPack, log: &Snapshot) -> Result<Vec<PhotoId>,
 
 /// Those of these photos that are held. With `apart`, each is a suffix of its own.
 pub(crate) fn photos(snapshot: Snapshot, fleet: FleetId, ids: Vec<PhotoId>, apart: bool) -> Pieces {
-    let held = ids.into_iter().filter_map(move |id| snapshot.photo(id).transpose());
+    let held = map_across_fetches(ids.into_iter().map(Ok), move |id| snapshot.photo(*id)).filter_map(Result::transpose);
     Box::new(held.flat_map(move |photo| fallible(photo.and_then(|bytes| unsealed(fleet, &Item::Photo(bytes), apart)))))
 }
 
@@ -183,32 +207,29 @@ pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Piec
 
 /// A pack, after as many of the `earlier` ones just before it as can be read.
 pub(crate) fn packs(snapshot: &Snapshot, writer: WriterId, tip: Tip, earlier: u64) -> Pieces {
-    let previous = |later: &Result<Tip, Error>| {
-        let later = later.as_ref().ok()?;
-        let number = SealNumber(later.number.0.checked_sub(1)?);
-        snapshot.ancestor(writer, *later, number).transpose()
+    let (held, first) = (snapshot.clone(), tip.number.0.saturating_sub(earlier.min(MENDED_PACKS_MAX)).max(1));
+    let read = move |number: &u64| {
+        held.ancestor(writer, tip, SealNumber(*number))?.map_or(Ok(None), |tip| held.pack(writer, tip))
     };
-    let tips =
-        Vec::from_iter(iter::successors(Some(Ok(tip)), previous).skip(1).take(earlier.min(MENDED_PACKS_MAX) as usize));
-    let held = snapshot.clone();
-    let read = move |tip: Result<Tip, Error>| {
-        tip.and_then(|tip| held.pack(writer, tip)).transpose().map(|pack| pack.map(|it| framed(it.bytes, !it.more)))
-    };
-    Box::new(tips.into_iter().rev().filter_map(read).flat_map(fallible).chain(pack(snapshot, writer, tip)))
+    let is_readable =
+        |number: &u64| !Lookup::of(snapshot.ancestor(writer, tip, SealNumber(*number)), |it| it.is_some()).is_no();
+    let first = (first..tip.number.0).rev().take_while(is_readable).last().unwrap_or(tip.number.0);
+    let earlier = map_across_fetches((first..tip.number.0).map(Ok), read).filter_map(Result::transpose);
+    let earlier = earlier.map(|pack| pack.map(|it| framed(it.bytes, !it.more)));
+    Box::new(earlier.flat_map(fallible).chain(pack(snapshot, writer, tip)))
 }
 
 /// One pack, and the rest of its shift, without which it would be refused.
 fn pack(snapshot: &Snapshot, writer: WriterId, tip: Tip) -> Pieces {
-    let (first, later) = (snapshot.pack(writer, tip).transpose(), snapshot.missing(&[(writer, vec![tip])]));
-    let (snapshot, mut more) = (snapshot.clone(), first.is_some());
-    let if_following = move |pack: Result<LoggedPack, Error>| {
-        let pack = pack?;
-        Ok(snapshot.descends(writer, pack.tip()?, tip).known()?.then_some(pack))
-    };
-    let mut packs = first.into_iter().chain(later.filter_map(move |pack| if_following(pack).transpose()));
+    let (log, later) = (snapshot.clone(), snapshot.missing_across_fetches(&[(writer, vec![tip])]));
+    let first = map_across_fetches(iter::once(Ok(tip)), move |tip| log.pack(writer, *tip));
+    let (snapshot, mut more) = (snapshot.clone(), true);
+    let if_following =
+        move |pack: &LoggedPack| Ok(snapshot.descends(writer, pack.tip()?, tip).known()?.then(|| pack.clone()));
+    let mut packs = first.chain(map_across_fetches(later, if_following).filter(|pack| !matches!(pack, Ok(None))));
     let shift = iter::from_fn(move || {
-        let pack = more.then(|| packs.next())??;
-        more = pack.as_ref().is_ok_and(|pack| pack.more);
+        let pack = more.then(|| packs.next())??.transpose()?;
+        more = pack.as_ref().map_or_else(|error| matches!(error, Error::Cold(_)), |pack| pack.more);
         Some(pack.map(|pack| framed(pack.bytes, !pack.more)))
     });
     Box::new(shift.flat_map(fallible))
@@ -285,9 +306,9 @@ pub fn write_suffix(
     let in_order: Pieces = if is_plant {
         let lacked = Vec::from_iter(&lacked - &shelved);
         // The shelf may have these too, and sorting leaves one copy.
-        let mut shelved = photos(snapshot.clone(), fleet, Vec::from_iter(shelved), false);
+        let mut shelved = fetching(&*host, photos(snapshot.clone(), fleet, Vec::from_iter(shelved), false));
         shelved.try_for_each(|piece| unordered.append(&piece?.0))?;
-        Box::new(photos(snapshot, fleet, lacked, false).chain(logged))
+        fetching(&*host, Box::new(photos(snapshot, fleet, lacked, false).chain(logged)))
     } else {
         logged.try_for_each(|piece| unordered.append(&piece?.0))?;
         lacked.extend(append_shelf(&*host, &mut unordered)?);
@@ -297,6 +318,12 @@ pub fn write_suffix(
     let places = super::causal::sort(&unordered, fleet)?;
     let sorted = places.into_iter().map(|(offset, size_bytes)| Ok((unordered.read(offset, size_bytes)?, false)));
     write(in_order.chain(sorted), out)
+}
+
+/// The same pieces, for a thread that may wait for the archive.
+fn fetching(host: &dyn Host, mut pieces: Pieces) -> Pieces {
+    let (blocks, Some(archive)) = (host.store().blocks(), host.archive().cloned()) else { return pieces };
+    Box::new(iter::from_fn(move || blocks.warm(&archive, || pieces.next().transpose()).transpose()))
 }
 
 /// Writes a suffix that is already made, and returns its size in bytes.

@@ -5,8 +5,9 @@ use super::message::{End, Staged, Want};
 use super::reader::{BATCH_BYTES, Batch, Reader, Recipe};
 use crate::link::encode;
 use crate::message::{Message, TransferId};
-use crate::{Channel, Class, LinkId, Node, Problem};
+use crate::{Channel, Class, Deferral, LinkId, Node, Patience, Problem};
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_archive::Pins;
 use twinlaw_history::{Role, WriterId};
 
 /// Bytes of all transfers that may be on their way. Past this, each transfer has only one batch out at a time.
@@ -117,12 +118,37 @@ impl Uploads {
         upload.unacknowledged_bytes += batch.cost_bytes;
         self.unacknowledged_bytes += batch.cost_bytes;
         batch.messages.into_iter().for_each(|message| node.send_bytes(link, Channel::Bulk, message));
-        match batch.next {
-            Ok(reader) => {
+        match (batch.next, batch.cold) {
+            (Ok(reader), Some(cold)) => {
+                let then = move |uploads: &mut Self, node: &mut Node, pins| {
+                    uploads.on_fetched(node, (link, transfer), reader, pins)
+                };
+                node.fetch(cold, Patience::Long, then);
+            }
+            (Ok(reader), None) => {
                 upload.reader = Some(reader);
                 self.stirred.extend((batch.cost_bytes > 0).then_some((link, transfer)));
             }
-            Err(end) => self.end(node, link, transfer, end),
+            (Err(end), _) => self.end(node, link, transfer, end),
+        }
+    }
+
+    /// The peer has asked for history below the floor.
+    fn on_fetched(
+        &mut self,
+        node: &mut Node,
+        id: (LinkId, TransferId),
+        mut reader: Reader,
+        pins: Result<Pins, Deferral>,
+    ) {
+        let Some(upload) = self.open.get_mut(&id) else { return };
+        match pins {
+            Ok(pins) => {
+                reader.pins.add(&pins);
+                upload.reader = Some(reader);
+                self.stirred.insert(id);
+            }
+            Err(deferral) => self.end(node, id.0, id.1, End::Failed(Problem::Deferred(deferral))),
         }
     }
 

@@ -183,10 +183,29 @@ impl Snapshot {
         &self,
         chains: &[(WriterId, Vec<Tip>)],
     ) -> impl Iterator<Item = Result<LoggedPack>> + Send + use<> {
-        let mut walk = Walk::start(self.clone(), chains).map_err(Some);
-        std::iter::from_fn(move || match &mut walk {
-            Ok(walk) => walk.next().transpose(),
-            Err(error) => error.take().map(Err),
+        let (mut packs, mut is_cold) = (self.missing_across_fetches(chains), false);
+        std::iter::from_fn(move || {
+            (!is_cold).then(|| packs.next())?.inspect(|next| is_cold = matches!(next, Err(Error::Cold(_))))
+        })
+    }
+
+    /// The same, but after [`Error::Cold`] it tries the same pack again, and so never ends unless the caller fetches.
+    pub fn missing_across_fetches(
+        &self,
+        chains: &[(WriterId, Vec<Tip>)],
+    ) -> impl Iterator<Item = Result<LoggedPack>> + Send + use<> {
+        let (mut start, mut walk) = (Some((self.clone(), chains.to_vec())), None);
+        std::iter::from_fn(move || {
+            if let Some((held, chains)) = start.take() {
+                match Walk::start(held.clone(), &chains) {
+                    Ok(started) => walk = Some(started),
+                    Err(error) => {
+                        start = matches!(error, Error::Cold(_)).then_some((held, chains));
+                        return Some(Err(error));
+                    }
+                }
+            }
+            walk.as_mut()?.next().transpose()
         })
     }
 }
@@ -248,6 +267,12 @@ impl Walk {
     }
 
     fn advance(&mut self, index: usize) -> Result<()> {
+        self.look_up(index)?;
+        self.heads.extend(self.stretches[index].positions.next().map(|position| Reverse((position, index))));
+        Ok(())
+    }
+
+    fn look_up(&mut self, index: usize) -> Result<()> {
         let Stretch { writer, branch, numbers, positions } = &mut self.stretches[index];
         if positions.len() == 0 && numbers.start < numbers.end {
             let end = numbers.end.min(numbers.start + SEALS_PER_LOOKUP);
@@ -258,15 +283,22 @@ impl Walk {
             *positions = found.into_iter();
             numbers.start = end;
         }
-        self.heads.extend(positions.next().map(|position| Reverse((position, index))));
         Ok(())
     }
 
+    /// If it is cold, it stays where it is.
     fn next(&mut self) -> Result<Option<LoggedPack>> {
-        let Some(Reverse((position, index))) = self.heads.pop() else { return Ok(None) };
+        let Some(&Reverse((position, index))) = self.heads.peek() else { return Ok(None) };
+        let old = position.archived().map(|at| self.held.old_pack(at)).transpose();
+        let old = match old.and_then(|old| self.look_up(index).map(|()| old)) {
+            Err(cold @ Error::Cold(_)) => return Err(cold),
+            old => old,
+        };
+        self.heads.pop();
+        let old = old?;
         self.advance(index)?;
-        let bytes = match position.archived() {
-            Some(at) => self.held.old_pack(at)?,
+        let bytes = match old {
+            Some(bytes) => bytes,
             None => self.held.record_ahead(&mut self.ahead, position)?.1.into(),
         };
         self.held.sealed_pack(position, bytes).map(Some)
