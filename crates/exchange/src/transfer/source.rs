@@ -8,7 +8,7 @@ use std::io::Write;
 use std::iter;
 use std::sync::Arc;
 use twinlaw_history::{Domain, FleetId, Hash, Item, Pack, PackBuilder, PhotoId, Role, SealNumber, Tip, WriterId};
-use twinlaw_store::{Error, LoggedPack, Shelved, Snapshot, Source, Spool};
+use twinlaw_store::{Error, LoggedPack, Lookup, Shelved, Snapshot, Source, Spool};
 
 /// A piece of a suffix, and whether it is the last. An empty one that is not says that the next is still being made.
 pub(crate) type Piece = (Bytes, bool);

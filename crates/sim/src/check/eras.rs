@@ -7,7 +7,7 @@ use super::holdings::Holdings;
 use super::{Checker, demand};
 use crate::{NodeId, World};
 use std::collections::BTreeSet;
-use twinlaw_archive::{Blocks, EraId, Manifest, MemoryPlace};
+use twinlaw_archive::{Blocks, Certificate, EraId, Manifest, MemoryPlace};
 use twinlaw_history::Hash;
 use twinlaw_store::LogPosition;
 
@@ -18,6 +18,8 @@ pub(super) struct Floor {
     era: Option<EraId>,
     /// The fewest plants that it has counted while it was ready.
     fewest_plants: Option<usize>,
+    /// Those that it has gone by.
+    certificates: Vec<Certificate>,
     was_empty: bool,
     is_to_leap: bool,
 }
@@ -55,9 +57,11 @@ impl Checker {
             self.tally.add("eras: leaps to a rival line of eras", (has_changed_lines && era > floor.era).into());
             *floor = Floor { position, era, was_empty: machine.holdings.seals.is_empty(), ..Floor::default() };
         }
-        if let counted @ 1.. = if replica.is_ready() { world.counted_plants(plant) } else { 0 } {
+        if let counted @ 1.. = if replica.is_ready() { world.core(plant).counted_plants().len() } else { 0 } {
             floor.fewest_plants = Some(floor.fewest_plants.map_or(counted, |fewest| fewest.min(counted)));
         }
+        let attested = world.core(plant).attested_era().filter(|it| floor.certificates.last() != Some(it));
+        floor.certificates.extend(attested.cloned());
         let has_risen = std::mem::replace(&mut floor.position, position) != position || floor.era != era;
         let earlier = std::mem::replace(&mut floor.era, era).map_or(0, |era| era.number);
         if replica.store().is_to_leap() && !std::mem::replace(&mut floor.is_to_leap, true) {
@@ -80,7 +84,7 @@ impl Checker {
         demand!("eras", left.seals == machine.holdings.seals, "{plant} stands on an era that it does not hold");
 
         let (era, needed) = (machine.floor.era.expect("it has risen"), machine.floor.fewest_plants.unwrap_or(3).min(3));
-        let is_attested = world.certificates().iter().rev().any(|it| {
+        let is_attested = machine.floor.certificates.iter().rev().any(|it| {
             BTreeSet::from_iter(it.signers(fleet).map(|plant| plant.name())).len() >= needed
                 && line_of(world, Some(it.era.manifest)).iter().any(|it| it.id() == era.manifest)
         });

@@ -155,7 +155,12 @@ impl Run {
         }
         // A real node opens its store again by itself.
         if self.world.is_running(node) && self.world.replica(node).store().is_stuck() {
+            let is_leap = self.world.replica(node).store().is_to_leap();
             self.world.kill(node);
+            if is_leap && (self.faults.over || self.rng.bool()) {
+                self.start(node);
+                return self.look_at(node);
+            }
         }
         if !self.world.is_running(node) && !self.has_left(node) && self.starting.insert(node) {
             self.plan_start(node);

@@ -3,28 +3,21 @@
 use super::{NodeId, World};
 use bytes::Bytes;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::{fmt, io};
-use twinlaw_archive::{Archive, Certificate, MemoryPlace, Place};
-use twinlaw_history::cbor::Codec;
+use twinlaw_archive::{Archive, MemoryPlace, Place};
 use twinlaw_runtime::{Archiving, Replica, Result};
-
-/// No fault reaches it.
-struct Record {
-    objects: Arc<MemoryPlace>,
-    certificates: Mutex<Vec<Certificate>>,
-}
 
 pub(super) struct Places {
     places: Vec<Arc<MemoryPlace>>,
-    record: Arc<Record>,
+    /// No fault reaches it.
+    record: Arc<MemoryPlace>,
 }
 
 impl Default for Places {
     fn default() -> Places {
-        let record = Record { objects: Arc::new(MemoryPlace::new(0)), certificates: Mutex::default() };
-        Places { places: Vec::new(), record: Arc::new(record) }
+        Places { places: Vec::new(), record: Arc::new(MemoryPlace::new(0)) }
     }
 }
 
@@ -40,20 +33,13 @@ struct Mount {
     name: usize,
     place: Arc<MemoryPlace>,
     is_cut_off: Arc<AtomicBool>,
-    record: Arc<Record>,
+    record: Arc<MemoryPlace>,
 }
 
 impl Mount {
     fn reach(&self) -> io::Result<&MemoryPlace> {
         super::disk_guard::require_job("wait for the archive");
         if self.is_cut_off.load(Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(&self.place) }
-    }
-
-    fn note(&self, name: &str, bytes: &Bytes) -> io::Result<()> {
-        if name.starts_with("eras/") {
-            self.record.certificates.lock().expect("no holder panics").extend(Certificate::from_cbor(bytes));
-        }
-        self.record.objects.put(name, bytes.clone())
     }
 }
 
@@ -67,11 +53,11 @@ impl Place for Mount {
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.note(name, &bytes).and_then(|()| self.reach()?.put(name, bytes))
+        self.record.put(name, bytes.clone()).and_then(|()| self.reach()?.put(name, bytes))
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
-        self.note(name, &bytes).and_then(|()| self.reach()?.put_if_absent(name, bytes))
+        self.record.put(name, bytes.clone()).and_then(|()| self.reach()?.put_if_absent(name, bytes))
     }
 }
 
@@ -114,12 +100,7 @@ impl World {
 
     /// It has each object that a plant ever tried to write.
     pub(crate) fn perfect_archive(&self) -> Archive {
-        Archive::new(vec![self.places.record.objects.clone()])
-    }
-
-    /// All that plants have tried to publish.
-    pub(crate) fn certificates(&self) -> Vec<Certificate> {
-        self.places.record.certificates.lock().expect("no holder panics").clone()
+        Archive::new(vec![self.places.record.clone()])
     }
 
     pub(crate) fn archiving(&self, plant: NodeId) -> Archiving {

@@ -199,9 +199,8 @@ impl World {
         self.is_running(plant) && (!self.has_no_jobs(plant) || self.is_paused(plant))
     }
 
-    /// How many plants count for one that is running.
-    pub(crate) fn counted_plants(&self, plant: NodeId) -> usize {
-        self.nodes[plant.0].running.as_ref().expect("the node is running").core.counted_plants().len()
+    pub(crate) fn core(&self, node: NodeId) -> &Core {
+        &self.nodes[node.0].running.as_ref().expect("the node is running").core
     }
 
     /// When the core of a node handed out the job that ran last.

@@ -5,6 +5,7 @@ use super::{Eras, STALE_TURNS};
 use crate::PlaceStatus;
 use crate::core::Core;
 use crate::core::start::listed;
+use twinlaw_archive::Certificate;
 use twinlaw_history::Hash;
 
 #[derive(Debug, Clone, serde::Serialize)]
@@ -28,6 +29,11 @@ pub struct ArchiveStatus {
 }
 
 impl Core {
+    /// The latest era that this plant knows to be attested.
+    pub fn attested_era(&self) -> Option<&Certificate> {
+        self.eras.as_ref()?.turns.words.own.attested.as_ref()
+    }
+
     pub(in crate::core) fn archive_status(&self) -> Option<ArchiveStatus> {
         let (eras, held, floor) = (self.eras.as_ref()?, self.replica.store().snapshot(), self.floor_era());
         let (base, covered) = (eras.turns.base(floor), eras.report.covered.map(|(_, position)| position));
