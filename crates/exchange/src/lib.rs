@@ -45,7 +45,7 @@ pub use dial::{AddressNews, KnownPlant, reachable};
 pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
-pub use level::Synced;
+pub use level::{SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink};
 pub use problem::{Deferral, Delay, Problem};
 pub use roster::{NotRetired, Quorum};

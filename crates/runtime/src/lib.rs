@@ -29,7 +29,7 @@ pub use replica::{
 pub use tablet::{Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, WORK_LIST_PARTS_MAX};
 pub use twinlaw_exchange::{
     AddressNews, Admit, Channel, Commit, Deferred, Ends, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX,
-    Provenance, Synced, WorkList, reachable,
+    Provenance, SyncWith, Synced, WorkList, reachable,
 };
 pub use twinlaw_files::Options as FileOptions;
 pub use twinlaw_laws::Laws;

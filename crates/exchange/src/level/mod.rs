@@ -10,8 +10,9 @@ mod tests;
 pub(crate) use gate::Gate;
 pub(crate) use opening::Opening;
 pub(crate) use owed::Owed;
-pub use syncs::Synced;
+pub(crate) use syncs::SYNC_PING_MS;
 pub(crate) use syncs::{Sync, Syncs};
+pub use syncs::{SyncWith, Synced};
 
 use twinlaw_history::{SealId, SealNumber, Tip};
 

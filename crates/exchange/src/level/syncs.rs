@@ -5,10 +5,31 @@ use std::collections::BTreeMap;
 
 /// Syncs that may be under way at once.
 pub(super) const SYNCS_MAX: usize = 64;
-/// How long a dial has while there are other addresses to try. The first address gets its full time last.
-const PATIENCE_MS: u64 = 2_500;
+/// How long the first address is dialled alone, and the gap between the dials that then join it.
+const HEAD_START_MS: u64 = 1_000;
+const STAGGER_MS: u64 = 250;
+/// A node that serves a sync pings this often, so that silence means that it has gone.
+pub(crate) const SYNC_PING_MS: u64 = 700;
+/// How long a sync on a quick link bears silence while it has other addresses. That doubles each time.
+const SILENT_MS: u64 = 2_500;
 /// A sync that this many more peers than the `--peer`s have put off is not helped by asking on.
 const FURTHER_DEFERRALS_MAX: usize = 2;
+
+/// The nodes that a sync may go to.
+#[derive(Debug, Clone)]
+pub enum SyncWith {
+    /// Any `--peer` or other known plant.
+    Any,
+    /// This address, or any of those if it cannot serve the sync.
+    First(String),
+    Only(String),
+}
+
+impl From<Option<String>> for SyncWith {
+    fn from(peer: Option<String>) -> SyncWith {
+        peer.map_or(SyncWith::Any, SyncWith::Only)
+    }
+}
 
 /// The outcome of one exchange, both ways. Bytes are those of messages, without TLS.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -33,7 +54,10 @@ pub(crate) struct Sync {
     pub failures: Vec<Problem>,
     pub reply: Reply<Synced>,
     pub called_ms: u64,
-    pub dialled_ms: u64,
+    /// How long its last link took to open.
+    dial_ms: u64,
+    /// How many of its links have fallen silent.
+    silences: u32,
     pub saved_ms: Option<u64>,
 }
 
@@ -45,7 +69,16 @@ impl std::fmt::Debug for Sync {
 
 /// Those whose link has yet to open. After that, a sync is in its link's [`Opening`](super::Opening).
 #[derive(Debug, Default)]
-pub(crate) struct Syncs(BTreeMap<LinkId, Sync>);
+pub(crate) struct Syncs(Vec<Race>);
+
+/// The first of a sync's dials to be answered gets it.
+#[derive(Debug)]
+struct Race {
+    sync: Sync,
+    /// Each with its address and its start.
+    dials: BTreeMap<LinkId, (String, u64)>,
+    next_ms: u64,
+}
 
 impl Syncs {
     /// With the first of these addresses that can serve it. False if the call has been refused.
@@ -68,35 +101,76 @@ impl Syncs {
                 failures: Vec::new(),
                 reply,
                 called_ms,
-                dialled_ms: called_ms,
+                dial_ms: 0,
+                silences: 0,
                 saved_ms: None,
             },
         );
         true
     }
 
-    pub fn dial(&mut self, node: &mut Node, sync: Sync) -> LinkId {
-        let link = node.dial(&sync.address);
-        self.0.insert(link, Sync { dialled_ms: node.now_ms(), ..sync });
+    /// Dials the sync's address and no other, however long that takes.
+    pub fn dial_alone(&mut self, node: &mut Node, sync: Sync) -> LinkId {
+        self.dial_with(node, sync, u64::MAX)
+    }
+
+    pub fn dial(&mut self, node: &mut Node, sync: Sync) {
+        let head_start_ms = if sync.failures.is_empty() { HEAD_START_MS } else { STAGGER_MS };
+        self.dial_with(node, sync, head_start_ms);
+    }
+
+    fn dial_with(&mut self, node: &mut Node, sync: Sync, head_start_ms: u64) -> LinkId {
+        let (link, now_ms) = (node.dial(&sync.address), node.now_ms());
+        let dials = [(link, (sync.address.clone(), now_ms))].into();
+        self.0.push(Race { sync, dials, next_ms: now_ms.saturating_add(head_start_ms) });
         link
     }
 
-    /// The dials that must give way to the next address.
-    pub fn overdue(&mut self, now_ms: u64) -> Vec<LinkId> {
-        let is_overdue = |sync: &Sync| !sync.spares.is_empty() && now_ms >= sync.dialled_ms + PATIENCE_MS;
-        let overdue = self.0.iter_mut().filter(|(_, sync)| is_overdue(sync)).map(|(link, sync)| {
-            // Its link may only be slow.
-            if sync.failures.is_empty() {
-                sync.spares.insert(0, sync.address.clone());
-            }
-            *link
-        });
-        overdue.collect()
+    /// Dials further addresses where that is due. Returns the links that must give way, since their peers are silent.
+    pub fn sweep(&mut self, node: &mut Node) -> Vec<LinkId> {
+        let now_ms = node.now_ms();
+        for race in self.0.iter_mut().filter(|race| now_ms >= race.next_ms) {
+            race.next_ms = now_ms + STAGGER_MS;
+            race.dials.extend(race.sync.spares.pop().map(|address| (node.dial(&address), (address, now_ms))));
+        }
+        let heard = Vec::from_iter(node.links().iter().map(|(id, link)| (*id, link.pulse.heard_ms())));
+        let give_way = |(id, heard_ms): (LinkId, u64)| {
+            let sync = node.opening_mut(id)?.sync.as_mut().filter(|sync| !sync.spares.is_empty())?;
+            let patience_ms = (SILENT_MS + 4 * sync.dial_ms) << sync.silences;
+            (now_ms > heard_ms + patience_ms).then(|| {
+                // The tablet's own network may have paused, and this peer has the start of its shift.
+                sync.spares.push(sync.address.clone());
+                sync.silences += 1;
+                id
+            })
+        };
+        heard.into_iter().filter_map(give_way).collect()
     }
 
-    /// The dial has been answered, or has failed.
-    pub fn take(&mut self, link: LinkId) -> Option<Sync> {
-        self.0.remove(&link)
+    fn end_dial(&mut self, link: LinkId) -> Option<(usize, (String, u64))> {
+        self.0.iter_mut().enumerate().find_map(|(index, race)| Some((index, race.dials.remove(&link)?)))
+    }
+
+    /// The sync for which this link was dialled. Its other dials end, and their addresses are spares again.
+    pub fn on_answered(&mut self, node: &mut Node, link: LinkId) -> Option<Sync> {
+        let (index, (address, dialled_ms)) = self.end_dial(link)?;
+        let Race { mut sync, dials, .. } = self.0.swap_remove(index);
+        for (other, (address, _)) in dials.into_iter().rev() {
+            node.end_dial(other);
+            sync.spares.push(address);
+        }
+        Some(Sync { address, dial_ms: node.now_ms() - dialled_ms, ..sync })
+    }
+
+    /// Gives the sync back if that was its last dial.
+    pub fn on_failed(&mut self, link: LinkId, reason: &str) -> Option<(Sync, Problem)> {
+        let (index, (address, _)) = self.end_dial(link)?;
+        let problem = Problem::Unreachable(format!("{address}: {reason}"));
+        if self.0[index].dials.is_empty() {
+            return Some((self.0.swap_remove(index).sync, problem));
+        }
+        self.0[index].sync.failures.push(problem);
+        None
     }
 
     /// Answers the call, unless it has failed where another peer may do better, and there is one to try.

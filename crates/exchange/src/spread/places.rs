@@ -4,6 +4,7 @@ use super::Spread;
 use super::sites::{FAN_OUT, Place, Plant};
 use super::spared::Company;
 use crate::fetch::Fetch;
+use crate::level::SYNC_PING_MS;
 use crate::link::Link;
 use crate::message::Message;
 use crate::{LinkId, Node};
@@ -32,7 +33,12 @@ impl Spread {
         let near = node.nearest_plants();
         let near = &near[..near.len().min(FAN_OUT)];
         let idle_ms = WATCHED_QUIET_MS.max(node.mesh().len() as u64 * IDLE_QUIET_MS_PER_PLANT);
-        let is_due = |id: &LinkId, Link { mesh, pulse, .. }: &Link| match (mesh, pulse.is_used(), tree.has(*id)) {
+        let is_due = |id: &LinkId, Link { mesh, pulse, once, address, .. }: &Link| match (
+            mesh,
+            pulse.is_used(),
+            tree.has(*id),
+        ) {
+            (false, ..) if *once && address.is_none() => now_ms >= pulse.pinged_ms() + SYNC_PING_MS,
             (false, ..) => now_ms >= pulse.pinged_ms() + node.tuning().tablet_ping_ms,
             (true, true, true) => pulse.is_ping_due(RELAY_QUIET_MS, now_ms),
             (true, false, false) if !near.contains(id) => pulse.is_ping_due(idle_ms, now_ms),

@@ -56,17 +56,17 @@ impl Exchange {
         for id in self.fallback.sweep(&mut self.node, candidates) {
             self.hang_up(id, "this tablet does without this plant");
         }
-        for id in self.syncs.overdue(now_ms) {
-            self.hang_up(id, "it did not answer in time");
+        for id in self.syncs.sweep(&mut self.node) {
+            self.hang_up(id, "the peer fell silent");
         }
     }
 
-    /// The addresses that a sync tries if none is named: first those that answer on a standing link.
-    pub(super) fn peers_to_try(&self) -> Vec<String> {
+    /// The addresses that a sync tries if it may go to any: `first`, and then those that answer on a standing link.
+    pub(super) fn peers_to_try(&self, first: Option<String>) -> Vec<String> {
         let serving = self.fallback.serving(&self.node).cloned();
         let others = self.fallback.some_plants_but(&self.dialler.own_peers());
         let mut addresses = Vec::new();
-        for address in serving.into_iter().chain(self.dialler.peers_to_try(&self.node)).chain(others) {
+        for address in first.into_iter().chain(serving).chain(self.dialler.peers_to_try(&self.node)).chain(others) {
             addresses.extend((!addresses.contains(&address)).then_some(address));
         }
         addresses
@@ -74,6 +74,6 @@ impl Exchange {
 
     /// Whether a sync that names no peer has any to try.
     pub fn has_peers(&self) -> bool {
-        !self.peers_to_try().is_empty()
+        !self.peers_to_try(None).is_empty()
     }
 }

@@ -12,7 +12,7 @@ impl Exchange {
     /// A link has opened, and TLS has shown that the other end holds the key of `peer`.
     pub fn link_up(&mut self, id: LinkId, peer: Enrolment, ends: Ends) {
         self.node.notify(crate::Notice::Linked(Box::new(peer.clone())));
-        let mut sync = self.syncs.take(id);
+        let mut sync = self.syncs.on_answered(&mut self.node, id);
         if let Some(sync) = &mut sync {
             sync.spares.extend(self.dialler.others_of(&sync.address, ends.remote_ip.as_deref()).into_iter().rev());
         }
@@ -32,10 +32,8 @@ impl Exchange {
         let link = self.node.links.remove(&id);
         self.dialler.on_ended(&mut self.node, id, reason, link.as_ref());
         self.fallback.on_ended(&self.node, id, link.as_ref());
-        let sync = self.syncs.take(id);
         let Some(mut link) = link else {
-            if let Some(sync) = sync {
-                let problem = Problem::Unreachable(format!("{}: {reason}", sync.address));
+            if let Some((sync, problem)) = self.syncs.on_failed(id, reason) {
                 self.end_sync(id, sync, Err(problem));
             }
             return;

@@ -211,6 +211,10 @@ impl Node {
         link
     }
 
+    pub fn end_dial(&mut self, id: LinkId) {
+        self.out.push_back(Output::Network(Command::Close(id)));
+    }
+
     pub fn notify(&mut self, notice: Notice) {
         self.out.push_back(Output::Notice(notice));
     }

@@ -1,14 +1,17 @@
 //! Takes the exchange that opens each link as far as it can go, and ends it when no part has more to do for it.
 
 use crate::message::{ChainTip, Message};
-use crate::{Class, Exchange, LinkId, Problem, Reply, Synced};
+use crate::{Class, Exchange, LinkId, Problem, Reply, SyncWith, Synced};
 use twinlaw_history::Role;
 
 impl Exchange {
-    /// One exchange with the node at `address`, both ways, on a link of its own. Without an address, it is with the
-    /// first `--peer` or other known plant that can serve it.
-    pub fn sync(&mut self, address: Option<String>, reply: Reply<Synced>) {
-        let addresses = address.map_or_else(|| self.peers_to_try(), |address| vec![address]);
+    /// One exchange with one node, both ways, on a link of its own.
+    pub fn sync(&mut self, with: impl Into<SyncWith>, reply: Reply<Synced>) {
+        let addresses = match with.into() {
+            SyncWith::Any => self.peers_to_try(None),
+            SyncWith::First(address) => self.peers_to_try(Some(address)),
+            SyncWith::Only(address) => vec![address],
+        };
         if self.syncs.begin(&mut self.node, addresses, reply) {
             self.sealer.hurry(&self.node);
         }

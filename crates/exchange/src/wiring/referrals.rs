@@ -51,7 +51,7 @@ impl Exchange {
         let patience_ms = self.node.config.tuning.referral_patience_ms + 2 * (self.node.now.steady_ms - sync.called_ms);
         let home = (link.peer.id(), std::mem::replace(&mut sync.address, address));
         self.hang_up(id, "the plant referred this tablet to another");
-        let link = self.syncs.dial(&mut self.node, sync);
+        let link = self.syncs.dial_alone(&mut self.node, sync);
         self.detours.begin(link, Detour { home, mate, deadline_ms: self.node.now.steady_ms + patience_ms });
         Ok(())
     }

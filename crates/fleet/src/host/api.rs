@@ -155,12 +155,12 @@ impl Api {
     }
 
     pub async fn sync(&self, peer: &str) -> Result<(Exchange, Answer)> {
-        self.sync_any(|_| Some(peer)).await
+        self.sync_any(|_| json!({"peer": peer})).await
     }
 
-    /// Tries until a sync succeeds. `peer` is given the number of tries that failed. With no peer, the tablet chooses.
-    pub async fn sync_any<'a>(&self, peer: impl Fn(u32) -> Option<&'a str>) -> Result<(Exchange, Answer)> {
-        let body = |retries: u32| json!({"peer": peer(retries)}).to_string().into();
+    /// Tries until a sync succeeds. `body` is given the number of tries that failed.
+    pub async fn sync_any(&self, body: impl Fn(u32) -> serde_json::Value) -> Result<(Exchange, Answer)> {
+        let body = |retries: u32| body(retries).to_string().into();
         let answer = self.call_with("POST", SYNC, None, body).await?;
         Ok((self.parse(&answer.body)?, answer))
     }

@@ -36,7 +36,7 @@ pub async fn sync_again(share: &Share, clock: Clock, tablet: u32) -> Result<()> 
     if was_before && (shape.storm || clock.now_us() > doom_us - UNSPREAD_US) {
         clock.until(doom_us + 1_000_000).await;
         share.expect_call(Node::Tablet(tablet));
-        share.api(Node::Tablet(tablet)).sync_any(|_| None).await?;
+        share.api(Node::Tablet(tablet)).sync_any(|_| serde_json::json!({})).await?;
         share.journal.add(Record::SyncedAgain { tablet, delay_us: clock.now_us() - doom_us });
     }
     Ok(())

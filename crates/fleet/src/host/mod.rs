@@ -58,6 +58,8 @@ pub struct Share {
     writers: HashMap<String, Node>,
     /// The keys of a destroyed site's last orders, and the parts that may be lost with them.
     last_orders: (HashSet<String>, HashSet<Part>),
+    /// Plants listen elsewhere than in the preparation, so a tablet cannot go on to others by itself.
+    has_new_ports: bool,
     binary: PathBuf,
     data: PathBuf,
     _lock: File,
@@ -94,6 +96,7 @@ impl Share {
                     .filter(|it| !workload.has_earlier_history(*it))
                     .collect(),
             ),
+            has_new_ports: prepared.is_some() && plan.first_port.is_none(),
             _lock: lock,
             journal: Journal::open(&data.join("journal.jsonl"))?,
             nodes: Nodes::default(),

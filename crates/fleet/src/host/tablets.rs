@@ -127,9 +127,8 @@ async fn reconnect(share: &Share, clock: Clock, tablet: u32, shift: u32) -> Resu
 
     let home = share.workload.home(tablet);
     let plants = [home, share.plan.stand_in(home, tablet)].map(|plant| share.plant_address(plant));
-    // A tablet whose site is gone is told of no other plant, and must find one by itself.
-    let has_site = || share.plan.shape.doom_us(home).is_none_or(|doom_us| clock.now_us() < doom_us);
-    let (exchange, answer) = api.sync_any(|failed| has_site().then_some(&*plants[failed as usize % 2])).await?;
+    let field = if share.has_new_ports { "peer" } else { "first" };
+    let (exchange, answer) = api.sync_any(|failed| serde_json::json!({field: plants[failed as usize % 2]})).await?;
     let sent_us = clock.now_us() - elapsed_us(answer.sent_at);
     if let Some(part) = swapped_in
         && api.reading(part, "").await?.is_none()

@@ -30,7 +30,7 @@ use crate::{Code, Error, Replica, Result, WaitingOrder};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use twinlaw_exchange::{
-    self as exchange, Class, Command, Deferral, Delay, Exchange, Imported, Job, Notice, Now, Problem, Synced,
+    self as exchange, Class, Command, Deferral, Delay, Exchange, Imported, Job, Notice, Now, Problem, SyncWith, Synced,
 };
 use twinlaw_history::{PhotoId, Role};
 use twinlaw_store::{Spool, Verified};
@@ -181,9 +181,10 @@ impl Core {
         }
     }
 
-    /// One exchange with `peer`, or with the first configured one, both ways and to its end.
-    pub fn sync(&mut self, peer: Option<String>, reply: Reply<Synced>) {
-        if peer.is_none() && !self.exchange.has_peers() {
+    /// One exchange with one node, both ways and to its end.
+    pub fn sync(&mut self, peer: impl Into<SyncWith>, reply: Reply<Synced>) {
+        let peer = peer.into();
+        if matches!(peer, SyncWith::Any) && !self.exchange.has_peers() {
             return reply(Err(Error::new(
                 Code::BadInput,
                 "no peer was named, and this node has no --peer and knows no plant",

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
-use twinlaw_exchange::{Channel, Command, Done, Ends, Imported, LinkId, Now, Synced, WorkList};
+use twinlaw_exchange::{Channel, Command, Done, Ends, Imported, LinkId, Now, SyncWith, Synced, WorkList};
 use twinlaw_history::{Enrolment, PhotoId, Role, WriterId};
 use twinlaw_store::Spool;
 use workers::Workers;
@@ -228,7 +228,8 @@ impl Runtime {
         self.0.orders.is_swamped.load(Relaxed)
     }
 
-    pub fn sync(&self, peer: Option<String>, reply: Reply<Synced>) {
+    pub fn sync(&self, peer: impl Into<SyncWith>, reply: Reply<Synced>) {
+        let peer = peer.into();
         self.ask(reply, |core, reply| core.sync(peer, reply));
     }
 

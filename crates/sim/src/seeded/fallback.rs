@@ -3,12 +3,24 @@
 use super::Run;
 use crate::NodeId;
 use crate::check::demand;
+use twinlaw_runtime::{Code, SyncWith};
 
 const DELIVERY_MS_MAX: u64 = 30_000;
 /// Longer than a plant takes to tell its tablets of a change in the fleet.
 const LEARNING_MS: u64 = 6_000;
 
 impl Run {
+    /// The sync may be put off, but it must reach another plant.
+    fn sync_past_a_dark_plant(&mut self, tablet: NodeId, dark: NodeId) {
+        let first = SyncWith::First(self.world.address(dark));
+        let pending = self.world.begin(tablet, |core, reply| core.sync(first, reply));
+        self.when(tablet, pending, move |_, answer| {
+            let is_lost = answer.as_ref().is_err_and(|error| error.kind() == Code::Unreachable);
+            demand!("fallback", !is_lost, "{tablet}'s sync reached no plant: {answer:?}");
+        });
+        self.run_for(DELIVERY_MS_MAX / 2);
+    }
+
     /// It delivers to another plant in time, with no sync.
     pub(super) fn cut_a_tablet_from_its_peers(&mut self) -> Option<()> {
         let tablet = self.pick(&self.tablets.clone())?;
@@ -28,6 +40,7 @@ impl Run {
         let has_it = others.iter().any(|plant| self.world.read(*plant, "fallback").is_ok());
         demand!("fallback", has_it, "{tablet} has delivered to none of {others:?}");
         self.check.tally.add("tablets that fell back on another plant", 1);
+        self.sync_past_a_dark_plant(tablet, own[0]);
         self.world.heal();
         self.converge();
         Some(())

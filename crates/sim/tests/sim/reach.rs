@@ -163,3 +163,23 @@ fn a_tablet_does_not_fall_back_on_the_failing_plant_that_its_peers_name_lists_fi
     }
     assert_eq!(late, []);
 }
+
+#[test]
+fn a_sync_is_served_elsewhere_within_five_seconds_whenever_its_site_goes_dark() {
+    let mut elsewhere = 0;
+    for dark_after_ms in 0..12 {
+        let (mut world, plants) = sites();
+        let tablet = tablet_at_home(&mut world, &[]);
+        world.sync(tablet, plants[0]).unwrap();
+        world.run_for(1_000);
+        count(&mut world, tablet, "A");
+        let first = twinlaw_runtime::SyncWith::First(world.address(plants[1]));
+        let (began_ms, pending) = (world.now_ms(), world.begin(tablet, |core, reply| core.sync(first, reply)));
+        world.run_for(dark_after_ms);
+        plants[..3].iter().for_each(|plant| world.isolate(&[*plant]));
+        let peer = world.wait(pending).unwrap().peer;
+        elsewhere += u32::from(peer != world.identity(plants[1]).enrolment().name());
+        assert!(world.now_ms() < began_ms + 5_000, "{dark_after_ms}: {}", world.now_ms() - began_ms);
+    }
+    assert!(elsewhere > 4, "{elsewhere}");
+}

@@ -14,7 +14,7 @@ use std::io::Cursor;
 use std::sync::Arc;
 use tokio_util::io::ReaderStream;
 use twinlaw_runtime::folder::{FolderError, suffix_file};
-use twinlaw_runtime::{Adoption, Code, Contents, FrontierFile, Imported, Runtime, Synced};
+use twinlaw_runtime::{Adoption, Code, Contents, FrontierFile, Imported, Runtime, SyncWith, Synced};
 use twinlaw_store::Spool;
 use twinlaw_store::limits::OUTGOING_MEMORY_BYTES;
 
@@ -31,13 +31,19 @@ pub(super) fn routes() -> Router<Api> {
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
-struct SyncWith {
+struct Peers {
     peer: Option<String>,
+    first: Option<String>,
 }
 
 async fn sync(State(api): State<Api>, _: NoQuery, body: Upload<{ limits::FREE_BODY_BYTES }>) -> Answer<Json<Synced>> {
-    let SyncWith { peer } = body.json()?;
-    let peer = peer.as_deref().map(crate::address).transpose().map_err(Problem::bad_input)?;
+    let address = |text: String| crate::address(&text).map_err(Problem::bad_input);
+    let peer = match body.json()? {
+        Peers { peer: None, first: None } => SyncWith::Any,
+        Peers { peer: None, first: Some(first) } => SyncWith::First(address(first)?),
+        Peers { peer: Some(peer), first: None } => SyncWith::Only(address(peer)?),
+        Peers { .. } => return Err(Problem::bad_input("`first` does not go with `peer`")),
+    };
     let (reply, synced) = work::reply();
     api.runtime.sync(peer, reply);
     synced.await.map(Json)
