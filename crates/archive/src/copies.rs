@@ -56,6 +56,11 @@ impl Archive {
         }
     }
 
+    /// Each copy of an era's objects that is missing or damaged.
+    pub fn faults(&self, manifest: &Manifest) -> impl Iterator<Item = Error> {
+        manifest.objects().flat_map(|(object, _)| self.places.iter().filter_map(move |place| place.get(object).err()))
+    }
+
     /// Looks in every place for each object that an era added, and copies it to those that lack it. It fails unless enough
     /// places then have each.
     pub fn secure(&self, manifest: &Manifest, depth: Depth) -> Result<Secured> {

@@ -36,6 +36,6 @@ pub use copies::{Depth, Secured};
 pub use eras::{Eras, OldLane};
 pub use error::{Error, Result};
 pub use manifest::{Manifest, Shape, Standing};
-pub use place::{Fault, Folder, MemoryPlace, Place};
+pub use place::{Fault, Folder, MemoryPlace, Place, ReadOnly};
 pub use rows::{Heads, ItemAt, PackAt};
 pub use write::EraWriter;

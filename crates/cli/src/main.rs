@@ -11,8 +11,8 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    auditing, backup, enrolling, exchange, gauges, ordering, reading, recalls, recording, resolving, retiring, root,
-    serve, status, tokens,
+    archiving, auditing, backup, enrolling, exchange, gauges, ordering, reading, recalls, recording, resolving,
+    retiring, root, serve, status, tokens,
 };
 use std::process::ExitCode;
 
@@ -62,6 +62,7 @@ enum Command {
     Token(tokens::Token),
     Backup(backup::Backup),
     Restore(backup::Restore),
+    Archive(archiving::Archive),
     Fleet(twinlaw_fleet::FleetArgs),
 }
 
@@ -104,6 +105,7 @@ impl Command {
             Command::Token(command) => command.run(),
             Command::Backup(command) => command.run(),
             Command::Restore(command) => command.run(),
+            Command::Archive(command) => command.run(),
             Command::Fleet(args) => twinlaw_fleet::fleet(args, &std::env::current_exe()?),
         }
     }

@@ -2,10 +2,12 @@
 
 mod folder;
 mod memory;
+mod read_only;
 mod watched;
 
 pub use folder::Folder;
 pub use memory::{Fault, MemoryPlace};
+pub use read_only::ReadOnly;
 pub(crate) use watched::{Watched, name_of};
 
 use bytes::Bytes;

@@ -1,5 +1,6 @@
 //! The commands, one file for each group, and what they share.
 
+pub mod archiving;
 pub mod auditing;
 pub mod backup;
 pub mod enrolling;

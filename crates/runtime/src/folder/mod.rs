@@ -1,5 +1,6 @@
 //! The two folders that hold keys: a fleet's, which stays with its operator, and each node's data folder.
 
+mod archived;
 mod backup;
 mod copied;
 mod data;
@@ -12,6 +13,7 @@ pub mod suffix_file;
 #[cfg(test)]
 mod tests;
 
+pub use archived::Archived;
 pub use backup::{Manifest, Report, SUSPENDED, TOKENS};
 pub use data::{DataFolder, FolderLock};
 pub use files::{API_PEMS, ENROLMENT, list_folder, random_bytes, sync_folder, write_new, write_over};

@@ -125,46 +125,50 @@ impl Replica {
     /// Opens or makes a node's data on `disk`. `seed` must be new at each start: it keeps a restored or cloned node's
     /// entries apart from those of its other lives.
     pub fn open(disk: Arc<dyn Disk>, identity: Identity, seed: u64, options: Options) -> Result<Replica> {
-        Replica::open_and(rescue, disk, identity, seed, options)
+        Replica::open_and(rescue, identity.role(), disk, identity, seed, options)
     }
 
     /// Opens a copy of a backup in order to check it, and fails unless it has the history that was backed up. So a tablet
     /// leaves its own shifts on its shelf, which a start would admit.
     pub fn open_backup(disk: Arc<dyn Disk>, identity: Identity, options: Options, held: &BackedUp) -> Result<Replica> {
-        let copy = Replica::open_and(|_, _| Ok(()), disk, identity, 0, options)?;
+        let copy = Replica::open_and(|_, _| Ok(()), identity.role(), disk, identity, 0, options)?;
         if (copy.entries(), copy.history_hash()?) != (held.entries, held.history_hash) {
             return Err(Error::new(Code::Damaged, "the backup does not hold the history that its manifest names"));
         }
         Ok(copy)
     }
 
+    /// Opens a plant's store to read it, whatever the role of `identity` is.
+    pub(crate) fn open_as_plant(disk: Arc<dyn Disk>, identity: Identity, options: Options) -> Result<Replica> {
+        Replica::open_and(rescue, Role::Plant, disk, identity, 0, options)
+    }
+
     fn open_and(
         rescue: Rescue,
+        role: Role,
         disk: Arc<dyn Disk>,
         identity: Identity,
         seed: u64,
         options: Options,
     ) -> Result<Replica> {
-        let work_list = match identity.role() {
+        let work_list = match role {
             Role::Plant => WorkList::All,
             Role::Tablet => work_list::read(&*disk)?,
             Role::Root => {
                 return Err(Error::new(Code::WrongRole, "a root key runs no node: enrol a plant or a tablet"));
             }
         };
-        losses::record_missing_logs(&disk, identity.role())?;
+        losses::record_missing_logs(&disk, role)?;
         losses::forget_unreadable_indexes(&*disk)?;
         let open_store = || Store::open(disk.clone(), options.store.clone());
         let store = match open_store() {
             // A tablet that cannot start cannot deliver, so it uses the room that it keeps for sealing.
-            Err(twinlaw_store::Error::Full(_)) if identity.role() == Role::Tablet && disk.reserve(0).is_ok() => {
-                open_store()
-            }
+            Err(twinlaw_store::Error::Full(_)) if role == Role::Tablet && disk.reserve(0).is_ok() => open_store(),
             store => store,
         }?;
         let (store, leap_failure) = crate::eras::leap_if_asked(store, options.archive.as_ref(), open_store)?;
         store.set_holding(work_list::holding(&work_list));
-        let is_tablet = identity.role() == Role::Tablet;
+        let is_tablet = role == Role::Tablet;
         let open_tablet = || Tablet::open(disk.clone(), &identity, &store, &work_list, rescue);
         // Reading the journal may be what finds that the index is damaged.
         let open_tablet =

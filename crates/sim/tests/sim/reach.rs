@@ -177,9 +177,9 @@ fn a_sync_is_served_elsewhere_within_five_seconds_whenever_its_site_goes_dark() 
         let (began_ms, pending) = (world.now_ms(), world.begin(tablet, |core, reply| core.sync(first, reply)));
         world.run_for(dark_after_ms);
         plants[..3].iter().for_each(|plant| world.isolate(&[*plant]));
-        let peer = world.wait(pending).unwrap().peer;
-        elsewhere += u32::from(peer != world.identity(plants[1]).enrolment().name());
-        assert!(world.now_ms() < began_ms + 5_000, "{dark_after_ms}: {}", world.now_ms() - began_ms);
+        let synced = world.wait(pending).unwrap();
+        elsewhere += u32::from(synced.peer != world.identity(plants[1]).enrolment().name());
+        assert!(world.now_ms() < began_ms + 5_000, "{dark_after_ms}: {synced:?} after {}", world.now_ms() - began_ms);
     }
     assert!(elsewhere > 4, "{elsewhere}");
 }

@@ -1,0 +1,34 @@
+//! A place that is only looked at.
+
+use super::Place;
+use bytes::Bytes;
+use std::ops::Range;
+use std::sync::Arc;
+use std::{fmt, io};
+
+/// Every write to it fails.
+pub struct ReadOnly(pub Arc<dyn Place>);
+
+impl fmt::Display for ReadOnly {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Place for ReadOnly {
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        self.0.get(name)
+    }
+
+    fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        self.0.get_ranges(ranges)
+    }
+
+    fn put(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(io::Error::other("it has no sound copy of that"))
+    }
+
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        self.put(name, bytes).map(|()| true)
+    }
+}

@@ -1,0 +1,198 @@
+//! Working on an archive with no node running.
+
+use super::places::place;
+use super::{Format, No};
+use crate::{output, progress};
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+use twinlaw_archive::{Manifest, Place};
+use twinlaw_history::{Basis, FleetId};
+use twinlaw_runtime::folder::{Archived, DataFolder};
+use twinlaw_runtime::{At, ExportRequest};
+
+/// How many of the latest eras are listed, unless others are asked for.
+const LISTED_ERAS: u32 = 20;
+
+/// List, verify or mend an archive, or export a part from it. No node need be running
+#[derive(clap::Args)]
+pub struct Archive {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the latest eras, and the plants that have attested them
+    List(Slice),
+    /// Check every copy, hash and signature, and change nothing. It exits with 3 if anything is wrong
+    Verify(Slice),
+    /// Copy to each place what it lacks and another has. An empty folder becomes a whole copy
+    Mend(Slice),
+    /// Write all that the archive has of a part as one file that `twinlaw replay` can check anywhere
+    Export(Export),
+}
+
+#[derive(clap::Args)]
+struct Places {
+    /// A place of the archive. Give it once for each
+    #[arg(long = "archive", value_name = "PLACE", required = true, value_parser = place)]
+    all: Vec<Arc<dyn Place>>,
+}
+
+#[derive(clap::Args)]
+struct Slice {
+    #[command(flatten)]
+    places: Places,
+    /// The fleet's id, which `twinlaw init` printed
+    #[arg(long, value_name = "ID")]
+    fleet: FleetId,
+    /// The oldest era to take [default: the first, or for a list the latest 20]
+    #[arg(long, value_name = "ERA")]
+    from: Option<u32>,
+    /// The newest era to take [default: the latest]
+    #[arg(long, value_name = "ERA")]
+    to: Option<u32>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+struct Export {
+    #[command(flatten)]
+    places: Places,
+    /// The part's exact name
+    part: String,
+    /// The folder of any enrolled plant or tablet. Only its key is used, to sign the export
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The basis at which the file is to be read
+    #[arg(long, value_name = "B")]
+    basis: Option<Basis>,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Include the attachments' bytes
+    #[arg(long)]
+    photos: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Archive {
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            Command::List(slice) => slice.list(),
+            Command::Verify(slice) => slice.verify(),
+            Command::Mend(slice) => slice.mend(),
+            Command::Export(export) => export.run(),
+        }
+    }
+}
+
+fn attesters(archived: &Archived) -> Vec<&str> {
+    archived.attesters().map(|plant| plant.name()).collect()
+}
+
+fn describe_latest(archived: &Archived) -> String {
+    format!("the latest era is {}, attested by {}", archived.latest().era(), attesters(archived).join(", "))
+}
+
+impl Slice {
+    /// With no `--from`, the slice has at most `count` eras.
+    fn open(&self, count: u32) -> Result<(Archived, RangeInclusive<u32>)> {
+        let archived = Archived::open(self.places.all.clone(), self.fleet)?;
+        let latest = archived.latest().era();
+        let to = self.to.unwrap_or(latest).min(latest);
+        let from = self.from.unwrap_or(to.saturating_sub(count) + 1);
+        ensure!((1..=to).contains(&from), "that slice has no era: the archive has eras 1 to {latest}");
+        Ok((archived, from..=to))
+    }
+
+    fn list(self) -> Result<()> {
+        let (archived, numbers) = self.open(LISTED_ERAS)?;
+        let (mut eras, mut rows) = (Vec::new(), vec![["era", "entries so far", "size", "manifest"].map(String::from)]);
+        for era in archived.eras(numbers) {
+            let era = era?;
+            let (entries, bytes) = (era.standing().entries, era.objects().map(|(_, bytes)| bytes).sum());
+            eras.push(json!({"era": era.era(), "entries": entries, "bytes": bytes, "manifest": era.id()}));
+            rows.push([era.era().to_string(), entries.to_string(), output::size(bytes), era.id().to_string()]);
+        }
+        let answer = json!({"latest": archived.latest().era(), "attesters": attesters(&archived), "eras": eras});
+        self.format.print(&answer, |_| [vec![describe_latest(&archived)], output::table(rows)].concat())
+    }
+
+    fn verify(self) -> Result<()> {
+        let (archived, numbers) = self.open(u32::MAX)?;
+        let problems = visit(&archived, &numbers, "verifying eras", |era| archived.verify(era));
+        self.conclude(&numbers, json!({}), describe_latest(&archived), problems)
+    }
+
+    fn mend(self) -> Result<()> {
+        ensure!(self.places.all.len() > 1, "give --archive for the place to mend, and for another to copy from");
+        let ((archived, numbers), mut copied) = (self.open(u32::MAX)?, 0);
+        let mend = |era: &Manifest| archived.mend(era).map(|count| copied += count).map(|()| Vec::new());
+        let problems = visit(&archived, &numbers, "mending eras", mend);
+        if problems.is_empty() && numbers == (1..=archived.latest().era()) {
+            archived.declare_whole()?;
+        }
+        let summary = format!("copied {}", output::counted(copied, "object", "objects"));
+        self.conclude(&numbers, json!({"copied": copied}), summary, problems)
+    }
+
+    fn conclude(
+        &self,
+        numbers: &RangeInclusive<u32>,
+        mut answer: Value,
+        summary: String,
+        problems: Vec<String>,
+    ) -> Result<()> {
+        let (from, to) = (*numbers.start(), *numbers.end());
+        (answer["from"], answer["to"], answer["problems"]) = (from.into(), to.into(), json!(problems));
+        let verdict = problems.is_empty().then(|| format!("eras {from} to {to} are whole in each place"));
+        self.format.print(&answer, |_| [summary].into_iter().chain(problems.clone()).chain(verdict).collect())?;
+        ensure!(problems.is_empty(), No("the archive is damaged".into()));
+        Ok(())
+    }
+}
+
+/// Goes on past an era that fails, and returns every problem.
+fn visit(
+    archived: &Archived,
+    numbers: &RangeInclusive<u32>,
+    step: &str,
+    mut problems_of: impl FnMut(&Manifest) -> twinlaw_runtime::Result<Vec<String>>,
+) -> Vec<String> {
+    progress::here(|report| {
+        let mut all = Vec::new();
+        for (done, era) in (0..).zip(archived.eras(numbers.clone())) {
+            report(step, done, u64::from(numbers.end() - numbers.start()) + 1);
+            match era {
+                Ok(era) => {
+                    let problems = problems_of(&era).unwrap_or_else(|error| vec![error.to_string()]);
+                    all.extend(problems.into_iter().map(|problem| format!("era {}: {problem}", era.era())));
+                }
+                Err(error) => all.push(format!("the earlier eras cannot be found: {error}")),
+            }
+        }
+        all
+    })
+}
+
+impl Export {
+    fn run(self) -> Result<()> {
+        let exporter = DataFolder::open(&self.data)?.identity()?;
+        let archived = Archived::open(self.places.all, exporter.fleet())?;
+        let (at, now_ms) =
+            (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
+        let request = ExportRequest { part: self.part, at, photos: self.photos, now_ms };
+        output::tell(&format!("{}; the plants may hold later history", describe_latest(&archived)));
+        let file = progress::here(|_| archived.export(exporter, &request))?;
+        let bytes = output::save(&self.output, &file[..])?;
+        let described = |_: &_| vec![format!("wrote {} to {}", output::size(bytes), self.output.display())];
+        self.format.print_saved(&self.output, &json!({"bytes": bytes, "era": archived.latest().era()}), described)
+    }
+}
