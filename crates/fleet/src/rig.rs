@@ -27,6 +27,9 @@ pub struct Rig {
     /// Pin each plant to this many cores; tablets and the generator get those that are left
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub plant_cores: Option<u32>,
+    /// Give the plants two archives, and each this `serve --disk-budget`
+    #[arg(long, value_name = "SIZE")]
+    pub disk_budget: Option<String>,
     /// Split the last sites off from the others between these seconds of the run
     #[arg(long, num_args = 2, value_names = ["FROM", "TO"], requires = "sites", action = clap::ArgAction::Set)]
     pub split_s: Option<Vec<u32>>,
@@ -67,7 +70,7 @@ impl Rig {
 
     /// Whether nodes reach plants through the harness.
     pub fn has_wires(&self) -> bool {
-        !Rig { plant_cores: None, ..self.clone() }.is_plain()
+        !Rig { plant_cores: None, disk_budget: None, ..self.clone() }.is_plain()
     }
 
     pub fn faults_us(&self) -> impl Iterator<Item = (i64, i64)> {
@@ -113,6 +116,7 @@ impl Rig {
         let notes = [
             self.has_wires().then_some(links),
             self.plant_cores.map(|cores| format!("Each plant was pinned to {cores} cores.")),
+            self.disk_budget.as_ref().map(|size| format!("Each plant had two archives, and a budget of {size}.")),
             span_us(&self.split_s).map(split),
             span_us(&self.kill_s).map(|span| format!("Plant 0 was down {}.", between(span))),
         ];

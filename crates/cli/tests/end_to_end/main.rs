@@ -3,6 +3,7 @@
 //! Every answer that the harness gets is also checked against `openapi.json`.
 
 mod access;
+mod archive_commands;
 mod auditing;
 mod bad_input;
 mod brokers;

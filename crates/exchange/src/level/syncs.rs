@@ -147,6 +147,10 @@ impl Syncs {
         heard.into_iter().filter_map(give_way).collect()
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+
     fn end_dial(&mut self, link: LinkId) -> Option<(usize, (String, u64))> {
         self.0.iter_mut().enumerate().find_map(|(index, race)| Some((index, race.dials.remove(&link)?)))
     }

@@ -198,8 +198,11 @@ impl Exchange {
 
     /// When to call [`Exchange::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
-        let idle =
-            self.node.links.is_empty() && self.dialler.is_idle() && self.detours.is_idle() && self.held.is_idle();
+        let idle = self.node.links.is_empty()
+            && self.dialler.is_idle()
+            && self.detours.is_idle()
+            && self.syncs.is_idle()
+            && self.held.is_idle();
         let sweep_ms = self.swept_ms + if idle && self.cold.is_idle() { PAUSE_MS } else { self.sweep_ms() };
         let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
         [self.intake.wake_ms(), self.spread.wake_ms(), self.roster.wake_ms(), touch_ms]

@@ -46,6 +46,12 @@ pub struct Status {
     pub history_hash: String,
     pub log_bytes: u64,
     pub index_bytes: u64,
+    pub archive: Option<Archived>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Archived {
+    pub era: u64,
 }
 
 #[derive(Debug, Deserialize)]

@@ -3,6 +3,7 @@
 //! Hosts never talk to each other. Each knows from the plan what the others send and when, drives only its own
 //! nodes, on loopback, and learns that the run is over from marker parts, as `wind_down` describes.
 
+mod ageing;
 pub mod api;
 mod clock;
 mod destruction;

@@ -90,6 +90,7 @@ impl Share {
                 (self.plan.first_port.is_some() || self.wires.is_some()).then(|| self.plant_address(plant));
             launch.cores = self.plant_cores.get(plant as usize).cloned().unwrap_or_default();
             launch.peers = self.first_peers(plant).map(|peer| self.plant_address(peer)).collect();
+            launch.options = super::ageing::archive_options(self)?;
             if self.plan.has_several_sites() {
                 launch.options.extend(["--site".into(), self.plan.site(plant).into()]);
             }

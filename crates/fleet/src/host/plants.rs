@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::api::Api;
 use super::clock::{Clock, elapsed_us, micros};
 use super::usage::Meter;
-use super::{Share, destruction, inspect};
+use super::{Share, ageing, destruction, inspect};
 use crate::records::{Answered, Histogram, Record, Tally};
 use crate::workload::orders::Order;
 use crate::workload::{Node, Part};
@@ -105,6 +105,10 @@ impl Plant<'_> {
         }
         self.share.journal.add(Record::Replayed { plant: self.number, times });
         self.share.journal.add(Record::Memory { node: self.api.node, shift, bytes: peak_bytes });
+        if workload.shape.is_long() {
+            self.share.await_running(self.api.node).await?;
+            ageing::record_growth(self.share, self.number, shift, peak_bytes).await?;
+        }
         Ok(())
     }
 

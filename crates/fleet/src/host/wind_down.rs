@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{Share, inspect, plants, restart, tablets};
+use super::{Share, ageing, inspect, plants, restart, tablets};
 use crate::plan::Host;
 use crate::records::Record;
 use crate::workload::{Node, Part};
@@ -82,6 +82,9 @@ pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
     }
     for plant in share.survivors() {
         restart::restart(share, plant).await?;
+    }
+    if share.plan.rig.disk_budget.is_some() && shape.plants > 1 {
+        ageing::wipe_a_plant(share).await?;
     }
     Ok(())
 }

@@ -123,6 +123,11 @@ pub enum Record {
         cold_entries: u64,
         cold_read_us: i64,
     },
+    Grown(Growth),
+    /// A plant was started with no store, and was ready after this long.
+    Wiped {
+        ready_us: i64,
+    },
     /// A wrong answer, or a failure that ended the host's share.
     Wrong {
         what: String,
@@ -157,6 +162,18 @@ pub struct Synced {
     pub received: u64,
     pub bytes_received: u64,
     pub retries: u32,
+}
+
+/// A plant's sizes at the end of one shift change of a long run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Growth {
+    pub shift: u32,
+    /// All that it has ever logged.
+    pub history_bytes: u64,
+    /// The files in its folder.
+    pub disk_bytes: u64,
+    pub memory_bytes: u64,
+    pub eras: u64,
 }
 
 /// Sums up single orders, which would otherwise be most of a host's file.

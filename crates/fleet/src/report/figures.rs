@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::Faults;
+use super::ageing::Tenths;
 use super::check::pick;
 use super::targets::{self, NONE, Service, Target, limit};
 use super::timings::{CatchUp, HEAVY_ENTRIES, Timings};
@@ -22,6 +23,7 @@ pub enum Unit {
     Share,
     Count,
     PerSecond,
+    Ratio,
 }
 
 #[derive(Debug, Serialize)]
@@ -38,7 +40,7 @@ pub struct Figure {
 impl Figure {
     pub fn reaches(&self, target: f64) -> bool {
         match self.unit {
-            Unit::Seconds | Unit::Bytes | Unit::Count => self.value <= target,
+            Unit::Seconds | Unit::Bytes | Unit::Count | Unit::Ratio => self.value <= target,
             Unit::Share | Unit::PerSecond => self.value >= target,
         }
     }
@@ -80,6 +82,20 @@ pub fn figures(plan: &Plan, faults: &Faults, timings: &Timings, all_orders: u64,
     figures.0
 }
 
+pub fn of_ageing(tenths: &Tenths, records: &[Record]) -> Vec<Figure> {
+    let (mut figures, target) = (Figures::default(), targets::AGEING);
+    let label = "last tenth over the second: catch-up, p99";
+    figures.add("aged_catch_up", label, tenths.ratio(|it| it.catch_up_p99), Unit::Ratio, target);
+    figures.add("aged_receipt", "  receipts, p99", tenths.ratio(|it| it.receipt_p99), Unit::Ratio, target);
+    figures.add("aged_memory", "  memory", tenths.ratio(|it| Some(it.memory_bytes as f64)), Unit::Ratio, target);
+    let ready_s = records.iter().find_map(|record| match record {
+        Record::Wiped { ready_us } => Some(*ready_us as f64 / 1e6),
+        _ => None,
+    });
+    figures.time("wiped", "a wiped plant is ready", ready_s, targets::WIPED);
+    figures.0
+}
+
 /// The keys of the figures by which service was not sound.
 pub fn unsound(figures: &[Figure]) -> Vec<String> {
     // Holds that are not watched are refused too, and each is a miss.
@@ -108,7 +124,7 @@ fn tablets(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Ti
     rates.sort_unstable();
     let rate = rates.get(rates.len() / 2).map(|rate| *rate as f64);
     figures.add("heavy_entry_rate", "  their entries over the whole sync, median", rate, Unit::PerSecond, NONE);
-    for shift in (0..shape.shifts).filter(|_| shape.shifts > 1) {
+    for shift in (0..shape.shifts).filter(|_| shape.shifts > 1 && !shape.is_long()) {
         let delays: Histogram = all.iter().filter(|c| c.sync.shift == shift).map(CatchUp::delay_us).collect();
         let label = format!("  in shift change {}, p99", shift + 1);
         figures.time(&format!("catch_up_p99_shift_{}", shift + 1), &label, delays.percentile_s(99), NONE);
@@ -234,7 +250,7 @@ fn memory(figures: &mut Figures, shape: &Shape, records: &[Record]) {
     let plants = most(&|node, _| matches!(node, Node::Plant(_)));
     let label = "memory apart from page cache, a plant's peak";
     figures.add("plant_memory", label, plants, Unit::Bytes, limit(2048.0 * MIB));
-    for number in (0..shape.shifts).filter(|_| shape.shifts > 1) {
+    for number in (0..shape.shifts).filter(|_| shape.shifts > 1 && !shape.is_long()) {
         let plants = most(&|node, shift| matches!(node, Node::Plant(_)) && shift == number);
         let label = format!("  in shift change {}", number + 1);
         figures.add(&format!("plant_memory_shift_{}", number + 1), &label, plants, Unit::Bytes, NONE);

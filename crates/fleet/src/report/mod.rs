@@ -1,5 +1,6 @@
 //! Merging the hosts' records into a verdict and a table of figures.
 
+mod ageing;
 mod breakdown;
 mod check;
 mod destruction;
@@ -18,6 +19,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
+use self::ageing::Tenths;
 use self::breakdown::Breakdown;
 use self::check::pick;
 pub use self::faults::Faults;
@@ -56,6 +58,7 @@ pub struct Report {
     unsound: Vec<String>,
     #[serde(flatten)]
     breakdown: Breakdown,
+    tenths: Tenths,
     /// For each kind of order, how many were accepted and how many rejected.
     orders: BTreeMap<String, [u64; 2]>,
     history_hash: Option<String>,
@@ -81,7 +84,9 @@ impl Report {
                 answers.merge(more);
             }
         }
-        let figures = figures::figures(plan, faults, &timings, answers.count(), records);
+        let tenths = Tenths::new(&plan.shape, &timings, records);
+        let mut figures = figures::figures(plan, faults, &timings, answers.count(), records);
+        figures.extend(figures::of_ageing(&tenths, records));
         let (unsound, wrong) = (figures::unsound(&figures), check::check(plan, &workload, records));
         Report {
             shape: plan.shape.clone(),
@@ -92,6 +97,7 @@ impl Report {
             figures,
             sound: unsound.is_empty() && wrong.is_empty(),
             unsound,
+            tenths,
             breakdown: Breakdown::new(&timings, records),
             orders: answers.kinds,
             history_hash: check::common_hash(plan, records),
@@ -120,7 +126,8 @@ impl Report {
     }
 
     fn draw(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, plot::svg(&self.timings)).with_context(|| format!("cannot write {}", path.display()))
+        std::fs::write(path, plot::svg(&self.timings, &self.tenths.0))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

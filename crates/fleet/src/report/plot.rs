@@ -1,5 +1,6 @@
-//! Catch-up and receipt times through a run, as one SVG with a logarithmic axis.
+//! Catch-up and receipt times through a run, as one SVG with a logarithmic axis. A long run's sizes stand below.
 
+use super::ageing::Tenth;
 use super::figures::Unit;
 use super::targets::STEADY;
 use super::text::quantity;
@@ -9,6 +10,7 @@ const LEFT: f64 = 64.0;
 const TOP: f64 = 44.0;
 const WIDTH: f64 = 800.0;
 const HEIGHT: f64 = 340.0;
+const PANEL: f64 = TOP + HEIGHT + 48.0;
 /// The axis starts at a millisecond.
 const LOWEST_DECADE: i32 = -3;
 
@@ -39,7 +41,37 @@ fn series(timings: &Timings) -> [Series; 4] {
     ]
 }
 
-pub fn svg(timings: &Timings) -> String {
+fn text(x: f64, y: f64, anchor: &str, colour: &str, words: &str) -> String {
+    format!(r#"<text x="{x:.0}" y="{y:.0}" text-anchor="{anchor}" fill="{colour}">{words}</text>"#)
+}
+
+fn rule(y: f64, style: &str) -> String {
+    format!(r#"<path d="M{LEFT} {y:.1}h{WIDTH}" {style}/>"#)
+}
+
+/// A plant's sizes at the end of each tenth, on a linear axis.
+fn sizes(tenths: &[Tenth]) -> Vec<String> {
+    let rows = Vec::from_iter(tenths.iter().map(|it| [it.history_bytes, it.disk_bytes, it.memory_bytes]));
+    let Some(&most) = rows.iter().flatten().max() else { return Vec::new() };
+    let y = |bytes: u64| PANEL + TOP + HEIGHT * (1.0 - bytes as f64 / most.max(1) as f64);
+    let mut lines = Vec::new();
+    for bytes in (0..=4).map(|quarter| most * quarter / 4) {
+        lines.push(rule(y(bytes), r#"stroke="lightgray""#));
+        lines.push(text(LEFT - 4.0, y(bytes) + 4.0, "end", "black", &quantity(bytes as f64, Unit::Bytes)));
+    }
+    let series = [("history taken", "#000000"), ("a plant's disk", "#0072b2"), ("a plant's memory", "#d55e00")];
+    for (column, (name, colour)) in series.into_iter().enumerate() {
+        lines.push(text(LEFT + column as f64 * WIDTH / 4.0, PANEL + 22.0, "start", colour, name));
+        let place = |(tenth, row): (u32, &[u64; 3])| {
+            format!("{:.1} {:.1}", LEFT + WIDTH * f64::from(tenth) / 10.0, y(row[column]))
+        };
+        let points = Vec::from_iter((1..).zip(&rows).map(place)).join(" ");
+        lines.push(format!(r#"<polyline points="{points}" fill="none" stroke="{colour}"/>"#));
+    }
+    lines
+}
+
+pub fn svg(timings: &Timings, tenths: &[Tenth]) -> String {
     let series = series(timings);
     let points = || series.iter().flat_map(|series| &series.points);
     let end_s = points().map(|point| point.0).fold(1.0, f64::max).ceil();
@@ -47,12 +79,8 @@ pub fn svg(timings: &Timings) -> String {
     let x = |at_s: f64| LEFT + at_s / end_s * WIDTH;
     let lowest = f64::from(LOWEST_DECADE);
     let y = |delay_s: f64| TOP + HEIGHT * (top_decade - delay_s.log10().max(lowest)) / (top_decade - lowest);
-    let text = |x: f64, y: f64, anchor: &str, colour: &str, words: &str| {
-        format!(r#"<text x="{x:.0}" y="{y:.0}" text-anchor="{anchor}" fill="{colour}">{words}</text>"#)
-    };
-    let rule = |y: f64, style: &str| format!(r#"<path d="M{LEFT} {y:.1}h{WIDTH}" {style}/>"#);
 
-    let size = format!("0 0 {} {}", LEFT + WIDTH + 24.0, TOP + HEIGHT + 48.0);
+    let size = format!("0 0 {} {}", LEFT + WIDTH + 24.0, if tenths.is_empty() { PANEL } else { 2.0 * PANEL });
     let mut lines = vec![
         format!(r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="{size}" font-family="sans-serif" font-size="13">"#),
         r#"<rect width="100%" height="100%" fill="white"/>"#.to_owned(),
@@ -83,5 +111,6 @@ pub fn svg(timings: &Timings) -> String {
         lines.push(rule(y(target_s), &format!(r#"stroke="{colour}" stroke-dasharray="6 4""#)));
         lines.push(text(LEFT + WIDTH, y(target_s) - 5.0, "end", colour, &format!("{name} target, p99")));
     }
+    lines.extend(sizes(tenths));
     lines.join("\n") + "\n</svg>\n"
 }

@@ -57,6 +57,9 @@ pub const STORM: Target = above(5.0, 35.0, 15.0);
 pub const CONVERGED: Target = above(3.0, 15.0, 6.0);
 pub const LOST_CATCH_UP: Target = aim(5.0, 2.0);
 pub const SERVED_ELSEWHERE: Target = aim(30.0, 5.0);
+/// The last tenth of a long run over the second.
+pub const AGEING: Target = aim(1.2, 1.05);
+pub const WIPED: Target = aim(60.0, 10.0);
 pub const CAPACITY: Target = aim(2.5, 6.0);
 /// At twice the capacity.
 pub const OVERLOADED_HOLD: Target = aim(2.0, 0.5);

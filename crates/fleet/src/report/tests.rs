@@ -70,7 +70,7 @@ fn a_right_run_passes_and_catch_up_counts_until_the_slowest_plant() {
     let catch_up = report.figures.iter().find(|figure| figure.key == "catch_up_p99").unwrap();
     assert!((3.0..3.1).contains(&catch_up.value), "{catch_up:?}");
     assert!(report.to_string().lines().any(|line| line.starts_with("hold readable") && line.ends_with("missed")));
-    assert_eq!(plot::svg(&report.timings).matches("h0").count(), 2);
+    assert_eq!(plot::svg(&report.timings, &[]).matches("h0").count(), 2);
 }
 
 fn value(report: &Report, key: &str) -> f64 {

@@ -33,6 +33,7 @@ impl fmt::Display for Report {
             writeln!(f, "{}", format!("{:<54}{cells}{mark}", figure.label).trim_end())?;
         }
         writeln!(f, "\n{}", self.breakdown)?;
+        write!(f, "{}", self.tenths)?;
         if self.sound {
             writeln!(f, "Service was sound.")?;
         } else if !self.unsound.is_empty() {
@@ -68,6 +69,7 @@ pub fn quantity(value: f64, unit: Unit) -> String {
         Unit::Share => return format!("{}%", (value * 10_000.0 + 1e-6).floor() / 100.0),
         Unit::Seconds => &[(1e-3, "ms"), (1.0, "s")],
         Unit::Bytes => &[(1.0, "B"), (1_048_576.0, "MiB"), (1_073_741_824.0, "GiB")],
+        Unit::Ratio => return format!("{value:.2}"),
         Unit::Count => return format!("{value:.0}"),
         Unit::PerSecond => return format!("{value:.0} /s"),
     };

@@ -153,6 +153,11 @@ impl Shape {
         Ok(())
     }
 
+    /// Whether the run is reported by tenths.
+    pub fn is_long(&self) -> bool {
+        self.shifts >= 10
+    }
+
     pub fn tablet_parts(&self) -> u32 {
         let usual = if self.one_patch_a_part { self.patches } else { self.patches.div_ceil(CHARACTERISTICS) };
         self.tablet_parts.unwrap_or(usual)
