@@ -6,6 +6,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 use twinlaw_history::entry::{Body, Decimal, Measure};
 
+use super::file_rows;
 use super::random::{noise, pick, stream};
 use super::shape::CHARACTERISTICS;
 
@@ -20,10 +21,10 @@ pub const UNIT: &str = "mm";
 pub struct Length(pub i64);
 
 impl Length {
-    /// The inverse of `Display`.
+    /// It drops any digits after the fourth decimal.
     pub fn parse(text: &str) -> Option<Length> {
-        let (whole, fraction) = text.split_once('.').filter(|(_, fraction)| fraction.len() == 4)?;
-        Some(Length(whole.parse::<i64>().ok()? * 10_000 + fraction.parse::<i64>().ok()?))
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        Some(Length(whole.parse::<i64>().ok()? * 10_000 + format!("{fraction:0<4.4}").parse::<i64>().ok()?))
     }
 }
 
@@ -35,11 +36,16 @@ impl fmt::Display for Length {
 
 pub struct Characteristic {
     pub name: String,
+    pub description: String,
     nominal: i64,
     tolerance: i64,
 }
 
 impl Characteristic {
+    pub fn limits(&self) -> [Length; 2] {
+        [self.nominal - self.tolerance, self.nominal + self.tolerance].map(Length)
+    }
+
     pub fn admits(&self, value: Length) -> bool {
         (value.0 - self.nominal).abs() <= self.tolerance
     }
@@ -51,18 +57,23 @@ pub struct Drawing {
 }
 
 impl Drawing {
-    pub fn new(seed: u64, family: u32) -> Drawing {
+    pub fn new(seed: u64, family: u32, has_long_names: bool) -> Drawing {
         let mut rng = stream(seed, "drawing", &[family]);
-        let characteristic = |number| Characteristic {
-            name: format!("C{number}"),
-            nominal: rng.i64(100..20_000) * 100,
-            tolerance: pick(&mut rng, &TOLERANCES),
+        let characteristic = |number| {
+            let (name, description) =
+                if has_long_names { file_rows::names(&mut rng, number) } else { (format!("C{number}"), String::new()) };
+            Characteristic {
+                name,
+                description,
+                nominal: rng.i64(100..20_000) * 100,
+                tolerance: pick(&mut rng, &TOLERANCES),
+            }
         };
         Drawing { characteristics: (1..=CHARACTERISTICS).map(characteristic).collect() }
     }
 
     pub fn characteristic(&self, name: &str) -> Option<&Characteristic> {
-        self.characteristics.get(name.strip_prefix('C')?.parse::<usize>().ok()?.checked_sub(1)?)
+        self.characteristics.get(name.rsplit_once(['C', '.'])?.1.parse::<usize>().ok()?.checked_sub(1)?)
     }
 
     /// The `characteristics` of a `revise` step.

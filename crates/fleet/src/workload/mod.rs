@@ -4,6 +4,7 @@
 //! the run's start.
 
 mod destruction;
+mod file_rows;
 mod generations;
 pub mod inspection;
 mod names;
@@ -39,7 +40,8 @@ pub struct Workload {
 impl Workload {
     /// The shape must have passed `Shape::check`.
     pub fn new(shape: Shape) -> Workload {
-        let drawings: Vec<Drawing> = (0..FAMILIES).map(|family| Drawing::new(shape.seed, family)).collect();
+        let drawings: Vec<Drawing> =
+            (0..FAMILIES).map(|family| Drawing::new(shape.seed, family, shape.file_rows)).collect();
         let plans = drawings.iter().map(|d| orders::REVISIONS.map(|revision| d.plan(revision).to_string())).collect();
         Workload { ranking: Zipf::new(shape.parts(), shape.zipf), drawings, plans, shape }
     }

@@ -1,6 +1,6 @@
 //! What tablets follow and record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base64::Engine;
 use serde::Serialize;
@@ -30,6 +30,16 @@ pub struct Patch {
     pub unit: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gauge: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lower: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub upper: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub fields: BTreeMap<&'static str, String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -134,7 +144,7 @@ impl Workload {
 
     fn measurement(&self, inspector: &mut Inspector, part: Part, index: u32) -> Patch {
         let taken = inspector.measure(self.drawing(part), index);
-        Patch {
+        let plain = Patch {
             kind: "measure",
             part: part.to_string(),
             by: inspector.name.clone(),
@@ -144,7 +154,8 @@ impl Workload {
             unit: Some(UNIT),
             gauge: Some(taken.gauge),
             ..Patch::default()
-        }
+        };
+        if self.shape.file_rows { self.file_row(inspector, (part, index), &taken, plain) } else { plain }
     }
 
     fn note(&self, inspector: &mut Inspector, part: Part, with_photo: bool) -> Patch {

@@ -58,6 +58,10 @@ pub struct Shape {
     /// Share of measurements that are out of tolerance
     #[arg(long, default_value_t = 0.01)]
     pub failure_rate: f64,
+    /// Give measurements what inspection files do: uneven times, many digits, long names, limits, fields and a source
+    #[arg(long)]
+    #[serde(default)]
+    pub file_rows: bool,
     /// Notes in one tablet's shift
     #[arg(long, default_value_t = 0)]
     pub notes: u32,

@@ -32,16 +32,17 @@ fn a_seed_fixes_the_patches_and_another_changes_them() {
 
 #[test]
 fn one_measurement_in_a_hundred_fails_and_values_are_noisy() {
-    let workload = workload("");
-    let (mut failing, mut values) = (0, BTreeSet::new());
-    for (part, patch) in workload.shift_patches(0, 0) {
-        let value = Length::parse(&patch.value.unwrap()).unwrap();
-        let characteristic = workload.drawing(part).characteristic(&patch.characteristic.unwrap()).unwrap();
-        failing += u32::from(!characteristic.admits(value));
-        values.insert(value);
+    for workload in ["", "--file-rows"].map(workload) {
+        let (mut failing, mut values) = (0, BTreeSet::new());
+        for (part, patch) in workload.shift_patches(0, 0) {
+            let value = Length::parse(&patch.value.unwrap()).unwrap();
+            let characteristic = workload.drawing(part).characteristic(&patch.characteristic.unwrap()).unwrap();
+            failing += u32::from(!characteristic.admits(value));
+            values.insert(value);
+        }
+        assert!((420..580).contains(&failing), "{failing}");
+        assert!(values.len() > 20_000, "{}", values.len());
     }
-    assert!((420..580).contains(&failing), "{failing}");
-    assert!(values.len() > 20_000, "{}", values.len());
 }
 
 #[test]
