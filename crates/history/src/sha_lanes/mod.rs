@@ -4,15 +4,20 @@
 //! own SHA instructions. No library does this, so it is here. It hashes runs and Merkle trees, and the tests hold each
 //! engine to the library's results.
 
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
 use std::array::from_fn;
+#[cfg(target_arch = "x86_64")]
+use x86::engines;
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = 64;
 
 type Block = [u8; BLOCK_BYTES];
-/// One word of each lane. The compiler makes vector instructions of the loops over these.
+/// One word of each lane.
 type Words = [u32; LANES];
 
 /// The first 32 bits of the fractions of the square or cube roots of the first primes (FIPS 180-4, 4.2.2 and 5.3.3).
@@ -38,71 +43,8 @@ const fn root_fractions<const N: usize>(power: u32) -> [u32; N] {
 }
 
 const INITIAL: [u32; 8] = root_fractions(2);
-const ROUND_CONSTANTS: [u32; 64] = root_fractions(3);
 
-/// Each of a block's sixteen words, for all lanes.
-#[inline(always)]
-fn columns(blocks: [&Block; LANES]) -> [Words; 16] {
-    let mut columns = [[0; LANES]; 16];
-    for (lane, block) in blocks.iter().enumerate() {
-        for (column, bytes) in columns.iter_mut().zip(block.as_chunks().0) {
-            column[lane] = u32::from_be_bytes(*bytes);
-        }
-    }
-    columns
-}
-
-/// Takes the first `count` blocks of each lane into its state.
-#[inline(always)]
-fn compress_lanes(
-    state: &mut [Words; 8],
-    lanes: &[&[Block]; LANES],
-    count: usize,
-    columns: impl Fn([&Block; LANES]) -> [Words; 16],
-) {
-    for block in 0..count {
-        let mut blocks = [&[0; BLOCK_BYTES]; LANES];
-        blocks.iter_mut().zip(lanes).for_each(|(next, lane)| *next = &lane[block]);
-        let schedule = columns(blocks);
-        // The loop over lanes is the only one that is left once the rounds are written out.
-        for lane in 0..LANES {
-            let mut w = [0; 16];
-            for (word, words) in w.iter_mut().zip(&schedule) {
-                *word = words[lane];
-            }
-            let mut v = [0; 8];
-            for (word, words) in v.iter_mut().zip(&*state) {
-                *word = words[lane];
-            }
-            macro_rules! rounds {
-                ($($eighth:literal)*) => {$(rounds!(@ $eighth: 0 1 2 3 4 5 6 7);)*};
-                (@ $eighth:literal: $($step:literal)*) => {$(round(8 * $eighth + $step, &mut v, &mut w);)*};
-            }
-            rounds!(0 1 2 3 4 5 6 7);
-            for (word, words) in v.iter().zip(&mut *state) {
-                words[lane] = words[lane].wrapping_add(*word);
-            }
-        }
-    }
-}
-
-/// One round of FIPS 180-4, 6.2.2, with the last sixteen words of the schedule in a ring.
-#[inline(always)]
-fn round(t: usize, v: &mut [u32; 8], w: &mut [u32; 16]) {
-    if t >= 16 {
-        let (x, y) = (w[(t - 15) % 16], w[(t - 2) % 16]);
-        let (s0, s1) =
-            (x.rotate_right(7) ^ x.rotate_right(18) ^ x >> 3, y.rotate_right(17) ^ y.rotate_right(19) ^ y >> 10);
-        w[t % 16] = w[t % 16].wrapping_add(s0).wrapping_add(w[(t - 7) % 16]).wrapping_add(s1);
-    }
-    let [a, b, c, d, e, f, g, h] = *v;
-    let s1 = e.rotate_right(6) ^ e.rotate_right(11) ^ e.rotate_right(25);
-    let s0 = a.rotate_right(2) ^ a.rotate_right(13) ^ a.rotate_right(22);
-    let t1 = h.wrapping_add(ROUND_CONSTANTS[t]).wrapping_add(w[t % 16]).wrapping_add(e & f ^ !e & g).wrapping_add(s1);
-    *v = [t1.wrapping_add(s0).wrapping_add(a & b ^ a & c ^ b & c), a, b, c, d.wrapping_add(t1), e, f, g];
-}
-
-/// A way to run [`compress_lanes`], and the fewest lanes in use at which it is quicker than the library.
+/// A way to take the first so many blocks of each lane into its state, and the fewest lanes in use at which it is quicker than the library.
 #[derive(Clone, Copy)]
 struct Engine(fn(&mut [Words; 8], &[&[Block]; LANES], usize), usize);
 
@@ -112,45 +54,6 @@ fn engine() -> Option<Engine> {
     return engines(is_x86_feature_detected!("sha")).next();
     #[cfg(not(target_arch = "x86_64"))]
     engines(false).next()
-}
-
-/// Those that this processor can run, the quickest first. `has_sha` says whether they compete with SHA instructions.
-#[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code)]
-fn engines(has_sha: bool) -> impl Iterator<Item = Engine> {
-    #[target_feature(enable = "avx512f,avx512bw")]
-    fn wide(state: &mut [Words; 8], lanes: &[&[Block]; LANES], count: usize) {
-        use std::arch::x86_64::*;
-        use std::mem::transmute;
-        // SAFETY: here and below, each type is 64 bytes that may have any value.
-        let vector = |words: Words| unsafe { transmute::<Words, __m512i>(words) };
-        let big_endian = vector(from_fn(|word| 0x0001_0203 + 0x0404_0404 * (word as u32 % 4)));
-        let halves = [0, 8].map(|half| vector(from_fn(|word| (half + word / 2 + word % 2 * LANES) as u32)));
-        // Interleaving the two halves of the rows four times turns them into columns.
-        compress_lanes(state, lanes, count, |blocks| {
-            let mut rows = [big_endian; LANES];
-            for (row, block) in rows.iter_mut().zip(blocks) {
-                *row = _mm512_shuffle_epi8(unsafe { transmute::<Block, __m512i>(*block) }, big_endian);
-            }
-            for _ in 0..4 {
-                let old = rows;
-                for (index, row) in rows.iter_mut().enumerate() {
-                    *row = _mm512_permutex2var_epi32(old[index / 2], halves[index % 2], old[index / 2 + LANES / 2]);
-                }
-            }
-            unsafe { transmute::<[__m512i; 16], [Words; 16]>(rows) }
-        });
-    }
-    #[target_feature(enable = "avx2")]
-    fn narrow(state: &mut [Words; 8], lanes: &[&[Block]; LANES], count: usize) {
-        compress_lanes(state, lanes, count, columns);
-    }
-    let has_wide = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw");
-    // SAFETY: each is given out only if the processor has the instructions that it was built with.
-    let wide = Engine(|state, lanes, count| unsafe { wide(state, lanes, count) }, if has_sha { 8 } else { 2 });
-    let narrow = Engine(|state, lanes, count| unsafe { narrow(state, lanes, count) }, 5);
-    // The SHA instructions are quicker than AVX2 even when all its lanes are in use.
-    has_wide.then_some(wide).into_iter().chain((is_x86_feature_detected!("avx2") && !has_sha).then_some(narrow))
 }
 
 #[cfg(not(target_arch = "x86_64"))]

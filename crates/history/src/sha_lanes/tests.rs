@@ -1,9 +1,16 @@
 use super::*;
 
-/// What is chosen on this processor and on each that has fewer instructions, just as it is given out there. Plain
-/// loops stand in for the vectors that this one may lack.
+/// What is chosen on this processor and on each that has fewer instructions, just as it is given out there. The
+/// library stands in for the vectors that this one may lack.
 fn choices() -> impl Iterator<Item = Option<Engine>> {
-    let plain = |lanes_min| Engine(|state, lanes, count| compress_lanes(state, lanes, count, columns), lanes_min);
+    fn each_lane(state: &mut [Words; 8], lanes: &[&[Block]; LANES], count: usize) {
+        for (lane, blocks) in lanes.iter().enumerate() {
+            let mut words = from_fn(|word| state[word][lane]);
+            compress256(&mut words, &blocks[..count]);
+            state.iter_mut().zip(words).for_each(|(lanes, word)| lanes[lane] = word);
+        }
+    }
+    let plain = |lanes_min| Engine(each_lane, lanes_min);
     engines(false).chain(engines(true)).chain([1, 8, LANES].map(plain)).map(Some).chain([None])
 }
 
