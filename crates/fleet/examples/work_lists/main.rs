@@ -115,6 +115,10 @@ async fn start(args: &Args, node: Node, scratch: &Path) -> Result<Process> {
     let (from, data) =
         (DataFolder::open(&args.data.join("made").join(node.to_string()))?, scratch.join(node.to_string()));
     copy_durably(&from.store_path(), &DataFolder::create(&data, &from.identity()?)?.store_path())?;
+    start_in(args, node, data, scratch).await
+}
+
+async fn start_in(args: &Args, node: Node, data: PathBuf, scratch: &Path) -> Result<Process> {
     let (binary, log, listen) = (args.binary.clone(), scratch.join("log"), Some("127.0.0.1:0".to_owned()));
     let patience = Duration::from_secs(120);
     Process::start(Launch {
@@ -152,12 +156,14 @@ async fn main() -> Result<()> {
         fs::create_dir_all(&args.data)?;
         let draft = tempfile::tempdir_in(&args.data)?;
         make(&workload, &args, &tablets, draft.path())?;
+        // A plant first catalogues its parts, which takes longer than all the rest of a run.
+        let plant = start_in(&args, Node::Plant(0), draft.path().join(Node::Plant(0).to_string()), draft.path());
+        settle(&plant.await?, Duration::from_secs(3)).await?;
         fs::rename(draft.keep(), args.data.join("made"))?;
     }
     let scratch = tempfile::tempdir_in(&args.data)?;
     let plant = start(&args, Node::Plant(0), scratch.path()).await?;
-    // It first catalogues its parts.
-    settle(&plant, Duration::from_secs(3)).await?;
+    settle(&plant, Duration::from_secs(2)).await?;
     let (address, mut rows) = (plant.launch.listen.clone().unwrap_or_default(), Vec::new());
     for number in &tablets {
         let (tablet, parts) =
@@ -175,28 +181,29 @@ async fn main() -> Result<()> {
         let (synced, _) = tablet.api.sync(&address).await?;
         let (wall_ms, plant_ms, tablet_ms) =
             (began.0.elapsed().as_secs_f64() * 1e3, cpu_ms(&plant)? - began.1, cpu_ms(&tablet)? - began.2);
-        let (entries, size_kb, log_kb) = (
-            synced.received as f64,
-            synced.bytes_received as f64 / 1e3,
-            tablet.api.status().await?.log_bytes as f64 / 1e3,
-        );
-        rows.push([entries, size_kb, log_kb, plant_ms, entries / plant_ms, tablet_ms, wall_ms, handing_ms]);
+        let (entries, size_kb) = (synced.received as f64, synced.bytes_received as f64 / 1e3);
+        let synced_ms = cpu_ms(&tablet)?;
+        let log_kb = tablet.api.status().await?.log_bytes as f64 / 1e3;
+        let status_ms = cpu_ms(&tablet)? - synced_ms;
         for part in parts.iter().step_by(parts.len().div_ceil(8)) {
             ensure!(
                 tablet.api.reading(part, "").await? == plant.api.reading(part, "").await?,
                 "{part} reads differently"
             );
         }
+        let reading_ms = cpu_ms(&tablet)? - synced_ms - status_ms;
+        rows.push([entries, size_kb, log_kb, plant_ms, tablet_ms, wall_ms, handing_ms, status_ms, reading_ms]);
     }
     let names = [
         "entries",
         "answer, kB",
         "tablet's log, kB",
         "plant's CPU, ms",
-        "entries a ms of it",
         "tablet's CPU, ms",
         "sync, ms",
         "plant's CPU, no list",
+        "then a status, ms",
+        "then 8 readings, ms",
     ];
     println!("{:>20} {:>9} {:>9} {:>9} {:>9}", "", "first", "median", "mean", "most");
     for (column, name) in names.into_iter().enumerate() {

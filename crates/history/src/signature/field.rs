@@ -87,6 +87,25 @@ impl Tight {
         Tight(fiat_25519_tight_field_element([number as u64, 0, 0, 0, 0]))
     }
 
+    pub fn curve_constant() -> Tight {
+        Tight::small(121_665).negated() * Tight::small(121_666).inverse()
+    }
+
+    pub fn root_of_minus_one() -> Tight {
+        Tight::small(2).to_ones(250).squared(3) * Tight::small(8)
+    }
+
+    /// Each limb has the weight 2^51, and is below 2^52.
+    #[cfg(target_arch = "x86_64")]
+    pub fn from_limbs(limbs: [u64; 5]) -> Tight {
+        Loose(fiat_25519_loose_field_element(limbs)).carried()
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    pub fn limbs(self) -> [u64; 5] {
+        self.0.0
+    }
+
     /// The top bit is left out.
     pub fn from_bytes(mut bytes: [u8; 32]) -> Tight {
         let mut out = Tight::ZERO;
@@ -138,8 +157,7 @@ impl Tight {
     /// One of its two roots, if it has any, as in section 5.1.3 of RFC 8032.
     pub fn root(self) -> Option<Tight> {
         let root = self.to_ones(251).squared(1);
-        let root_of_minus_one = Tight::small(2).to_ones(250).squared(3) * Tight::small(8);
-        [root, root * root_of_minus_one].into_iter().find(|root| root.squared(1).to_bytes() == self.to_bytes())
+        [root, root * Tight::root_of_minus_one()].into_iter().find(|root| root.squared(1).to_bytes() == self.to_bytes())
     }
 
     /// The inverse of each, for three products a number and one inversion in all. None may be zero.

@@ -4,6 +4,10 @@
 mod field;
 mod signers;
 mod table;
+#[cfg(target_arch = "x86_64")]
+mod wide;
+#[cfg(target_arch = "x86_64")]
+mod wide_field;
 
 pub use signers::Signers;
 
@@ -11,6 +15,7 @@ use crate::PublicKey;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signature, Verifier, VerifyingKey};
+use sha2::{Digest, Sha512};
 use std::fmt;
 use std::sync::{Arc, LazyLock, OnceLock};
 
@@ -23,6 +28,27 @@ fn halves(signature: &[u8; 64]) -> Option<([u8; 32], Scalar)> {
     let signature = Signature::from_bytes(signature);
     let s = Scalar::from_canonical_bytes(*signature.s_bytes()).into_option()?;
     (!SMALL_ORDER.contains(signature.r_bytes())).then(|| (*signature.r_bytes(), s))
+}
+
+/// A key, a digest, and what is said to be the key's signature of it.
+pub(crate) type Signed<'a> = (&'a PublicKey, &'a [u8; 32], &'a [u8; 64]);
+
+/// A signature is valid if its key is sound and `[s]B - [k]key` encodes as `r`.
+struct Claim<'a> {
+    /// Its place among those that are checked together.
+    index: usize,
+    key: &'a PublicKey,
+    r: [u8; 32],
+    s: Scalar,
+    k: Scalar,
+}
+
+impl<'a> Claim<'a> {
+    fn of((index, &(key, digest, signature)): (usize, &Signed<'a>)) -> Option<Self> {
+        let (r, s) = halves(signature)?;
+        let k = Sha512::new_with_prefix(r).chain_update(key).chain_update(digest).finalize();
+        Some(Claim { index, key, r, s, k: Scalar::from_bytes_mod_order_wide(&k.into()) })
+    }
 }
 
 /// A key whose point is decoded when it is first used, once for all its clones.

@@ -1,15 +1,14 @@
-//! A quicker way to the same answer, for keys that sign all day, as a plant's does.
+//! Quicker ways to the same answer: for many signatures at once, and for keys that sign all day, as a plant's does.
 //!
-//! It works out the very point that the library does, for each signature by itself, from tables in place of doublings.
+//! It works out the very point that the library does, for each signature by itself, in a vector's lane or from tables.
 //! It only ever confirms: whatever it does not is left to the library. See `journal/cheaper-imports.md`.
 
 use super::table::{Multiples, Point, Terms};
+use super::{Claim, Signed};
 use crate::PublicKey;
-use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use foldhash::HashMap;
-use sha2::{Digest, Sha512};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, RwLock};
 
@@ -18,11 +17,11 @@ const KEY_DIGIT_BITS: usize = 6;
 const BASE_DIGIT_BITS: usize = 8;
 /// A table costs about as much to make as it saves on this many signatures.
 const SIGNATURES_FOR_A_TABLE: u32 = 32;
+/// Fewer signatures than this are quicker one by one than in lanes.
+#[cfg(target_arch = "x86_64")]
+const LANES_MIN: usize = 3;
 
 static BASE: LazyLock<Multiples> = LazyLock::new(|| Multiples::new(ED25519_BASEPOINT_POINT, BASE_DIGIT_BITS));
-
-/// A key, a digest, and what is said to be the key's signature of it.
-type Signed<'a> = (&'a PublicKey, &'a [u8; 32], &'a [u8; 64]);
 
 #[derive(Default)]
 struct Signer {
@@ -64,24 +63,51 @@ impl Signers {
 
     /// For each, true if it is known to be valid. False says nothing.
     pub(crate) fn confirm(&self, all: &[Signed<'_>]) -> Vec<bool> {
-        let signers: Vec<_> = all.iter().map(|(key, ..)| self.signer(key)).collect();
-        let (mut terms, mut points, mut claims) = (Terms::default(), Vec::with_capacity(all.len()), Vec::new());
-        for (index, (&(key, digest, signature), signer)) in all.iter().zip(&signers).enumerate() {
-            let Some(table) = signer.as_ref().and_then(|signer| signer.table(key)) else { continue };
-            let Some((r, s)) = super::halves(signature) else { continue };
-            let k = Sha512::new_with_prefix(r).chain_update(key).chain_update(digest).finalize();
-            terms.push(&BASE, &s);
-            terms.push(table, &Scalar::from_bytes_mod_order_wide(&k.into()));
-            points.push(terms.sum());
-            claims.push((index, r));
-        }
-        let mut confirmed = vec![false; all.len()];
-        if !points.is_empty() {
-            claims
-                .into_iter()
-                .zip(Point::encode_all(&points))
-                .for_each(|((index, r), made)| confirmed[index] = r == made);
-        }
-        confirmed
+        confirm_by(all, |claims, points| {
+            let rest = in_lanes(claims, points);
+            self.by_tables(rest, points);
+        })
     }
+
+    pub(super) fn by_tables(&self, claims: &[Claim<'_>], points: &mut Vec<Option<Point>>) {
+        let signers = Vec::from_iter(claims.iter().map(|it| self.signer(it.key)));
+        let mut terms = Terms::default();
+        points.extend(claims.iter().zip(&signers).map(|(claim, signer)| {
+            terms.push(signer.as_ref()?.table(claim.key)?, &claim.k);
+            terms.push(&BASE, &claim.s);
+            Some(terms.sum())
+        }));
+    }
+}
+
+/// `commit` adds the point for each claim, if it can work that out.
+pub(super) fn confirm_by(all: &[Signed<'_>], commit: impl FnOnce(&[Claim<'_>], &mut Vec<Option<Point>>)) -> Vec<bool> {
+    let claims = Vec::from_iter(all.iter().enumerate().filter_map(Claim::of));
+    let (mut points, mut confirmed) = (Vec::with_capacity(claims.len()), vec![false; all.len()]);
+    commit(&claims, &mut points);
+    let (claims, points): (Vec<_>, Vec<_>) =
+        claims.iter().zip(points).filter_map(|(it, point)| Some((it, point?))).unzip();
+    if !points.is_empty() {
+        claims
+            .iter()
+            .zip(Point::encode_all(&points))
+            .for_each(|(claim, made)| confirmed[claim.index] = claim.r == made);
+    }
+    confirmed
+}
+
+/// Adds the points for the first claims, and returns the others.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn in_lanes<'a>(mut claims: &'a [Claim<'a>], points: &mut Vec<Option<Point>>) -> &'a [Claim<'a>] {
+    while claims.len() >= LANES_MIN && super::wide::is_available() {
+        let (first, rest) = claims.split_at(claims.len().min(super::wide_field::LANES));
+        points.extend(super::wide::commitments(first));
+        claims = rest;
+    }
+    claims
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub(super) fn in_lanes<'a>(claims: &'a [Claim<'a>], _: &mut Vec<Option<Point>>) -> &'a [Claim<'a>] {
+    claims
 }

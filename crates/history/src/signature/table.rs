@@ -11,10 +11,10 @@ const SCALAR_BITS: usize = 254;
 /// In the extended coordinates of RFC 8032, section 5.1.4.
 #[derive(Clone, Copy)]
 pub(super) struct Point {
-    x: Tight,
-    y: Tight,
-    z: Tight,
-    t: Tight,
+    pub x: Tight,
+    pub y: Tight,
+    pub z: Tight,
+    pub t: Tight,
 }
 
 /// A point with z = 1, in the form that an addition needs. It fills two lines of the processor's cache.
@@ -79,7 +79,7 @@ pub(super) struct Terms<'a>(Vec<(&'a Addend, bool)>);
 
 impl Multiples {
     pub fn new(point: EdwardsPoint, digit_bits: usize) -> Multiples {
-        let d = Tight::small(121_665).negated() * Tight::small(121_666).inverse();
+        let d = Tight::curve_constant();
         let addend =
             |(x, y): (Tight, Tight)| Addend { sum: y + x, difference: y - x, product: ((d + d) * x * y).into() };
         let (places, half) = (SCALAR_BITS.div_ceil(digit_bits), 1 << (digit_bits - 1));

@@ -1,7 +1,17 @@
 use super::*;
 use curve25519_dalek::EdwardsPoint;
 use ed25519_dalek::{Signer, SigningKey};
-use sha2::{Digest, Sha512};
+
+fn by_tables(signers: &Signers, all: &[Signed<'_>]) -> Vec<bool> {
+    signers::confirm_by(all, |claims, points| signers.by_tables(claims, points))
+}
+
+/// The tables' answers, which the lanes must give too if this processor has them.
+fn confirm(signers: &Signers, all: &[Signed<'_>]) -> Vec<bool> {
+    let confirmed = by_tables(signers, all);
+    assert_eq!(signers.confirm(all), confirmed);
+    confirmed
+}
 
 /// Keys and commitments with a part of small order, or with nothing else, are where checks are known to differ.
 #[test]
@@ -13,7 +23,7 @@ fn it_accepts_just_what_the_strict_check_does() {
         let key = (EdwardsPoint::mul_base(&secret) + twist).compress().0;
         let (ours, library) = (Checker::new(key), VerifyingKey::from_bytes(&key).unwrap());
         let signers = Signers::new(1);
-        signers.confirm(&[(&key, &[0; 32], &[0; 64]); 100]);
+        by_tables(&signers, &[(&key, &[0; 32], &[2; 64]); 100]);
         let mut cases = Vec::new();
         for round in 0..256 {
             let nonce = if round % 16 < 8 { Scalar::ZERO } else { scalar() };
@@ -35,7 +45,7 @@ fn it_accepts_just_what_the_strict_check_does() {
             cases.extend([signature.to_bytes(), unreduced, flipped].map(|it| (digest, it)));
         }
         let all: Vec<_> = cases.iter().map(|(digest, signature)| (&key, digest, signature)).collect();
-        for ((digest, signature), confirmed) in cases.iter().zip(signers.confirm(&all)) {
+        for ((digest, signature), confirmed) in cases.iter().zip(confirm(&signers, &all)) {
             let strict = library.verify_strict(digest, &Signature::from_bytes(signature)).is_ok();
             assert_eq!((ours.is_valid(digest, signature), confirmed), (strict, strict));
         }
@@ -87,10 +97,10 @@ fn awkward_and_changed_signatures_among_good_ones_get_the_strict_checks_answers(
     rng.shuffle(&mut cases);
     let (signers, mut accepted) = (Signers::new(200), 0);
     let all: Vec<_> = cases.iter().map(|(key, digest, signature)| (key, digest, signature)).collect();
-    all.iter().for_each(|&(key, ..)| drop(signers.confirm(&[(key, &[0; 32], &[0; 64]); 4])));
+    all.iter().for_each(|&(key, ..)| drop(by_tables(&signers, &[(key, &[0; 32], &[2; 64]); 4])));
     let mut rest = &all[..];
     while let Some(batch) = rest.split_off(..rng.usize(1..40).min(rest.len())).filter(|batch| !batch.is_empty()) {
-        for (&(key, digest, signature), confirmed) in batch.iter().zip(signers.confirm(batch)) {
+        for (&(key, digest, signature), confirmed) in batch.iter().zip(confirm(&signers, batch)) {
             let strict = VerifyingKey::from_bytes(key)
                 .is_ok_and(|key| key.verify_strict(digest, &Signature::from_bytes(signature)).is_ok());
             assert_eq!((Checker::new(*key).is_valid(digest, signature), confirmed), (strict, strict));
