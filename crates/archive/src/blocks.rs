@@ -12,12 +12,15 @@ use twinlaw_history::{FleetId, Hash};
 
 /// A stray past this many is forgotten. Whoever needs it asks again.
 const STRAYS_MAX: usize = 4_096;
+const STASHED_AT_ONCE: usize = 256;
 
 /// Copies of blocks on a node's own disk. It may forget any, and nothing that it gives is trusted.
 pub trait Stash: Send + Sync {
     fn get(&self, hash: Hash) -> Option<Bytes>;
-    /// In place of any copy that it has.
-    fn put(&self, hash: Hash, bytes: &[u8]);
+    /// Whether it has a copy that is not among the next to go.
+    fn is_fresh(&self, hash: Hash) -> bool;
+    /// In place of any copy that it has. True if it will keep this one for longer than any read takes.
+    fn put(&self, hash: Hash, bytes: &[u8]) -> bool;
 }
 
 /// A block in memory. Its bytes are kept for the plants that may ask for them.
@@ -86,9 +89,40 @@ impl Blocks {
         Blocks { fleet, kept_name_bytes: name_bytes / 2, caches, pinned, stash, strays }
     }
 
+    pub fn with_stash(self, stash: impl Stash + 'static) -> Blocks {
+        Blocks { stash: Some(Box::new(stash)), ..self }
+    }
+
+    fn renew(&self, hash: Hash, bytes: &[u8]) {
+        self.stash.iter().filter(|stash| !stash.is_fresh(hash)).for_each(|stash| _ = stash.put(hash, bytes));
+    }
+
+    /// Keeps these blocks on disk, and decodes none. It fetches up to `room_bytes` for that, and so waits for the archive.
+    pub fn stash(&self, blocks: &[ColdBlock], archive: &Archive, room_bytes: &mut u64) -> Result<()> {
+        let (Some(stash), mut lacking) = (&self.stash, Vec::new()) else { return Ok(()) };
+        for block in blocks.iter().filter(|block| !stash.is_fresh(block.hash())) {
+            match self.copy(block.hash()) {
+                Some(bytes) => _ = stash.put(block.hash(), &bytes),
+                None if *room_bytes == 0 => {}
+                None => {
+                    *room_bytes = room_bytes.saturating_sub(block.size_bytes() as u64);
+                    lacking.push(block.0);
+                }
+            }
+        }
+        lacking.sort_unstable();
+        lacking.chunks(STASHED_AT_ONCE).try_for_each(|some| {
+            let (found, outcome) = archive.read(some);
+            found.iter().for_each(|(block, bytes)| _ = stash.put(block.hash, bytes));
+            outcome
+        })
+    }
+
     pub(crate) fn get(&self, block: &BlockRef, used: Use) -> Result<Arc<Held>> {
         let wanted = ColdBlock(*block, used);
-        self.at_hand(wanted).ok_or_else(|| {
+        let found = self.at_hand(wanted);
+        found.iter().filter(|_| cold::is_keeping()).for_each(|held| self.renew(block.hash, &held.bytes));
+        found.ok_or_else(|| {
             if !cold::note(wanted) {
                 let mut strays = self.strays.lock();
                 let has_room = strays.len() < STRAYS_MAX;
@@ -100,7 +134,11 @@ impl Blocks {
 
     fn at_hand(&self, block @ ColdBlock(BlockRef { hash, .. }, used): ColdBlock) -> Option<Arc<Held>> {
         let in_memory = self.caches[used as usize].get(hash).or_else(|| self.pinned.lock().get(&hash)?.upgrade());
-        in_memory.or_else(|| self.decode(block, &cold::may_read_disk().then(|| self.stashed(hash))??).ok())
+        in_memory.or_else(|| {
+            let bytes = cold::may_read_disk().then(|| self.stashed(hash))??;
+            self.renew(hash, &bytes);
+            self.decode(block, &bytes).ok()
+        })
     }
 
     pub fn name_of(bytes: &[u8]) -> Hash {
@@ -135,8 +173,9 @@ impl Blocks {
 
     fn keep(&self, block: ColdBlock, bytes: &[u8]) -> Result<(ColdBlock, Pins)> {
         let decoded = self.decode(block, bytes)?;
-        self.stash.iter().for_each(|stash| stash.put(block.hash(), bytes));
-        Ok((block, Pins::of(decoded)))
+        // Thousands of long reads at once would otherwise pin more than memory holds.
+        let is_safe = self.stash.as_ref().is_some_and(|stash| stash.put(block.hash(), bytes));
+        Ok((block, if is_safe { Pins::default() } else { Pins::of(decoded) }))
     }
 
     /// What reads have found cold since the last call, while nobody was [`noting`].

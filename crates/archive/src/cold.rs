@@ -5,7 +5,7 @@
 
 use crate::block::BlockRef;
 use crate::{Error, Result};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use twinlaw_history::Hash;
 
 /// Name sets have a cache of their own, so that no read of old parts makes a new serial number wait for a fetch.
@@ -107,6 +107,24 @@ pub fn noting<T>(work: impl FnOnce() -> T) -> (T, Option<Cold>) {
 /// For a thread that must not wait for a disk. Only blocks in memory are at hand meanwhile.
 pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
     within(Scope::WithoutWaiting, work).0
+}
+
+thread_local!(static IS_KEEPING: Cell<bool> = const { Cell::new(false) });
+
+/// Each block that `work` reads is also kept in the cache on disk, as if it had just been fetched.
+pub fn keeping<T>(work: impl FnOnce() -> T) -> T {
+    struct Outer(bool);
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            IS_KEEPING.set(self.0);
+        }
+    }
+    let _outer = Outer(IS_KEEPING.replace(true));
+    work()
+}
+
+pub(crate) fn is_keeping() -> bool {
+    IS_KEEPING.get()
 }
 
 pub(crate) fn may_read_disk() -> bool {

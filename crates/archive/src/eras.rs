@@ -1,14 +1,16 @@
 //! Looking things up in an era and all before it. No call waits for a place: each gives [`Cold`](crate::Cold) instead.
 
 use crate::block::BlockRef;
-use crate::cold::Use;
+use crate::cold::{ColdBlock, Use};
 use crate::manifest::Span;
 use crate::names::Name;
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
 use crate::table::Table;
+use crate::terms::{self, Term};
 use crate::{Blocks, BookRun, Chain, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, gather};
 use bytes::Bytes;
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
@@ -130,6 +132,41 @@ impl Eras {
             gather(rows.map(|row| self.blocks.get(&row.page, Use::Other)?.page()))
         };
         Ok(OldLane { part, pages: self.in_lane(part, read)? })
+    }
+
+    /// False if the archive has no run of this part. It reads only the name sets.
+    pub fn may_have(&self, part: &str) -> Result<bool> {
+        Ok(!self.in_lane(part, |_, _| Ok(vec![()]))?.is_empty())
+    }
+
+    /// The pages of a lane. It reads none of them.
+    pub fn pages(&self, part: &str) -> Result<Vec<ColdBlock>> {
+        let page = |rest: &[u8], row: &[u8]| {
+            Ok((!rest.is_empty())
+                .then(|| PageRow::from_cbor(row))
+                .transpose()?
+                .map(|it| ColdBlock(it.page, Use::Other)))
+        };
+        self.in_lane(part, |table, key| table.all((key, &[]), &page)).map(flattened)
+    }
+
+    /// The first `limit` parts from the name `from` on that have one of these terms. It may leave out those that got it
+    /// no later than the era `after`.
+    pub fn parts(&self, terms: &[Term], from: &str, after: u32, limit: usize) -> Result<BTreeSet<String>> {
+        let spans = self.spans().iter().filter(|span| span.last_era > after);
+        let lists = spans.flat_map(|span| terms.iter().map(move |term| (span, term))).map(|(span, term)| {
+            let mut names = Vec::new();
+            self.table(&span.directory)
+                .some((&terms::prefix(*term), from.as_bytes()), limit, &mut names)
+                .map(|()| names)
+        });
+        let names = BTreeSet::from_iter(flattened(gather(lists)?)).into_iter().take(limit);
+        names.map(|name| String::from_utf8(name).map_err(|_| inconsistent())).collect()
+    }
+
+    /// Cold until it can tell whether it has any plan, as far as each directory has at most `limit`.
+    pub fn touch_plans(&self, limit: usize) -> Result<()> {
+        gather(self.directories().map(|table| table.some((&[topic::PLAN], &[]), limit, &mut Vec::new()))).map(drop)
     }
 
     /// The page that has this run of a part, if it is one.

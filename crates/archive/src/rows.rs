@@ -19,6 +19,7 @@ pub(crate) mod topic {
     pub const SEAL: u8 = b's';
     pub const VOLUME: u8 = b'v';
     pub const WITNESS: u8 = b'w';
+    pub const TERM: u8 = b'x';
 }
 
 /// Ends a part's name in a key. No UTF-8 has it.

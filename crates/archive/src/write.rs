@@ -4,6 +4,7 @@ use crate::block::{BlockRef, ObjectWriter};
 use crate::manifest::{Content, Span};
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
 use crate::table::{self, TableWriter};
+use crate::terms::Terms;
 use crate::volume::Packs;
 use crate::{Archive, BookRun, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, Shape, Standing, book, names};
 use std::collections::{BTreeMap, BTreeSet};
@@ -127,8 +128,8 @@ impl<'a> EraWriter<'a> {
         Ok(())
     }
 
-    /// Writes the book, and returns its name set.
-    fn write_book(&mut self) -> Result<BlockRef> {
+    /// Writes the book, and returns its name set and its terms.
+    fn write_book(&mut self) -> Result<(BlockRef, Terms)> {
         let mut runs = std::mem::take(&mut self.runs);
         runs.sort_unstable_by(|a, b| (a.run.part(), a.at).cmp(&(b.run.part(), b.at)));
         let (mut rest, mut object) = (&runs[..], ObjectWriter::new());
@@ -151,7 +152,8 @@ impl<'a> EraWriter<'a> {
             let heads = heads.expect("nothing builds on the highest end").ends().to_vec();
             self.directory.insert(lane_key(lane[0].run.part()), heads.to_cbor());
         }
-        TableWriter::new(&self.archive, self.shape).write(names::rows(lanes(&runs).map(|lane| lane[0].run.part())))
+        let names = names::rows(lanes(&runs).map(|lane| lane[0].run.part()));
+        Ok((TableWriter::new(&self.archive, self.shape).write(names)?, Terms::of(lanes(&runs))))
     }
 
     fn note_page(&mut self, runs: &[BookRun], page: BlockRef) {
@@ -170,14 +172,14 @@ impl<'a> EraWriter<'a> {
             return Err(Error::NotAnEra("none of them is new"));
         }
         self.close_volume(0)?;
-        let names = self.write_book()?;
+        let (names, terms) = self.write_book()?;
         let side_table = TableWriter::new(archive, shape).write(self.side_table)?;
         let previous = self.previous.map(Manifest::id);
         self.directory.insert(key(topic::ERA, &[&era.to_be_bytes()]), EraRow { side_table, packs, previous }.to_cbor());
         for (prefix, number) in self.highest {
             self.directory.insert([&prefix[..], &number.to_be_bytes(), &era.to_be_bytes()].concat(), Vec::new());
         }
-        let directory = TableWriter::new(archive, shape).write(self.directory)?;
+        let directory = TableWriter::new(archive, shape).write(self.directory.into_iter().chain(terms.rows()))?;
         let mut spans = self.previous.map_or(Vec::new(), |previous| previous.content.spans.clone());
         spans.push(Span { first_era: era, last_era: era, directory, names });
         merge_spans(&mut spans, archive, shape)?;

@@ -85,7 +85,7 @@ impl Options {
             frame_cache_bytes: 32 << 20,
             name_cache_bytes: 64 << 20,
             archive_cache_bytes: 256 << 20,
-            archive_disk_bytes: 2 << 30,
+            archive_disk_bytes: 0,
             signers: 512,
             large_suffix_bytes: 1 << 20,
             first_dictionary_packs: 256,

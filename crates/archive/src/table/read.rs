@@ -46,6 +46,23 @@ impl Table<'_> {
         Ok(found.into_iter().flatten().collect())
     }
 
+    /// Adds the keys after the prefix, from `from` on, until there are `limit`.
+    pub fn some(self, (prefix, from): (&[u8], &[u8]), limit: usize, keys: &mut Vec<Vec<u8>>) -> Result<()> {
+        let block = self.blocks.get(self.root, self.used)?;
+        let node = block.node()?;
+        for index in node.seek(&[prefix, from].concat()).. {
+            let Some((key, _)) = node.row(index).filter(|_| keys.len() < limit) else { break };
+            match node.children.get(index) {
+                Some(root) => Table { root, ..self }.some((prefix, from), limit, keys)?,
+                None => keys.extend(key.strip_prefix(prefix).map(Vec::from)),
+            }
+            if !key.starts_with(prefix) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Cold unless all its blocks are at hand, as far as they fit in `room_bytes`. Those with the highest keys go first.
     pub fn touch(self, room_bytes: &mut usize) -> Result<()> {
         let block = self.blocks.get(self.root, self.used);

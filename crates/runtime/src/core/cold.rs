@@ -125,6 +125,7 @@ impl Core {
         if floor == self.cold.warm_floor || std::mem::replace(&mut self.cold.is_warming, true) {
             return;
         }
+        self.plant.sweeping.on_rise();
         self.read(Class::Bulk, Replica::touch_essentials, move |core, touched| {
             core.cold.is_warming = false;
             // Any other error is met again, and reported, by whatever needs that history.

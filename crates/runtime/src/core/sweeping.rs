@@ -16,6 +16,8 @@ use twinlaw_laws::RECALLS;
 const TURN_MS: u64 = 2_000;
 /// The pause after a step that left nothing to do but wait.
 const PAUSE_MS: u64 = 50;
+/// The same while the archive is down.
+const COLD_PAUSE_MS: u64 = 200;
 
 pub(super) struct Sweeping {
     /// None while a job has it.
@@ -55,6 +57,10 @@ impl Sweeping {
         self.is_due |= self.has_recalls;
     }
 
+    pub fn on_rise(&mut self) {
+        self.is_due |= self.has_recalls;
+    }
+
     /// When the next step is due, if nothing else is awaited.
     pub fn wake_ms(&self) -> Option<u64> {
         (self.is_due && self.sweep.is_some() && Arc::strong_count(&self.in_flight) == 1).then_some(self.next_ms)
@@ -82,10 +88,20 @@ impl Core {
         sweeping.is_due = false;
         self.job(
             Class::Bulk,
-            move |replica| (sweep.step(replica), sweep),
-            |core, (swept, sweep)| {
-                core.plant.sweeping.sweep = Some(sweep);
+            move |replica| (twinlaw_archive::noting(|| sweep.step(replica)), sweep),
+            |core, ((swept, missed), mut sweep)| {
+                let has_order = swept.as_ref().is_ok_and(|swept| swept.order.is_some());
                 core.on_swept(swept);
+                let Some(cold) = missed else { return core.plant.sweeping.sweep = Some(sweep) };
+                core.fetch_then(cold, twinlaw_exchange::Patience::Short, move |core, fetched| {
+                    let sweeping = &mut core.plant.sweeping;
+                    if fetched.is_err() {
+                        sweep.on_fetch_failed();
+                        sweeping.next_ms =
+                            sweeping.next_ms.max(core.now.steady_ms + if has_order { 0 } else { COLD_PAUSE_MS });
+                    }
+                    (sweeping.sweep, sweeping.is_due) = (Some(sweep), true);
+                });
             },
         );
     }
@@ -94,6 +110,7 @@ impl Core {
         let (now_ms, me, sweeping) = (self.now.steady_ms, self.replica.identity().id(), &mut self.plant.sweeping);
         let swept = match swept {
             Ok(swept) => swept,
+            Err(error) if error.unfetched().is_some() || error.is_below_floor() => return sweeping.is_due = true,
             Err(error) => {
                 tracing::warn!(%error, "cannot look for values of recalled gauges");
                 (sweeping.is_due, sweeping.next_ms) = (true, now_ms + FAILURE_REST_MS);

@@ -50,6 +50,7 @@ impl Cataloguer {
                 rest = earned.max(match outcome {
                     Ok(Upkeep::More) => Duration::ZERO,
                     Ok(Upkeep::Done) => PERIOD,
+                    Err(error) if error.is_below_floor() => PERIOD,
                     Err(error) => {
                         tracing::warn!(%error, "cannot keep the catalogue of parts up");
                         AFTER_ERROR

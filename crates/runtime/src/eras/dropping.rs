@@ -50,6 +50,9 @@ impl Replica {
                     tracing::warn!(era = number, objects = secured.mended, "copied what an archive lacked");
                 }
             }
+            if let Some(rise) = &rise {
+                self.keep_recent(archive, &rise.applied_to(self.store().snapshot()))?;
+            }
             return Ok(rise);
         }
         Ok(None)

@@ -1,5 +1,6 @@
 //! The feed of parts that changed.
 
+use super::archived::Place;
 use super::{Reader, no_such_part};
 use crate::driver::pool::lower_priority;
 use crate::{At, Code, Component, Error, Replica, Result};
@@ -66,12 +67,12 @@ impl Reader<'_> {
 
     fn statuses(mut self, parts: &[String]) -> Result<Vec<PartStatus>> {
         self.passing = true;
-        parts.iter().filter_map(|part| self.status(part).transpose()).collect()
+        twinlaw_archive::gather(parts.iter().filter_map(|part| self.status(part).transpose()))
     }
 
     /// The journal's writes count from the start of a life, so a tablet's cursor names that. A later life must be able to
     /// tell whether it still has the journal's patches. So while there are any, a cursor also has the number of all entries.
-    fn cursor(&self, stored: Cursor, write: u64) -> String {
+    fn cursor(&self, stored: Place, write: u64) -> String {
         let stored = format!("{}{UNDER_LAWS}{stored}", Laws::NEWEST.number());
         let Some(journal) = self.journal() else { return stored };
         let cursor = format!("{stored}~{}~{write}", self.replica.life());
@@ -84,25 +85,24 @@ impl Reader<'_> {
 
     /// Where the feed goes on from what is shown now. That leaves out any withheld part, so after a wait it starts again.
     pub(crate) fn cursor_at_end(&self) -> Result<String> {
-        let end = self.cursor(self.snapshot.cursor(), self.writes());
+        let end = self.cursor(Place::end(&self.snapshot), self.writes());
         Ok(if self.withheld()?.is_waiting() { format!("{end}{OWED}{}", Cursor::default()) } else { end })
     }
 
     /// The store's cursor, and the journal's last write that the caller has seen.
-    fn parse_cursor(&self, text: &str) -> Result<(Cursor, u64)> {
+    fn parse_cursor(&self, text: &str) -> Result<(Place, u64)> {
         let (stored, write) = self.parse_place(text)?;
         if text.starts_with(&format!("{}{UNDER_LAWS}", Laws::NEWEST.number())) {
             return Ok((stored, write));
         }
         // Other laws can change any part's status with no new entry.
-        self.snapshot.changes(&stored, 1)?.ok_or_else(stale_cursor)?;
-        Ok((Cursor::default(), 0))
+        if stored.is_stale(&self.snapshot)? { Err(stale_cursor()) } else { Ok(Default::default()) }
     }
 
-    fn parse_place(&self, text: &str) -> Result<(Cursor, u64)> {
+    fn parse_place(&self, text: &str) -> Result<(Place, u64)> {
         let bad = || Error::new(Code::BadInput, "this is not a cursor: copy it whole from a page of changes");
         let fields = Vec::from_iter(text.split('~'));
-        let stored = place_in_log(text).ok_or_else(bad)?;
+        let stored = place_in(text).ok_or_else(bad)?;
         match fields[1..] {
             [life, write] | [life, write, _] if life == self.replica.life() => {
                 Ok((stored, write.parse().map_err(|_| bad())?))
@@ -118,9 +118,13 @@ impl Reader<'_> {
     }
 }
 
+fn place_in(cursor: &str) -> Option<Place> {
+    Place::parse(cursor.split('~').next()?.rsplit(UNDER_LAWS).next()?)
+}
+
 /// The store's share of a cursor.
 pub(crate) fn place_in_log(cursor: &str) -> Option<Cursor> {
-    cursor.split('~').next()?.rsplit(UNDER_LAWS).next()?.parse().ok()
+    place_in(cursor).map(|place| place.stored)
 }
 
 fn stale_cursor() -> Error {
@@ -171,22 +175,23 @@ impl Replica {
     fn page_of_changes(&self, reader: Reader<'_>, after: Option<&str>, limit: usize) -> Result<ChangesPage> {
         let end = reader.snapshot.cursor();
         let (after, mut write) = match after {
-            None => (Cursor::default(), 0),
+            None => (Place::default(), 0),
             Some(text) => reader.parse_cursor(text)?,
         };
         // A tablet's reader holds the journal's lock, which must not wait for spare time.
-        let yields = self.tablet.is_none() && after.position().0.saturating_add(PROMPT_BYTES_MAX) < end.position().0;
+        let yields =
+            self.tablet.is_none() && after.stored.position().0.saturating_add(PROMPT_BYTES_MAX) < end.position().0;
         let snapshot = &reader.snapshot;
-        let skim = || snapshot.changes(&after, limit.clamp(1, PAGE_PARTS_MAX));
-        let stored = if yields { yielding(skim) } else { skim() }?.ok_or_else(stale_cursor)?;
-        let (mut parts, more) = (stored.parts, stored.next != end);
+        let skim = || after.changes(snapshot, limit.clamp(1, PAGE_PARTS_MAX));
+        let (mut parts, next) = if yields { yielding(skim) } else { skim() }?.ok_or_else(stale_cursor)?;
+        let more = !next.is_end(snapshot);
         if !more {
             parts.extend(reader.unsealed_parts(write).map(str::to_owned));
             write = reader.writes();
         }
         parts.sort_unstable();
         parts.dedup();
-        let cursor = reader.cursor(stored.next, write);
+        let cursor = reader.cursor(next, write);
         // Ticks wait for the locks of folded lanes, so those are not taken at low priority.
         let (prompt, cold): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| !yields || self.is_folded(part));
         let mut changes = reader.statuses(&prompt)?;

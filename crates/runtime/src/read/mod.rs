@@ -1,5 +1,6 @@
 //! Readings, trails and the other questions that change nothing.
 
+mod archived;
 mod changes;
 mod deep;
 mod frontier;

@@ -31,9 +31,10 @@ pub(crate) struct Catalogue {
     memory_bytes_max: usize,
     /// The files are first read when they are needed, so they cost a start nothing.
     is_open: bool,
-    /// They have every run before `cursor`, and no other.
+    /// They have every run from `floor` up to `cursor`, and no later one. A row with no such run means nothing.
     pub(super) layers: Layers,
     cursor: Cursor,
+    pub(super) floor: LogPosition,
     /// Each part whose last run is before this position has a fold that is up to date.
     pub(super) settled: u64,
     /// A pass over the unsettled parts that is under way: the position that it will settle, and where it goes on.
@@ -54,6 +55,7 @@ impl Catalogue {
             is_open,
             layers,
             cursor,
+            floor: LogPosition::default(),
             settled,
             sweep,
             memory_bytes,
@@ -90,6 +92,11 @@ impl Catalogue {
         {
             (self.cursor, self.settled, self.layers.segments) = saved;
             (self.saved_position, self.is_listed) = (self.position().0, true);
+        }
+        self.floor = self.floor.max(snapshot.floor_position());
+        if self.position() < self.floor {
+            self.forget();
+            (self.floor, self.cursor) = (snapshot.floor_position(), snapshot.cursor_at(snapshot.floor_position()));
         }
         let (start, end) = (self.position(), snapshot.position());
         for pack in snapshot.packs_between(start..end) {
@@ -156,7 +163,9 @@ impl Catalogue {
             replace_file(&*self.disk, FILE, &[])?;
         }
         self.is_listed = false;
-        kept.push(Segment::write(&*self.disk, number, inputs.search("", &Clue::default()))?);
+        let (all, floor) = (Clue::default(), self.floor.0);
+        let rows = inputs.search("", &all).filter(|found| !matches!(found, Ok((_, row)) if row.last < floor));
+        kept.push(Segment::write(&*self.disk, number, rows)?);
         self.disk.sync_folder().map_err(StoreError::from)?;
         let (cursor, segments) = (self.cursor.to_string(), kept.iter().map(|segment| segment.info).collect());
         let saved = Saved { version: (VERSION, Laws::NEWEST.number()), cursor, settled: self.settled, segments };

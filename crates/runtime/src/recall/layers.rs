@@ -70,6 +70,25 @@ impl Layers {
         self.segments.iter().flat_map(Segment::blocks).flatten().filter(|block| clue.may_fit(block)).count()
     }
 
+    /// The whole row of each of these ascending parts that has one.
+    pub fn rows(&self, parts: &[String]) -> Result<Vec<Option<Row>>> {
+        let (mut readers, all) = (Vec::from_iter(self.segments.iter().map(Walk::new)), Clue::default());
+        parts.iter().map(|part| self.row(part, &mut readers, &all)).collect()
+    }
+
+    fn row(&self, part: &str, readers: &mut [Walk<'_>], all: &Clue) -> Result<Option<Row>> {
+        let mut shares = Vec::new();
+        for reader in readers {
+            shares.extend(reader.seek(part, all)?.filter(|(found, _)| found == part).map(|(_, share)| share));
+        }
+        shares.extend(self.memory.iter().filter_map(|rows| rows.get(part)));
+        Ok(shares.split_first().map(|(first, later)| {
+            let mut row = (*first).clone();
+            later.iter().for_each(|share| row.absorb(share));
+            row
+        }))
+    }
+
     /// The whole row of each part that the clue picks, by name, from `from` on. The caller must stop at an error.
     pub fn search<'a>(&'a self, from: &str, clue: &'a Clue) -> impl Iterator<Item = Result<(String, Row)>> + use<'a> {
         let walks = || self.segments.iter().map(Walk::new).collect::<Vec<_>>();
@@ -87,13 +106,7 @@ impl Layers {
                 firsts.extend(finder.seek(&from, clue)?.map(|(part, _)| part.as_str()));
             }
             let Some(part) = firsts.into_iter().min().map(str::to_owned) else { return Ok(None) };
-            let mut shares = Vec::new();
-            for reader in readers.as_mut().unwrap_or(&mut finders) {
-                shares.extend(reader.seek(&part, &all)?.filter(|(found, _)| *found == part).map(|(_, share)| share));
-            }
-            shares.extend(self.memory.iter().filter_map(|rows| rows.get(&part)));
-            let mut row = shares[0].clone();
-            shares[1..].iter().for_each(|share| row.absorb(share));
+            let row = self.row(&part, readers.as_mut().unwrap_or(&mut finders), &all)?.expect("a layer has it");
             in_memory.iter_mut().for_each(|parts| _ = parts.next_if_eq(&part.as_str()));
             from = after(&part);
             Ok(Some((part, row)))

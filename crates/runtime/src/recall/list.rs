@@ -1,5 +1,6 @@
 //! Listing the parts that match a filter, a page at a time and all pages at one frontier.
 
+use super::archived::{BATCH_PARTS, UNFOLDED, terms_of};
 use super::layers::{Clue, Layers, Rows};
 use super::row::{Kind, Row, Term, status_term};
 use super::upkeep::STEP_FOLDS;
@@ -85,6 +86,15 @@ impl Bookmark {
 impl Replica {
     /// At most `limit` matching parts. With the `next` of a page, it goes on at that page's frontier.
     pub fn parts(&self, filter: &Filter, next: Option<&str>, limit: usize) -> Result<PartsPage> {
+        let mut page = self.some_parts(filter, next, limit)?;
+        while let Some(next) = page.next.as_deref().filter(|_| page.parts.is_empty()) {
+            page = self.some_parts(filter, Some(next), limit)?;
+        }
+        Ok(page)
+    }
+
+    /// The same, but under a floor it fetches only so many lanes. So the page may be empty though more parts match.
+    pub fn some_parts(&self, filter: &Filter, next: Option<&str>, limit: usize) -> Result<PartsPage> {
         let (moment, mut bookmark) = self.resume(next)?;
         // Any of them might match.
         let withheld = moment.withheld.left_out(&filter.prefix)?;
@@ -109,6 +119,9 @@ impl Replica {
         let (bookmark, cursor) = Bookmark::parse(text)
             .ok_or_else(|| Error::new(Code::BadInput, "this is not a page's `next`: copy it whole"))?;
         let stale = |why| Err(Error::new(Code::StaleCursor, format!("{why}: start the listing again")));
+        if moment.snapshot.has_dropped(cursor.position()) {
+            return stale("the first page is older than all that this plant keeps in its log");
+        }
         if !moment.snapshot.continues(&cursor)? {
             return stale("the last page was from another node, or from before this one was restored");
         }
@@ -147,6 +160,9 @@ impl Moment<'_> {
         } {
             MutexGuard::bump(&mut catalogue);
         }
+        if catalogue.floor > self.snapshot.floor_position() {
+            return Err(twinlaw_store::Error::BelowFloor(self.snapshot.floor_position()).into());
+        }
         let (mut layers, settled) = (catalogue.layers.clone(), catalogue.settled);
         drop(catalogue);
         // As if they were at the start of the log, so that they are before the end, and at its end, so that no fold
@@ -165,8 +181,11 @@ impl Moment<'_> {
         let (terms, (layers, settled)) = (self.terms(filter)?, self.layers()?);
         // Each of these picks every part that matches, and some more. A stored status holds only for a settled part.
         let by_term = terms.iter().map(|keys| Clue { keys: keys.clone(), since: u64::MAX });
-        let statuses = filter.statuses.iter().copied().map(status_term).collect();
+        let statuses = filter.statuses.iter().copied().map(status_term).chain([UNFOLDED]).collect();
         let by_status = (!filter.statuses.is_empty()).then(|| Clue { keys: statuses, since: settled.min(self.end.0) });
+        // The archive knows terms better than statuses.
+        let has_floor = self.snapshot.floor().is_some();
+        let by_status = by_status.filter(|_| !has_floor || terms.is_empty());
         let clue = by_term.chain(by_status).min_by_key(|clue| layers.cost(clue)).unwrap_or_default();
         let tag = filter.tag.as_ref().map(|tag| Kind::Tag.term(tag));
         // An empty log has no position before its end.
@@ -174,12 +193,19 @@ impl Moment<'_> {
 
         let (mut parts, mut next, mut folds, mut fold_count) = (Vec::new(), None, Vec::new(), 0);
         let mut assemblies = BTreeSet::new();
-        for found in layers.search(from, &clue) {
+        let mut batch = Vec::new();
+        if has_floor {
+            let archived = if terms.is_empty() { terms_of(&filter.statuses) } else { clue.keys.clone() };
+            let count = if filter.statuses.is_empty() { limit.min(BATCH_PARTS) } else { BATCH_PARTS };
+            (batch, next) = self.batch((&layers, &clue, &archived), (&filter.prefix, from), &terms, count)?;
+        }
+        let logged = (!has_floor).then(|| layers.search(from, &clue));
+        for found in batch.into_iter().map(Ok).chain(logged.into_iter().flatten()) {
             let (part, row) = found?;
             if !part.starts_with(&filter.prefix) {
                 break;
             }
-            if row.first >= end || !terms.iter().all(|any| any.iter().any(|term| row.had(*term, end))) {
+            if row.first >= end || !row.had_all(&terms, end) {
                 continue;
             }
             if self.withheld.has(&part)? {
@@ -194,7 +220,7 @@ impl Moment<'_> {
                 None => {
                     let folded = self.fold(&part)?;
                     fold_count += 1;
-                    if row.last < self.end.0 {
+                    if (self.snapshot.floor_position().0..self.end.0).contains(&row.last) {
                         folds.push((part.clone(), row.with_fold(folded.clone())));
                     }
                     folded

@@ -5,6 +5,7 @@
 //! A listing finishes the skim first, and folds whichever of its candidates are out of date. So how far the catalogue
 //! has come changes the time of an answer and never its content.
 
+mod archived;
 mod arrivals;
 mod catalogue;
 mod components;

@@ -1,29 +1,10 @@
 //! What the catalogue knows of one part.
 
-use sha2::{Digest, Sha256};
-use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Body, Entry, Patch, Sketch};
 use twinlaw_history::{WriterId, cbor_struct};
 use twinlaw_laws::{State, Status};
 use twinlaw_store::LogPosition;
 
-/// Stands for a gauge, tag, writer or status. Two are equal by a chance of 2^-64, which could add a part to a listing
-/// and never take one away.
-pub(super) type Term = u64;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Kind {
-    Gauge,
-    Tag,
-    Writer,
-}
-
-impl Kind {
-    pub fn term(self, name: impl AsRef<[u8]>) -> Term {
-        let hash = Sha256::new().chain_update([self as u8]).chain_update(name).finalize();
-        u64::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
-    }
-}
+pub(super) use twinlaw_archive::{Term, TermKind as Kind};
 
 pub(super) fn status_term(status: Status) -> Term {
     status as Term
@@ -66,19 +47,8 @@ impl Folded {
 impl Row {
     /// For a run whose entries were checked when it was admitted.
     pub fn of_run(position: LogPosition, writer: WriterId, entries: &[u8]) -> Row {
-        let (mut r, mut names) = (Reader::new(entries), foldhash::HashSet::default());
-        while !r.is_done() {
-            if let Some(measure) = Sketch::take(&mut r) {
-                names.extend(measure.gauge.map(|gauge| (Kind::Gauge, gauge)));
-                continue;
-            }
-            match Entry::decode(&mut r).expect("the log holds checked entries") {
-                Entry::Patch(Patch { body: Body::Tag { tag }, .. }) => _ = names.insert((Kind::Tag, tag.as_bytes())),
-                Entry::Patch(_) => {}
-                // A run that does not start with a patch has none.
-                _ => break,
-            }
-        }
+        let mut names = foldhash::HashSet::default();
+        twinlaw_archive::note_terms(entries, &mut names);
         let terms = names.into_iter().map(|(kind, name)| kind.term(name)).chain([Kind::Writer.term(writer.0)]);
         let mut terms: Vec<_> = terms.map(|term| (term, position.0)).collect();
         terms.sort_unstable();
@@ -108,6 +78,11 @@ impl Row {
     /// Whether a run before `end` had the term.
     pub fn had(&self, term: Term, end: u64) -> bool {
         self.terms.binary_search_by_key(&term, |(term, _)| *term).is_ok_and(|found| self.terms[found].1 < end)
+    }
+
+    /// Whether it had one term of each list.
+    pub fn had_all(&self, terms: &[Vec<Term>], end: u64) -> bool {
+        terms.iter().all(|any| any.iter().any(|term| self.had(*term, end)))
     }
 
     /// The fold, if it is of exactly the runs before `end`. The row must have every layer's share.

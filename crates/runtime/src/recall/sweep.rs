@@ -31,6 +31,9 @@ const OWN_ORDER_VOIDS_MAX: usize = 1024;
 /// With this many lanes set aside, the trouble is the plant's own, and the sweep waits for it to pass.
 const STALLED_LANES_MAX: usize = 1024;
 
+/// Before the name at which a listing goes on, it says that the log's lanes are done and the archive's are next.
+const IN_ARCHIVE: &str = "\0";
+
 /// A recall as it stands, in few bytes. When it ends, each of its lanes is owed a second void.
 type Stage = u64;
 
@@ -70,7 +73,7 @@ impl Passed {
     fn read(replica: &Replica, snapshot: &Snapshot) -> (Passed, Cursor) {
         let saved = || {
             let passed = Passed::from_cbor(&replica.long_note(NOTE)?).ok()?;
-            let skimmed = passed.skimmed.parse().ok()?;
+            let skimmed = passed.skimmed.parse().ok().filter(|it: &Cursor| !snapshot.has_dropped(it.position()))?;
             snapshot.continues(&passed.log.parse().ok()?).ok()?.then_some((passed, skimmed))
         };
         saved().unwrap_or_else(|| (Passed::default(), snapshot.cursor()))
@@ -119,6 +122,12 @@ pub struct Sweep {
     ordered: Vec<String>,
     /// The end of the log at the last step.
     watched: LogPosition,
+    /// The lanes that the last step found cold.
+    cold: Vec<String>,
+    /// The lanes in `early` were named by the archive.
+    is_in_archive: bool,
+    /// A fetch has failed since the archive last named any.
+    lacks_archive: bool,
 }
 
 impl Sweep {
@@ -134,6 +143,13 @@ impl Sweep {
             (self.passed.skimmed, self.watched) = (self.skimmed.to_string(), moment.end);
             self.stalled = self.passed.stalled.iter().cloned().collect();
         }
+        let unseen = self.passed.unread.iter().map(|at| LogPosition(*at)).chain([self.skimmed.position()]).min();
+        if unseen.is_some_and(|first| moment.snapshot.has_dropped(first)) {
+            // Only the archive can now say which lanes got a value there, so every recall is listed again.
+            let stalled = std::mem::take(&mut self.stalled);
+            *self = Sweep { is_open: true, stalled, watched: moment.end, ..Sweep::default() };
+            self.go_back(&moment, moment.snapshot.floor_position());
+        }
         if self.late.is_empty() {
             self.skim(&moment, &recalls)?;
         }
@@ -141,9 +157,11 @@ impl Sweep {
             // The catalogue cannot pass a damaged pack, so the whole log is searched instead.
             Err(error) if error.kind() == Code::Damaged => {
                 tracing::warn!(%error, "looking through all of the log for values of recalled gauges");
-                self.page = Some((stages_of(recalls.recalls()), None));
-                self.go_back(&moment, LogPosition(0));
+                self.page =
+                    Some((stages_of(recalls.recalls()), moment.snapshot.floor().map(|_| IN_ARCHIVE.to_owned())));
+                self.go_back(&moment, moment.snapshot.floor_position());
             }
+            Err(error) if error.unfetched().is_some() => {}
             listed => listed?,
         }
         let mut owed = self.look(&moment, &recalls)?;
@@ -173,6 +191,19 @@ impl Sweep {
         }
     }
 
+    /// Says that the archive has not given what the last step found cold. Those lanes are then to hold up no recent one.
+    pub fn on_fetch_failed(&mut self) {
+        if self.is_in_archive {
+            (self.page, self.early) = Default::default();
+        }
+        for part in std::mem::take(&mut self.cold) {
+            if self.late.contains(&part) || self.early.contains(&part) {
+                self.set_aside(part);
+            }
+        }
+        self.lacks_archive = true;
+    }
+
     /// False if there is no room.
     fn set_aside(&mut self, part: String) -> bool {
         let is_known = self.stalled.contains(&part);
@@ -188,6 +219,7 @@ impl Sweep {
     fn look(&mut self, moment: &Moment<'_>, recalls: &State) -> Result<Vec<Void>> {
         let (mut owed, mut unread, mut large) = (Vec::new(), Vec::new(), Vec::new());
         self.ordered.clear();
+        self.cold.clear();
         let has_room = self.stalled.len() + 2 * STEP_LANES <= STALLED_LANES_MAX;
         for lanes in [&mut self.late, &mut self.early] {
             let mut kept = 0;
@@ -204,6 +236,7 @@ impl Sweep {
                         owed.extend(new.into_iter().take(ORDER_VOIDS_MAX - owed.len()));
                         self.ordered.push(part.clone());
                     }
+                    Err(error) if error.kind() == Code::ArchiveStalled => self.cold.push(part.clone()),
                     Err(error) => unread.push((part.clone(), error)),
                 }
                 kept += 1;
@@ -222,7 +255,8 @@ impl Sweep {
     /// What the next lane that was set aside is owed, and whether it turned out to be owed nothing.
     fn try_stalled(&mut self, moment: &Moment<'_>, recalls: &State) -> (Vec<Void>, bool) {
         let Some(part) = self.stalled.pop_front() else { return (Vec::new(), false) };
-        let owed = moment.owed(recalls, &part);
+        let touched = moment.replica.touch_with(&moment.snapshot, &part, &self.stalled);
+        let owed = touched.and_then(|()| moment.owed(recalls, &part));
         let is_done = owed.as_ref().is_ok_and(Vec::is_empty);
         let owed = Vec::from_iter(owed.into_iter().flatten().take(OWN_ORDER_VOIDS_MAX));
         self.stalled.extend((!is_done).then_some(part));
@@ -280,6 +314,10 @@ impl Sweep {
         }
         let is_among = |stages: &[Stage], recall: &Recall<'_>| stages.binary_search(&stage(recall)).is_ok();
         let begun = self.passed.listing.as_ref().filter(|(stages, _)| unlisted.iter().any(|it| is_among(stages, it)));
+        // A new recall's recent lanes do not wait for an archive that is down.
+        let goes_on =
+            |(stages, _): &&(Vec<_>, _)| !self.lacks_archive || unlisted.iter().all(|it| is_among(stages, it));
+        let begun = begun.filter(goes_on);
         unlisted.retain(|recall| begun.is_none_or(|(stages, _)| is_among(stages, recall)));
         let gauges = BTreeSet::from_iter(unlisted.iter().map(|recall| recall.gauge));
         let clue = match gauges.len() {
@@ -289,10 +327,23 @@ impl Sweep {
             _ => Clue::default(),
         };
         let from = begun.map_or("", |(_, from)| from);
-        let parts: Vec<_> = moment.replica.mending_catalogue(|| {
-            moment.layers()?.0.search(from, &clue).take(LISTED_LANES).map(|found| Ok(found?.0)).collect()
-        })?;
-        self.page = Some((stages_of(unlisted.into_iter()), parts.get(LISTED_LANES - 1).map(|last| after(last))));
+        let (parts, next) = match from.strip_prefix(IN_ARCHIVE) {
+            None => {
+                let parts: Vec<_> = moment.replica.mending_catalogue(|| {
+                    moment.layers()?.0.search(from, &clue).take(LISTED_LANES).map(|found| Ok(found?.0)).collect()
+                })?;
+                let next = parts.get(LISTED_LANES - 1).map(|last| after(last));
+                (parts, next.or(moment.snapshot.floor().map(|_| IN_ARCHIVE.to_owned())))
+            }
+            Some(from) => {
+                let terms = if clue.keys.is_empty() { &[twinlaw_archive::ANY_PART][..] } else { &clue.keys };
+                let parts = Vec::from_iter(moment.snapshot.old_parts(terms, from, 0, LISTED_LANES)?);
+                let next = parts.get(LISTED_LANES - 1).map(|last| format!("{IN_ARCHIVE}{}", after(last)));
+                self.lacks_archive = false;
+                (parts, next)
+            }
+        };
+        (self.page, self.is_in_archive) = (Some((stages_of(unlisted.into_iter()), next)), from.starts_with(IN_ARCHIVE));
         self.early = parts.into();
         Ok(())
     }
@@ -304,7 +355,10 @@ impl Sweep {
         self.passed.stalled = stalled;
         if self.late.is_empty() {
             self.passed.skimmed = self.skimmed.to_string();
-            is_due |= self.skimmed.position().0.saturating_sub(self.saved_position) > UNSAVED_BYTES_MAX;
+            // The note must stay above the floor, however short the log is.
+            let unsaved_bytes_max = UNSAVED_BYTES_MAX.min(moment.replica.options.store.file_bytes);
+            is_due |= self.skimmed.position().0.saturating_sub(self.saved_position) > unsaved_bytes_max;
+            is_due |= moment.snapshot.has_dropped(LogPosition(self.saved_position));
             if (1..=self.skimmed.position().0).contains(&self.passed.again_until) {
                 (self.passed.again_until, is_due) = (0, true);
             }

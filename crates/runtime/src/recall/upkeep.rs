@@ -1,5 +1,6 @@
 //! Bringing the catalogue up to date ahead of any question.
 
+use super::archived::UNFOLDED;
 use super::layers::{Clue, after};
 use super::row::{Folded, Row};
 use super::{Catalogue, Moment, segment};
@@ -58,7 +59,14 @@ impl Replica {
             for (looked, found) in layers.search(&sweep.1, &unsettled).enumerate() {
                 let (part, row) = found?;
                 if row.folded_at(end).is_none() {
-                    folds.push((part.clone(), moment.share(&part, &row)?));
+                    // Only a listing is worth a fetch.
+                    let share = match twinlaw_archive::noting(|| moment.share(&part, &row)).0 {
+                        Err(error) if error.unfetched().is_some() => {
+                            Row { terms: vec![(UNFOLDED, 0)], folded: None, ..row }
+                        }
+                        share => share?,
+                    };
+                    folds.push((part.clone(), share));
                 }
                 if folds.len() == STEP_FOLDS || looked == STEP_ROWS {
                     next = Some((sweep.0, after(&part)));

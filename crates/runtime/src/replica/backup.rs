@@ -37,6 +37,7 @@ impl Replica {
     /// Copies all that it held before the call into an empty folder, which then opens as this node. It fails if any of
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
+        let _same_floor = self.floor_lock.read();
         let (list, joined) = (self.work_list(), self.joined());
         let (shelved, reader) = (self.store.shelf().list(), self.reader());
         let (journal, snapshot) =
@@ -69,7 +70,11 @@ impl Replica {
             let (now, mut spool) = (self.store.snapshot(), copy.store.spool());
             now.packs_between(snapshot.position()..now.position()).try_for_each(|pack| spool.append_pack(&pack?.1))?;
             if !spool.is_empty() {
-                copy.admit(&[Arc::new(copy.store.verify(spool, Source::Own)?)])?;
+                let moved = Arc::new(copy.store.verify(spool, Source::Own)?);
+                match copy.admit(std::slice::from_ref(&moved)) {
+                    Err(error) if error.unfetched().is_some() => copy.store.shelf().put(&[&moved])?,
+                    admitted => drop(admitted?),
+                }
             }
         }
         target.reserve(0).map_err(twinlaw_store::Error::from)?;
@@ -87,7 +92,7 @@ impl Replica {
             return Ok(());
         }
         // This names the damage, and has a running node ask its peers for a copy.
-        snapshot.scan().try_for_each(|pack| pack.map(drop))?;
+        snapshot.packs_between(snapshot.floor_position()..snapshot.position()).try_for_each(|pack| pack.map(drop))?;
         copy?;
         Err(Error::new(Code::Damaged, "the copy of the log does not read back whole"))
     }

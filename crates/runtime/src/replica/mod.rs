@@ -19,6 +19,7 @@ mod losses;
 mod notes;
 mod plans;
 mod provenance;
+mod recent;
 mod verify;
 mod view;
 
@@ -117,6 +118,9 @@ pub struct Replica {
     lane_heads: Mutex<lane_heads::LaneHeads>,
     loose: Mutex<loose::LooseHeads>,
     notes: Mutex<notes::Notes>,
+    recent: Mutex<recent::Recent>,
+    /// The floor does not rise while this is shared.
+    floor_lock: parking_lot::RwLock<()>,
     pub(crate) work_list: Mutex<Arc<WorkList>>,
     pub(crate) tablet: Option<Tablet>,
 }
@@ -195,6 +199,8 @@ impl Replica {
             lane_heads: Mutex::default(),
             loose: Mutex::default(),
             notes: Mutex::new(notes),
+            recent: Mutex::default(),
+            floor_lock: Default::default(),
             had_losses: !losses.is_empty(),
             work_list: Mutex::new(Arc::new(work_list)),
             identity,

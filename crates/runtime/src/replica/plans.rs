@@ -30,6 +30,11 @@ impl Replica {
         Ok(self.plan_with_bytes(id)?.map(|(plan, _)| plan))
     }
 
+    /// Those that have been used lately.
+    pub(super) fn cached_plans(&self) -> std::collections::BTreeSet<PlanId> {
+        self.plans.lock().plans.keys().copied().collect()
+    }
+
     pub(super) fn plan_with_bytes(&self, id: PlanId) -> Result<Option<(Arc<Plan>, Bytes)>> {
         if let Some(plan) = self.plans.lock().plans.get(&id) {
             return Ok(Some(plan.clone()));

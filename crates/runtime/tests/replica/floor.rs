@@ -1,14 +1,18 @@
-//! A plant with a floor reads, judges and exports as one that has dropped nothing.
+//! A plant with a floor reads, judges, lists, recalls and exports as one that has dropped nothing.
 
 use crate::site::*;
 use fastrand::Rng;
+use serde_json::json;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Fault, Manifest, MemoryPlace, Shape};
 use twinlaw_history::Role;
+use twinlaw_laws::Status;
 use twinlaw_runtime::*;
 use twinlaw_store::{LogPosition, MemoryDisk, NewEra, Source, Store};
 
-const PARTS: [&str; 5] = ["SN-1", "SN-2", "SN-3", "SN-4", "SN-5"];
+const PARTS: [&str; 7] = ["SN-1", "SN-10", "SN-2", "SN-3", "SN-4", "SN-5", "T"];
+const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 
 /// Goes on past each fault of the archive.
 fn warm<T>(plant: &Replica, archive: &Archive, mut attempt: impl FnMut() -> Result<T>) -> T {
@@ -45,15 +49,79 @@ fn answers(plant: &Replica, part: &str, at: &At) -> Result<Option<[Vec<u8>; 4]>>
     ]))
 }
 
+fn any_filter(rng: &mut Rng, writer: &Replica) -> Filter {
+    let name = |rng: &mut Rng| rng.choice(NAMES).filter(|_| rng.u8(..3) == 0).map(str::to_owned);
+    let has_written = !writer.store().snapshot().tips(writer.identity().id()).is_empty();
+    Filter {
+        statuses: (0..rng.usize(..3)).filter_map(|_| rng.choice(Status::ALL)).collect(),
+        prefix: ["", "", "SN-", "SN-1"][rng.usize(..4)].to_owned(),
+        tag: name(rng),
+        gauge: name(rng),
+        writer: (has_written && rng.u8(..3) == 0).then(|| writer.identity().id().to_string()),
+    }
+}
+
+fn listing(plant: &Replica, archive: &Archive, filter: &Filter, limit: usize) -> Vec<Listed> {
+    let (mut all, mut next) = (Vec::new(), None);
+    loop {
+        let page = warm(plant, archive, || plant.parts(filter, next.as_deref(), limit));
+        all.extend(page.parts);
+        let Some(text) = page.next else { return all };
+        next = Some(text);
+    }
+}
+
+/// Follows the feed, and knows each part as its last page showed it.
+#[derive(Default)]
+struct Subscriber {
+    cursor: Option<String>,
+    bases: BTreeMap<String, String>,
+}
+
+impl Subscriber {
+    /// Whether there is more.
+    fn turn_page(&mut self, plant: &Replica, archive: &Archive) -> bool {
+        let page = warm(plant, archive, || plant.changes(self.cursor.as_deref(), 2));
+        self.bases.extend(page.changes.into_iter().map(|change| (change.part, change.basis)));
+        self.cursor = Some(page.cursor);
+        page.more
+    }
+}
+
+/// Whether there is more to do.
+fn sweep_once(plant: &Replica, archive: &Archive, sweep: &mut Sweep) -> bool {
+    warm(plant, archive, || {
+        let (swept, missed) = twinlaw_archive::noting(|| sweep.step(plant));
+        missed.map_or(Ok(()), |cold| Err(twinlaw_store::Error::Cold(cold)))?;
+        let Swept { order, more, .. } = swept?;
+        match order.map(|order| plant.tick(input(vec![order]))).transpose()?.and_then(|mut tick| tick.answers.pop()) {
+            Some(Answer::Failed(error)) => Err(error),
+            answer => Ok(more || answer.is_some()),
+        }
+    })
+}
+
+/// Whether the plant has dropped its whole log.
+fn drop_all(plant: &Replica, archive: &Archive, era: &Manifest) -> bool {
+    let end = plant.store().close().unwrap();
+    while plant.store().needs_maintenance() {
+        plant.store().maintain().unwrap();
+    }
+    warm(plant, archive, || plant.raise_floor(end, era))
+}
+
 fn run(seed: u64) -> usize {
     let (site, rng, place) = (Site::new(), &mut Rng::with_seed(seed), Arc::new(MemoryPlace::new(seed)));
     let (archive, cache_bytes) = (Archive::new(vec![place.clone()]), [0, 1 << 20][rng.usize(..2)]);
     let mut plant = site.node(Role::Plant, |options| {
         (options.store.checkpoint_bytes, options.store.archive_cache_bytes) = (256, cache_bytes);
+        options.store.archive_disk_bytes = [0, 20_000, 1 << 30][rng.usize(..3)];
+        (options.archive, options.cache_bytes) = (Some(archive.clone()), [10_000, 1 << 20][rng.usize(..2)]);
     });
     let (whole, tablets) = (site.plant(), [site.tablet(), site.tablet()]);
     let (mut era, mut archived) = (None::<Manifest>, LogPosition::default());
     let (mut orders, mut bases, mut drops) = (Vec::new(), Vec::new(), 0);
+    let (mut subscriber, mut sweep) = (Subscriber::default(), Sweep::default());
     for step in 0..80 {
         let [part, other] = [(); 2].map(|()| PARTS[rng.usize(..PARTS.len())]);
         place.set_faults(&Fault::ALL, 0.2);
@@ -73,11 +141,18 @@ fn run(seed: u64) -> usize {
                 if rng.u8(..3) == 0 {
                     fetch(tablet, &whole, &[part]);
                 }
-                record(tablet, &[measure(part, ["1.5", "1.6", "3"][rng.usize(..3)]), count(part)]);
+                let mut value = measure(part, ["1.5", "1.6", "1.7", "3"][rng.usize(..4)]);
+                value["gauge"] = json!(rng.choice(NAMES));
+                record(tablet, &[value, count(part), json!({ "kind": "tag", "part": part, "tag": rng.choice(NAMES) })]);
                 send(tablet, &whole);
                 let suffix = offer(&whole, &plant);
                 warm(&plant, &archive, || plant.admit(std::slice::from_ref(&suffix)));
                 bases.push((part, At::Basis(whole.basis_held(part).unwrap())));
+            }
+            _ if step % 16 == 15 => {
+                let recall = json!({ "kind": "recall", "gauge": rng.choice(NAMES), "text": "dropped" });
+                decide(&plant, &archive, &format!("key-{step}"), &[recall]);
+                send(&plant, &whole);
             }
             _ if archived == whole.store().snapshot().position() => {}
             choice => {
@@ -92,12 +167,9 @@ fn run(seed: u64) -> usize {
                     let disk = MemoryDisk::new(seed);
                     Store::begin(Arc::new(disk.clone()), plant.options.store.clone(), era).unwrap();
                     plant = site.open(disk, plant.identity().clone(), plant.options.clone());
+                    (subscriber, sweep) = Default::default();
                 } else {
-                    let end = plant.store().close().unwrap();
-                    while plant.store().needs_maintenance() {
-                        plant.store().maintain().unwrap();
-                    }
-                    drops += usize::from(warm(&plant, &archive, || plant.raise_floor(end, era)));
+                    drops += usize::from(drop_all(&plant, &archive, era));
                 }
             }
         }
@@ -109,12 +181,32 @@ fn run(seed: u64) -> usize {
         if let Some((key, steps, first)) = rng.choice(&orders) {
             assert_eq!(decide(&plant, &archive, key, steps), *first, "seed {seed}: a retry takes effect once");
         }
+        while rng.bool() && plant.tend_catalogue().unwrap() == Upkeep::More {}
+        let filter = any_filter(rng, &tablets[0]);
+        let listed = listing(&plant, &archive, &filter, rng.usize(1..5));
+        assert_eq!(listed, listing(&whole, &archive, &filter, 100), "seed {seed}, step {step}: {filter:?}");
+        if (0..rng.usize(..3)).any(|_| !subscriber.turn_page(&plant, &archive)) {
+            let all = whole.changes(None, 1_000).unwrap().changes.into_iter().map(|it| (it.part, it.basis));
+            assert_eq!(subscriber.bases, all.collect(), "seed {seed}, step {step}: the feed misses nothing");
+        }
+        let is_swept = (0..rng.usize(..3)).any(|_| !sweep_once(&plant, &archive, &mut sweep));
+        send(&plant, &whole);
+        if is_swept {
+            let (copy, mut again) = (site.copy(&whole), Sweep::default());
+            while sweep_once(&copy, &archive, &mut again) {}
+            assert_eq!(copy.entries(), whole.entries(), "seed {seed}, step {step}: a sweep leaves no void owed");
+        }
     }
+    place.set_faults(&[], 0.0);
+    assert_eq!(assert_sound(&plant).unchecked_receipt_count, 0);
+    let (target, options) = (MemoryDisk::new(seed), Options { archive: None, ..plant.options.clone() });
+    assert_eq!(plant.backup(Arc::new(target.clone())).unwrap().history_hash, whole.history_hash().unwrap());
+    assert_sound(&site.open(target, plant.identity().clone(), options));
     drops
 }
 
 #[test]
-fn readings_exports_and_receipts_do_not_depend_on_what_was_dropped() {
+fn readings_listings_recalls_exports_and_receipts_do_not_depend_on_what_was_dropped() {
     let last = std::env::var("TWINLAW_LAST_SEED").map_or(15, |seed| seed.parse().unwrap());
     assert!((0..=last).map(run).sum::<usize>() > 50);
 }

@@ -81,7 +81,8 @@ impl Store {
                 present.era()
             )));
         }
-        let next = Store::found(disk, self.options().clone(), manifest, held.position().0 + GAP_BYTES)?;
+        let options = crate::Options { archive_disk_bytes: 0, ..self.options().clone() };
+        let next = Store::found(disk, options, manifest, held.position().0 + GAP_BYTES)?;
         let (rivals, comparison) = (self.rival_eras(archive, manifest)?, held.compare(archive, Some(manifest))?);
         let dropped = rivals.iter().flat_map(|era| archive.volume(era)).map(|pack| Ok(pack?));
         let logged = comparison.lacked(held.floor_position()..held.position()).map(|pack| Ok(pack?.1));

@@ -9,6 +9,7 @@
 //! | this one | the floor, and its file |
 //! | `reading` | look-ups below it |
 //! | `touch` | finding out what is cold, ahead of work that needs it |
+//! | `stash` | the cache on disk of what has been fetched |
 //! | `amendment` | what lets a start index the log with no archive |
 //! | `begin` | beginning from an era, with nothing else |
 //! | `raise` | dropping what eras have |
@@ -24,6 +25,7 @@ mod groups;
 mod leap;
 mod raise;
 mod reading;
+mod stash;
 mod touch;
 
 pub(crate) use amendment::AMENDMENT_MEMO;
@@ -33,6 +35,7 @@ pub use era::NewEra;
 pub(crate) use leap::finish_leap;
 pub use raise::Rise;
 pub(crate) use reading::place_of;
+pub(crate) use stash::Stash;
 pub use touch::nonce_after;
 
 use crate::log::{End, Log};
@@ -48,6 +51,7 @@ use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
 const FILE_PREFIX: &str = "floor.";
 
 /// What a floor's file has besides the era's manifest.
+#[derive(Clone)]
 struct Footing {
     /// The chains as far as they were dropped, and the enrolments. The rest is exact only if nothing needs settling.
     base: Standing,
@@ -58,6 +62,7 @@ struct Footing {
 }
 cbor_struct!(Footing { base, settled_at, homes });
 
+#[derive(Clone)]
 pub(crate) struct Floor {
     /// Never 0, which so always means "from the start of history".
     end: End,

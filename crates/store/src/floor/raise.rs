@@ -136,6 +136,14 @@ pub struct Rise {
     to: Floor,
 }
 
+impl Rise {
+    /// What a snapshot would be after it.
+    pub fn applied_to(&self, mut held: Snapshot) -> Snapshot {
+        held.floor = Some(Arc::new(self.to.clone()));
+        held
+    }
+}
+
 impl Store {
     /// Drops the log and the index below the end of a [closed](Store::closed) stretch, and reads that from an era instead.
     /// The caller must know that the era is attested and safely kept, and should give the oldest that will do, since

@@ -5,7 +5,7 @@ use crate::{Error, LogPosition, Result, RunPlace, Snapshot, Store, Witnessed};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use twinlaw_archive::{Blocks, BookRun, Heads, ItemAt, PackAt, Page, gather};
+use twinlaw_archive::{Blocks, BookRun, ColdBlock, Heads, ItemAt, PackAt, Page, Term, gather};
 use twinlaw_history::{
     Height, Item, KeyId, Pack, PhotoId, PlanId, Position, Proof, Refusal, Run, Seal, SealNumber, Tip, WriterId,
 };
@@ -203,6 +203,36 @@ impl Snapshot {
                 return Ok(runs);
             }
         }
+    }
+
+    /// As [`Eras::parts`](twinlaw_archive::Eras::parts). Some of them may have no run that is not in the log too.
+    pub fn old_parts(&self, terms: &[Term], from: &str, after: u32, limit: usize) -> Result<BTreeSet<String>> {
+        self.below().map_or(Ok(BTreeSet::new()), |floor| Ok(floor.eras.parts(terms, from, after, limit)?))
+    }
+
+    /// False if the archive has no run of this part.
+    pub fn may_be_old(&self, part: &str) -> Result<bool> {
+        self.below().map_or(Ok(false), |floor| Ok(floor.eras.may_have(part)?))
+    }
+
+    /// The pages that a read of this lane needs.
+    pub fn old_pages(&self, part: &str) -> Result<Vec<ColdBlock>> {
+        self.below().map_or(Ok(Vec::new()), |floor| Ok(floor.eras.pages(part)?))
+    }
+
+    /// A position in the log after all sealed packs that the floor's era has too.
+    pub fn end_of_era(&self) -> Result<LogPosition> {
+        let mut last = self.floor_position();
+        for (writer, chain) in self.floor.iter().flat_map(|floor| &floor.eras.manifest().standing().chains) {
+            for tip in chain.tips() {
+                last = self.seal_row(*writer, tip)?.map_or(last, |row| last.max(row.position()));
+            }
+        }
+        Ok(self.packs_between(last..self.position()).nth(1).transpose()?.map_or(self.position(), |(next, _)| next))
+    }
+
+    pub fn visit_dropped(&self, part: &str, mut visit: impl FnMut(&Run)) -> Result<()> {
+        self.visit_old_lane(part, |old| visit(&old.run))
     }
 
     /// Some ends of a lane in the archive, with the highest. None if it has no run there.

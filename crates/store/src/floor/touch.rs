@@ -5,6 +5,9 @@ use std::collections::BTreeSet;
 use twinlaw_archive::gather;
 use twinlaw_history::{Basis, Height, Nonce, PlanId, Position, Role, Tip, WriterId};
 
+/// The most plans of one directory whose rows are fetched ahead.
+const PLANS_MAX: usize = 20_000;
+
 /// A run with this nonce cannot have been written before the seal was, so it has no twin among what came before.
 pub fn nonce_after(seal: Option<Tip>) -> Nonce {
     seal.map_or(Nonce::default(), |tip| *tip.id.0.first_chunk().expect("an id is longer than a nonce"))
@@ -60,6 +63,11 @@ impl Snapshot {
         };
         let plants = self.enrolments().filter(|it| it.role() == Role::Plant);
         gather(plants.map(|plant| of_plant(plant.id())).chain([self.touch_names()])).map(drop)
+    }
+
+    /// Cold until admission can tell whether the archive has any plan.
+    pub fn touch_plans(&self) -> Result<()> {
+        self.below().map_or(Ok(()), |floor| Ok(floor.eras.touch_plans(PLANS_MAX)?))
     }
 
     /// The last seal below the floor on each branch of a chain that has any there.

@@ -41,7 +41,15 @@ async fn parts(State(api): State<Api>, Query(asked): Query<Listing>) -> Answer<J
     let Listing { status: names, prefix, tag, gauge, writer, after, limit } = asked;
     let statuses = names.iter().flat_map(|names| names.split(',')).map(status).collect::<Answer<_>>()?;
     let (filter, limit) = (Filter { statuses, prefix, tag, gauge, writer }, page_limit(limit)?);
-    api.recalls.read(move |runtime| Ok(Json(runtime.replica().parts(&filter, after.as_deref(), limit)?))).await
+    let page_after = |after: Option<String>| {
+        let filter = filter.clone();
+        api.recalls.read(move |runtime| Ok(runtime.replica().some_parts(&filter, after.as_deref(), limit)?))
+    };
+    let mut page = page_after(after).await?;
+    while page.parts.is_empty() && page.next.is_some() {
+        page = page_after(page.next).await?;
+    }
+    Ok(Json(page))
 }
 
 #[derive(serde::Deserialize)]

@@ -23,7 +23,13 @@ pub(super) fn routes() -> Router<Api> {
 
 async fn verify(State(api): State<Api>, _: NoQuery) -> Answer<Json<Verification>> {
     let verify = |runtime: &Runtime, report: &dyn Fn(&str, u64, u64)| {
-        Ok(Json(runtime.replica().verify(&mut |step| report(step.stage, step.done, step.total))?))
+        // The node's own fetches end even if the archive hangs.
+        let fetch = |cold| {
+            let (reply, fetched) = work::reply();
+            runtime.fetch(cold, reply);
+            tokio::runtime::Handle::current().block_on(fetched).map_err(|Problem(error)| error)
+        };
+        Ok(Json(runtime.replica().verify_with(&fetch, &mut |step| report(step.stage, step.done, step.total))?))
     };
     api.long_jobs.run(verify).await
 }

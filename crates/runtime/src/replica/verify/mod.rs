@@ -7,13 +7,17 @@ mod lanes;
 mod packs;
 
 use super::Replica;
-use crate::{Code, Result};
+use crate::{Code, Error, Result};
 use serde::Serialize;
 use std::fmt::Display;
-use twinlaw_store::{LogPosition, RunPlace};
+use std::ops::Range;
+use twinlaw_archive::{Cold, Pins};
+use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// How many findings of each kind are spelt out. The rest are counted.
 const LISTED_MAX: usize = 100;
+/// Under a floor, so many lanes are fetched at once.
+const FETCHED_LANES: usize = 512;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 pub struct VerifyProgress {
@@ -80,52 +84,100 @@ impl Tally {
     }
 }
 
+/// Gets blocks from the archive.
+pub type Fetch<'a> = &'a dyn Fn(Cold) -> Result<Pins>;
+
+fn check_log(
+    snapshot: &Snapshot,
+    range: Range<LogPosition>,
+    fetch: Fetch<'_>,
+    report: &mut Verification,
+    progress: &mut dyn FnMut(LogPosition),
+) -> Result<()> {
+    let is_whole = range == (snapshot.floor_position()..snapshot.position());
+    let (mut packs, mut lanes, mut roots) =
+        (packs::Packs::new(snapshot), lanes::Lanes::new(snapshot, fetch), Vec::new());
+    for pack in snapshot.packs_between(range) {
+        let Some((position, bytes)) = report.unless_fault("the log", pack.map_err(Into::into))? else { break };
+        if roots.is_empty() {
+            progress(position);
+        }
+        report.packs += 1;
+        let checked = packs.check(position, bytes, report);
+        roots.extend(
+            report.unless_fault(format_args!("byte {} of the log", position.0), checked)?.into_iter().flatten(),
+        );
+        if snapshot.floor().is_none() || roots.len() >= FETCHED_LANES {
+            lanes.check_all(std::mem::take(&mut roots), report)?;
+        }
+    }
+    lanes.check_all(roots, report)?;
+    lanes.check_waiting(report)?;
+    for part in &packs.unproven {
+        let checked = lanes.check_vouching(part);
+        report.unless_fault(format_args!("part {part:?}"), checked)?;
+    }
+    report.unless_fault("the index", snapshot.check_index().map_err(Into::into))?;
+    // After another fault the sums differ anyway.
+    if report.fault_count == 0 && is_whole {
+        if packs.tally != lanes.tally
+            || packs.tips_seen != snapshot.all_tips().map(|(_, tips)| tips.len()).sum::<usize>()
+        {
+            report.fault("the index and the log do not have the same runs and seals");
+        } else if report.entries != snapshot.entries() && snapshot.floor().is_none() {
+            report.fault(format!(
+                "the index counts {} entries, and the log has {}",
+                snapshot.entries(),
+                report.entries
+            ));
+        }
+    }
+    Ok(())
+}
+
 impl Replica {
     /// Checks each hash, signature and cause in the log, that the index agrees with it, and each receipt by the
     /// ordered law. Of the shelf and the journal it checks that they can be read. History that arrives meanwhile is left out.
+    ///
+    /// Under a floor it checks the log, and reads from the archive only the lanes that the log's receipts rest on.
     pub fn verify(&self, progress: &mut dyn FnMut(VerifyProgress)) -> Result<Verification> {
-        let snapshot = self.store.snapshot();
-        let mut report = Verification::default();
-        let (mut packs, mut lanes) = (packs::Packs::new(&snapshot), lanes::Lanes::new(&snapshot));
+        let fetch = |cold: Cold| {
+            let none = || Error::new(Code::ArchiveStalled, "it rests on history in the archive, and none was given");
+            let mut pins = Pins::default();
+            self.store.fetch(&cold, self.archive().ok_or_else(none)?, &mut pins)?;
+            Ok(pins)
+        };
+        self.verify_with(&fetch, progress)
+    }
+
+    /// The same, with another way to the archive.
+    pub fn verify_with(&self, fetch: Fetch<'_>, progress: &mut dyn FnMut(VerifyProgress)) -> Result<Verification> {
+        let (mut snapshot, mut report) = (self.store.snapshot(), Verification::default());
+        let (start, end) = (snapshot.floor_position(), snapshot.position());
         let mut progress = |done: LogPosition| {
-            progress(VerifyProgress { stage: "checking the log", done: done.0, total: snapshot.log_bytes() });
+            progress(VerifyProgress { stage: "checking the log", done: done.0 - start.0, total: end.0 - start.0 });
         };
         if let Err(error) = self.disk.check_names() {
             report.fault(error);
             return Ok(report);
         }
-        for pack in snapshot.scan() {
-            let Some((position, bytes)) = report.unless_fault("the log", pack.map_err(Into::into))? else { break };
-            progress(position);
-            report.packs += 1;
-            let roots = packs.check(position, bytes, &mut report);
-            let roots = report.unless_fault(format_args!("byte {} of the log", position.0), roots)?;
-            for (part, place) in roots.into_iter().flatten() {
-                let checked = lanes.check(&part, place, &mut report);
-                report.unless_fault(format_args!("part {part:?}"), checked)?;
+        let mut next = start;
+        loop {
+            let range = next..end;
+            let mut note = |at| {
+                next = at;
+                progress(at);
+            };
+            let Err(error) = check_log(&snapshot, range, fetch, &mut report, &mut note) else { break };
+            snapshot = self.store.snapshot();
+            // It goes on above a floor that has risen meanwhile, since a plant cannot stop dropping for as long as this takes.
+            if !error.is_below_floor() {
+                return Err(error);
             }
-        }
-        lanes.check_waiting(&mut report)?;
-        for part in &packs.unproven {
-            let checked = lanes.check_vouching(part);
-            report.unless_fault(format_args!("part {part:?}"), checked)?;
-        }
-        report.unless_fault("the index", snapshot.check_index().map_err(Into::into))?;
-        // After another fault the sums differ anyway.
-        if report.fault_count == 0 {
-            if packs.tally != lanes.tally
-                || packs.tips_seen != snapshot.all_tips().map(|(_, tips)| tips.len()).sum::<usize>()
-            {
-                report.fault("the index and the log do not have the same runs and seals");
-            } else if report.entries != snapshot.entries() {
-                report.fault(format!(
-                    "the index counts {} entries, and the log has {}",
-                    snapshot.entries(),
-                    report.entries
-                ));
-            }
+            next = next.max(snapshot.floor_position());
         }
         if report.fault_count == 0
+            && snapshot.position() == end
             && let Err(error) = self.store.renew_parity(&snapshot)
         {
             tracing::warn!(%error, "the parity of the log is not whole");
@@ -136,7 +188,7 @@ impl Replica {
         report
             .unless_fault("the journal", self.reader().journal().map_or(Ok(()), |journal| journal.check(&self.disk)))?;
         report.losses = self.losses()?.iter().map(super::describe_loss).collect();
-        progress(snapshot.position());
+        progress(end);
         Ok(report)
     }
 }
