@@ -37,8 +37,6 @@ pub struct Status {
     /// Suffixes that this plant has and some other does not: large ones on their way, and all that one out of reach lacks.
     pub spreading: usize,
     pub catch_up: CatchUpStatus,
-    /// What waits for old history and why, while the archive fails or is slow.
-    pub archive_stalled: Option<String>,
     /// The latest of a tablet's own seals that one plant is known to have saved, and that two are.
     pub at_plant: Option<Tip>,
     pub at_two_plants: Option<Tip>,

@@ -63,6 +63,11 @@ impl Exchange {
         self.node.is_archive_down
     }
 
+    /// What waits for old history and why, while the archive fails or is slow.
+    pub fn why_fetches_stall(&self) -> Option<String> {
+        self.cold.stall(&self.node)
+    }
+
     /// 0 if there is no floor.
     pub fn floor_position(&self) -> twinlaw_store::LogPosition {
         self.node.view.floor_position()

@@ -99,7 +99,6 @@ impl Exchange {
             shelved,
             queued: self.fetch.wants.len(),
             spreading: self.spreading(),
-            archive_stalled: self.cold.stall(&self.node),
             catch_up: self.catch_ups.status(),
             at_plant: self.carrier.saved(),
             at_two_plants: self.carrier.safe(self.node.me).max(),

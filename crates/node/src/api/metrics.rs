@@ -115,7 +115,7 @@ fn register_archive(registry: &mut Registry, archive: &ArchiveStatus) {
         ("archive_store_bytes", "Size of the store, less its cache", archive.store_bytes),
         ("archive_budget_bytes", "The disk budget", archive.budget_bytes),
         ("archive_sound_places", "Different archives that answer", sound as u64),
-        ("archive_stalled", "1 if eras cannot be made or history cannot be dropped", archive.stalled.is_some().into()),
+        ("archive_stalled", "1 if history cannot be fetched, archived or dropped", archive.stalled.is_some().into()),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

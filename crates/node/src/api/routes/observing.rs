@@ -42,7 +42,7 @@ async fn progress(State(api): State<Api>, _: NoQuery) -> Json<Value> {
 async fn metrics(State(api): State<Api>, query: NoQuery) -> Answer<impl IntoResponse> {
     let Json(status) = status(State(api.clone()), query).await?;
     let writers = |runtime: &Runtime| Ok(runtime.replica().writers()?);
-    let may_wait = status.exchange.archive_stalled.is_none();
+    let may_wait = status.archive.as_ref().is_some_and(|archive| archive.stalled.is_none());
     let writers = if may_wait { api.writers.read(writers).await } else { api.writers.run(writers).await };
     // An index or an archive that cannot be read must not hide the metrics that tell of it.
     let rendered = api.metrics.render(&status, &writers.unwrap_or_default(), api.waiting.count());

@@ -53,7 +53,10 @@ impl Core {
             floor_era: number(floor),
             floor_bytes: held.floor_position().0,
             unarchived_bytes: held.position().0 - covered.unwrap_or(held.floor_position()).0,
-            stalled: self.why_eras_stall(eras),
+            stalled: [self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
+                .into_iter()
+                .flatten()
+                .reduce(|a, b| format!("{a}. Also, {b}")),
         })
     }
 
