@@ -15,7 +15,7 @@ from parts import SHARED
 from record import Json
 
 RECOVERY_S = 25
-HEAD_BYTES = 40_960
+HEAD_BYTES = 81_920
 
 
 class Nemesis:

@@ -46,7 +46,7 @@ pub struct Options {
     pub checkpoint_bytes: u64,
     /// Once the log or the shelf has grown by this much, its next batch begins a new file.
     pub file_bytes: u64,
-    /// Whether files get a head. That saves each batch a sync, and costs 40 KiB however short the file is.
+    /// Whether files get a head. That saves each batch a sync, and costs 80 KiB however short the file is.
     pub has_heads: bool,
     /// Memory for packs' decoded heads, and for their frames.
     pub head_cache_bytes: usize,

@@ -15,12 +15,14 @@ use std::time::Duration;
 
 /// A file `*.v2.*` has this many bytes before its records. So a slot is further from each of its blocks than the longest
 /// damage that parity undoes.
-const HEAD_BYTES: u64 = 10 * PAGE_BYTES;
+const HEAD_BYTES: u64 = 20 * PAGE_BYTES;
 const SLOTS_OFFSET: u64 = PAGE_BYTES;
+/// Each group has two places for its slot, and uses them in turn. So a power loss never tears the only one.
+pub(super) const SIDES: usize = 2;
 /// The same is true of the two notes. Each is within one sector, so no power loss tears it.
 const NOTE_OFFSETS: [u64; 2] = [16, HEAD_BYTES - NOTE_BYTES as u64];
 const NOTE_BYTES: usize = 16;
-pub const SLOTS_IN_HEAD: Range<usize> = SLOTS_OFFSET as usize..(SLOTS_OFFSET + GROUPS * SLOT_BYTES) as usize;
+pub const SLOTS_IN_HEAD: Range<usize> = SLOTS_OFFSET as usize..slot_offset(GROUPS, 0) as usize;
 const _: () = assert!(SLOTS_IN_HEAD.end as u64 <= NOTE_OFFSETS[1]);
 
 /// A head begins as a mark of its length would, so a tool that goes from record to record steps over it.
@@ -28,6 +30,10 @@ const AS_RECORD: Header = Header {
     kind: Kind::Mark,
     payload_bytes: HEAD_BYTES as usize - HEADER_BYTES - 4 * (HEAD_BYTES as usize / CHUNK_BYTES),
 };
+
+const fn slot_offset(group: u64, side: usize) -> u64 {
+    SLOTS_OFFSET + (group * SIDES as u64 + side as u64) * SLOT_BYTES
+}
 
 fn encode_note(end: u64) -> Vec<u8> {
     [end, checksum(&[], [end, 2])].map(u64::to_le_bytes).concat()
@@ -57,7 +63,7 @@ impl LogFile {
     /// Makes an empty file into one with no records. It must be synced before it is named.
     pub fn begin(file: Arc<dyn File>, has_head: bool) -> io::Result<LogFile> {
         let file = LogFile::new(file, has_head);
-        file.head.as_ref().map_or(Ok(()), |head| head.rewrite(0, [None; _]))?;
+        file.head.as_ref().map_or(Ok(()), |head| head.rewrite(0, []))?;
         Ok(file)
     }
 }
@@ -103,21 +109,22 @@ impl Head {
         NOTE_OFFSETS.iter().try_for_each(|offset| self.write(*offset, &note))
     }
 
-    pub fn slot(&self, group: u64) -> io::Result<Vec<u8>> {
-        self.read(SLOTS_OFFSET + group * SLOT_BYTES, SLOT_BYTES as usize)
+    /// Both sides, one after the other.
+    pub fn slots(&self, group: u64) -> io::Result<Vec<u8>> {
+        self.read(slot_offset(group, 0), SIDES * SLOT_BYTES as usize)
     }
 
-    pub fn write_slot(&self, group: u64, slot: &[u8]) -> io::Result<()> {
-        self.write(SLOTS_OFFSET + group * SLOT_BYTES, slot)
+    pub fn write_slot(&self, group: u64, side: usize, slot: &[u8]) -> io::Result<()> {
+        self.write(slot_offset(group, side), slot)
     }
 
     /// Writes every byte of it, as is needed after a sync that may have failed.
-    pub fn rewrite(&self, end: u64, slots: [Option<&[u8]>; GROUPS as usize]) -> io::Result<()> {
+    pub fn rewrite<'a>(&self, end: u64, slots: impl IntoIterator<Item = Option<&'a [u8]>>) -> io::Result<()> {
         let mut bytes = vec![0; HEAD_BYTES as usize];
         let mut put = |offset: u64, part: &[u8]| bytes[offset as usize..][..part.len()].copy_from_slice(part);
         put(0, &AS_RECORD.word().to_le_bytes());
         NOTE_OFFSETS.iter().for_each(|offset| put(*offset, &encode_note(end)));
-        (0..).zip(slots).for_each(|(group, slot)| put(SLOTS_OFFSET + group * SLOT_BYTES, slot.unwrap_or_default()));
+        (0..).zip(slots).for_each(|(index, slot)| put(SLOTS_OFFSET + index * SLOT_BYTES, slot.unwrap_or_default()));
         self.0.write_at(0, &bytes)
     }
 }

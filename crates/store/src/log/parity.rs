@@ -9,7 +9,7 @@
 //!
 //! The slots are in a file beside it. But if the file has a [`Head`], that has the slots of its last stripe until the stripe is full.
 
-use super::head::Head;
+use super::head::{Head, SIDES};
 use crate::checksum::checksum;
 use crate::disk::{File, PAGE_BYTES, read_or_zeros};
 use std::io::{self, ErrorKind};
@@ -144,31 +144,50 @@ fn read_padded(file: &dyn File, offset: u64, size_bytes: usize) -> io::Result<(V
     Ok((bytes, has_holes))
 }
 
+/// What a head has for one group: each side's slot with its number, if that is sound.
+#[derive(Default)]
+struct Sides([Option<(u64, Slot)>; SIDES]);
+
+impl Sides {
+    /// The side that covers less, and so can be written over.
+    fn spare(&self) -> usize {
+        let [first, second] = self.0.each_ref().map(|side| side.as_ref().map(|(_, slot)| slot.end));
+        usize::from(second < first)
+    }
+
+    fn holding(self, number: u64) -> impl Iterator<Item = (usize, Slot)> {
+        let sides = self.0.into_iter().enumerate();
+        sides.filter_map(move |(side, slot)| Some((side, slot.filter(|slot| slot.0 == number)?.1)))
+    }
+}
+
 impl Parity {
-    fn slot_in(&self, place: Place, number: u64) -> io::Result<Option<Slot>> {
-        let bytes = match (place, &self.head, &self.beside) {
-            (Place::Head, Some(head), _) => head.slot(number % GROUPS)?,
-            (Place::Beside, _, Some(file)) => read_padded(&**file, number * SLOT_BYTES, SLOT_BYTES as usize)?.0,
-            _ => return Ok(None),
-        };
-        Ok(Slot::decode(&bytes, number))
+    fn sides(&self, number: u64) -> io::Result<Sides> {
+        let Some(head) = &self.head else { return Ok(Sides::default()) };
+        let bytes = head.slots(number % GROUPS)?;
+        let mut sides = bytes.chunks(SLOT_BYTES as usize);
+        Ok(Sides([(); SIDES].map(|()| Slot::decode_in_head(sides.next()?, number % GROUPS))))
+    }
+
+    fn slot_beside(&self, number: u64) -> io::Result<Option<Slot>> {
+        let Some(file) = &self.beside else { return Ok(None) };
+        Ok(Slot::decode(&read_padded(&**file, number * SLOT_BYTES, SLOT_BYTES as usize)?.0, number))
     }
 
     /// The one that covers most, and its place if it has one.
-    fn find_slot(&self, number: u64) -> io::Result<(Slot, Option<Place>)> {
-        let [beside, head] = [Place::Beside, Place::Head].map(|it| Ok(self.slot_in(it, number)?.zip(Some(it))));
-        let found = [beside, head].into_iter().collect::<io::Result<Vec<_>>>()?;
-        let best = found.into_iter().flatten().max_by_key(|(slot, _)| slot.end);
-        Ok(best.map_or_else(|| (Slot::empty(), None), |(slot, place)| (slot, Some(place))))
+    fn find_slot(&self, number: u64, sides: Sides) -> io::Result<(Slot, Option<Place>)> {
+        let in_head = sides.holding(number).map(|(_, slot)| (slot, Some(Place::Head)));
+        let found = self.slot_beside(number)?.map(|slot| (slot, Some(Place::Beside))).into_iter().chain(in_head);
+        Ok(found.max_by_key(|(slot, _)| slot.end).unwrap_or_else(|| (Slot::empty(), None)))
     }
 
     fn slot(&self, number: u64) -> io::Result<Slot> {
-        Ok(self.find_slot(number)?.0)
+        Ok(self.find_slot(number, self.sides(number)?)?.0)
     }
 
-    fn write_slot(&self, place: Place, number: u64, slot: &Slot) -> io::Result<()> {
+    fn write_slot(&self, place: Place, side: usize, number: u64, slot: &Slot) -> io::Result<()> {
         match (place, &self.head, &self.beside) {
-            (Place::Head, Some(head), _) => head.write_slot(number % GROUPS, &slot.encode(number)),
+            (Place::Head, Some(head), _) => head.write_slot(number % GROUPS, side, &slot.encode(number)),
             (Place::Beside, _, Some(file)) => file.write_at(number * SLOT_BYTES, &slot.encode(number)),
             _ => unreachable!("a place is made before a slot is put there"),
         }
@@ -188,7 +207,7 @@ impl Parity {
     pub fn end_beside(&self) -> io::Result<u64> {
         let size_bytes = self.beside.as_ref().map_or(Ok(0), |file| file.size_bytes())?;
         for stripe in (0..size_bytes.div_ceil(GROUPS * SLOT_BYTES)).rev() {
-            let end_of = |number| Ok(self.slot_in(Place::Beside, number)?.map_or(0, |slot| slot.end));
+            let end_of = |number| Ok(self.slot_beside(number)?.map_or(0, |slot| slot.end));
             let ends = (stripe * GROUPS..(stripe + 1) * GROUPS).map(end_of);
             if let Some(end @ 1..) = ends.collect::<io::Result<Vec<_>>>()?.into_iter().max() {
                 return Ok(end);
@@ -197,12 +216,12 @@ impl Parity {
         Ok(0)
     }
 
-    /// Each group's slot in the head, if that is sound.
-    pub fn head_slots(&self) -> io::Result<[Option<StoredSlot>; GROUPS as usize]> {
-        let mut slots = [const { None }; GROUPS as usize];
-        for (head, (group, slot)) in self.head.iter().cycle().zip((0..).zip(&mut slots)) {
-            let bytes = head.slot(group)?;
-            *slot = Slot::decode_in_head(&bytes, group).map(|(_, slot)| (slot.end, bytes));
+    /// What each place in the head has, if that is sound.
+    pub fn head_slots(&self) -> io::Result<Vec<Option<StoredSlot>>> {
+        let mut slots = Vec::new();
+        for (head, group) in self.head.iter().cycle().zip(0..GROUPS) {
+            let stored = |bytes: &[u8]| Some((Slot::decode_in_head(bytes, group)?.1.end, bytes.to_vec()));
+            slots.extend(head.slots(group)?.chunks(SLOT_BYTES as usize).map(stored));
         }
         Ok(slots)
     }
@@ -224,7 +243,8 @@ impl Parity {
     }
 
     fn extend_slot(&self, number: u64, end: u64, place: Place, write_back: WriteBack<'_>) -> io::Result<bool> {
-        let (mut slot, found_in) = self.find_slot(number)?;
+        let sides = self.sides(number)?;
+        let (spare, (mut slot, found_in)) = (sides.spare(), self.find_slot(number, sides)?);
         let covered = slot.end;
         for block in blocks_in(number).filter(|block| length_before(*block, covered) < length_before(*block, end)) {
             let (mut bytes, _) = self.block(block, end)?;
@@ -243,7 +263,7 @@ impl Parity {
         }
         let is_due = slot.end > covered || (found_in, place) == (Some(Place::Head), Place::Beside);
         if is_due {
-            self.write_slot(place, number, &slot)?;
+            self.write_slot(place, spare, number, &slot)?;
         }
         Ok(is_due)
     }
@@ -271,9 +291,10 @@ impl Parity {
                 }
                 None => slot = Slot::empty(),
             }
-            for place in [Place::Head, Place::Beside] {
-                self.slot_in(place, number)?.map_or(Ok(()), |_| self.write_slot(place, number, &slot))?;
+            for (side, _) in self.sides(number)?.holding(number) {
+                self.write_slot(Place::Head, side, number, &slot)?;
             }
+            self.slot_beside(number)?.map_or(Ok(()), |_| self.write_slot(Place::Beside, 0, number, &slot))?;
             has_written = true;
         }
         Ok(has_written)

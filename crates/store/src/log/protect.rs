@@ -52,7 +52,7 @@ impl Log {
             return Ok(false);
         };
         let slots = parity.head_slots()?;
-        let kept = slots.each_ref().map(|slot| slot.as_ref().filter(|(covered, _)| start + covered <= end));
+        let kept = slots.iter().map(|slot| slot.as_ref().filter(|(covered, _)| start + covered <= end));
         head.rewrite(end, kept.map(|slot| slot.map(|(_, bytes)| &bytes[..])))?;
         Ok(true)
     }

@@ -3,7 +3,7 @@
 use crate::fixtures::*;
 
 const PAGE: usize = 4096;
-const HEAD: usize = 10 * PAGE;
+const HEAD: usize = 20 * PAGE;
 const STRIPE: usize = 2 << 20;
 
 /// It makes no checkpoint, so that each start reads all of the log.
@@ -50,7 +50,7 @@ fn any_eight_pages_in_a_row_are_restored_on_a_full_disk_whether_or_not_the_head_
     for sizes in [&[100, 70_000, 300][..], &[100, STRIPE - 20_000, 30, 19_000, 700, 50_000]] {
         let (sound, ends) = written(sizes);
         let last_page = ends[ends.len() - 1] / PAGE;
-        for first in (0..20).chain(last_page.saturating_sub(24).max(20)..=last_page) {
+        for first in (0..30).chain(last_page.saturating_sub(24).max(30)..=last_page) {
             for is_unreadable in [false, true] {
                 let disk = sound.snapshot();
                 disk.lose(&last_file(&disk), first * PAGE..(first + 8) * PAGE, is_unreadable);
@@ -188,7 +188,7 @@ fn a_refused_batch_is_not_found_after_a_kill_though_its_note_was_written_and_its
 
 #[test]
 fn a_page_of_the_head_that_is_lost_while_the_log_is_open_fails_no_batch() {
-    for page in 0..10 {
+    for page in 0..HEAD / PAGE {
         let (disk, _) = written(&[100]);
         let store = open(&disk);
         disk.lose(&last_file(&disk), page * PAGE..(page + 1) * PAGE, true);
@@ -233,5 +233,21 @@ fn a_lost_sector_of_the_last_page_outlives_a_power_loss_that_tears_the_next_batc
         drop(store);
         disk.power_loss();
         assert_whole(&disk, 1 + usize::from(is_saved));
+    }
+}
+
+#[test]
+fn a_lost_sector_that_nothing_has_read_outlives_a_power_loss_that_tears_its_slot() {
+    // The log ends in its ninth page, which shares a slot with the first.
+    let logs = [&[33_500][..], &[33_000, 500]].map(|sizes| (written(sizes).0, sizes));
+    for ((sound, sizes), operations) in logs.iter().flat_map(|log| (0..200).map(move |operations| (log, operations))) {
+        let disk = sound.snapshot();
+        let store = open(&disk);
+        disk.lose(&last_file(&disk), HEAD + 512..HEAD + 1024, false);
+        disk.fail_after(operations % 10);
+        let is_saved = try_log_memo(&store, sizes.len(), 700).is_ok();
+        drop(store);
+        disk.power_loss();
+        assert_whole(&disk, sizes.len() + usize::from(is_saved));
     }
 }

@@ -19,12 +19,12 @@ fn files(site: &Site, node: &str, prefix: &str) -> Vec<PathBuf> {
 pub(super) fn lose_parity(site: &Site, node: &str) {
     files(site, node, "parity-").into_iter().for_each(|file| fs::remove_file(file).unwrap());
     for path in files(site, node, "").into_iter().filter(|path| head_bytes(path) > 0) {
-        fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 8 * 4368], 4096).unwrap();
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 16 * 4368], 4096).unwrap();
     }
 }
 
 fn head_bytes(path: &Path) -> u64 {
-    if path.file_name().unwrap().to_str().unwrap().contains(".v2.") { 40_960 } else { 0 }
+    if path.file_name().unwrap().to_str().unwrap().contains(".v2.") { 81_920 } else { 0 }
 }
 
 /// The middle of what follows the file's head, if it has one.
