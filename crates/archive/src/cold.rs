@@ -104,6 +104,11 @@ pub fn noting<T>(work: impl FnOnce() -> T) -> (T, Option<Cold>) {
     }
 }
 
+/// For a wait in which this thread may do another's work. That work is in none of the caller's scopes.
+pub fn unscoped<T>(work: impl FnOnce() -> T) -> T {
+    within(Scope::Any, work).0
+}
+
 /// For a thread that must not wait for a disk. Only blocks in memory are at hand meanwhile.
 pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
     within(Scope::WithoutWaiting, work).0

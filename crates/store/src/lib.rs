@@ -27,7 +27,7 @@ mod store;
 mod suffix;
 mod upkeep;
 
-pub use admit::{Admitted, Batch, Commit, Missing, Outcome, Prepared, Writer};
+pub use admit::{Admitted, Ahead, Appended, Batch, Commit, Missing, Outcome, Prepared, Writer};
 pub use disk::{Disk, File, MemoryDisk, Overlay, RealDisk, StandIn, is_unreadable, read_file, replace_file};
 pub use error::{Damage, Error, Result};
 pub use floor::{Comparison, NewEra, Rise, nonce_after};

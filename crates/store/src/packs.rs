@@ -24,7 +24,7 @@ pub(crate) struct Opened {
 /// Each method gives `None` if the log is damaged there.
 pub(crate) struct Packs {
     pub log: Arc<Log>,
-    /// The latest that was committed since the store was opened.
+    /// The latest that was appended since the store was opened.
     dictionary: RwLock<Option<Dictionary>>,
     fleet: FleetId,
     heads: Cache<LogPosition, Opened>,
@@ -48,10 +48,14 @@ impl Packs {
         Packs { log: self.log.clone(), fleet: self.fleet, heads, frames, dictionary: RwLock::default() }
     }
 
-    /// Abridges later packs with this dictionary, whose record must be committed.
+    /// Abridges later packs with this dictionary, whose batch must have been appended.
     pub fn use_dictionary(&self, position: u64, bytes: Vec<u8>) {
         self.log.cache_dictionary(position, Some(bytes.clone()));
         *self.dictionary.write() = Some(Dictionary::new(position, bytes));
+    }
+
+    pub fn dictionary_position(&self) -> Option<u64> {
+        self.dictionary.read().as_ref().map(Dictionary::position)
     }
 
     /// Abridges nothing until there is another dictionary. Returns the bytes of the one that was in use.

@@ -174,7 +174,7 @@ impl Shelf {
         Error::check_limit("bytes on the shelf", self.size_bytes() + new_bytes, self.options.shelf_bytes)?;
         let count = self.contents.lock().suffixes.len() + new.len();
         Error::check_limit("suffixes on the shelf", count as u64, limits::SHELF_SUFFIXES)?;
-        if appender.is_due_to_close(self.log.last_start()) {
+        if self.log.is_due_to_close(appender.committed().position.saturating_sub(self.log.last_start())) {
             // The last file can go on, and the next batch tries again.
             let _ = appender.close();
         }

@@ -1,4 +1,4 @@
-use crate::admit::Committer;
+use crate::admit::{Committer, Epoch, Pipeline};
 use crate::disk::{Temporaries, Temporary};
 use crate::floor::{self, Floor};
 use crate::index::Keys;
@@ -45,6 +45,7 @@ pub struct Store {
     long_step: Mutex<()>,
     pub(crate) maintainer: Mutex<Maintainer>,
     pub(crate) committer: Mutex<Committer>,
+    pub(crate) pipeline: Pipeline,
     latest: RwLock<Snapshot>,
     /// How many times in a row a damaged record has kept the index from being rebuilt.
     stalls: AtomicU64,
@@ -143,7 +144,9 @@ impl Store {
         let salvage = upkeep::after_earlier_losses((&disk, &temporaries), (&manifest, &shelf, &options), salvage)?;
         let cut_at = salvage.is_some().then(|| held.position());
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
-        let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));
+        let pipeline = Pipeline::new(Appender::recover(log.clone(), &scan)?);
+        let committer = Mutex::new(Committer::new(&log, &options));
+        held.epoch = Epoch::new(held.position().0);
         let (maintainer, latest) = (Mutex::new(maintainer), RwLock::new(held));
         let store = Store {
             unheeded_losses: manifest.unheeded()?.len() as u64,
@@ -155,6 +158,7 @@ impl Store {
             recovery,
             maintainer,
             committer,
+            pipeline,
             latest,
             stalls: 0.into(),
             has_given_up: false.into(),
@@ -198,7 +202,7 @@ impl Store {
 
     /// Tries again to take any such batch off the disk. Never call it while holding a [`Writer`].
     pub fn undo_refused(&self) -> Result<()> {
-        let undone = self.committer.lock().appender.undo_refused();
+        let undone = self.with_appender(Appender::undo_refused);
         self.shelf.undo_refused().and(undone)
     }
 
@@ -209,7 +213,12 @@ impl Store {
 
     /// Makes such batches durable. Never call it while holding a [`Writer`].
     pub fn save(&self) -> Result<()> {
-        self.committer.lock().appender.save()
+        self.with_appender(Appender::save)
+    }
+
+    pub(crate) fn with_appender<T>(&self, work: impl FnOnce(&mut Appender) -> T) -> T {
+        let _between_commits = self.between_commits();
+        work(&mut self.pipeline.appender.lock())
     }
 
     pub fn disk_free_bytes(&self) -> Option<u64> {
@@ -267,7 +276,7 @@ impl Store {
 
     /// Does the costly part of admitting a suffix, holding no lock. [`Writer::add_prepared`] does the rest.
     pub fn prepare(&self, suffix: &Verified) -> Result<Prepared> {
-        Prepared::new(self, &self.snapshot(), suffix, false)
+        Prepared::new(self, &self.ahead(), suffix, false)
     }
 
     /// Takes the commit lock. Readers, verifying and preparing go on meanwhile.
@@ -285,7 +294,9 @@ impl Store {
     /// Admits one suffix in a commit of its own. It is durable if the outcome is `Ready` or `Known`.
     pub fn admit(&self, suffix: &Verified) -> Result<(Outcome, Commit)> {
         let Batch { mut writer, mut outcomes, .. } = self.batch(&[suffix])?;
-        Ok((outcomes.remove(0), writer.commit()?))
+        let commit = writer.append()?;
+        drop(writer);
+        self.await_durable(&commit.snapshot.appended()).map(|()| (outcomes.remove(0), commit))
     }
 
     /// The damage that reads have met and that is not mended, in log order.
@@ -441,18 +452,12 @@ impl Store {
             }
             return rebuilt;
         }
-        maintainer.step(&self.snapshot(), &mut |change| {
-            let _between_commits = self.committer.lock();
-            let mut held = self.snapshot();
-            change(held.state_mut());
-            self.publish(held.clone());
-            held
-        })?;
+        maintainer.step(&self.snapshot(), &mut |change| self.edit(change))?;
         if self.shelf.needs_compaction() { self.shelf.compact().and(surveyed) } else { surveyed }
     }
 
     fn rebuild(&self, maintainer: &mut Maintainer) -> Result<()> {
-        let _no_commits = self.committer.lock();
+        let _no_commits = self.between_commits();
         let old = self.snapshot();
         tracing::warn!("rebuilding the damaged index from the log");
         Checkpoint::remove(&*self.disk)?;
@@ -478,9 +483,9 @@ impl Store {
         Ok(())
     }
 
-    /// Only the holder of the commit lock may call this.
-    pub(crate) fn publish(&self, snapshot: Snapshot) {
-        let _dropped_outside_the_lock = std::mem::replace(&mut *self.latest.write(), snapshot);
+    /// For the leader of a round, or for the holder of the commit lock while no batch is pending. Returns the one before.
+    pub(crate) fn publish(&self, snapshot: Snapshot) -> Snapshot {
+        std::mem::replace(&mut *self.latest.write(), snapshot)
     }
 
     pub(crate) fn temporary(&self) -> Result<Temporary> {

@@ -172,7 +172,7 @@ impl Core {
                 plant.strangers.on_commit(&snapshot);
                 plant.sweeping.on_commit(&commit);
                 plant.moved |= commit.new_entries > 0;
-                plant.revocations_due |= Revoking::is_news(&commit, &snapshot);
+                plant.revocations_due |= Revoking::is_news(&commit.suffix, &snapshot);
             }
         }
     }

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::{EffectId, EntryId, Hash, KeyId, LaneRun, Position, Run};
-use twinlaw_store::{LogPosition, RunPlace, Snapshot, Verified};
+use twinlaw_store::{Appended, LogPosition, RunPlace, Snapshot, Verified};
 
 /// A lane with this many entries keeps two standings even while they are the same. To part them again would copy every
 /// measurement.
@@ -78,6 +78,8 @@ struct Pending {
 pub(crate) struct FoldedLane {
     /// It has all of the lane's runs that are before this position.
     through: LogPosition,
+    /// The log up to there, unless that was durable. No reader may see the rest, and a failed sync takes it back.
+    appended: Option<Appended>,
     /// The highest floor under which it has been loaded.
     floor: LogPosition,
     /// The first bytes of its orders' keys, at a plant with an archive.
@@ -104,7 +106,7 @@ pub(crate) struct FoldedLane {
     /// Settled runs of tablets that are in neither standing yet. Only a caller that looks at no patch finds any.
     unread: Vec<RunPlace>,
     /// The runs that this plant's last tick wrote here, with that tick's place in the log. They are not yet folded.
-    own: Option<(Range<LogPosition>, Vec<Arc<Run>>)>,
+    own: Option<(Appended, Range<LogPosition>, Vec<Arc<Run>>)>,
 }
 
 impl Cached for FoldedLane {
@@ -149,9 +151,13 @@ impl FoldedLane {
     }
 
     /// Keeps a tick's runs, so that they need not be read back. Many lanes are not used again, and never fold them.
-    pub(super) fn keep_own(&mut self, tick: &Range<LogPosition>, runs: Vec<Arc<Run>>) {
+    pub(super) fn keep_own(&mut self, tick: &Range<LogPosition>, appended: &Appended, runs: Vec<Arc<Run>>) {
         let size_bytes: usize = runs.iter().map(|run| run.bytes().len()).sum();
-        self.own = (size_bytes <= OWN_BYTES_MAX).then(|| (tick.clone(), runs));
+        self.own = (size_bytes <= OWN_BYTES_MAX).then(|| (appended.clone(), tick.clone(), runs));
+    }
+
+    fn is_undone(&self) -> bool {
+        self.appended.as_ref().is_some_and(Appended::is_undone)
     }
 
     fn load(&mut self, part: &str, moment: &Moment<'_>) -> Result<()> {
@@ -159,7 +165,7 @@ impl FoldedLane {
         // It outlasts a rise, unless runs that it has yet to read are no longer where they were.
         let floor = snapshot.floor_position();
         let has_moved = || self.through < floor || self.unread.iter().any(|it| snapshot.has_dropped(it.position));
-        if floor < self.floor || (floor > self.floor && has_moved()) {
+        if self.is_undone() || floor < self.floor || (floor > self.floor && has_moved()) {
             *self = FoldedLane { is_scheduled: self.is_scheduled, ..<_>::default() };
         }
         self.floor = floor;
@@ -176,7 +182,8 @@ impl FoldedLane {
         moment.budget.spend_on(&places)?;
         let is_new = self.through == LogPosition::default();
         let places = if is_new && moment.skips_patches { self.load_line(part, moment, &places)? } else { &places };
-        let (tick, own) = self.own.take().unwrap_or_default();
+        let own = self.own.take().filter(|(appended, ..)| !appended.is_undone());
+        let (tick, own) = own.map(|(_, tick, runs)| (tick, runs)).unwrap_or_default();
         let [start, end] = [tick.start, tick.end].map(|at| places.partition_point(|place| place.position < at));
         // Another part's name may have the same hash, and a reader may have folded the runs already.
         let (start, end, own) = if end - start == own.len() { (start, end, own) } else { (0, 0, Vec::new()) };
@@ -184,6 +191,7 @@ impl FoldedLane {
         places[start..end].iter().zip(own).try_for_each(|(place, run)| self.add(moment, *place, run))?;
         load_in_batches(snapshot, part, &places[end..], |place, run| self.add(moment, place, run))?;
         self.through = snapshot.position();
+        self.appended = Some(snapshot.appended()).filter(|appended| !appended.is_durable());
         Ok(())
     }
 

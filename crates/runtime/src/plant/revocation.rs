@@ -70,15 +70,15 @@ pub(crate) struct Revoking {
 }
 
 impl Revoking {
-    /// Whether a commit may make a revocation call for more orders.
-    pub fn is_news(commit: &Commit, after: &Snapshot) -> bool {
-        let mut seals = commit.suffix.seals().iter();
-        commit.suffix.has_adoptions() || seals.any(|seal| seal.role == Role::Root || after.is_revoked(seal.writer))
+    /// Whether a suffix may make a revocation call for more orders.
+    pub fn is_news(suffix: &twinlaw_store::Verified, after: &Snapshot) -> bool {
+        let mut seals = suffix.seals().iter();
+        suffix.has_adoptions() || seals.any(|seal| seal.role == Role::Root || after.is_revoked(seal.writer))
     }
 
     /// The store's writer is held, so no tick has the commit without this.
     pub fn on_commit(&self, commit: &Commit, after: &Snapshot) {
-        if Revoking::is_news(commit, after) {
+        if Revoking::is_news(&commit.suffix, after) {
             self.news.store(after.position().0, Ordering::Release);
         }
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use twinlaw_exchange::{Deferred, Lease, name_of};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Item, KeyId, PlanId, Role, Run, Tip, seal_suffix};
-use twinlaw_store::{LogPosition, Missing, Snapshot, nonce_after};
+use twinlaw_store::{Appended, LogPosition, Missing, Snapshot, nonce_after};
 
 /// A tick takes no further orders once its runs and plans have this many bytes.
 const TICK_TARGET_BYTES: usize = 2 << 20;
@@ -203,7 +203,14 @@ impl Batch<'_> {
 impl Replica {
     /// Judges each order on what the earlier ones left, and commits all receipts at once. After an error nothing was
     /// written.
-    pub fn tick(&self, mut input: TickInput) -> Result<TickOutput> {
+    pub fn tick(&self, input: TickInput) -> Result<TickOutput> {
+        let (output, appended) = self.append_tick(input)?;
+        self.await_durable(&appended).map(|()| output)
+    }
+
+    /// The first half of [`Replica::tick`], after which the next tick may be judged. Nobody may be told of the tick or of a
+    /// verdict before [`Replica::await_durable`] has succeeded, also if nothing was written.
+    pub fn append_tick(&self, mut input: TickInput) -> Result<(TickOutput, Appended)> {
         if self.role() != Role::Plant {
             return Err(Error::new(
                 Code::WrongRole,
@@ -211,15 +218,14 @@ impl Replica {
             ));
         }
         self.require_ready()?;
-        let mut chain = self.chain.lock();
         let mut items = std::mem::take(&mut input.extras);
         let handles = input.warmed.iter().flat_map(|warmed| warmed.handles.clone()).collect();
         let joins: BTreeSet<_> = input.joins.iter().map(String::as_str).collect();
 
-        // From here to the commit no import becomes visible.
+        // From here to the commit no import is appended.
         let mut writer = self.store().writer();
         let snapshot = writer.snapshot().clone();
-        let previous = chain.or_else(|| self.best_own_tip(&snapshot));
+        let previous = self.last_own_tip().or_else(|| self.best_own_tip(&snapshot));
         let mut batch = Batch {
             previous,
             bench: Bench::new(self, &input, snapshot.clone(), handles),
@@ -251,10 +257,10 @@ impl Replica {
             let packs = seal_suffix(&self.identity, previous, items, false)?;
             let tip = packs.last().and_then(|pack| pack.seal()).expect("a suffix has a sealed pack").tip();
             tick = Some(self.commit_own(&mut writer, self.stage_own(&packs)?, tip)?);
-            *chain = Some(tip);
         }
+        let appended = writer.snapshot().appended();
         drop(writer);
-        tick.iter().for_each(|tick| hand_over(&runs, &handles, &tick.range));
+        tick.iter().for_each(|tick| hand_over(&runs, &handles, &tick.range, &appended));
 
         let answers = pending.into_iter().map(|pending| match pending {
             Pending::Written(answer, runs) => {
@@ -263,13 +269,13 @@ impl Replica {
             }
             Pending::Final(answer) => answer,
         });
-        Ok(TickOutput { answers: answers.collect(), tick })
+        Ok((TickOutput { answers: answers.collect(), tick }, appended))
     }
 
     /// Loads and folds what a tick will read, by a trial run, while imports and other ticks go on. An order that fails
     /// here will fail again where it can be answered.
     pub fn warm(&self, input: &TickInput) -> Warmed {
-        let snapshot = self.store().snapshot();
+        let snapshot = self.store().ahead();
         let mut bench = Bench::new(self, input, snapshot.clone(), BTreeMap::new());
         input.orders.iter().for_each(|order| drop(bench.judge_after_recalls(order)));
         let wants_join = |part: &&String| {
@@ -284,7 +290,7 @@ impl Replica {
 
     /// Brings a tick's lanes up to date just before it, so that imports wait only while the last few runs are folded.
     pub fn preload(&self, input: &TickInput) -> Warmed {
-        let (snapshot, orders) = (self.store().snapshot(), input.orders.iter().filter(|order| order.is_unwarmed));
+        let (snapshot, orders) = (self.store().ahead(), input.orders.iter().filter(|order| order.is_unwarmed));
         let warmed = input.warmed.iter().map(|warmed| &warmed.handles).filter(|it| it.len() <= HANDED_LANES_MAX);
         let mut bench = Bench::new(self, input, snapshot.clone(), warmed.clone().flat_map(Handles::clone).collect());
         orders.clone().for_each(|order| drop(bench.prepare(order)));
@@ -312,19 +318,19 @@ fn unused_keys<'a>(
         snapshot
             .may_have_order(key, old_lanes_of(order, bench), LogPosition::default())
             .is_no()
-            .then(|| (key, snapshot.position()))
+            .then(|| (key, snapshot.durable_position()))
     };
     orders.filter_map(if_unused).collect()
 }
 
 /// Gives the cached lanes a tick's runs, which saves each of them decoding the tick again.
-fn hand_over(runs: &[Arc<Run>], handles: &Handles, tick: &Range<LogPosition>) {
+fn hand_over(runs: &[Arc<Run>], handles: &Handles, tick: &Range<LogPosition>, appended: &Appended) {
     let mut by_part = BTreeMap::<_, Vec<_>>::new();
     runs.iter().for_each(|run| by_part.entry(run.part()).or_default().push(run.clone()));
     for (part, runs) in by_part.into_iter().take(HANDED_LANES_MAX) {
         // A lane that is busy loads them when it is next used.
         if let Some(mut lane) = handles[part].try_lock() {
-            lane.keep_own(tick, runs);
+            lane.keep_own(tick, appended, runs);
         }
     }
 }

@@ -26,23 +26,38 @@ pub(crate) struct CachedLane {
 }
 
 impl CachedLane {
-    /// Brings the lane up to `snapshot`, unless it is already further.
-    fn refresh(&mut self, part: &str, snapshot: &Snapshot) -> Result<()> {
+    /// Calls `work` on the lane at `snapshot` or further. Readers share it, so runs that are not yet durable go into a copy.
+    fn at<T>(&mut self, part: &str, snapshot: &Snapshot, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let pending = self.refresh(part, snapshot)?;
+        if pending.is_empty() {
+            return work(self);
+        }
+        let mut copy = CachedLane { all: self.all.lane().clone().into(), places: self.places.clone(), ..*self };
+        copy.load(part, snapshot, &pending).and_then(|()| work(&mut copy))
+    }
+
+    /// Brings the lane up to what is durable of `snapshot`, unless it is already further, and returns the places of the rest.
+    fn refresh(&mut self, part: &str, snapshot: &Snapshot) -> Result<Vec<RunPlace>> {
         if self.floor != snapshot.floor_position() {
             *self = CachedLane { floor: snapshot.floor_position(), ..CachedLane::default() };
         }
         if self.through >= snapshot.position() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let places = snapshot.lane(part, self.through)?;
+        let (mut places, durable) = (snapshot.lane(part, self.through)?, snapshot.durable_position());
+        let pending = places.split_off(places.partition_point(|place| place.position < durable));
+        self.load(part, snapshot, &places)?;
+        self.through = self.through.max(durable);
+        Ok(pending)
+    }
+
+    fn load(&mut self, part: &str, snapshot: &Snapshot, places: &[RunPlace]) -> Result<()> {
         self.all.reserve(places.len());
         // Runs that it has already, as after a load that failed halfway, change nothing.
-        load_in_batches(snapshot, part, &places, |place, run| {
+        load_in_batches(snapshot, part, places, |place, run| {
             self.places.extend(self.all.add(run).then_some(place));
             Ok(())
-        })?;
-        self.through = snapshot.position();
-        Ok(())
+        })
     }
 
     /// How many of its runs are before `position`.
@@ -119,7 +134,7 @@ impl Replica {
         snapshot: &Snapshot,
         work: impl FnOnce(&mut CachedLane) -> Result<T>,
     ) -> Result<T> {
-        self.lanes.with(part, handle, |lane| lane.refresh(part, snapshot).and_then(|()| work(lane)))
+        self.lanes.with(part, handle, |lane| lane.at(part, snapshot, work))
     }
 
     /// [`Replica::with_lane`] for a sweep over many lanes: a small one that was not in the cache stays out of it.
@@ -135,7 +150,7 @@ impl Replica {
         let mut lane = CachedLane::default();
         lane.refresh(part, snapshot)?;
         if lane.places.len() < BUSY_RUNS {
-            return work(&mut lane);
+            return lane.at(part, snapshot, work);
         }
         self.with_handle(part, &Handle::new(lane.into()), snapshot, work)
     }

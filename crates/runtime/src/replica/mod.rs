@@ -13,6 +13,7 @@ mod floor;
 mod heads_file;
 mod history_hash;
 mod lane_heads;
+mod ledger;
 mod lives;
 mod loose;
 mod losses;
@@ -112,8 +113,8 @@ pub struct Replica {
     blocks: cache::LaneCache<excerpt::Blocks>,
     pub(crate) catalogue: Mutex<Catalogue>,
     plans: Mutex<plans::PlanCache>,
-    ledger: Mutex<commit::Ledger>,
-    /// The last seal made in this life. Its lock is held from choosing a seal's number until the seal is committed.
+    ledger: Mutex<ledger::Ledger>,
+    /// The last seal that a tablet has made in this life. Its lock is held from choosing a seal's number until the seal is committed.
     pub(crate) chain: Mutex<Option<Tip>>,
     lane_heads: Mutex<lane_heads::LaneHeads>,
     loose: Mutex<loose::LooseHeads>,
@@ -194,7 +195,7 @@ impl Replica {
             blocks: cache::LaneCache::new(options.cache_bytes),
             catalogue: Mutex::new(Catalogue::new(disk.clone(), options.cache_bytes / 32)),
             plans: Mutex::new(plans::PlanCache::new(options.cache_bytes / 8)),
-            ledger: Mutex::new(commit::Ledger::new(snapshot)),
+            ledger: Mutex::new(ledger::Ledger::new(snapshot)),
             chain: Mutex::default(),
             lane_heads: Mutex::default(),
             loose: Mutex::default(),

@@ -25,9 +25,17 @@ impl PlanCache {
     }
 }
 
+fn decode(bytes: &[u8]) -> Result<Arc<Plan>> {
+    Ok(Arc::new(Plan::from_cbor(bytes).map_err(|cause| Error::unreadable("a plan", cause))?))
+}
+
 impl Replica {
+    /// For folding. A tick may fold runs, and so need plans, that are not yet durable.
     pub(crate) fn plan(&self, id: PlanId) -> Result<Option<Arc<Plan>>> {
-        Ok(self.plan_with_bytes(id)?.map(|(plan, _)| plan))
+        match self.plan_with_bytes(id)? {
+            Some((plan, _)) => Ok(Some(plan)),
+            None => self.store.ahead().plan(id)?.map(|bytes| decode(&bytes)).transpose(),
+        }
     }
 
     /// Those that have been used lately.
@@ -40,7 +48,7 @@ impl Replica {
             return Ok(Some(plan.clone()));
         }
         let Some(bytes) = self.store.snapshot().plan(id)? else { return Ok(None) };
-        let plan = Arc::new(Plan::from_cbor(&bytes).map_err(|cause| Error::unreadable("a plan", cause))?);
+        let plan = decode(&bytes)?;
         let mut cache = self.plans.lock();
         if cache.size_bytes > cache.bound_bytes {
             *cache = PlanCache::new(cache.bound_bytes);

@@ -9,6 +9,7 @@ mod journal;
 mod loading;
 mod losses;
 mod no_room;
+mod pending;
 mod random;
 mod reads;
 mod recalls;

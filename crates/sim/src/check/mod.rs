@@ -261,7 +261,7 @@ impl Checker {
         let machine = &self.machines[&node];
         if machine.role == Role::Plant && pack.writer() == Some(machine.writer) {
             answers::check_decided_once(node, machine, pack);
-            self.check_releases(world, node, pack, world.job_handed_out_ms(node));
+            self.check_releases(world, node, pack, world.tick_handed_out_ms(node, pack.id()));
         }
     }
 

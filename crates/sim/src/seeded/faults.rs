@@ -25,9 +25,11 @@ pub(super) const ACTIONS: &[Action] = &[
     ("fault: power loss in a job", Run::lose_power_in_a_job),
     ("fault: failing writes", Run::fail_writes),
     ("fault: failed fsync", Run::fail_sync),
+    ("fault: between two syncs", Run::strike_between_syncs),
     ("fault: full disk", Run::fill_disk),
     ("fault: flipped bit", Run::flip_bit),
     ("fault: lost sector", Run::lose_sector),
+    ("fault: failing reads", Run::fail_reads),
     ("fault: clone", Run::clone_node),
 ];
 
@@ -74,6 +76,8 @@ pub(super) struct Faults {
     pub flipped: BTreeSet<NodeId>,
     /// Plants at whose next answer these nodes are wiped.
     pub marked: BTreeMap<NodeId, Vec<NodeId>>,
+    /// Plants that are struck after so many more steps with a batch that is not yet durable.
+    pub awaited: BTreeMap<NodeId, u8>,
     backups: BTreeMap<NodeId, Replacement>,
     clones: usize,
     pub troubles: super::eras::Troubles,
@@ -226,7 +230,7 @@ impl Run {
     }
 
     /// One fault of a disk at a time.
-    fn fail_disk(&mut self, node: NodeId) -> Option<MemoryDisk> {
+    pub(super) fn fail_disk(&mut self, node: NodeId) -> Option<MemoryDisk> {
         self.faults.failing.insert(node).then_some(())?;
         self.faults.ever_failing.insert(node);
         self.check.on_disk_failing(node, true);
@@ -245,7 +249,7 @@ impl Run {
 
     fn fail_sync(&mut self) -> Option<()> {
         let node = self.victim();
-        self.fail_disk(node).map(|disk| disk.fail_next_sync())
+        self.fail_disk(node).map(|disk| disk.fail_sync_after(self.rng.u64(..3)))
     }
 
     fn fill_disk(&mut self) -> Option<()> {
@@ -294,6 +298,19 @@ impl Run {
         let node = Some(self.victim()).filter(|node| !self.faults.ever_failing.contains(node))?;
         let file = self.draw_file_to_damage(node)?;
         self.lose_sector_of(node, &file, 0)
+    }
+
+    /// Some bytes inside a file cannot be read for less time than a reader tries. So nothing may be lost, or even fail.
+    fn fail_reads(&mut self) -> Option<()> {
+        let node = Some(self.victim()).filter(|node| !self.faults.flipped.contains(node))?;
+        let disk = self.world.disk(node).clone();
+        let file = self.pick(&disk.list().ok()?)?;
+        let size_bytes = disk.open(&file).ok()?.size_bytes().ok()? as usize;
+        let start = self.rng.choice((twinlaw_store::records_offset(&file) as usize + 1)..size_bytes)?;
+        let (bytes, outage_ms) = (start..start + self.pick(&SECTOR_BYTES)?, self.rng.u64(1..4_000));
+        tracing::info!("cannot read {bytes:?} of {file} for {outage_ms} ms");
+        disk.fail_reads(&file, bytes, std::time::Duration::from_millis(outage_ms));
+        Some(())
     }
 
     /// It is not one of the first `spared` that hold records, and reads as zeros or with an error.

@@ -1,5 +1,6 @@
 //! One seed's run: a fleet, a spell of work and faults, and then an ending in which everything must come right.
 
+mod between_syncs;
 mod blind;
 mod ending;
 mod eras;
@@ -153,6 +154,7 @@ impl Run {
                 }
             }
         }
+        self.look_between_syncs(node);
         // A real node opens its store again by itself.
         if self.world.is_running(node) && self.world.replica(node).store().is_stuck() {
             let is_leap = self.world.replica(node).store().is_to_leap();

@@ -27,9 +27,16 @@ impl Theme {
             Theme::Losses => {
                 &["wipe", "restore", "rollback beside a keeper", "lost cause", "lost lane", "stranded tick"]
             }
-            Theme::Disks => {
-                &["failing writes", "failed fsync", "full disk", "flipped bit", "lost sector", "power loss in a job"]
-            }
+            Theme::Disks => &[
+                "failing writes",
+                "failed fsync",
+                "full disk",
+                "flipped bit",
+                "lost sector",
+                "power loss in a job",
+                "between two syncs",
+                "failing reads",
+            ],
             Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
             Theme::Sites => &["site cut off", "site without power", "site destroyed", "rollback beside a keeper"],
             Theme::Eras => &["wipe", "restore", "partition", "power loss in a job"],

@@ -80,6 +80,11 @@ impl<T: Disk> Disk for Guarded<T> {
         self.used_to("keep room").reserve(size_bytes)
     }
 
+    fn give_way(&self) {
+        self.used_to("wait for a sync");
+        super::fibre::give_way();
+    }
+
     fn map(&self, name: &str) -> Result<Bytes> {
         self.used_to("map a file").map(name)
     }

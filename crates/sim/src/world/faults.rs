@@ -68,6 +68,11 @@ impl World {
         self.nodes[node.0].slowed_ms = by_ms;
     }
 
+    /// Each sync that a plant's commit waits for takes up to this much longer.
+    pub fn slow_syncs(&mut self, node: NodeId, by_ms: u64) {
+        self.nodes[node.0].sync_ms = by_ms;
+    }
+
     pub fn is_slowed(&self, node: NodeId) -> bool {
         self.nodes[node.0].slowed_ms > 0
     }

@@ -4,6 +4,7 @@ mod archive;
 mod calls;
 mod disk_guard;
 mod faults;
+mod fibre;
 mod network;
 mod node;
 

@@ -1,10 +1,12 @@
 //! One machine: its disk, and the process that drives a [`Core`] as the threaded runtime would.
 
 use super::disk_guard::{Guarded, on_core};
+use super::fibre::Fibre;
 use super::{Event, Site, World, random_key};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_exchange::{Done, Job, KnownPlant, LinkId, Now};
-use twinlaw_history::{Identity, Role};
+use twinlaw_history::{Identity, Role, SealId};
 use twinlaw_runtime::core::{Core, Output};
 use twinlaw_runtime::{Config, Options, Replica, Result};
 use twinlaw_store::MemoryDisk;
@@ -33,8 +35,17 @@ pub(super) enum Task {
     Input(Done<Core>),
     /// With the time when it was handed out.
     Run(Job<Core>, u64),
+    GoOn(Started),
     Apply(Done<Core>),
     Resume,
+}
+
+/// A job that has begun. It stops before each sync that it waits for.
+pub(super) struct Started {
+    work: Fibre<Done<Core>>,
+    handed_out_ms: u64,
+    /// How long it is until its result is applied, on a quick disk.
+    left_ms: u64,
 }
 
 pub(super) struct Running {
@@ -67,6 +78,7 @@ pub(super) struct Node {
     pub mounts: super::archive::Mounts,
     pub skew_ms: i64,
     pub slowed_ms: u64,
+    pub sync_ms: u64,
     /// The power fails once the disk has been asked for more operations than this.
     pub doomed_after: Option<u64>,
     /// Bytes of its peers' messages that it takes for others.
@@ -76,6 +88,8 @@ pub(super) struct Node {
     life: u64,
     /// It outlasts the process, since what a job wrote just before a crash is seen only at the next start.
     job_handed_out_ms: u64,
+    /// The same for each job that has appended a tick.
+    ticks_handed_out_ms: BTreeMap<SealId, u64>,
     pub running: Option<Running>,
 }
 
@@ -129,11 +143,13 @@ impl World {
             mounts: Default::default(),
             skew_ms: 0,
             slowed_ms: 0,
+            sync_ms: 0,
             doomed_after: None,
             misreads: None,
             is_new: true,
             life: 0,
             job_handed_out_ms: 0,
+            ticks_handed_out_ms: BTreeMap::new(),
             running: None,
         });
         node
@@ -203,9 +219,15 @@ impl World {
         &self.nodes[node.0].running.as_ref().expect("the node is running").core
     }
 
-    /// When the core of a node handed out the job that ran last.
-    pub fn job_handed_out_ms(&self, node: NodeId) -> u64 {
-        self.nodes[node.0].job_handed_out_ms
+    /// When the core of a plant handed out the job that made this tick, which has just become visible.
+    pub fn tick_handed_out_ms(&self, node: NodeId, tick: Option<SealId>) -> u64 {
+        let machine = &self.nodes[node.0];
+        tick.and_then(|tick| machine.ticks_handed_out_ms.get(&tick).copied()).unwrap_or(machine.job_handed_out_ms)
+    }
+
+    /// Whether the node is running, and has appended a batch that is not yet durable.
+    pub fn has_pending_batches(&self, node: NodeId) -> bool {
+        self.is_running(node) && !self.replica(node).store().ahead().appended().is_durable()
     }
 
     /// The data of a node that is running. Do not keep it past a crash.
@@ -325,13 +347,31 @@ impl World {
             }
             Task::Run(job, handed_out_ms) => {
                 running.unapplied += 1;
-                self.nodes[node.0].job_handed_out_ms = handed_out_ms;
-                let (done, delay_ms) = ((job.run)(), self.job_delay_ms(node));
-                self.schedule(delay_ms, Event::Task(process, Task::Apply(done)));
+                let left_ms = self.job_delay_ms(node);
+                self.run(process, Started { work: Fibre::new(job.run), handed_out_ms, left_ms });
             }
+            Task::GoOn(job) => self.run(process, job),
         }
         self.fail_if_doomed(node);
         true
+    }
+
+    fn run(&mut self, process: Process, Started { work, handed_out_ms, left_ms }: Started) {
+        let (replica, machine) = (self.replica(process.node).clone(), &mut self.nodes[process.node.0]);
+        let own_tips = || replica.store().ahead().tips(replica.identity().id());
+        let before = own_tips();
+        let (delay_ms, next) = match work.resume() {
+            Ok(done) => (left_ms, Task::Apply(done)),
+            Err(work) => {
+                let share_ms = self.rng.u64(..=left_ms);
+                let job = Started { work, handed_out_ms, left_ms: left_ms - share_ms };
+                (share_ms + self.rng.u64(..=machine.sync_ms), Task::GoOn(job))
+            }
+        };
+        let new_tips = own_tips().into_iter().filter(|tip| !before.contains(tip));
+        machine.ticks_handed_out_ms.extend(new_tips.map(|tip| (tip.id, handed_out_ms)));
+        machine.job_handed_out_ms = handed_out_ms;
+        self.schedule(delay_ms, Event::Task(process, next));
     }
 
     fn advance(&mut self, process: Process) {

@@ -1,17 +1,22 @@
 //! Admitting a verified suffix, whole or not at all.
 
+mod appended;
 mod apply;
 mod batch;
 mod causes;
 mod inside;
 mod lanes;
+mod pipeline;
 mod plan;
 mod prepared;
 mod sampler;
 mod seals;
 mod writer;
 
+pub(crate) use appended::Epoch;
+pub use appended::{Ahead, Appended};
 pub use batch::Batch;
+pub(crate) use pipeline::Pipeline;
 pub(crate) use plan::Plan;
 pub use prepared::Prepared;
 pub(crate) use writer::Committer;

@@ -9,6 +9,7 @@ use std::ops::Range;
 pub struct Prepared {
     pub(super) suffix: Verified,
     pub(super) as_of: LogPosition,
+    pub(super) epoch: std::sync::Arc<super::Epoch>,
     /// Its plan says what rests on the archive only under this floor.
     pub(super) floor: LogPosition,
     /// Some of its records name a dictionary.
@@ -77,6 +78,7 @@ impl Prepared {
         Ok(Prepared {
             suffix: suffix.clone(),
             as_of: held.position(),
+            epoch: held.epoch.clone(),
             floor: held.floor_position(),
             is_abridged,
             plan,

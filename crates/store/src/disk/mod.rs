@@ -86,6 +86,12 @@ pub trait Disk: Send + Sync {
 
     /// Says that damage to this file has been undone.
     fn note_mended(&self, _name: &str) {}
+
+    /// The caller holds no lock, and is about to wait for a sync. A simulator lets other work go on here.
+    fn give_way(&self) {}
+
+    /// As [`std::thread::park_timeout`], if this disk's syncs take real time.
+    fn park(&self, _limit: Duration) {}
 }
 
 /// An open file. Until [`File::sync`] returns, a power loss may keep any of the sectors written since the last one.

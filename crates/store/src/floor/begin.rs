@@ -47,7 +47,7 @@ impl Store {
         let end = writer.commit()?.snapshot.state().commit;
         drop(writer);
         store.close()?;
-        stand_on(manifest, end, &mut store.committer.lock().appender, &held.shared.packs.log)?;
+        store.with_appender(|appender| stand_on(manifest, end, appender, &held.shared.packs.log))?;
         drop((store, held));
         Store::open(disk, options)
     }

@@ -198,7 +198,7 @@ impl Store {
         if !self.drop_below(position, floor.footing.save(manifest, &*log.disk)?)? {
             return Ok(false);
         }
-        let (_no_upkeep, _between_commits) = (self.maintainer.lock(), self.committer.lock());
+        let (_no_upkeep, _between_commits) = (self.maintainer.lock(), self.between_commits());
         let mut held = self.snapshot();
         held.state_mut().index.floor = position.0;
         self.publish(held);

@@ -4,24 +4,17 @@ use super::acknowledged::Acknowledged;
 use super::frame::{self, Kind};
 use super::head::{Head, LogFile};
 use super::protect::HeadSync;
-use super::{End, Header, Log, Scan};
+use super::{End, Log, Scan};
 use crate::disk::{self, COPY_BYTES, File, Temporary};
 use crate::{Error, Result};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// The most zeros that are written ahead of a log's end. A short log gets a quarter of its length.
-pub(super) const ROOM_BYTES_MAX: u64 = 128 << 10;
-/// Room is made only for batches of which this many would fit in it.
-const ROOM_BATCHES_MIN: u64 = 4;
-/// Of the bytes that earlier commits had to leave without parity, a commit covers at most this many.
-const ARREARS_BYTES_MAX: u64 = 8 << 20;
-
 /// Records that were framed before they have a position.
 #[derive(Default)]
 pub(crate) struct Framed {
-    bytes: Vec<u8>,
+    pub(super) bytes: Vec<u8>,
     pub(super) summaries: Vec<u64>,
     is_abridged: bool,
 }
@@ -35,6 +28,10 @@ impl Framed {
         frame::encode(kind, 0, payload, &mut self.bytes);
         self.summaries.push(frame::summary(kind, payload));
         self.is_abridged |= kind == Kind::Abridged;
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes.len() as u64
     }
 
     /// Whether any of them names a dictionary.
@@ -89,7 +86,7 @@ impl Staged {
 
 /// Writes bytes that nothing of the log follows. So a lost sector after them in their last page held nothing, and the page
 /// is filled up, since the system can write a part of it only if it can read the rest.
-fn write_last(file: &dyn File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+pub(super) fn write_last(file: &dyn File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
     match file.write_at(offset, bytes) {
         Err(error) if disk::is_unreadable(&error) => {
             let end = offset + bytes.len() as u64;
@@ -104,12 +101,14 @@ fn write_last(file: &dyn File, offset: u64, bytes: &[u8]) -> std::io::Result<()>
 pub(crate) struct Appender {
     pub(super) log: Arc<Log>,
     pub(super) committed: End,
-    acknowledged: Mutex<Acknowledged>,
+    /// The records are durable up to this later commit, whose parity and note are still due.
+    pub(super) durable: Option<End>,
+    pub(super) acknowledged: Mutex<Acknowledged>,
     /// The last file's head and parity may speak of bytes past the last commit, or not be on disk as they read.
-    is_head_unsure: bool,
+    pub(super) is_head_unsure: bool,
     /// Parity covers the log up to here.
-    protected: u64,
-    /// The end of the open batch.
+    pub(super) protected: u64,
+    /// The end of what has been written.
     pub(super) end: End,
     /// Bytes that are not this batch's may lie past the last commit. They must be gone for good before it starts:
     /// else a power loss could mix two batches' records into one that looks whole.
@@ -123,8 +122,7 @@ pub(crate) struct Appender {
     /// The last file may reach this far, with zeros after the records.
     pub(super) room_end: u64,
     /// The bytes of small batches since the last large one, and between the two before.
-    small_bytes: [u64; 2],
-    buffer: Vec<u8>,
+    pub(super) small_bytes: [u64; 2],
 }
 
 impl Appender {
@@ -138,7 +136,7 @@ impl Appender {
                 file.sync()?;
             }
         }
-        let (end, buffer) = (scan.end, Vec::new());
+        let end = scan.end;
         let mut acknowledged = Acknowledged::new(&log.disk, &log.name);
         let has_head = log.whole_file_at(end.position)?.map_or_else(|| log.wants_head(), |(_, it)| it.head.is_some());
         if !has_head {
@@ -160,7 +158,7 @@ impl Appender {
             has_begun: false,
             room_end: 0,
             small_bytes: [0, u64::MAX],
-            buffer,
+            durable: None,
         };
         match appender.clear_litter() {
             // The first batch will try again.
@@ -189,6 +187,16 @@ impl Appender {
         self.committed
     }
 
+    /// Where a batch will start, if none is pending.
+    pub fn begin(&mut self) -> Result<End> {
+        self.has_begun = false;
+        self.position().map(|_| self.end)
+    }
+
+    pub fn end(&self) -> End {
+        self.end
+    }
+
     /// Where the next record will start.
     pub fn position(&mut self) -> Result<u64> {
         if !self.is_in_memory {
@@ -209,11 +217,12 @@ impl Appender {
     fn has_lost_its_mark(&self) -> Result<bool> {
         let (written, mut mark) = (self.committed.position..self.end.position, Vec::new());
         frame::encode(Kind::Mark, written.start, &[], &mut mark);
-        Ok(!self.littered && !written.is_empty() && self.log.raw(written)? != Some(mark))
+        Ok(!self.littered && !written.is_empty() && self.log.stored(written)? != Some(mark))
     }
 
     pub(super) fn clear_litter(&mut self) -> Result<()> {
         let (log, end) = (self.log.clone(), self.committed.position);
+        log.tail.keep(0..0);
         // No file can be cut or continued within a page that cannot be read.
         log.restore(end.saturating_sub(1).max(log.start())..end.max(log.start()))?;
         *log.lost_writes.lock() = false;
@@ -267,12 +276,12 @@ impl Appender {
         if kept.is_none() { self.make_file(end) } else { Ok(()) }
     }
 
-    fn last_head(&self) -> Result<Option<Head>> {
+    pub(super) fn last_head(&self) -> Result<Option<Head>> {
         Ok(self.log.whole_file_at(u64::MAX)?.and_then(|(_, file)| file.head))
     }
 
     /// Takes all that is past the last commit out of the last file's head. Says whether it wrote anything.
-    fn withdraw_head(&self) -> Result<bool> {
+    pub(super) fn withdraw_head(&self) -> Result<bool> {
         let is_due = self.is_head_unsure && self.on_disk.is_none();
         if is_due { self.log.rewrite_head(self.committed.position) } else { Ok(false) }
     }
@@ -304,13 +313,9 @@ impl Appender {
     }
 
     pub(super) fn write(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
-        let (start, file) = self.last_file()?;
-        self.buffer.clear();
-        self.buffer.shrink_to(COPY_BYTES / 16);
-        frame::encode(kind, self.end.position, payload, &mut self.buffer);
-        write_last(&*file, self.end.position - start, &self.buffer)?;
-        self.end.position += self.buffer.len() as u64;
-        Ok(())
+        let mut record = Vec::new();
+        frame::encode(kind, self.end.position, payload, &mut record);
+        self.write_bytes(&record)
     }
 
     /// A mark only helps to tell damage from a torn tail, so it is neither synced nor required. If part of one was
@@ -329,84 +334,14 @@ impl Appender {
         Ok(position)
     }
 
-    /// Writes all these records with one call, and returns where they start.
-    pub fn append_all(&mut self, Framed { bytes, summaries, .. }: Framed) -> Result<u64> {
-        let (position, (start, file)) = (self.position()?, self.last_file()?);
-        write_last(&*file, position - start, &bytes)?;
-        self.pass(bytes.len() as u64, summaries);
-        Ok(position)
-    }
-
     pub(super) fn pass(&mut self, written_bytes: u64, summaries: Vec<u64>) {
         self.end.position += written_bytes;
         self.end.digest = summaries.into_iter().fold(self.end.digest, frame::extend_digest);
     }
 
-    /// A sync that lengthens a file must also wait for the file system's journal, which costs about three times as much.
-    /// So small batches overwrite zeros. Like a mark, those are not required.
-    ///
-    /// A large batch gains nothing from them, so there are no more than small batches have lately used between two large ones.
-    fn make_room(&mut self) -> Result<()> {
-        let (end, [since, before]) = (self.end.position, self.small_bytes);
-        let batch_bytes = end - self.committed.position;
-        self.small_bytes = if batch_bytes > ROOM_BYTES_MAX { [0, since] } else { [since + batch_bytes, before] };
-        let room_bytes = ROOM_BYTES_MAX.min((end - self.log.start()) / 4).min(since.max(before));
-        if end >= self.room_end && batch_bytes * ROOM_BATCHES_MIN <= room_bytes {
-            let (start, file) = self.last_file()?;
-            self.room_end = end + room_bytes;
-            let _ = file.write_at(end - start, &vec![0; room_bytes as usize]);
-        }
-        Ok(())
-    }
-
-    /// Makes the open batch durable.
-    pub fn commit(&mut self) -> Result<End> {
-        self.position()?;
-        let position = self.end.position;
-        self.write(Kind::Commit, &self.end.digest.to_le_bytes())?;
-        self.make_durable().inspect_err(|_| self.erase_commit(position))?;
-        self.has_begun = false;
-        let batch_bytes = self.end.position - self.committed.position;
-        self.committed = self.end;
-        if !std::mem::take(&mut self.is_in_memory) {
-            self.mark();
-            if !self.log.has_head(self.log.last_start()) {
-                self.protect(batch_bytes + ARREARS_BYTES_MAX);
-            }
-        }
-        Ok(self.committed)
-    }
-
-    fn make_durable(&mut self) -> Result<()> {
-        self.make_room()?;
-        self.sync()?;
-        if self.is_in_memory { Ok(()) } else { self.note_end(self.end.position) }
-    }
-
-    /// Durably notes that the log, which is durable up to `end`, may be acknowledged so far.
-    pub(super) fn note_end(&mut self, end: u64) -> Result<()> {
-        let Some(head) = self.last_head()? else { return Ok(self.acknowledged.get_mut().save(end)?) };
-        self.is_head_unsure = true;
-        let size_bytes = end - self.committed.position + ARREARS_BYTES_MAX;
-        self.log.protect_more(&mut self.protected, end, size_bytes, HeadSync::ByCaller);
-        head.note(end)?;
-        self.sync()?;
-        self.is_head_unsure = false;
-        self.acknowledged.get_mut().retire();
-        Ok(())
-    }
-
-    /// This hides a refused batch from the next process, should the disk then refuse to cut or remove its file.
-    fn erase_commit(&self, position: u64) {
-        let _ = self.withdraw_head();
-        if let Ok((start, file)) = self.last_file() {
-            let _ = file.write_at(position - start, &vec![0; Header::COMMIT.record_bytes() as usize]);
-        }
-    }
-
-    /// Drops the open batch. If the disk will not let go of it now, [`Appender::undo_refused`] or the next batch does that.
+    /// Drops all that is not committed. If the disk will not let go of it now, [`Appender::undo_refused`] or the next batch does that.
     pub fn abort(&mut self) {
-        (self.littered, self.has_begun, self.is_in_memory) = (true, false, false);
+        (self.littered, self.has_begun, self.is_in_memory, self.durable) = (true, false, false, None);
         self.log.has_refused_batch.store(true, Relaxed);
         let _ = self.clear_litter();
     }

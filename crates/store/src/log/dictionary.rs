@@ -58,6 +58,10 @@ fn common_len(a: &[u8], b: &[u8]) -> usize {
 }
 
 impl Dictionary {
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
     pub fn into_bytes(self) -> Vec<u8> {
         self.bytes
     }

@@ -18,8 +18,10 @@ mod protect;
 mod read;
 mod record_file;
 mod roll;
+mod round;
 mod scan;
 mod split;
+mod tail;
 mod unread;
 mod unsaved;
 
@@ -33,6 +35,7 @@ pub use head::records_offset;
 pub(crate) use hole::Mend;
 pub use record_file::{Gap, RecordFile};
 pub(crate) use scan::{Batch, Ending, Record, Scan};
+pub(crate) use tail::OpenBatch;
 
 use crate::disk::{self, Disk, File};
 use crate::{Error, Loss, Result};
@@ -58,6 +61,7 @@ pub(crate) struct Log {
     name: String,
     layout: Option<Layout>,
     files: RwLock<files::Files>,
+    tail: tail::Tail,
     /// As the manifest has it.
     floor_position: AtomicU64,
     /// Held while a file is opened or removed, so that a reader cannot list one again that has gone. It is taken before `files`.
@@ -115,6 +119,7 @@ impl Log {
             disk,
             name: name.to_owned(),
             files: RwLock::new(files),
+            tail: tail::Tail::default(),
             listing: Mutex::default(),
             opened: Mutex::default(),
             lost_writes: Mutex::new(false),
@@ -209,7 +214,7 @@ impl Log {
     /// How many zeros end this range, of those that an appender may have written ahead.
     fn room_bytes(&self, range: Range<u64>) -> Result<u64> {
         let Some((file, piece)) = self.pieces(range)?.pop() else { return Ok(0) };
-        let mut last = vec![0; (piece.end - piece.start).min(append::ROOM_BYTES_MAX) as usize];
+        let mut last = vec![0; (piece.end - piece.start).min(round::ROOM_BYTES_MAX) as usize];
         disk::read_or_zeros(&*file, piece.end - last.len() as u64, &mut last)?;
         Ok(last.iter().rev().take_while(|byte| **byte == 0).count() as u64)
     }

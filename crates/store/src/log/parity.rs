@@ -10,8 +10,10 @@
 //! The slots are in a file beside it. But if the file has a [`Head`], that has the slots of its last stripe until the stripe is full.
 
 use super::head::{Head, SIDES};
+use super::tail::Stretch;
 use crate::checksum::checksum;
 use crate::disk::{File, PAGE_BYTES, read_or_zeros};
+use std::borrow::Cow;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -111,8 +113,14 @@ impl Remade {
     }
 }
 
-/// Durably puts a block in its place.
-type WriteBack<'a> = &'a dyn Fn(Remade) -> io::Result<()>;
+/// What [`Parity::extend`] works with.
+pub(super) struct Extension<'a> {
+    pub place: Place,
+    /// Those of the file's bytes that are still in memory, by their offsets.
+    pub written: &'a [Stretch],
+    /// Durably puts a block in its place.
+    pub write_back: &'a dyn Fn(Remade) -> io::Result<()>,
+}
 
 /// How far a slot covers, and its bytes.
 type StoredSlot = (u64, Vec<u8>);
@@ -197,6 +205,23 @@ impl Parity {
         read_padded(&*self.data, block * BLOCK_BYTES, length_before(block, end))
     }
 
+    /// As it was written, as far as `written` has that. So damage since then does not get into the parity.
+    fn block_as<'a>(&self, written: &'a [Stretch], block: u64, end: u64) -> io::Result<Cow<'a, [u8]>> {
+        let (start, size_bytes) = (block * BLOCK_BYTES, length_before(block, end));
+        let first = written.partition_point(|(offset, bytes)| offset + bytes.len() as u64 <= start);
+        let within = written[first..].iter().take_while(|(offset, _)| *offset < start + size_bytes as u64);
+        let parts = within.map(|(offset, bytes)| {
+            let (at, bytes) = (offset.saturating_sub(start) as usize, &bytes[start.saturating_sub(*offset) as usize..]);
+            (at, &bytes[..bytes.len().min(size_bytes - at)])
+        });
+        if let Some((_, whole)) = parts.clone().find(|(_, part)| part.len() == size_bytes) {
+            return Ok(whole.into());
+        }
+        let (mut bytes, _) = self.block(block, end)?;
+        parts.for_each(|(at, part)| bytes[at..][..part.len()].copy_from_slice(part));
+        Ok(bytes.into())
+    }
+
     /// The file was once committed up to here, at least. No slot that can be read covers more.
     pub fn end(&self) -> io::Result<u64> {
         let in_head = self.head_slots()?.into_iter().flatten().map(|(end, _)| end).max();
@@ -227,34 +252,35 @@ impl Parity {
     }
 
     /// Covers these committed bytes, and whatever else their slots lack before them. Says whether it wrote anything.
-    pub fn extend(&self, bytes: Range<u64>, place: Place, write_back: WriteBack<'_>) -> io::Result<bool> {
+    pub fn extend(&self, bytes: Range<u64>, how: &Extension<'_>) -> io::Result<bool> {
         let (mut blocks, mut has_written) = (blocks_of(bytes.clone()), false);
-        if self.head.is_some() && place == Place::Beside {
+        if self.head.is_some() && how.place == Place::Beside {
             // All of a stripe's slots leave the head, also those that these bytes do not change.
             blocks.start -= blocks.start % STRIPE_BLOCKS;
         }
         for stripe in bytes.start / STRIPE_BYTES..bytes.end.div_ceil(STRIPE_BYTES) {
             let in_stripe = blocks.start.max(stripe * STRIPE_BLOCKS)..blocks.end.min((stripe + 1) * STRIPE_BLOCKS);
             for block in in_stripe.take(GROUPS as usize) {
-                has_written |= self.extend_slot(slot_of(block), bytes.end, place, write_back)?;
+                has_written |= self.extend_slot(slot_of(block), bytes.end, how)?;
             }
         }
         Ok(has_written)
     }
 
-    fn extend_slot(&self, number: u64, end: u64, place: Place, write_back: WriteBack<'_>) -> io::Result<bool> {
+    fn extend_slot(&self, number: u64, end: u64, how: &Extension<'_>) -> io::Result<bool> {
+        let Extension { place, written, write_back } = *how;
         let sides = self.sides(number)?;
         let (spare, (mut slot, found_in)) = (sides.spare(), self.find_slot(number, sides)?);
         let covered = slot.end;
         for block in blocks_in(number).filter(|block| length_before(*block, covered) < length_before(*block, end)) {
-            let (mut bytes, _) = self.block(block, end)?;
+            let mut bytes = self.block_as(written, block, end)?;
             // The checksum must not come to stand for damage to the part that is covered already.
             if !slot.agrees(block, &bytes)
                 && let Some(sound) = self.remake_from(&slot, block)?
             {
                 // A power loss may tear the slot, which is all that can restore the block so far.
                 write_back(Remade::new(block, sound.clone(), &bytes))?;
-                bytes[..sound.len()].copy_from_slice(&sound);
+                bytes.to_mut()[..sound.len()].copy_from_slice(&sound);
             }
             let known_bytes = length_before(block, covered);
             xor(&mut slot.xor[known_bytes..], &bytes[known_bytes..]);

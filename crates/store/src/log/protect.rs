@@ -5,12 +5,13 @@
 
 use super::Log;
 use super::files::parse_name;
-use super::parity::{Parity, Place, Remade, STRIPE_BYTES, blocks_of};
-use crate::disk::is_unreadable;
+use super::parity::{Extension, Parity, Place, Remade, STRIPE_BYTES, blocks_of};
+use crate::disk::{File, is_unreadable};
 use crate::{Error, Result};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 const PREFIX: &str = "parity-";
@@ -28,14 +29,22 @@ impl Log {
         format!("{PREFIX}{}", self.file_name(start))
     }
 
+    fn parity_file(&self, start: u64) -> io::Result<Option<Arc<dyn File>>> {
+        match self.disk.open(&self.parity_name(start)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            file => file.map(Some),
+        }
+    }
+
+    fn make_parity_file(&self, start: u64) -> io::Result<Arc<dyn File>> {
+        let file = self.disk.create(&self.parity_name(start))?;
+        self.disk.sync_folder().map(|()| file)
+    }
+
     /// Of the file that holds this position, with that file's start.
     fn parity_at(&self, position: u64) -> Result<Option<(u64, Parity)>> {
         let Some((start, file)) = self.whole_file_at(position)? else { return Ok(None) };
-        let beside = match self.disk.open(&self.parity_name(start)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            beside => Some(beside?),
-        };
-        let parity = Parity { data: file.records, head: file.head, beside };
+        let parity = Parity { data: file.records, head: file.head, beside: self.parity_file(start)? };
         Ok((parity.head.is_some() || parity.beside.is_some()).then_some((start, parity)))
     }
 
@@ -174,14 +183,14 @@ impl Log {
             let (place, to) =
                 if from < bytes_beside { (Place::Beside, bytes_beside) } else { (Place::Head, file_bytes) };
             let to = to.min(end - start).min((from + 1).next_multiple_of(STRETCH_BYTES));
-            let mut parity =
-                self.parity_at(start)?.map_or(Parity { data: file.records, head: None, beside: None }, |it| it.1);
-            if place == Place::Beside && parity.beside.is_none() {
-                parity.beside = Some(self.disk.create(&self.parity_name(start))?);
-                self.disk.sync_folder()?;
+            let mut parity = Parity { data: file.records, head: file.head, beside: None };
+            if place == Place::Beside {
+                parity.beside = Some(self.parity_file(start)?.map_or_else(|| self.make_parity_file(start), Ok)?);
             }
-            let extended =
-                parity.extend(from..to, place, &|block| self.write_back(start, block).map_err(io::Error::other));
+            let mut written = self.tail.starting_in(start..start + to);
+            written.iter_mut().for_each(|(position, _)| *position -= start);
+            let write_back = &|block| self.write_back(start, block).map_err(io::Error::other);
+            let extended = parity.extend(from..to, &Extension { place, written: &written, write_back });
             drop(no_restoring);
             match (extended, place) {
                 (Ok(true), Place::Beside) => parity.beside.iter().try_for_each(|file| file.sync())?,

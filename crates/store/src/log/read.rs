@@ -15,6 +15,11 @@ const FIRST_CHUNK_END: u64 = (HEADER_BYTES + STRIDE_BYTES) as u64;
 impl Log {
     /// `None` if the log does not have all of these bytes in one file.
     pub(super) fn raw(&self, range: Range<u64>) -> Result<Option<Vec<u8>>> {
+        self.tail.read(range.clone()).map_or_else(|| self.stored(range), |bytes| Ok(Some(bytes)))
+    }
+
+    /// The same from the file alone.
+    pub(super) fn stored(&self, range: Range<u64>) -> Result<Option<Vec<u8>>> {
         let Some((start, file)) = self.file_at(range.start)? else { return Ok(None) };
         let mut bytes = vec![0; (range.end - range.start) as usize];
         match read_or_zeros(&*file, range.start - start, &mut bytes) {

@@ -3,11 +3,20 @@
 use super::files::name_of;
 use super::frame::{self, Kind};
 use super::head::LogFile;
-use super::{Appender, End, Staged};
+use super::{Appender, End, Log, Staged};
 use crate::Result;
 use crate::disk::{self, COPY_BYTES};
 use bytes::Bytes;
 use std::io;
+
+impl Log {
+    /// Whether the next batch should begin a new file, if the present stretch has this many bytes.
+    pub fn is_due_to_close(&self, stretch_bytes: u64) -> bool {
+        let Some(layout) = self.layout.as_ref().filter(|_| !self.has_unsaved()) else { return false };
+        let lacks_head = || layout.has_heads && !self.has_head(self.last_start()) && self.wants_head();
+        stretch_bytes > 0 && (stretch_bytes >= layout.file_bytes || lacks_head())
+    }
+}
 
 impl Appender {
     /// The next start removes a file of this name.
@@ -111,14 +120,6 @@ impl Appender {
             Ok(start)
         })();
         rolled.inspect_err(|_| drop(disk.remove(&draft)))
-    }
-
-    /// Whether the next batch should begin a new file, if the present stretch began at `start`.
-    pub fn is_due_to_close(&self, start: u64) -> bool {
-        let Some(layout) = self.log.layout.as_ref().filter(|_| self.on_disk.is_none()) else { return false };
-        let size_bytes = self.committed.position.saturating_sub(start);
-        let lacks_head = || layout.has_heads && !self.log.has_head(self.log.last_start()) && self.log.wants_head();
-        size_bytes > 0 && (size_bytes >= layout.file_bytes || lacks_head())
     }
 
     /// Between two batches: makes a file start where the last commit ends. After an error the log can be used as it is.

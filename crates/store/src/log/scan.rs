@@ -51,12 +51,16 @@ pub(crate) struct Scan<'a> {
     /// The record that could not be read, once there is one.
     pub stopped_at: u64,
     limit: u64,
+    /// A mark up to here shows that all before it is durable. In a file with a head, a mark is written with its batch.
+    pub proving_end: u64,
     ahead: ReadAhead,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(log: &'a Log, from: End) -> Scan<'a> {
+        let last_start = log.last_start();
         Scan {
+            proving_end: if log.has_head(last_start) { log.acknowledged.max(last_start) } else { u64::MAX },
             log,
             end: from,
             next: from.position,
@@ -69,7 +73,7 @@ impl<'a> Scan<'a> {
 
     /// Ends the scan with the commit that ends at `limit`.
     pub fn until(self, limit: u64) -> Self {
-        Scan { limit, ..self }
+        Scan { limit, proving_end: u64::MAX, ..self }
     }
 
     /// Goes on after damage, from the mark that ended it.
@@ -85,7 +89,7 @@ impl<'a> Scan<'a> {
         while let Some((header, payload)) = self.ahead.record(self.log, position)? {
             let after = position + header.record_bytes();
             match header.kind {
-                Kind::Mark => self.durable = position,
+                Kind::Mark => self.durable = self.durable.max(position.min(self.proving_end)),
                 Kind::Commit => {
                     self.end =
                         End { position: after, digest: u64::from_le_bytes(payload.try_into().expect("8 bytes")) };
@@ -106,12 +110,11 @@ impl<'a> Scan<'a> {
         }
         self.stopped_at = position;
         let acknowledged = Some(self.log.acknowledged).filter(|end| *end > self.next && self.limit == u64::MAX);
-        let mut damage_end = self.log.mark_after(position)?.or(acknowledged);
+        let (mark, was_durable) = (self.log.mark_after(position)?, position < self.proving_end);
+        let mut damage_end = mark.filter(|_| was_durable || acknowledged.is_some()).or(acknowledged);
         if damage_end.is_none() && self.log.has_unknown_end && self.limit == u64::MAX {
-            damage_end = self
-                .log
-                .doubtful_end(position, position > self.next)?
-                .inspect(|_| _ = self.log.doubtful_from.set(self.next));
+            let end = mark.map_or_else(|| self.log.doubtful_end(position, position > self.next), |at| Ok(Some(at)))?;
+            damage_end = end.inspect(|_| _ = self.log.doubtful_from.set(self.next));
         }
         Ok(Err(damage_end.map_or(Ending::Tail, |end| Ending::Damage(self.next..end))))
     }

@@ -15,7 +15,7 @@ pub(crate) use lanes::{inside, spans};
 pub use reader::RunReader;
 pub use things::Witnessed;
 
-use crate::admit::Plan;
+use crate::admit::{Epoch, Plan};
 use crate::floor::Floor;
 use crate::index::{Bucket, Keys, Row, Topic};
 use crate::packs::{Opened, Packs};
@@ -55,6 +55,7 @@ pub struct Snapshot {
     pub(crate) shared: Arc<Shared>,
     state: Arc<State>,
     rebuilds: u64,
+    pub(crate) epoch: Arc<Epoch>,
     /// Read from in place of the store's.
     own_packs: Option<Arc<Packs>>,
     pub(crate) floor: Option<Arc<Floor>>,
@@ -69,6 +70,7 @@ impl Snapshot {
         let rebuilds = *shared.rebuilds.lock();
         Snapshot {
             shared,
+            epoch: Epoch::new(state.position),
             state: Arc::new(state),
             rebuilds,
             own_packs: None,

@@ -42,7 +42,7 @@ impl Store {
 
     /// Ends a stretch where the log ends now. Never call it while holding a [`Writer`](crate::Writer).
     pub fn close(&self) -> Result<LogPosition> {
-        self.committer.lock().close(&self.snapshot().shared.packs, self.options())
+        self.between_commits().close(self)
     }
 
     /// Raises the floor to the end of a closed stretch, and frees the files below. Their memos are logged again first.
@@ -66,10 +66,10 @@ impl Store {
         writer.commit()?;
         drop(writer);
         let maintainer = self.maintainer.lock();
-        let mut committer = self.committer.lock();
+        let _between_commits = self.between_commits();
         if find().is_none() || !is_covered(maintainer.saved_position()) {
             return Ok(false);
         }
-        committer.appender.drop_below(end, value).map(|()| true)
+        self.pipeline.appender.lock().drop_below(end, value).map(|()| true)
     }
 }

@@ -36,7 +36,8 @@ pub(crate) fn replay(
             }
         }
         // Only now is the batch before these known to be durable, and the index must never run ahead of the log.
-        while can_save && scan.end != start && is_due(held.state(), options.checkpoint_bytes) {
+        let is_durable = scan.end != start && start.position <= scan.proving_end;
+        while can_save && is_durable && is_due(held.state(), options.checkpoint_bytes) {
             let result = maintainer.step(&held.clone(), &mut |change| {
                 change(held.state_mut());
                 held.clone()

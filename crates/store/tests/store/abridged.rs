@@ -92,7 +92,9 @@ fn a_lost_sector_of_a_dictionary_is_written_again_from_its_twin() {
             let store = open(&disk).unwrap();
             assert_eq!(store.recovery().cut_at, None);
             check(&store, &scene.ticks).unwrap();
-            assert!(disk.map(name).unwrap() == undamaged.map(name).unwrap());
+            // A repair may also bring a spare slot of the head up to date.
+            let records = |disk: &MemoryDisk| disk.map(name).unwrap().slice(records_offset(name) as usize..);
+            assert!(records(&disk) == records(&undamaged));
         }
     }
 }

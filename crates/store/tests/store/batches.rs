@@ -30,12 +30,14 @@ fn ticks_in_any_order_are_logged_in_a_causal_one_with_one_write() {
     fastrand::Rng::with_seed(1).shuffle(&mut numbers);
     let before = disk.operations();
     let mut batch = store.batch(&Vec::from_iter(numbers.iter().map(|number| &ticks[*number]))).unwrap();
-    assert_eq!(disk.operations() - before, 1);
+    assert_eq!(disk.operations(), before);
     assert!(batch.added.iter().map(|index| numbers[*index]).eq(0..150));
     for (number, outcome) in numbers.iter().zip(&batch.outcomes) {
         assert_eq!(matches!(outcome, Outcome::Deferred(_)), *number > 150);
     }
     let commit = batch.writer.commit().unwrap();
+    // The records, their commit, eight slots, two notes and two syncs.
+    assert!(disk.operations() - before <= 14);
     for (admitted, tick) in commit.suffixes.iter().zip(&ticks) {
         let logged = commit.snapshot.packs_between(admitted.range.clone()).map(|pack| pack.unwrap().1);
         assert!(logged.eq([tick.pack_bytes(0).unwrap()]) && admitted.new_entries == 2);

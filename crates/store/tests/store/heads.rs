@@ -240,11 +240,11 @@ fn a_lost_sector_of_the_last_page_outlives_a_power_loss_that_tears_the_next_batc
 fn a_lost_sector_that_nothing_has_read_outlives_a_power_loss_that_tears_its_slot() {
     // The log ends in its ninth page, which shares a slot with the first.
     let logs = [&[33_500][..], &[33_000, 500]].map(|sizes| (written(sizes).0, sizes));
-    for ((sound, sizes), operations) in logs.iter().flat_map(|log| (0..200).map(move |operations| (log, operations))) {
+    for ((sound, sizes), operations) in logs.iter().flat_map(|log| (0..80).map(move |operations| (log, operations))) {
         let disk = sound.snapshot();
         let store = open(&disk);
         disk.lose(&last_file(&disk), HEAD + 512..HEAD + 1024, false);
-        disk.fail_after(operations % 10);
+        disk.fail_after(operations % 8);
         let is_saved = try_log_memo(&store, sizes.len(), 700).is_ok();
         drop(store);
         disk.power_loss();

@@ -16,6 +16,7 @@ mod little_room;
 mod manifest;
 mod model;
 mod parity;
+mod pipeline;
 mod shelf;
 mod swallowing;
 mod threads;

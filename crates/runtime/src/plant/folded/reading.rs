@@ -2,14 +2,16 @@
 //!
 //! A reader wants every run, and does not know which are still spreading. In a lane that the scheduler uses, it leaves
 //! each new tablet's run pending. In any other it *presumes* them settled, which saves folding them twice.
+//!
+//! The scheduler also folds runs that are not yet durable. A reader's answer from such a lane counts only once they are.
 
-use super::recent::Recent;
+use super::recent::{ENTRIES_LEAST, Recent};
 use super::{FoldedLane, Moment, Unsettled};
 use crate::replica::{BUSY_RUNS, Handle};
 use crate::{Replica, Result};
 use twinlaw_history::{Basis, Role};
 use twinlaw_laws::State;
-use twinlaw_store::{LogPosition, Snapshot};
+use twinlaw_store::{Appended, LogPosition, Snapshot};
 
 /// All of a lane, at some snapshot or further.
 pub(crate) struct Latest<'a> {
@@ -29,8 +31,17 @@ impl FoldedLane {
         self.is_scheduled = true;
     }
 
+    fn entries(&self) -> u64 {
+        self.whole.as_ref().unwrap_or(&self.settled).state.entries()
+    }
+
+    /// What must become durable before its runs may be shown.
+    fn awaited(&self) -> Option<Appended> {
+        Some(self.appended.as_ref()?.through(self.last?)).filter(|it| !it.is_durable() && !it.is_undone())
+    }
+
     fn latest(&mut self, part: &str, replica: &Replica, snapshot: &Snapshot) -> Result<Option<Latest<'_>>> {
-        if self.through < snapshot.position() || !self.unread.is_empty() {
+        if self.through < snapshot.position() || !self.unread.is_empty() || self.is_undone() {
             let unsettled = self.is_scheduled.then_some(LogPosition(0)..LogPosition(u64::MAX));
             let moment = Moment {
                 replica,
@@ -72,6 +83,11 @@ impl Replica {
             None if passing => Handle::default(),
             None => self.folded.handle(part),
         };
-        self.folded.with(part, &handle, |lane| Ok(lane.latest(part, self, snapshot)?.map(show)))
+        let (shown, awaited) = self.folded.with(part, &handle, |lane| match lane.awaited() {
+            // To read the rest could take it to runs that are being undone.
+            Some(_) if lane.entries() < ENTRIES_LEAST || !lane.unread.is_empty() => Result::<_>::Ok((None, None)),
+            awaited => Ok((lane.latest(part, self, snapshot)?.map(show), awaited)),
+        })?;
+        Ok(shown.filter(|_| awaited.is_none_or(|awaited| self.store().is_durable_soon(&awaited))))
     }
 }

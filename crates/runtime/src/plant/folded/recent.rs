@@ -10,7 +10,7 @@ use twinlaw_laws::State;
 
 const STATES_MAX: usize = 8;
 /// A shorter lane is cheap to fold again.
-const ENTRIES_LEAST: u64 = 2048;
+pub(super) const ENTRIES_LEAST: u64 = 2048;
 
 #[derive(Default)]
 pub(crate) struct Recent {

@@ -138,6 +138,10 @@ impl Disk for RealDisk {
         self.shared.names.check_all()
     }
 
+    fn park(&self, limit: std::time::Duration) {
+        std::thread::park_timeout(limit);
+    }
+
     fn free_bytes(&self) -> Option<u64> {
         rustix::fs::fstatvfs(&self.folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }

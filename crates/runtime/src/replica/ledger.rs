@@ -1,0 +1,139 @@
+//! What is kept in step with the durable log.
+
+use super::Replica;
+use crate::Commit;
+use crate::plant::Revoking;
+use crate::recall::Hearing;
+use foldhash::HashSet;
+use parking_lot::MutexGuard;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use twinlaw_history::{ChainFrontier, Hash, Role, SealNumber, Tip, WriterId};
+use twinlaw_store::Snapshot;
+
+/// A batch that has been appended.
+pub(super) struct Entry {
+    pub commits: Vec<Commit>,
+    pub moved: Vec<WriterId>,
+    /// The seal that this node has just made, if it has.
+    pub own_tip: Option<Tip>,
+    pub snapshot: Snapshot,
+}
+
+pub(super) struct Ledger {
+    /// The batches that were not durable at the last look, oldest first. The other fields know nothing of them.
+    pending: VecDeque<Entry>,
+    own_tip: Option<Tip>,
+    chains: ChainFrontier,
+    /// The highest seal number of each root.
+    roots: BTreeMap<WriterId, u64>,
+    /// The writers for whom those two are behind. A plant's chain moves many times between two looks at them.
+    moved: HashSet<WriterId>,
+    /// Those since the last [`Replica::take_commits`], if anyone wants them.
+    commits: Option<Vec<Commit>>,
+    snapshot: Snapshot,
+    hearing: Arc<Hearing>,
+    revoking: Arc<Revoking>,
+}
+
+impl Ledger {
+    pub fn new(snapshot: Snapshot) -> Ledger {
+        let moved = snapshot.all_tips().map(|(writer, _)| writer).collect();
+        let (pending, chains, roots, hearing, revoking) = Default::default();
+        Ledger { pending, own_tip: None, chains, roots, moved, commits: None, snapshot, hearing, revoking }
+    }
+
+    fn settle(&mut self) {
+        let is_decided = |entry: &mut Entry| {
+            let appended = entry.snapshot.appended();
+            appended.is_durable() || appended.is_undone()
+        };
+        while let Some(entry) = self.pending.pop_front_if(is_decided) {
+            if entry.snapshot.appended().is_durable() {
+                self.take_in(entry);
+            }
+        }
+    }
+
+    fn take_in(&mut self, Entry { commits, moved, own_tip, snapshot }: Entry) {
+        commits.iter().for_each(|commit| self.revoking.on_commit(commit, &snapshot));
+        (self.snapshot, self.own_tip) = (snapshot, own_tip.or(self.own_tip));
+        self.moved.extend(moved);
+        if let Some(kept) = &mut self.commits {
+            kept.extend(commits);
+        }
+    }
+
+    fn caught_up(&mut self) -> &mut Ledger {
+        for writer in &std::mem::take(&mut self.moved) {
+            let tips = self.snapshot.tips(*writer);
+            if self.snapshot.enrolment(*writer).is_some_and(|enrolment| enrolment.role() == Role::Root) {
+                self.roots.extend(tips.last().map(|tip| (*writer, tip.number.0)));
+            }
+            self.chains.set(writer.0, tips);
+        }
+        self
+    }
+}
+
+impl Replica {
+    /// It has taken in each batch that is durable.
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        let mut ledger = self.ledger.lock();
+        ledger.settle();
+        ledger
+    }
+
+    /// The store's writer is held, so batches come in the order of the log.
+    pub(super) fn enter(&self, entry: Entry) {
+        let mut ledger = self.ledger.lock();
+        ledger.pending.push_back(entry);
+        ledger.settle();
+    }
+
+    /// The last seal that was made in this life, durable or not, and has not been undone.
+    pub(crate) fn last_own_tip(&self) -> Option<Tip> {
+        let ledger = self.ledger();
+        ledger.pending.iter().rev().find_map(|entry| entry.own_tip).or(ledger.own_tip)
+    }
+
+    pub(crate) fn hearing(&self) -> Arc<Hearing> {
+        self.ledger().hearing.clone()
+    }
+
+    pub(crate) fn revoking(&self) -> Arc<Revoking> {
+        self.ledger().revoking.clone()
+    }
+
+    pub(crate) fn root_seal(&self) -> Option<SealNumber> {
+        Some(self.ledger().caught_up().roots.values().sum()).filter(|sum| *sum > 0).map(SealNumber)
+    }
+
+    /// Calls `work` on the tips of all chains. They are never behind a commit that has returned. Commits wait for it.
+    pub fn with_chains<T>(&self, work: impl FnOnce(&mut ChainFrontier) -> T) -> T {
+        work(&mut self.ledger().caught_up().chains)
+    }
+
+    /// The store as of the last commit that has returned, with the hash of its chains.
+    pub(crate) fn named_snapshot(&self) -> (Snapshot, Hash) {
+        let mut ledger = self.ledger();
+        // The store's own may have a newer index of the same log.
+        let latest = Some(self.store.snapshot()).filter(|latest| latest.position() == ledger.snapshot.position());
+        (latest.unwrap_or_else(|| ledger.snapshot.clone()), ledger.caught_up().chains.history_hash())
+    }
+
+    /// From now on, keeps each commit until [`Replica::take_commits`] takes it.
+    pub fn keep_commits(&self) {
+        self.ledger().commits.get_or_insert_default();
+    }
+
+    /// The commits since the last call in the order of the log, and the store just after the last of them.
+    pub fn take_commits(&self) -> (Vec<Commit>, Snapshot) {
+        let (latest, mut ledger) = (self.store.snapshot(), self.ledger());
+        // The index may have been rebuilt since the last commit.
+        if latest.position() == ledger.snapshot.position() {
+            ledger.snapshot = latest;
+        }
+        (ledger.commits.as_mut().map(std::mem::take).unwrap_or_default(), ledger.snapshot.clone())
+    }
+}

@@ -1,0 +1,57 @@
+//! Ticks that are judged on ticks which are not yet durable.
+
+use crate::site::*;
+use serde_json::json;
+use twinlaw_runtime::*;
+use twinlaw_store::Appended;
+
+fn append(plant: &Replica, order: WaitingOrder) -> (&'static str, Appended) {
+    let (output, appended) = plant.append_tick(input(vec![order])).unwrap();
+    (gist(&output.answers[0]), appended)
+}
+
+/// With a short lane, and with one that readers take from the scheduler.
+fn plants(site: &Site) -> [Node; 2] {
+    [1, 1100].map(|orders| {
+        let plant = site.plant();
+        tick(&plant, Vec::from_iter((0..orders).map(|_| site.order(&[lift("A", "none")]))));
+        plant
+    })
+}
+
+#[test]
+fn a_tick_builds_on_a_pending_one_and_no_read_shows_either() {
+    let site = Site::new();
+    for plant in plants(&site) {
+        let before = read(&plant, "A");
+        let stale = json!({ "kind": "hold", "part": "A", "ref": "E", "text": "", "expect": before["basis"] });
+        let (trail, hash) = (plant.trail("A", &At::Latest).unwrap(), plant.history_hash().unwrap());
+        let steps = [revise("A"), hold("A", "H"), stale, lift("A", "H")];
+        let (gists, appended): (Vec<_>, Vec<_>) = steps.map(|it| append(&plant, site.order(&[it]))).into_iter().unzip();
+        assert_eq!(gists, ["accepted", "accepted", "changed", "accepted"]);
+        assert_eq!((read(&plant, "A"), plant.history_hash().unwrap()), (before.clone(), hash));
+        assert!(plant.trail("A", &At::Latest).unwrap() == trail);
+        plant.await_durable(&appended[3]).unwrap();
+        assert_eq!(read(&plant, "A")["entries"], before["entries"].as_u64().unwrap() + 8);
+        assert_sound(&plant);
+    }
+}
+
+#[test]
+fn a_failed_sync_leaves_nothing_of_its_ticks_in_a_lane_or_in_the_chain() {
+    let site = Site::new();
+    for (plant, syncs) in plants(&site).into_iter().zip([0, 1]) {
+        let orders = [keyed("k", &[hold("A", "H")]), keyed("k", &[hold("A", "H")]), site.order(&[hold("A", "I")])];
+        let appended = orders.map(|order| append(&plant, order).1);
+        plant.disk.fail_sync_after(syncs);
+        assert!(appended.iter().rev().all(|appended| plant.await_durable(appended).is_err()));
+        for (step, verdict) in
+            [(hold("A", "J"), "accepted"), (lift("A", "H"), "no-such-hold"), (lift("A", "J"), "accepted")]
+        {
+            assert_eq!(gists(&tick(&plant, vec![site.order(&[step])])), [verdict]);
+        }
+        assert_eq!(plant.store().snapshot().tips(plant.identity().id()).len(), 1);
+        assert_sound(&plant);
+        assert_eq!(read(&plant, "A"), read(&site.restart(plant), "A"));
+    }
+}
