@@ -190,7 +190,9 @@ impl Appender {
     /// Where a batch will start, if none is pending.
     pub fn begin(&mut self) -> Result<End> {
         self.has_begun = false;
-        self.position().map(|_| self.end)
+        self.position()?;
+        self.log.tail.begin_with(self.committed.position, self.last_mark());
+        Ok(self.end)
     }
 
     pub fn end(&self) -> End {
@@ -215,9 +217,17 @@ impl Appender {
 
     /// No parity covers the last mark yet, and a batch that followed a lost one could never be reached.
     fn has_lost_its_mark(&self) -> Result<bool> {
-        let (written, mut mark) = (self.committed.position..self.end.position, Vec::new());
-        frame::encode(Kind::Mark, written.start, &[], &mut mark);
-        Ok(!self.littered && !written.is_empty() && self.log.stored(written)? != Some(mark))
+        let written = self.committed.position..self.end.position;
+        Ok(!self.littered && !written.is_empty() && self.log.stored(written)? != Some(self.last_mark()))
+    }
+
+    /// What has been written after the last commit, if no batch has begun.
+    fn last_mark(&self) -> Vec<u8> {
+        let mut mark = Vec::new();
+        if self.end != self.committed {
+            frame::encode(Kind::Mark, self.committed.position, &[], &mut mark);
+        }
+        mark
     }
 
     pub(super) fn clear_litter(&mut self) -> Result<()> {

@@ -40,6 +40,11 @@ impl Tail {
         self.change(|stretches| stretches.retain(|(start, _)| starts.contains(start)));
     }
 
+    /// Leaves only these bytes, which the file has.
+    pub fn begin_with(&self, start: u64, bytes: Vec<u8>) {
+        self.change(|stretches| *stretches = VecDeque::from_iter((!bytes.is_empty()).then(|| (start, bytes.into()))));
+    }
+
     pub fn starting_in(&self, starts: Range<u64>) -> Vec<Stretch> {
         self.stretches.read().iter().filter(|(start, _)| starts.contains(start)).cloned().collect()
     }
@@ -113,8 +118,10 @@ impl OpenBatch {
 
     /// Appends its commit, and returns where that ends.
     pub fn finish(mut self) -> End {
-        let (bytes, end) = self.log.ending(self.end);
-        self.push(bytes);
+        let (mut bytes, end) = self.log.ending(self.end);
+        let mark = bytes.split_off(Header::COMMIT.record_bytes() as usize);
+        // The mark stays in the tail after its batch, since it gets its parity with the next.
+        [bytes, mark].into_iter().filter(|bytes| !bytes.is_empty()).for_each(|bytes| _ = self.push(bytes));
         end
     }
 
