@@ -63,6 +63,8 @@ pub struct World {
     /// For the nodes that are added from now on.
     pub tuning: Tuning,
     rng: Rng,
+    /// For when a job's syncs end, so that their number changes no other draw.
+    sync_rng: Rng,
     now_ms: u64,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(u64, u64), Event>,
@@ -89,6 +91,7 @@ impl World {
             network: Network::new(rng.u64(..)),
             places: Default::default(),
             rng,
+            sync_rng: Rng::with_seed(!seed),
             now_ms: 0,
             events: BTreeMap::new(),
             scheduled: 0,

@@ -363,9 +363,9 @@ impl World {
         let (delay_ms, next) = match work.resume() {
             Ok(done) => (left_ms, Task::Apply(done)),
             Err(work) => {
-                let share_ms = self.rng.u64(..=left_ms);
+                let share_ms = self.sync_rng.u64(..=left_ms);
                 let job = Started { work, handed_out_ms, left_ms: left_ms - share_ms };
-                (share_ms + self.rng.u64(..=machine.sync_ms), Task::GoOn(job))
+                (share_ms + self.sync_rng.u64(..=machine.sync_ms), Task::GoOn(job))
             }
         };
         let new_tips = own_tips().into_iter().filter(|tip| !before.contains(tip));
