@@ -184,7 +184,9 @@ impl Node {
 impl Node {
     pub fn send(&mut self, id: LinkId, message: &Message) {
         let Some(link) = self.links.get(&id) else { return };
-        self.send_bytes(id, channel(message), encode(link.hops + 1, message));
+        // Nothing in an exchange waits for a sign of life.
+        let hops = if matches!(message, Message::Ping { .. } | Message::Pong { .. }) { 0 } else { link.hops + 1 };
+        self.send_bytes(id, channel(message), encode(hops, message));
         if matches!(message, Message::Pong { .. }) {
             self.links.entry(id).and_modify(|link| link.pulse.on_answered());
         }
