@@ -216,13 +216,16 @@ pub enum Channel {
     Bulk,
 }
 
-/// What a job is for. The driver runs the first two at once, and shares the time that they leave among the rest.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What a job is for. The driver runs the first two at once, and shares the time that they leave among the rest. So only
+/// those two may take a lock that a tick needs, for longer than a look-up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     /// Short, with a receipt or a small suffix waiting on it.
     Urgent,
     /// Committing large suffixes. A tick may have to wait for these, so they must not wait for the processor.
     Commit,
+    /// Reading history that a peer has asked for.
+    Sending,
     /// Verifying history that other plants' ticks wait behind. Holding it back would make holds late.
     Blocking,
     /// Verifying large suffixes that no plant has saved yet.

@@ -109,7 +109,7 @@ impl Uploads {
             let Some(reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
             let hops = upload.hops;
             let then = move |uploads: &mut Self, node: &mut Node, batch| uploads.on_read(node, link, transfer, batch);
-            node.job(Class::Urgent, move |_| reader.read(transfer, hops, is_mesh), then);
+            node.job(Class::Sending, move |_| reader.read(transfer, hops, is_mesh), then);
         }
     }
 

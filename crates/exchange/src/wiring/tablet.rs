@@ -47,7 +47,7 @@ impl Exchange {
         self.carrier.on_news();
         let witnesses = self.take_witnesses();
         self.job(
-            Class::Bulk,
+            Class::Commit,
             |host| host.seal(witnesses),
             |Exchange { node, sealer, carrier, .. }, sealed| {
                 sealer.on_sealed(node, sealed.is_ok());

@@ -3,7 +3,7 @@
 mod cataloguer;
 mod inbox;
 pub(crate) mod pool;
-mod schedule;
+mod strain;
 mod workers;
 
 use crate::core::{Adoption, Config, Core, OrderAnswer, Output, Readable, Reply, Status};

@@ -1,43 +1,37 @@
 //! Threads that serve one queue of jobs. They start when there is work and end when there has been none for a while, so
 //! an idle tablet has none.
 
-use super::schedule::Next;
 use parking_lot::{Condvar, Mutex};
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
-use twinlaw_exchange::Class;
+use std::time::Duration;
 
 const IDLE: Duration = Duration::from_secs(5);
 
 pub(super) type Work = Box<dyn FnOnce() + Send>;
 
-/// The state machines bound how many jobs they have out.
-pub(super) trait Queue: Send + 'static {
-    fn push(&mut self, class: Class, work: Work);
-    fn len(&self) -> usize;
-    fn next(&mut self, now: Duration) -> Next<Work>;
-}
-
-struct State<Q> {
-    /// None once the pool is stopping.
-    queue: Option<Q>,
+#[derive(Default)]
+struct State {
+    /// The state machines bound how many jobs they have out.
+    queue: VecDeque<Work>,
+    is_closed: bool,
     threads: usize,
     idle: usize,
 }
 
-pub(super) struct Shared<Q> {
-    state: Mutex<State<Q>>,
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
     wake: Condvar,
-    started: Instant,
 }
 
-pub(super) struct Pool<Q> {
-    name: &'static str,
+pub(super) struct Pool {
+    name: String,
     threads_max: usize,
     niceness: i32,
-    shared: Arc<Shared<Q>>,
+    shared: Arc<Shared>,
     handles: Vec<JoinHandle<()>>,
 }
 
@@ -48,37 +42,51 @@ pub(super) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHand
     std::thread::Builder::new().name(name.to_owned()).spawn(guarded).expect("the system has room for a thread")
 }
 
-/// Only Linux has a niceness for each thread.
+/// Makes this thread nicer by so much. Only Linux has a niceness for each thread.
 pub(crate) fn lower_priority(niceness: i32) {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(niceness);
+    if let Some(Ok(reached)) = (niceness > 0).then(|| rustix::process::nice(niceness)) {
+        lengthen_slice(reached, Duration::from_micros(3_000 + 200 * niceness as u64));
+    }
     #[cfg(not(target_os = "linux"))]
     let _ = niceness;
 }
 
-impl<Q: Queue> Pool<Q> {
-    pub fn new(name: &'static str, threads_max: usize, niceness: i32, queue: Q) -> Self {
-        let state = Mutex::new(State { queue: Some(queue), threads: 0, idle: 0 });
-        let shared = Arc::new(Shared { state, wake: Condvar::new(), started: Instant::now() });
-        Pool { name, threads_max, niceness, shared, handles: Vec::new() }
+/// However nice a running thread is, Linux lets it use up its slice, unless the thread that wakes has a shorter one. The
+/// usual slice is 3 ms at most. Kernels before 6.12 ignore the request.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn lengthen_slice(niceness: i32, slice: Duration) {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: niceness,
+        sched_priority: 0,
+        sched_runtime: slice.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the attributes state their own size and outlive the call, which concerns only this thread.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
+
+impl Pool {
+    pub fn new(name: String, threads_max: usize, niceness: i32) -> Pool {
+        Pool { name, threads_max, niceness, shared: Arc::default(), handles: Vec::new() }
     }
 
-    pub fn handle(&self) -> Arc<Shared<Q>> {
-        self.shared.clone()
-    }
-
-    pub fn run(&mut self, class: Class, work: Work) {
+    pub fn run(&mut self, work: Work) {
         let mut state = self.shared.state.lock();
-        let queue = state.queue.as_mut().expect("only dropping the pool stops it");
-        queue.push(class, work);
-        let more = queue.len() > state.idle && state.threads < self.threads_max;
+        state.queue.push_back(work);
+        let more = state.queue.len() > state.idle && state.threads < self.threads_max;
         state.threads += usize::from(more);
         drop(state);
         self.shared.wake.notify_one();
         if more {
             let (shared, niceness) = (self.shared.clone(), self.niceness);
             self.handles.retain(|handle| !handle.is_finished());
-            self.handles.push(spawn(self.name, move || {
+            self.handles.push(spawn(&self.name, move || {
                 lower_priority(niceness);
                 while let Some(work) = shared.next() {
                     work();
@@ -86,44 +94,33 @@ impl<Q: Queue> Pool<Q> {
             }));
         }
     }
+
+    /// Drops the jobs that have not started. Each thread ends after its job.
+    pub fn close(&self) {
+        let mut state = self.shared.state.lock();
+        let unstarted = std::mem::take(&mut state.queue);
+        state.is_closed = true;
+        drop((state, unstarted));
+        self.shared.wake.notify_all();
+    }
 }
 
-impl<Q: Queue> Shared<Q> {
-    pub fn now(&self) -> Duration {
-        self.started.elapsed()
-    }
-
-    /// Calls `visit` with the queue and the time, unless the pool is stopping.
-    pub fn with(&self, visit: impl FnOnce(&mut Q, Duration)) {
-        if let Some(queue) = &mut self.state.lock().queue {
-            visit(queue, self.now());
-        }
-    }
-
+impl Shared {
     /// None if the thread is to end.
     fn next(&self) -> Option<Work> {
-        let (mut state, until) = (self.state.lock(), self.now() + IDLE);
+        let mut state = self.state.lock();
         state.idle += 1;
-        let work = loop {
-            let now = self.now();
-            match state.queue.as_mut().map(|queue| queue.next(now)) {
-                Some(Next::Run(work)) => break Some(work),
-                Some(Next::At(time)) => _ = self.wake.wait_for(&mut state, time - now),
-                Some(Next::Nothing) if now < until => _ = self.wake.wait_for(&mut state, until - now),
-                Some(Next::Nothing) | None => break None,
-            }
-        };
+        self.wake.wait_while_for(&mut state, |state| state.queue.is_empty() && !state.is_closed, IDLE);
+        let work = state.queue.pop_front();
         state.idle -= 1;
         state.threads -= usize::from(work.is_none());
         work
     }
 }
 
-impl<Q> Drop for Pool<Q> {
+impl Drop for Pool {
     fn drop(&mut self) {
-        let unstarted = self.shared.state.lock().queue.take();
-        drop(unstarted);
-        self.shared.wake.notify_all();
+        self.close();
         self.handles.drain(..).for_each(|handle| handle.join().expect("a panic ends the process"));
     }
 }

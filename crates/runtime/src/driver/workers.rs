@@ -1,105 +1,97 @@
 //! The threads that run a node's jobs.
+//!
+//! Each class of job has a queue and threads of its own, and the kernel shares the processor among them by their
+//! niceness. So no core idles while there is work, and a tick takes a core from an import without waiting for it to end.
 
-use super::pool::{Pool, Queue, Work};
-use super::schedule::{Next, Schedule};
-use rustix::time::{ClockId, clock_gettime};
-use std::collections::VecDeque;
-use std::time::Duration;
+use super::pool::{Pool, Work, lower_priority, spawn};
+use super::strain::Strain;
+use std::collections::BTreeMap;
+use std::time::Instant;
 use twinlaw_exchange::Class;
 
-/// Urgent jobs mostly wait for the disk.
-const URGENT_THREADS: usize = 10;
-const COMMIT_THREADS: usize = 2;
 const CORES_MAX: usize = 8;
-/// Scheduled jobs yield the processor to all others.
-const NICENESS: i32 = 10;
-const ERA_NICENESS: i32 = 19;
 
-impl Queue for VecDeque<Work> {
-    fn push(&mut self, _: Class, work: Work) {
-        self.push_back(work);
-    }
-
-    fn len(&self) -> usize {
-        self.len()
-    }
-
-    fn next(&mut self, _: Duration) -> Next<Work> {
-        self.pop_front().map_or(Next::Nothing, Next::Run)
+/// Three steps of niceness halve a thread's share of a full core.
+fn niceness(class: Class) -> i32 {
+    match class {
+        Class::Urgent | Class::Commit | Class::Fetch => 0,
+        Class::Sending | Class::Blocking => 5,
+        Class::Saving => 7,
+        Class::Hurried => 9,
+        Class::Bulk => 12,
+        Class::Heavy => 13,
+        Class::Upkeep => 17,
+        Class::Era => 19,
     }
 }
 
-impl Queue for Schedule<Work> {
-    fn push(&mut self, class: Class, work: Work) {
-        self.push(class, work);
-    }
-
-    fn len(&self) -> usize {
-        self.len()
-    }
-
-    fn next(&mut self, now: Duration) -> Next<Work> {
-        self.next(now)
+/// None if each job has a thread to itself, for which a stop does not wait.
+fn threads_max(class: Class, cores: usize) -> Option<usize> {
+    match class {
+        // These mostly wait for the disk.
+        Class::Urgent => Some(10),
+        Class::Sending => Some(4),
+        Class::Commit => Some(2),
+        Class::Blocking | Class::Saving | Class::Hurried | Class::Bulk | Class::Heavy | Class::Upkeep => Some(cores),
+        Class::Fetch | Class::Era => None,
     }
 }
 
 pub(super) struct Workers {
-    urgent: Pool<VecDeque<Work>>,
-    commit: Pool<VecDeque<Work>>,
-    scheduled: Pool<Schedule<Work>>,
-    /// Only a plant has ticks to leave room for.
-    has_ticks: bool,
-}
-
-fn thread_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+    cores: usize,
+    pools: BTreeMap<Class, Pool>,
+    /// Only a plant has ticks that can be late.
+    strain: Option<Strain>,
 }
 
 impl Workers {
     pub fn new(has_ticks: bool) -> Workers {
         let cores = std::thread::available_parallelism().map_or(2, usize::from).min(CORES_MAX);
-        Workers {
-            urgent: Pool::new("urgent", URGENT_THREADS, 0, VecDeque::new()),
-            commit: Pool::new("commit", COMMIT_THREADS, 0, VecDeque::new()),
-            scheduled: Pool::new("bulk", cores + 2, NICENESS, Schedule::new(cores)),
-            has_ticks,
-        }
+        Workers { cores, pools: BTreeMap::new(), strain: has_ticks.then(|| Strain::new(Instant::now())) }
     }
 
-    pub fn is_strained(&self) -> bool {
-        let mut is_strained = false;
-        self.scheduled.handle().with(|schedule, _| is_strained = schedule.is_strained());
-        is_strained
+    pub fn is_strained(&mut self) -> bool {
+        self.strain.as_mut().is_some_and(|strain| strain.judge(Instant::now()))
     }
 
-    pub fn run(&mut self, class: Class, work: Work) {
-        if class == Class::Fetch {
-            return drop(super::pool::spawn("fetch", work));
-        }
-        if class == Class::Era {
-            return drop(super::pool::spawn("era", || {
-                super::pool::lower_priority(ERA_NICENESS);
+    pub fn run(&mut self, class: Class, mut work: Work) {
+        let name = || format!("{class:?}").to_lowercase();
+        let Some(threads_max) = threads_max(class, self.cores) else {
+            return drop(spawn(&name(), move || {
+                lower_priority(niceness(class));
                 work();
             }));
+        };
+        if let Some(strain) = self.strain.as_ref().filter(|_| class == Class::Urgent) {
+            work = strain.watched(work);
         }
-        let schedule = self.scheduled.handle();
-        if class == Class::Urgent {
-            let made = self.has_ticks.then(|| schedule.now());
-            let timed = move || {
-                work();
-                made.into_iter().for_each(|made| schedule.with(|it, now| it.on_urgent(now - made, now)));
-            };
-            return self.urgent.run(class, Box::new(timed));
+        self.pools.entry(class).or_insert_with(|| Pool::new(name(), threads_max, niceness(class))).run(work);
+    }
+}
+
+impl Drop for Workers {
+    /// No pool starts another job while the jobs of one are awaited.
+    fn drop(&mut self) {
+        self.pools.values().for_each(Pool::close);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crossbeam_channel::unbounded;
+
+    #[test]
+    fn a_flood_of_long_jobs_keeps_no_other_class_from_running() {
+        let (mut workers, (go_on, may_go_on)) = (Workers::new(true), unbounded::<()>());
+        for class in [Class::Upkeep, Class::Heavy, Class::Bulk, Class::Saving, Class::Sending, Class::Urgent] {
+            let (ran, has_run) = unbounded();
+            workers.run(class, Box::new(move || ran.send(()).unwrap()));
+            assert_eq!(has_run.recv_timeout(std::time::Duration::from_secs(60)), Ok(()), "{class:?}");
+            for may_go_on in vec![may_go_on.clone(); 100] {
+                workers.run(class, Box::new(move || _ = may_go_on.recv()));
+            }
         }
-        if class == Class::Commit {
-            return self.commit.run(class, work);
-        }
-        let charged = Box::new(move || {
-            let started = thread_time();
-            work();
-            let cpu = thread_time() - started;
-            schedule.with(|it, now| it.charge(class, cpu, now));
-        });
-        self.scheduled.run(class, charged);
+        drop(go_on);
     }
 }

@@ -159,7 +159,7 @@ impl Core {
             });
             (holds, output, entries, adopted)
         };
-        self.job(Class::Bulk, commit, move |core, (holds, output, entries, adopted)| {
+        self.job(Class::Commit, commit, move |core, (holds, output, entries, adopted)| {
             holds.into_iter().for_each(|tick| core.end_tick(&Ok(tick), None));
             core.end_tick(&output, None);
             match (call, output) {
