@@ -16,6 +16,8 @@ use twinlaw_store::{SealFacts, Verified};
 /// The most that the nearest plant is asked about at once.
 const ASKED_MAX: usize = 256;
 const UNNEEDED: SealNumber = SealNumber(u64::MAX);
+/// The contents of a larger suffix are not kept in memory.
+const REMEMBERED_BYTES_MAX: u64 = 16 << 10;
 
 struct Suffix {
     contents: Option<Arc<Verified>>,
@@ -63,8 +65,7 @@ impl Lone {
             |seal: &&SealFacts| seal.writer == node.me() && node.host().is_ready() && !is_fetched(seal.tip);
         let (own, lone) = (suffix.seals().first().filter(is_new_tick), &mut self.suffixes);
         let Tuning { lone_remembered, lone_separate, .. } = *node.tuning();
-        let is_remembered =
-            lone.len() < lone_remembered as usize && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;
+        let is_remembered = lone.len() < lone_remembered as usize && suffix.size_bytes() <= REMEMBERED_BYTES_MAX;
         for seal in suffix.seals().iter().filter(|seal| own.is_none() || seal.writer != node.me()) {
             let earlier = seal.previous.filter(|_| lone.len() >= lone_separate as usize);
             let earlier = earlier.and_then(|previous| lone.remove(&(seal.writer, previous)));

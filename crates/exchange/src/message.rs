@@ -4,6 +4,7 @@ use crate::spread::Route;
 use crate::spread::holders::Cover;
 use crate::spread::relay::Parcel;
 use crate::spread::sites::Place;
+use crate::tablet::Enclosed;
 use crate::transfer::message::{End, Staged, Want};
 use crate::watch::message::{Ending, Question, Response};
 use crate::{Problem, Standing};
@@ -55,6 +56,8 @@ pub(crate) enum Message {
         spans: Vec<Span>,
     },
     Offers(Vec<Offer>),
+    /// The suffix of an offer in a tablet's next message, which may be its hello.
+    Enclosed(Enclosed),
     /// A small suffix, unasked. The receiver answers once it is durable there.
     Keep(Bytes),
     /// What a neighbour in the tree has gathered for the receiver. With `up`, the sender hangs under the receiver.
@@ -181,6 +184,7 @@ cbor_enum!(Message, "a kind of message" {
     110 => WantBlocks(hashes),
     111 => Blocks(copies),
     10 => Outcome { writer, tip, outcome },
+    11 => Enclosed(enclosed),
     12 => Want { transfer, want, staged },
     13 => Resumed(transfer),
     14 => Data { transfer, pieces },

@@ -91,6 +91,10 @@ pub trait Host: Send + Sync {
     fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, Deferral>;
     /// Whether a tablet has patches that no finished suffix holds yet.
     fn needs_seal(&self) -> bool;
+    /// False if all of those are values that are known to pass.
+    fn is_seal_pressing(&self) -> bool {
+        true
+    }
     fn seal(&self, witnesses: Vec<Witness>) -> Result<(), Deferral>;
     /// While a tablet is connected, it must not leave its chain on a seal that says more follows.
     fn set_connected(&self, connected: bool);

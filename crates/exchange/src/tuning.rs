@@ -137,6 +137,8 @@ tuning! {
     // Tablets and photos.
     /// A connected tablet seals at most this often.
     seal_gap_ms: 200, 10..=500;
+    /// The same while it has only values that are known to pass.
+    passing_gap_ms: 1_900, 10..=1_900;
     /// The least time between two saves of what a tablet has delivered.
     delivered_save_ms: 10_000, 500..=20_000;
     /// How soon a connected tablet offers again what no second plant has. It doubles while nothing happens.
@@ -168,7 +170,7 @@ tuning! {
     /// More suffixes than this on their way are a flood.
     flood_suffixes: 64, 0..=64;
     /// With more bytes than this spreading, no shift is sent unasked.
-    flood_bytes: 12_582_912, 0..=33_554_432;
+    flood_bytes: 6_291_456, 0..=33_554_432;
     /// Past this many suffixes that no other plant has, every later tick is taken to build on the next.
     lone_remembered: 256, 0..=256;
     /// Past this many of them, each also stands for the one before it in its chain.

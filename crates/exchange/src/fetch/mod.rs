@@ -3,6 +3,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `wants`, `pull` | the suffixes that peers have offered, and which to fetch next from whom |
+//! | `load` | how many bytes may be asked for at once |
 //! | `compare` | finding the chains that differ |
 //! | `stream`, `probe` | fetching what a comparison found, and starting the next comparison |
 //! | `lag`, `backlog` | a plant that has fallen far behind, and sharing that work within a site |
@@ -11,6 +12,7 @@
 mod backlog;
 pub(crate) mod compare;
 mod lag;
+mod load;
 mod pace;
 mod probe;
 mod pull;

@@ -118,7 +118,7 @@ impl Fetch {
         // In a flood, a shift that is not yet in the queue is on its route.
         let is_routed = self.leaves_shifts_to_routes(node, holders) && !node.is_plant(tip.0);
         if is_routed {
-            self.want(node, holders, id, tip, Haste::Spare);
+            self.want(node, holders, id, tip, Haste::Spare, None);
         }
         !is_routed
     }

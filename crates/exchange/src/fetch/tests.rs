@@ -30,17 +30,19 @@ fn start_pulls(fetch: &mut Fetch, bench: &mut Bench) -> Vec<(LinkId, u8)> {
 fn one_tablet_cannot_take_all_the_places_for_hand_overs() {
     let (mut bench, mut fetch, holders) = (Bench::new(Role::Plant), Fetch::default(), Holders::default());
     let [busy, other] = [(); 2].map(|()| bench.link(Role::Tablet));
-    (0..40).for_each(|writer| fetch.want(bench.node(), &holders, busy, tip(writer), Haste::Handed));
-    fetch.want(bench.node(), &holders, other, tip(99), Haste::Handed);
-    let started = start_pulls(&mut fetch, &mut bench);
-    assert_eq!((started.len(), started.last()), (pull::PER_TABLET_MAX + 1, Some(&(other, 99))));
+    (0..40).for_each(|writer| fetch.want(bench.node(), &holders, busy, tip(writer), Haste::Handed, None));
+    fetch.want(bench.node(), &holders, other, tip(99), Haste::Handed, None);
+    let mut started = start_pulls(&mut fetch, &mut bench);
+    bench.pass(100);
+    started.extend(start_pulls(&mut fetch, &mut bench));
+    assert_eq!((started.len(), started.last()), (load::PER_TABLET_MAX + 1, Some(&(other, 99))));
 }
 
 #[test]
 fn a_suffix_that_was_only_heard_of_waits_for_its_route_and_is_then_pulled_once() {
     let (mut bench, mut fetch, holders) = (Bench::new(Role::Plant), Fetch::default(), Holders::default());
     let links = [(); 2].map(|()| bench.link(Role::Plant));
-    links.into_iter().for_each(|link| fetch.want(bench.node(), &holders, link, tip(1), Haste::Spare));
+    links.into_iter().for_each(|link| fetch.want(bench.node(), &holders, link, tip(1), Haste::Spare, None));
     assert_eq!(start_pulls(&mut fetch, &mut bench), []);
     bench.pass(crate::Tuning::default().spare_ms);
     assert_eq!(start_pulls(&mut fetch, &mut bench), [(links[0], 1)]);

@@ -45,6 +45,7 @@ struct Wanted {
     holders: Vec<(LinkId, Holder)>,
     haste: Haste,
     rank: u64,
+    size_bytes: Option<u64>,
 }
 
 /// The fetching of one chain, counted until what it brings has been admitted.
@@ -52,6 +53,10 @@ struct Wanted {
 pub(crate) struct Pull {
     pub link: LinkId,
     pub haste: Haste,
+    /// The kind of pulls whose room it takes.
+    pub counts_as: Haste,
+    /// None unless a route has said it.
+    pub size_bytes: Option<u64>,
     pub began_ms: u64,
 }
 
@@ -94,7 +99,7 @@ impl Wants {
         }
         let wanted = self.wanted.entry(tip).or_insert_with(|| {
             self.line.insert((haste, rank, tip));
-            Wanted { holders: Vec::new(), haste, rank }
+            Wanted { holders: Vec::new(), haste, rank, size_bytes: None }
         });
         match wanted.holders.iter_mut().find(|(known, _)| *known == link) {
             Some((_, known @ Holder::Has)) => *known = holder,
@@ -103,6 +108,14 @@ impl Wants {
         }
         self.hasten(tip, haste, rank);
         self.is_stirred |= haste != Haste::Spare;
+    }
+
+    pub fn set_size(&mut self, tip: ChainTip, size_bytes: u64) {
+        self.wanted.entry(tip).and_modify(|wanted| wanted.size_bytes = Some(size_bytes));
+    }
+
+    pub fn size_bytes(&self, tip: ChainTip) -> Option<u64> {
+        self.wanted.get(&tip)?.size_bytes
     }
 
     pub fn hasten(&mut self, tip: ChainTip, haste: Haste, rank: u64) {
@@ -163,7 +176,7 @@ impl Wants {
         self.pulls.get(&transfer).copied()
     }
 
-    pub fn pulls(&self) -> impl Iterator<Item = (TransferId, Pull)> {
+    pub fn pulls(&self) -> impl ExactSizeIterator<Item = (TransferId, Pull)> {
         self.pulls.iter().map(|(transfer, pull)| (*transfer, *pull))
     }
 

@@ -18,6 +18,8 @@ const EAGER_CHAINS_MAX: usize = 64;
 const DEPTH_MIN: usize = 8;
 const DEPTH_MAX: usize = 256;
 const BATCH_SUFFIXES: usize = 1_024;
+/// Larger suffixes are tried in a batch of their own.
+const SMALL_BYTES_MAX: u64 = 16 << 10;
 
 /// When to try waiting suffixes again.
 #[derive(Debug, Default)]
@@ -117,7 +119,7 @@ impl Held {
             return;
         }
         let snapshot = node.snapshot();
-        let is_large = |waiting: &Waiting| waiting.suffix().size_bytes() > crate::spread::PUSH_BYTES_MAX;
+        let is_large = |waiting: &Waiting| waiting.suffix().size_bytes() > SMALL_BYTES_MAX;
         let (mut ready, mut hopeful) = ([Vec::new(), Vec::new()], Vec::new());
         for ((writer, tip), waiting) in room.heads() {
             let moot = snapshot.holds_seal(*writer, *tip).is_yes();

@@ -82,6 +82,8 @@ pub(crate) struct Terms {
     /// For verifying them, if they are large.
     pub class: Class,
     pub is_stream: bool,
+    /// It is a tablet's chain at a plant. Thousands may come at once, and must not take the threads of ticks.
+    pub is_shift: bool,
 }
 
 #[derive(Default)]
@@ -93,6 +95,7 @@ struct Queue {
     pins: Pins,
     /// It has waited for the archive in vain, so from now on what is cold is deferred.
     is_impatient: bool,
+    awaits_archive: bool,
 }
 
 #[derive(Default)]
@@ -132,6 +135,16 @@ impl Intake {
     /// None once everything from this source has been dealt with.
     pub fn backlog_bytes(&self, source: Source) -> Option<u64> {
         self.queues.get(&source).map(|queue| queue.bytes)
+    }
+
+    /// The same, without what waits for the archive and so takes no time here.
+    pub fn work_bytes(&self, source: Source) -> Option<u64> {
+        self.queues.get(&source).map(|queue| if queue.awaits_archive { 0 } else { queue.bytes })
+    }
+
+    /// [`Intake::put_back`] follows.
+    pub fn on_cold(&mut self, batch: &Batch) {
+        self.queues.entry(batch.source).and_modify(|queue| queue.awaits_archive = true);
     }
 
     pub fn push_file(&mut self, suffix: Spool, reply: Reply<Imported>) {
@@ -200,7 +213,7 @@ impl Intake {
             let ahead = if terms.is_stream && terms.origin.tablet.is_none() { batch.arrivals.len() } else { 0 };
             if may_group && terms.shelve && work_bytes <= GROUPED_BYTES {
                 group.push(batch);
-            } else if *source == Source::Pushed || work_bytes <= URGENT_BYTES {
+            } else if *source == Source::Pushed || (work_bytes <= URGENT_BYTES && !terms.is_shift) {
                 work.push((Class::Urgent, Work::Import(Import::single(batch))));
             } else if work_bytes > GIANT_BYTES {
                 work.push((terms.class, Work::Import(Import::single(batch))));
@@ -232,6 +245,7 @@ impl Intake {
     pub fn put_back(&mut self, Batch { source, arrivals, origins, bytes, .. }: Batch, pins: Option<Pins>) {
         let queue = self.queues.get_mut(&source).expect("a busy queue stays");
         (queue.busy, queue.bytes, queue.is_impatient) = (false, queue.bytes - bytes, pins.is_none());
+        queue.awaits_archive = false;
         pins.iter().for_each(|pins| queue.pins.add(pins));
         for (arrival, origin) in arrivals.into_iter().rev().zip(origins.into_iter().rev()) {
             queue.bytes += cost(arrival.spool());

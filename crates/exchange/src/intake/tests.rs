@@ -6,8 +6,13 @@ fn push(intake: &mut Intake, transfer: TransferId, size_bytes: u64) {
 }
 
 fn take_work(intake: &mut Intake, bench: &mut Bench, tablet: Option<WriterId>) -> Vec<(Class, Work)> {
-    let terms =
-        Terms { origin: Origin { tablet, ..Origin::default() }, shelve: true, class: Class::Saving, is_stream: true };
+    let terms = Terms {
+        origin: Origin { tablet, ..Origin::default() },
+        shelve: true,
+        class: Class::Saving,
+        is_stream: true,
+        is_shift: false,
+    };
     intake.take_work(bench.node(), |_| tablet.is_some(), |_| terms)
 }
 

@@ -79,6 +79,8 @@ pub(crate) struct Link {
     pub cannot_save: bool,
     /// The digest of the list of plants that a tablet has.
     pub neighbours: u32,
+    /// What a tablet has sent ahead of its offer.
+    pub enclosed: Option<crate::tablet::Enclosed>,
     pub vouch: Vouch,
 }
 
@@ -115,6 +117,7 @@ impl Link {
             is_refused: false,
             cannot_save: false,
             neighbours: 0,
+            enclosed: None,
             vouch: Vouch::default(),
         }
     }

@@ -24,7 +24,7 @@ mod tempo;
 mod tests;
 
 pub(crate) use flood::Relayed;
-pub(crate) use route::{Route, Routed};
+pub(crate) use route::{Route, Routed, Waybill};
 
 use crate::fetch::Fetch;
 use crate::intake::Origin;
@@ -32,15 +32,16 @@ use crate::message::{ChainTip, Offer, OfferKind};
 use crate::{Commit, LinkId, Node, Notice};
 use holders::{Cover, Holders, Step};
 use relay::Relay;
-use sites::{Member, Sites};
+use sites::Sites;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tempo::Tempo;
 use twinlaw_history::Role;
 use twinlaw_store::{LogPosition, Verified};
 
-/// A tablet's suffix up to this size is flooded, and ticks may build on it at once.
-pub(crate) const PUSH_BYTES_MAX: u64 = 16 << 10;
+/// A tablet's suffix up to this size is flooded, and ticks may build on it at once. It travels among ticks, which wait
+/// behind all such suffixes of a storm.
+pub(crate) const PUSH_BYTES_MAX: u64 = 4 << 10;
 /// A suffix past this size is never sent unasked. Up to it, it is in memory.
 const UNASKED_BYTES_MAX: u64 = 1 << 20;
 
@@ -55,8 +56,8 @@ pub(crate) struct Spread {
     holders: Holders,
     /// The links that have been sent their filler.
     warmed: BTreeSet<LinkId>,
-    /// The plants that a suffix is to be offered to once this one has it.
-    duties: BTreeMap<ChainTip, Vec<Member>>,
+    /// The routes that are to be passed on once this plant has their suffixes.
+    duties: BTreeMap<ChainTip, Route>,
     swept_ms: u64,
 }
 
@@ -116,8 +117,8 @@ impl Spread {
             if commit.suffix.size_bytes() > PUSH_BYTES_MAX || self.holders.has_writer(tip.0) {
                 self.holders.begin(tip, commit.range.clone(), node.now_ms());
             }
-            if let Some(targets) = self.duties.remove(&tip) {
-                self.pass_along(node, Route { tip, from: node.start(), targets, suffix: None }, false);
+            if let Some(route) = self.duties.remove(&tip) {
+                self.pass_along(node, Route { from: node.start(), ..route }, false);
             }
         }
     }

@@ -14,9 +14,18 @@ use std::cmp::Reverse;
 use twinlaw_history::cbor_struct;
 use twinlaw_store::Verified;
 
-/// What is sent unasked waits in the network if it is too much, and ticks wait behind it. So nothing is once this many
-/// suffixes wait to be fetched here, which is the first sign of a storm.
-const FLOOD_WANTS: usize = 3;
+/// What is sent unasked waits in the network if it is too much, and ticks wait behind it. So nothing is once about this
+/// much waits to be fetched here, which is the first sign of a storm.
+const FLOOD_WANTED_BYTES: u64 = 3 << 19;
+
+/// What a route says of its suffix, for a plant that must fetch it.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Waybill {
+    pub size_bytes: u64,
+    /// By the wall clock of the plant where it entered the fleet. It decides only the order of fetching.
+    pub saved_at_ms: u64,
+}
+cbor_struct!(Waybill { size_bytes, saved_at_ms });
 
 #[derive(Debug, Clone)]
 pub(crate) struct Route {
@@ -25,9 +34,10 @@ pub(crate) struct Route {
     pub from: Member,
     /// The plants that the receiver is to get it to.
     pub targets: Vec<Member>,
+    pub waybill: Waybill,
     pub suffix: Option<Bytes>,
 }
-cbor_struct!(Route { tip, from, targets, suffix });
+cbor_struct!(Route { tip, from, targets, waybill, suffix });
 
 pub(crate) enum Routed {
     /// The suffix has come with its route. The plant on `holder` has it in its log.
@@ -41,17 +51,23 @@ pub(crate) enum Routed {
 impl Spread {
     pub(super) fn start_route(&mut self, node: &mut Node, fetch: &Fetch, tip: ChainTip, suffix: &Verified) {
         let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
+        let waybill = Waybill { size_bytes: suffix.size_bytes(), saved_at_ms: node.wall_ms().max(0) as u64 };
+        // A hand-over does not say its size, so those that wait are taken to be like this one.
+        let mut wanted = fetch.wants.line(Haste::Handed).chain(fetch.wants.line(Haste::Routed));
         let has_room = self.holders.bytes() <= node.tuning().flood_bytes
-            && fetch.wants.line(Haste::Handed).chain(fetch.wants.line(Haste::Routed)).nth(FLOOD_WANTS).is_none();
+            && wanted.nth(FLOOD_WANTED_BYTES.div_ceil(waybill.size_bytes) as usize).is_none();
         let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();
-        self.pass_along(node, Route { tip, from: node.start(), targets, suffix }, true);
+        self.pass_along(node, Route { tip, from: node.start(), targets, waybill, suffix }, true);
     }
 
     pub(super) fn pass_along(&mut self, node: &mut Node, route: Route, enters: bool) {
         // A long link is quick only if it has lately carried much, so single shifts keep to a few. A flood needs all.
         let salt = if route.suffix.is_some() { 0 } else { u64::from(route.tip.1.id.0[0]) };
         let mut shares = Vec::from_iter(self.sites.delegate(&route.targets, enters, salt));
-        shares.sort_by_key(|(_, targets)| Reverse(targets.len()));
+        let round_trip_ms = |link| node.link(link)?.pulse.least_round_trip_ms();
+        shares.sort_by_cached_key(|(link, targets)| {
+            Reverse(targets.iter().filter_map(|it| self.sites.link_to(*it)).chain([*link]).map(round_trip_ms).max())
+        });
         for (link, targets) in shares {
             node.send(link, &Message::Route(Route { targets, suffix: route.suffix.clone(), ..route }));
         }
@@ -70,7 +86,7 @@ impl Spread {
         } else if route.targets.is_empty() {
             Some(Routed::Fetch(link, Haste::Routed))
         } else {
-            self.duties.insert(tip, route.targets);
+            self.duties.insert(tip, route);
             Some(Routed::Fetch(link, Haste::Duty))
         }
     }

@@ -15,12 +15,16 @@ fn a_plant_that_must_pass_a_suffix_on_fetches_it_first_and_sends_nothing_until_t
     let mut bench = Bench::new(Role::Plant);
     let (link, mut spread) = (bench.link(Role::Plant), Spread::new(bench.node()));
     for (targets, expected) in [(vec![], Haste::Routed), (vec![7], Haste::Duty)] {
-        let routed = spread.on_route(bench.node(), link, Route { tip: TIP, from: 0, targets, suffix: None });
+        let routed = spread.on_route(
+            bench.node(),
+            link,
+            Route { tip: TIP, from: 0, targets, waybill: Waybill::default(), suffix: None },
+        );
         assert!(matches!(routed, Some(Routed::Fetch(from, haste)) if (from, haste) == (link, expected)));
     }
     assert!(bench.sent().is_empty());
     spread.advance(bench.node(), &Default::default());
-    assert_eq!(spread.duties[&TIP], [7]);
+    assert_eq!(spread.duties[&TIP].targets, [7]);
     bench.pass(crate::Tuning::default().spreading_look_ms);
     spread.advance(bench.node(), &Default::default());
     assert!(spread.duties.is_empty(), "nothing is fetching it");

@@ -1,5 +1,6 @@
 //! A tablet's duty to its own packs and those it carries: to offer them to every peer, and to mark what two plants have.
 
+use super::Enclosed;
 use super::marks::{Delivered, Marks, Reached, Stretch, is_tablet, lower, raise};
 use crate::held::Held;
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
@@ -39,6 +40,8 @@ pub(crate) struct Carrier {
     idle_offers: u32,
     /// Why a plant did not admit this tablet's latest suffix.
     problem: Option<Problem>,
+    /// That suffix, if it is small.
+    latest: Option<Enclosed>,
 }
 
 impl Carrier {
@@ -70,6 +73,11 @@ impl Carrier {
         let is_marked = |(_, tip): &ChainTip| marks.iter().any(|mark| mark.tip == *tip);
         node.view().tips(self.me).last().copied() == self.saved()
             && held.shelf().tips(Some(self.me)).iter().all(is_marked)
+    }
+
+    /// What to send a plant with an offer: the latest suffix, if it is all that no plant is known to have.
+    pub fn enclosed(&self) -> Option<Enclosed> {
+        self.latest.clone().filter(|latest| latest.previous == self.saved())
     }
 
     pub fn delivered(&self) -> &Delivered {
@@ -136,6 +144,9 @@ impl Carrier {
 
     /// [`Carrier::on_admitted`] follows, unless the tablet stops first.
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
+        if commit.is_fresh && node.role() == Role::Tablet {
+            self.latest = Enclosed::of(&commit.suffix);
+        }
         if commit.suffix.seals().iter().any(|seal| seal.role == Role::Root) && self.marks.forget_revoked(node.view()) {
             self.note.on_changed();
         }

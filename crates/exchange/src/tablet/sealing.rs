@@ -1,6 +1,8 @@
 //! When a tablet seals its patches: before it greets a peer, and every so often while a link streams.
+//!
+//! A seal costs every plant some hundred bytes for good, so values that are known to pass wait a little to share one.
 
-use crate::Node;
+use crate::{Node, Tuning};
 use twinlaw_history::Role;
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -38,7 +40,9 @@ impl Sealer {
 
     /// If true, the caller seals, and then calls [`Sealer::on_sealed`].
     pub fn begin_if_due(&mut self, node: &Node) -> bool {
-        let has_rested = || self.sealed_ms.is_none_or(|ms| node.now_ms() >= ms + node.tuning().seal_gap_ms);
+        let Tuning { seal_gap_ms, passing_gap_ms, .. } = *node.tuning();
+        let gap_ms = || if node.host().is_seal_pressing() { seal_gap_ms } else { passing_gap_ms };
+        let has_rested = || self.sealed_ms.is_none_or(|ms| node.now_ms() >= ms + gap_ms());
         let is_streaming = || node.links().values().any(|link| link.spoke && !link.once) && node.host().needs_seal();
         self.state = match self.state {
             _ if node.role() != Role::Tablet => return false,

@@ -28,7 +28,7 @@ impl Exchange {
     }
 
     pub(super) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
-        self.fetch.want(&mut self.node, self.spread.holders(), link, tip, haste);
+        self.fetch.want(&self.node, self.spread.holders(), link, tip, haste, None);
     }
 
     pub(super) fn start_pulls(&mut self) {
@@ -44,15 +44,11 @@ impl Exchange {
         });
     }
 
-    /// Takes a suffix that came unasked as if it had been pulled over `link`. False if there is no room for it.
-    pub(super) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: &Bytes) -> bool {
-        if !self.fetch.can_take(&self.node, &self.intake, writer) {
-            return false;
-        }
-        let spool = Spool::from(suffix.to_vec());
-        let transfer = self.downloaded(link, Purpose::Chain { writer, tips: vec![tip], shelve: false }, spool);
-        self.fetch.claim(&self.node, link, writer, transfer, Haste::Routed);
-        true
+    /// Takes a suffix that came unasked as if it had been pulled over `link`.
+    pub(super) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: Bytes, haste: Haste) {
+        let purpose = Purpose::Chain { writer, tips: vec![tip], shelve: self.node.tablet_at(link).is_some() };
+        let transfer = self.downloaded(link, purpose, Spool::from(Vec::from(suffix)));
+        self.fetch.claim(&self.node, link, writer, transfer, haste);
     }
 
     /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.

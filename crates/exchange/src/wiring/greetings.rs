@@ -51,6 +51,10 @@ impl Exchange {
             neighbours,
             offers,
         };
+        // A whole-history tablet's packs come in the stream that follows the comparison.
+        if whole.is_none() {
+            self.enclose(id);
+        }
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
     }
 
@@ -95,6 +99,7 @@ impl Exchange {
             self.held.list_for_start(&mut self.node, &self.fetch, id);
         }
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
+        self.take_enclosed(id);
         if hello.neighbours.is_some() {
             self.tell_neighbours([id]);
         }

@@ -49,7 +49,7 @@ impl Exchange {
         let terms = |source| {
             let Some((transfer, (link, purpose))) = download(source) else {
                 let (origin, shelve) = (Origin::default(), source != Source::Pushed);
-                return Terms { origin, shelve, class: Class::Bulk, is_stream: false };
+                return Terms { origin, shelve, class: Class::Bulk, is_stream: false, is_shift: false };
             };
             let (shelve, single, is_stream) = match *purpose {
                 Purpose::Chain { shelve, .. } => (shelve, true, false),
@@ -68,7 +68,11 @@ impl Exchange {
             let (tablet, handed) =
                 (node.tablet_at(link), node.link(link).map_or(shelve, |it| it.peer.role() == Role::Tablet));
             let shelve = shelve && tablet.is_none_or(|tablet| held.can_shelve_for(tablet));
-            Terms { origin: Origin { link: Some(link), tablet, keep: false, handed, single }, shelve, class, is_stream }
+            let is_shift = node.role == Role::Plant
+                && class != Class::Blocking
+                && matches!(purpose, Purpose::Chain { writer, .. } if !node.is_plant(*writer));
+            let origin = Origin { link: Some(link), tablet, keep: false, handed, single };
+            Terms { origin, shelve, class, is_stream, is_shift }
         };
         let is_from_tablet = |source| download(source).is_some_and(|(_, (link, _))| node.tablet_at(link).is_some());
         for (class, work) in intake.take_work(node, is_from_tablet, terms) {
@@ -110,6 +114,7 @@ impl Exchange {
     /// With nothing `cold`, the floor rose during the import.
     fn await_archive(&mut self, batch: Batch, cold: Option<Cold>) {
         let Some(cold) = cold else { return self.intake.put_back(batch, None) };
+        self.intake.on_cold(&batch);
         let patience = if matches!(batch.source, Source::File(_)) { Patience::Long } else { Patience::Short };
         self.fetch_cold(cold, patience, |exchange, pins| exchange.intake.put_back(batch, pins.ok()));
     }

@@ -91,6 +91,8 @@ impl Exchange {
             Message::Hello { hello, .. } if !link.greeted => self.on_hello(id, hello),
             Message::Hello { .. } | Message::Bye(_) | Message::Receiving => return Err("one hello was expected"),
             Message::Referral { mate, address } if !link.greeted => self.on_referral(id, mate, address)?,
+            Message::Enclosed(enclosed) if enclosed.is_small() => link.enclosed = Some(enclosed),
+            Message::Enclosed(_) => return Err("an enclosed suffix is too large"),
             _ if !link.greeted => return Err("a hello was expected"),
             Message::Ping { sent_ms, ready } => {
                 link.peer_ready = ready;
@@ -176,7 +178,10 @@ impl Exchange {
             | Message::Introduced(_) => {
                 return Err("this message is not for this kind of link");
             }
-            Message::Offers(offers) => offers.into_iter().for_each(|offer| self.on_offer(id, offer)),
+            Message::Offers(offers) => {
+                offers.into_iter().for_each(|offer| self.on_offer(id, offer));
+                self.take_enclosed(id);
+            }
             Message::Held(talk) => self.on_talk(id, talk)?,
             Message::Need(missing) => self.needs.on_need(&mut self.node, id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),

@@ -9,6 +9,7 @@ mod arrears;
 pub(crate) mod bench;
 mod census;
 mod cold;
+mod enclosed;
 mod fallback;
 mod fates;
 mod fetches;

@@ -53,6 +53,9 @@ impl Exchange {
         let revoked = root && self.node.view.revoked().next().is_some();
         for id in self.node.link_ids(|link| link.spoke) {
             if self.node.links.get(&id).is_some_and(|link| !link.once) {
+                if own {
+                    self.enclose(id);
+                }
                 self.node.send(id, &offers);
             }
             if revoked {

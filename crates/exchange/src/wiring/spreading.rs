@@ -85,14 +85,16 @@ impl Exchange {
     }
 
     pub(super) fn on_route(&mut self, link: LinkId, route: Route) {
-        let tip = route.tip;
-        match self.spread.on_route(&mut self.node, link, route) {
-            Some(Routed::Brought { holder, suffix }) if !self.take_unasked(holder, tip, &suffix) => {
-                self.want(holder, tip, Haste::Spare)
+        let Route { tip, waybill, .. } = route;
+        let (link, haste) = match self.spread.on_route(&mut self.node, link, route) {
+            Some(Routed::Brought { holder, suffix }) if self.fetch.can_take(&self.node, &self.intake, tip.0) => {
+                return self.take_unasked(holder, tip, suffix, Haste::Routed);
             }
-            Some(Routed::Fetch(link, haste)) => self.want(link, tip, haste),
-            Some(Routed::Brought { .. }) | None => {}
-        }
+            Some(Routed::Brought { holder, .. }) => (holder, Haste::Spare),
+            Some(Routed::Fetch(link, haste)) => (link, haste),
+            None => return,
+        };
+        self.fetch.want(&self.node, self.spread.holders(), link, tip, haste, Some(waybill));
     }
 
     pub(super) fn advance_spread(&mut self) {

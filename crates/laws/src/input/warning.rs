@@ -57,6 +57,14 @@ impl Draft {
         self.warning(state, None)
     }
 
+    /// Whether this is a measurement that a verdict or a limit passes, and that gives nobody a reason to act.
+    /// `warning` is from [`Draft::check`].
+    pub fn is_known_to_pass(&self, state: &State, warning: Option<&Warning>) -> bool {
+        use Warning::{NoRevision, UnknownCharacteristic, UnknownPart};
+        matches!(warning, None | Some(UnknownPart(_) | NoRevision(_) | UnknownCharacteristic { .. }))
+            && matches!(self.decoded().body, Body::Measure(measure) if state.trial_of(&measure).is_judged())
+    }
+
     /// The warning for a draft that `state` has already under this id. The answer that first had it may have been lost.
     pub fn check_saved(&self, state: &State, id: &EntryId) -> Option<Warning> {
         self.warning(state, Some(id)).ok().flatten()

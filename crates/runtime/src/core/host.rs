@@ -175,6 +175,10 @@ impl twinlaw_exchange::Host for Host {
         Ok(lanes.into_iter().map(|(part, heads)| (part, heads.positions().to_vec())).collect())
     }
 
+    fn is_seal_pressing(&self) -> bool {
+        self.0.is_seal_pressing()
+    }
+
     fn needs_seal(&self) -> bool {
         self.0.needs_seal()
     }

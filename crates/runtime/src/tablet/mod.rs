@@ -52,6 +52,8 @@ pub(crate) struct Tablet {
     connected: AtomicBool,
     /// Changed under the journal's lock, and read without it.
     needs_seal: AtomicBool,
+    /// Likewise. All that needs a seal was recorded since this start, and is known to pass.
+    has_only_passes: AtomicBool,
     /// Likewise. The journal may be worth sealing early, and no rest has tried that since it was last written to.
     is_unrested: AtomicBool,
     /// Held while the work list is written, so that its readers need not wait for the disk.
@@ -86,6 +88,7 @@ impl Tablet {
         Ok(Tablet {
             // If the store cannot tell, sealing will report why.
             needs_seal: AtomicBool::new(seal::has_work(&journal, identity.id(), &snapshot).unwrap_or(true)),
+            has_only_passes: AtomicBool::new(false),
             is_unrested: AtomicBool::new(!journal.unsealed.is_empty()),
             has_refused_batch: journal.file.has_refused_batch(),
             journal: Mutex::new(journal),

@@ -121,6 +121,10 @@ impl Replica {
         mut journal: MutexGuard<'_, Journal>,
         (change, records): (Unsealed, Vec<Record>),
     ) -> Result<()> {
+        let was_pressing = self.needs_seal() && self.is_seal_pressing();
+        tablet
+            .has_only_passes
+            .store(!was_pressing && !change.is_pressing && change.photos.is_empty(), Ordering::Release);
         let saved = journal.append(change, &records);
         tablet.needs_seal.fetch_or(!journal.unsealed.is_empty(), Ordering::Release);
         tablet.is_unrested.store(journal.is_worth_sealing_early(self.options.journal_bytes), Ordering::Release);

@@ -39,6 +39,11 @@ impl Replica {
         self.tablet.as_ref().is_some_and(|tablet| tablet.needs_seal.load(Ordering::Acquire))
     }
 
+    /// Whether any of that is not a value which is known to pass. It never waits.
+    pub(crate) fn is_seal_pressing(&self) -> bool {
+        self.tablet.as_ref().is_some_and(|tablet| !tablet.has_only_passes.load(Ordering::Acquire))
+    }
+
     /// Call this before a peer sees lanes as of `snapshot`. If it built on a shift that was still open, the rest of
     /// that shift could build on the peer's, and each would wait for the other at every plant.
     pub(crate) fn end_open_shift(&self, snapshot: &Snapshot) -> Result<()> {

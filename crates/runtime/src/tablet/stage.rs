@@ -17,6 +17,9 @@ use twinlaw_store::Snapshot;
 /// The most different warnings that one answer lists.
 const WARNINGS_MAX: usize = 100;
 
+/// A call with more values than this does not wait for others to share its seal.
+const WAITING_VALUES_MAX: usize = 64;
+
 /// The most parts that one call writes to. Each takes about 1.5 KiB of memory until it is sealed.
 const CALL_PARTS_MAX: usize = 200_000;
 
@@ -186,7 +189,11 @@ impl<'a> Stage<'a> {
         let mut lane = self.lane(part).cloned().unwrap_or_default();
         let life = (self.replica.identity.id(), nonce);
         for (place, (index, draft)) in drafts.iter().enumerate() {
-            if let Some(warning) = draft.check(desk.state())? {
+            let warning = draft.check(desk.state())?;
+            share.change.is_pressing = share.change.is_pressing
+                || share.ids.len() > WAITING_VALUES_MAX
+                || !draft.is_known_to_pass(desk.state(), warning.as_ref());
+            if let Some(warning) = warning {
                 share.warnings.entry(warning).or_insert(draft.line);
             }
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);

@@ -195,6 +195,8 @@ pub(crate) struct Unsealed {
     pub lanes: BTreeMap<String, UnsealedLane>,
     pub photos: BTreeMap<PhotoId, Bytes>,
     pub(super) keys: BTreeMap<KeyId, Bytes>,
+    /// A change has something that is not to wait for others to share its seal.
+    pub(super) is_pressing: bool,
 }
 
 impl Unsealed {
@@ -203,6 +205,7 @@ impl Unsealed {
         self.lanes.extend(change.lanes);
         self.photos.extend(change.photos);
         self.keys.extend(change.keys);
+        self.is_pressing |= change.is_pressing;
     }
 
     /// How far this, whose `runs` these are, takes a shift toward the limits of a suffix. Photos count by half: they are in the shift's suffix only

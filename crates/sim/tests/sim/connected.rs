@@ -51,3 +51,34 @@ fn a_tablet_with_two_links_to_a_plant_hears_of_changes_whichever_ends() {
         assert_eq!(world.read(tablet, "A"), world.read(plant, "A"));
     }
 }
+
+#[test]
+fn values_that_pass_share_a_seal_and_anything_else_takes_them_along_at_once() {
+    let value = |value: &str| json!({"kind": "measure", "part": "A", "characteristic": "C", "value": value});
+    let with_limit = |mut patch: serde_json::Value| {
+        patch["upper"] = "10".into();
+        patch
+    };
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    let tablet = world.add_tablet("tablet", &[plant]);
+    world.run_until_quiet();
+    let seals = |world: &World| world.replica(plant).store().snapshot().tips(world.identity(tablet).id())[0].number.0;
+    let is_delivered = |world: &World| world.read(plant, "A") == world.read(tablet, "A");
+    for _ in 0..40 {
+        world.run_for(250);
+        world.record(tablet, &with_limit(value("9")).to_string()).unwrap();
+    }
+    assert!(world.run_until(2_100, is_delivered));
+    assert!(seals(&world) <= 7, "{} seals", seals(&world));
+
+    // A failure, a value that nothing judges, and a patch of another kind.
+    for other in [with_limit(value("11")), value("9"), json!({"kind": "note", "part": "A", "text": "burr"})] {
+        world.record(tablet, &with_limit(value("9")).to_string()).unwrap();
+        assert!(!world.run_until(500, is_delivered));
+        world.record(tablet, &other.to_string()).unwrap();
+        world.record(tablet, &with_limit(value("9")).to_string()).unwrap();
+        let before = seals(&world);
+        assert!(world.run_until(200, |world| seals(world) > before), "{other}");
+    }
+}

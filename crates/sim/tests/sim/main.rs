@@ -8,6 +8,7 @@ mod delivery;
 mod false_heights;
 mod field_links;
 mod first_contact;
+mod floods;
 mod former_lanes;
 mod founding;
 mod hard_cases;
