@@ -46,6 +46,8 @@ impl Fetch {
                 self.wants.stir();
             }
             let Some(since_ms) = behind.slow_since_ms else { continue };
+            // A long catch-up is left in any case, since no tick is taken unasked while it lasts.
+            let may_still_win = it.may_be_sent && !behind.is_catching_up();
             let (tips, is_stream) = match it.purpose {
                 Purpose::Chain { writer, tips, .. } => (Vec::from_iter(tips.iter().map(|tip| (*writer, *tip))), false),
                 Purpose::Stream { tips, .. } => (tips.clone(), true),
@@ -59,7 +61,7 @@ impl Fetch {
             // One that began later is not broken off again, so that what only this peer has does come in the end.
             let is_taken =
                 |(writer, _): &ChainTip| self.wants.claim_of(*writer).is_none_or(|(by, _)| by != it.transfer);
-            if (it.began_ms < since_ms && tips.iter().any(is_taken))
+            if (it.began_ms < since_ms && !may_still_win && tips.iter().any(is_taken))
                 || (it.waited_ms >= PATIENCE_MS && tips.iter().all(|(writer, tip)| node.holds(*writer, *tip).is_yes()))
             {
                 node.behind_mut(it.link).into_iter().for_each(|behind| behind.is_broken_off |= is_stream);

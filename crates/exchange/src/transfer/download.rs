@@ -2,6 +2,7 @@
 
 use super::message::{End, Want};
 use super::purpose::ResumeKey;
+use super::reader::BATCH_BYTES;
 use super::spill::Spill;
 use super::staging::{Added, Addition, Partial, Staging};
 use super::{Cargo, Purpose, WINDOW_BYTES, cost};
@@ -73,6 +74,8 @@ pub(crate) struct Awaited<'a> {
     pub began_ms: u64,
     /// For its latest window of bytes, without the time in which this node was the slower.
     pub waited_ms: u64,
+    /// So little has come that all the rest may be on its way, and cancelling would save nothing.
+    pub may_be_sent: bool,
 }
 
 /// A download that is over, with all that it brought dealt with.
@@ -332,7 +335,14 @@ impl Downloads {
         let awaited = self.open.iter_mut().filter(|(_, it)| is_awaited(it)).map(|(transfer, it)| {
             it.waited_ms += if is_busy || it.uncredited_bytes >= CREDIT_BYTES { 0 } else { passed_ms };
             let Download { link, began_ms, waited_ms, ref purpose, .. } = *it;
-            Awaited { transfer: *transfer, link, purpose, began_ms, waited_ms }
+            Awaited {
+                transfer: *transfer,
+                link,
+                purpose,
+                began_ms,
+                waited_ms,
+                may_be_sent: it.window_bytes < BATCH_BYTES,
+            }
         });
         awaited.collect()
     }

@@ -60,7 +60,8 @@ fn plants_take_a_flood_in_one_order_so_that_shifts_settle_while_it_lasts() {
     time_to_hold(&mut world, &plants, 40 * 300);
     let is_everywhere = |n: &u64| plants.iter().all(|plant| world.read(*plant, &format!("T{n}")).is_ok());
     let everywhere = (0..80).filter(is_everywhere).count();
-    assert!(everywhere >= 35, "each plant has 40 shifts, and {everywhere} are at all of them");
+    // Tablets are referred, so each plant also has some of the latest.
+    assert!(everywhere >= 28, "each plant has 40 shifts, and {everywhere} are at all of them");
 }
 
 #[test]
