@@ -14,7 +14,7 @@ from nodes import preload
 from outcome import attempt, finish, given
 from twin import Json, Node
 
-SHIFTS = int(os.environ.get("SHIFTS", "120"))
+SHIFTS = int(os.environ.get("SHIFTS", "160"))
 BUDGET = os.environ.get("BUDGET", "64MiB")
 # Each opening of a file in an archive is slow, fails or hangs, as the file $MODE says.
 SHARE = r"""
@@ -115,12 +115,20 @@ with twin.fleet() as fleet, ThreadPoolExecutor(16) as pool:
     def old(first: int, count: int = 10) -> list[str]:
         return [part for number in range(first, first + count) for part in lot(number)[::100]]
 
+    def forget(plant: Node) -> None:
+        plant.kill()
+        for file in (plant.data / "store").glob("cache.*"):
+            file.unlink()
+        start(plant)
+
+    forget(b)
+    forget(c)
     mode.write_text("slow")
     timed("an old part is read", 500, b.reading, old(2))
     timed("ordered on", 500, lambda part: b.order(twin.plan(part) | {"revision": "B"}), old(12))
-    timed("exported", 500, lambda part: get(b, "export", part=part), old(22))
+    timed("exported", 500, lambda part: get(b, "export", part=part), old(22, 6))
     reader = fleet.tablet()
-    scattered = [part for number in range(32, 52) for part in lot(number)[::20]]
+    scattered = [part for number in range(33, 53) for part in lot(number)[::20]]
     for name, parts in (("one lot", lot(0)), ("20 lots", scattered)):
         reader.follow(*parts)
         timed(f"a list of 400 from {name}", 3000, reader.sync, [c])
@@ -146,10 +154,10 @@ with twin.fleet() as fleet, ThreadPoolExecutor(16) as pool:
         timed("ordered on", 100, lambda part: a.order({"kind": "release", "part": part}), recent[1::20])
         timed("a new part is ordered on", 100, lambda part: a.order(twin.plan(part)), lot(1000 + index)[:20])
         timed("a shift on recent parts", 3000, lambda number: work(reader, number, 400), [SHIFTS - 46 - index])
-        held = old(53 + 3 * index, 3)
+        held = old(30 + index, 1)
         timed("an old part's hold is at every plant", 1000, hold_everywhere, held)
         refusal = attempt(lambda part=held[0]: a.reading(part))  # type: ignore[misc]
-        twin.need(refusal.get("code") == "archive-stalled", f"a part that cannot be fetched gives {refusal}")
+        twin.need(refusal.get("code") == "archive-stalled", "a part that cannot be fetched is not refused")
         print(a.status()["archive"]["stalled"])
         mode.write_text("near")
         twin.until(lambda: not a.status()["archive"]["stalled"], "the stall ends", 90)

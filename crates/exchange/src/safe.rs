@@ -31,7 +31,8 @@ impl Safe {
 
     /// The latest seal up to `tip` that two plants are known to hold.
     pub fn through(&self, node: &Node, writer: WriterId, tip: Tip) -> Option<Tip> {
-        let snapshot = node.snapshot();
+        // An earlier seal that has been dropped is not worth a fetch.
+        let snapshot = node.snapshot().log_alone();
         let on_one_branch = |safe: &&Tip| snapshot.descends(writer, tip.max(**safe), tip.min(**safe)).is_yes();
         self.tips.get(&writer)?.iter().filter(on_one_branch).map(|safe| tip.min(*safe)).max()
     }

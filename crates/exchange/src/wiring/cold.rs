@@ -37,17 +37,33 @@ impl Node {
         work: impl FnMut(&dyn Host) -> R + Send + 'static,
         then: impl FnOnce(&mut P, &mut Node, R) + Send + 'static,
     ) {
-        self.read_with(class, Box::new(work), Box::new(P::lift(then)), Pins::default());
+        self.read_within((class, Patience::Long), work, then);
     }
 
-    fn read_with<R: Send + 'static>(&mut self, class: Class, mut work: Work<R>, then: Then<R>, mut pins: Pins) {
+    pub fn read_within<P: Part, R: Send + 'static>(
+        &mut self,
+        terms: (Class, Patience),
+        work: impl FnMut(&dyn Host) -> R + Send + 'static,
+        then: impl FnOnce(&mut P, &mut Node, R) + Send + 'static,
+    ) {
+        self.read_with(terms, Box::new(work), Box::new(P::lift(then)), Pins::default());
+    }
+
+    fn read_with<R: Send + 'static>(
+        &mut self,
+        terms: (Class, Patience),
+        mut work: Work<R>,
+        then: Then<R>,
+        mut pins: Pins,
+    ) {
+        let (class, patience) = terms;
         let attempt = move |host: &dyn Host| (noting(|| work(host)), work);
         self.push_job(class, attempt, move |exchange, ((result, missed), work)| {
             let Some(cold) = missed else { return then(exchange, result) };
-            exchange.fetch_cold(cold, Patience::Long, move |exchange, fetched| match fetched {
+            exchange.fetch_cold(cold, patience, move |exchange, fetched| match fetched {
                 Ok(more) => {
                     pins.add(&more);
-                    exchange.node.read_with(class, work, then, pins);
+                    exchange.node.read_with(terms, work, then, pins);
                 }
                 Err(_) => then(exchange, result),
             });
@@ -91,7 +107,12 @@ impl Exchange {
         mut work: impl FnMut() -> R + Send + 'static,
         then: impl FnOnce(R) + Send + 'static,
     ) {
-        self.node.read_with(class, Box::new(move |_| work()), Box::new(|_, result| then(result)), Pins::default());
+        self.node.read_with(
+            (class, Patience::Long),
+            Box::new(move |_| work()),
+            Box::new(|_, result| then(result)),
+            Pins::default(),
+        );
     }
 
     /// Starts the fetches that have been asked for, and tells those who waited how theirs ended.

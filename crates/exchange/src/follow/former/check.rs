@@ -22,6 +22,8 @@ struct Check {
     lacking: Lacking,
     /// [`Checks::changes`] when it began.
     changes: u64,
+    /// The plant could not look up some seal, so the next sync asks again.
+    is_partial: bool,
 }
 
 enum Stage {
@@ -103,7 +105,12 @@ impl Follower {
             Some(Stage::Done(_) | Stage::Noted(_)) | None => {}
             Some(_) => return true,
         }
-        self.advance_check(node, id, Check { start, round: 0, lacking: Lacking::new(), changes }, None);
+        self.advance_check(
+            node,
+            id,
+            Check { start, round: 0, lacking: Lacking::new(), changes, is_partial: false },
+            None,
+        );
         true
     }
 
@@ -145,11 +152,11 @@ impl Follower {
         });
     }
 
-    fn end_check(&mut self, node: &mut Node, id: LinkId, &Check { start, round, changes, .. }: &Check) {
+    fn end_check(&mut self, node: &mut Node, id: LinkId, &Check { start, round, changes, is_partial, .. }: &Check) {
         self.former.links.insert(id, Stage::Done(changes));
-        self.former.passed = Some((start, changes));
+        self.former.passed = (!is_partial).then_some((start, changes));
         node.stir(id);
-        if round == 0 {
+        if round == 0 || is_partial {
             return;
         }
         let fetched = self.former.fetched.clone();
@@ -170,8 +177,8 @@ impl Follower {
         if !self.former.answering.insert(id) {
             return Err("seals were named before the last ones were answered");
         }
-        node.job(
-            Class::Saving,
+        node.read_within(
+            (Class::Saving, crate::Patience::Short),
             move |host| fates(&host.store().snapshot(), &named),
             move |follower: &mut Self, node, fates| {
                 follower.former.answering.remove(&id);
@@ -182,9 +189,10 @@ impl Follower {
     }
 
     pub fn on_fates(&mut self, node: &mut Node, id: LinkId, fates: Vec<Fate>) -> Result<(), &'static str> {
-        let Some(Stage::Asked(check, named)) = self.former.links.remove(&id) else {
+        let Some(Stage::Asked(mut check, named)) = self.former.links.remove(&id) else {
             return Err("the fates of seals came unasked");
         };
+        check.is_partial |= fates.contains(&Fate::Unknown);
         self.advance_check(node, id, check, Some((named, fates)));
         Ok(())
     }

@@ -35,8 +35,10 @@ pub(crate) enum Fate {
     Held,
     /// It is held, and comes before another of the named seals that is held.
     Covered,
+    /// The plant has dropped that stretch of the chain, and its archive is down. Only a lost branch of a fork could be lacking.
+    Unknown,
 }
-cbor_enum!(Fate, "what became of a seal" { 0 => Lacking, 1 => Held, 2 => Covered });
+cbor_enum!(Fate, "what became of a seal" { 0 => Lacking, 1 => Held, 2 => Covered, 3 => Unknown });
 
 /// For each writer with a lacking seal, the first place in the tablet's log that may have a run under it.
 type Lacking = BTreeMap<WriterId, u64>;
@@ -123,7 +125,7 @@ impl Summary {
                         held.iter().for_each(|cover| note(&mut self.former, *cover, noted));
                         self.former.remove(&seal);
                     }
-                    (Fate::Covered, _) => {}
+                    (Fate::Covered | Fate::Unknown, _) => {}
                 }
             }
         }
@@ -146,6 +148,8 @@ fn fates(log: &Snapshot, named: &Named) -> Vec<Fate> {
             } else if log.holds_seal(*writer, *tip).is_yes() {
                 highest.extend((highest.len() < log.tips(*writer).len()).then_some(*tip));
                 Fate::Held
+            } else if log.holds_seal(*writer, *tip).is_cold() {
+                Fate::Unknown
             } else {
                 Fate::Lacking
             });
