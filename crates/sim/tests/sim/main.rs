@@ -3,6 +3,7 @@ mod ages;
 mod backlog;
 mod causes;
 mod clones;
+mod cold;
 mod connected;
 mod delivery;
 mod false_heights;

@@ -1,0 +1,211 @@
+//! Plants that have dropped their old history, with an archive and without one.
+
+use twinlaw_archive::Shape;
+use twinlaw_runtime::{Archiving, At, Code, Contents};
+use twinlaw_sim::{NodeId, Site, World};
+
+/// Past this, nothing that a plant has fetched is still in its memory.
+const FORGOTTEN_MS: u64 = 60_000;
+/// So that no part shares its blocks with many others.
+const TINY: Shape = Shape { node_bytes: 100, page_bytes: 500, volume_block_bytes: 1_500, object_bytes: 30_000 };
+
+fn order(key: &str, kind: &str, part: &str) -> String {
+    let fields = match kind {
+        "hold" => format!(r#","ref":"{key}","text":"check""#),
+        "revise" => format!(r#","revision":"{key}","characteristics":[]"#),
+        _ => String::new(),
+    };
+    format!(r#"{{"key":"{key}","by":"quality","steps":[{{"kind":"{kind}","part":"{part}"{fields}}}]}}"#)
+}
+
+fn count(part: &str) -> String {
+    format!("{{\"kind\":\"count\",\"part\":\"{part}\",\"counter\":\"cycles\",\"delta\":1}}\n")
+}
+
+struct Aged {
+    world: World,
+    plants: [NodeId; 3],
+    /// It follows `old` and `other`, and has not synced since they were new.
+    tablet: NodeId,
+    fillers: usize,
+}
+
+impl Aged {
+    /// The parts `old` and `other` are only in the archive, and `recent` began there. No plant has a cache in memory.
+    fn new(disk_bytes: u64) -> Aged {
+        let mut world = World::new(1);
+        let plants: [NodeId; 3] = world.add_sites(&[(Site(0), 3)]).try_into().unwrap();
+        world.run_until_quiet();
+        for plant in plants {
+            world.give_archive(
+                plant,
+                &[0, 1],
+                Archiving { budget_bytes: 1 << 20, drops: true, shape: TINY, ..Archiving::default() },
+            );
+            let store = &mut world.options(plant).store;
+            (store.archive_cache_bytes, store.archive_disk_bytes, store.has_heads) = (0, disk_bytes, false);
+            world.restart(plant);
+            world.run_until_quiet();
+        }
+        let tablet = world.add_tablet("tablet", &[]);
+        for part in ["old", "other", "recent"] {
+            world.order(plants[0], &order(part, "revise", part)).unwrap();
+        }
+        world.follow(tablet, &["old", "other"]).unwrap();
+        world.sync(tablet, plants[0]).unwrap();
+        world.order(plants[1], &order("first", "hold", "other")).unwrap();
+        let mut aged = Aged { world, plants, tablet, fillers: 0 };
+        aged.age();
+        aged
+    }
+
+    /// Writes until each plant has dropped all that it holds now.
+    fn age(&mut self) {
+        let Aged { world, plants, fillers, .. } = self;
+        world.run_until_quiet();
+        let (log, mut rng) =
+            (|world: &World, plant| world.replica(plant).store().snapshot(), fastrand::Rng::with_seed(1));
+        let ends = plants.map(|plant| log(world, plant).position());
+        while plants.iter().zip(ends).any(|(plant, end)| log(world, *plant).floor_position() < end) {
+            *fillers += 1;
+            assert!(*fillers < 2_000, "nothing is dropped");
+            let text = String::from_iter(std::iter::repeat_with(|| rng.alphanumeric()).take(3_000));
+            let (key, plant) = (format!("filler-{fillers}"), plants[*fillers % 3]);
+            world.order(plant, &order(&key, "hold", &key).replace("check", &text)).unwrap();
+            world.order(plant, &order(&format!("r{fillers}"), "revise", "recent")).unwrap();
+            world.run_for(200);
+        }
+        world.run_for(FORGOTTEN_MS);
+    }
+
+    /// So that no lane is folded either.
+    fn restart(&mut self) {
+        for plant in self.plants {
+            self.world.restart(plant);
+            self.world.run_for(FORGOTTEN_MS);
+        }
+    }
+
+    fn set_archive_dead(&mut self, is_dead: bool) {
+        self.plants.iter().for_each(|plant| self.world.cut_off_from_archive(*plant, is_dead));
+    }
+
+    /// From an order's coming until every plant has it.
+    fn spread_ms(&mut self, plant: NodeId, order: &str) -> u64 {
+        let (began_ms, answer) = (self.world.now_ms(), self.world.order(plant, order).unwrap().decision);
+        assert!(answer.answer.is_accepted(), "{answer:?}");
+        let has_it = |world: &World, plant| {
+            world.replica(plant).store().snapshot().holds_seal(answer.writer, answer.tip).is_yes()
+        };
+        assert!(self.world.run_until(20_000, |world| self.plants.iter().all(|plant| has_it(world, *plant))));
+        self.world.now_ms() - began_ms
+    }
+
+    fn assert_all_read(&mut self, part: &str, pointer: &str, expected: impl Into<serde_json::Value> + Copy) {
+        self.world.run_for(5_000);
+        for plant in self.plants {
+            assert_eq!(self.world.read(plant, part).unwrap().pointer(pointer), Some(&expected.into()));
+            assert!(self.world.replica(plant).verify(&mut |_| {}).unwrap().is_sound());
+            assert_eq!(self.world.status(plant).unwrap().archive.unwrap().stalled, None);
+        }
+    }
+}
+
+#[test]
+fn with_a_dead_archive_a_hold_reaches_every_plant_and_other_orders_on_its_part_are_refused() {
+    let mut aged = Aged::new(0);
+    aged.restart();
+    aged.set_archive_dead(true);
+    let plant = aged.plants[2];
+    let release = aged.world.begin_order(plant, &order("release", "release", "old"));
+    aged.world.run_for(100);
+    assert!(aged.spread_ms(plant, &order("hold", "hold", "old")) < 1_500);
+    assert_eq!(release.poll().unwrap().unwrap_err().kind(), Code::ArchiveStalled);
+    assert!(aged.spread_ms(plant, &order("first", "hold", "other")) < 400);
+    let entries = aged.world.replica(plant).entries();
+    assert!(aged.spread_ms(plant, &order("hold", "hold", "old")) < 400);
+    assert_eq!(aged.world.replica(plant).entries(), entries, "its retry writes nothing");
+
+    let world = &mut aged.world;
+    assert_eq!(world.order(plant, &order("anew", "revise", "old")).unwrap_err().kind(), Code::ArchiveStalled);
+    assert_eq!(world.replica(plant).reading("old", &At::Latest).unwrap_err().kind(), Code::ArchiveStalled);
+    assert!(world.status(plant).unwrap().archive.unwrap().stalled.unwrap().contains("old history"));
+    aged.set_archive_dead(false);
+    aged.assert_all_read("old", "/status", "held");
+    assert_eq!(
+        aged.world.read(plant, "other").unwrap()["holds"].as_array().unwrap().len(),
+        1,
+        "an old hold counts once"
+    );
+}
+
+#[test]
+fn plants_that_cannot_reach_the_archive_get_a_ticks_blocks_from_its_writer() {
+    let mut aged = Aged::new(0);
+    aged.set_archive_dead(true);
+    aged.world.cut_off_from_archive(aged.plants[2], false);
+    assert!(aged.spread_ms(aged.plants[2], &order("release", "release", "old")) < 2_000);
+}
+
+#[test]
+fn one_sync_delivers_patches_on_old_parts_and_fetches_what_was_dropped_since_the_last() {
+    let mut aged = Aged::new(0);
+    let Aged { world, plants, tablet, .. } = &mut aged;
+    world.record(*tablet, &count("old")).unwrap();
+    let synced = world.sync(*tablet, plants[0]).unwrap();
+    assert_eq!((synced.sent, synced.received), (1, 2));
+    assert_eq!(world.read(*tablet, "other"), world.read(plants[0], "other"));
+
+    world.run_for(FORGOTTEN_MS);
+    world.record(*tablet, &count("other")).unwrap();
+    let mut file = Vec::new();
+    world.replica(*tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    assert_eq!(world.import(plants[2], &file).unwrap().entries, 1);
+    aged.assert_all_read("other", "/counters/cycles", "1");
+}
+
+#[test]
+fn a_list_of_more_lanes_than_are_fetched_at_once_comes_whole() {
+    let mut aged = Aged::new(0);
+    let parts = Vec::from_iter((0..1_300).map(|serial| format!("SN-{serial}")));
+    aged.world.record(aged.tablet, &String::from_iter(parts.iter().map(|part| count(part)))).unwrap();
+    aged.world.sync(aged.tablet, aged.plants[0]).unwrap();
+    aged.age();
+    let reader = aged.world.add_tablet("reader", &[]);
+    aged.world.follow(reader, &Vec::from_iter(parts.iter().map(String::as_str))).unwrap();
+    assert_eq!(aged.world.sync(reader, aged.plants[1]).unwrap().received, 1_300);
+    assert_eq!(aged.world.sync(reader, aged.plants[2]).unwrap().received, 0);
+}
+
+#[test]
+fn a_shift_that_waits_for_the_archive_is_saved_and_is_never_given_up() {
+    let mut aged = Aged::new(0);
+    aged.set_archive_dead(true);
+    let Aged { world, plants: [plant, ..], tablet, .. } = &mut aged;
+    world.record(*tablet, &count("old")).unwrap();
+    assert_eq!(world.sync(*tablet, *plant).unwrap_err().kind(), Code::Deferred);
+    world.wipe(*tablet);
+    world.crash(*plant);
+    world.start(*plant).unwrap();
+    world.run_for(1_200_000);
+    let status = world.status(*plant).unwrap().exchange;
+    assert_eq!((status.deferred.len(), status.stranded.len(), status.adopted), (1, 0, 0));
+    aged.set_archive_dead(false);
+    aged.assert_all_read("old", "/counters/cycles", "1");
+}
+
+#[test]
+fn recent_and_new_parts_need_no_archive_even_after_a_restart() {
+    let mut aged = Aged::new(256 << 10);
+    aged.set_archive_dead(true);
+    aged.restart();
+    let Aged { world, plants: [_, plant, _], tablet, .. } = &mut aged;
+    let (plant, began_ms) = (*plant, world.now_ms());
+    world.follow(*tablet, &["recent", "new"]).unwrap();
+    world.sync(*tablet, plant).unwrap();
+    world.record(*tablet, &(count("recent") + &count("new"))).unwrap();
+    assert_eq!(world.sync(*tablet, plant).unwrap().sent, 2);
+    assert!(world.now_ms() - began_ms < 3_000);
+    assert!(aged.spread_ms(plant, &order("release", "release", "recent")) < 400);
+    assert!(aged.spread_ms(plant, &order("new", "revise", "new")) < 400);
+}
