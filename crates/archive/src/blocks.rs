@@ -21,6 +21,8 @@ pub trait Stash: Send + Sync {
     fn is_fresh(&self, hash: Hash) -> bool;
     /// In place of any copy that it has. True if it will keep this one for longer than any read takes.
     fn put(&self, hash: Hash, bytes: &[u8]) -> bool;
+    /// Tries to make what it has outlast a power cut.
+    fn sync(&self);
 }
 
 /// A block in memory. Its bytes are kept for the plants that may ask for them.
@@ -91,6 +93,10 @@ impl Blocks {
 
     pub fn with_stash(self, stash: impl Stash + 'static) -> Blocks {
         Blocks { stash: Some(Box::new(stash)), ..self }
+    }
+
+    pub fn sync_stash(&self) {
+        self.stash.iter().for_each(|stash| stash.sync());
     }
 
     fn renew(&self, hash: Hash, bytes: &[u8]) {

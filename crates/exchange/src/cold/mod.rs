@@ -111,12 +111,11 @@ impl Fetcher {
 
     /// What waits for the archive and why, if that has failed or is slow.
     pub fn stall(&self, node: &Node) -> Option<String> {
-        let waiting = format!(
-            "{} reads, orders or imports wait for {} blocks of old history",
-            self.waiters.len(),
-            self.wanted.len()
-        );
-        (self.failure.is_some() || self.is_down(node)).then(|| format!("{waiting}, and {}", self.cause()))
+        (self.failure.is_some() || self.is_down(node)).then(|| {
+            let count = self.waiters.len();
+            let waiting = if count > 0 { format!(" for {count} reads, orders or imports") } else { String::new() };
+            format!("old history cannot be fetched{waiting}, because {}", self.cause())
+        })
     }
 
     fn cause(&self) -> &str {

@@ -51,7 +51,9 @@ impl Replica {
                 break;
             }
         }
-        self.fetching(|| keeping(|| self.touch_shared(next)))
+        self.fetching(|| keeping(|| self.touch_shared(next)))?;
+        next.blocks().sync_stash();
+        Ok(())
     }
 
     /// Reads what the work on any part may need. Plans are read past their own cache, which a restart empties.

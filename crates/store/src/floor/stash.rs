@@ -1,7 +1,7 @@
 //! The cache on disk of the archive's blocks.
 //!
 //! Blocks are appended to the newest of a few files, and the oldest file goes when there is no room. A block that is still
-//! in use moves on to the newest. Nothing is synced, since each block is checked against its hash whenever it is read.
+//! in use moves on to the newest. No write waits for a sync, since each block is checked against its hash whenever it is read.
 
 use crate::{Disk, File};
 use bytes::Bytes;
@@ -40,6 +40,8 @@ struct Files {
     /// By number, with their lists.
     sizes: BTreeMap<u64, u64>,
     open: Option<Open>,
+    /// The number of the first that may have unsynced writes.
+    unsynced: u64,
 }
 
 #[derive(Default)]
@@ -104,7 +106,7 @@ impl Stash {
 
     fn append(&self, disk: &dyn Disk, hash: Hash, bytes: &[u8]) -> io::Result<bool> {
         let (Contents { spots, files }, file_bytes) = (self.contents(), self.limit_bytes / FILES);
-        let (Files { sizes, open }, cost_bytes) = (&mut *files.lock(), (bytes.len() + ROW_BYTES) as u64);
+        let (Files { sizes, open, .. }, cost_bytes) = (&mut *files.lock(), (bytes.len() + ROW_BYTES) as u64);
         let number = sizes.last_key_value().map_or(0, |(last, _)| last + 1);
         // History needs a disk's last room more than copies do.
         let is_full = || disk.free_bytes().is_some_and(|free_bytes| free_bytes < file_bytes + cost_bytes);
@@ -145,6 +147,16 @@ impl twinlaw_archive::Stash for Stash {
         let spot = self.contents().spots.read().get(&hash)?.clone();
         let mut bytes = vec![0; spot.size_bytes as usize];
         spot.file.read_at(spot.offset, &mut bytes).ok().map(|()| bytes.into())
+    }
+
+    fn sync(&self) {
+        let Some(disk) = self.disk.upgrade() else { return };
+        let mut files = self.contents().files.lock();
+        let numbers = Vec::from_iter(files.sizes.range(files.unsynced..).map(|(number, _)| *number));
+        files.unsynced = numbers.last().copied().unwrap_or(0);
+        drop(files);
+        // What is lost is fetched again. The names become durable with the floor's file.
+        numbers.into_iter().flat_map(names).for_each(|name| _ = disk.open(&name).and_then(|file| file.sync()));
     }
 
     fn is_fresh(&self, hash: Hash) -> bool {
