@@ -3,12 +3,11 @@
 #[path = "../../tests/store/writers.rs"]
 mod writers;
 
-pub use writers::root;
+pub use writers::{Author, root};
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use twinlaw_history::{Item, Pack, Position, Role, seal_suffix};
-use writers::Author;
 
 const TICKS_PER_COMMIT: usize = 16;
 
