@@ -27,6 +27,7 @@ pub fn writers() -> [&'static Identity; 5] {
 pub fn open(disk: &MemoryDisk, identity: &Identity) -> Option<Arc<Replica>> {
     let mut options = Options::new(identity, 1);
     (options.store.checkpoint_bytes, options.store.large_suffix_bytes) = (2 << 10, 4 << 10);
+    options.store.inline_suffix_bytes = 0;
     let replica = Replica::open(Arc::new(disk.clone()), identity.clone(), 1, options).ok()?;
     replica.set_ready(true);
     Some(Arc::new(replica))

@@ -77,7 +77,8 @@ fn main() -> Result<()> {
 
     let before = processor_time();
     let waits = std::thread::scope(|scope| {
-        let threads = Vec::from_iter(streams.iter().zip(0..).map(|(it, seed)| scope.spawn(move || play(store, it, seed))));
+        let threads =
+            Vec::from_iter(streams.iter().zip(0..).map(|(it, seed)| scope.spawn(move || play(store, it, seed))));
         while !threads.iter().all(|thread| thread.is_finished()) {
             if store.needs_maintenance() { store.maintain()? } else { std::thread::sleep(Duration::from_millis(20)) }
         }

@@ -60,6 +60,8 @@ pub struct Options {
     pub signers: usize,
     /// A suffix larger than this is spooled in a file, and is written and synced outside the commit lock.
     pub large_suffix_bytes: u64,
+    /// But up to this size it shares the log's last file and its syncs, which holds up ticks less than a new file would.
+    pub inline_suffix_bytes: u64,
     /// How many small packs are logged after a start until a dictionary is made, to abridge later ones.
     pub first_dictionary_packs: usize,
     /// Bytes of the suffixes on the shelf.
@@ -88,6 +90,7 @@ impl Options {
             archive_disk_bytes: 0,
             signers: 512,
             large_suffix_bytes: 1 << 20,
+            inline_suffix_bytes: 4 << 20,
             first_dictionary_packs: 256,
             shelf_bytes: limits::SUFFIX_BYTES,
         }
@@ -101,6 +104,7 @@ impl Options {
             checkpoint_bytes: 2 << 20,
             file_bytes: 8 << 20,
             has_heads: false,
+            inline_suffix_bytes: 0,
             head_cache_bytes: 256 << 10,
             frame_cache_bytes: 768 << 10,
             signers: 0,

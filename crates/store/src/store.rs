@@ -288,6 +288,11 @@ impl Store {
             // If the disk is failing, the commit will say so.
             while self.needs_maintenance() && self.maintain().is_ok() && is_behind() {}
         }
+        self.prompt_writer()
+    }
+
+    /// The same for one who adds little and must not wait for maintenance, which someone else then has to do.
+    pub fn prompt_writer(&self) -> Writer<'_> {
         Writer::new(self, self.committer.lock())
     }
 

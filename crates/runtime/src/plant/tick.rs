@@ -223,7 +223,7 @@ impl Replica {
         let joins: BTreeSet<_> = input.joins.iter().map(String::as_str).collect();
 
         // From here to the commit no import is appended.
-        let mut writer = self.store().writer();
+        let mut writer = self.store().prompt_writer();
         let snapshot = writer.snapshot().clone();
         let previous = self.last_own_tip().or_else(|| self.best_own_tip(&snapshot));
         let mut batch = Batch {

@@ -105,7 +105,9 @@ fn a_look_fails_on_a_loss_and_a_start_puts_it_on_record_wherever_it_crashes() {
 #[test]
 fn a_shelf_that_has_lost_the_first_of_its_files_says_so() {
     let site = Site::new();
-    let plant = site.node(twinlaw_history::Role::Plant, |options| options.store.large_suffix_bytes = 1000);
+    let plant = site.node(twinlaw_history::Role::Plant, |options| {
+        (options.store.large_suffix_bytes, options.store.inline_suffix_bytes) = (1000, 0)
+    });
     for patch in [count("small"), noise("large")] {
         let tablet = site.tablet();
         record(&tablet, &[patch]);

@@ -19,6 +19,7 @@ fn photo(part: &str, seed: u64) -> Value {
 /// Small, so that some of the log is before a checkpoint and some in files of its own.
 fn small(options: &mut Options) {
     (options.journal_bytes, options.store.checkpoint_bytes, options.store.large_suffix_bytes) = (4000, 8000, 5400);
+    options.store.inline_suffix_bytes = 0;
     options.store.first_dictionary_packs = 8;
 }
 

@@ -173,6 +173,7 @@ impl Run {
         store.first_dictionary_packs = store.first_dictionary_packs.min(store.checkpoint_bytes as usize / 1_000);
         store.file_bytes = store.file_bytes.min(8 * store.checkpoint_bytes);
         store.large_suffix_bytes = among(rng, &[4_000, store.large_suffix_bytes]);
+        store.inline_suffix_bytes = store.inline_suffix_bytes.min(2 * store.large_suffix_bytes);
         store.frame_cache_bytes = among(rng, &[0, store.frame_cache_bytes, store.frame_cache_bytes]);
         store.head_cache_bytes = store.head_cache_bytes.min(store.frame_cache_bytes);
         self.check.add(&self.world, node);

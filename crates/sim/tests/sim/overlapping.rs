@@ -116,6 +116,7 @@ fn what_is_stuck_is_read_from_the_shelf_again_if_its_staged_copy_is_damaged() {
     let mut fleet = with_orphans();
     let Fleet { ref mut world, south, .. } = fleet;
     world.options(south).store.large_suffix_bytes = 1;
+    world.options(south).store.inline_suffix_bytes = 0;
     world.restart(south);
     fleet.hand_over(fleet.tablet, south);
     fleet.world.run_for(5_000);
@@ -136,6 +137,7 @@ fn a_held_shift_of_which_no_copy_is_sound_is_fetched_again() {
     let Fleet { ref mut world, south, west, tablet, .. } = fleet;
     world.cut(south, west);
     world.options(south).store.large_suffix_bytes = 50_000;
+    world.options(south).store.inline_suffix_bytes = 0;
     world.restart(south);
     record_bulk(world, tablet, "B");
     fleet.hand_over(tablet, south);

@@ -9,6 +9,8 @@ use foldhash::HashSet;
 
 /// How often a large suffix is prepared outside the commit lock, before that is done inside.
 const PREPARATIONS_MAX: usize = 3;
+/// Up to this size, doing so inside holds up a tick for about a tenth of a millisecond.
+const QUICK_BYTES_MAX: u64 = 64 << 10;
 /// The most bytes, and memory for what is known of them, that are joined. Each is copied once.
 const JOINED_BYTES_MAX: u64 = 16 << 20;
 
@@ -76,7 +78,9 @@ impl Store {
         for _ in 1..PREPARATIONS_MAX {
             let (writer, mut outdated) = (self.writer(), Vec::new());
             for prepared in prepared.iter_mut() {
-                if prepared.suffix().size_bytes() > self.options().large_suffix_bytes && !writer.is_current(prepared)? {
+                if prepared.suffix().size_bytes() > QUICK_BYTES_MAX.min(self.options().large_suffix_bytes)
+                    && !writer.is_current(prepared)?
+                {
                     outdated.push(prepared);
                 }
             }

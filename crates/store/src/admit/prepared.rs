@@ -61,12 +61,13 @@ impl Prepared {
                 let records = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)..*end)).collect();
                 return Ok((plan, Written::InFile(staged), records));
             }
-            if plan.size_bytes > store.options().large_suffix_bytes && outcomes.len() == 1 && !in_memory {
+            let inline_bytes = store.options().large_suffix_bytes.max(store.options().inline_suffix_bytes);
+            if plan.size_bytes > inline_bytes && outcomes.len() == 1 && !in_memory {
                 let mut staged = Staged::new(store.temporary()?, &held.shared.packs.log)?;
                 let records = write_packs(held, &plan, |kind, payload| staged.push(kind, payload))?;
                 return Ok((plan, Written::InFile(staged.finish()?), records));
             }
-            let mut framed = Framed::with_capacity(plan.size_bytes as usize);
+            let mut framed = Framed::for_payloads(plan.size_bytes as usize, plan.packs.len());
             let records = write_packs(held, &plan, |kind, payload| {
                 framed.push(kind, payload);
                 Ok(())

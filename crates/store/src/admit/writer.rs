@@ -47,14 +47,18 @@ impl Committer {
     pub fn close(&mut self, store: &Store) -> Result<LogPosition> {
         let (held, options, mut appender) = (store.snapshot(), store.options(), store.pipeline.appender.lock());
         let packs = &held.shared.packs;
-        // What follows may fail, and yet have listed the place.
-        self.closed_at = appender.close()?.position;
+        let closed = appender.close_stretch();
+        if packs.log.last_start() < held.position().0 {
+            return closed.map(|end| LogPosition(end.position));
+        }
+        // It may have failed, and yet have listed the place.
+        self.closed_at = held.position().0;
         match packs.retire_dictionary() {
             Some(bytes) if options.file_bytes >= CARRYING_FILE_BYTES_MIN => self.carried = Some(bytes),
             Some(_) => self.sampler = Sampler::new(options.first_dictionary_packs),
             None => {}
         }
-        self.stretch_start = appender.close_stretch()?.position;
+        self.stretch_start = closed?.position;
         Ok(LogPosition(self.stretch_start))
     }
 

@@ -55,6 +55,10 @@ pub(crate) struct Temporary {
 }
 
 impl Temporary {
+    pub fn another(&self) -> io::Result<Temporary> {
+        self.owner.create()
+    }
+
     /// Gives the file a lasting name. Syncing the file before, and the folder after, is the caller's job.
     pub fn keep_as(mut self, name: &str) -> io::Result<Arc<dyn File>> {
         self.owner.disk.rename(self.name.as_ref().expect("it is named until it is kept"), name)?;

@@ -5,84 +5,11 @@ use super::frame::{self, Kind};
 use super::head::{Head, LogFile};
 use super::protect::HeadSync;
 use super::{End, Log, Scan};
-use crate::disk::{self, COPY_BYTES, File, Temporary};
+use crate::disk::{self, File};
 use crate::{Error, Result};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-
-/// Records that were framed before they have a position.
-#[derive(Default)]
-pub(crate) struct Framed {
-    pub(super) bytes: Vec<u8>,
-    pub(super) summaries: Vec<u64>,
-    is_abridged: bool,
-}
-
-impl Framed {
-    pub fn with_capacity(size_bytes: usize) -> Framed {
-        Framed { bytes: Vec::with_capacity(size_bytes), ..Framed::default() }
-    }
-
-    pub fn push(&mut self, kind: Kind, payload: &[u8]) {
-        frame::encode(kind, 0, payload, &mut self.bytes);
-        self.summaries.push(frame::summary(kind, payload));
-        self.is_abridged |= kind == Kind::Abridged;
-    }
-
-    pub fn size_bytes(&self) -> u64 {
-        self.bytes.len() as u64
-    }
-
-    /// Whether any of them names a dictionary.
-    pub fn is_abridged(&self) -> bool {
-        self.is_abridged
-    }
-}
-
-/// The same, written and synced in a file of their own.
-pub(crate) struct Staged {
-    pub(super) temporary: Temporary,
-    pub(super) file: LogFile,
-    pub(super) written_bytes: u64,
-    /// With only the bytes that are not yet written.
-    pub(super) framed: Framed,
-}
-
-impl Staged {
-    pub fn new(temporary: Temporary, log: &Log) -> Result<Staged> {
-        let file = LogFile::begin(temporary.file.clone(), log.wants_head())?;
-        Ok(Staged { temporary, file, written_bytes: 0, framed: Framed::default() })
-    }
-
-    pub fn push(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
-        self.framed.push(kind, payload);
-        if self.framed.bytes.len() >= COPY_BYTES { self.write() } else { Ok(()) }
-    }
-
-    pub fn is_abridged(&self) -> bool {
-        self.framed.is_abridged
-    }
-
-    /// Its file, and the bytes that are in that so far.
-    pub fn written(&self) -> (&Arc<dyn File>, u64) {
-        (&self.temporary.file, self.written_bytes)
-    }
-
-    pub fn write(&mut self) -> Result<()> {
-        self.file.records.write_at(self.written_bytes, &self.framed.bytes)?;
-        self.written_bytes += self.framed.bytes.len() as u64;
-        self.framed.bytes.clear();
-        Ok(())
-    }
-
-    pub fn finish(mut self) -> Result<Staged> {
-        self.write()?;
-        self.framed.bytes = Vec::new();
-        self.temporary.file.sync()?;
-        Ok(self)
-    }
-}
 
 /// Writes bytes that nothing of the log follows. So a lost sector after them in their last page held nothing, and the page
 /// is filled up, since the system can write a part of it only if it can read the rest.
@@ -233,6 +160,7 @@ impl Appender {
     pub(super) fn clear_litter(&mut self) -> Result<()> {
         let (log, end) = (self.log.clone(), self.committed.position);
         log.tail.keep(0..0);
+        log.protecting.lock().clear();
         // No file can be cut or continued within a page that cannot be read.
         log.restore(end.saturating_sub(1).max(log.start())..end.max(log.start()))?;
         *log.lost_writes.lock() = false;

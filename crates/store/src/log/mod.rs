@@ -21,12 +21,13 @@ mod roll;
 mod round;
 mod scan;
 mod split;
+mod staged;
 mod tail;
 mod unread;
 mod unsaved;
 
 pub(crate) use ahead::ReadAhead;
-pub(crate) use append::{Appender, Framed, Staged};
+pub(crate) use append::Appender;
 pub(crate) use dictionary::{DICTIONARY_BYTES, Dictionary, text_of};
 pub(crate) use files::{Layout, parse_name};
 pub(crate) use frame::{Header, Kind};
@@ -35,6 +36,7 @@ pub use head::records_offset;
 pub(crate) use hole::Mend;
 pub use record_file::{Gap, RecordFile};
 pub(crate) use scan::{Batch, Ending, Record, Scan};
+pub(crate) use staged::{Framed, Staged};
 pub(crate) use tail::OpenBatch;
 
 use crate::disk::{self, Disk, File};
@@ -71,8 +73,8 @@ pub(crate) struct Log {
     /// Held during each sync. It is set when a repair's sync fails, since that may have lost the open batch's writes
     /// to the same file, and the appender's own sync would not say so.
     lost_writes: Mutex<bool>,
-    /// Held while parity is written or used. It is taken before `lost_writes`.
-    protecting: Mutex<()>,
+    /// Held while parity is written or used. It is taken before `lost_writes`. It has what came with adopted files, by their starts.
+    protecting: Mutex<BTreeMap<u64, staged::StagedParity>>,
     /// The latest end that parity has been asked to cover. It says which stripe the last file's head is for.
     newest_end: AtomicU64,
     pub repaired_bits: AtomicU64,

@@ -169,14 +169,22 @@ impl Log {
         {
             tracing::debug!(%error, log = self.name, "the parity is behind its log");
         }
+        self.protecting.lock().clear();
     }
 
     /// Durably covers the committed bytes from `protected` up to `end`, and moves it as far as that has been done.
     fn protect(&self, protected: &mut u64, end: u64, head_sync: HeadSync) -> Result<()> {
         *protected = self.start().max(*protected);
         while *protected < end {
-            let no_restoring = self.protecting.lock();
+            let mut adopted = self.protecting.lock();
             let (start, file) = self.whole_file_at(*protected)?.expect("committed files stay");
+            if let Some(staged) = adopted.get_mut(&start)
+                && let Some(slots) = staged.slots.take()
+            {
+                slots.keep_as(&self.parity_name(start)).and_then(|_| self.disk.sync_folder())?;
+                *protected = start + staged.covered_bytes;
+                continue;
+            }
             let (from, next) = (*protected - start, self.next_start(start));
             let file_bytes = next.unwrap_or(self.newest_end.load(SeqCst).max(end)) - start;
             let bytes_beside = if file.head.is_some() { file_bytes - file_bytes % STRIPE_BYTES } else { file_bytes };
@@ -187,11 +195,11 @@ impl Log {
             if place == Place::Beside {
                 parity.beside = Some(self.parity_file(start)?.map_or_else(|| self.make_parity_file(start), Ok)?);
             }
-            let mut written = self.tail.starting_in(start..start + to);
-            written.iter_mut().for_each(|(position, _)| *position -= start);
+            let mut written = adopted.get(&start).map(|staged| staged.rest.clone()).unwrap_or_default();
+            written.extend(self.tail.starting_in(start..start + to).into_iter().map(|(at, bytes)| (at - start, bytes)));
             let write_back = &|block| self.write_back(start, block).map_err(io::Error::other);
             let extended = parity.extend(from..to, &Extension { place, written: &written, write_back });
-            drop(no_restoring);
+            drop(adopted);
             match (extended, place) {
                 (Ok(true), Place::Beside) => parity.beside.iter().try_for_each(|file| file.sync())?,
                 (Ok(true), Place::Head) if next.is_some() || head_sync == HeadSync::Now => self.sync_head(&parity)?,

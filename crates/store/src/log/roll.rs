@@ -47,7 +47,7 @@ impl Appender {
     }
 
     /// Makes a new file the log's last. The one before must be whole on disk first, and no commit in the new one may be
-    /// acknowledged before its name is durable.
+    /// acknowledged before its name is durable, and is [listed](Appender::list_last_file).
     fn continue_in(&mut self, make: impl FnOnce(&mut Self, u64) -> Result<()>) -> Result<()> {
         // Two files of different layouts could otherwise have one start.
         if self.position()? == self.last_file()?.0 {
@@ -60,8 +60,7 @@ impl Appender {
         }
         self.sync()?;
         make(self, position)?;
-        self.log.disk.sync_folder()?;
-        self.list_last_file()
+        Ok(self.log.disk.sync_folder()?)
     }
 
     /// The file's name must be durable.
@@ -75,10 +74,12 @@ impl Appender {
 
     /// Appends staged records without copying them, and returns where they start. A mark may be written before them.
     pub fn adopt(&mut self, staged: Staged) -> Result<u64> {
-        let Staged { temporary, file, written_bytes, framed } = staged;
+        let Staged { temporary, file, written_bytes, framed, parity } = staged;
         let has_head = file.head.is_some();
         self.continue_in(|this, start| this.name_file(start, has_head, |name| temporary.keep_as(name).map(|_| file)))?;
+        self.list_last_file()?;
         let start = self.end.position;
+        self.log.protecting.lock().extend(parity.map(|parity| (start, parity)));
         self.pass(written_bytes, framed.summaries);
         Ok(start)
     }
@@ -87,6 +88,7 @@ impl Appender {
     pub fn roll(&mut self) -> Result<u64> {
         if self.file_bytes()? > 0 {
             self.continue_in(Self::make_file)?;
+            self.list_last_file()?;
         }
         Ok(self.end.position)
     }
@@ -124,6 +126,10 @@ impl Appender {
 
     /// Between two batches: makes a file start where the last commit ends. After an error the log can be used as it is.
     pub fn close(&mut self) -> Result<End> {
+        self.close_and(Self::list_last_file)
+    }
+
+    fn close_and(&mut self, list: impl FnOnce(&Self) -> Result<()>) -> Result<End> {
         let closed = (|| {
             self.position()?;
             if self.last_file()?.0 < self.committed.position {
@@ -132,7 +138,7 @@ impl Appender {
                 self.continue_in(Self::make_file)?;
                 self.mark();
             }
-            Ok(self.committed)
+            list(self).map(|()| self.committed)
         })();
         (self.littered, self.has_begun) = (self.littered || closed.is_err(), false);
         closed
@@ -140,13 +146,15 @@ impl Appender {
 
     /// As [`Appender::close`], and lists that place as one to which the floor may rise.
     pub fn close_stretch(&mut self) -> Result<End> {
-        self.log.layout.as_ref().map_or(Ok(()), |layout| layout.manifest.save())?;
-        let end = self.close()?;
-        self.log.change_extent(|extent| {
-            let is_new = end.position > extent.closed.last().unwrap_or(&extent.floor).position;
-            extent.closed.extend(is_new.then_some(end));
-        })?;
-        Ok(end)
+        let unsaved = self.log.layout.as_ref().filter(|layout| !layout.manifest.is_saved());
+        unsaved.map_or(Ok(()), |layout| layout.manifest.save())?;
+        self.close_and(|Appender { log, committed: end, .. }| {
+            log.change_extent(|extent| {
+                let is_new = end.position > extent.closed.last().unwrap_or(&extent.floor).position;
+                extent.closed.extend(is_new.then_some(*end));
+                extent.last_start = log.has_head(end.position).then_some(end.position).or(extent.last_start);
+            })
+        })
     }
 
     /// Removes the files before the one that holds `position`.

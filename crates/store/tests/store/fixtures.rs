@@ -16,6 +16,7 @@ pub fn options() -> Options {
         head_cache_bytes: 4 << 10,
         frame_cache_bytes: 12 << 10,
         large_suffix_bytes: 1500,
+        inline_suffix_bytes: 0,
         ..plant
     }
 }

@@ -187,3 +187,26 @@ fn threads_keep_just_what_they_were_told_while_syncs_fail() {
     disk.power_loss();
     assert!(agrees(&crate::fixtures::open(&disk)));
 }
+
+#[test]
+fn pages_of_a_staged_file_that_are_lost_before_its_parity_is_saved_are_restored() {
+    let (mut photo, mut pack) = (vec![0; 2 * STRIPE + 50_000], PackBuilder::default());
+    fastrand::Rng::with_seed(1).fill(&mut photo);
+    pack.push(&Item::Photo(photo.into()));
+    let disk = MemoryDisk::new(1);
+    let store = open(&disk);
+    let suffix = store.verify_packs([&pack.unsealed(root().fleet()).unwrap()], Source::Own).unwrap();
+    let appended = store.batch(&[&suffix]).unwrap().writer.append().unwrap().snapshot.appended();
+    let after_power_loss = || {
+        let disk = disk.snapshot();
+        disk.power_loss();
+        (open(&disk).snapshot().scan().map(Result::unwrap).count(), Loss::all(&disk).unwrap())
+    };
+    assert_eq!(after_power_loss(), (0, vec![]));
+    for position in [9000, STRIPE + 9000, 2 * STRIPE + 9000] {
+        let (name, offset) = disk.locate("log", position as u64);
+        disk.lose(&name, offset as usize..offset as usize + 4096, false);
+    }
+    store.await_durable(&appended).unwrap();
+    assert_eq!(after_power_loss(), (1, vec![]));
+}
