@@ -179,7 +179,7 @@ impl From<twinlaw_store::Error> for Error {
             Store::Missing(_) => Code::Deferred,
             Store::Cold(_) | Store::Archive(_) | Store::BelowFloor(_) => Code::ArchiveStalled,
             Store::Full(_) => Code::DiskFull,
-            Store::Io(_) | Store::Floor(_) => Code::Storage,
+            Store::Io(_) | Store::Floor(_) | Store::Twins { .. } => Code::Storage,
             Store::Damaged(_)
             | Store::Lost(_)
             | Store::Unreadable(_)

@@ -40,6 +40,9 @@ pub enum Error {
     Archive(twinlaw_archive::Error),
     #[error("the floor stays where it is, because {0}")]
     Floor(String),
+    /// A floor can rise past both, or past neither.
+    #[error("the floor waits to pass two packs together, since the era has them the other way round: bytes {} and {}", .going.0, .staying.0)]
+    Twins { going: LogPosition, staying: LogPosition },
     #[error("past the limit of {limit} {what}")]
     Limit { what: &'static str, limit: u64 },
     #[error("another process is using the folder {}", .0.display())]

@@ -163,7 +163,7 @@ impl Held {
     /// that are still lacking are then asked for.
     fn survey_round(&mut self, node: &mut Node, id: LinkId, goes_on: bool) {
         let Round { batch, heads, answers, .. } = self.round(id);
-        let (batch, heads, answers) = (batch.clone(), heads.clone(), std::mem::take(answers));
+        let (batch, heads, mut answers) = (batch.clone(), heads.clone(), std::mem::take(answers));
         let room = &self.room;
         let suffix = |key: ChainTip| Some((key, room.get(&key)?.suffix().clone()));
         let (keys, suffixes): (Vec<_>, Vec<_>) = batch.into_iter().filter_map(suffix).unzip();
@@ -175,10 +175,10 @@ impl Held {
         let others = BTreeMap::from_iter(others.map(|it| (it.id(), it))).into_values();
         let (loose, supported): (Vec<_>, Vec<_>) = others.partition(|it| is_loose(it));
         let mut new = Vec::new();
-        let work = move |host: &dyn Host, new: &mut Vec<_>| {
-            let answers = answers.into_iter().filter(|answer| is_causes(host, answer));
+        let mut work = move |host: &dyn Host, new: &mut Vec<_>| {
+            let answers = answers.drain(..).filter(|answer| is_causes(host, answer));
             let lanes = answers.map(|answer| host.store().verify(answer, Source::Peer).map(Arc::new));
-            *new = shelve_loose(host, lanes.collect::<Result<_, _>>()?)?;
+            new.extend(shelve_loose(host, lanes.collect::<Result<_, _>>()?)?);
             // Loose lanes that were copied from another plant lack what that one's log had, so they are surveyed too.
             let subjects = [&suffixes[..], new, &loose].concat();
             let findings = survey(host, &subjects, &supported, &heads)?;
@@ -186,9 +186,9 @@ impl Held {
             let parts = needed.into_iter().flat_map(|index| &findings[index].bare_parts).filter(|_| goes_on);
             Ok::<_, Error>((resting_on(&findings, |it| !it.bare_parts.is_empty()), pages(host, parts.collect())?))
         };
-        node.job(
+        node.read(
             Class::Saving,
-            move |host| (work(host, &mut new), new),
+            move |host| (work(host, &mut new), new.clone()),
             move |held: &mut Self, node, (found, new)| {
                 new.into_iter().for_each(|lanes| held.hold_loose(node, lanes));
                 let (is_bare, pages) = match found {

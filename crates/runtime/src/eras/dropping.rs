@@ -32,16 +32,33 @@ impl Replica {
 
     /// Checks a rise with the oldest era that will do. Then it reads, from every place, each era that the floor would come
     /// to rest on, and mends what is lacking there. So whatever others have seen, this plant has seen enough copies.
-    pub(super) fn plan_drop(&self, archive: &Archive, attested: &Manifest, floor: LogPosition) -> Result<Option<Rise>> {
+    /// The floor may have to be higher than was asked, up to `limit`.
+    pub(super) fn plan_drop(
+        &self,
+        archive: &Archive,
+        attested: &Manifest,
+        mut floor: LogPosition,
+        limit: LogPosition,
+    ) -> Result<Option<Rise>> {
         let held = self.store().snapshot();
         let present = held.floor().map_or(0, |(_, era)| era.era());
-        for number in present.max(1)..=attested.era() {
+        let mut number = present.max(1);
+        while number <= attested.era() {
             let era = self.manifest_among(archive, attested, number)?;
             if held.compare(archive, Some(&era))?.first_sealed() < floor {
+                number += 1;
                 continue;
             }
             let rise = match self.store().warm(archive, || self.store().plan_rise(floor, &era)) {
-                Err(Error::Floor(_)) if number < attested.era() => continue,
+                Err(Error::Floor(_)) if number < attested.era() => {
+                    number += 1;
+                    continue;
+                }
+                Err(twins @ Error::Twins { staying, .. }) => {
+                    let mut ends = self.store().closed().into_iter().map(|stretch| stretch.end);
+                    floor = ends.find(|end| staying < *end && *end <= limit).ok_or(twins)?;
+                    continue;
+                }
                 planned => planned?,
             };
             for number in (present + 1..=number).filter(|_| rise.is_some()) {

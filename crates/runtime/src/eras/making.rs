@@ -2,6 +2,7 @@
 
 use crate::{Replica, Result};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_archive::{Archive, EraId, Manifest, Shape};
 use twinlaw_history::Hash;
@@ -31,8 +32,8 @@ pub(crate) struct Written {
 pub(crate) enum Attested {
     /// This plant got the same bytes for this era, which is the one that it was asked about or leads to it.
     Same(EraId),
-    /// The era has history that has yet to come here.
-    Early,
+    /// The era has history that has yet to come here, or follows one that has lost.
+    Not,
     False(String),
 }
 
@@ -44,7 +45,12 @@ impl Replica {
         shape: Shape,
         source: Source,
     ) -> NewEra<'a> {
-        let options = Options { has_heads: false, archive_disk_bytes: 0, ..self.store().options().clone() };
+        let options = Options {
+            has_heads: false,
+            first_dictionary_packs: usize::MAX,
+            archive_disk_bytes: 0,
+            ..self.store().options().clone()
+        };
         NewEra { archive, previous, shape, source, scratch: Arc::new(MemoryDisk::new(0)), options }
     }
 
@@ -77,13 +83,25 @@ impl Replica {
     }
 
     /// Writes one era again: the first that leads to `sought` and that this plant does not trust, or else `sought`
-    /// itself. It trusts the `known` eras, and all before them.
-    pub(crate) fn attest_era(&self, archive: &Archive, sought: EraId, known: &[EraId]) -> Result<Attested> {
+    /// itself. It trusts the `known` eras, and all before them. If there are `lines`, one of them must lead to `sought`.
+    pub(crate) fn attest_era(
+        &self,
+        archive: &Archive,
+        sought: EraId,
+        known: &[EraId],
+        lines: &Option<BTreeSet<EraId>>,
+    ) -> Result<Attested> {
         let sought = self.manifest(archive, sought)?;
+        if let Some(lines) = lines {
+            let is_followed = |era: &EraId| Ok(self.era_among(archive, &sought, era.number)? == Some(*era));
+            if !lines.iter().map(is_followed).collect::<Result<Vec<_>>>()?.contains(&true) {
+                return Ok(Attested::Not);
+            }
+        }
         let trusted = self.last_trusted(archive, &sought, known)?;
         let next = self.manifest_among(archive, &sought, trusted.map_or(0, |era| era.number) + 1)?;
         if !self.holds_era(archive, &next)? {
-            return Ok(Attested::Early);
+            return Ok(Attested::Not);
         }
         let previous = trusted.map(|era| self.manifest(archive, era)).transpose()?;
         let again = self.new_era(archive, previous.as_ref(), next.shape(), Source::Peer);

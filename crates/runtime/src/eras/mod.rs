@@ -51,6 +51,11 @@ impl Archiving {
         (self.budget_bytes / 8).min(ERA_BYTES_MAX)
     }
 
+    /// Eras, or drops, that are this far behind put the budget at stake.
+    pub(crate) fn late_bytes(&self) -> u64 {
+        self.budget_bytes / 8
+    }
+
     /// History is dropped while the store, less its cache, is larger. The cache has a quarter of the budget, and the last
     /// quarter is for merges, bursts, and eras that are late.
     pub(crate) fn kept_bytes(&self) -> u64 {

@@ -36,6 +36,10 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    pub fn unarchived_bytes(&self, end: LogPosition) -> u64 {
+        self.covered.map_or(0, |(_, covered)| end.0 - covered.0)
+    }
+
     pub fn sound_places(&self, archive: &Archive) -> Option<Archive> {
         sound(archive, &self.places, 1)
     }
@@ -110,14 +114,14 @@ impl Tender {
             archive.publish(certificate, fleet)?;
             self.published = Some(certificate.clone());
         }
-        let Some(floor) = replica
-            .wanted_floor(&self.config, self.report.kept_bytes, covered.min(unsettled))
-            .filter(|_| self.config.drops)
+        let limit = covered.min(unsettled);
+        let Some(floor) =
+            replica.wanted_floor(&self.config, self.report.kept_bytes, limit).filter(|_| self.config.drops)
         else {
             return Ok(None);
         };
         let archive = &self.enough_places(all, self.config.copies_min)?;
-        let rise = replica.plan_drop(archive, &attested, floor)?;
+        let rise = replica.plan_drop(archive, &attested, floor, limit)?;
         // Without a certificate, nobody could find the history in a place once the plants are gone.
         archive.publish(certificate, fleet)?;
         // A place that got a new id between two questions could have passed for two.

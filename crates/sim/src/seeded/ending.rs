@@ -395,6 +395,10 @@ impl Run {
         if !(0..REFERRALS_MAX).any(|_| sync(self).peer == name) {
             return;
         }
+        // The plant may not know an old seal that is offered until it has fetched from the archive, and asks for it meanwhile.
+        if self.world.replica(plant).store().snapshot().floor().is_some() {
+            sync(self);
+        }
         // It goes on offering a pack that it has let go of until the job that removes it has ended.
         self.run_for(2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms);
         // What no second plant is known to have is offered at every sync.

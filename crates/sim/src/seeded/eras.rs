@@ -63,6 +63,8 @@ impl Run {
             self.world.give_archive(plant, &places, archiving);
             let store = &mut self.world.options(plant).store;
             store.archive_cache_bytes = among(rng, &[0, 20_000, store.archive_cache_bytes]);
+            store.name_cache_bytes = among(rng, &[0, store.name_cache_bytes]);
+            store.archive_disk_bytes = among(rng, &[0, 50_000, 1 << 30]);
             store.has_heads = rng.u8(..4) == 0;
         }
         self.check.tally.add("seeds with eras", 1);
@@ -175,7 +177,13 @@ impl Run {
         let is_old = |stretch: &&std::ops::Range<twinlaw_store::LogPosition>| stretch.end.0 + slack_bytes < end;
         let has_old =
             store.closed().iter().filter(is_old).any(|it| store.snapshot().packs_between(it.clone()).next().is_some());
-        let is_done = archive.unarchived_bytes < archive.budget_bytes / 64
+        let twin = archive.stalled.as_ref().filter(|it| it.contains("the other way round"));
+        let twin = twin.and_then(|it| it.rsplit(' ').next()?.parse::<u64>().ok());
+        if twin.is_some_and(|twin| store.closed().iter().filter(is_old).all(|stretch| stretch.end.0 <= twin)) {
+            self.check.tally.add("excused: floors that wait for a twin in the last stretches", 1);
+            return None;
+        }
+        let is_done = archive.unarchived_bytes < archive.budget_bytes / 8
             && archive.stalled.is_none()
             && !(has_old && archive.store_bytes > archive.budget_bytes / 2);
         (!is_done).then(|| format!("{plant} stays at {archive:?}, with the stretches {:?} of {end}", store.closed()))

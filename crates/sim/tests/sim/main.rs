@@ -6,6 +6,7 @@ mod clones;
 mod cold;
 mod connected;
 mod delivery;
+mod eras;
 mod false_heights;
 mod field_links;
 mod first_contact;

@@ -124,7 +124,7 @@ impl Snapshot {
         };
         let checks = pairs.into_iter().map(|(going, twin)| match gather([going, twin].map(in_archive))?.is_sorted() {
             true => Ok(()),
-            false => refused(format!("the era has the packs at bytes {} and {} the other way round", going.0, twin.0)),
+            false => Err(Error::Twins { going, staying: twin }),
         });
         gather(checks).map(drop)
     }

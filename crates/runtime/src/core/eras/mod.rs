@@ -49,8 +49,9 @@ pub(super) struct Eras {
     due_ms: u64,
     making: Option<(Task, Leash)>,
     writes_from_ms: u64,
-    /// Why the last era was not made.
+    /// Why the last era was not made, and until when that is worth saying if there is no further try.
     problem: Option<String>,
+    problem_until_ms: u64,
     /// None while a job has it.
     tender: Option<Tender>,
     leash: Leash,
@@ -76,6 +77,7 @@ impl Eras {
             making: None,
             writes_from_ms: now_ms,
             problem: None,
+            problem_until_ms: 0,
             tender: Some(Tender::new(config, seed)),
             leash: Leash::default(),
             round: None,
@@ -136,15 +138,17 @@ impl Core {
     pub(super) fn advance_eras(&mut self) {
         let Some(mut eras) = self.eras.take_if(|eras| eras.due_ms <= self.now.steady_ms) else { return };
         eras.due_ms = self.now.steady_ms + self.config.tuning.era_look_ms;
+        eras.problem.take_if(|_| self.now.steady_ms >= eras.problem_until_ms && eras.making.is_none());
         let is_linked = |plant: &PlantStart| self.exchange.plants().any(|it| (it.enrolment.id(), it.start) == *plant);
         eras.turns.words.others.retain(|plant, _| is_linked(plant));
         let places = eras.report.sound_places(&eras.archive).filter(|_| self.judges_eras());
-        let may_restart = !self.replica.is_ready() || self.out_of_touch_with().is_empty();
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
-            own.era_bytes = self.config.archiving.era_bytes();
+            // One pack that no era has keeps all of the log after it, however little is new at the writer.
+            let (config, unarchived_bytes) = (&self.config.archiving, report.unarchived_bytes(facts.position));
+            own.era_bytes = if unarchived_bytes < config.late_bytes() { config.era_bytes() } else { 0 };
             if self.judges_eras() {
                 eras.turns.count(facts);
             }
@@ -157,7 +161,7 @@ impl Core {
             let is_free = eras.making.is_none() && places.is_some();
             let task = is_free.then(|| eras.turns.next(facts, covered.map(|(_, position)| position))).flatten();
             let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
-            (task, Errand { base, attested, leap: self.leap_in_view(&mut eras, facts).filter(|_| may_restart) })
+            (task, Errand { base, attested, leap: self.leap_in_view(&mut eras, facts) })
         });
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
@@ -167,8 +171,8 @@ impl Core {
         self.eras = Some(eras);
     }
 
-    /// A leap is a restart, after which a plant must hear its keepers. So one that is ready leaps only if it is in touch,
-    /// and lacks more than its disk could take.
+    /// A leap is a restart, after which a plant must hear its keepers. So one that is ready leaps only if most plants answer,
+    /// and it lacks more than its disk could take.
     fn leap_in_view(&self, eras: &mut Eras, facts: &Facts<'_>) -> Option<(EraId, LeapRule)> {
         let (is_ready, config) = (self.replica.is_ready(), &self.config.archiving);
         // Until then it does not know which plants are revoked.
@@ -190,7 +194,7 @@ impl Core {
             is_unsupplied,
             is_newcomer: eras.was_empty && !is_ready && (is_unsupplied || others().any(|word| word.has_floor)),
         };
-        Some((era, rule))
+        (!is_ready || 2 * (facts.in_reach.len() + 1) > facts.fleet.counted.len()).then_some((era, rule))
     }
 
     /// With no other plant to hear, only the archive can show that this plant's disk is old.
@@ -207,6 +211,15 @@ impl Core {
         }
     }
 
+    /// Eras get only spare processor time, until their lag puts the budget at stake.
+    fn class_for(&self, eras: &Eras) -> Class {
+        let (config, end) = (&self.config.archiving, self.replica.store().snapshot().position());
+        let unarchived_bytes = eras.report.unarchived_bytes(end);
+        let excess_bytes = eras.report.kept_bytes.saturating_sub(config.kept_bytes());
+        let is_late = unarchived_bytes.max(excess_bytes) >= config.late_bytes() || !self.replica.is_ready();
+        if is_late { Class::Fetch } else { Class::Era }
+    }
+
     fn make_era(&mut self, eras: &mut Eras, task: Task, places: &Archive) {
         let archive = places.until(eras.making.insert((task, Leash::default())).1.0.clone());
         match task {
@@ -215,25 +228,22 @@ impl Core {
                 let writing =
                     Writing { base, from, size_bytes: config.era_bytes_max(), shape: config.shape, left, is_due };
                 self.job(
-                    Class::Era,
+                    self.class_for(eras),
                     move |replica| replica.write_era(&archive, writing),
                     move |core, written| {
                         let floor = core.floor_era();
                         let turns = &mut core.stirred_eras().turns;
                         let written = written.map(|written| written.filter(|_| turns.needs(task, floor)));
                         written.iter().flatten().for_each(|written| turns.on_written(*written, left));
-                        core.on_era_made(
-                            task,
-                            written.map(|it| it.map_or(Attested::Early, |it| Attested::Same(it.era))),
-                        );
+                        core.on_era_made(task, written.map(|it| it.map_or(Attested::Not, |it| Attested::Same(it.era))));
                     },
                 );
             }
             Task::Attest(era) => {
-                let known = eras.turns.known(self.floor_era());
+                let (known, lines) = (eras.turns.known(self.floor_era()), eras.turns.lines(self.floor_era()));
                 self.job(
-                    Class::Era,
-                    move |replica| replica.attest_era(&archive, era, &known),
+                    self.class_for(eras),
+                    move |replica| replica.attest_era(&archive, era, &known, &lines),
                     move |core, it| core.on_era_made(task, it),
                 );
             }
@@ -258,10 +268,10 @@ impl Core {
                 (Some(format!("another plant's era cannot be attested: {why}")), STALE_TURNS * tuning.era_turn_ms)
             }
             Err(error) if !is_called_off => (Some(format!("an era could not be made: {error}")), tuning.era_retry_ms),
-            Ok(Attested::Early) | Err(_) => (None, tuning.era_look_ms),
+            Ok(Attested::Not) | Err(_) => (None, tuning.era_look_ms),
         };
         problem.iter().filter(|_| problem != eras.problem).for_each(|problem| tracing::warn!("{problem}"));
-        eras.problem = problem;
+        (eras.problem, eras.problem_until_ms) = (problem, now_ms + rest_ms + tuning.era_turn_ms);
         eras.turns.on_failed(task, now_ms + rest_ms);
         if matches!(task, Task::Write { .. }) {
             eras.writes_from_ms = now_ms + tuning.era_retry_ms;
@@ -278,7 +288,7 @@ impl Core {
         let unsettled = self.exchange.unsettled().iter().map(|range| range.start).fold(end, Ord::min);
         let archive = eras.archive.until(eras.leash.0.clone());
         let tend = move |replica: &Replica| (tender.tend(replica, &archive, &errand, unsettled), tender);
-        self.job(Class::Era, tend, |core, (rise, tender)| core.on_tended(tender, rise));
+        self.job(self.class_for(eras), tend, |core, (rise, tender)| core.on_tended(tender, rise));
     }
 
     fn on_tended(&mut self, mut tender: Tender, rise: Option<Rise>) {

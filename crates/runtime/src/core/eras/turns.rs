@@ -103,6 +103,13 @@ impl Turns {
         self.signed.iter().map(|it| it.era).chain(self.attested()).chain(floor).collect()
     }
 
+    /// An era is worth attesting only if it is one of these or follows one. Any other would make a rival of an attested era,
+    /// and each plant that has dropped history for that would have to leap.
+    pub fn lines(&self, floor: Option<EraId>) -> Option<BTreeSet<EraId>> {
+        let base = self.base(floor)?;
+        Some(self.words.claimed().map(|it| it.era).filter(|era| era.number >= base.number).chain([base]).collect())
+    }
+
     /// Takes in what has been signed since the last call.
     pub fn count(&mut self, facts: &Facts<'_>) {
         let is_open = |turns: &Turns, era: EraId| {

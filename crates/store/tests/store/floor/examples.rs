@@ -185,7 +185,7 @@ fn a_floor_waits_rather_than_put_a_run_before_its_parent() {
     });
     settle(&aging.store);
     let raise = |end| aging.store.warm(&aging.archive, || aging.store.raise_floor(end, &era));
-    assert!(matches!(raise(between), Err(Error::Floor(_))) && raise(after).unwrap());
+    assert!(matches!(raise(between), Err(Error::Twins { .. })) && raise(after).unwrap());
     assert_eq!(aging.store.warm(&aging.archive, || lane(&aging.store.snapshot(), "a")).unwrap()[0], run.last());
 }
 

@@ -2,6 +2,7 @@
 
 mod compare;
 mod examples;
+mod leaping;
 mod seeded;
 
 use crate::fixtures::*;

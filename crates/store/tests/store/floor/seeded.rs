@@ -13,7 +13,7 @@ fn photo(number: u8) -> bytes::Bytes {
 }
 
 /// What a pack may have besides the model's runs.
-fn extras(rng: &mut Rng, author: &mut Author, runs: &[Run], earlier: &[Vec<Pack>]) -> Vec<Item> {
+pub fn extras(rng: &mut Rng, author: &mut Author, runs: &[Run], earlier: &[Vec<Pack>]) -> Vec<Item> {
     let old = rng.choice(runs).cloned();
     let seal = rng.choice(earlier).map(|suffix| suffix[0].seal().unwrap().clone());
     match (rng.u8(..8), author.identity.role(), old, seal) {
@@ -175,7 +175,7 @@ impl World {
                 );
                 self.see(if has_risen { "drops" } else { "waits" });
             }
-            Err(Error::Floor(why)) if why.contains("the other way round") => self.see("waits for a twin"),
+            Err(Error::Twins { .. }) => self.see("waits for a twin"),
             Err(Error::Floor(why)) => {
                 assert!(!may_rise, "{why}");
                 self.see("refusals");

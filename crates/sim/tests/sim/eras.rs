@@ -1,0 +1,240 @@
+//! Making eras, dropping, and going on from the latest.
+
+use crate::keepers::{hold, is_ready};
+use std::sync::Arc;
+use twinlaw_archive::{Archive, Attestation, Certificate, EraId, EraWriter, Fault, Place};
+use twinlaw_history::cbor::Writer;
+use twinlaw_history::{Item, Pack, PackBuilder, Role};
+use twinlaw_runtime::{ArchiveStatus, Archiving, WorkList};
+use twinlaw_sim::{NodeId, Site, World};
+use twinlaw_store::{MemoryDisk, NewEra, Source};
+
+fn fleet_with<const N: usize>(places: &[usize], budget_bytes: u64) -> (World, [NodeId; N]) {
+    let mut world = World::new(1);
+    let plants: [_; N] = std::array::from_fn(|index| world.enrol(&format!("plant-{index}"), Role::Plant));
+    world.place(&plants, Site(0));
+    for plant in plants {
+        world.give_archive(plant, places, Archiving { budget_bytes, drops: true, ..Archiving::default() });
+        world.set_peers(plant, &plants);
+        world.start(plant).unwrap();
+    }
+    world.run_for(10_000);
+    (world, plants)
+}
+
+fn fleet<const N: usize>() -> (World, [NodeId; N]) {
+    fleet_with(&[0, 1], 64 << 10)
+}
+
+/// As a real node does, a plant starts again when it asks to. It gives how many did.
+fn run_for(world: &mut World, duration_ms: u64) -> usize {
+    let mut leaps = 0;
+    for _ in 0..duration_ms / 100 {
+        world.run_for(100);
+        for node in world.nodes() {
+            if world.is_running(node) && world.replica(node).store().is_stuck() {
+                world.kill(node);
+                world.start(node).unwrap();
+                leaps += 1;
+            }
+        }
+    }
+    leaps
+}
+
+/// Holds the parts `NAME-0` and so on.
+fn work(world: &mut World, plant: NodeId, name: &str, count: usize) {
+    for index in 0..count {
+        world.order(plant, &hold(&format!("{name}-{index}"))).unwrap();
+        world.run_for(300);
+    }
+    world.run_for(5_000);
+}
+
+fn archive(world: &mut World, plant: NodeId) -> ArchiveStatus {
+    world.status(plant).unwrap().archive.unwrap()
+}
+
+#[track_caller]
+fn assert_stalled(world: &mut World, plant: NodeId, why: &str) {
+    let status = archive(world, plant);
+    assert!(status.floor_era == 0 && status.stalled.as_ref().is_some_and(|it| it.contains(why)), "{status:?}");
+}
+
+#[track_caller]
+fn assert_level(world: &mut World, plants: &[NodeId], parts: &[&str]) {
+    for plant in plants {
+        assert_eq!(world.replica(*plant).history_hash(), world.replica(plants[0]).history_hash());
+        parts.iter().for_each(|part| assert_eq!(world.read(*plant, part).unwrap()["status"], "held"));
+        let status = archive(world, *plant);
+        assert!(status.floor_era > 0 && status.floor_era + 3 >= status.era && status.stalled.is_none(), "{status:?}");
+    }
+}
+
+#[test]
+fn a_wiped_plant_fetches_no_more_from_an_old_fleet_than_from_a_young_one() {
+    let [young, old] = [100, 800].map(|orders| {
+        let (mut world, plants) = fleet::<4>();
+        work(&mut world, plants[0], "A", orders);
+        let (answer, reads) = (world.order(plants[0], &hold("A-0")).unwrap(), world.places()[0].reads());
+        world.wipe(plants[0]);
+        world.start(plants[0]).unwrap();
+        assert!(run_for(&mut world, 10_000) == 1 && is_ready(&world, plants[0]));
+        let reads = world.places()[0].reads() - reads;
+        assert_level(&mut world, &plants, &["A-0", "A-99"]);
+        assert_eq!(world.order(plants[0], &hold("A-0")).unwrap().decision, answer.decision);
+        reads
+    });
+    assert!(old < 2 * young, "{old} reads, and {young}");
+}
+
+#[test]
+fn nothing_is_dropped_until_two_different_places_have_it() {
+    let (mut world, [plant, _]) = fleet_with(&[0, 0], 64 << 10);
+    work(&mut world, plant, "A", 30);
+    assert_stalled(&mut world, plant, "count once");
+
+    let (mut world, plants) = fleet::<2>();
+    world.places()[1].set_faults(&[Fault::Failure], 1.0);
+    work(&mut world, plants[0], "A", 30);
+    assert_stalled(&mut world, plants[0], "archive-1");
+    assert!(archive(&mut world, plants[0]).era > 5);
+
+    // As a share that is not mounted.
+    let mounted = world.places()[1].edit(std::mem::take);
+    world.places()[1].set_faults(&[], 0.0);
+    world.restart(plants[0]);
+    world.run_for(20_000);
+    assert_stalled(&mut world, plants[0], "Mount it again");
+    assert!(world.places()[1].objects().is_empty());
+
+    world.places()[1].edit(|objects| *objects = mounted);
+    world.run_for(10_000);
+    world.places()[0].set_faults(&[Fault::Failure], 1.0);
+    world.restart(plants[1]);
+    world.run_for(10_000);
+    assert!(archive(&mut world, plants[1]).floor_era > 5);
+    assert_eq!(world.read(plants[1], "A-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn any_three_plants_go_on_with_eras_and_two_of_a_larger_fleet_do_not() {
+    for dead in 0..4 {
+        let (mut world, mut plants) = fleet::<4>();
+        plants.rotate_left(dead);
+        work(&mut world, plants[1], "A", 10);
+        world.crash(plants[0]);
+        let era = archive(&mut world, plants[1]).era;
+        work(&mut world, plants[1], "B", 30);
+        assert!(archive(&mut world, plants[1]).floor_era > era);
+    }
+    let (mut world, plants) = fleet_with::<3>(&[0, 1], 512 << 10);
+    world.crash(plants[2]);
+    work(&mut world, plants[0], "A", 200);
+    assert_stalled(&mut world, plants[0], "have no archive: plant-2");
+}
+
+#[test]
+fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
+    let (mut world, plants @ [plant, .., rogue]) = fleet_with::<4>(&[0, 1], 1 << 20);
+    work(&mut world, plant, "A", 3);
+    let store = world.replica(rogue).store();
+    let packs = Vec::from_iter(store.snapshot().scan().map(|pack| pack.unwrap().1));
+    let places = Archive::new(world.places().iter().map(|place| place.clone() as Arc<dyn Place>).collect());
+    let (scratch, options, fleet) = (Arc::new(MemoryDisk::new(0)), store.options().clone(), world.root().fleet());
+    let new = NewEra { archive: &places, previous: None, shape: <_>::default(), source: Source::Own, scratch, options };
+    let true_one = new.write(packs.iter().cloned().map(Ok)).unwrap();
+    let mut writer = EraWriter::new(&places, fleet, None, true_one.shape());
+    let has_no_run = |pack: &Pack| pack.items().unwrap().iter().all(|item| item.run().is_none());
+    let packs = packs.into_iter().map(|bytes| Pack::parse(bytes, fleet).unwrap());
+    packs.filter(has_no_run).for_each(|pack| writer.push(&pack, 0).unwrap());
+    let false_one = writer.finish(true_one.standing().clone()).unwrap();
+
+    for (manifest, is_attested) in [(false_one, false), (true_one, true)] {
+        let (era, mut word) = (EraId::from(&manifest), Vec::new());
+        let signed = Certificate { era, attestations: vec![Attestation::new(world.identity(rogue), era); 3] };
+        let (mut w, none) = (Writer::new(&mut word), None::<u64>);
+        w.array(8).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
+        w.uint(u64::MAX).put(&none);
+        world.begin::<()>(rogue, |core, _| core.exchange().say_of_eras(word.into()));
+        world.run_for(100_000);
+        assert_eq!(archive(&mut world, plant).manifest, is_attested.then_some(manifest.id()));
+    }
+    work(&mut world, plant, "B", 60);
+    assert!(plants.iter().all(|plant| archive(&mut world, *plant).era > 1));
+}
+
+#[test]
+fn both_sides_of_a_split_drop_into_eras_of_their_own_and_lose_nothing() {
+    let (mut world, plants) = fleet::<6>();
+    work(&mut world, plants[0], "A", 10);
+    world.isolate(&plants[..3]);
+    world.run_for(20_000);
+    work(&mut world, plants[0], "B", 30);
+    work(&mut world, plants[3], "C", 20);
+    assert_level(&mut world, &plants[..3], &["B-0"]);
+    assert_level(&mut world, &plants[3..], &["C-0"]);
+    world.heal();
+    assert_eq!(run_for(&mut world, 60_000), 3);
+    work(&mut world, plants[3], "D", 10);
+    assert_level(&mut world, &plants, &["A-0", "B-0", "C-0", "D-0"]);
+}
+
+#[test]
+fn a_plant_that_was_long_cut_off_leaps_with_the_orders_that_only_it_has() {
+    let (mut world, plants @ [absent, other, ..]) = fleet::<4>();
+    work(&mut world, absent, "A", 10);
+    world.isolate(&[absent]);
+    work(&mut world, absent, "B", 3);
+    work(&mut world, other, "C", 300);
+    world.timing.bytes_per_ms = 5;
+    world.heal();
+    assert_eq!(run_for(&mut world, 60_000), 1);
+    work(&mut world, absent, "D", 10);
+    assert_level(&mut world, &plants, &["A-0", "B-0", "C-0", "D-0"]);
+    assert!(world.status(absent).unwrap().forks.is_empty());
+}
+
+#[test]
+fn a_fleet_that_has_lost_every_disk_comes_back_from_its_archive() {
+    let (mut world, plants) = fleet::<3>();
+    work(&mut world, plants[0], "A", 30);
+    world.config(plants[1]).start_alone = true;
+    plants.iter().for_each(|plant| world.wipe(*plant));
+    world.start(plants[1]).unwrap();
+    assert!(!world.run_until(5_000, |world| is_ready(world, plants[1])), "it never shows an empty history");
+    run_for(&mut world, 5_000);
+    [plants[0], plants[2]].iter().for_each(|plant| world.start(*plant).unwrap());
+    run_for(&mut world, 30_000);
+    work(&mut world, plants[0], "B", 10);
+    assert_level(&mut world, &plants, &["A-0", "A-20", "B-0"]);
+}
+
+#[test]
+fn a_whole_history_tablet_is_served_from_below_the_floor() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 300);
+    (world.options(plant).store.archive_cache_bytes, world.options(plant).store.name_cache_bytes) = (0, 0);
+    world.restart(plant);
+    world.run_for(5_000);
+    assert_level(&mut world, &[plant], &[]);
+    let tablet = world.add_tablet("auditor", &[]);
+    world.set_work_list(tablet, WorkList::All).unwrap();
+    assert_eq!(world.sync(tablet, plant).unwrap().received, 600);
+    assert_eq!(world.replica(tablet).history_hash(), world.replica(plant).history_hash());
+}
+
+#[test]
+fn a_photo_that_only_one_plant_has_goes_into_an_era() {
+    for holder in 0..3 {
+        let (mut world, plants) = fleet::<3>();
+        let (mut builder, mut file) = (PackBuilder::default(), Vec::new());
+        builder.push(&Item::Photo(b"uncited"[..].into()));
+        builder.unsealed(world.root().fleet()).unwrap().append_to(&mut file);
+        world.import(plants[holder], &file).unwrap();
+        work(&mut world, plants[0], "A", 30);
+        assert_level(&mut world, &plants, &["A-0"]);
+        let id = twinlaw_history::PhotoId(twinlaw_history::Domain::Photo.hash(b"uncited"));
+        assert!(plants.iter().all(|plant| world.fetching(*plant, |it| it.photo(id)).is_ok()));
+    }
+}
