@@ -154,7 +154,7 @@ fn parse_packs(mut suffix: Bytes, fleet: FleetId) -> Result<Vec<Pack>, Fault> {
     let (mut packs, mut raw_bytes, mut items) = (Vec::new(), 0, 0);
     while !suffix.is_empty() {
         let pack = take_pack(&mut suffix).map_err(Refusal::from).and_then(|bytes| Pack::parse(bytes, fleet));
-        let pack = pack.map_err(refused(packs.len()))?;
+        let pack = pack.and_then(|pack| pack.check_may_travel().map(|()| pack)).map_err(refused(packs.len()))?;
         for span in pack.head().spans() {
             raw_bytes += span.raw_len as u64;
             items += span.node.leaves.len() as u64;

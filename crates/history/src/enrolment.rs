@@ -6,6 +6,7 @@ use crate::{Domain, FleetId, Invalid, Signers, WriterId, cbor_enum, cbor_struct,
 use ed25519_dalek::{Signer, SigningKey};
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];
@@ -54,10 +55,13 @@ impl Grant {
 pub struct CheckedGrants(BTreeSet<(PublicKey, WriterId, [u8; 64])>);
 
 impl CheckedGrants {
-    /// The newest grants of these enrolments, as far as `signers` can confirm them. One root has signed nearly all.
+    /// The founding grant and the newest grants of these enrolments, as far as `signers` can confirm them. One root has signed nearly all.
     pub fn confirmed<'a>(enrolments: impl Iterator<Item = &'a Enrolment>, signers: &Signers) -> CheckedGrants {
         let newest = |it: &Enrolment| Some((it.grants.iter().nth_back(1)?.key, it.id, it.own().signature));
-        let grants = Vec::from_iter(enrolments.filter_map(newest));
+        let mut enrolments = enrolments.peekable();
+        let founding =
+            enrolments.peek().map(|it| (it.grants[0].key, it.grants[0].id(it.fleet), it.grants[0].signature));
+        let grants = Vec::from_iter(enrolments.filter_map(newest).chain(founding));
         let confirmed =
             signers.confirm(&Vec::from_iter(grants.iter().map(|(key, id, signature)| (key, &id.0, signature))));
         CheckedGrants(
@@ -69,7 +73,7 @@ impl CheckedGrants {
 /// A writer's grant, after those of each root from the fleet's founding key down. It needs nothing else to be checked.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Enrolment {
-    grants: Vec<Grant>,
+    grants: Arc<Vec<Grant>>,
     fleet: FleetId,
     id: WriterId,
     checker: Checker,
@@ -79,7 +83,7 @@ impl Enrolment {
     fn new(grants: Vec<Grant>) -> Self {
         let fleet = FleetId(Domain::Fleet.hash(&grants[0].key));
         let own = &grants[grants.len() - 1];
-        Enrolment { id: own.id(fleet), checker: Checker::new(own.key), fleet, grants }
+        Enrolment { id: own.id(fleet), checker: Checker::new(own.key), fleet, grants: grants.into() }
     }
 
     fn own(&self) -> &Grant {
@@ -97,6 +101,10 @@ impl Enrolment {
 
     pub fn key(&self) -> &PublicKey {
         &self.own().key
+    }
+
+    pub(crate) fn checker(&self) -> &Checker {
+        &self.checker
     }
 
     pub fn name(&self) -> &str {
@@ -123,7 +131,7 @@ impl Enrolment {
             return Err(Invalid::OtherFleet(self.fleet));
         }
         let mut issuer = &self.grants[0];
-        for grant in &self.grants {
+        for grant in &*self.grants {
             if issuer.role != Role::Root {
                 return Err(Invalid::Role { role: issuer.role, what: "an enrolment" });
             }
@@ -149,7 +157,7 @@ fn verify(key: &Checker, digest: &[u8; 32], signature: &[u8; 64], what: &'static
 
 impl Codec for Enrolment {
     fn encode(&self, w: &mut Writer<'_>) {
-        w.put(&self.grants);
+        w.put(&*self.grants);
     }
 
     fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
@@ -220,7 +228,7 @@ impl Identity {
 
     /// Enrols `key`. Enrolling a root makes a successor.
     pub fn enrol(&self, key: PublicKey, name: &str, role: Role) -> Result<Enrolment, Invalid> {
-        let mut grants = self.enrolment.grants.clone();
+        let mut grants = self.enrolment.grants.to_vec();
         grants.push(self.key.grant(self.fleet(), key, name, role));
         let enrolment = Enrolment::from_cbor(&grants.to_cbor())?;
         enrolment.check(self.fleet())?;

@@ -57,8 +57,16 @@ fn compare(a: &[u8; 32], b: &[u8; 32]) -> std::cmp::Ordering {
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident,)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, Hash, Default)]
+        #[derive(Clone, Copy, PartialEq, Eq, Default)]
         pub struct $name(pub [u8; 32]);
+
+        /// As two numbers, which a map hashes much quicker than it does a string of bytes.
+        impl std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+                self.0.as_chunks().0.iter().for_each(|half| state.write_u128(u128::from_le_bytes(*half)));
+            }
+        }
 
         impl Ord for $name {
             #[inline]

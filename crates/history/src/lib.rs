@@ -24,6 +24,7 @@ mod seal;
 mod sha_lanes;
 mod signature;
 pub mod units;
+mod vouching;
 
 pub use basis::{Basis, NotABasis};
 pub use decree::{Decree, Trusted};
@@ -42,3 +43,4 @@ pub use refusal::*;
 pub use run::*;
 pub use seal::*;
 pub use signature::Signers;
+pub use vouching::{Descent, Outline, vouch};

@@ -2,11 +2,9 @@
 
 use crate::cbor::Writer;
 use crate::item::run_leaf;
-use crate::{
-    Enrolment, EntryId, Hash, Invalid, Item, Position, Run, Seal, SealId, Witness, WriterId, cbor_struct, merkle,
-};
-use foldhash::{HashMap, HashSet};
-use std::rc::Rc;
+use crate::signature::Checker;
+use crate::{Enrolment, Hash, Invalid, Item, Run, Seal, SealId, Signers, Witness, cbor_struct, merkle};
+use foldhash::HashSet;
 
 /// A seal, and the Merkle path from one of its items to its root.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,11 +22,30 @@ pub struct ProofChecker {
     /// The last of those, which the next proof most likely has too.
     latest: Option<Seal>,
     climber: merkle::Climber,
+    /// The signatures that have been put off, if it does that.
+    unchecked: Option<Vec<(SealId, [u8; 64], Checker)>>,
 }
 
 impl ProofChecker {
+    /// Lends `check` a checker that leaves its signatures to the end, since many are quicker together. So nothing that
+    /// `check` has seen is sound unless this returns `Ok`.
+    pub fn together<T, E: From<Invalid>>(
+        signers: &Signers,
+        check: impl FnOnce(&mut ProofChecker) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut checker = ProofChecker { unchecked: Some(Vec::new()), ..ProofChecker::default() };
+        let (result, unchecked) = (check(&mut checker)?, checker.unchecked.unwrap_or_default());
+        let all = Vec::from_iter(unchecked.iter().map(|(id, signature, key)| (key.key(), &id.0, signature)));
+        for ((id, signature, key), is_valid) in unchecked.iter().zip(signers.confirm(&all)) {
+            if !is_valid && !key.is_valid(&id.0, signature) {
+                return Err(Invalid::Signature("the seal").into());
+            }
+        }
+        Ok(result)
+    }
+
     /// Checks that `author`, the run's writer, may write such a run and, given a proof, that it sealed this one.
-    /// A run with no proof must pass [`vouch`] as well.
+    /// A run with no proof must pass [`vouch`](crate::vouch) as well.
     pub fn check(&mut self, run: &Run, proof: Option<&Proof>, author: &Enrolment) -> Result<(), Invalid> {
         assert_eq!(run.writer(), author.id(), "the caller looks the author up by the run's writer");
         crate::item::check_author(run, author.role())?;
@@ -61,56 +78,16 @@ impl ProofChecker {
         }
         let signed = (seal.id(), seal.signature);
         if seal.writer != author.id() || !self.signed.contains(&signed) {
-            seal.check(author)?;
+            match &mut self.unchecked {
+                Some(unchecked) => {
+                    seal.check_all_but_signature(author)?;
+                    unchecked.push((signed.0, signed.1, author.checker().clone()));
+                }
+                None => seal.check(author)?,
+            }
             self.signed.insert(signed);
         }
         self.latest = Some(seal.clone());
         Ok(())
     }
-}
-
-/// What [`vouch`] needs to know of a run.
-#[derive(Debug, Clone, Copy)]
-pub struct Outline<'a> {
-    pub writer: WriterId,
-    pub last: EntryId,
-    pub parents: &'a [Position],
-}
-
-impl<'a> From<&'a Run> for Outline<'a> {
-    fn from(run: &'a Run) -> Self {
-        Outline { writer: run.writer(), last: run.last().id, parents: run.parents() }
-    }
-}
-
-/// Works out which of one lane's `runs`, given in a causal order, need a proof. Sender and receiver make the same walk.
-///
-/// It goes from the last run to the first, and calls `visit(index, vouched)`. A run is vouched for when a run by the
-/// same writer that vouches descends from its last entry, through last entries of these runs. `visit` answers whether
-/// this run vouches: that is, whether it has a proof.
-pub fn vouch<E>(runs: &[Outline<'_>], mut visit: impl FnMut(usize, bool) -> Result<bool, E>) -> Result<(), E> {
-    // Only a writer with several runs can vouch for one, so only such a writer takes a bit.
-    let mut once = HashSet::default();
-    let mut bits: HashMap<WriterId, usize> = HashMap::default();
-    for run in runs.iter().filter(|run| !once.insert(run.writer)) {
-        let next = bits.len();
-        bits.entry(run.writer).or_insert(next);
-    }
-    let nobody: Rc<[u64]> = vec![0; bits.len().div_ceil(64)].into();
-    let mut vouchers: HashMap<EntryId, Rc<[u64]>> = HashMap::default();
-    for (index, run) in runs.iter().enumerate().rev() {
-        let mut above = vouchers.remove(&run.last).unwrap_or_else(|| nobody.clone());
-        let bit = bits.get(&run.writer).map(|bit| (bit / 64, 1 << (bit % 64)));
-        let vouched = bit.is_some_and(|(word, mask)| above[word] & mask != 0);
-        if let (true, Some((word, mask))) = (visit(index, vouched)?, bit) {
-            Rc::make_mut(&mut above)[word] |= mask;
-        }
-        for parent in run.parents {
-            let theirs = vouchers.entry(parent.id).or_insert_with(|| above.clone());
-            if *theirs != above {
-                Rc::make_mut(theirs).iter_mut().zip(above.iter()).for_each(|(theirs, ours)| *theirs |= ours);
-            }
-        }
-    }
-    Ok(())
 }

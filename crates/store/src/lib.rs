@@ -41,6 +41,6 @@ pub use shelf::{Shelf, Shelved};
 pub use snapshot::{Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, Snapshot, Witnessed};
 pub use store::Store;
 pub use suffix::{
-    CheckedPack, Gathering, SealFacts, Source, Spool, UNSEALED_FRAME_BYTES, Verified, patch_run_fact_bytes,
+    CheckedPack, Chunk, Gathering, SealFacts, Source, Spool, UNSEALED_FRAME_BYTES, Verified, patch_run_fact_bytes,
 };
 pub use upkeep::{Recovery, TOKENS_MEMO};

@@ -106,7 +106,7 @@ impl Options {
             has_heads: false,
             inline_suffix_bytes: 0,
             head_cache_bytes: 256 << 10,
-            frame_cache_bytes: 768 << 10,
+            frame_cache_bytes: 4 << 20,
             signers: 0,
             ..plant
         }

@@ -71,7 +71,14 @@ impl<'a> Writer<'a> {
             _ => (27, 8),
         };
         self.0.push(major | extra);
-        self.0.extend_from_slice(&value.to_be_bytes()[8 - len..]);
+        // Each copy has a fixed length, and so needs no call.
+        match len {
+            0 => {}
+            1 => self.0.push(value as u8),
+            2 => self.0.extend_from_slice(&(value as u16).to_be_bytes()),
+            4 => self.0.extend_from_slice(&(value as u32).to_be_bytes()),
+            _ => self.0.extend_from_slice(&value.to_be_bytes()),
+        }
         self
     }
 }

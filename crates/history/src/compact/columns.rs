@@ -11,12 +11,14 @@ pub(super) enum Column {
     /// Who wrote each run.
     Lives,
     Parents,
-    /// All other numbers about runs and proofs.
+    /// All other numbers about runs.
     Shape,
     /// Names, and entries other than measurements.
     Text,
     /// How far back the orders are whose effects those entries name.
     Effects,
+    /// The numbers of the other ids that they name again.
+    Known,
     /// The steps between their times.
     Stamps,
     /// For each entry, how it differs from the measurement that was expected.
@@ -27,13 +29,13 @@ pub(super) enum Column {
     TimeHigh,
     ValueLow,
     ValueHigh,
-    /// Hashes and signatures, which are not worth trying to compress.
+    /// Ids, which are not worth trying to compress.
     Random,
 }
 
 const COLUMNS: usize = Column::Random as usize + 1;
 /// No column is much longer than the runs that it is made from.
-const COLUMNS_BYTES_MAX: usize = 2 * CHUNK_BYTES_MAX;
+pub(super) const COLUMNS_BYTES_MAX: usize = 2 * CHUNK_BYTES_MAX;
 /// Anything shorter would gain less than a compressed frame's own header takes.
 const COMPRESSED_BYTES_MIN: usize = 24;
 
@@ -57,11 +59,13 @@ impl Columns {
     /// With room for about what these runs need.
     pub fn for_runs(runs: &[Proven]) -> Columns {
         let entries: usize = runs.iter().map(|(run, _)| run.count() as usize).sum();
-        let mut columns = Columns(std::array::from_fn(|_| Vec::with_capacity(entries + runs.len())));
-        [Column::Text, Column::Random]
-            .into_iter()
-            .for_each(|column| columns.0[column as usize].reserve(128 * runs.len()));
-        columns
+        Columns(std::array::from_fn(|column| {
+            Vec::with_capacity(match column {
+                _ if column == Column::Text as usize => 128 * runs.len(),
+                _ if column >= Column::Kinds as usize && column != Column::Random as usize => entries,
+                _ => 4 * runs.len(),
+            })
+        }))
     }
 
     #[inline]
@@ -74,47 +78,121 @@ impl Columns {
         self.0[column as usize].extend_from_slice(bytes);
     }
 
-    /// In LEB128.
     #[inline]
-    pub fn number(&mut self, column: Column, mut number: u64) {
-        while number >= 0x80 {
-            self.byte(column, number as u8 | 0x80);
-            number >>= 7;
-        }
-        self.byte(column, number as u8);
+    pub fn number(&mut self, column: Column, number: u64) {
+        put_number(&mut self.0[column as usize], number);
     }
 
     #[inline]
     pub fn signed(&mut self, column: Column, number: i64) {
-        self.number(column, (number << 1 ^ number >> 63) as u64);
+        self.number(column, folded(number));
     }
 
+    #[inline]
     pub fn string(&mut self, column: Column, bytes: &[u8]) {
         self.number(column, bytes.len() as u64);
         self.raw(column, bytes);
     }
 
     pub fn finish(self) -> Vec<u8> {
-        let ([columns @ .., random], mut bytes) = (&self.0, Vec::new());
+        let [columns @ .., random] = &self.0;
+        let mut bytes = Vec::with_capacity(self.0.iter().map(Vec::len).sum());
         columns.iter().for_each(|column| squeeze(column, &mut Writer::new(&mut bytes)));
-        bytes.extend_from_slice(random);
-        bytes.shrink_to_fit();
+        Writer::new(&mut bytes).bytes(random);
         bytes
     }
+}
 
-    pub fn parse(bytes: &[u8]) -> Result<Columns, Invalid> {
-        let (mut r, mut parsed, mut room_bytes) = (Reader::new(bytes), Columns::default(), COLUMNS_BYTES_MAX);
+/// In LEB128.
+#[inline]
+pub(super) fn put_number(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline(always)]
+pub(super) fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let (mut byte, mut shift) = (*bytes.split_off_first()?, 0);
+    let mut number = u64::from(byte & 0x7f);
+    while byte >= 0x80 {
+        (byte, shift) = (*bytes.split_off_first()?, shift + 7);
+        number |= u64::from(byte & 0x7f).checked_shl(shift)?;
+    }
+    Some(number)
+}
+
+/// With its sign as its lowest bit.
+#[inline]
+pub(super) fn folded(number: i64) -> u64 {
+    (number << 1 ^ number >> 63) as u64
+}
+
+#[inline]
+pub(super) fn unfolded(number: u64) -> i64 {
+    (number >> 1) as i64 ^ -((number & 1) as i64)
+}
+
+/// A string, with the bytes that happen to follow it. A short one is then copied or compared with no call and no loop.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Piece<'a> {
+    onwards: &'a [u8],
+    len: usize,
+}
+
+impl<'a> Piece<'a> {
+    /// The first `len` of `bytes`, and the rest.
+    #[inline(always)]
+    pub fn split(bytes: &'a [u8], len: usize) -> Option<(Self, &'a [u8])> {
+        Some((Piece { onwards: bytes, len }, bytes.get(len..)?))
+    }
+
+    pub fn bytes(self) -> &'a [u8] {
+        &self.onwards[..self.len]
+    }
+
+    #[inline(always)]
+    pub fn append_to(self, out: &mut Vec<u8>) {
+        let end = out.len() + self.len;
+        match self.onwards.first_chunk::<32>() {
+            Some(window) if self.len <= window.len() => out.extend_from_slice(window),
+            _ => out.extend_from_slice(self.bytes()),
+        }
+        out.truncate(end);
+    }
+
+    /// What follows it, if `bytes` start with it.
+    #[inline(always)]
+    pub fn strip_from(self, bytes: &[u8]) -> Option<&[u8]> {
+        match self.onwards.first_chunk().zip(bytes.first_chunk()) {
+            Some((ours, theirs)) if self.len <= 16 => {
+                let equal_bits = (u128::from_le_bytes(*ours) ^ u128::from_le_bytes(*theirs)).trailing_zeros();
+                (equal_bits as usize >= 8 * self.len).then(|| &bytes[self.len..])
+            }
+            _ => bytes.strip_prefix(self.bytes()),
+        }
+    }
+}
+
+/// The columns of a chunk that has come.
+pub(super) struct Expanded<'a>([Cow<'a, [u8]>; COLUMNS]);
+
+impl<'a> Expanded<'a> {
+    pub fn parse(r: &mut Reader<'a>) -> Result<Self, Invalid> {
+        let (mut parsed, mut room_bytes) = (Expanded(Default::default()), COLUMNS_BYTES_MAX);
         let [columns @ .., random] = &mut parsed.0;
         for column in columns {
-            *column = expand(&mut r, room_bytes)?.into_owned();
+            *column = expand(r, room_bytes)?;
             room_bytes = room_bytes.checked_sub(column.len()).ok_or(MALFORMED)?;
         }
-        random.extend_from_slice(r.rest());
+        *random = r.bytes()?.into();
         Ok(parsed)
     }
 
     pub fn cursors(&self) -> Cursors<'_> {
-        Cursors(self.0.each_ref().map(Vec::as_slice))
+        Cursors(self.0.each_ref().map(|column| &column[..]))
     }
 }
 
@@ -147,15 +225,7 @@ impl<'a> Cursors<'a> {
 
     #[inline]
     pub fn number(&mut self, column: Column) -> Option<u64> {
-        let mut number = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.byte(column)?;
-            number |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Some(number);
-            }
-        }
-        None
+        take_number(&mut self.0[column as usize])
     }
 
     #[inline]
@@ -165,7 +235,15 @@ impl<'a> Cursors<'a> {
 
     #[inline]
     pub fn signed(&mut self, column: Column) -> Option<i64> {
-        self.number(column).map(|number| (number >> 1) as i64 ^ -((number & 1) as i64))
+        self.number(column).map(unfolded)
+    }
+
+    #[inline(always)]
+    pub fn piece(&mut self, column: Column) -> Option<Piece<'a>> {
+        let len = self.index(column)?;
+        let piece;
+        (piece, self.0[column as usize]) = Piece::split(self.rest(column), len)?;
+        Some(piece)
     }
 
     pub fn string(&mut self, column: Column) -> Option<&'a [u8]> {

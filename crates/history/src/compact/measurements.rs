@@ -3,7 +3,7 @@
 //! One is expected to have the same author as the last, the characteristic that followed the last one's before, and
 //! nearly the value that this characteristic last had. All its other fields are its *form*.
 
-use super::columns::{Column, Columns, Cursors};
+use super::columns::{Column, Columns, Cursors, Piece};
 use super::number;
 use super::values::LONG_HEAD;
 use crate::cbor::{Reader, Writer};
@@ -24,35 +24,11 @@ const SHORTEST_HEAD: u8 = 0x85;
 const DECIMAL_HEAD: u8 = 0x82;
 
 /// The record's head, the value's scale, and the bytes of the fields after the value.
-type Form<'a> = (u8, u8, &'a [u8]);
-
-struct Measurement<'a> {
-    time: i64,
-    author: &'a [u8],
-    characteristic: &'a [u8],
-    value: i64,
-    form: Form<'a>,
-}
-
-/// The measurement that `entries` start with, and the rest. None unless it has a usual time and a value of 64 bits.
-#[inline]
-fn split(entries: &[u8]) -> Option<(Measurement<'_>, &[u8])> {
-    let [head @ SHORTEST_HEAD..0x98, 0, LONG_HEAD, rest @ ..] = entries else { return None };
-    let (time, rest) = rest.split_first_chunk()?;
-    let (author, rest) = fields(rest, 1)?;
-    let (characteristic, [DECIMAL_HEAD, scale @ 0..24, rest @ ..]) = fields(rest, 1)? else { return None };
-    let mut r = Reader::new(rest);
-    let value = r.int().ok()?;
-    let (later, rest) = fields(r.rest(), head - SHORTEST_HEAD)?;
-    Some((
-        Measurement { time: i64::from_be_bytes(*time), author, characteristic, value, form: (*head, *scale, later) },
-        rest,
-    ))
-}
+type Form<'a> = (u8, u8, Piece<'a>);
 
 /// The bytes of the first `count` values, and the rest.
 #[inline]
-fn fields(bytes: &[u8], count: u8) -> Option<(&[u8], &[u8])> {
+fn fields(bytes: &[u8], count: u8) -> Option<(Piece<'_>, &[u8])> {
     let mut len = 0;
     for _ in 0..count {
         len += match bytes.get(len)? {
@@ -63,11 +39,20 @@ fn fields(bytes: &[u8], count: u8) -> Option<(&[u8], &[u8])> {
             }
         };
     }
-    bytes.split_at_checked(len)
+    Piece::split(bytes, len)
+}
+
+/// Passes over one value, and returns it unless it is the one that was expected.
+#[inline(always)]
+fn unless_expected<'a>(bytes: &'a [u8], expected: Option<Piece<'_>>) -> Option<(Option<Piece<'a>>, &'a [u8])> {
+    match expected.and_then(|it| it.strip_from(bytes)) {
+        Some(rest) => Some((None, rest)),
+        None => fields(bytes, 1).map(|(value, rest)| (Some(value), rest)),
+    }
 }
 
 struct Characteristic<'a> {
-    name: &'a [u8],
+    name: Piece<'a>,
     /// The number of the one that last came after it.
     next: usize,
     value: i64,
@@ -78,20 +63,23 @@ struct Characteristic<'a> {
 #[derive(Default)]
 struct Memory<'a> {
     time: i64,
-    author: &'a [u8],
+    author: Option<Piece<'a>>,
+    forms: Vec<Form<'a>>,
     characteristics: Vec<Characteristic<'a>>,
     last: usize,
 }
 
 impl<'a> Memory<'a> {
+    #[inline]
     fn expected(&self) -> usize {
         self.characteristics.get(self.last).map_or(0, |last| last.next)
     }
 
-    fn add(&mut self, name: &'a [u8]) {
+    fn add(&mut self, name: Piece<'a>) {
         self.characteristics.push(Characteristic { name, next: 0, value: 0, form: 0 });
     }
 
+    #[inline]
     fn go_to(&mut self, number: usize) -> Option<&mut Characteristic<'a>> {
         self.characteristics.get_mut(std::mem::replace(&mut self.last, number))?.next = number;
         self.characteristics.get_mut(number)
@@ -118,62 +106,53 @@ const VALUES: [Column; 2] = [Column::ValueLow, Column::ValueHigh];
 pub(super) struct Encoder<'a> {
     memory: Memory<'a>,
     characteristics: HashMap<&'a [u8], usize>,
-    forms: HashMap<Form<'a>, usize>,
-    /// The last form with each value of a very cheap hash, and its number. Few are in use at a time.
-    recent_forms: [Option<(Form<'a>, usize)>; 32],
+    forms: HashMap<(u8, u8, &'a [u8]), usize>,
 }
 
 impl<'a> Encoder<'a> {
-    #[inline]
-    fn number_of(&mut self, form: Form<'a>) -> (usize, bool) {
-        let start = form.2.iter().take(8).fold(0_u8, |sum, byte| sum.wrapping_add(*byte));
-        match &mut self.recent_forms[usize::from(start % 32)] {
-            Some((recent, number)) if *recent == form => (*number, false),
-            slot => {
-                let (number, is_new) = number(&mut self.forms, form);
-                *slot = Some((form, number));
-                (number, is_new)
-            }
-        }
-    }
-
-    /// Encodes the entry that `entries` start with and returns the rest, if it is a measurement.
+    /// Encodes the entry that `entries` start with and returns the rest, if it is a measurement with a usual time and a value
+    /// of 64 bits.
     #[inline]
     pub fn encode(&mut self, out: &mut Columns, entries: &'a [u8]) -> Option<&'a [u8]> {
-        let (Measurement { time, author, characteristic, value, form }, rest) = split(entries)?;
-        let (form_number, is_new_form) = self.number_of(form);
-        let (memory, mut kind) = (&mut self.memory, 0);
-        if std::mem::replace(&mut memory.author, author) != author {
-            kind |= NEW_AUTHOR;
-            out.string(Column::Text, author);
-        }
+        let &[head @ SHORTEST_HEAD..0x98, 0, LONG_HEAD, ref rest @ ..] = entries else { return None };
+        let (memory, (time, rest)) = (&mut self.memory, rest.split_first_chunk()?);
         let mut place = memory.expected();
-        if memory.characteristics.get(place).is_none_or(|expected| expected.name != characteristic) {
+        let (author, rest) = unless_expected(rest, memory.author)?;
+        let (name, rest) = unless_expected(rest, memory.characteristics.get(place).map(|it| it.name))?;
+        let &[DECIMAL_HEAD, scale @ 0..24, ref rest @ ..] = rest else { return None };
+        let mut r = Reader::new(rest);
+        let (value, mut kind) = (r.int().ok()?, 0);
+        if let Some(author) = author {
+            (kind, memory.author) = (kind | NEW_AUTHOR, Some(author));
+            out.string(Column::Text, author.bytes());
+        }
+        if let Some(name) = name {
             kind |= UNEXPECTED;
             let is_new;
-            (place, is_new) = number(&mut self.characteristics, characteristic);
+            (place, is_new) = number(&mut self.characteristics, name.bytes());
             out.number(Column::Shape, if is_new { 0 } else { place as u64 + 1 });
             if is_new {
-                memory.add(characteristic);
-                out.string(Column::Text, characteristic);
+                memory.add(name);
+                out.string(Column::Text, name.bytes());
             }
         }
         out.byte(Column::Kinds, kind);
-        put_step(out, TIMES, &mut memory.time, time);
-        let last = memory.go_to(place).expect("it has a number");
-        put_step(out, VALUES, &mut last.value, value);
-        let is_usual = std::mem::replace(&mut last.form, form_number) == form_number;
-        let code = if is_new_form {
-            NEW_FORM
-        } else if is_usual {
-            USUAL_FORM
-        } else {
-            NUMBERED_FORM + form_number
-        };
-        out.number(Column::Forms, code as u64);
-        if is_new_form {
-            out.raw(Column::Text, &[form.0, form.1]);
-            out.string(Column::Text, form.2);
+        put_step(out, TIMES, &mut memory.time, i64::from_be_bytes(*time));
+        put_step(out, VALUES, &mut memory.go_to(place).expect("it has a number").value, value);
+        let last_form = &mut memory.characteristics[place].form;
+        let usual = memory.forms.get(*last_form).filter(|form| (form.0, form.1) == (head, scale));
+        if let Some(rest) = usual.and_then(|form| form.2.strip_from(r.rest())) {
+            out.byte(Column::Forms, USUAL_FORM as u8);
+            return Some(rest);
+        }
+        let (later, rest) = fields(r.rest(), head - SHORTEST_HEAD).expect("a run's entries were checked");
+        let is_new;
+        (*last_form, is_new) = number(&mut self.forms, (head, scale, later.bytes()));
+        out.number(Column::Forms, if is_new { NEW_FORM } else { NUMBERED_FORM + *last_form } as u64);
+        if is_new {
+            memory.forms.push((head, scale, later));
+            out.raw(Column::Text, &[head, scale]);
+            out.string(Column::Text, later.bytes());
         }
         Some(rest)
     }
@@ -182,7 +161,6 @@ impl<'a> Encoder<'a> {
 #[derive(Default)]
 pub(super) struct Decoder<'a> {
     memory: Memory<'a>,
-    forms: Vec<Form<'a>>,
 }
 
 impl<'a> Decoder<'a> {
@@ -194,34 +172,36 @@ impl<'a> Decoder<'a> {
             return Some(false);
         }
         if kind & NEW_AUTHOR != 0 {
-            memory.author = from.string(Column::Text)?;
+            memory.author = Some(from.piece(Column::Text)?);
         }
         let place = match if kind & UNEXPECTED == 0 { memory.expected() + 1 } else { from.index(Column::Shape)? } {
             0 => {
-                memory.add(from.string(Column::Text)?);
+                memory.add(from.piece(Column::Text)?);
                 memory.characteristics.len() - 1
             }
             code => code - 1,
         };
-        let (time, author) = (take_step(from, TIMES, &mut memory.time)?, memory.author);
+        let (time, author, forms) = (take_step(from, TIMES, &mut memory.time)?, memory.author?, memory.forms.len());
         let last = memory.go_to(place)?;
-        let value = take_step(from, VALUES, &mut last.value)?;
-        last.form = match from.index(Column::Forms)? {
+        let (value, code) = (take_step(from, VALUES, &mut last.value)?, from.index(Column::Forms)?);
+        last.form = match code {
             USUAL_FORM => last.form,
-            NEW_FORM => {
-                self.forms.push((from.byte(Column::Text)?, from.byte(Column::Text)?, from.string(Column::Text)?));
-                self.forms.len() - 1
-            }
+            NEW_FORM => forms,
             code => code - NUMBERED_FORM,
         };
-        let (head, scale, later) = *self.forms.get(last.form)?;
-        bytes.extend_from_slice(&[head, 0, LONG_HEAD]);
-        bytes.extend_from_slice(&time.to_be_bytes());
-        bytes.extend_from_slice(author);
-        bytes.extend_from_slice(last.name);
+        let (name, form) = (last.name, last.form);
+        if code == NEW_FORM {
+            memory.forms.push((from.byte(Column::Text)?, from.byte(Column::Text)?, from.piece(Column::Text)?));
+        }
+        let (head, scale, later) = *memory.forms.get(form)?;
+        let mut start = [head, 0, LONG_HEAD, 0, 0, 0, 0, 0, 0, 0, 0];
+        start[3..].copy_from_slice(&time.to_be_bytes());
+        bytes.extend_from_slice(&start);
+        author.append_to(bytes);
+        name.append_to(bytes);
         bytes.extend_from_slice(&[DECIMAL_HEAD, scale]);
         Writer::new(bytes).int(value);
-        bytes.extend_from_slice(later);
+        later.append_to(bytes);
         Some(true)
     }
 }

@@ -1,134 +1,108 @@
 //! Any CBOR values, with their ids and times taken out. What is left of an order is nearly the text of an earlier one.
+//!
+//! The text has stretches of bytes that stay as they are, each after its length and before a code for what follows it.
 
-use super::Proven;
 use super::columns::{Column, Columns, Cursors};
+use super::effects::Effects;
 use super::measurements::OTHER_ENTRY;
-use crate::cbor::{Reader, Writer};
-use crate::entry::{Entry, Submission, effect_id};
-use crate::{EffectId, Run, limits};
+use crate::{Hash, entry, limits};
 use foldhash::HashMap;
 
 const ID_HEAD: [u8; 2] = [0x58, 0x20];
 /// Starts a number of 8 bytes, which is nearly always a time.
 pub(super) const LONG_HEAD: u8 = 0x1b;
 
-const SUBMISSION_KIND: u8 = crate::entry::SUBMISSION as u8;
-
-/// These stand in the text for what was taken out. No value of the format starts with one.
 const NEW_ID: u8 = 0xc0;
 const KNOWN_ID: u8 = 0xc1;
 const EFFECT: u8 = 0xc2;
 const TIME: u8 = 0xc3;
 const END: u8 = 0xff;
 
-/// The effects of an order's later steps are sent whole, so that a long order costs no more hashing than a short one.
-const DERIVED_STEPS_MAX: usize = 4;
-
-/// The size of the head that `bytes` start with, and of its string if it has one.
-#[inline]
-fn token_len(bytes: &[u8]) -> Option<usize> {
-    let (first, rest) = bytes.split_first()?;
-    let (extra, argument) = match first & 0x1f {
-        small @ 0..24 => (0, u64::from(small)),
+/// The size of the head that well-formed `bytes` start with, and of its string if it has one. Also the values in its array.
+#[inline(always)]
+fn token(bytes: &[u8]) -> (usize, usize) {
+    let (len, argument) = match bytes[0] & 0x1f {
+        small @ 0..24 => (1, usize::from(small)),
         width => {
-            let argument = rest.get(..1 << (width - 24))?;
-            (argument.len(), argument.iter().fold(0, |sum, byte| sum << 8 | u64::from(*byte)))
+            let argument = &bytes[1..=1 << (width - 24)];
+            (1 + argument.len(), argument.iter().fold(0, |sum, byte| sum << 8 | usize::from(*byte)))
         }
     };
-    let string_len = if matches!(first >> 5, 2 | 3) { usize::try_from(argument).ok()? } else { 0 };
-    string_len.checked_add(1 + extra).filter(|len| *len <= bytes.len())
-}
-
-/// It reads no further into the run than it must.
-pub(super) fn submission_of(run: &Run) -> Option<Box<Submission>> {
-    let is_order = run.count() == 2 && run.entry_bytes().get(1) == Some(&SUBMISSION_KIND);
-    match is_order.then(|| run.decoded().next())?? {
-        (Entry::Submission(submission), _) => Some(submission),
-        _ => None,
-    }
-}
-
-/// The effects of an order's first steps.
-fn effects(submission: &Submission, part: &str) -> [Option<EffectId>; DERIVED_STEPS_MAX] {
-    let order = submission.order_id(part);
-    std::array::from_fn(|step| (step < submission.steps.len()).then(|| effect_id(&order, submission.index(step))))
+    let major = bytes[0] >> 5;
+    (len + if matches!(major, 2 | 3) { argument } else { 0 }, if major == 4 { argument } else { 0 })
 }
 
 #[derive(Clone, Copy)]
 enum Source {
-    Known(usize),
-    Effect { run: usize, step: usize },
+    Known(u32),
+    Effect { run: u32, step: u8 },
 }
 
 pub(super) struct Encoder {
-    ids: HashMap<[u8; 32], Source>,
-    known_ids: usize,
-    runs: usize,
+    ids: HashMap<Hash, Source>,
+    known_ids: u32,
+    runs: u32,
     last_time: i64,
 }
 
 impl Encoder {
     pub fn new(runs: usize) -> Encoder {
-        Encoder {
-            ids: HashMap::with_capacity_and_hasher(runs, Default::default()),
-            known_ids: 0,
-            runs: 0,
-            last_time: 0,
-        }
+        let ids = HashMap::with_capacity_and_hasher(runs + runs / 4, Default::default());
+        Encoder { ids, known_ids: 0, runs: 0, last_time: 0 }
     }
 
-    /// Later runs can name the effects of this run's `order`, in this part's lane, by its place.
-    pub fn end_run(&mut self, order: Option<(&Submission, &str)>) {
-        let effects = order.into_iter().flat_map(|(submission, part)| effects(submission, part));
-        for (step, effect) in (0..).zip(effects.flatten()) {
-            self.ids.entry(effect.0).or_insert(Source::Effect { run: self.runs, step });
+    /// Later runs can name these effects by this run's place.
+    pub fn end_run(&mut self, effects: Option<Effects>) {
+        for (step, effect) in (0..).map_while(|step| Some((step, effects?.get(usize::from(step))?))) {
+            self.ids.entry(Hash(effect.0)).or_insert(Source::Effect { run: self.runs, step });
         }
         self.runs += 1;
     }
 
     pub fn id(&mut self, out: &mut Columns, id: &[u8; 32]) {
-        match self.ids.get(id).copied() {
-            Some(Source::Known(number)) => {
+        let next = Source::Known(self.known_ids);
+        match self.ids.entry(Hash(*id)).or_insert(next) {
+            Source::Known(number) if *number < self.known_ids => {
                 out.byte(Column::Text, KNOWN_ID);
-                return out.number(Column::Text, number as u64);
+                return out.number(Column::Known, (*number).into());
             }
-            Some(Source::Effect { run, step }) => {
-                out.raw(Column::Text, &[EFFECT, step as u8]);
-                out.number(Column::Effects, (self.runs - run) as u64);
-            }
-            None => {
+            Source::Known(_) => {
                 out.byte(Column::Text, NEW_ID);
                 out.raw(Column::Random, id);
             }
+            source @ &mut Source::Effect { run, step } => {
+                out.raw(Column::Text, &[EFFECT, step]);
+                out.number(Column::Effects, (self.runs - run).into());
+                *source = next;
+            }
         }
-        self.ids.insert(*id, Source::Known(self.known_ids));
         self.known_ids += 1;
     }
 
     /// Encodes the entry that `entries` start with, and returns the rest.
     pub fn entry<'a>(&mut self, out: &mut Columns, entries: &'a [u8]) -> &'a [u8] {
-        let mut r = Reader::new(entries);
-        r.skip().expect("a run's entries were checked");
         out.byte(Column::Kinds, OTHER_ENTRY);
-        self.values(out, &entries[..r.offset()]);
-        r.rest()
+        self.value(out, entries)
     }
 
-    pub fn values(&mut self, out: &mut Columns, bytes: &[u8]) {
-        let (mut copied, mut at) = (0, 0);
-        while let Some(len) = token_len(&bytes[at..]) {
+    /// The same for any value.
+    pub fn value<'a>(&mut self, out: &mut Columns, bytes: &'a [u8]) -> &'a [u8] {
+        let (mut copied, mut at, mut left) = (0, 0, 1);
+        while left > 0 {
+            let (len, inner) = token(&bytes[at..]);
             let token = &bytes[at..at + len];
             if token[0] == LONG_HEAD || token.starts_with(&ID_HEAD) {
-                out.raw(Column::Text, &bytes[std::mem::replace(&mut copied, at + len)..at]);
+                out.string(Column::Text, &bytes[std::mem::replace(&mut copied, at + len)..at]);
                 match token.last_chunk() {
                     Some(id) => self.id(out, id),
                     None => self.time(out, i64::from_be_bytes(*token.last_chunk().expect("it has 8 bytes"))),
                 }
             }
-            at += len;
+            (at, left) = (at + len, left - 1 + inner);
         }
-        out.raw(Column::Text, &bytes[copied..]);
+        out.string(Column::Text, &bytes[copied..at]);
         out.byte(Column::Text, END);
+        &bytes[at..]
     }
 
     fn time(&mut self, out: &mut Columns, time: i64) {
@@ -137,27 +111,52 @@ impl Encoder {
     }
 }
 
+/// A run whose effects may be named.
+struct Earlier<'a> {
+    part: &'a [u8],
+    /// Where its submission is among the others, if it has one.
+    submission: std::ops::Range<usize>,
+    /// So that no order is hashed twice, however often it is named.
+    effects: Option<Effects>,
+}
+
 #[derive(Default)]
-pub(super) struct Decoder {
+pub(super) struct Decoder<'a> {
     ids: Vec<[u8; 32]>,
-    /// By run, so that no order is hashed twice, however often it is named.
-    effects: HashMap<usize, [Option<EffectId>; DERIVED_STEPS_MAX]>,
+    earlier: Vec<Earlier<'a>>,
+    submissions: Vec<u8>,
     last_time: i64,
 }
 
-impl Decoder {
-    pub fn id(&mut self, from: &mut Cursors<'_>, earlier: &[Proven]) -> Option<[u8; 32]> {
-        let id = match from.byte(Column::Text)? {
-            KNOWN_ID => return self.ids.get(from.index(Column::Text)?).copied(),
+impl<'a> Decoder<'a> {
+    pub fn new(runs: usize) -> Self {
+        Decoder { ids: Vec::with_capacity(runs), earlier: Vec::with_capacity(runs), ..Decoder::default() }
+    }
+
+    pub fn end_run(&mut self, part: &'a [u8], first_entry: &[u8]) {
+        let start = self.submissions.len();
+        if entry::is_order(first_entry) {
+            self.submissions.extend_from_slice(first_entry);
+        }
+        self.earlier.push(Earlier { part, submission: start..self.submissions.len(), effects: None });
+    }
+
+    pub fn id(&mut self, from: &mut Cursors<'_>) -> Option<[u8; 32]> {
+        let code = from.byte(Column::Text)?;
+        self.coded_id(from, code)
+    }
+
+    fn coded_id(&mut self, from: &mut Cursors<'_>, code: u8) -> Option<[u8; 32]> {
+        let id = match code {
+            KNOWN_ID => return self.ids.get(from.index(Column::Known)?).copied(),
             NEW_ID => from.random()?,
             EFFECT => {
-                let place = earlier.len().checked_sub(from.index(Column::Effects)?)?;
-                let (run, _) = earlier.get(place)?;
-                let effects = self
-                    .effects
-                    .entry(place)
-                    .or_insert_with(|| submission_of(run).map_or_else(Default::default, |it| effects(&it, run.part())));
-                (*effects.get(usize::from(from.byte(Column::Text)?))?)?.0
+                let place = self.earlier.len().checked_sub(from.index(Column::Effects)?)?;
+                let Earlier { part, submission, effects } = self.earlier.get_mut(place)?;
+                if effects.is_none() {
+                    *effects = Effects::of(&self.submissions[submission.clone()], part);
+                }
+                effects.as_ref()?.get(from.byte(Column::Text)?.into())?.0
             }
             _ => return None,
         };
@@ -165,22 +164,20 @@ impl Decoder {
         Some(id)
     }
 
-    pub fn values(&mut self, from: &mut Cursors<'_>, earlier: &[Proven], bytes: &mut Vec<u8>) -> Option<()> {
+    pub fn values(&mut self, from: &mut Cursors<'_>, bytes: &mut Vec<u8>) -> Option<()> {
         while bytes.len() <= limits::ORDER_RUN_BYTES {
-            let (text, mut len) = (from.rest(Column::Text), 0);
-            while !matches!(*text.get(len)?, NEW_ID..=TIME | END) {
-                len += token_len(&text[len..])?;
-            }
-            bytes.extend_from_slice(from.raw(Column::Text, len)?);
-            match text[len] {
-                END => return from.byte(Column::Text).map(drop),
+            from.piece(Column::Text)?.append_to(bytes);
+            match from.byte(Column::Text)? {
+                END => return Some(()),
                 TIME => {
-                    self.last_time =
-                        self.last_time.wrapping_add(from.byte(Column::Text).and(from.signed(Column::Stamps))?);
+                    self.last_time = self.last_time.wrapping_add(from.signed(Column::Stamps)?);
                     bytes.push(LONG_HEAD);
                     bytes.extend_from_slice(&self.last_time.to_be_bytes());
                 }
-                _ => _ = Writer::new(bytes).bytes(&self.id(from, earlier)?),
+                code => {
+                    bytes.extend_from_slice(&ID_HEAD);
+                    bytes.extend_from_slice(&self.coded_id(from, code)?);
+                }
             }
         }
         None

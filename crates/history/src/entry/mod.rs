@@ -18,6 +18,7 @@ mod skim;
 #[cfg(test)]
 mod tests;
 mod tie;
+mod usual_order;
 mod words;
 
 pub use decimal::{BadDecimal, Decimal};
@@ -30,6 +31,7 @@ pub use scan::{Law, Summary, scan};
 pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
 pub use tie::Tie;
+pub(crate) use usual_order::{usual_order_id, usual_order_plan};
 pub use words::{Disposition, Reason, Taken, Verdict};
 
 use crate::cbor::{Malformed, Reader, Writer};

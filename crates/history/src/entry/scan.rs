@@ -51,6 +51,10 @@ pub(crate) fn law_of(entries: &[u8]) -> Law {
 
 /// As [`scan`], for a run whose header has `schema`.
 pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
+    super::usual_order::summary(schema, entries).map_or_else(|| scan_any(schema, entries), Ok)
+}
+
+pub(super) fn scan_any(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
     let mut summary = Summary {
         count: 0,
         law: Law::Ordered,

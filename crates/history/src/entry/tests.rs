@@ -325,3 +325,34 @@ fn a_plan_has_one_id_and_sound_limits() {
     assert!(Plan::from_cbor(&vec![line("a", "0.99")].to_cbor()).is_err());
     assert!(Plan::from_cbor(&vec![line("b", "2"), line("a", "2")].to_cbor()).is_err());
 }
+
+#[test]
+fn a_usual_order_is_skimmed_to_just_what_decoding_gives_whichever_byte_changes() {
+    let [Entry::Submission(every), Entry::Receipt(receipt)] = &runs()[2][..] else { panic!() };
+    let steps = every.steps.iter().map(|step| step.action.clone()).zip(receipt.outcomes.clone());
+    let mut orders =
+        Vec::from_iter(steps.filter(|(it, _)| !["void", "remove"].contains(&it.kind())).map(|it| order(vec![it])));
+    let (mut rejected, mut explained) = (orders[3].clone(), orders[2].clone());
+    let blocked_by =
+        vec![Blocker::Id([1; 32]), Blocker::Id([2; 32]), Blocker::Name("é".into()), Blocker::Name("ü".into())];
+    rejected.0.steps[0].action = Action::Release { certificate: Some("C-1".into()) };
+    let rejection = Some(Rejection { step: 0, reason: Reason::Cycle, count: 9, blocked_by });
+    rejected.1 =
+        Receipt { outcomes: Vec::new(), root: Some(SealNumber(2)), rejection, allow_stale: true, ..rejected.1 };
+    explained.0.steps[0].action =
+        Action::Dispose { finding: "N".into(), verdict: Disposition::Scrap, text: Some("t".into()) };
+    orders.extend([hold(), rejected, explained]);
+    for original in orders.into_iter().map(|order| bytes(&entries(order))) {
+        assert!(usual_order::summary(4, &original).is_some());
+        for (at, byte) in (0..original.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+            let mut changed = original.clone();
+            changed[at] = byte;
+            for (schema, changed) in [(1, &changed[..]), (4, &changed[..]), (4, &changed[..=at])] {
+                let Some(summary) = usual_order::summary(schema, changed) else { continue };
+                assert_eq!(Ok(summary), scan::scan_any(schema, changed), "byte {at} as {byte:#x}");
+                let Entry::Submission(submission) = &decode_all(changed)[0] else { panic!() };
+                assert_eq!(usual_order_id(changed, b"\x61P"), Some(submission.order_id("P")));
+            }
+        }
+    }
+}

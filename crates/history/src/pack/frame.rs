@@ -1,14 +1,16 @@
+use super::PackHead;
 use crate::cbor::Reader;
+use crate::compact::Care;
 use crate::item::{own_run, run_leaves};
 use crate::merkle::{self, Node, TREE_NODE_BYTES, Tree};
 use crate::run::last_ids;
-use crate::{EntryId, FleetId, Invalid, Item, Proof, Run, WriterId};
+use crate::{EntryId, FleetId, Invalid, Item, Proof, Refusal, Run, WriterId};
 use bytes::Bytes;
 use std::sync::OnceLock;
 
 /// One decompressed frame, from which single items are taken. Only those are decoded, and nothing is checked against
 /// the frame's hash, so this is for a pack that has been verified or is about to be.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Frame {
     pub(super) index: usize,
     pub(super) first_item: u32,
@@ -18,6 +20,8 @@ pub struct Frame {
     starts: Vec<u32>,
     /// With the last id of each of the sealer's own runs, so that none is hashed again when it is taken out.
     tree: OnceLock<Option<(Tree, Vec<Option<EntryId>>)>>,
+    /// In place of all that, if its pack is [as it was sent](super::AsSent).
+    items: Vec<Item>,
 }
 
 impl Frame {
@@ -29,7 +33,20 @@ impl Frame {
             starts.push(r.offset() as u32);
         }
         r.finish()?;
-        Ok(Frame { index, first_item: node.leaves.start, sealer, raw, starts, tree: OnceLock::new() })
+        Ok(Frame { index, first_item: node.leaves.start, sealer, raw, starts, ..Frame::default() })
+    }
+
+    pub(super) fn as_sent(head: &PackHead, stored: &[u8]) -> Result<Frame, Refusal> {
+        let mut items = Vec::with_capacity(head.spans()[0].node.leaves.len());
+        head.visit_as_sent::<Refusal>(stored, Care::Trusting, |_, item| {
+            items.push(item);
+            Ok(())
+        })?;
+        Ok(Frame { items, starts: vec![0], ..Frame::default() })
+    }
+
+    pub(super) fn decoded(&self, index: u32) -> Option<&Item> {
+        self.items.get(index as usize)
     }
 
     /// The one frame of a whole bare pack. Parsing its head would hash every item.
@@ -41,7 +58,7 @@ impl Frame {
             r.skip()?;
         }
         starts.push(pack.len() as u32);
-        Ok(Frame { index: 0, first_item: 0, sealer: Some(seal.writer), raw: pack, starts, tree: OnceLock::new() })
+        Ok(Frame { index: 0, first_item: 0, sealer: Some(seal.writer), raw: pack, starts, ..Frame::default() })
     }
 
     /// The proof of one of the sealer's own runs, if this frame is [of a bare pack](Frame::of_bare).
@@ -58,7 +75,9 @@ impl Frame {
 
     /// Whether the item with this index in the pack is in this frame.
     pub fn has(&self, index: u32) -> bool {
-        index.checked_sub(self.first_item).is_some_and(|place| (place as usize) < self.starts.len() - 1)
+        index
+            .checked_sub(self.first_item)
+            .is_some_and(|place| (place as usize) < self.starts.len() - 1 + self.items.len())
     }
 
     pub(super) fn encoded(&self, index: u32) -> &[u8] {
@@ -68,15 +87,18 @@ impl Frame {
 
     /// The item with this index in the pack. It must be in this frame.
     pub fn item(&self, index: u32) -> Result<Item, Invalid> {
-        Item::decode(&mut Reader::new(self.encoded(index)), self.sealer)
+        self.decoded(index)
+            .cloned()
+            .map_or_else(|| Item::decode(&mut Reader::new(self.encoded(index)), self.sealer), Ok)
     }
 
     /// One of the sealer's own runs in a verified pack, which is known to have `count` entries. It is for passing the run
     /// on, so its entries are not read, and it is not hashed again if a proof has been made from this frame.
     pub fn own_run(&self, index: u32, count: u32) -> Option<Run> {
-        let bytes = Bytes::copy_from_slice(own_run(self.has(index).then(|| self.encoded(index))?)?);
+        let sealer = self.sealer.filter(|_| self.has(index))?;
+        let bytes = Bytes::copy_from_slice(own_run(self.encoded(index))?);
         let last = self.tree.get().and_then(|hashed| hashed.as_ref()?.1[(index - self.first_item) as usize]);
-        Run::verified_earlier(self.sealer?, bytes, count, last).ok()
+        Run::verified_earlier(sealer, bytes, count, last).ok()
     }
 
     /// Hashed when the first proof is asked for.
@@ -101,6 +123,8 @@ impl Frame {
 
     /// About how much memory it holds, with its tree.
     pub fn size_bytes(&self) -> usize {
-        self.raw.len() + self.starts.len() * (4 + TREE_NODE_BYTES + size_of::<Option<EntryId>>()) + size_of::<Frame>()
+        let runs = self.items.iter().filter_map(Item::run).map(|run| run.bytes().len() + 2 * run.header_bytes().len());
+        let tables = self.starts.len() * (4 + TREE_NODE_BYTES + size_of::<Option<EntryId>>());
+        self.raw.len() + tables + size_of::<Frame>() + size_of_val(&self.items[..]) + runs.sum::<usize>()
     }
 }

@@ -116,6 +116,9 @@ impl PackHead {
 
     /// Decompresses frame `index` from its stored bytes.
     pub fn frame(&self, index: usize, stored: &[u8]) -> Result<Frame, Refusal> {
+        if self.is_as_sent(stored) {
+            return Frame::as_sent(self, stored);
+        }
         let FrameSpan { node, raw_len, .. } = &self.spans[index];
         let sealer = self.seal.as_ref().map(|seal| seal.writer);
         compression::decompress(stored, *raw_len)
@@ -126,6 +129,9 @@ impl PackHead {
     /// The proof for item `index`, which is in `frame`: made from the seal for the sealer's own run or witness, and
     /// for a foreign run the one that it came with, if any.
     pub fn proof(&self, frame: &Frame, index: u32) -> Option<Proof> {
+        if let Some(item) = frame.decoded(index) {
+            return if let Item::Foreign { proof, .. } = item { proof.as_deref().cloned() } else { None };
+        }
         match frame.encoded(index) {
             [_, FOREIGN, ..] => match frame.item(index).ok()? {
                 Item::Foreign { proof, .. } => proof.map(|proof| *proof),

@@ -3,6 +3,7 @@
 //! Each frame holds the items under one node of the seal's Merkle tree, and the head has that node's hash. So one
 //! frame can be taken out, checked and proven without touching the others. A small pack is *bare*: it has no head.
 
+mod as_sent;
 mod bare;
 mod builder;
 pub(crate) mod compression;
@@ -10,12 +11,14 @@ mod decode;
 mod frame;
 mod head;
 
+pub use as_sent::AsSent;
 pub use bare::{BARE_MARK, BARE_PACK_BYTES, BARE_UNIQUE};
 pub use builder::{PackBuilder, seal_suffix, unsealed_suffix};
 pub use frame::Frame;
 pub use head::{FrameSpan, PackHead};
 
 use crate::cbor::Reader;
+use crate::compact::Care;
 use crate::{
     CheckedGrants, Enrolment, EntryId, FleetId, Invalid, Item, Refusal, Seal, SealNumber, Signers, Tip, WriterId,
 };
@@ -103,7 +106,10 @@ impl Pack {
 
     /// As [`Pack::items`], one at a time with its index. The items are sound only if this returns `Ok`.
     pub fn visit<E: From<Refusal>>(&self, mut visit: impl FnMut(u32, Item) -> Result<(), E>) -> Result<(), E> {
-        decode::visit(self, &mut visit)
+        match self.as_sent() {
+            Some(stored) => self.head.visit_as_sent(stored, Care::Checking, visit),
+            None => decode::visit(self, &mut visit),
+        }
     }
 
     /// The writer, part and entries' bytes of each run in a pack that was verified earlier. It checks no hash.
@@ -113,6 +119,14 @@ impl Pack {
 
     /// The same with each run's whole header.
     pub fn skim_with_headers(&self, mut visit: impl FnMut(WriterId, &crate::Header, &[u8])) -> Result<(), Refusal> {
+        let Some(stored) = self.as_sent() else { return self.skim_frames(visit) };
+        self.head.visit_as_sent(stored, Care::RunsAlone, |_, item| {
+            item.run().inspect(|run| visit(run.writer(), run.header(), run.entry_bytes()));
+            Ok(())
+        })
+    }
+
+    fn skim_frames(&self, mut visit: impl FnMut(WriterId, &crate::Header, &[u8])) -> Result<(), Refusal> {
         for span in self.head.spans() {
             let raw = compression::decompress(&self.bytes[span.bytes.clone()], span.raw_len)?;
             let mut r = Reader::new(&raw);

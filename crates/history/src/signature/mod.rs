@@ -64,6 +64,10 @@ impl Checker {
         Checker { key, decoded: Arc::default() }
     }
 
+    pub fn key(&self) -> &PublicKey {
+        &self.key
+    }
+
     /// It accepts just what `verify_strict` does, which decodes R only to learn its order. But `verify` passes only
     /// if R is the one encoding of a point that it has worked out, so the order can be told from R's bytes.
     pub fn is_valid(&self, digest: &[u8; 32], signature: &[u8; 64]) -> bool {

@@ -98,7 +98,9 @@ fn vouching_matches_a_search_for_each_pair() {
             visited.push(index);
             Ok(vouches[index])
         });
-        assert!(visited.into_iter().eq((0..runs.len()).rev()));
+        let mut expected = Vec::from_iter((0..runs.len()).rev());
+        [&mut visited, &mut expected].into_iter().for_each(|order| order.sort_by_key(|index| runs[*index].writer));
+        assert_eq!(visited, expected);
     }
     assert!(verdicts.iter().all(|count| *count > 1_000), "{verdicts:?}");
 }

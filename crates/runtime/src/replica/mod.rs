@@ -277,6 +277,7 @@ impl Replica {
         self.lanes.rest();
         self.briefs.rest();
         self.blocks.rest();
+        self.store.snapshot().release_packs();
     }
 
     /// How many lanes are in memory, and about how many bytes they take.

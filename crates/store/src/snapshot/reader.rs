@@ -78,6 +78,11 @@ impl RunReader<'_> {
 }
 
 impl Snapshot {
+    /// Frees the memory of the packs that were read lately.
+    pub fn release_packs(&self) {
+        self.shared.packs.forget();
+    }
+
     pub fn run_reader(&self) -> RunReader<'_> {
         RunReader { snapshot: self, last: None, pack: None, page: None }
     }

@@ -29,7 +29,7 @@ pub(crate) struct Link {
     pub more: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct PackFacts {
     /// Which of the joined suffixes it is from.
     pub member: usize,
@@ -64,6 +64,7 @@ pub(crate) struct RunFacts {
     /// Its row in the index, but with its pack's index in the suffix for a position.
     pub row: Row,
     part: Range<u32>,
+    /// It may leave out those that end an earlier run of its lane in the same pack.
     pub parents: Range<u32>,
     law: Law,
 }
@@ -144,12 +145,32 @@ impl Facts {
         }
     }
 
+    /// For the items of an unsealed pack that has yet to be made. They go to [`Facts::take_items`].
+    pub(super) fn of_one_pack(keys: Keys, fleet: FleetId) -> Facts {
+        Facts { packs: vec![PackFacts::default()], ..Facts::new(keys, fleet) }
+    }
+
+    /// Takes in all the items of the pack that began last.
+    pub(super) fn take_items(&mut self, mut other: Facts) {
+        let index = self.packs.len() - 1;
+        self.add_runs_of(&other, index);
+        self.other_bytes += other.other_bytes;
+        self.turning.append(&mut other.turning);
+        let PackFacts { first_run, mentions, .. } = other.packs.remove(0);
+        (self.packs[index].first_run, self.packs[index].mentions) = (first_run, mentions);
+    }
+
     /// Puts another suffix after those that it has, as one more member.
     pub fn join(&mut self, other: &Facts) {
         let (member, first) = (self.packs.last().map_or(0, |last| last.member + 1), self.packs.len());
+        self.packs.extend(other.packs.iter().map(|pack| PackFacts { member, ..pack.clone() }));
+        self.add_runs_of(other, first);
+    }
+
+    /// The other's packs are its own from number `first` on.
+    fn add_runs_of(&mut self, other: &Facts, first: usize) {
         let moved = |range: &Range<u32>, by: usize| range.start + by as u32..range.end + by as u32;
         self.has_voids_of_recalls |= other.has_voids_of_recalls;
-        self.packs.extend(other.packs.iter().map(|pack| PackFacts { member, ..pack.clone() }));
         self.runs.extend(other.runs.iter().map(|run| RunFacts {
             row: run.row.at((first + run.pack()) as u64),
             part: moved(&run.part, self.parts.len()),
@@ -211,7 +232,7 @@ impl Facts {
     pub fn add(&mut self, index: u32, item: Item) -> Result<()> {
         match item {
             Item::Run(run) => {
-                self.add_run(index, &run);
+                self.add_run(index, &run, &[]);
                 // Not for an adopted receipt: the other lanes that it names may be lost with its pack.
                 for (part, basis) in &run.summary().named {
                     let size_bytes = part.len() + size_of_val(basis.positions());
@@ -223,7 +244,7 @@ impl Facts {
                 if self.packs.last().is_some_and(|pack| pack.seal.is_some()) {
                     self.mention(index, 0, Mention::Adoption(run.writer()));
                 }
-                self.add_run(index, &run);
+                self.add_run(index, &run, &[]);
             }
             Item::Plan(bytes) => self.mention(index, 0, Mention::Plan(PlanId(Domain::Plan.hash(&bytes)))),
             Item::Photo(bytes) => self.mention(index, 0, Mention::Photo(PhotoId(Domain::Photo.hash(&bytes)))),
@@ -240,14 +261,16 @@ impl Facts {
         self.grow(0)
     }
 
-    fn add_run(&mut self, item: u32, run: &Run) {
+    /// A parent whose distance is given and above 0 is known to end an earlier run of this lane and pack.
+    pub(super) fn add_run(&mut self, item: u32, run: &Run, distances: &[u32]) {
         let (pack, summary) = (self.packs.len() - 1, run.summary());
         let key = self.keys.key(Topic::Run, run.part().as_bytes());
         let print = self.keys.print_of(run);
         let row = Row::new(key, run.last().height.0, item, pack as u64, run.count() as u16, print);
         let (part, parents) = (self.parts.len() as u32, self.parents.len() as u32);
         self.parts.push_str(run.part());
-        self.parents.extend_from_slice(run.parents());
+        self.parents.extend(run.parents().iter().zip(distances).filter(|it| *it.1 == 0).map(|(parent, _)| parent));
+        self.parents.extend_from_slice(&run.parents()[distances.len()..]);
         let (part, parents) = (part..self.parts.len() as u32, parents..self.parents.len() as u32);
         self.runs.push(RunFacts { row, part, parents, law: summary.law });
         self.has_voids_of_recalls |= summary.names_a_recall;

@@ -1,6 +1,7 @@
 //! Checking all of a suffix that needs neither a lock nor its causes.
 
-use super::{Facts, Link, SealFacts, Spool, SuffixId, Verified};
+use super::vouching::{self, Loose};
+use super::{Facts, Link, Mention, SealFacts, Spool, SuffixId, Verified};
 use crate::{Error, Missing, Result, Snapshot, limits};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,15 +15,6 @@ pub enum Source {
     Own,
 }
 
-/// A run that came without its pack.
-struct Foreign {
-    /// Its index among the facts' runs.
-    run: usize,
-    writer: WriterId,
-    last: EntryId,
-    proven: bool,
-}
-
 pub(super) struct Verifier {
     pub held: Snapshot,
     /// Of the packs so far, before compression.
@@ -31,7 +23,7 @@ pub(super) struct Verifier {
     facts: Facts,
     enrolments: BTreeMap<WriterId, Enrolment>,
     proofs: ProofChecker,
-    foreign: Vec<Foreign>,
+    loose: Vec<Loose>,
     seals: Vec<SealFacts>,
 }
 
@@ -101,8 +93,8 @@ fn enrolment<'a>(
 impl Verifier {
     pub fn new(held: Snapshot) -> Verifier {
         let facts = Facts::new(held.keys(), held.fleet());
-        let (id, enrolments, proofs, foreign, seals) = Default::default();
-        Verifier { held, raw_bytes: 0, id, facts, enrolments, proofs, foreign, seals }
+        let (id, enrolments, proofs, loose, seals) = Default::default();
+        Verifier { held, raw_bytes: 0, id, facts, enrolments, proofs, loose, seals }
     }
 
     /// For the answer to a work list.
@@ -114,9 +106,8 @@ impl Verifier {
 
     /// Makes room for this many foreign runs. Room that is not used costs nothing, and growing would copy to new pages.
     pub fn reserve(&mut self, runs: usize) {
-        self.foreign.reserve(runs);
         self.facts.runs.reserve(runs);
-        self.facts.parents.reserve(4 * runs);
+        self.facts.parents.reserve(runs);
     }
 
     pub fn begin(&mut self, pack: &Pack) -> Result<()> {
@@ -125,12 +116,15 @@ impl Verifier {
         self.facts.begin_pack(pack)
     }
 
-    pub fn finish(mut self, spool: Arc<Spool>) -> Result<Verified> {
-        self.check_vouching()?;
+    pub fn finish(self, spool: Arc<Spool>) -> Result<Verified> {
+        vouching::check(&self.facts, &self.loose)?;
         Ok(Verified::new(self.facts, spool, self.id.finish(), self.seals))
     }
 
     fn pack(&mut self, pack: &Pack, source: Source) -> Result<()> {
+        if source == Source::Peer {
+            pack.check_may_travel()?;
+        }
         let author = match (pack.own_enrolment()?, pack.seal()) {
             (None, Some(seal)) => match enrolment(&self.held, &self.enrolments, seal.writer) {
                 Ok(author) => Some(author.clone()),
@@ -177,48 +171,35 @@ impl Verifier {
     }
 
     fn item(&mut self, pack: &Pack, index: u32, item: Item) -> Result<()> {
-        if let Item::Foreign { run, proof } = &item {
-            let author = enrolment(&self.held, &self.enrolments, run.writer())?;
-            self.proofs.check(run, proof.as_deref(), author).map_err(|why| pack.head().refuse(Some(index), why))?;
-        }
-        self.note(index, item)
-    }
-
-    /// Takes in a checked item of the pack that began last.
-    pub fn note(&mut self, index: u32, item: Item) -> Result<()> {
         match &item {
             Item::Enrolment(enrolment) => drop(self.enrolments.insert(enrolment.id(), enrolment.clone())),
             Item::Foreign { run, proof } => {
-                enrolment(&self.held, &self.enrolments, run.writer())?;
-                let (writer, last) = (run.writer(), run.last().id);
-                self.foreign.push(Foreign { run: self.facts.runs.len(), writer, last, proven: proof.is_some() });
-                self.facts.grow(size_of::<Foreign>())?;
+                let author = enrolment(&self.held, &self.enrolments, run.writer())?;
+                self.proofs.check(run, proof.as_deref(), author).map_err(|why| pack.head().refuse(Some(index), why))?;
+                self.loose.resize_with(1, Loose::default);
+                let before_bytes = self.loose[0].size_bytes();
+                self.loose[0].push(self.facts.runs.len(), run, proof.is_some(), &[]);
+                self.facts.grow(self.loose[0].size_bytes() - before_bytes)?;
             }
             _ => {}
         }
         self.facts.add(index, item)
     }
 
-    fn check_vouching(&mut self) -> Result<(), Refusal> {
-        if self.foreign.iter().all(|foreign| foreign.proven) {
-            return Ok(());
+    /// Takes in all the checked items of the pack that began last.
+    pub fn take_items(&mut self, facts: Facts, mut loose: Loose) -> Result<()> {
+        for (_, mention) in &facts.packs[0].mentions {
+            if let Mention::Enrolment(enrolment) = mention {
+                self.enrolments.insert(enrolment.id(), (**enrolment).clone());
+            }
         }
-        let facts = &self.facts;
-        let part = |foreign: &Foreign| facts.part(&facts.runs[foreign.run]);
-        self.foreign.sort_by_key(part);
-        for lane in self.foreign.chunk_by(|a, b| part(a) == part(b)).filter(|lane| !lane.iter().all(|run| run.proven)) {
-            let outlines: Vec<_> = (lane.iter())
-                .map(|run| Outline { writer: run.writer, last: run.last, parents: facts.parents(&facts.runs[run.run]) })
-                .collect();
-            vouch(&outlines, |index, vouched| {
-                let Foreign { run, proven, .. } = lane[index];
-                let (pack, item) = facts.runs[run].place();
-                if !proven && !vouched {
-                    return Err(facts.refusal(pack, Some(item), Invalid::Unproven));
-                }
-                Ok(proven)
-            })?;
+        for author in facts.authors.difference(&self.facts.authors) {
+            enrolment(&self.held, &self.enrolments, *author)?;
         }
+        loose.first = self.facts.runs.len();
+        self.facts.take_items(facts);
+        self.facts.grow(loose.size_bytes())?;
+        self.loose.push(loose);
         Ok(())
     }
 }

@@ -145,3 +145,12 @@ pub fn try_log_memo(store: &Store, key: usize, size_bytes: usize) -> Result<()> 
 pub fn has_memo(store: &Store, key: usize) -> bool {
     store.snapshot().memo(&key.to_le_bytes()).unwrap().is_some()
 }
+
+/// The chunk of an answer that brings one item.
+pub fn chunk(item: &Item, author: &Enrolment, is_scattered: bool) -> Chunk {
+    let (items, runs) = match item.clone() {
+        Item::Foreign { run, proof } => (Vec::new(), vec![(run, proof)]),
+        other => (vec![other], Vec::new()),
+    };
+    Chunk { items, authors: vec![author.clone(); runs.len()], body: compact::encode(&runs).bytes.into(), is_scattered }
+}

@@ -70,18 +70,19 @@ fn gathering_loose_items_has_the_outcome_of_verifying_their_packs() {
         [enrolment.clone(), Item::Enrolment(Codec::from_cbor(&unsigned).unwrap()), Item::Plan(vec![0x80].into())];
     let firsts = [runs[0].clone(), bare(&runs[0]), with(&runs[0], (**proof).clone()), Item::Plan(vec![1].into())];
     let seconds = [runs[1].clone(), bare(&runs[1]), with(&runs[1], forged)];
-    for index in 0..enrolments.len() * firsts.len() * seconds.len() {
-        let (store, items) = (follower(), [&enrolments[index % 3], &firsts[index / 3 % 4], &seconds[index / 12]]);
+    for index in 0..enrolments.len() * firsts.len() * seconds.len() * 2 {
+        let (store, items) = (follower(), [&enrolments[index % 3], &firsts[index / 3 % 4], &seconds[index / 12 % 3]]);
         let (held, mut gathering) = (store.snapshot(), Gathering::new(&store));
-        let add = |item: &Item| {
-            gathering.add(
-                &held,
-                CheckedPack::new(&held, vec![item.clone()], std::slice::from_ref(author), &Signers::new(1))?,
-            )
-        };
+        let add = |item| gathering.add(&held, chunk(item, author, index < 36).check(&held, &Signers::new(1))?);
         let got = items.into_iter().try_for_each(add).and_then(|()| gathering.finish()).map(Option::unwrap);
         let expected = store.verify_packs(&items.map(|item| unsealed([item.clone()])), Source::Peer);
-        assert_eq!(got.as_ref().ok().map(Verified::id), expected.as_ref().ok().map(Verified::id), "{index}: {got:?}");
+        let packs = |suffix: &Verified| {
+            Vec::from_iter(suffix.spool().packs().map(|pack| Pack::parse(pack.unwrap(), root().fleet()).unwrap()))
+        };
+        let all = |suffix: &Verified| format!("{:?}", Vec::from_iter(packs(suffix).iter().map(Pack::items)));
+        assert_eq!(got.as_ref().ok().map(all), expected.as_ref().ok().map(all), "{index}: {got:?}");
+        let may_travel = |suffix| store.verify_packs(&packs(suffix), Source::Peer).is_ok();
+        assert!(got.iter().all(|suffix| may_travel(suffix) == (index < 36)), "only a node's own log has compact packs");
         outcomes.insert(got.is_ok_and(|suffix| store.admit(&suffix).unwrap().0 == Outcome::Ready));
     }
     assert_eq!(outcomes.len(), 2);

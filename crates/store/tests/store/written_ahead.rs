@@ -101,9 +101,8 @@ fn follower(flaky: impl FnOnce(&mut Flaky)) -> (MemoryDisk, Store) {
 
 fn gather(store: &Store, items: &[Item]) -> Result<()> {
     let (held, mut gathering) = (store.snapshot(), Gathering::new(store));
-    let authors = [tablet(1).identity.enrolment().clone()];
     for item in items {
-        gathering.add(&held, CheckedPack::new(&held, vec![item.clone()], &authors, &Signers::new(0))?)?;
+        gathering.add(&held, chunk(item, tablet(1).identity.enrolment(), false).check(&held, &Signers::new(0))?)?;
     }
     assert_eq!(store.admit(&gathering.finish()?.unwrap())?.0, Outcome::Ready);
     Ok(())

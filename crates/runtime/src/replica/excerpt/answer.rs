@@ -39,12 +39,14 @@ const SEARCHED_LANES_MAX: usize = 4_096;
 const READY_LANES_MAX: usize = 16;
 
 /// Some lanes that have been read, from the `first` to the `last`.
+#[derive(Default)]
 struct Batch {
     runs: Vec<Proven>,
     places: Vec<RunPlace>,
     sent: usize,
     /// Otherwise its runs are lane by lane.
     is_in_log_order: bool,
+    is_scattered: bool,
     first: String,
     last: String,
 }
@@ -125,9 +127,8 @@ impl LaneAnswer {
             };
             step.is_last = self.work.is_none() && self.found.is_empty() && self.requests.is_empty();
             if step.is_last && !self.rest.is_empty() {
-                let (runs, (places, sent, is_in_log_order, first, last)) =
-                    (std::mem::take(&mut self.rest), Default::default());
-                self.work = Some(Work::Encoding(Batch { runs, places, sent, is_in_log_order, first, last }));
+                let runs = std::mem::take(&mut self.rest);
+                self.work = Some(Work::Encoding(Batch { runs, is_scattered: true, ..Batch::default() }));
                 (step.is_last, self.has_gap) = (false, true);
             }
         }
@@ -159,7 +160,7 @@ impl LaneAnswer {
             (false, true) => self.mark(&batch.first, &batch.last, place),
             (false, false) => self.mark(part, part, place),
         };
-        self.sender.send(replica, &self.snapshot, &body, mark, &mut step.chunks)?;
+        self.sender.send(replica, &self.snapshot, &body, batch.is_scattered, mark, &mut step.chunks)?;
         *units = units.saturating_sub(1 + count / 4 + body.bytes.len() / BYTES_A_UNIT);
         Ok((batch.sent < batch.runs.len()).then_some(Work::Encoding(batch)))
     }
@@ -284,7 +285,9 @@ impl LaneAnswer {
             self.batch_lanes_max = self.batch_lanes_max.saturating_mul(2);
         }
         let (mut runs, mut first, mut last) = (Vec::new(), None, String::new());
+        let mut begun_lanes = 0;
         for (wanted, loaded) in loading.finish(&self.snapshot, &BTreeSet::new())? {
+            begun_lanes += usize::from(!wanted.request.theirs.is_empty() || wanted.whole_lane().is_some());
             self.has_gap |= loaded.is_none();
             match (loaded, wanted.whole_lane()) {
                 (Some(loaded), _) => runs.extend(loaded),
@@ -302,7 +305,9 @@ impl LaneAnswer {
         let (places, runs): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
         // What is ready to be encoded does not wait for the next step.
         *units = (*units).max(1);
-        let batch = Batch { runs, places, sent: 0, is_in_log_order, first: first.unwrap_or_default(), last };
+        let is_scattered = is_in_log_order || begun_lanes > FEW_LANES;
+        let batch =
+            Batch { runs, places, sent: 0, is_in_log_order, is_scattered, first: first.unwrap_or_default(), last };
         Ok((!batch.runs.is_empty()).then_some(Work::Encoding(batch)))
     }
 
@@ -321,7 +326,7 @@ impl LaneAnswer {
             let alone =
                 |_| Mark::Lane { cursor: cursor_of(&self.snapshot), part: part.clone(), through: spot(through) };
             let mark = index.map(alone).or_else(|| self.mark(part, part, Some(through)));
-            self.sender.send(replica, &self.snapshot, body, mark, &mut step.chunks)?;
+            self.sender.send(replica, &self.snapshot, body, false, mark, &mut step.chunks)?;
         }
         Ok(match (progress, index) {
             (Progress::Unfinished, _) => Some(Work::Busy(lane, index)),

@@ -3,13 +3,12 @@
 //! Results are taken in order, and only at points that the chunks themselves decide. So what a tablet does never depends on
 //! which thread was quicker.
 
-use super::chunk::Opened;
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use twinlaw_history::Signers;
-use twinlaw_store::{CheckedPack, Result, Snapshot};
+use twinlaw_store::{CheckedPack, Chunk, Result, Snapshot};
 
 const THREADS_MAX: usize = 4;
 /// Chunks that may be given out before the oldest must be taken back. It bounds their memory.
@@ -57,8 +56,8 @@ impl Checkers {
     }
 
     /// Begins to check a chunk. Returns the oldest result if too many are pending.
-    pub fn give(&mut self, held: &Snapshot, chunk: Opened) -> Option<Result<CheckedPack>> {
-        self.given_bytes += chunk.size_bytes();
+    pub fn give(&mut self, held: &Snapshot, chunk: Chunk) -> Option<Result<CheckedPack>> {
+        self.given_bytes += chunk.body.len();
         let (held, roots, (done, result)) = (held.clone(), self.roots.clone(), bounded(1));
         let work: Work = Box::new(move || drop(done.send(chunk.check(&held, &roots))));
         self.pending.push_back(result);

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 use twinlaw_history::compact::{self, Body, Proven};
-use twinlaw_history::{Enrolment, Invalid, Item, PlanId, Signers, WriterId, cbor_enum, limits};
-use twinlaw_store::{CheckedPack, Snapshot};
+use twinlaw_history::{Enrolment, Invalid, Item, PlanId, WriterId, cbor_enum, cbor_struct, limits};
+use twinlaw_store::{Chunk, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The most runs in a chunk, and about the most bytes of them before they are encoded.
 pub(super) const CHUNK_RUNS: usize = 2_048;
-const CHUNK_RUN_BYTES: usize = 1 << 20;
+const CHUNK_RUN_BYTES: usize = 640 << 10;
 /// The longest body of several runs, and the size of the fragments in which a longer chunk is sent. A break
 /// loses the chunk that it cuts, so a link must carry about this much to make progress.
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -71,7 +71,14 @@ enum Author {
 }
 cbor_enum!(Author, "an author" { 0 => Known(number), 1 => New(enrolment) });
 
-type Introduction = (Vec<Author>, Vec<Bytes>);
+#[derive(Default)]
+struct Introduction {
+    authors: Vec<Author>,
+    plans: Vec<Bytes>,
+    /// See [`Chunk::is_scattered`].
+    is_scattered: bool,
+}
+cbor_struct!(Introduction { authors, plans, is_scattered });
 
 /// What an answer has introduced so far.
 #[derive(Default)]
@@ -116,6 +123,7 @@ impl Sender {
         replica: &Replica,
         snapshot: &Snapshot,
         body: &Body,
+        is_scattered: bool,
         mark: Option<Mark>,
         out: &mut Vec<Bytes>,
     ) -> Result<()> {
@@ -130,7 +138,8 @@ impl Sender {
             plans_bytes += plans.last().map_or(0, Bytes::len);
             if plans_bytes >= PLANS_BYTES_MAX {
                 let mark = mark.is_some().then_some(Mark::Plans { hash, count });
-                self.push(mark, &(Vec::new(), std::mem::take(&mut plans)), &compact::encode(&[]).bytes, out);
+                let introduction = Introduction { plans: std::mem::take(&mut plans), ..Introduction::default() };
+                self.push(mark, &introduction, &compact::encode(&[]).bytes, out);
                 plans_bytes = 0;
             }
         }
@@ -141,7 +150,7 @@ impl Sender {
                 _ => Author::New(enrolment_of(snapshot, *writer)?),
             });
         }
-        self.push(mark, &(authors, plans), &body.bytes, out);
+        self.push(mark, &Introduction { authors, plans, is_scattered }, &body.bytes, out);
         Ok(())
     }
 }
@@ -159,20 +168,13 @@ pub(super) struct Receiver {
     fragments: Vec<u8>,
 }
 
-/// A chunk whose introduction has been read. It no longer depends on the chunks before it.
-pub(super) struct Opened {
-    items: Vec<Item>,
-    authors: Vec<Enrolment>,
-    body: Bytes,
-}
-
 impl Receiver {
     pub fn begin_answer(&mut self) {
         self.writers.clear();
     }
 
     /// None for a fragment.
-    pub fn open(&mut self, chunk: &Bytes) -> Result<Option<Opened>, Invalid> {
+    pub fn open(&mut self, chunk: &Bytes) -> Result<Option<Chunk>, Invalid> {
         let mut r = Reader::new(chunk);
         if let Some(Mark::Bytes { len, .. }) = Codec::decode(&mut r)? {
             let start = usize::try_from(len)
@@ -192,7 +194,7 @@ impl Receiver {
         if peek.array().and(peek.array())? > compact::CHUNK_RUNS_MAX {
             return Err(Invalid::TooLarge { what: "the number of writers in a chunk", limit: compact::CHUNK_RUNS_MAX });
         }
-        let (named, plans) = Introduction::from_cbor(&introduction)?;
+        let Introduction { authors: named, plans, is_scattered } = Introduction::from_cbor(&introduction)?;
         let (mut items, mut authors) = (Vec::from_iter(plans.into_iter().map(Item::Plan)), Vec::new());
         for author in named {
             authors.push(match author {
@@ -206,20 +208,6 @@ impl Receiver {
                 }
             });
         }
-        Ok(Some(Opened { items, authors, body: content.slice(r.offset()..) }))
-    }
-}
-
-impl Opened {
-    pub fn size_bytes(&self) -> usize {
-        self.body.len()
-    }
-
-    /// Nearly all the work of taking an answer in is here.
-    pub fn check(mut self, held: &Snapshot, roots: &Signers) -> twinlaw_store::Result<CheckedPack> {
-        let writers: Vec<_> = self.authors.iter().map(Enrolment::id).collect();
-        let runs = compact::decode(&self.body, &writers, held.fleet()).map_err(twinlaw_history::Refusal::from)?;
-        self.items.extend(runs.into_iter().map(|(run, proof)| Item::Foreign { run, proof }));
-        CheckedPack::new(held, self.items, &self.authors, roots)
+        Ok(Some(Chunk { items, authors, body: content.slice(r.offset()..), is_scattered }))
     }
 }

@@ -49,8 +49,13 @@ impl IncomingLanes {
     /// Keeps the next chunks, and verifies some. Those of earlier answers come first, a few at a time, since keeping
     /// what arrives matters more to a tablet that may be stopped again.
     pub fn take(&mut self, replica: &Replica, chunks: &[Bytes]) -> Result<()> {
-        self.unverified.extend(self.staging.keep(chunks)?);
-        self.verify(&replica.store.snapshot(), chunks.len().next_multiple_of(BATCH_CHUNKS))
+        let (staged, held) = (self.staging.keep(chunks)?, replica.store.snapshot());
+        if self.unverified.iter().all(|staged| matches!(staged, Staged::Answer)) {
+            self.verify(&held, 1)?;
+            return chunks.iter().try_for_each(|chunk| self.check(&held, chunk));
+        }
+        self.unverified.extend(staged);
+        self.verify(&held, chunks.len().next_multiple_of(BATCH_CHUNKS))
     }
 
     fn verify(&mut self, held: &Snapshot, mut chunks_max: usize) -> Result<()> {
@@ -60,12 +65,14 @@ impl IncomingLanes {
                 continue;
             };
             chunks_max -= 1;
-            let opened = self.receiver.open(&self.staging.read(place)?.into()).map_err(Refusal::from)?;
-            if let Some(pack) = opened.and_then(|chunk| self.checkers.give(held, chunk)) {
-                self.gathering.add(held, pack?)?;
-            }
+            self.check(held, &self.staging.read(place)?.into())?;
         }
         Ok(())
+    }
+
+    fn check(&mut self, held: &Snapshot, chunk: &Bytes) -> Result<()> {
+        let opened = self.receiver.open(chunk).map_err(Refusal::from)?;
+        opened.and_then(|chunk| self.checkers.give(held, chunk)).map_or(Ok(()), |pack| self.gathering.add(held, pack?))
     }
 
     /// The whole answer, or none if it brings nothing. Call [`IncomingLanes::forget`] once that is admitted.
