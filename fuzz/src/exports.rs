@@ -46,7 +46,7 @@ fn taken_apart(suffix: &[u8]) -> Vec<(u8, Vec<u8>)> {
         }
         for span in pack.head().spans() {
             let stored = &pack.bytes()[span.bytes.clone()];
-            let raw = zstd::bulk::decompress(stored, span.raw_len).unwrap_or_else(|_| stored.to_vec());
+            let raw = pack.head().expand(span, stored).unwrap();
             let mut r = Reader::new(&raw);
             for _ in span.node.leaves.clone() {
                 let start = r.offset();

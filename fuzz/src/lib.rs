@@ -6,6 +6,7 @@ mod files;
 mod fixtures;
 mod peer;
 mod pieces;
+mod stencils;
 mod suffixes;
 mod text;
 mod values;
@@ -26,6 +27,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "index", run: disks::index, seeds: disks::index_seeds },
     Target { name: "damage", run: disks::damage, seeds: disks::damage_seeds },
     Target { name: "run", run: values::run, seeds: values::run_seeds },
+    Target { name: "seal", run: stencils::seal, seeds: stencils::seal_seeds },
+    Target { name: "stencil", run: stencils::expand, seeds: stencils::expand_seeds },
     Target { name: "patches", run: text::patches, seeds: text::patch_seeds },
     Target { name: "order", run: text::order, seeds: text::order_seeds },
     Target { name: "csv", run: |input| files::convert("a.csv", input), seeds: files::csv_seeds },

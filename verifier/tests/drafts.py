@@ -91,7 +91,7 @@ class Draft:
         while not reader.at_end():
             stored = reader.sized(len(data))
             pack = packs.split(stored)
-            raw = b"".join(map(packs.raw_bytes, pack.frames))
+            raw = b"".join(packs.raw_bytes(frame, pack) for frame in pack.frames)
             seal = None if pack.short_seal is None else thaw(pack.short_seal)
             self.packs.append(Pack(seal, thaw(tuple(cbor.Reader(raw).values())), stored))
 

@@ -11,6 +11,8 @@ pub enum Invalid {
     Unknown { what: &'static str, version: u64 },
     #[error("unknown schema {0}: this build reads only 1 to 4")]
     UnknownSchema(u64),
+    #[error("unknown pack encoding {0}: this build reads only 1 and 2")]
+    UnknownEncoding(u64),
     #[error("{what} is past the limit of {limit}")]
     TooLarge { what: &'static str, limit: usize },
     #[error("a frame cannot be decompressed to its declared length")]

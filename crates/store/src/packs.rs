@@ -6,7 +6,6 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use std::sync::Arc;
 use twinlaw_archive::Cache;
-use twinlaw_history::merkle::TREE_NODE_BYTES;
 use twinlaw_history::{BARE_MARK, FleetId, Frame, PackHead};
 
 /// Holds the packs of a few hundred runs, and a few frames of each of a dozen shifts.
@@ -93,8 +92,7 @@ impl Packs {
         }
         let Ok(head) = PackHead::parse(&start, self.fleet) else { return Ok(None) };
         let whole = (start.len() == pack_len).then_some(start);
-        let table_bytes = size_of_val(head.spans()) + head.spans().len() * TREE_NODE_BYTES;
-        let size_bytes = 2 * size_of::<Opened>() + table_bytes + whole.as_ref().map_or(0, Vec::len);
+        let size_bytes = 2 * size_of::<Opened>() + head.size_bytes() + whole.as_ref().map_or(0, Vec::len);
         Ok(Some(self.heads.put(position, Arc::new(Opened { position, head, header, whole }), size_bytes)))
     }
 

@@ -2,25 +2,20 @@
 
 from dataclasses import dataclass
 
-from zstandard.backend_cffi import ffi, lib  # type: ignore[attr-defined]
-
 from ..refusal import require, within
-from . import cbor, fields, hashes, items, seals
+from . import cbor, compression, fields, hashes, items, seals, stencils
 from .cbor import Value
 from .enrolments import Writer
 from .fields import MIB, Id
 from .items import Item
 from .seals import Seal
+from .stencils import Stencil
 
 PACK_BYTES_MAX = 128 * MIB
 RAW_BYTES_MAX = 64 * MIB
 ITEMS_MAX = 2**20
 FRAME_ITEMS_MAX = 16_384
 BARE_BYTES_MAX = 4096
-
-_ZSTD_MAGIC = bytes.fromhex("28b52ffd")
-_SINGLE_SEGMENT_FLAG = 0x20
-_WINDOW_DESCRIPTOR_MAX = 0x88
 
 
 @dataclass(frozen=True)
@@ -37,6 +32,7 @@ class ClosedPack:
 
     short_seal: Value
     frames: tuple[Frame, ...]
+    stencils: tuple[Stencil, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -50,11 +46,13 @@ def split(data: bytes) -> ClosedPack:
         return _bare(data)
     reader = cbor.Reader(data)
     head = cbor.decode(reader.take(fields.unsigned(reader.value())))
-    encoding, short_seal, frame_heads = fields.array(head, 3)
-    fields.version(encoding, "pack encoding")
+    encoding, _ = fields.tagged(head)
+    require(encoding in (1, 2), f"unknown pack encoding {encoding}")
+    _, short_seal, frame_heads, *rest = fields.array(head, 3 if encoding == 1 else 4)
     frames = fields.each(lambda frame_head: _frame(frame_head, reader), frame_heads)
     require(reader.at_end(), "bytes are left over after the last frame")
-    require(sum(frame.raw_size for frame in frames) <= RAW_BYTES_MAX, "too many raw bytes")
+    raw_size = sum(frame.raw_size for frame in frames)
+    require(raw_size <= RAW_BYTES_MAX, "too many raw bytes")
 
     start = 0
     for number, frame in enumerate(frames):
@@ -63,7 +61,7 @@ def split(data: bytes) -> ClosedPack:
         require(whole and start % power == 0, f"frame {number} is no node of the Merkle tree")
         start += frame.count
     require(start <= ITEMS_MAX, "too many items")
-    return ClosedPack(short_seal, frames)
+    return ClosedPack(short_seal, frames, stencils.parse(rest[0], raw_size) if rest else ())
 
 
 def _bare(data: bytes) -> ClosedPack:
@@ -87,22 +85,10 @@ def _frame(head: Value, reader: cbor.Reader) -> Frame:
     )
 
 
-def raw_bytes(frame: Frame) -> bytes:
-    if len(frame.stored) == frame.raw_size:
-        return frame.stored
-    require(len(frame.stored) < frame.raw_size, "the stored size is above the raw size")
-    require(frame.stored.startswith(_ZSTD_MAGIC), "the stored bytes are no Zstandard frame")
-    # libzstd's one-pass call. The usual ones stream, and so may refuse a match past the window.
-    size = len(frame.stored)
-    whole = lib.ZSTD_findFrameCompressedSize(frame.stored, size) == size
-    require(whole, "the stored bytes are not exactly one Zstandard frame")
-    flags, window = frame.stored[4:6]
-    small = bool(flags & _SINGLE_SEGMENT_FLAG) or window <= _WINDOW_DESCRIPTOR_MAX
-    require(small, "the window is larger than 128 MiB")
-    raw = bytearray(frame.raw_size)
-    decoded = lib.ZSTD_decompress(ffi.from_buffer(raw), len(raw), frame.stored, size)
-    require(decoded == frame.raw_size, "it does not decode to its raw size")
-    return bytes(raw)
+def raw_bytes(frame: Frame, pack: ClosedPack) -> bytes:
+    if len(frame.stored) < frame.raw_size and frame.stored.startswith(b"\x84"):
+        return stencils.expand(frame.stored, frame.raw_size, pack.stencils)
+    return compression.expand(frame.stored, frame.raw_size)
 
 
 def open_pack(pack: ClosedPack, fleet: Id) -> Pack:
@@ -112,7 +98,7 @@ def open_pack(pack: ClosedPack, fleet: Id) -> Pack:
     leaves: list[bytes] = []
     for number, frame in enumerate(pack.frames):
         with within(f"frame {number}"):
-            values = list(cbor.Reader(raw_bytes(frame)).values())
+            values = list(cbor.Reader(raw_bytes(frame, pack)).values())
             require(len(values) == frame.count, f"it has {len(values)} items, not {frame.count}")
         for value in values:
             with within(f"item {len(found)}"):

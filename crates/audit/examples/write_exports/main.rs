@@ -12,6 +12,7 @@ mod invalid;
 mod random;
 mod retried;
 mod stated;
+mod stencilled;
 mod valid;
 mod world;
 
@@ -43,6 +44,7 @@ fn write_vectors(folder: &Path) -> io::Result<()> {
     write_set(&folder.join("laws-3"), retried::valid(), retried::invalid())?;
     write_set(&folder.join("laws-4"), stated::valid(), stated::invalid())?;
     write_set(&folder.join("laws-4"), doubted::valid(), Vec::new())?;
+    write_set(&folder.join("laws-4"), stencilled::valid(), stencilled::invalid())?;
     write_other_readings(&folder.join("laws-4/valid"), &folder.join("laws-4/valid"))?;
     write_other_readings(&folder.join("valid"), &folder.join("laws-2/of-version-1"))?;
     write_other_readings(&folder.join("laws-3/valid"), &folder.join("laws-3/valid"))?;

@@ -41,7 +41,7 @@ impl AsSent {
     pub fn finish(self, fleet: FleetId) -> Result<Pack, Refusal> {
         let node = Node { leaves: 0..self.items, hash: Hash(Sha256::digest(&self.frame).into()) };
         let span = FrameSpan { node, bytes: 0..self.frame.len(), raw_len: self.raw_len.max(self.frame.len() + 1) };
-        Pack::parse([PackHead::encode(None, &[span]), self.frame].concat().into(), fleet)
+        Pack::parse([PackHead::encode(None, &[span], &[]), self.frame].concat().into(), fleet)
     }
 }
 

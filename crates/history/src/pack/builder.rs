@@ -1,6 +1,7 @@
 use super::head::nodes;
-use super::{FrameSpan, Pack, PackHead, bare, compression};
-use crate::cbor::Writer;
+use super::{FrameSpan, Pack, PackHead, bare, compression, stencil};
+use crate::cbor::{Reader, Writer};
+use crate::entry::Law;
 use crate::merkle::{self, Node};
 use crate::{FleetId, Identity, Invalid, Item, Refusal, Role, Seal, SealNumber, Tip, limits};
 
@@ -21,6 +22,13 @@ pub struct PackBuilder {
     raw: Vec<u8>,
     ends: Vec<usize>,
     leaves: Vec<Node>,
+    encoder: stencil::Encoder,
+}
+
+struct Frames {
+    spans: Vec<FrameSpan>,
+    stencils: Vec<Vec<u8>>,
+    stored: Vec<u8>,
 }
 
 impl PackBuilder {
@@ -42,6 +50,13 @@ impl PackBuilder {
         let (start, index) = (self.raw.len(), self.leaves.len() as u32);
         item.encode(&mut Writer::new(&mut self.raw));
         self.ends.push(self.raw.len());
+        if let Some(run) = item.run().filter(|run| run.law() == Law::Merge) {
+            // The run follows the item's kind, and a foreign run's writer.
+            let mut r = Reader::new(&self.raw[start + 1..]);
+            (0..if let Item::Run(_) = item { 2 } else { 3 }).try_for_each(|_| r.skip()).expect("it was just written");
+            let end = start + 1 + r.offset();
+            self.encoder.add_patches(end - run.entry_bytes().len()..end, run.count() as usize);
+        }
         self.leaves.push(Node { leaves: index..index + 1, hash: item.leaf(&self.raw[start..]) });
     }
 
@@ -76,9 +91,9 @@ impl PackBuilder {
             return Pack::parse(bare.into(), identity.fleet());
         }
         let items_max = self.leaves.len().isqrt().next_power_of_two().max(FRAME_ITEMS_LEAST);
-        let (spans, frames) = self.frames(items_max, FRAME_TARGET_BYTES, compression::LEVEL)?;
+        let Frames { spans, stencils, stored } = self.frames(items_max, FRAME_TARGET_BYTES, compression::LEVEL)?;
         let seal = seal(merkle::root(&nodes(&spans)));
-        let framed = [PackHead::encode(Some(&seal), &spans), frames].concat();
+        let framed = [PackHead::encode(Some(&seal), &spans, &stencils), stored].concat();
         let bare = bare::encode(&seal, &self.raw).filter(|bare| bare.len() < framed.len());
         Pack::parse(bare.unwrap_or(framed).into(), identity.fleet())
     }
@@ -89,13 +104,14 @@ impl PackBuilder {
 
     /// Larger frames compress better, and cost more to take one item from. No proof is made from these.
     pub fn unsealed_in_frames(self, fleet: FleetId, frame_bytes: usize) -> Result<Pack, Refusal> {
-        let (spans, frames) = self.frames(limits::FRAME_ITEMS, frame_bytes, compression::QUICK_LEVEL)?;
-        Pack::parse([PackHead::encode(None, &spans), frames].concat().into(), fleet)
+        let Frames { spans, stencils, stored } =
+            self.frames(limits::FRAME_ITEMS, frame_bytes, compression::QUICK_LEVEL)?;
+        Pack::parse([PackHead::encode(None, &spans, &stencils), stored].concat().into(), fleet)
     }
 
-    fn frames(&self, items_max: usize, frame_bytes: usize, level: i32) -> Result<(Vec<FrameSpan>, Vec<u8>), Invalid> {
+    fn frames(&self, items_max: usize, frame_bytes: usize, level: i32) -> Result<Frames, Invalid> {
         Invalid::unless_within("a pack's size before compression", self.raw.len(), limits::PACK_RAW_BYTES)?;
-        let (mut spans, mut frames) = (Vec::new(), Vec::with_capacity(self.raw.len() / 2));
+        let (mut nodes, mut ranges) = (Vec::new(), Vec::new());
         let (mut start, mut offset, total) = (0, 0, self.leaves.len());
         while start < total {
             let end_of = |count: usize| (start + count).min(total);
@@ -108,14 +124,18 @@ impl PackBuilder {
                 count *= 2;
             }
             let end = end_of(count);
-            let raw = &self.raw[offset..self.ends[end - 1]];
-            let stored = compression::compress(raw, level);
-            let node = Node { leaves: start as u32..end as u32, hash: merkle::root(&self.leaves[start..end]) };
-            spans.push(FrameSpan { node, bytes: frames.len()..frames.len() + stored.len(), raw_len: raw.len() });
-            frames.extend_from_slice(&stored);
-            (start, offset) = (end, offset + raw.len());
+            nodes.push(Node { leaves: start as u32..end as u32, hash: merkle::root(&self.leaves[start..end]) });
+            ranges.push(offset..self.ends[end - 1]);
+            (start, offset) = (end, self.ends[end - 1]);
         }
-        Ok((spans, frames))
+        let encoded = self.encoder.encode(&self.raw, &ranges, level);
+        let (mut spans, mut stored, mut stencilled) = (Vec::new(), Vec::new(), encoded.frames.into_iter());
+        for (node, range) in nodes.into_iter().zip(ranges) {
+            let (start, raw) = (stored.len(), &self.raw[range]);
+            stored.extend(&*stencilled.next().flatten().map_or_else(|| compression::compress(raw, level), Into::into));
+            spans.push(FrameSpan { node, bytes: start..stored.len(), raw_len: raw.len() });
+        }
+        Ok(Frames { spans, stencils: encoded.stencils, stored })
     }
 }
 

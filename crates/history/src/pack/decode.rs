@@ -1,6 +1,6 @@
 //! Decoding all of a pack's items, and checking them against its head's hashes.
 
-use super::{FrameSpan, Pack, compression};
+use super::{FrameSpan, Pack};
 use crate::cbor::Reader;
 use crate::item::own_run;
 use crate::merkle::{self, Node};
@@ -42,7 +42,7 @@ pub(super) fn visit<E: From<Refusal>>(
 }
 
 fn expand(pack: &Pack, span: &FrameSpan) -> Result<Bytes, Invalid> {
-    Ok(match compression::decompress(&pack.bytes[span.bytes.clone()], span.raw_len)? {
+    Ok(match pack.head.expand(span, &pack.bytes[span.bytes.clone()])? {
         Cow::Borrowed(stored) => pack.bytes.slice_ref(stored),
         Cow::Owned(raw) => raw.into(),
     })

@@ -1,12 +1,15 @@
-use super::{Frame, bare, compression};
+use super::stencil::Stencils;
+use super::{Frame, bare};
 use crate::cbor::{Codec, Reader, Writer};
 use crate::item::{FOREIGN, RUN, WITNESS};
 use crate::merkle::{self, Node, Tree};
 use crate::{EntryId, FORMAT_VERSION, FleetId, Hash, Invalid, Item, Proof, Refusal, Seal, WriterId, limits};
+use std::borrow::Cow;
 use std::ops::Range;
 
-/// How frames are laid out and compressed. No id covers it, so later versions may add others.
-const ENCODING: u64 = 1;
+/// The encodings, which say how frames are laid out and compressed. No id covers them, so later versions may add others.
+const PLAIN: u64 = 1;
+const STENCILLED: u64 = 2;
 const CUT_SHORT: Invalid = Invalid::Broken("the pack ends inside its head");
 
 /// Where a frame is in its pack, and what it holds.
@@ -25,6 +28,7 @@ pub struct PackHead {
     fleet: FleetId,
     seal: Option<Seal>,
     spans: Vec<FrameSpan>,
+    stencils: Stencils,
     /// Over the frames of a sealed pack.
     tree: Option<Tree>,
     pack_len: usize,
@@ -50,10 +54,9 @@ impl PackHead {
     /// A bare pack's head is made by hashing its items, so this also gives the last id of each of its own runs.
     pub(super) fn parse_with_ids(start: &[u8], fleet: FleetId) -> Result<(PackHead, Option<Vec<EntryId>>), Invalid> {
         let head_len = Self::len_from(start, start.len())?;
-        let ((mut seal, spans), ids) = match start[0] {
-            bare::BARE_MARK => {
-                bare::parse(start, fleet).map(|(seal, span, ids)| ((Some(seal), vec![span]), Some(ids)))?
-            }
+        let ((mut seal, spans, stencils), ids) = match start[0] {
+            bare::BARE_MARK => bare::parse(start, fleet)
+                .map(|(seal, span, ids)| ((Some(seal), vec![span], Stencils::default()), Some(ids)))?,
             _ => (decode_head(start.get(..head_len).ok_or(CUT_SHORT)?, fleet)?, None),
         };
         let tree = seal.is_some().then(|| Tree::new(nodes(&spans)));
@@ -62,7 +65,7 @@ impl PackHead {
             seal.root = tree.root();
         }
         let pack_len = spans.last().map_or(head_len, |last| last.bytes.end);
-        Ok((PackHead { fleet, seal, tree, pack_len, spans }, ids))
+        Ok((PackHead { fleet, seal, tree, pack_len, spans, stencils }, ids))
     }
 
     /// Who sealed a whole pack, if anyone did, and whether more follows it. Nothing is hashed.
@@ -73,11 +76,11 @@ impl PackHead {
         Ok(seal.map(|seal| (seal.writer, seal.more)))
     }
 
-    /// The head's bytes, for frames of these spans.
-    pub(super) fn encode(seal: Option<&Seal>, spans: &[FrameSpan]) -> Vec<u8> {
+    /// The head's bytes, for frames of these spans and their stored stencils.
+    pub(super) fn encode(seal: Option<&Seal>, spans: &[FrameSpan], stencils: &[Vec<u8>]) -> Vec<u8> {
         let mut head = Vec::new();
         let mut w = Writer::new(&mut head);
-        w.array(3).uint(ENCODING);
+        _ = if stencils.is_empty() { w.array(3).uint(PLAIN) } else { w.array(4).uint(STENCILLED) };
         match seal {
             // The fleet is the reader's own, and the count and root follow from the table of frames.
             Some(Seal { writer, number, previous, more, signature, .. }) => {
@@ -88,6 +91,9 @@ impl PackHead {
         w.array(spans.len());
         for FrameSpan { node, bytes, raw_len } in spans {
             w.array(4).uint(node.leaves.len() as u64).uint(*raw_len as u64).uint(bytes.len() as u64).put(&node.hash);
+        }
+        if !stencils.is_empty() {
+            stencils.iter().fold(w.array(stencils.len()), |w, stencil| w.encoded(stencil));
         }
         [(head.len() as u64).to_cbor(), head].concat()
     }
@@ -114,14 +120,24 @@ impl PackHead {
         (index < self.spans.len()).then_some(index)
     }
 
+    /// About how much memory its tables hold.
+    pub fn size_bytes(&self) -> usize {
+        self.spans.len() * (size_of::<FrameSpan>() + merkle::TREE_NODE_BYTES) + self.stencils.size_bytes()
+    }
+
+    /// The raw bytes of one of its frames.
+    pub fn expand<'a>(&self, span: &FrameSpan, stored: &'a [u8]) -> Result<Cow<'a, [u8]>, Invalid> {
+        self.stencils.expand(stored, span.raw_len)
+    }
+
     /// Decompresses frame `index` from its stored bytes.
     pub fn frame(&self, index: usize, stored: &[u8]) -> Result<Frame, Refusal> {
         if self.is_as_sent(stored) {
             return Frame::as_sent(self, stored);
         }
-        let FrameSpan { node, raw_len, .. } = &self.spans[index];
+        let span @ FrameSpan { node, .. } = &self.spans[index];
         let sealer = self.seal.as_ref().map(|seal| seal.writer);
-        compression::decompress(stored, *raw_len)
+        self.expand(span, stored)
             .and_then(|raw| Frame::new(index, node, sealer, raw.into_owned()))
             .map_err(|reason| self.refuse(Some(node.leaves.start), reason))
     }
@@ -157,18 +173,22 @@ pub(super) fn nodes(spans: &[FrameSpan]) -> Vec<Node> {
     spans.iter().map(|span| span.node.clone()).collect()
 }
 
-fn decode_head(head: &[u8], fleet: FleetId) -> Result<(Option<Seal>, Vec<FrameSpan>), Invalid> {
+fn decode_head(head: &[u8], fleet: FleetId) -> Result<(Option<Seal>, Vec<FrameSpan>, Stencils), Invalid> {
     let mut r = Reader::new(head);
     r.uint()?;
     let fields = r.array()?;
-    Invalid::unless_version_1("pack encoding", r.uint()?)?;
-    if fields != 3 {
-        return Err(r.expected("a head of 3 fields").into());
-    }
+    let has_stencils = match (r.uint()?, fields) {
+        (PLAIN, 3) => false,
+        (STENCILLED, 4) => true,
+        (PLAIN | STENCILLED, _) => return Err(r.expected("a head with the fields of its encoding").into()),
+        (encoding, _) => return Err(Invalid::UnknownEncoding(encoding)),
+    };
     let seal = if r.null() { None } else { Some(decode_short_seal(&mut r, fleet)?) };
     let spans = decode_spans(&mut r, head.len())?;
+    let raw_len = spans.iter().map(|span| span.raw_len).sum();
+    let stencils = if has_stencils { Stencils::decode(&mut r, raw_len)? } else { Stencils::default() };
     r.finish()?;
-    Ok((seal, spans))
+    Ok((seal, spans, stencils))
 }
 
 /// A seal that still lacks its count and root.

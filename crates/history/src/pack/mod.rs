@@ -10,6 +10,7 @@ pub(crate) mod compression;
 mod decode;
 mod frame;
 mod head;
+mod stencil;
 
 pub use as_sent::AsSent;
 pub use bare::{BARE_MARK, BARE_PACK_BYTES, BARE_UNIQUE};
@@ -128,7 +129,7 @@ impl Pack {
 
     fn skim_frames(&self, mut visit: impl FnMut(WriterId, &crate::Header, &[u8])) -> Result<(), Refusal> {
         for span in self.head.spans() {
-            let raw = compression::decompress(&self.bytes[span.bytes.clone()], span.raw_len)?;
+            let raw = self.head.expand(span, &self.bytes[span.bytes.clone()])?;
             let mut r = Reader::new(&raw);
             while !r.is_done() {
                 Item::skim(&mut r, self.seal().map(|seal| seal.writer), &mut visit)?;

@@ -64,10 +64,11 @@ fn another_fleets_pack_and_later_versions_are_refused_by_name() {
     let first = seal_suffix(&other.tablet, None, [], false).unwrap().remove(0);
     let refusal = Pack::parse(first.bytes().clone(), fleet.id()).unwrap().own_enrolment().unwrap_err();
     assert_eq!(refusal.reason, Invalid::OtherFleet(other.id()));
-    for (offset, what) in [(3, "pack encoding"), (5, "format version")] {
+    let version = Invalid::Unknown { what: "format version", version: 2 };
+    for (offset, number, expected) in [(3, 3, Invalid::UnknownEncoding(3)), (5, 2, version)] {
         let mut later = sealed(&fleet.plant, []).bytes().to_vec();
-        later[offset] = 2;
-        assert_eq!(reason(&later), Some(Invalid::Unknown { what, version: 2 }));
+        later[offset] = number;
+        assert_eq!(reason(&later), Some(expected));
     }
 }
 

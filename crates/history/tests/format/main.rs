@@ -10,3 +10,4 @@ mod merkle;
 mod packs;
 mod proofs;
 mod runs;
+mod stencils;

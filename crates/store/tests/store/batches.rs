@@ -62,7 +62,7 @@ fn a_tick_with_any_bit_changed_is_refused_among_good_ones() {
 fn no_zeros_are_written_ahead_for_shifts_to_overwrite() {
     let (disk, store, ticks) = scene(9);
     for (tick, number) in verify_all(&store, ticks).into_iter().zip(0..) {
-        let mut tablet = tablet(number);
+        let mut tablet = tablet(number).noisy();
         let runs: Vec<_> = (0..200).map(|part| tablet.patches(&format!("{number}-{part}"), &[], 125)).collect();
         admit(&store, &tablet.seal(runs));
         store.admit(&tick.unwrap()).unwrap();

@@ -14,7 +14,7 @@ struct Scene {
 impl Scene {
     /// A store with three segments, so that the shift's own checkpoint sets off a merge, and a shift of four packs.
     fn new(large_suffix_bytes: u64) -> Scene {
-        let ((disk, store), mut other, mut tablet) = (fresh(), tablet(2), tablet(1));
+        let ((disk, store), mut other, mut tablet) = (fresh(), tablet(2), tablet(1).noisy());
         let mut parents = vec![Vec::new(); 400];
         for (part, parents) in parents[..6].iter_mut().enumerate() {
             let run = other.patches(&format!("part-{part}"), &[], 20);

@@ -50,7 +50,7 @@ impl Scene {
         let store = open(&disk).unwrap();
         commit(&store, &plants.each_mut().map(|plant| plant.seal([]))).unwrap();
         let round = |round: usize| {
-            let mut tablet = tablet(round as u16);
+            let mut tablet = tablet(round as u16).noisy();
             let runs = Vec::from_iter((0..30).map(|part| tablet.patches(&format!("{round}-{part}"), &[], 3)));
             let mut packs = vec![tablet.seal(runs)];
             for tick in 0..6 {

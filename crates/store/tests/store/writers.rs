@@ -14,6 +14,7 @@ pub struct Author {
     pub identity: Identity,
     pub tip: Option<Tip>,
     pub rng: Rng,
+    pub noise: i128,
 }
 
 impl Author {
@@ -21,7 +22,13 @@ impl Author {
         let mut seed = [role as u8; 32];
         seed[..2].copy_from_slice(&number.to_le_bytes());
         let identity = root().enrol_with_secret(SecretKey::from_seed(seed), &format!("{role}-{number}"), role).unwrap();
-        Author { identity, tip: None, rng: Rng::with_seed(number.into()) }
+        Author { identity, tip: None, rng: Rng::with_seed(number.into()), noise: 100 }
+    }
+
+    /// Its values take six bytes each however they are encoded, for a test that needs its packs to be large.
+    #[allow(dead_code)]
+    pub fn noisy(self) -> Author {
+        Author { noise: 1 << 47, ..self }
     }
 
     pub fn id(&self) -> WriterId {
@@ -39,7 +46,7 @@ impl Author {
         for index in 0..count {
             at_ms += self.rng.i64(1..8) * 1000;
             let characteristic = &format!("C{}", index + 1);
-            let value = Decimal::new(127_000 + index as i128 * 3_175 + self.rng.i128(-100..100), 4);
+            let value = Decimal::new(127_000 + index as i128 * 3_175 + self.rng.i128(-self.noise..self.noise), 4);
             let measure =
                 Measure { characteristic, value, unit: Some("mm"), gauge: Some("G-12"), ..Measure::default() };
             let at = Time::saturating_from_unix_ms(at_ms);

@@ -1,0 +1,198 @@
+//! From a stencil and a stencilled frame to the frame's raw bytes. `None` stands for any malformed input.
+
+use super::column::{Columns, PADDING, Usual};
+use super::{Block, CLOCK, DAY_S, DIGITS, DIGITS_MAX, INTEGER, NO_NUMBER, SLOTS_MAX, cells_max, compression};
+use crate::cbor::Reader;
+
+/// So many bytes of a piece are copied whatever its length, and the next cell overwrites those that were too many.
+const SHORT_BYTES: usize = 32;
+/// The room after the raw bytes that this needs, with the longest number.
+const SLACK_BYTES: usize = 64;
+
+#[derive(Debug, Clone)]
+struct Piece {
+    short: [u8; SHORT_BYTES],
+    short_len: u8,
+    code: u8,
+    /// The bytes that come before those, if it has too many.
+    front: Box<[u8]>,
+}
+
+fn read_pieces(r: &mut Reader<'_>, count_max: usize) -> Option<Vec<Piece>> {
+    let count = r.array().ok().filter(|count| *count <= count_max)?;
+    let mut pieces = Vec::with_capacity(count);
+    for _ in 0..count {
+        let (&code, bytes) = r.bytes().ok()?.split_last().filter(|(code, _)| **code < DIGITS + DIGITS_MAX)?;
+        let ((front, end), mut short) = (bytes.split_at(bytes.len().saturating_sub(SHORT_BYTES)), [0; SHORT_BYTES]);
+        short[..end.len()].copy_from_slice(end);
+        pieces.push(Piece { short, short_len: end.len() as u8, code, front: front.into() });
+    }
+    Some(pieces)
+}
+
+/// All but its pieces are by line.
+#[derive(Debug, Clone)]
+struct Slot {
+    pieces: Vec<Piece>,
+    picks: Vec<i64>,
+    numbers: Vec<i64>,
+    widths: Vec<u8>,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Stencil {
+    /// The line that usually follows each.
+    next: Vec<u32>,
+    slots: Vec<Slot>,
+}
+
+/// One slot of a frame.
+struct Cells<'a> {
+    pieces: &'a [Piece],
+    picks: &'a [i64],
+    numbers: &'a [i64],
+}
+
+impl Block<'_> {
+    fn read<T>(&self, read: impl FnOnce(&mut Columns<'_>) -> Option<T>) -> Option<T> {
+        let outline = compression::decompress(self.outline, self.outline_len).ok()?;
+        let bits = [self.bits, &[0; PADDING]].concat();
+        let mut columns = Columns::new(&outline, &bits);
+        read(&mut columns).filter(|_| columns.finish().is_some())
+    }
+}
+
+impl Stencil {
+    pub fn decode(block: &Block<'_>) -> Option<Stencil> {
+        let lines = block.number;
+        let read_slot = |from: &mut Columns<'_>| {
+            from.outline.array_of(4).ok()?;
+            let (pieces, picks) = (read_pieces(&mut from.outline, usize::MAX)?, from.read(lines)?);
+            Some(Slot { pieces, picks, numbers: from.read(lines)?, widths: from.read_up_to(lines, 64)? })
+        };
+        block.read(|from| {
+            from.outline.array_of(2).ok()?;
+            let next = from.read_up_to(lines, lines.checked_sub(1)?)?;
+            let count = from.outline.array().ok().filter(|count| (1..=SLOTS_MAX).contains(count))?;
+            Some(Stencil { next, slots: (0..count).map(|_| read_slot(from)).collect::<Option<_>>()? })
+        })
+    }
+
+    /// Each row's line, and the width of its stretch.
+    fn read_rows(&self, from: &mut Columns<'_>, lengths: &[usize], count: usize) -> Option<Vec<(u32, u8)>> {
+        let mut rows = Vec::with_capacity(count);
+        for (width, length) in from.read_up_to::<u8>(lengths.len(), 64)?.into_iter().zip(lengths) {
+            rows.resize(rows.len() + length, (0, width));
+        }
+        let mut expected = 0;
+        for ((line, _), code) in rows.iter_mut().zip(from.read(count)?) {
+            *line = if code == 0 { expected } else { u32::try_from(code).ok()? - 1 };
+            expected = *self.next.get(*line as usize)?;
+        }
+        Some(rows)
+    }
+
+    pub fn expand(&self, frame: &Block<'_>, raw_len: usize) -> Option<Vec<u8>> {
+        let rows_max = cells_max(raw_len) / self.slots.len();
+        frame.read(|from| {
+            from.outline.array_of(7).ok()?;
+            let mut literal = from.outline.bytes().ok()?;
+            let stretches = from.outline.uint().ok().filter(|count| *count <= rows_max as u64)? as usize;
+            let (gaps, lengths) = (from.read_up_to(stretches, literal.len())?, from.read_up_to(stretches, rows_max)?);
+            let count =
+                lengths.iter().copied().try_fold(0, usize::checked_add).filter(|it| (1..=rows_max).contains(it))?;
+            let rows = self.read_rows(from, &lengths, count)?;
+
+            from.outline.array_of(self.slots.len()).ok()?;
+            let (mut columns, mut own_pieces) = (vec![0; 2 * count * self.slots.len()], Vec::with_capacity(SLOTS_MAX));
+            for (slot, both) in self.slots.iter().zip(columns.chunks_exact_mut(2 * count)) {
+                from.outline.array_of(3).ok()?;
+                own_pieces.push(read_pieces(&mut from.outline, count)?);
+                let (picks, numbers) = both.split_at_mut(count);
+                from.read_into(picks, Some(Usual { rows: &rows, numbers: &slot.picks, widths: &[] }))?;
+                from.read_into(numbers, Some(Usual { rows: &rows, numbers: &slot.numbers, widths: &slot.widths }))?;
+            }
+            let slots = self.slots.iter().zip(&own_pieces).zip(columns.chunks_exact(2 * count));
+            let slots = Vec::from_iter(slots.map(|((slot, own), both)| {
+                let (picks, numbers) = both.split_at(count);
+                Cells { pieces: if own.is_empty() { &slot.pieces } else { own }, picks, numbers }
+            }));
+
+            let (mut raw, mut row) = (vec![0; raw_len + SLACK_BYTES], 0);
+            let mut rest = &mut raw[..];
+            for (gap, length) in gaps.into_iter().zip(lengths) {
+                rest.split_off_mut(..gap)?.copy_from_slice(literal.split_off(..gap)?);
+                rest = write_rows(rest, &slots, row..row + length)?;
+                row += length;
+            }
+            rest.split_off_mut(..literal.len())?.copy_from_slice(literal);
+            (rest.len() == SLACK_BYTES).then_some(())?;
+            raw.truncate(raw_len);
+            Some(raw)
+        })
+    }
+}
+
+/// Returns what is left of `out`.
+#[inline(never)]
+fn write_rows<'a>(mut out: &'a mut [u8], slots: &[Cells<'_>], rows: std::ops::Range<usize>) -> Option<&'a mut [u8]> {
+    for row in rows {
+        for Cells { pieces, picks, numbers } in slots {
+            let piece = pieces.get(usize::try_from(picks[row] as u64).ok()?)?;
+            if !piece.front.is_empty() {
+                out.split_off_mut(..piece.front.len())?.copy_from_slice(&piece.front);
+            }
+            let cell: &mut [u8; SLACK_BYTES] = out.first_chunk_mut()?;
+            cell[..SHORT_BYTES].copy_from_slice(&piece.short);
+            let mut len = usize::from(piece.short_len);
+            if piece.code != NO_NUMBER {
+                let after = cell.get_mut(len..)?.first_chunk_mut()?;
+                len += match piece.code {
+                    INTEGER => write_integer(after, numbers[row]),
+                    CLOCK => write_clock(after, numbers[row].wrapping_add(slots[0].numbers[row].div_euclid(1_000))),
+                    code => write_digits(after, numbers[row] as u64, code - DIGITS + 1),
+                };
+            }
+            out = out.get_mut(len..)?;
+        }
+    }
+    Some(out)
+}
+
+type Room = [u8; SLACK_BYTES - SHORT_BYTES];
+
+/// As CBOR. Each of these returns how many bytes the number took.
+#[inline(always)]
+fn write_integer(out: &mut Room, number: i64) -> usize {
+    let (major, size) = ((number >> 63) as u8 & 0x20, (number ^ (number >> 63)) as u64);
+    let mut write = |head: u8, bytes: &[u8]| {
+        out[0] = major | head;
+        out[1..=bytes.len()].copy_from_slice(bytes);
+        1 + bytes.len()
+    };
+    match size {
+        0x1_0000_0000.. => write(27, &size.to_be_bytes()),
+        0x1_0000.. => write(26, &(size as u32).to_be_bytes()),
+        0x100.. => write(25, &(size as u16).to_be_bytes()),
+        24.. => write(24, &[size as u8]),
+        _ => write(size as u8, &[]),
+    }
+}
+
+#[inline(never)]
+fn write_clock(out: &mut Room, time_s: i64) -> usize {
+    let of_day = time_s.rem_euclid(DAY_S) as u32;
+    for (text, part) in out.chunks_exact_mut(3).zip([of_day / 3_600, of_day / 60 % 60, of_day % 60]) {
+        text.copy_from_slice(&[b'0' + (part / 10) as u8, b'0' + (part % 10) as u8, b':']);
+    }
+    8
+}
+
+#[inline(never)]
+fn write_digits(out: &mut Room, mut number: u64, least: u8) -> usize {
+    let len = (number.checked_ilog10().unwrap_or(0) as usize + 1).max(least.into());
+    for digit in out[..len].iter_mut().rev() {
+        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+    len
+}
