@@ -342,6 +342,7 @@ class Status(TypedDict):
     version: str
     protocol: int
     disk_free_bytes: int | None
+    disk_days_left: float | None
     disk_problem: str | None
     archive: Archive | None
     spreading: int

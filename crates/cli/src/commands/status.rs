@@ -76,7 +76,8 @@ fn describe_status(status: &Value) -> Vec<String> {
         }
         names => names,
     };
-    let free = status["disk_free_bytes"].as_u64().map(|bytes| format!(", {} free", output::size(bytes)));
+    let days = status["disk_days_left"].as_f64().map(|days| format!(" for {days} days")).unwrap_or_default();
+    let free = status["disk_free_bytes"].as_u64().map(|bytes| format!(", {} free{days}", output::size(bytes)));
     let [median, p99, max] = ["median_ms", "p99_ms", "max_ms"].map(|name| duration(number(&status["catch_up"][name])));
     let catch_ups = match number(&status["catch_up"]["count"]) {
         0 => String::new(),

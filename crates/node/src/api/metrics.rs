@@ -74,6 +74,9 @@ impl Metrics {
             registry.register(name, help, ConstGauge::new(value));
         }
         status.archive.iter().for_each(|archive| register_archive(&mut registry, archive));
+        if let Some(days) = status.disk_days_left {
+            registry.register("disk_days_left", "How long the room lasts if nothing is dropped", ConstGauge::new(days));
+        }
         if let Some(bytes) = status.disk_free_bytes {
             registry.register("disk_free_bytes", "Room that is left for the store", ConstGauge::new(bytes));
         }

@@ -88,6 +88,8 @@ pub struct Core {
     /// None with no archive.
     eras: Option<Box<eras::Eras>>,
     cold: cold::Awaited,
+    /// When a plant became ready, and the size of its log then.
+    ready_at: Option<(u64, u64)>,
     now: Now,
     clock: releases::Clock,
     out: VecDeque<Output>,
@@ -131,6 +133,7 @@ impl Core {
             config,
             exchange,
             plant,
+            ready_at: None,
             cold: Default::default(),
             now,
             clock,

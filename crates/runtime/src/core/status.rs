@@ -2,6 +2,7 @@
 
 use super::{Core, Reply};
 use crate::replica::describe_loss;
+use crate::replica::room::days_left;
 use crate::{Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -36,6 +37,8 @@ pub struct Status {
     pub index_bytes: u64,
     /// The room that is left for the store, if its disk can tell.
     pub disk_free_bytes: Option<u64>,
+    /// How long that room lasts if a plant's log grows as it has since the plant became ready, and none is dropped.
+    pub disk_days_left: Option<f64>,
     /// Why the disk keeps this node from saving history, if it does.
     pub disk_problem: Option<String>,
     /// None unless this is a plant with an archive.
@@ -120,6 +123,7 @@ impl Core {
             log_bytes: snapshot.log_bytes(),
             index_bytes: snapshot.index_bytes(),
             disk_free_bytes: None,
+            disk_days_left: None,
             disk_problem: None,
             archive: self.archive_status(),
             unsent: 0,
@@ -133,11 +137,14 @@ impl Core {
             exchange: self.exchange.status(),
         };
         let (now_ms, started_ms) = self.exchange.wall_times_ms();
+        let grown = self.ready_at.map(|(ms, bytes)| (status.log_bytes.saturating_sub(bytes), self.now.steady_ms - ms));
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = (replica.entries(), replica.history_hash()?);
             status.disk_problem = replica.require_working_disk().err().map(|error| error.to_string());
             status.recovery = Recovery::of(replica)?;
             status.disk_free_bytes = replica.store().disk_free_bytes();
+            status.disk_days_left =
+                status.disk_free_bytes.zip(grown).and_then(|(free, (bytes, ms))| days_left(free, bytes, ms));
             status.unsent = replica.unsent(&status.exchange.delivered)?;
             if !is_plant {
                 let since_ms =

@@ -76,6 +76,7 @@ enum Pending {
 
 /// What a tick has decided so far.
 struct Batch<'a> {
+    room: crate::replica::room::Room,
     bench: Bench<'a>,
     snapshot: &'a Snapshot,
     unused_keys: BTreeMap<KeyId, LogPosition>,
@@ -136,6 +137,9 @@ impl Batch<'_> {
             && let Some(decision) = Decision::stored(snapshot, order)?
         {
             return Ok(Pending::Final(Answer::Decided(decision)));
+        }
+        if !waiting.is_hold() {
+            self.room.require_all()?;
         }
         if let Some(lack) = self.possible.and_then(|possible| possible.lack_for(waiting)) {
             let detail = format!("a copy can be made now on only {lack}, so this plant has not decided the order");
@@ -222,6 +226,7 @@ impl Replica {
         let handles = input.warmed.iter().flat_map(|warmed| warmed.handles.clone()).collect();
         let joins: BTreeSet<_> = input.joins.iter().map(String::as_str).collect();
 
+        let room = self.room();
         // From here to the commit no import is appended.
         let mut writer = self.store().prompt_writer();
         let snapshot = writer.snapshot().clone();
@@ -233,6 +238,7 @@ impl Replica {
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             releases_stopped: input.releases_stopped,
             possible: input.possible,
+            room,
             deferred: &input.deferred,
             lease: input.touch.as_ref().map(|touch| (&touch.lease, (touch.steady_ms)())),
             put_off: BTreeSet::new(),

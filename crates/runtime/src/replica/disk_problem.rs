@@ -27,6 +27,6 @@ impl Replica {
         }
         let is_full = self.disk.free_bytes().is_some_and(|free| free < FREE_BYTES_MIN);
         let full = self.want_of_room().or_else(|| is_full.then(|| "the disk is full".to_owned()));
-        full.map_or(Ok(()), |detail| Err(Error::new(Code::DiskFull, detail)))
+        full.map_or_else(|| self.room().require_all(), |detail| Err(Error::new(Code::DiskFull, detail)))
     }
 }

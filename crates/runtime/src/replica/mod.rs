@@ -21,6 +21,7 @@ mod notes;
 mod plans;
 mod provenance;
 mod recent;
+pub(crate) mod room;
 mod verify;
 mod view;
 
@@ -60,6 +61,8 @@ pub struct Options {
     pub shift_bytes: u64,
     /// Whether a running plant catalogues its parts in the background. If not, the first listing does it.
     pub catalogue_ahead: bool,
+    /// The room that a plant keeps on its disk for holds.
+    pub hold_reserve_bytes: u64,
     pub store: twinlaw_store::Options,
     /// Where a plant finds what is below its floor.
     pub archive: Option<twinlaw_archive::Archive>,
@@ -80,6 +83,7 @@ impl Options {
             journal_bytes: 4 << 20,
             shift_bytes: 256 << 20,
             catalogue_ahead: true,
+            hold_reserve_bytes: 4 << 20,
             store,
             archive: None,
         }
@@ -104,6 +108,7 @@ pub struct Replica {
     had_losses: bool,
     /// Why this start did not make the leap that the last life asked for.
     pub(crate) leap_failure: Option<String>,
+    hold_reserve: room::HoldReserve,
     ready: AtomicBool,
     reason_to_wait: Mutex<String>,
     unsaved_history: Mutex<Option<twinlaw_exchange::Deferral>>,
@@ -163,6 +168,10 @@ impl Replica {
                 return Err(Error::new(Code::WrongRole, "a root key runs no node: enrol a plant or a tablet"));
             }
         };
+        if role == Role::Plant {
+            // Recovery may need the room that is kept for holds.
+            let _ = disk.reserve(0);
+        }
         losses::record_missing_logs(&disk, role)?;
         losses::forget_unreadable_indexes(&*disk)?;
         let open_store = || Store::open(disk.clone(), options.store.clone());
@@ -185,6 +194,10 @@ impl Replica {
         let replica = Replica {
             tablet,
             leap_failure,
+            hold_reserve: match is_tablet {
+                true => room::HoldReserve::default(),
+                false => room::HoldReserve::take(&*disk, options.hold_reserve_bytes, snapshot.log_bytes()),
+            },
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
             reason_to_wait: Mutex::new("starting".to_owned()),

@@ -42,6 +42,7 @@ impl Run {
         self.find_flipped_bits();
         self.try_stopped_releases();
         self.deliver_from_a_full_disk();
+        self.hold_on_full_disks();
         for tablet in self.tablets.clone() {
             if self.check.is_stranded(tablet) {
                 self.rescue(tablet);

@@ -6,6 +6,7 @@ mod ending;
 mod eras;
 mod fallback;
 mod faults;
+mod filling;
 mod forgery;
 mod leaving;
 mod loads;

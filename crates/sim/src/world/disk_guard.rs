@@ -76,6 +76,10 @@ impl<T: Disk> Disk for Guarded<T> {
         self.used_to("look for its files").check_names()
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.0.free_bytes()
+    }
+
     fn reserve(&self, size_bytes: u64) -> Result<()> {
         self.used_to("keep room").reserve(size_bytes)
     }

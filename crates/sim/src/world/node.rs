@@ -137,7 +137,8 @@ impl World {
         let node = NodeId(self.nodes.len());
         self.nodes.push(Node {
             config: Config { advertise: Some(self.address(node)), tuning: self.tuning, ..Config::default() },
-            options: Options::new(&identity, self.rng.u64(..)),
+            // Photos and disks are small here, so the room for holds is too.
+            options: Options { hold_reserve_bytes: 320 << 10, ..Options::new(&identity, self.rng.u64(..)) },
             disk: MemoryDisk::new(self.rng.u64(..)),
             identity,
             mounts: Default::default(),

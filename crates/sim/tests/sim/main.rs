@@ -9,6 +9,7 @@ mod delivery;
 mod eras;
 mod false_heights;
 mod field_links;
+mod filling;
 mod first_contact;
 mod floods;
 mod former_lanes;

@@ -113,6 +113,16 @@ fn a_plant(trouble: Trouble) {
     let before = plant.reading("P");
 
     patient.set_failing(true);
+    if trouble == Trouble::Full {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let is_taken = |number: &u32| {
+            let mut step = hold("Q", &number.to_string());
+            step["text"] = String::from_iter((0..2_000).map(|_| rng.alphanumeric())).into();
+            plant.call("POST", "/v1/orders", order(&number.to_string(), step)).status == 200
+        };
+        let taken = (0..1_000).take_while(is_taken).count();
+        assert!((20..1_000).contains(&taken), "its reserve took {taken} holds");
+    }
     let refused = order("during", long_hold("H-3"));
     patient.is_the_error(plant.call("POST", "/v1/orders", &refused));
     tablet.record(&noise("P", 20));

@@ -79,6 +79,7 @@ impl Core {
         tracing::info!(waited_ms = self.now.steady_ms - self.plant.start.started_ms, "ready");
         self.inherit_keepers();
         self.replica.set_ready(true);
+        self.ready_at = Some((self.now.steady_ms, self.replica.store().snapshot().log_bytes()));
         self.out.push_back(super::Output::Committed(super::Readable::Anything));
         if self.replica.provenance() == Provenance::Lost {
             // If this fails, a copy of the store only waits for more than it has to.
