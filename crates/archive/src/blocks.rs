@@ -1,4 +1,7 @@
 //! The blocks that are at hand, and getting those that are not.
+//!
+//! A block is at hand if its bytes are, in memory or on the node's own disk. Decoded, it takes some twenty times as much room.
+//! So that is done only when it is read, and has a cache of its own.
 
 use crate::block::{Block, BlockRef, hash};
 use crate::cold::{self, ColdBlock, Use};
@@ -12,23 +15,27 @@ use twinlaw_history::{FleetId, Hash};
 
 /// A stray past this many is forgotten. Whoever needs it asks again.
 const STRAYS_MAX: usize = 4_096;
-const STASHED_AT_ONCE: usize = 256;
+const STASHED_AT_ONCE: usize = 1_024;
+/// What the maps spend on a block.
+const ENTRY_BYTES: usize = 192;
 
 /// Copies of blocks on a node's own disk. It may forget any, and nothing that it gives is trusted.
 pub trait Stash: Send + Sync {
     fn get(&self, hash: Hash) -> Option<Bytes>;
     /// Whether it has a copy that is not among the next to go.
     fn is_fresh(&self, hash: Hash) -> bool;
-    /// In place of any copy that it has. True if it will keep this one for longer than any read takes.
-    fn put(&self, hash: Hash, bytes: &[u8]) -> bool;
+    /// Whether it keeps such a copy for longer than any read takes.
+    fn is_roomy(&self) -> bool;
+    /// In place of any copy that it has.
+    fn put(&self, hash: Hash, bytes: &[u8]);
     /// Tries to make what it has outlast a power cut.
     fn sync(&self);
 }
 
-/// A block in memory. Its bytes are kept for the plants that may ask for them.
+/// A decoded block, which keeps its bytes at hand too.
 pub(crate) struct Held {
     block: Block,
-    bytes: Bytes,
+    bytes: Arc<Bytes>,
     size_bytes: usize,
 }
 
@@ -46,69 +53,161 @@ impl std::ops::Deref for Held {
     }
 }
 
-/// Keeps fetched blocks at hand, however small the cache is. Whoever holds one through all its tries gets to an end,
-/// since no block is then cold twice.
+/// Keeps blocks at hand, however small the caches are. Whoever holds one through all its tries gets to an end, since no
+/// block is then cold twice.
 #[derive(Clone, Default)]
 pub struct Pins {
-    blocks: Vec<Arc<Held>>,
+    blocks: HashMap<Hash, Arc<Bytes>>,
     size_bytes: usize,
 }
 
 impl Pins {
     pub fn add(&mut self, more: &Pins) {
-        self.blocks.extend_from_slice(&more.blocks);
-        self.size_bytes += more.size_bytes;
+        more.blocks.iter().for_each(|(hash, bytes)| self.push(*hash, bytes));
+    }
+
+    pub(crate) fn push(&mut self, hash: Hash, bytes: &Arc<Bytes>) {
+        self.blocks.entry(hash).or_insert_with(|| {
+            self.size_bytes += ENTRY_BYTES + bytes.len();
+            bytes.clone()
+        });
     }
 
     /// About how much memory they hold.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
-
-    fn of(block: Arc<Held>) -> Pins {
-        Pins { size_bytes: block.size_bytes(), blocks: vec![block] }
-    }
 }
 
 /// Blocks that are now at hand, each with its pin.
 pub type Fetched = Vec<(ColdBlock, Pins)>;
 
-/// Checked and decoded blocks, within a bound. What is [pinned](Pins) comes on top of that.
+/// Checked blocks, within a bound. What is [pinned](Pins) comes on top of that.
 pub struct Blocks {
     fleet: FleetId,
     /// This much stays in the cache of name sets, as long as nothing is added to it.
     pub(crate) kept_name_bytes: usize,
     /// By [`Use`].
-    caches: [Cache<Hash, Held>; 2],
-    pinned: Mutex<HashMap<Hash, Weak<Held>>>,
+    decoded: [Cache<Hash, Held>; 2],
+    encoded: Cache<Hash, Bytes>,
+    /// All that a cache or a pin holds.
+    in_memory: Mutex<HashMap<Hash, Weak<Bytes>>>,
     stash: Option<Box<dyn Stash>>,
     strays: Mutex<BTreeSet<ColdBlock>>,
 }
 
 impl Blocks {
     pub fn new(fleet: FleetId, name_bytes: usize, other_bytes: usize) -> Blocks {
-        let (caches, (pinned, stash, strays)) = ([name_bytes, other_bytes].map(Cache::new), Default::default());
-        Blocks { fleet, kept_name_bytes: name_bytes / 2, caches, pinned, stash, strays }
+        let (decoded, encoded) = ([name_bytes, other_bytes / 4 * 3].map(Cache::new), Cache::new(other_bytes / 4));
+        let (in_memory, stash, strays) = Default::default();
+        Blocks { fleet, kept_name_bytes: name_bytes / 2, decoded, encoded, in_memory, stash, strays }
     }
 
     pub fn with_stash(self, stash: impl Stash + 'static) -> Blocks {
         Blocks { stash: Some(Box::new(stash)), ..self }
     }
 
-    pub fn sync_stash(&self) {
-        self.stash.iter().for_each(|stash| stash.sync());
+    pub fn name_of(bytes: &[u8]) -> Hash {
+        hash(bytes)
+    }
+
+    pub(crate) fn get(&self, named: &BlockRef, used: Use) -> Result<Arc<Held>> {
+        let cache = &self.decoded[used as usize];
+        if let Some(held) = cache.get(named.hash) {
+            cold::pin(|pins| self.add_pin(pins, named.hash, &held.bytes));
+            return Ok(held);
+        }
+        let bytes = self.bytes(ColdBlock(*named, used))?;
+        let block = Block::parse(&bytes, self.fleet)?;
+        let size_bytes = block.size_bytes() + bytes.len();
+        Ok(cache.put(named.hash, Arc::new(Held { block, bytes, size_bytes }), size_bytes))
+    }
+
+    /// Cold unless the block is at hand.
+    pub fn touch(&self, block: ColdBlock) -> Result<()> {
+        if self.needs_no_pin(block.hash()) { Ok(()) } else { self.bytes(block).map(drop) }
+    }
+
+    fn bytes(&self, block: ColdBlock) -> Result<Arc<Bytes>> {
+        if let Some(bytes) = self.at_hand(block.hash()) {
+            cold::pin(|pins| self.add_pin(pins, block.hash(), &bytes));
+            return Ok(bytes);
+        }
+        if !cold::note(block) {
+            let mut strays = self.strays.lock();
+            let has_room = strays.len() < STRAYS_MAX;
+            strays.extend(has_room.then_some(block));
+        }
+        Err(Cold(vec![block]).into())
+    }
+
+    /// Thousands of long reads at once would otherwise pin more than memory holds.
+    fn needs_no_pin(&self, hash: Hash) -> bool {
+        cold::may_read_disk() && self.stash.as_ref().is_some_and(|stash| stash.is_roomy() && stash.is_fresh(hash))
+    }
+
+    fn add_pin(&self, pins: &mut Pins, hash: Hash, bytes: &Arc<Bytes>) {
+        if !self.needs_no_pin(hash) {
+            pins.push(hash, bytes);
+        }
+    }
+
+    fn at_hand(&self, block: Hash) -> Option<Arc<Bytes>> {
+        self.encoded.get(block).or_else(|| self.in_memory.lock().get(&block)?.upgrade()).or_else(|| {
+            let stash = self.stash.as_ref().filter(|_| cold::may_read_disk())?;
+            let bytes = stash.get(block).filter(|bytes| hash(bytes) == block)?;
+            self.renew(block, &bytes);
+            Some(self.hold(block, bytes))
+        })
+    }
+
+    /// A block's bytes, if they are at hand.
+    pub fn copy(&self, block: Hash) -> Option<Bytes> {
+        self.at_hand(block).as_deref().cloned()
+    }
+
+    /// `bytes` have been checked.
+    fn hold(&self, hash: Hash, bytes: Bytes) -> Arc<Bytes> {
+        let (mut all, size_bytes) = (self.in_memory.lock(), ENTRY_BYTES + bytes.len());
+        if all.len() == all.capacity() {
+            all.retain(|_, bytes| bytes.strong_count() > 0);
+            let count = all.len();
+            all.reserve(count);
+        }
+        // Another caller's pin must go on being found.
+        let bytes = all.get(&hash).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(bytes));
+        all.insert(hash, Arc::downgrade(&bytes));
+        drop(all);
+        self.encoded.put(hash, bytes, size_bytes)
+    }
+
+    /// For checked bytes from elsewhere, which may be a slice of much more.
+    fn take(&self, block: ColdBlock, bytes: &[u8]) -> (ColdBlock, Pins) {
+        let mut pins = Pins::default();
+        self.stash.iter().for_each(|stash| stash.put(block.hash(), bytes));
+        self.add_pin(&mut pins, block.hash(), &self.hold(block.hash(), Bytes::copy_from_slice(bytes)));
+        (block, pins)
     }
 
     fn renew(&self, hash: Hash, bytes: &[u8]) {
-        self.stash.iter().filter(|stash| !stash.is_fresh(hash)).for_each(|stash| _ = stash.put(hash, bytes));
+        self.stash.iter().filter(|stash| !stash.is_fresh(hash)).for_each(|stash| stash.put(hash, bytes));
     }
 
-    /// Keeps these blocks on disk, and decodes none. It fetches up to `room_bytes` for that, and so waits for the archive.
+    /// Each block that `work` reads is kept on disk, as if it had just been fetched.
+    pub fn keeping<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (result, pins) = cold::pinning(work);
+        let mut blocks = Vec::from_iter(&pins.blocks);
+        blocks.sort_unstable_by_key(|(hash, _)| **hash);
+        blocks.into_iter().for_each(|(hash, bytes)| self.renew(*hash, bytes));
+        result
+    }
+
+    /// Keeps these blocks on disk. It fetches up to `room_bytes` for that, and so waits for the archive.
     pub fn stash(&self, blocks: &[ColdBlock], archive: &Archive, room_bytes: &mut u64) -> Result<()> {
         let (Some(stash), mut lacking) = (&self.stash, Vec::new()) else { return Ok(()) };
         for block in blocks.iter().filter(|block| !stash.is_fresh(block.hash())) {
-            match self.copy(block.hash()) {
-                Some(bytes) => _ = stash.put(block.hash(), &bytes),
+            match self.at_hand(block.hash()) {
+                Some(bytes) => self.renew(block.hash(), &bytes),
                 None if *room_bytes == 0 => {}
                 None => {
                     *room_bytes = room_bytes.saturating_sub(block.size_bytes() as u64);
@@ -119,69 +218,13 @@ impl Blocks {
         lacking.sort_unstable();
         lacking.chunks(STASHED_AT_ONCE).try_for_each(|some| {
             let (found, outcome) = archive.read(some);
-            found.iter().for_each(|(block, bytes)| _ = stash.put(block.hash, bytes));
+            found.iter().for_each(|(block, bytes)| stash.put(block.hash, bytes));
             outcome
         })
     }
 
-    pub(crate) fn get(&self, block: &BlockRef, used: Use) -> Result<Arc<Held>> {
-        let wanted = ColdBlock(*block, used);
-        let found = self.at_hand(wanted);
-        found.iter().filter(|_| cold::is_keeping()).for_each(|held| self.renew(block.hash, &held.bytes));
-        found.ok_or_else(|| {
-            if !cold::note(wanted) {
-                let mut strays = self.strays.lock();
-                let has_room = strays.len() < STRAYS_MAX;
-                strays.extend(has_room.then_some(wanted));
-            }
-            Cold(vec![wanted]).into()
-        })
-    }
-
-    fn at_hand(&self, block @ ColdBlock(BlockRef { hash, .. }, used): ColdBlock) -> Option<Arc<Held>> {
-        let in_memory = self.caches[used as usize].get(hash).or_else(|| self.pinned.lock().get(&hash)?.upgrade());
-        in_memory.or_else(|| {
-            let bytes = cold::may_read_disk().then(|| self.stashed(hash))??;
-            self.renew(hash, &bytes);
-            self.decode(block, &bytes).ok()
-        })
-    }
-
-    pub fn name_of(bytes: &[u8]) -> Hash {
-        hash(bytes)
-    }
-
-    /// A block's bytes, if they are at hand.
-    pub fn copy(&self, block: Hash) -> Option<Bytes> {
-        let held = self.pinned.lock().get(&block).and_then(Weak::upgrade);
-        held.map(|held| held.bytes.clone()).or_else(|| self.stashed(block))
-    }
-
-    fn stashed(&self, block: Hash) -> Option<Bytes> {
-        self.stash.as_ref()?.get(block).filter(|bytes| hash(bytes) == block)
-    }
-
-    /// `bytes` have been checked.
-    fn decode(&self, ColdBlock(named, used): ColdBlock, bytes: &[u8]) -> Result<Arc<Held>> {
-        let block = Block::parse(bytes, self.fleet)?;
-        let size_bytes = block.size_bytes() + bytes.len();
-        let block = Held { block, bytes: Bytes::copy_from_slice(bytes), size_bytes };
-        let mut pinned = self.pinned.lock();
-        if pinned.len() == pinned.capacity() {
-            pinned.retain(|_, block| block.strong_count() > 0);
-        }
-        // Another caller's pin must go on being found.
-        let block = pinned.get(&named.hash).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(block));
-        pinned.insert(named.hash, Arc::downgrade(&block));
-        drop(pinned);
-        Ok(self.caches[used as usize].put(named.hash, block, size_bytes))
-    }
-
-    fn keep(&self, block: ColdBlock, bytes: &[u8]) -> Result<(ColdBlock, Pins)> {
-        let decoded = self.decode(block, bytes)?;
-        // Thousands of long reads at once would otherwise pin more than memory holds.
-        let is_safe = self.stash.as_ref().is_some_and(|stash| stash.put(block.hash(), bytes));
-        Ok((block, if is_safe { Pins::default() } else { Pins::of(decoded) }))
+    pub fn sync_stash(&self) {
+        self.stash.iter().for_each(|stash| stash.sync());
     }
 
     /// What reads have found cold since the last call, while nobody was [`noting`].
@@ -189,39 +232,35 @@ impl Blocks {
         Cold::of(std::mem::take(&mut *self.strays.lock()))
     }
 
-    /// Pins those of these blocks that need no archive, and gives the others.
-    pub fn pin(&self, wanted: &[ColdBlock]) -> (Fetched, Vec<ColdBlock>) {
-        let (mut fetched, mut lacking) = (Vec::new(), Vec::new());
-        for block in wanted.iter().copied() {
-            match self.at_hand(block) {
-                Some(found) => fetched.push((block, Pins::of(found))),
-                None => lacking.push(block),
+    /// Pins in memory those of these blocks that need no archive, and gives the others.
+    pub fn pin(&self, wanted: &[ColdBlock]) -> (Pins, Vec<ColdBlock>) {
+        let (mut pins, mut lacking) = (Pins::default(), Vec::new());
+        for block in wanted {
+            match self.at_hand(block.hash()) {
+                Some(bytes) => pins.push(block.hash(), &bytes),
+                None => lacking.push(*block),
             }
         }
-        (fetched, lacking)
+        (pins, lacking)
     }
 
     /// Waits for the archive. It gives the blocks that came, and why another did not.
     pub fn fetch_each(&self, wanted: &[ColdBlock], archive: &Archive) -> (Fetched, Result<()>) {
-        let (found, mut outcome) = archive.read(&Vec::from_iter(wanted.iter().map(|block| block.0)));
-        let mut fetched = Vec::new();
-        for kept in wanted.iter().filter_map(|block| Some(self.keep(*block, found.get(&block.0)?))) {
-            outcome = outcome.and(kept.map(|kept| fetched.push(kept)));
-        }
-        (fetched, outcome)
+        let (found, outcome) = archive.read(&Vec::from_iter(wanted.iter().map(|block| block.0)));
+        (wanted.iter().filter_map(|block| Some(self.take(*block, found.get(&block.0)?))).collect(), outcome)
     }
 
     /// Takes those of a peer's copies that are right.
     pub fn accept(&self, copies: Vec<(ColdBlock, Bytes)>) -> Fetched {
         let right = copies.into_iter().filter(|(block, bytes)| hash(bytes) == block.hash());
-        right.filter_map(|(block, bytes)| self.keep(block, &bytes).ok()).collect()
+        right.map(|(block, bytes)| self.take(block, &bytes)).collect()
     }
 
     /// Waits for the archive. If it fails, the blocks that did come are kept.
     pub fn fetch(&self, cold: &Cold, archive: &Archive, pins: &mut Pins) -> Result<()> {
         let (at_hand, lacking) = self.pin(cold.blocks());
         let (fetched, outcome) = self.fetch_each(&lacking, archive);
-        at_hand.iter().chain(&fetched).for_each(|(_, pin)| pins.add(pin));
+        fetched.iter().map(|(_, pin)| pin).chain([&at_hand]).for_each(|pin| pins.add(pin));
         outcome
     }
 

@@ -5,7 +5,7 @@ use crate::{Error, ItemAt, PackAt, Result};
 use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 use twinlaw_history::compact::{self, Proven};
-use twinlaw_history::{FleetId, Proof, Run, Tip, WriterId, cbor_struct};
+use twinlaw_history::{FleetId, Proof, Run, SealNumber, Tip, WriterId, cbor_struct};
 
 /// A run, and where the archive has it.
 #[derive(Debug, Clone)]
@@ -19,6 +19,15 @@ pub struct BookRun {
 }
 
 impl BookRun {
+    /// As [`BookRun::holder`], with no hashing.
+    pub fn holders_number(&self) -> (WriterId, SealNumber) {
+        let own = || self.proof.as_ref().map(|proof| (proof.seal.writer, proof.seal.number));
+        self.adopter
+            .map(|(writer, tip)| (writer, tip.number))
+            .or_else(own)
+            .expect("a page has only runs of sealed packs")
+    }
+
     /// The seal of the pack that it is in.
     pub fn holder(&self) -> (WriterId, Tip) {
         let own = || self.proof.as_ref().map(|proof| (proof.seal.writer, proof.seal.tip()));

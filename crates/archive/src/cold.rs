@@ -4,8 +4,8 @@
 //! whether a thing is known to be held. So each miss is also noted beside the read, for its thread.
 
 use crate::block::BlockRef;
-use crate::{Error, Result};
-use std::cell::{Cell, RefCell};
+use crate::{Error, Pins, Result};
+use std::cell::RefCell;
 use twinlaw_history::Hash;
 
 /// Name sets have a cache of their own, so that no read of old parts makes a new serial number wait for a fetch.
@@ -114,22 +114,22 @@ pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
     within(Scope::WithoutWaiting, work).0
 }
 
-thread_local!(static IS_KEEPING: Cell<bool> = const { Cell::new(false) });
+thread_local!(static PINS: RefCell<Option<Pins>> = const { RefCell::new(None) });
 
-/// Each block that `work` reads is also kept in the cache on disk, as if it had just been fetched.
-pub fn keeping<T>(work: impl FnOnce() -> T) -> T {
-    struct Outer(bool);
+/// Does `work`, and pins each block that it found at hand on this thread.
+pub fn pinning<T>(work: impl FnOnce() -> T) -> (T, Pins) {
+    struct Outer(Option<Pins>);
     impl Drop for Outer {
         fn drop(&mut self) {
-            IS_KEEPING.set(self.0);
+            PINS.set(self.0.take());
         }
     }
-    let _outer = Outer(IS_KEEPING.replace(true));
-    work()
+    let _outer = Outer(PINS.replace(Some(Pins::default())));
+    (work(), PINS.take().unwrap_or_default())
 }
 
-pub(crate) fn is_keeping() -> bool {
-    IS_KEEPING.get()
+pub(crate) fn pin(add: impl FnOnce(&mut Pins)) {
+    PINS.with_borrow_mut(|pins| pins.as_mut().map(add));
 }
 
 pub(crate) fn may_read_disk() -> bool {

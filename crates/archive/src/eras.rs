@@ -139,13 +139,13 @@ impl Eras {
         Ok(!self.in_lane(part, |_, _| Ok(vec![()]))?.is_empty())
     }
 
-    /// The pages of a lane. It reads none of them.
-    pub fn pages(&self, part: &str) -> Result<Vec<ColdBlock>> {
+    /// The pages of a lane, each with the plans that the lane cites there. It reads none of them.
+    pub fn pages(&self, part: &str) -> Result<Vec<(ColdBlock, Vec<PlanId>)>> {
         let page = |rest: &[u8], row: &[u8]| {
             Ok((!rest.is_empty())
                 .then(|| PageRow::from_cbor(row))
                 .transpose()?
-                .map(|it| ColdBlock(it.page, Use::Other)))
+                .map(|it| (ColdBlock(it.page, Use::Other), it.plans)))
         };
         self.in_lane(part, |table, key| table.all((key, &[]), &page)).map(flattened)
     }

@@ -23,7 +23,7 @@ cbor_struct!(Shape { node_bytes, page_bytes, volume_block_bytes, object_bytes })
 
 impl Default for Shape {
     fn default() -> Shape {
-        Shape { node_bytes: 32 << 10, page_bytes: 256 << 10, volume_block_bytes: 128 << 10, object_bytes: 16 << 20 }
+        Shape { node_bytes: 32 << 10, page_bytes: 64 << 10, volume_block_bytes: 128 << 10, object_bytes: 16 << 20 }
     }
 }
 

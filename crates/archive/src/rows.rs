@@ -3,7 +3,7 @@
 use crate::block::BlockRef;
 use crate::{Error, Result};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Hash, Height, Position, cbor_struct};
+use twinlaw_history::{Hash, Height, PlanId, Position, cbor_struct};
 
 /// How many heads of a lane a directory keeps.
 const HEADS_MAX: usize = 4;
@@ -105,8 +105,10 @@ pub(crate) struct PageRow {
     pub lowest: Height,
     pub highest: Height,
     pub page: BlockRef,
+    /// Those that the lane's runs in it cite, so that they can be fetched with it.
+    pub plans: Vec<PlanId>,
 }
-cbor_struct!(PageRow { lowest, highest, page });
+cbor_struct!(PageRow { lowest, highest, page, plans });
 
 pub(crate) struct EraRow {
     pub side_table: BlockRef,

@@ -161,7 +161,9 @@ impl<'a> EraWriter<'a> {
             let lowest = lane.iter().map(|it| it.run.first_height()).min().expect("a lane has a run");
             let highest = lane.iter().map(|it| it.run.last().height).max().expect("a lane has a run");
             let key = [&lane_key(lane[0].run.part())[..], &lane[lane.len() - 1].at.key()].concat();
-            self.directory.insert(key, PageRow { lowest, highest, page }.to_cbor());
+            let plans =
+                BTreeSet::from_iter(lane.iter().flat_map(|it| &it.run.summary().plans)).into_iter().copied().collect();
+            self.directory.insert(key, PageRow { lowest, highest, page, plans }.to_cbor());
         }
     }
 

@@ -25,7 +25,7 @@ pub trait Host: Send + Sync {
     }
     /// Cold until these lanes, and the plans that they cite, can be read.
     fn touch_lanes(&self, snapshot: &Snapshot, parts: &[&str]) -> Result<(), Deferral> {
-        Ok(snapshot.touch_lanes(parts.iter().copied()).map(drop)?)
+        Ok(snapshot.touch_lanes(parts.iter().copied())?)
     }
     fn is_ready(&self) -> bool;
     fn work_list(&self) -> Arc<WorkList>;

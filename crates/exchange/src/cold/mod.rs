@@ -13,6 +13,8 @@ use twinlaw_archive::{Cold, ColdBlock, Fetched, Pins};
 
 /// A job asks the archive for this many blocks at once.
 const REQUEST_BLOCKS: usize = 32;
+/// A read of more is large.
+const SMALL_BLOCKS: usize = 4 * REQUEST_BLOCKS;
 /// A dead archive can hold each job's thread for ever. Large reads leave a quarter of them to small ones.
 const JOBS_MAX: usize = 48;
 const LARGE_JOBS_MAX: usize = JOBS_MAX * 3 / 4;
@@ -84,15 +86,19 @@ impl Fetcher {
     pub fn wait(&mut self, node: &Node, cold: Cold, patience: Patience, then: Option<Then>) {
         self.numbers += 1;
         let (number, now_ms, mut new) = (self.numbers, node.now_ms(), Vec::new());
+        let is_large = cold.blocks().len() > SMALL_BLOCKS;
         for block in cold.blocks() {
             let waiters = self.wanted.entry(*block).or_default();
-            new.extend(waiters.is_empty().then_some(*block));
+            // A small read does not wait for the turn of a large one that needs the same block.
+            let is_asked =
+                waiters.iter().any(|other| is_large || self.waiters[other].cold.blocks().len() <= SMALL_BLOCKS);
+            new.extend((!is_asked).then_some(*block));
             waiters.push(number);
         }
         let again_ms = now_ms + if self.is_down(node) { 0 } else { node.tuning().archive_slow_ms / 2 };
         for blocks in new.chunks(REQUEST_BLOCKS) {
             self.numbers += 1;
-            let id = (new.len() > REQUEST_BLOCKS, self.numbers);
+            let id = (is_large, self.numbers);
             self.requests.insert(id, Request { blocks: blocks.into(), again_ms, tries: 0, jobs: 0 });
             self.queue.insert(id);
         }
@@ -194,8 +200,8 @@ impl Fetcher {
             Class::Urgent,
             move |host| host.store().blocks().pin(cold.blocks()),
             |it: &mut Self, node, (fetched, lacking)| {
-                (it.is_pinning, it.has_news) = (false, it.has_news || !fetched.is_empty());
-                fetched.into_iter().for_each(|(_, pins)| it.lease(node, pins));
+                (it.is_pinning, it.has_news) = (false, it.has_news || fetched.size_bytes() > 0);
+                it.lease(node, fetched);
                 let is_awaited =
                     |block| it.wanted.get(block).is_some_and(|all| all.iter().any(|n| it.waiters[n].then.is_none()));
                 let new = Cold::of(lacking.iter().filter(|block| !is_awaited(block)).copied());

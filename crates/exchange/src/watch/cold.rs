@@ -3,7 +3,7 @@
 use super::making::{Made, Next, Request, SURVEY_LANES, Stage};
 use super::message::Ending;
 use crate::{Deferral, Host};
-use twinlaw_archive::noting;
+use twinlaw_archive::{noting, pinning};
 
 impl Request {
     /// The lanes that its next step reads. The first of the answer's go with them, which saves round trips.
@@ -30,7 +30,8 @@ impl Stage {
     /// Takes a step, unless something must be fetched first.
     pub fn step_if_warm(mut self, host: &dyn Host) -> Made {
         let has_floor = host.store().snapshot().floor().is_some();
-        if let Some((Err(_), Some(cold))) = has_floor.then(|| noting(|| self.touch(host))) {
+        let (touched, _pins) = pinning(|| has_floor.then(|| noting(|| self.touch(host))));
+        if let Some((Err(_), Some(cold))) = touched {
             let (step, ahead, shared, notice) = Default::default();
             return Made { next: Next::Fetch(self, cold), step, ahead, shared, notice };
         }

@@ -131,6 +131,9 @@ impl Batch<'_> {
             return if is_same { Ok(Pending::Written(answer.clone(), runs.clone())) } else { Err(key_reused(order)) };
         }
         let unused_before = self.unused_keys.get(&order.key_id()).copied().unwrap_or_default();
+        if cold.is_none() {
+            self.bench.require_few_pages(waiting)?;
+        }
         let log = cold.is_some().then(|| self.snapshot.log_alone());
         let snapshot = log.as_ref().unwrap_or(self.snapshot);
         if snapshot.may_have_order(order.key_id(), old_lanes_of(order, &self.bench), unused_before).known()?
@@ -299,6 +302,7 @@ impl Replica {
         let (snapshot, orders) = (self.store().ahead(), input.orders.iter().filter(|order| order.is_unwarmed));
         let warmed = input.warmed.iter().map(|warmed| &warmed.handles).filter(|it| it.len() <= HANDED_LANES_MAX);
         let mut bench = Bench::new(self, input, snapshot.clone(), warmed.clone().flat_map(Handles::clone).collect());
+        let orders = Vec::from_iter(orders.filter(|order| bench.require_few_pages(order).is_ok())).into_iter();
         orders.clone().for_each(|order| drop(bench.prepare(order)));
         let warmed_parts =
             input.orders.iter().filter(|it| !it.is_unwarmed && it.part_hashes().len() <= HANDED_LANES_MAX);

@@ -25,7 +25,9 @@ impl Replica {
 
     /// Cold until these lanes can be folded.
     pub(crate) fn touch_lanes<'a>(&self, snapshot: &Snapshot, parts: impl IntoIterator<Item = &'a str>) -> Result<()> {
-        gather(snapshot.touch_lanes(parts)?.into_iter().map(|plan| self.plan(plan))).map(drop)
+        let mut plans = Default::default();
+        let pages = snapshot.touch_citing(parts, &mut plans).map_err(Into::into);
+        gather(plans.into_iter().map(|plan| self.plan(plan).map(drop)).chain([pages])).map(drop)
     }
 
     /// For a walk from lane to lane. If this one is cold, those that come `next` are fetched with it.

@@ -1,19 +1,21 @@
 //! Keeping the old history of recent parts in the cache on disk, so that work on them never waits for the archive.
 //!
 //! A part is *recent* while it has a run in the log. Before each rise of the floor, the plant fetches what those parts
-//! will need under the new one. The most recent go first, as far as half the cache holds them.
+//! will need under the new one. The most recent go first, as far as three eighths of the cache hold them.
 
 use super::Replica;
 use crate::Result;
 use foldhash::{HashMap, HashSet};
 use std::cmp::Reverse;
-use twinlaw_archive::{Archive, gather, keeping};
-use twinlaw_history::Pack;
+use std::collections::BTreeSet;
+use twinlaw_archive::{Archive, gather};
+use twinlaw_history::{Pack, PlanId};
 use twinlaw_store::{LogPosition, Snapshot};
 
 /// These bound the work and the memory of one rise.
 const PARTS_MAX: usize = 200_000;
 const SKIMMED_BYTES_MAX: u64 = 256 << 20;
+const PLANS_MAX: usize = 4_096;
 const BATCH_PARTS: usize = 1_024;
 
 /// The recent parts that are known to be in the archive too.
@@ -29,20 +31,23 @@ pub(super) struct Recent {
 impl Replica {
     /// `next` is the store as it will be after a rise. It waits for the archive.
     pub(crate) fn keep_recent(&self, archive: &Archive, next: &Snapshot) -> Result<()> {
-        let mut room_bytes = self.options.store.archive_disk_bytes / 2;
+        let mut room_bytes = self.options.store.archive_disk_bytes / 8 * 3;
         if room_bytes == 0 {
             return Ok(());
         }
         // The set may change with each rise, and fetching it must keep up with the log.
         let (mut fetch_bytes, mut met) = (room_bytes.min(8 * self.options.store.file_bytes), HashSet::default());
+        let mut plans = self.cached_plans();
         for parts in self.recent_parts(next)?.chunks(BATCH_PARTS) {
-            let found = self.fetching(|| Ok(keeping(|| gather(parts.iter().map(|part| next.old_pages(part))))?))?;
+            let found = self
+                .fetching(|| Ok(next.blocks().keeping(|| gather(parts.iter().map(|part| next.old_pages(part))))?))?;
             let mut wanted = Vec::new();
-            for mut pages in found {
+            for (mut pages, cited) in found.into_iter().map(|lane| lane.into_iter().unzip::<_, _, Vec<_>, Vec<_>>()) {
                 pages.retain(|page| !met.contains(&page.hash()));
                 if let Some(left) = room_bytes.checked_sub(pages.iter().map(|page| page.size_bytes() as u64).sum()) {
                     met.extend(pages.iter().map(|page| page.hash()));
                     wanted.extend(pages);
+                    plans.extend(cited.into_iter().flatten().take(PLANS_MAX.saturating_sub(plans.len())));
                     room_bytes = left;
                 }
             }
@@ -51,19 +56,15 @@ impl Replica {
                 break;
             }
         }
-        self.fetching(|| keeping(|| self.touch_shared(next)))?;
+        self.fetching(|| next.blocks().keeping(|| Self::touch_shared(next, &plans)))?;
         next.blocks().sync_stash();
         Ok(())
     }
 
     /// Reads what the work on any part may need. Plans are read past their own cache, which a restart empties.
-    fn touch_shared(&self, next: &Snapshot) -> Result<()> {
-        let plans = self.cached_plans().into_iter().map(|plan| next.plan(plan).map(drop));
-        gather(plans.chain([
-            next.touch_for_holds(),
-            next.touch_lanes([twinlaw_laws::RECALLS]).map(drop),
-            next.touch_plans(),
-        ]))?;
+    fn touch_shared(next: &Snapshot, plans: &BTreeSet<PlanId>) -> Result<()> {
+        let plans = plans.iter().map(|plan| next.plan(*plan).map(drop));
+        gather(plans.chain([next.touch_for_holds(), next.touch_lanes([twinlaw_laws::RECALLS]), next.touch_plans()]))?;
         Ok(())
     }
 

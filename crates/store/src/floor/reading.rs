@@ -52,10 +52,10 @@ impl Snapshot {
     }
 
     /// Whether a seal that the archive has is below the floor, and so not in the log.
-    fn is_dropped(&self, (writer, tip): (WriterId, Tip)) -> Result<bool> {
+    fn is_dropped(&self, (writer, number): (WriterId, SealNumber), tip: impl FnOnce() -> Tip) -> Result<bool> {
         Ok(match self.chain(writer).map_or(0, |chain| chain.branches.len()) {
-            1 => self.dropped_tip(writer, 0).is_some_and(|last| tip.number <= last.number),
-            _ => self.seal_row(writer, tip)?.is_none(),
+            1 => self.dropped_tip(writer, 0).is_some_and(|last| number <= last.number),
+            _ => self.seal_row(writer, tip())?.is_none(),
         })
     }
 
@@ -136,7 +136,10 @@ impl Snapshot {
     fn dropped_items(&self, places: Vec<ItemAt>) -> Result<Vec<(ItemAt, OldItem)>> {
         let read = |at| -> Result<_> {
             let old = self.old_item(at)?;
-            let is_dropped = old.seal.as_ref().map_or(Ok(false), |seal| self.is_dropped((seal.writer, seal.tip())))?;
+            let is_dropped = old
+                .seal
+                .as_ref()
+                .map_or(Ok(false), |seal| self.is_dropped((seal.writer, seal.number), || seal.tip()))?;
             Ok(is_dropped.then_some((at, old)))
         };
         Ok(gather(places.into_iter().map(read))?.into_iter().flatten().collect())
@@ -215,8 +218,8 @@ impl Snapshot {
         self.below().map_or(Ok(false), |floor| Ok(floor.eras.may_have(part)?))
     }
 
-    /// The pages that a read of this lane needs.
-    pub fn old_pages(&self, part: &str) -> Result<Vec<ColdBlock>> {
+    /// The pages that a read of this lane needs, each with the plans that it cites there.
+    pub fn old_pages(&self, part: &str) -> Result<Vec<(ColdBlock, Vec<PlanId>)>> {
         self.below().map_or(Ok(Vec::new()), |floor| Ok(floor.eras.pages(part)?))
     }
 
@@ -244,7 +247,7 @@ impl Snapshot {
     fn visit_old(&self, part: &str, heights: RangeInclusive<Height>, mut visit: impl FnMut(&BookRun)) -> Result<()> {
         let Some(floor) = self.below() else { return Ok(()) };
         for old in floor.eras.lane(part, heights)?.runs() {
-            if self.is_dropped(old.holder())? {
+            if self.is_dropped(old.holders_number(), || old.holder().1)? {
                 visit(old);
             }
         }

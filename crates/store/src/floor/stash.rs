@@ -104,14 +104,14 @@ impl Stash {
         self.contents.get_or_init(|| self.disk.upgrade().map(|disk| Contents::read(&*disk)).unwrap_or_default())
     }
 
-    fn append(&self, disk: &dyn Disk, hash: Hash, bytes: &[u8]) -> io::Result<bool> {
+    fn append(&self, disk: &dyn Disk, hash: Hash, bytes: &[u8]) -> io::Result<()> {
         let (Contents { spots, files }, file_bytes) = (self.contents(), self.limit_bytes / FILES);
         let (Files { sizes, open, .. }, cost_bytes) = (&mut *files.lock(), (bytes.len() + ROW_BYTES) as u64);
         let number = sizes.last_key_value().map_or(0, |(last, _)| last + 1);
         // History needs a disk's last room more than copies do.
         let is_full = || disk.free_bytes().is_some_and(|free_bytes| free_bytes < file_bytes + cost_bytes);
         while sizes.values().sum::<u64>() + cost_bytes > self.limit_bytes || is_full() {
-            let Some(oldest) = sizes.keys().next().copied() else { return Ok(false) };
+            let Some(oldest) = sizes.keys().next().copied() else { return Ok(()) };
             spots.write().retain(|_, spot| spot.number != oldest);
             open.take_if(|open| open.next.number == oldest);
             let unless_gone =
@@ -138,7 +138,7 @@ impl Stash {
             rows: rows + 1,
         });
         spots.write().insert(hash, spot);
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -163,17 +163,24 @@ impl twinlaw_archive::Stash for Stash {
         let Contents { spots, files } = self.contents();
         let Some(number) = spots.read().get(&hash).map(|spot| spot.number) else { return false };
         let newer_bytes = |files: &Files| files.sizes.range(number..).map(|(_, size)| size).sum::<u64>();
-        files.try_lock().is_none_or(|files| newer_bytes(&files) <= self.limit_bytes * 3 / 4)
+        files.try_lock().is_none_or(|files| newer_bytes(&files) <= self.limit_bytes * 5 / 8)
     }
 
-    fn put(&self, hash: Hash, bytes: &[u8]) -> bool {
-        let takes = |disk: &Arc<dyn Disk>| {
-            bytes.len() as u64 <= self.limit_bytes / 4 && !disk.is_overlay() && !disk.is_stand_in()
-        };
-        let Some(disk) = self.disk.upgrade().filter(takes) else { return false };
-        let kept = self.append(&*disk, hash, bytes);
-        kept.inspect_err(|error| tracing::debug!(%error, "a block cannot be cached")).unwrap_or(false)
-            && self.limit_bytes >= ROOMY_BYTES
+    fn is_roomy(&self) -> bool {
+        self.limit_bytes >= ROOMY_BYTES
+    }
+
+    fn put(&self, hash: Hash, bytes: &[u8]) {
+        let fits = bytes.len() as u64 <= self.limit_bytes / 4;
+        let Some(disk) = self.disk.upgrade().filter(|_| fits) else { return };
+        // An earlier copy may be damaged, and must not pass for this one.
+        self.contents().spots.write().remove(&hash);
+        if !disk.is_overlay()
+            && !disk.is_stand_in()
+            && let Err(error) = self.append(&*disk, hash, bytes)
+        {
+            tracing::debug!(%error, "a block cannot be cached");
+        }
     }
 }
 

@@ -21,11 +21,22 @@ impl Snapshot {
         alone
     }
 
-    /// Cold until these lanes can be read whole. It gives the plans that their dropped runs cite.
-    pub fn touch_lanes<'a>(&self, parts: impl IntoIterator<Item = &'a str>) -> Result<BTreeSet<PlanId>> {
-        let (parts, mut plans) = (parts.into_iter().take_while(|_| self.below().is_some()), BTreeSet::new());
-        gather(parts.map(|part| self.visit_old_lane(part, |old| plans.extend(&old.run.summary().plans))))?;
-        Ok(plans)
+    /// Cold until these lanes can be read whole. It decodes no page, and adds the plans that their archived runs cite.
+    pub fn touch_citing<'a>(
+        &self,
+        parts: impl IntoIterator<Item = &'a str>,
+        plans: &mut BTreeSet<PlanId>,
+    ) -> Result<()> {
+        let lanes = parts.into_iter().take_while(|_| self.below().is_some()).map(|part| -> Result<()> {
+            let pages = self.old_pages(part)?;
+            plans.extend(pages.iter().flat_map(|(_, plans)| plans));
+            Ok(gather(pages.iter().map(|(page, _)| self.blocks().touch(*page))).map(drop)?)
+        });
+        gather(lanes).map(drop)
+    }
+
+    pub fn touch_lanes<'a>(&self, parts: impl IntoIterator<Item = &'a str>) -> Result<()> {
+        self.touch_citing(parts, &mut BTreeSet::new())
     }
 
     /// Cold until a run that builds on `basis`, or names it, can be admitted.

@@ -1,12 +1,16 @@
 //! Orders at a plant with a floor. A tick never waits for the archive, and a hold can do without it.
 
 use super::{Bench, Judged};
+use crate::plant::budget::needs_warming;
 use crate::{Result, WaitingOrder};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_archive::gather;
 use twinlaw_history::{KeyId, Nonce, Run, Tip};
 use twinlaw_laws::{Judgement, Order};
+
+/// About a millisecond.
+const PAGES_MAX: usize = 4;
 
 impl Bench<'_> {
     /// False if the part's folded lane shows that no dropped order there has this key. That saves reading a busy lane.
@@ -15,6 +19,17 @@ impl Bench<'_> {
         let floor = self.moment.snapshot.floor_position();
         self.moment.replica.archive().is_none()
             || !handle.is_some_and(|lane| lane.try_lock().is_some_and(|lane| lane.lacks_key_before(key, floor)))
+    }
+
+    /// Fails if an order that is not warmed would have a tick decode many pages of the archive.
+    pub fn require_few_pages(&self, waiting: &WaitingOrder) -> Result<()> {
+        let (snapshot, order) = (&self.moment.snapshot, &waiting.order);
+        if !waiting.is_unwarmed || snapshot.floor().is_none() {
+            return Ok(());
+        }
+        let unread = order.parts().filter(|part| self.may_have_dropped_order(part, order.key_id()));
+        let pages = gather(unread.map(|part| snapshot.old_pages(part)))?;
+        if pages.iter().map(Vec::len).sum::<usize>() <= PAGES_MAX { Ok(()) } else { Err(needs_warming()) }
     }
 
     /// Cold unless the order's runs can be admitted. So one order never fails the commit of a whole tick.

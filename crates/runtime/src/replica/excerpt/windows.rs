@@ -3,6 +3,7 @@
 use super::LaneAnswer;
 use crate::{LaneRequest, Replica, Result};
 use std::collections::VecDeque;
+use twinlaw_archive::{Pins, pinning};
 use twinlaw_exchange::{Kept, Step};
 use twinlaw_history::compact::Proven;
 use twinlaw_store::Snapshot;
@@ -17,6 +18,8 @@ pub(crate) struct Windows {
     rest: Vec<Proven>,
     /// The answer has nothing left of what it was given.
     is_dry: bool,
+    /// What the present window needs.
+    pins: Pins,
 }
 
 impl Windows {
@@ -29,7 +32,7 @@ impl Windows {
     ) -> Result<Option<Self>> {
         let Some(mut answer) = LaneAnswer::new(snapshot.clone(), lanes, kept)? else { return Ok(None) };
         let lanes = if snapshot.floor().is_some() { std::mem::take(&mut answer.requests) } else { VecDeque::new() };
-        Ok(Some(Windows { answer, snapshot, lanes, rest, is_dry: true }))
+        Ok(Some(Windows { answer, snapshot, lanes, rest, is_dry: true, pins: Pins::default() }))
     }
 
     /// Cold until the next step can be taken. After an error it can be called again.
@@ -40,7 +43,9 @@ impl Windows {
                 .iter()
                 .take(WINDOW_LANES)
                 .filter(|lane| self.snapshot.has_dropped(self.answer.start_of(lane)));
-            replica.touch_lanes(&self.snapshot, whole.map(|lane| &*lane.part))?;
+            let (touched, pins) = pinning(|| replica.touch_lanes(&self.snapshot, whole.map(|lane| &*lane.part)));
+            self.pins = pins;
+            touched?;
             self.answer.requests.extend(self.lanes.drain(..self.lanes.len().min(WINDOW_LANES)));
             if self.lanes.is_empty() {
                 self.answer.rest = std::mem::take(&mut self.rest);
