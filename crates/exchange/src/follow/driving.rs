@@ -412,6 +412,7 @@ impl Follower {
         }
         if is_hopeless {
             node.note_problem(id, &Problem::deferred("the peer keeps forgetting the work list"));
+            self.ask_at(id, node.now_ms() + first_ms);
         }
     }
 }

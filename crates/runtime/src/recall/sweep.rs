@@ -374,7 +374,7 @@ impl Sweep {
         if is_due {
             (self.passed.log, self.saved_position) = (moment.snapshot.cursor().to_string(), 0);
             moment.replica.set_long_note(NOTE, &self.passed.to_cbor())?;
-            self.saved_position = self.skimmed.position().0;
+            self.saved_position = self.passed.skimmed.parse().map_or(0, |saved: Cursor| saved.position().0.max(1));
         }
         Ok(())
     }
