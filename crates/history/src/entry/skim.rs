@@ -3,6 +3,7 @@
 //! It refuses nothing: whatever it does not recognise goes to the decoder. So its one duty is never to recognise bytes
 //! that the decoder would refuse, which a test checks by changing every byte of several measurements to every value.
 
+use super::limits::MAX_ROW_MARK;
 use super::{FieldsRef, Time};
 use crate::cbor::Reader;
 
@@ -16,26 +17,49 @@ pub(super) fn measurement(bytes: &[u8]) -> Option<&[u8]> {
     through_source(head - 0x85, rest)
 }
 
-/// The same for one of schema 4 that has fields, or a tie or count of under 24. A file's rows mostly repeat their fields, so
-/// it is given the bytes of the last that it checked.
+/// The same for one of schema 4 that has fields, a tie or count of under 24, or a row mark of over 32 bits. A file's rows often
+/// repeat their fields, so it is given the bytes of the last that it checked.
 #[inline(always)]
 pub(super) fn longer_measurement<'a>(bytes: &'a [u8], fields: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let [head @ 0x8d..=0x8f, 0x00, 0x1b, rest @ ..] = bytes else { return None };
+    let [head @ 0x8d..=0x90, 0x00, 0x1b, rest @ ..] = bytes else { return None };
     let rest = match through_source(head - 0x85, rest)? {
         [NULL, rest @ ..] if *head > 0x8d => rest,
         rest if !fields.is_empty() && rest.starts_with(fields) => &rest[fields.len()..],
         rest => {
-            let len = FieldsRef::read(&mut Reader::new(rest)).ok()?.as_bytes().len();
-            *fields = &rest[..len];
-            &rest[len..]
+            let after = few_fields(rest)?;
+            *fields = &rest[..rest.len() - after.len()];
+            after
         }
     };
     match (head, rest) {
         (0x8d, rest)
         | (0x8e, [0x01..0x18 | 0x20..0x38, rest @ ..])
         | (0x8f, [NULL | 0x01..0x18 | 0x20..0x38, 0x01..0x18, rest @ ..]) => Some(rest),
+        (0x90, [NULL | 0x01..0x18 | 0x20..0x38, NULL | 0x01..0x18, 0x1b, rest @ ..]) => {
+            let (mark, rest) = rest.split_first_chunk()?;
+            (1 << 32..=MAX_ROW_MARK).contains(&u64::from_be_bytes(*mark)).then_some(rest)
+        }
         _ => None,
     }
+}
+
+/// The bytes after a patch's fields. It is quick for up to 11, whose texts are short and start with no space.
+#[inline(always)]
+fn few_fields(bytes: &[u8]) -> Option<&[u8]> {
+    let quickly = || {
+        let (&count, mut rest) =
+            bytes.split_first().filter(|(head, _)| matches!(head, 0x82..0x98) && *head % 2 == 0)?;
+        let mut last = &[0][..];
+        for _ in 0..(count - 0x80) / 2 {
+            let ([len @ 0x61..0x78, ..], text) = (rest, name(rest)?) else { return None };
+            let own = &rest[1..=usize::from(len - 0x60)];
+            let is_filled = matches!(text, [0x61..0x78, 0x21..=0xff, ..] | [0x78, _, 0x21..=0xff, ..]);
+            (is_filled && (own[0] > last[0] || own > last)).then_some(())?;
+            (last, rest) = (own, name(text)?);
+        }
+        Some(rest)
+    };
+    quickly().or_else(|| Some(&bytes[FieldsRef::read(&mut Reader::new(bytes)).ok()?.as_bytes().len()..]))
 }
 
 /// From the time on, in a record that has `optional` places after its value.
@@ -72,7 +96,14 @@ fn name(bytes: &[u8]) -> Option<&[u8]> {
         && after_head.first_chunk().is_some_and(|window| {
             u128::from_le_bytes(*window) & u128::from_le_bytes([0x80; 16]) & ((1 << (8 * len)) - 1) == 0
         });
-    (is_short_ascii || text.is_ascii() || std::str::from_utf8(text).is_ok()).then_some(rest)
+    (is_short_ascii || is_long_ascii(text) || std::str::from_utf8(text).is_ok()).then_some(rest)
+}
+
+/// Whether it has 16 bytes or more, and all are ASCII. The library's test is a call.
+#[inline(always)]
+fn is_long_ascii(text: &[u8]) -> bool {
+    let all = |last| text.as_chunks().0.iter().fold(last, |all, chunk| all | u128::from_le_bytes(*chunk));
+    text.last_chunk().is_some_and(|last| all(u128::from_le_bytes(*last)) & u128::from_le_bytes([0x80; 16]) == 0)
 }
 
 #[inline(always)]

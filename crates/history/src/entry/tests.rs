@@ -208,7 +208,15 @@ fn skimming_recognises_nothing_that_decoding_refuses() {
 #[test]
 fn nor_does_skimming_a_measurement_of_schema_4() {
     let known = fields();
-    for original in of_schema_4()[..4].iter().map(Entry::to_cbor) {
+    let near = Fields::new([
+        ("aa", "x"),
+        ("ab", "a text of over twenty-four bytes, in three chunks"),
+        ("b", &format!("x{:30}", "")),
+    ]);
+    let (near, Entry::Patch(first)) = (near.unwrap(), of_schema_4().remove(0)) else { unreachable!() };
+    let marked =
+        [1 << 32, 1 << 62].map(|row_mark| Entry::Patch(Patch { fields: near.borrowed(), row_mark, ..first.clone() }));
+    for original in of_schema_4()[..4].iter().chain(&marked).map(Entry::to_cbor) {
         assert_eq!(skim::longer_measurement(&original, &mut &[][..]), Some(&[][..]));
         for (at, byte) in (0..original.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
             let mut changed = [&original[..], &[0xf6, 1]].concat();

@@ -149,11 +149,17 @@ pub fn seal_suffix(
 ) -> Result<Vec<Pack>, Refusal> {
     let mut packs = Vec::new();
     let mut builder = PackBuilder::after(identity, previous);
+    let items = Vec::from_iter(items);
+    // Growing would copy a shift several times, each time to pages that have not been touched.
+    let size_bytes = items.iter().filter_map(Item::run).map(|run| run.bytes().len() + 8).sum::<usize>();
+    let room_bytes = size_bytes.min(PACK_TARGET_BYTES + PACK_TARGET_BYTES / 8);
+    builder.reserve(room_bytes);
     for item in items {
         if builder.is_full() {
             let pack = std::mem::take(&mut builder).seal(identity, previous, true)?;
             previous = pack.seal().map(Seal::tip);
             packs.push(pack);
+            builder.reserve(room_bytes);
         }
         builder.push(&item);
     }

@@ -9,6 +9,8 @@ use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 pub(super) const LEVEL: i32 = 3;
 /// For what is compressed anew for each reader.
 pub(crate) const QUICK_LEVEL: i32 = 1;
+/// Levels below zero leave bytes that repeat nothing as they are.
+pub(super) const MATCHES_ONLY_LEVEL: i32 = -1;
 /// In a frame header's descriptor, and as its window descriptor (RFC 8878, section 3.1.1.1).
 const SINGLE_SEGMENT: u8 = 0x20;
 const WINDOW_128_MIB: u8 = 0x88;

@@ -9,9 +9,10 @@ use crate::{EntryId, Invalid, Item, Refusal, Run};
 use bytes::Bytes;
 use std::borrow::Cow;
 
-/// Frames of about this many bytes in all are expanded together, so that there are enough runs to hash side by side. They
-/// still fit in the processor's second cache.
-const TOGETHER_BYTES: usize = 160 << 10;
+/// Frames are expanded together until they have this many items, so that there are enough runs to hash side by side, or this
+/// many bytes, which still fit in the processor's second cache.
+const TOGETHER_ITEMS: u32 = 16;
+const TOGETHER_BYTES: usize = 640 << 10;
 
 /// Hands over each item with its index, before its frame's hash is checked. Each is dropped before the next is decoded,
 /// which keeps its memory in the allocator's fastest cache.
@@ -22,7 +23,10 @@ pub(super) fn visit<E: From<Refusal>>(
     let mut spans = pack.head.spans();
     while !spans.is_empty() {
         let before = spans.iter().scan(0, |sum, span| Some(std::mem::replace(sum, *sum + span.raw_len)));
-        let count = before.take_while(|raw_bytes| *raw_bytes < TOGETHER_BYTES).count();
+        let end = spans[0].node.leaves.start + TOGETHER_ITEMS;
+        let has_room =
+            |(raw_bytes, span): &(usize, &FrameSpan)| *raw_bytes < TOGETHER_BYTES && span.node.leaves.start < end;
+        let count = before.zip(spans).take_while(has_room).count();
         let group = spans.split_off(..count).expect("counted");
         let frames: Vec<_> = group.iter().map(|span| expand(pack, span)).collect();
         let hashed = pack.bare_ids.is_none().then(|| own_ids(pack, group, &frames));

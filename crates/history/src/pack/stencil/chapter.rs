@@ -15,6 +15,7 @@ const STRAY_RATIO: u64 = 32;
 /// Short slices are compared without a call.
 #[inline(always)]
 fn is_same(a: &[u8], b: &[u8]) -> bool {
+    #[inline(always)]
     fn by_ends<const N: usize>(a: &[u8], b: &[u8]) -> bool {
         (a.first_chunk::<N>() == b.first_chunk()) & (a.last_chunk::<N>() == b.last_chunk())
     }
@@ -25,6 +26,7 @@ fn is_same(a: &[u8], b: &[u8]) -> bool {
             4..8 => by_ends::<4>(a, b),
             8..16 => by_ends::<8>(a, b),
             16..=32 => by_ends::<16>(a, b),
+            33..=64 => by_ends::<32>(a, b),
             _ => a == b,
         }
 }
@@ -58,6 +60,13 @@ impl<'a> Slot<'a> {
         self.indexes.insert(piece, self.pieces.len() as u32);
         self.pieces.push(piece);
         self.pieces.len() as u32 - 1
+    }
+
+    #[inline(always)]
+    fn pick_if_alike(&self, row: usize, piece: Piece<'_>) -> Option<u32> {
+        let pick = *self.picks.get(row)?;
+        let (bytes, code) = self.pieces[pick as usize];
+        (code == piece.1 && is_same(bytes, piece.0)).then_some(pick)
     }
 
     #[inline(always)]
@@ -118,13 +127,13 @@ impl<'a> Row<'a> for Chapter<'a> {
     #[inline(always)]
     fn cell(&mut self, slot: usize, piece: Piece<'a>, number: i64) {
         let (slot, row) = (&mut self.slots[slot], self.lines.len());
-        let guess = |row: usize| {
-            let pick = *slot.picks.get(row)?;
-            let (bytes, code) = slot.pieces[pick as usize];
-            (code == piece.1 && is_same(bytes, piece.0)).then_some(pick)
+        slot.picks[row] = if let Some(pick) = slot.pick_if_alike(self.model_row, piece) {
+            pick
+        } else if let Some(pick) = slot.pick_if_alike(row.wrapping_sub(1), piece) {
+            pick
+        } else {
+            slot.look_up(piece, self.rows_max)
         };
-        let guessed = guess(self.model_row).or_else(|| guess(row.wrapping_sub(1)));
-        slot.picks[row] = guessed.unwrap_or_else(|| slot.look_up(piece, self.rows_max));
         if piece.1 != NO_NUMBER {
             slot.numbers[row] = number;
         }

@@ -4,6 +4,9 @@ use super::column::{BY_LINE, MASKS, SUMMED, bias, width_of};
 use super::{BLOCK_HEAD, compression};
 use crate::cbor::Writer;
 
+/// Most of a shorter outline is ids, and the tables of an entropy coder would cost more than the rest of its frame.
+const SHORT_OUTLINE_BYTES: usize = 1_024;
+
 /// The least width that holds a term which is this far from the centre.
 #[inline(always)]
 pub(super) fn width_for(distance: i64) -> u8 {
@@ -156,6 +159,7 @@ impl Draft {
 
     /// The stored block. The draft is then empty.
     pub fn finish(&mut self, number: usize, level: i32) -> Vec<u8> {
+        let level = if self.outline.len() < SHORT_OUTLINE_BYTES { compression::MATCHES_ONLY_LEVEL } else { level };
         let outline = compression::compress(&self.outline, level);
         let mut block = Vec::with_capacity(outline.len() + self.bits.len() + 24);
         block.push(BLOCK_HEAD);
