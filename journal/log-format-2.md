@@ -55,7 +55,7 @@ The ring is quickest, by about one sync. The head was chosen, since it weakens n
 - The sweep over a cut with little room failed. The cut reckoned with one copy of the rest of the log, but up to 256 suffixes wait in spools as well. It now goes in steps unless there is room for both.
   That cause was found by reading the files that the failed start left. Heads had changed how much room the sweep had at that step.
 
-## What is left
+## Later
 
-Each commit still makes both of its syncs, under the commit lock. [Sharing them](syncing-off-the-lock.md) needs an appended and a durable snapshot, and no change to the files. A keeper that saves raw bytes can use the shelf, whose files have heads too.
+Batches now [share their syncs](syncing-off-the-lock.md), off the commit lock. A head grew from 40 to 80 KiB, for [a spare of each slot](bugs/torn-parity-costs-a-lost-sector.md).
 Beginning a file takes five syncs under the lock, which a tick waits for.

@@ -33,4 +33,12 @@ That is one run. It was not measured at a billion entries. The work is one pass 
 | The index is lost too, or the hole is after the checkpoint | Nothing says which packs were in the hole, or in which order. | Nothing, but eras bound the log that is admitted again. |
 | A tablet | It may have no peer for days. | |
 
-So the cut and its ways of working in little room were kept. To delete those would leave a full tablet with damage unable to deliver.
+So the cut stays. Its fallbacks for little room were weighed again once plants could drop history, and refilling covers none of them.
+
+| fallback | serves | without it |
+| --- | --- | --- |
+| A cut in steps (`split.rs`, `survey.rs`) | A node with less free room than twice the rest of its log. A plant whose log fills its budget is always one. | Such a plant could never fetch a lost photo again, and a start that met the hole would have to cut in memory. |
+| Going on with damage, if there is no room for a step | A full plant | It would stop, and not start again. |
+| A cut in memory (`StandIn`) | A full tablet | It could not deliver patches of which it has the only copy. |
+
+A plant could do without the first if a hole could be skipped, as in the first row above. A tablet would still need it, so no code would go.

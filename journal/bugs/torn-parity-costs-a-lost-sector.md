@@ -11,5 +11,8 @@ The trace did not show the torn slot. A test of just those steps gives the same 
 
 **Test.** `a_lost_sector_of_the_last_page_outlives_a_power_loss_that_tears_the_next_batchs_parity`, in the store's `heads.rs`.
 
-**What is left (open).** A commit reads only the pages that it extends. If an earlier page of the same slot is lost and nothing has read it since, a torn slot makes that wider damage too.
-It is reported, and a plant gets it from a peer. To end it, a new slot must never overwrite the only old one, which takes spare slots.
+**A second form.** A commit reads only the pages that it extends. If an earlier page of the same slot was lost and nothing had read it since, a torn slot made that wider damage too.
+A head now has two places for each slot, and a new slot replaces the one that covers less. The test is `a_lost_sector_that_nothing_has_read_outlives_a_power_loss_that_tears_its_slot`.
+
+**What is left (open).** Plain files, which tablets have, still overwrite their slots. The loss is reported. A spare could lie where the next stripe's slot will be, with no change of format.
+But that takes 35 KB more for each file, on a disk that must seal when it is full.

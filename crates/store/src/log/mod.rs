@@ -73,6 +73,8 @@ pub(crate) struct Log {
     /// Held during each sync. It is set when a repair's sync fails, since that may have lost the open batch's writes
     /// to the same file, and the appender's own sync would not say so.
     lost_writes: Mutex<bool>,
+    /// A repair has made zeros of the rest of an unreadable page, where the tail may have been written.
+    has_blanked_tail: AtomicBool,
     /// Held while parity is written or used. It is taken before `lost_writes`. It has what came with adopted files, by their starts.
     protecting: Mutex<BTreeMap<u64, staged::StagedParity>>,
     /// The latest end that parity has been asked to cover. It says which stripe the last file's head is for.
@@ -125,6 +127,7 @@ impl Log {
             listing: Mutex::default(),
             opened: Mutex::default(),
             lost_writes: Mutex::new(false),
+            has_blanked_tail: AtomicBool::new(false),
             protecting: Mutex::default(),
             repaired_bits: AtomicU64::new(0),
             losses: AtomicU64::new(0),

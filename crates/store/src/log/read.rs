@@ -36,7 +36,9 @@ impl Log {
             match file.write_at(position - start, bytes) {
                 // The rest of a page that cannot be read may be an open batch's.
                 Err(error) if is_unreadable(&error) => {
-                    *lost_writes = true;
+                    let is_in_tail = self.shares_syncs() && !self.tail.is_empty();
+                    self.has_blanked_tail.fetch_or(is_in_tail, Ordering::SeqCst);
+                    *lost_writes |= !is_in_tail;
                     write_whole_pages(&*file, position - start, bytes)?;
                 }
                 written => written?,

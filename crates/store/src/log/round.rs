@@ -6,7 +6,9 @@
 use super::append::write_last;
 use super::protect::HeadSync;
 use super::{Appender, End, Header};
-use crate::Result;
+use crate::disk::is_unreadable;
+use crate::{Error, Result};
+use std::sync::atomic::Ordering::SeqCst;
 
 /// The most zeros that are written ahead of a log's end. A short log gets a quarter of its length.
 pub(super) const ROOM_BYTES_MAX: u64 = 128 << 10;
@@ -42,6 +44,9 @@ impl Appender {
             self.make_room(last.position - durable.position)?;
         }
         if durable == self.committed { self.sync() } else { self.note_end(durable.position) }?;
+        while self.log.has_blanked_tail.swap(false, SeqCst) {
+            self.write_tail_again()?;
+        }
         (self.committed, self.durable) = (durable, (last != durable).then_some(last));
         Ok(())
     }
@@ -68,14 +73,32 @@ impl Appender {
         self.has_begun = true;
         let stretches = self.log.tail.starting_in(self.end.position..end.position);
         for joined in stretches.chunk_by(|(_, a), (_, b)| a.len().max(b.len()) <= JOINED_STRETCH_BYTES_MAX) {
-            match joined {
-                [(_, alone)] => self.write_bytes(alone),
-                _ => self.write_bytes(&Vec::from_iter(joined.iter().map(|(_, bytes)| &bytes[..])).concat()),
-            }?;
+            let bytes = match joined {
+                [(_, alone)] => alone.clone(),
+                _ => Vec::from_iter(joined.iter().map(|(_, bytes)| &bytes[..])).concat().into(),
+            };
+            match self.write_bytes(&bytes) {
+                // No file can be continued within a page that cannot be read.
+                Err(Error::Io(error)) if is_unreadable(&error) && self.log.shares_syncs() => {
+                    self.log.restore(self.end.position.saturating_sub(1)..self.end.position)?;
+                    self.log.overwrite(&[(self.end.position, bytes.to_vec())], &mut self.log.lost_writes.lock())?;
+                    self.end.position += bytes.len() as u64;
+                }
+                written => written?,
+            }
         }
         assert_eq!(self.end.position, end.position, "the tail goes on where the file ends");
         self.end = end;
         Ok(())
+    }
+
+    fn write_tail_again(&self) -> Result<()> {
+        let ((start, file), no_repair) = (self.last_file()?, self.log.lost_writes.lock());
+        for (position, bytes) in self.log.tail.starting_in(start..self.end.position) {
+            file.write_at(position - start, &bytes)?;
+        }
+        drop(no_repair);
+        self.sync()
     }
 
     pub(super) fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {

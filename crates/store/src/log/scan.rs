@@ -122,10 +122,12 @@ impl<'a> Scan<'a> {
 
 impl Log {
     /// A log's first record is durable before a second is written, so a longer log that has neither that record nor
-    /// any mark is no torn tail. It is another format or wholly damaged, and recovery must leave it alone.
+    /// any mark is no torn tail, unless its head says so. It is another format or wholly damaged, and recovery must leave it alone.
     pub(super) fn check_readable(&self) -> Result<()> {
         let start = self.start();
-        let is_readable = self.head(start)?.is_some()
+        let is_noted_empty = self.has_head(start) && !self.has_unknown_end && self.acknowledged <= start;
+        let is_readable = is_noted_empty
+            || self.head(start)?.is_some()
             || self.size_of(start..u64::MAX)? <= Header::MARK.record_bytes()
             || self.mark_after(start)?.is_some();
         if is_readable { Ok(()) } else { Err(Error::Unreadable(self.file_name(start))) }

@@ -35,6 +35,10 @@ impl Tail {
         self.start.store(stretches.front().map_or(u64::MAX, |(start, _)| *start), SeqCst);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.start.load(SeqCst) == u64::MAX
+    }
+
     /// Keeps only the stretches that start among these positions.
     pub fn keep(&self, starts: Range<u64>) {
         self.change(|stretches| stretches.retain(|(start, _)| starts.contains(start)));

@@ -210,3 +210,37 @@ fn pages_of_a_staged_file_that_are_lost_before_its_parity_is_saved_are_restored(
     store.await_durable(&appended).unwrap();
     assert_eq!(after_power_loss(), (1, vec![]));
 }
+
+#[test]
+fn a_last_page_that_is_lost_between_two_steps_fails_no_batch() {
+    for (lost_before, is_unreadable) in (0..4).flat_map(|step| [(step, false), (step, true)]) {
+        let busy = Arc::new(Busy { disk: MemoryDisk::new(1), between_rounds: None.into() });
+        let store = Arc::new(Store::open(busy.clone(), open(&MemoryDisk::new(1)).options().clone()).unwrap());
+        try_log_memo(&store, 99, 5000).unwrap();
+        let (disk, writer, mut steps) = (busy.disk.clone(), store.clone(), 0..5);
+        *busy.between_rounds.lock().unwrap() = Some(Box::new(move || {
+            let Some(step) = steps.next() else { return };
+            append(&writer, step, 300).unwrap();
+            let (name, offset) = disk.locate("log", 4096);
+            disk.lose(&name, offset as usize..offset as usize + usize::from(step == lost_before) * 4096, is_unreadable);
+        }));
+        busy.give_way();
+        for _ in 0..5 {
+            let last = store.ahead().appended();
+            store.await_durable(&last).unwrap();
+        }
+        busy.between_rounds.lock().unwrap().take();
+        busy.disk.power_loss();
+        assert_eq!((held(&open(&busy.disk)), Loss::all(&busy.disk).unwrap()), (5, vec![]));
+    }
+}
+
+#[test]
+fn a_log_that_has_acknowledged_nothing_opens_though_its_first_batch_is_torn_and_its_first_sector_lost() {
+    let disk = MemoryDisk::new(1);
+    drop(open(&disk));
+    let (name, offset) = disk.locate("log", 0);
+    disk.open(&name).unwrap().write_at(offset, &[[0; 512], [7; 512]].concat()).unwrap();
+    try_log_memo(&open(&disk), 0, 700).unwrap();
+    assert!(has_memo(&open(&disk), 0) && Loss::all(&disk).unwrap().is_empty());
+}
