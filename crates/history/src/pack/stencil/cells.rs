@@ -11,7 +11,7 @@ const AUTHOR: usize = 1;
 /// The characteristic and the value.
 pub(super) const VALUE: usize = 2;
 /// With the unit and the verdict.
-const GAUGE: usize = 3;
+pub(super) const GAUGE: usize = 3;
 pub(super) const SAMPLE: usize = 4;
 pub(super) const LIMITS: usize = 5;
 /// Three slots, as in `log.csv:` 17, ` (2027-01-04 ` 06:10:59, and `)`.

@@ -1,8 +1,11 @@
 //! A *chapter* is the frames that will share one stencil. This takes in their measurements, and gives each a line.
 
 use super::NO_NUMBER;
-use super::cells::{self, LIMITS, Piece, Row, SAMPLE, SLOTS, VALUE};
+use super::cells::{self, GAUGE, LIMITS, Piece, Row, SAMPLE, SLOTS, VALUE};
 use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 
 /// A line that fewer rows have would cost more than it saves, so those stay literal bytes.
@@ -12,14 +15,15 @@ const LINE_ROWS_MIN: u32 = 3;
 const STRAYS_MAX: u8 = 3;
 const STRAY_RATIO: u64 = 32;
 
-/// Short slices are compared without a call.
+/// Short pieces are compared without a call.
 #[inline(always)]
-fn is_same(a: &[u8], b: &[u8]) -> bool {
+fn is_alike((a, a_code): Piece<'_>, (b, b_code): Piece<'_>) -> bool {
     #[inline(always)]
     fn by_ends<const N: usize>(a: &[u8], b: &[u8]) -> bool {
         (a.first_chunk::<N>() == b.first_chunk()) & (a.last_chunk::<N>() == b.last_chunk())
     }
-    a.len() == b.len()
+    a_code == b_code
+        && a.len() == b.len()
         && match a.len() {
             0..2 => a.first() == b.first(),
             2..4 => by_ends::<2>(a, b),
@@ -31,25 +35,36 @@ fn is_same(a: &[u8], b: &[u8]) -> bool {
         }
 }
 
+#[inline(always)]
+fn hash(state: &RandomState, (bytes, _): Piece<'_>) -> u64 {
+    let mut hasher = state.build_hasher();
+    hasher.write(bytes);
+    hasher.finish()
+}
+
 /// One slot of each of a chapter's rows.
 #[derive(Default)]
 pub(super) struct Slot<'a> {
     /// The first is empty. There are none until a row has a cell here.
     pub pieces: Vec<Piece<'a>>,
-    indexes: HashMap<Piece<'a>, u32>,
+    indexes: HashTable<u32>,
+    hasher: RandomState,
     pub picks: Vec<u32>,
     /// There are none until a row has one here.
     pub numbers: Vec<i64>,
 }
 
 impl<'a> Slot<'a> {
-    #[inline(never)]
+    #[inline(always)]
     fn look_up(&mut self, piece: Piece<'a>, rows_max: usize) -> u32 {
-        if let Some(index) = self.indexes.get(&piece) {
-            return *index;
-        }
+        let is_it = |index: &u32| is_alike(self.pieces[*index as usize], piece);
+        self.indexes.find(hash(&self.hasher, piece), is_it).copied().unwrap_or_else(|| self.add(piece, rows_max))
+    }
+
+    #[cold]
+    fn add(&mut self, piece: Piece<'a>, rows_max: usize) -> u32 {
         if self.pieces.is_empty() && piece != (&[], NO_NUMBER) {
-            self.look_up((&[], NO_NUMBER), rows_max);
+            self.add((&[], NO_NUMBER), rows_max);
         }
         if self.picks.is_empty() {
             self.picks = vec![0; rows_max];
@@ -57,7 +72,8 @@ impl<'a> Slot<'a> {
         if self.numbers.is_empty() && piece.1 != NO_NUMBER {
             self.numbers = vec![0; rows_max];
         }
-        self.indexes.insert(piece, self.pieces.len() as u32);
+        let hash_at = |index: &u32| hash(&self.hasher, self.pieces[*index as usize]);
+        self.indexes.insert_unique(hash(&self.hasher, piece), self.pieces.len() as u32, hash_at);
         self.pieces.push(piece);
         self.pieces.len() as u32 - 1
     }
@@ -65,8 +81,7 @@ impl<'a> Slot<'a> {
     #[inline(always)]
     fn pick_if_alike(&self, row: usize, piece: Piece<'_>) -> Option<u32> {
         let pick = *self.picks.get(row)?;
-        let (bytes, code) = self.pieces[pick as usize];
-        (code == piece.1 && is_same(bytes, piece.0)).then_some(pick)
+        is_alike(self.pieces[pick as usize], piece).then_some(pick)
     }
 
     #[inline(always)]
@@ -125,9 +140,12 @@ pub(super) struct Chapter<'a> {
 
 impl<'a> Row<'a> for Chapter<'a> {
     #[inline(always)]
-    fn cell(&mut self, slot: usize, piece: Piece<'a>, number: i64) {
-        let (slot, row) = (&mut self.slots[slot], self.lines.len());
-        slot.picks[row] = if let Some(pick) = slot.pick_if_alike(self.model_row, piece) {
+    fn cell(&mut self, place: usize, piece: Piece<'a>, number: i64) {
+        let (slot, row) = (&mut self.slots[place], self.lines.len());
+        // Gauges may change at random, and a wrong guess costs more than a look-up.
+        slot.picks[row] = if place == GAUGE {
+            slot.look_up(piece, self.rows_max)
+        } else if let Some(pick) = slot.pick_if_alike(self.model_row, piece) {
             pick
         } else if let Some(pick) = slot.pick_if_alike(row.wrapping_sub(1), piece) {
             pick

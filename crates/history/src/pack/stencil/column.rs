@@ -26,7 +26,7 @@ pub(super) static MASKS: [u64; 256] = {
 /// What a number of this width has added to it, so that it need not be negative.
 #[inline(always)]
 pub(super) fn bias(width: u8) -> u64 {
-    MASKS[usize::from(width)].div_ceil(2)
+    u64::from(width > 0) << (width.wrapping_sub(1) % 64)
 }
 
 /// What a stencil says of one column of a frame.
@@ -76,10 +76,19 @@ impl<'a> Columns<'a> {
         Some(())
     }
 
-    fn unpack_evenly(&mut self, out: &mut [i64], centre: i64, width: u8) -> Option<()> {
-        if width == 0 {
-            out.fill(centre);
-            return Some(());
+    fn unpack_evenly(&mut self, mut out: &mut [i64], centre: i64, width: u8) -> Option<()> {
+        // Eight narrow numbers are whole bytes, and take one load.
+        if width <= 8 {
+            let (least, mask, eights);
+            (least, mask, (eights, out)) =
+                (centre.wrapping_sub_unsigned(bias(width)), MASKS[usize::from(width)], out.as_chunks_mut::<8>());
+            for eight in eights {
+                let mut word = u64::from_le_bytes(*self.bits.first_chunk()?);
+                for number in eight {
+                    (*number, word) = (least.wrapping_add_unsigned(word & mask), word >> width);
+                }
+                self.bits = &self.bits[width.into()..];
+            }
         }
         self.unpack(out, centre, std::iter::repeat(width))
     }
@@ -97,6 +106,12 @@ impl<'a> Columns<'a> {
         Some(())
     }
 
+    /// Takes the next column if it is just an int.
+    pub fn constant(&mut self) -> Option<i64> {
+        let mut after = self.outline.rest().first().filter(|head| **head < 0x40).map(|_| self.outline.clone())?;
+        after.int().ok().inspect(|_| self.outline = after)
+    }
+
     /// Fills `out` with the next column. Only one of a frame's slots has `usual`.
     pub fn read_into(&mut self, out: &mut [i64], usual: Option<Usual<'_>>) -> Option<()> {
         if self.outline.null() {
@@ -104,8 +119,8 @@ impl<'a> Columns<'a> {
             out.iter_mut().zip(rows).for_each(|(number, (line, _))| *number = numbers[*line as usize]);
             return Some(());
         }
-        if *self.outline.rest().first()? < 0x40 {
-            out.fill(self.outline.int().ok()?);
+        if let Some(constant) = self.constant() {
+            out.fill(constant);
             return Some(());
         }
         self.outline.array_of(8).ok()?;

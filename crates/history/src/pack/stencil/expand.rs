@@ -3,11 +3,12 @@
 use super::column::{Columns, PADDING, Usual};
 use super::{Block, CLOCK, DAY_S, DIGITS, DIGITS_MAX, INTEGER, NO_NUMBER, SLOTS_MAX, cells_max, compression};
 use crate::cbor::Reader;
+use std::ops::Range;
 
 /// So many bytes of a piece are copied whatever its length, and the next cell overwrites those that were too many.
 const SHORT_BYTES: usize = 32;
 /// The room after the raw bytes that this needs, with the longest number.
-const SLACK_BYTES: usize = 64;
+const SLACK_BYTES: usize = 96;
 
 #[derive(Debug, Clone)]
 struct Piece {
@@ -46,7 +47,30 @@ pub(super) struct Stencil {
     slots: Vec<Slot>,
 }
 
+/// The integers of a frame's picks and numbers. Columns of zeros, as most are, share the first stretch of them.
+struct Integers {
+    all: Vec<i64>,
+    rows: usize,
+}
+
+impl Integers {
+    /// Says where the next column is among them.
+    fn read(&mut self, from: &mut Columns<'_>, usual: Usual<'_>) -> Option<Range<usize>> {
+        let start = self.all.len();
+        match from.constant() {
+            Some(0) => return Some(0..self.rows),
+            Some(constant) => self.all.resize(start + self.rows, constant),
+            None => {
+                self.all.resize(start + self.rows, 0);
+                from.read_into(&mut self.all[start..], Some(usual))?;
+            }
+        }
+        Some(start..self.all.len())
+    }
+}
+
 /// One slot of a frame.
+#[derive(Clone, Copy)]
 struct Cells<'a> {
     pieces: &'a [Piece],
     picks: &'a [i64],
@@ -104,18 +128,21 @@ impl Stencil {
             let rows = self.read_rows(from, &lengths, count)?;
 
             from.outline.array_of(self.slots.len()).ok()?;
-            let (mut columns, mut own_pieces) = (vec![0; 2 * count * self.slots.len()], Vec::with_capacity(SLOTS_MAX));
-            for (slot, both) in self.slots.iter().zip(columns.chunks_exact_mut(2 * count)) {
+            let mut integers = Integers { all: Vec::with_capacity(count * (self.slots.len() + 1)), rows: count };
+            integers.all.resize(count, 0);
+            let mut places = Vec::with_capacity(self.slots.len());
+            for slot in &self.slots {
                 from.outline.array_of(3).ok()?;
-                own_pieces.push(read_pieces(&mut from.outline, count)?);
-                let (picks, numbers) = both.split_at_mut(count);
-                from.read_into(picks, Some(Usual { rows: &rows, numbers: &slot.picks, widths: &[] }))?;
-                from.read_into(numbers, Some(Usual { rows: &rows, numbers: &slot.numbers, widths: &slot.widths }))?;
+                places.push((
+                    read_pieces(&mut from.outline, count)?,
+                    integers.read(from, Usual { rows: &rows, numbers: &slot.picks, widths: &[] })?,
+                    integers.read(from, Usual { rows: &rows, numbers: &slot.numbers, widths: &slot.widths })?,
+                ));
             }
-            let slots = self.slots.iter().zip(&own_pieces).zip(columns.chunks_exact(2 * count));
-            let slots = Vec::from_iter(slots.map(|((slot, own), both)| {
-                let (picks, numbers) = both.split_at(count);
-                Cells { pieces: if own.is_empty() { &slot.pieces } else { own }, picks, numbers }
+            let slots = Vec::from_iter(self.slots.iter().zip(&places).map(|(slot, (own, picks, numbers))| Cells {
+                pieces: if own.is_empty() { &slot.pieces } else { own },
+                picks: &integers.all[picks.clone()],
+                numbers: &integers.all[numbers.clone()],
             }));
 
             let (mut raw, mut row) = (vec![0; raw_len + SLACK_BYTES], 0);
@@ -135,31 +162,49 @@ impl Stencil {
 
 /// Returns what is left of `out`.
 #[inline(never)]
-fn write_rows<'a>(mut out: &'a mut [u8], slots: &[Cells<'_>], rows: std::ops::Range<usize>) -> Option<&'a mut [u8]> {
+fn write_rows<'a>(mut out: &'a mut [u8], slots: &[Cells<'_>], rows: Range<usize>) -> Option<&'a mut [u8]> {
     for row in rows {
-        for Cells { pieces, picks, numbers } in slots {
-            let piece = pieces.get(usize::try_from(picks[row] as u64).ok()?)?;
-            if !piece.front.is_empty() {
-                out.split_off_mut(..piece.front.len())?.copy_from_slice(&piece.front);
-            }
-            let cell: &mut [u8; SLACK_BYTES] = out.first_chunk_mut()?;
-            cell[..SHORT_BYTES].copy_from_slice(&piece.short);
-            let mut len = usize::from(piece.short_len);
-            if piece.code != NO_NUMBER {
-                let after = cell.get_mut(len..)?.first_chunk_mut()?;
-                len += match piece.code {
-                    INTEGER => write_integer(after, numbers[row]),
-                    CLOCK => write_clock(after, numbers[row].wrapping_add(slots[0].numbers[row].div_euclid(1_000))),
-                    code => write_digits(after, numbers[row] as u64, code - DIGITS + 1),
-                };
-            }
-            out = out.get_mut(len..)?;
+        let first = slots[0].numbers[row];
+        for cells in slots {
+            out = cells.write(out, row, first)?;
         }
     }
     Some(out)
 }
 
-type Room = [u8; SLACK_BYTES - SHORT_BYTES];
+impl Cells<'_> {
+    /// `first` is the number of the row's first cell.
+    #[inline(always)]
+    fn write<'a>(&self, mut out: &'a mut [u8], row: usize, first: i64) -> Option<&'a mut [u8]> {
+        let piece = self.pieces.get(usize::try_from(*self.picks.get(row)? as u64).ok()?)?;
+        if !piece.front.is_empty() {
+            out = write_front(out, &piece.front)?;
+        }
+        let cell: &mut [u8; SLACK_BYTES] = out.first_chunk_mut()?;
+        cell[..SHORT_BYTES].copy_from_slice(&piece.short);
+        // These remainders change nothing, and show the compiler that the cell has room.
+        let mut len = usize::from(piece.short_len) % 64;
+        if piece.code != NO_NUMBER {
+            let (after, number) = (cell[len..].first_chunk_mut()?, *self.numbers.get(row)?);
+            len += match piece.code {
+                INTEGER => write_integer(after, number),
+                CLOCK => write_clock(after, number, first),
+                code => write_digits(after, number as u64, code - DIGITS + 1),
+            } % 32;
+        }
+        Some(&mut out[len..])
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn write_front<'a>(out: &'a mut [u8], front: &[u8]) -> Option<&'a mut [u8]> {
+    let (own, rest) = out.split_at_mut_checked(front.len())?;
+    own.copy_from_slice(front);
+    Some(rest)
+}
+
+type Room = [u8; 32];
 
 /// As CBOR. Each of these returns how many bytes the number took.
 #[inline(always)]
@@ -179,15 +224,17 @@ fn write_integer(out: &mut Room, number: i64) -> usize {
     }
 }
 
+#[cold]
 #[inline(never)]
-fn write_clock(out: &mut Room, time_s: i64) -> usize {
-    let of_day = time_s.rem_euclid(DAY_S) as u32;
+fn write_clock(out: &mut Room, offset_s: i64, time_ms: i64) -> usize {
+    let of_day = offset_s.wrapping_add(time_ms.div_euclid(1_000)).rem_euclid(DAY_S) as u32;
     for (text, part) in out.chunks_exact_mut(3).zip([of_day / 3_600, of_day / 60 % 60, of_day % 60]) {
         text.copy_from_slice(&[b'0' + (part / 10) as u8, b'0' + (part % 10) as u8, b':']);
     }
     8
 }
 
+#[cold]
 #[inline(never)]
 fn write_digits(out: &mut Room, mut number: u64, least: u8) -> usize {
     let len = (number.checked_ilog10().unwrap_or(0) as usize + 1).max(least.into());

@@ -194,16 +194,15 @@ impl Draft {
     /// With no `width` of its own, `widths` are those that the stencil and the stretches give.
     #[inline(always)]
     fn write(&mut self, form: &Form, centre: i64, width: Option<u8>, widths: impl ExactSizeIterator<Item = u8>) {
-        let (mut indexes, mut outliers) = (Vec::new(), Vec::new());
+        let mut indexes = Vec::new();
         self.pack(form.terms.iter().zip(widths).enumerate().map(|(index, (term, width))| {
-            let packed = Window { centre, width }.packed(*term);
-            if packed <= MASKS[usize::from(width)] {
-                return (packed, width);
+            let (packed, mask) = (Window { centre, width }.packed(*term), MASKS[usize::from(width)]);
+            if packed > mask {
+                indexes.push(index as u64);
             }
-            indexes.push(index as u64);
-            outliers.push(*term);
-            (0, width)
+            (packed & mask, width)
         }));
+        let outliers = Vec::from_iter(indexes.iter().map(|index| form.terms[*index as usize]));
         let (outer, index_width) = (Window::around(&outliers), width_of(form.terms.len() as u64));
         self.pack(indexes.into_iter().map(|index| (index, index_width)));
         self.pack(outliers.iter().map(|term| (outer.packed(*term), outer.width)));

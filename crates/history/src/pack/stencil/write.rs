@@ -138,8 +138,13 @@ impl<'a> StencilSlot<'a> {
         let (mut last_frames, mut frame_counts) =
             (vec![usize::MAX; cells.pieces.len()], vec![0_u32; cells.pieces.len()]);
         let mut uses = Vec::from_iter(chapter.frames.iter().map(|frame| {
-            let is_new = |pick: &u32| std::mem::replace(&mut last_frames[*pick as usize], frame.index) != frame.index;
-            let used = Vec::from_iter(only_or_all(&cells.picks[frame.rows()]).iter().copied().filter(is_new));
+            let mut used = Vec::new();
+            for pick in only_or_all(&cells.picks[frame.rows()]) {
+                if last_frames[*pick as usize] != frame.index {
+                    last_frames[*pick as usize] = frame.index;
+                    used.push(*pick);
+                }
+            }
             used.iter().for_each(|pick| frame_counts[*pick as usize] += 1);
             (used, false)
         }));
