@@ -1,6 +1,7 @@
 //! Fetching what lies behind the history: photos that entries cite, and good copies of damaged packs.
 
 mod answers;
+mod archived;
 mod copies;
 mod mend;
 #[cfg(test)]
@@ -72,6 +73,7 @@ pub(crate) struct Photos {
     rest_until_ms: u64,
     /// The links on which the photos' writer was asked lately, and when.
     writers_asked_ms: BTreeMap<LinkId, u64>,
+    is_looking_in_archive: bool,
     pub mender: mend::Mender,
 }
 
@@ -153,6 +155,10 @@ impl Photos {
         let Fetch { link, ids, writer, reply } =
             self.fetches.remove(&transfer).expect("each photo transfer has its fetch");
         let snapshot = node.snapshot();
+        let is_wanted = |id: &PhotoId| snapshot.wanted_photos(*id).next() == Some(*id);
+        if self.fruitless > 0 || node.tablet_at(link).is_some() {
+            self.look_in_archive(node, ids.iter().copied().filter(is_wanted));
+        }
         match (reply, problem, writer) {
             (Some((reply, was_catching_up)), problem, _) => {
                 let may_get_it = was_catching_up && !node.host().store().snapshot().holds_photo(ids[0]).is_yes();
@@ -164,7 +170,7 @@ impl Photos {
                 self.withheld.remove(&link);
                 node.note_problem(link, &problem);
             }
-            (None, None, None) if ids.iter().any(|id| snapshot.holds_photo(*id).is_yes()) => {
+            (None, None, None) if !ids.iter().all(is_wanted) => {
                 (self.fruitless, self.rest_until_ms) = (0, 0);
                 return self.any(node, link);
             }

@@ -72,20 +72,25 @@ pub(crate) enum Extras {
 }
 
 /// The packs that holders of these locators lack, in log order.
-pub(crate) fn chains(snapshot: Snapshot, fleet: FleetId, chains: &[(WriterId, Vec<Tip>)], extras: Extras) -> Pieces {
-    chains_with(snapshot, fleet, chains, extras, |_| true)
+pub(crate) fn chains(
+    host: Arc<dyn Host>,
+    snapshot: Snapshot,
+    chains: &[(WriterId, Vec<Tip>)],
+    extras: Extras,
+) -> Pieces {
+    let shifts = shifts(snapshot.clone(), chains, move || host.store().snapshot());
+    chains_with(snapshot, shifts, extras, |_| true)
 }
 
 /// As [`chains`], with only those photos for which `is_due` says so, each time that a pack cites one.
 fn chains_with(
     snapshot: Snapshot,
-    fleet: FleetId,
-    chains: &[(WriterId, Vec<Tip>)],
+    shifts: impl Iterator<Item = Result<LoggedPack, Error>> + Send + 'static,
     extras: Extras,
     mut is_due: impl FnMut(&PhotoId) -> bool + Send + 'static,
 ) -> Pieces {
-    let mut introduced = false;
-    Box::new(shifts(snapshot.clone(), chains).flat_map(move |pack| -> Pieces {
+    let (fleet, mut introduced) = (snapshot.fleet(), false);
+    Box::new(shifts.flat_map(move |pack| -> Pieces {
         let Ok(pack) = pack else { return Box::new(pack.err().map(Err).into_iter()) };
         if extras == Extras::Nothing {
             return Box::new(framed(pack.bytes, !pack.more).into_iter());
@@ -115,12 +120,13 @@ fn chains_with(
 
 /// As [`Snapshot::missing`], but each shift's packs come together, where its last one is. A tablet admits other packs
 /// in the middle of its own shift, and one that it is still writing does not come at all.
-fn shifts(
-    snapshot: Snapshot,
+fn shifts<F: Fn() -> Snapshot + Clone>(
+    log: Snapshot,
     chains: &[(WriterId, Vec<Tip>)],
-) -> impl Iterator<Item = Result<LoggedPack, Error>> + use<> {
-    let mut open = Vec::new();
-    let log = snapshot.clone();
+    latest: F,
+) -> impl Iterator<Item = Result<LoggedPack, Error>> + use<F> {
+    let (packs, mut open) = (missing_across_drops(&log, chains.to_vec(), latest.clone()), Vec::new());
+    let current = latest.clone();
     let with_earlier = move |pack: &LoggedPack| {
         let mut earlier = Vec::new();
         if pack.more {
@@ -128,20 +134,43 @@ fn shifts(
             return Ok((earlier, None));
         }
         for (writer, tip) in open.iter().filter(|(writer, _)| *writer == pack.writer) {
-            earlier.extend(log.descends(*writer, pack.tip()?, *tip).known()?.then_some((*writer, *tip)));
+            earlier.extend(current().descends(*writer, pack.tip()?, *tip).known()?.then_some((*writer, *tip)));
         }
         open.retain(|it| !earlier.contains(it));
         Ok((earlier, Some(pack.clone())))
     };
-    map_across_fetches(snapshot.missing_across_fetches(chains), with_earlier).flat_map(move |shift| {
+    map_across_fetches(packs, with_earlier).flat_map(move |shift| {
         let (earlier, last) = match shift {
             Ok((earlier, last)) => (earlier, last.map(Ok)),
             Err(error) => (Vec::new(), Some(Err(error))),
         };
-        let snapshot = snapshot.clone();
+        let latest = latest.clone();
         let earlier =
-            map_across_fetches(earlier.into_iter().map(Ok), move |(writer, tip)| snapshot.pack(*writer, *tip));
+            map_across_fetches(earlier.into_iter().map(Ok), move |(writer, tip)| latest().pack(*writer, *tip));
         earlier.filter_map(Result::transpose).chain(last)
+    })
+}
+
+/// As [`Snapshot::missing_across_fetches`]. If the floor overtakes it, it goes on from there in the `latest` snapshot.
+fn missing_across_drops<F: Fn() -> Snapshot>(
+    log: &Snapshot,
+    mut chains: Vec<(WriterId, Vec<Tip>)>,
+    latest: F,
+) -> impl Iterator<Item = Result<LoggedPack, Error>> + use<F> {
+    let (mut packs, mut floor, mut given) =
+        (log.missing_across_fetches(&chains), log.floor_position(), BTreeMap::new());
+    iter::from_fn(move || {
+        loop {
+            match packs.next()? {
+                Err(Error::BelowFloor(_)) if latest().floor_position() > floor => {
+                    chains.extend(std::mem::take(&mut given).into_iter().map(|(writer, tip)| (writer, vec![tip])));
+                    let log = latest();
+                    (packs, floor) = (log.missing_across_fetches(&chains), log.floor_position());
+                }
+                Ok(pack) => return Some(pack.tip().map(|tip| given.insert(pack.writer, tip)).map(|_| pack)),
+                failed => return Some(failed),
+            }
+        }
     })
 }
 
@@ -302,7 +331,10 @@ pub fn write_suffix(
     let (snapshot, mut written) = (host.store().snapshot(), &lacked | &shelved);
     let locator = |(writer, _)| (writer, theirs.get(&writer).cloned().unwrap_or_default());
     let wanted = Vec::from_iter(snapshot.all_tips().map(locator));
-    let mut logged = chains_with(snapshot.clone(), fleet, &wanted, Extras::All, move |photo| written.insert(*photo));
+    // A later snapshot's packs could rest on chains that the file leaves out.
+    let same = snapshot.clone();
+    let shifts = shifts(snapshot.clone(), &wanted, move || same.clone());
+    let mut logged = chains_with(snapshot.clone(), shifts, Extras::All, move |photo| written.insert(*photo));
     let in_order: Pieces = if is_plant {
         let lacked = Vec::from_iter(&lacked - &shelved);
         // The shelf may have these too, and sorting leaves one copy.

@@ -1,8 +1,11 @@
 //! Lets the parts and the runtime wait for old history, and stirs those that looked it up without waiting.
 
 use super::{Node, Part};
-use crate::{Class, Deferral, Exchange, Host, Job, Output, Patience};
+use crate::fetch::Haste;
+use crate::message::ChainTip;
+use crate::{Class, Deferral, Exchange, Host, Job, LinkId, Output, Patience};
 use twinlaw_archive::{Cold, Pins, noting};
+use twinlaw_store::Error;
 
 impl Node {
     /// Whether the archive has answered nothing for so long that nobody should count on it.
@@ -113,6 +116,18 @@ impl Exchange {
             Box::new(|_, result| then(result)),
             Pins::default(),
         );
+    }
+
+    /// A peer that hands over an old seal holds none of this node's later ones, and would send its whole chain.
+    pub(super) fn want_unless_archived(&mut self, link: LinkId, tip: ChainTip) {
+        match self.node.holds(tip.0, tip.1).known() {
+            Ok(true) if !self.has_gap(link, tip) => self.settle_owed(tip.0),
+            Err(Error::Cold(cold)) => self.fetch_cold(cold, Patience::Short, move |it, fetched| match fetched {
+                Ok(_pins) => it.want_unless_archived(link, tip),
+                Err(_) => it.want(link, tip, Haste::Handed),
+            }),
+            _ => self.want(link, tip, Haste::Handed),
+        }
     }
 
     /// Starts the fetches that have been asked for, and tells those who waited how theirs ended.

@@ -48,6 +48,7 @@ parts! {
     fallback: crate::dial::Fallback,
     carrier: crate::tablet::Carrier,
     cold: crate::cold::Fetcher,
+    photos: crate::photo::Photos,
     needs: crate::needs::Needs,
     told: crate::revoked::Told,
     watches: crate::watch::Watches,

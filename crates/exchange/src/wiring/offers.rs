@@ -115,7 +115,7 @@ impl Exchange {
             (None, OfferKind::Hand) if mesh && self.intake.inbox().is_behind() => {
                 self.want(id, (writer, tip), Haste::Spare)
             }
-            (None, OfferKind::Hand) => self.want(id, (writer, tip), Haste::Handed),
+            (None, OfferKind::Hand) => self.want_unless_archived(id, (writer, tip)),
             (None, OfferKind::Hurry) => self.want(id, (writer, tip), Haste::Cause),
             (None, _) => self.want(id, (writer, tip), Haste::Spare),
         }

@@ -49,7 +49,7 @@ impl Exchange {
                     shelved.extend(self.held.shelf().shelved_beyond(*writer, locator).filter(|_| shelf));
                 }
                 Box::new(move || {
-                    let logged = source::chains(snapshot.clone(), fleet, &chains, extras);
+                    let logged = source::chains(host.clone(), snapshot.clone(), &chains, extras);
                     Box::new(logged.chain(source::shelf(host.clone(), shelved.clone())))
                 })
             }

@@ -23,6 +23,8 @@ const ADOPT_MS_MAX: u64 = 60_000;
 const GIVE_UP_MS_MAX: u64 = 1_380_000;
 const REBUILD_MS: u64 = 3_000;
 const REFERRALS_MAX: usize = 3;
+/// A sync does not wait for the archive to say what became of an old seal, and a table has a few levels.
+const COLD_SYNCS: usize = 3;
 const IDLE_MS: u64 = 4_000;
 /// A plant witnesses its history once more, up to a minute after it last moved.
 const WITNESS_MS: u64 = 62_000;
@@ -396,9 +398,8 @@ impl Run {
         if !(0..REFERRALS_MAX).any(|_| sync(self).peer == name) {
             return;
         }
-        // The plant may not know an old seal that is offered until it has fetched from the archive, and asks for it meanwhile.
         if self.world.replica(plant).store().snapshot().floor().is_some() {
-            sync(self);
+            (0..COLD_SYNCS).for_each(|_| _ = sync(self));
         }
         // It goes on offering a pack that it has let go of until the job that removes it has ended.
         self.run_for(2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms);
