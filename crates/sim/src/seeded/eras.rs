@@ -185,6 +185,11 @@ impl Run {
         }
         let is_done = archive.unarchived_bytes < archive.budget_bytes / 8
             && archive.stalled.is_none()
+            && self
+                .plants
+                .iter()
+                .all(|it| self.world.core(*it).attested_era().map(|it| it.era.manifest) == archive.manifest)
+            && !store.is_to_leap()
             && !(has_old && archive.store_bytes > archive.budget_bytes / 2);
         (!is_done).then(|| format!("{plant} stays at {archive:?}, with the stretches {:?} of {end}", store.closed()))
     }

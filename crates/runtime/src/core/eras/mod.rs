@@ -179,8 +179,7 @@ impl Core {
         let knows_fleet = self.config.start_alone || !self.exchange.quorums().is_empty();
         let is_resting =
             self.replica.leap_failure.is_some() && facts.now_ms < eras.started_ms + STALE_TURNS * facts.turn_ms;
-        let era =
-            eras.turns.trusted(facts).filter(|era| era.number > number(facts.floor) && knows_fleet && !is_resting)?;
+        let era = eras.turns.trusted(facts).filter(|era| Some(*era) > facts.floor && knows_fleet && !is_resting)?;
         let is_level_with = |name: &&str| self.exchange.plants().any(|it| it.caught_up && it.enrolment.name() == *name);
         let has_heard_all =
             self.config.start_alone || facts.fleet.counted.iter().all(|it| *it == facts.me.1 || is_level_with(it));

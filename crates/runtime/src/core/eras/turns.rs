@@ -73,9 +73,9 @@ impl Turns {
         self.words.own.attested.as_ref().map(|it| it.era)
     }
 
-    /// The era that the next is to follow. Of two with one number, a plant stays with the one that it has.
+    /// The era that the next is to follow.
     pub fn base(&self, floor: Option<EraId>) -> Option<EraId> {
-        if number(self.attested()) > number(floor) { self.attested() } else { floor }
+        self.attested().max(floor)
     }
 
     /// All that is known to be signed of an era, by plants that have not left.
@@ -94,7 +94,7 @@ impl Turns {
     pub fn trusted(&self, facts: &Facts<'_>) -> Option<EraId> {
         let is_trusted =
             |era: &EraId| facts.fleet.are_enough_without(facts.me.1, &signers(&self.certificate(facts, *era)));
-        let later = self.words.claimed().map(|it| it.era).filter(|era| era.number > number(self.attested()));
+        let later = self.words.claimed().map(|it| it.era).filter(|era| Some(*era) > self.attested());
         BTreeSet::from_iter(later).into_iter().rfind(is_trusted).or(self.attested())
     }
 
@@ -107,14 +107,15 @@ impl Turns {
     /// and each plant that has dropped history for that would have to leap.
     pub fn lines(&self, floor: Option<EraId>) -> Option<BTreeSet<EraId>> {
         let base = self.base(floor)?;
-        Some(self.words.claimed().map(|it| it.era).filter(|era| era.number >= base.number).chain([base]).collect())
+        Some(self.words.claimed().map(|it| it.era).filter(|era| *era > base).chain([base]).collect())
     }
 
     /// Takes in what has been signed since the last call.
     pub fn count(&mut self, facts: &Facts<'_>) {
         let is_open = |turns: &Turns, era: EraId| {
             let base = turns.base(facts.floor);
-            era.number > number(base) || Some(era) == base
+            let is_greater_rival = Some(era) > base && turns.words.claimed().any(|it| it.era == era);
+            era.number > number(base) || Some(era) == base || is_greater_rival
         };
         let eras = self.words.certificates().map(|it| it.era).chain(facts.floor);
         let eras = BTreeSet::from_iter(eras.filter(|era| is_open(self, *era)));
