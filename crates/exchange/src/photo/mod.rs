@@ -170,7 +170,7 @@ impl Photos {
                 self.withheld.remove(&link);
                 node.note_problem(link, &problem);
             }
-            (None, None, None) if !ids.iter().all(is_wanted) => {
+            (None, None, None) if ids.iter().any(|id| !is_wanted(id) && snapshot.holds_photo(*id).is_yes()) => {
                 (self.fruitless, self.rest_until_ms) = (0, 0);
                 return self.any(node, link);
             }

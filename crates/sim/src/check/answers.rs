@@ -1,13 +1,13 @@
 //! P8: whatever befalls a node, its answers are right, its errors have a cause, and nothing counts twice.
 
 use super::facts::PackFacts;
-use super::{Checker, Machine, Saved, demand};
+use super::{Checker, Saved, demand};
 use crate::{NodeId, World};
 use foldhash::HashSet;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
-use twinlaw_history::{KeyId, Role};
+use twinlaw_history::{KeyId, Pack, Role};
 use twinlaw_runtime::{Code, Error, OrderAnswer, WorkList};
 
 #[derive(Default)]
@@ -35,15 +35,28 @@ pub(crate) struct Expected {
     shown: Vec<Rc<PackFacts>>,
 }
 
-/// A plant that holds a receipt for a key returns it, and does not decide again.
-pub(super) fn check_decided_once(node: NodeId, machine: &Machine, tick: &PackFacts) {
-    for (key, _) in tick.runs.iter().filter(|run| !run.is_adopted).filter_map(|run| run.order) {
-        let again = machine.holdings.runs().any(|run| run.order.is_some_and(|(earlier, _)| earlier == key));
-        demand!("P8", !again, "{node} decided the order with key {key:?} again");
-    }
-}
-
 impl Checker {
+    /// A plant that holds a receipt for a key returns it, and does not decide again. But a hold does not wait for an archive
+    /// that fails, so one whose receipt is only there may get a second.
+    pub(super) fn check_decided_once(&mut self, world: &World, node: NodeId, tick: &PackFacts) {
+        let log = world.replica(node).store().snapshot();
+        let is_dropped = |pack: &Rc<PackFacts>| {
+            let mut logged = log.packs_between(log.floor_position()..log.position()).flatten();
+            !logged.any(|(_, bytes)| {
+                Pack::parse(bytes, log.fleet()).is_ok_and(|it| it.tip().map(|tip| tip.id) == pack.id())
+            })
+        };
+        for run in tick.runs.iter().filter(|run| !run.is_adopted) {
+            let Some((key, _)) = run.order else { continue };
+            let has_key = |pack: &&Rc<PackFacts>| pack.runs.iter().any(|it| it.order.is_some_and(|it| it.0 == key));
+            for earlier in self.machines[&node].holdings.log.iter().filter(has_key) {
+                let is_excused = run.is_hold && self.calls.has_archive_failed && is_dropped(earlier);
+                demand!("P8", is_excused, "{node} decided the order with key {key:?} again");
+                self.tally.add("excused: old holds that were written again with no archive", 1);
+            }
+        }
+    }
+
     pub fn on_disk_failing(&mut self, node: NodeId, failing: bool) {
         _ = if failing { self.calls.failing.insert(node) } else { self.calls.failing.remove(&node) };
     }

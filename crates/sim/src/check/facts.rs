@@ -4,7 +4,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use twinlaw_history::entry::Entry;
+use twinlaw_history::entry::{Action, Entry, Step};
 use twinlaw_history::{Domain, EntryId, FleetId, Item, KeyId, Pack, Position, Run, SealId, WriterId};
 use twinlaw_laws::Answer;
 use xxhash_rust::xxh3::xxh3_128;
@@ -33,6 +33,8 @@ pub(super) struct RunFacts {
     pub named: Vec<Thing>,
     /// An order's key, and whether it was accepted.
     pub order: Option<(KeyId, bool)>,
+    /// It is an order of holds alone.
+    pub is_hold: bool,
     /// For each patch, the number of the call that recorded it.
     pub calls: Vec<usize>,
 }
@@ -61,6 +63,7 @@ impl RunFacts {
                 calls.extend(patch.by.and_then(|by| by.parse::<usize>().ok()));
             }
         }
+        let is_hold = |step: &Step| matches!(step.action, Action::Hold { .. });
         let parents = run.parents().iter().map(|parent| parent.id.0);
         RunFacts {
             part: run.part().to_owned(),
@@ -70,6 +73,9 @@ impl RunFacts {
             causes: parents.chain(summary.plans.iter().map(|plan| plan.0)).collect(),
             named: summary.named.iter().flat_map(|(_, basis)| basis.positions()).map(|named| named.id.0).collect(),
             order: summary.key.zip(Answer::of(run).map(|answer| answer.is_accepted())),
+            is_hold: run
+                .entries()
+                .any(|(_, entry)| matches!(entry, Entry::Submission(it) if it.steps.iter().all(is_hold))),
             ids,
             calls,
         }

@@ -260,7 +260,7 @@ impl Checker {
         self.count_calls(node, pack);
         let machine = &self.machines[&node];
         if machine.role == Role::Plant && pack.writer() == Some(machine.writer) {
-            answers::check_decided_once(node, machine, pack);
+            self.check_decided_once(world, node, pack);
             self.check_releases(world, node, pack, world.tick_handed_out_ms(node, pack.id()));
         }
     }

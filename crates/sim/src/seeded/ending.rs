@@ -410,7 +410,8 @@ impl Run {
         let tips = snapshot.all_tips().map(|(_, tips)| tips.len()).sum::<usize>();
         let lacked_photos = self.check.lacked_photos(plant);
         if self.check.packs() == packs {
-            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, lacked_photos);
+            let is_whole = *self.world.replica(tablet).work_list() == WorkList::All;
+            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, (lacked_photos, is_whole));
         }
         if lacked_photos > 0 {
             return self.check.tally.add("syncs that were asked for photos that are gone", 1);

@@ -183,12 +183,14 @@ impl Run {
             self.check.tally.add("excused: floors that wait for a twin in the last stretches", 1);
             return None;
         }
+        // A plant does not listen to its clone.
+        let agrees = |other: &NodeId| {
+            self.world.identity(*other).id() == status.writer
+                || self.world.core(*other).attested_era().map(|it| it.era.manifest) == archive.manifest
+        };
         let is_done = archive.unarchived_bytes < archive.budget_bytes / 8
             && archive.stalled.is_none()
-            && self
-                .plants
-                .iter()
-                .all(|it| self.world.core(*it).attested_era().map(|it| it.era.manifest) == archive.manifest)
+            && self.plants.iter().all(agrees)
             && !store.is_to_leap()
             && !(has_old && archive.store_bytes > archive.budget_bytes / 2);
         (!is_done).then(|| format!("{plant} stays at {archive:?}, with the stretches {:?} of {end}", store.closed()))

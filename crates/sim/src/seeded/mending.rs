@@ -104,6 +104,9 @@ impl Run {
                     return Some(());
                 }
                 self.world.run_for(POLL_MS);
+                if self.world.replica(plant).store().is_to_leap() {
+                    self.world.restart(plant);
+                }
                 if self.world.replica(plant).store().damage().iter().any(|damage| damage.pack.is_none()) {
                     break;
                 }

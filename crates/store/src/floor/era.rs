@@ -11,8 +11,8 @@ use std::sync::Arc;
 use twinlaw_archive::{Archive, EraWriter, Manifest as EraManifest, Shape, Standing, gather};
 use twinlaw_history::Pack;
 
-/// An era's runs are sorted in memory. So a pack that was compressed by more than this counts as larger than it is.
-const COMPRESSION_MAX: u64 = 4;
+/// An era's runs are sorted in memory. So one with a limit also ends at this size before compression.
+const RAW_BYTES_MAX: u64 = 96 << 20;
 
 /// What an era is written from, besides its packs.
 pub struct NewEra<'a> {
@@ -33,33 +33,37 @@ impl NewEra<'_> {
     /// The same packs in the same order give the same bytes at any node. So to write an era again from its volume is to
     /// check all of it, and mends any of its objects that a place has lost.
     pub fn write(self, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
-        self.write_up_to(u64::MAX, packs)
+        self.write_within([u64::MAX; 2], packs)
     }
 
     /// The same with only the first of the packs: about this many bytes of them, and whole shifts and ticks.
     pub fn write_up_to(self, size_bytes: u64, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
+        self.write_within([size_bytes, RAW_BYTES_MAX], packs)
+    }
+
+    /// The room is for the packs' bytes, and for those before compression.
+    fn write_within(self, mut room_bytes: [u64; 2], packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
         let (fleet, scratch, options) = (self.options.fleet, self.scratch.clone(), self.options.clone());
         let store = match self.previous {
             Some(previous) => Store::found(scratch, options, previous, 1)?,
             None => Store::open(scratch, options)?,
         };
-        let (mut era, mut room_bytes) = (EraWriter::new(self.archive, fleet, self.previous, self.shape), size_bytes);
-        in_groups(packs, (fleet, GROUP_BYTES.min(size_bytes)), |group| {
-            room_bytes = room_bytes.saturating_sub(self.add(&store, &mut era, group)?);
-            Ok(if room_bytes == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        let mut era = EraWriter::new(self.archive, fleet, self.previous, self.shape);
+        in_groups(packs, (fleet, GROUP_BYTES.min(room_bytes[0])), |group| {
+            self.add(&store, &mut era, group, &mut room_bytes)?;
+            Ok(if room_bytes.contains(&0) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         let standing = store.warm(self.archive, || self.standing(&store))?;
         drop((store, self.scratch));
         Ok(era.finish(standing)?)
     }
 
-    /// Returns how many bytes the new packs count as.
-    fn add(&self, store: &Store, era: &mut EraWriter<'_>, group: &[Pack]) -> Result<u64> {
+    fn add(&self, store: &Store, era: &mut EraWriter<'_>, group: &[Pack], room_bytes: &mut [u64; 2]) -> Result<()> {
         let before = store.snapshot();
         let is_held = |pack| seal_of(pack).map_or(Ok(false), |(writer, tip)| before.holds_seal(writer, tip).known());
         let were_held = store.warm(self.archive, || gather(group.iter().map(is_held)))?;
         admit(store, self.archive, group, self.source)?;
-        let (after, mut added, mut size_bytes) = (store.snapshot(), BTreeSet::new(), 0);
+        let (after, mut added) = (store.snapshot(), BTreeSet::new());
         for (pack, was_held) in group.iter().zip(were_held) {
             let branch = match seal_of(pack) {
                 Some(seal) if was_held || !added.insert(seal) => continue,
@@ -67,9 +71,10 @@ impl NewEra<'_> {
                 None => 0,
             };
             era.push(pack, branch)?;
-            size_bytes += (pack.bytes().len() as u64).max(raw_bytes_of(pack.head()) / COMPRESSION_MAX);
+            let sizes = [pack.bytes().len() as u64, raw_bytes_of(pack.head())];
+            room_bytes.iter_mut().zip(sizes).for_each(|(room, size)| *room = room.saturating_sub(size));
         }
-        Ok(size_bytes)
+        Ok(())
     }
 
     /// A store goes on wanting a cited photo that is only below its floor. A manifest does not.
