@@ -80,7 +80,7 @@ pub trait Host: Send + Sync {
         rest: Vec<twinlaw_history::compact::Proven>,
     ) -> Result<Option<Box<dyn Answer>>, Deferral>;
     /// Does ahead of time some of the work of answering with this lane, if it is busy.
-    fn prepare_lane(&self, _part: &str) -> Result<(), Deferral> {
+    fn prepare_lane(&self, _part: &str, _with_end: bool) -> Result<(), Deferral> {
         Ok(())
     }
     /// Gets ready for a peer's answer. It goes on from those that broke off, if they had the same `digest` of lanes.

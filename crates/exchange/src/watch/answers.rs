@@ -15,8 +15,13 @@ use twinlaw_history::WriterId;
 /// A request for up to this many lanes is quick for this many steps.
 const FEW_LANES: usize = 32;
 const QUICK_STEPS: u32 = 2;
-/// Answers are finished in the order of their requests, but one goes to the back after this many steps.
-const TURN_STEPS: u32 = 64;
+/// Answers go in the order of their requests, but one goes to the back once it has cost this much, and again after each
+/// further turn. A step costs one, and one more for each [`COST_BYTES`] that it makes.
+const FIRST_TURN_COST: usize = 12;
+const TURN_COST: usize = 1_024;
+const COST_BYTES: usize = 8 << 10;
+/// So many later requests may then have their first turns before it, so a small list never waits for the large ones to end.
+const PASSING_MAX: u64 = 1_024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Speed {
@@ -53,6 +58,8 @@ struct Serving {
     state: State,
     place: Place,
     steps: u32,
+    /// What is left of its turn.
+    turn: usize,
     /// The memory of its statement.
     size_bytes: usize,
     /// What has been fetched for its next step.
@@ -127,7 +134,17 @@ impl Answers {
         );
         self.serving.insert(
             link,
-            Serving { number: self.tickets, owner, token, state, place, steps: 0, size_bytes, pins: Pins::default() },
+            Serving {
+                number: self.tickets,
+                owner,
+                token,
+                state,
+                place,
+                steps: 0,
+                turn: FIRST_TURN_COST,
+                size_bytes,
+                pins: Pins::default(),
+            },
         );
         self.runnable.insert((place, link));
     }
@@ -177,9 +194,11 @@ impl Answers {
         if serving.steps >= QUICK_STEPS {
             serving.place.speed = Speed::Long;
         }
-        if serving.steps >= TURN_STEPS && !made.step.is_midway {
+        let made_bytes: usize = made.step.chunks.iter().map(|chunk| chunk.len()).sum();
+        serving.turn = serving.turn.saturating_sub(1 + made_bytes / COST_BYTES);
+        if serving.turn == 0 && !made.step.is_midway {
             self.tickets += 1;
-            (serving.place.ticket, serving.steps) = (self.tickets, 0);
+            (serving.place.ticket, serving.turn) = (self.tickets + PASSING_MAX, TURN_COST);
         }
         serving.state = match made.next {
             Next::Step(stage) | Next::Fetch(stage, _) => State::Idle(stage),
@@ -313,12 +332,29 @@ mod tests {
         assert!(answers.next_task().is_none());
         ask(&mut answers, 9, 1);
         assert!(matches!(answers.next_task(), Some((Class::Hurried, Task { link: LinkId(9), .. }))));
-        for _ in 0..TURN_STEPS {
+        for _ in 0..FIRST_TURN_COST {
             assert_eq!(first.link, LinkId(0));
             make(&mut answers, first, Bytes::from_static(b"x"), false);
             first = answers.next_task().unwrap().1;
         }
         assert_eq!(first.link, LinkId(2));
+    }
+
+    #[test]
+    fn a_small_list_passes_hundreds_of_large_ones_that_are_under_way() {
+        let (mut answers, large) = (Answers::default(), Bytes::from(vec![0; FIRST_TURN_COST * COST_BYTES]));
+        for link in 0..300 {
+            ask(&mut answers, link, 400);
+            let (_, task) = answers.next_task().unwrap();
+            make(&mut answers, task, large.clone(), false);
+        }
+        ask(&mut answers, 999, 400);
+        for step in 0..8 {
+            let (_, task) = answers.next_task().unwrap();
+            assert_eq!(task.link, LinkId(999));
+            make(&mut answers, task, large.slice(..3_000), step == 7);
+        }
+        assert_eq!(answers.next_task().unwrap().1.link, LinkId(0));
     }
 
     #[test]

@@ -63,10 +63,11 @@ impl Watches {
         let listeners = self.lists.trim();
         self.tell_changed(listeners);
         if let Some(parts) = self.preparing.begin() {
+            let with_end = self.preparing.wants_ends(node.now_ms());
             node.job(
                 Class::Heavy,
                 // A failure is met again, and reported, when the lane is asked for.
-                move |host| parts.iter().for_each(|part| _ = host.prepare_lane(part)),
+                move |host| parts.iter().for_each(|part| _ = host.prepare_lane(part, with_end)),
                 |watches: &mut Watches, _, ()| watches.preparing.on_done(),
             );
         }

@@ -222,6 +222,7 @@ impl Watches {
         };
         if statement.iter().any(|stated| !matches!(stated.change, Change::Moved | Change::Once)) {
             self.lists.watch(slot).id = self.rng.u64(..);
+            self.preparing.on_list_changed(now_ms);
         }
         let locators = statement.iter().filter(|lane| !lane.held.is_empty());
         let locators: Ahead = locators.map(|lane| (lane.part.clone(), lane.held.clone())).collect();

@@ -9,14 +9,26 @@ use std::collections::BTreeSet;
 const SAMPLED_ONE_IN: u32 = 128;
 /// More are not noted while a job is out. They are then encoded when they are first asked for.
 const WAITING_MAX: usize = 64;
+/// The ends of lanes are kept fresh for this long after the last new list.
+const ENDS_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Preparing {
     waiting: BTreeSet<String>,
     is_running: bool,
+    ends_until_ms: u64,
 }
 
 impl Preparing {
+    /// A tablet has changed its list, so a shift change may be under way.
+    pub fn on_list_changed(&mut self, now_ms: u64) {
+        self.ends_until_ms = now_ms + ENDS_MS;
+    }
+
+    pub fn wants_ends(&self, now_ms: u64) -> bool {
+        now_ms < self.ends_until_ms
+    }
+
     pub fn on_tick<'a>(&mut self, parts: impl Iterator<Item = &'a str>, rng: &mut fastrand::Rng) {
         let room = WAITING_MAX.saturating_sub(self.waiting.len());
         self.waiting.extend(parts.filter(|_| rng.u32(..SAMPLED_ONE_IN) == 0).take(room).map(str::to_owned));

@@ -158,8 +158,8 @@ impl twinlaw_exchange::Host for Host {
         Ok(Windows::new(snapshot, lanes, kept, rest)?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
     }
 
-    fn prepare_lane(&self, part: &str) -> Result<(), Deferral> {
-        self.0.prepare_lane(part).map_err(Deferral::from)
+    fn prepare_lane(&self, part: &str, with_end: bool) -> Result<(), Deferral> {
+        self.0.prepare_lane(part, with_end).map_err(Deferral::from)
     }
 
     fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming> {

@@ -165,7 +165,7 @@ fn fetch_in_many_lives(site: &Site, mut plant: Node, names: &[String]) {
         (0, 0, [0, parts.len() / 2, parts.len() - 1].map(|index| parts[index]));
     let suffix = loop {
         let mut incoming = IncomingLanes::new(&tablet, peer, 7);
-        plant.prepare_lane(moving[1]).unwrap();
+        plant.prepare_lane(moving[1], true).unwrap();
         let chunks = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), incoming.kept()).unwrap();
         let come = (1..=chunks.len()).take_while(|count| size_bytes(&chunks[..*count]) < 150_000).count();
         incoming.take(&tablet, &chunks[..come]).unwrap();
@@ -203,9 +203,9 @@ fn a_prepared_lane_goes_first_and_is_not_read_again() {
         take_in(&reader, plant, &chunks).map_or(0, |suffix| suffix.entries())
     };
     // The first call makes the newest four of five blocks, and the second the one that has been added since.
-    plant.prepare_lane("P1500").unwrap();
+    plant.prepare_lane("P1500", false).unwrap();
     holds(&site, &plant, "P1500", 500);
-    plant.prepare_lane("P1500").unwrap();
+    plant.prepare_lane("P1500", false).unwrap();
     let steps_for_busy_lane = |plant: &Replica| {
         let mut answer = LaneAnswer::new(plant.store().snapshot(), requests(&tablet, &["P1500"]), Vec::new());
         (1..).find(|_| answer.as_mut().unwrap().as_mut().unwrap().step(plant).unwrap().is_last)
@@ -333,4 +333,33 @@ fn plans_that_are_longer_than_a_link_carries_between_breaks_arrive() {
         }
     }
     assert_eq!(["A", "B"].map(|part| read(&tablet, part)), ["A", "B"].map(|part| read(&plant, part)));
+}
+
+#[test]
+fn the_end_of_a_lane_is_kept_and_later_runs_follow_it() {
+    let site = Site::new();
+    let (plant, writer, begun, level) = (site.plant(), site.tablet(), site.tablet(), site.tablet());
+    holds(&site, &plant, "A", 10);
+    fetch(&begun, &plant, &["A"]);
+    // This forks the lane, so the index alone cannot tell what a tablet has.
+    record(&writer, &[count("A")]);
+    send(&writer, &plant);
+    holds(&site, &plant, "A", 200);
+    let earlier = plant.store().snapshot();
+    let serve = |snapshot: &Snapshot, reader: &Node| {
+        let chunks = answer(&plant, snapshot, &requests(reader, &["A"]), &[]).unwrap();
+        let suffix = take_in(reader, &plant, &chunks).unwrap();
+        admit(reader, suffix.clone());
+        assert_sound(reader);
+        (chunks.len(), suffix.entries())
+    };
+    plant.prepare_lane("A", true).unwrap();
+    holds(&site, &plant, "A", 30);
+    assert_eq!(serve(&plant.store().snapshot(), &level), (2, 481), "the kept end, and the news");
+    assert_eq!(serve(&plant.store().snapshot(), &begun), (2, 481), "a few runs come again");
+    holds(&site, &plant, "A", 200);
+    assert_eq!(serve(&plant.store().snapshot(), &level), (1, 400), "one that has much gets only what it lacks");
+    assert_eq!(serve(&plant.store().snapshot(), &site.tablet()), (1, 881), "the end has doubled");
+    assert_eq!(serve(&earlier, &site.tablet()), (1, 421), "the kept end reaches past the snapshot");
+    assert_eq!(read(&level, "A"), read(&plant, "A"));
 }

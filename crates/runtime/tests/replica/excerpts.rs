@@ -69,12 +69,12 @@ fn a_tablet_passes_on_a_busy_lane_that_it_was_served() {
         }
         record(writer, &[count("A")]);
         send(writer, &plant);
-        if round == 9 {
+        if round == 29 {
             fetch(&second, &plant, &["A"]);
         }
     }
     assert_eq!(fetch(&first, &plant, &["A"]), 150);
-    assert_eq!(fetch(&second, &first, &["A"]), 150 - 16);
+    assert_eq!(fetch(&second, &first, &["A"]), 150 - 46);
     assert_eq!((read(&second, "A"), fetch(&second, &plant, &["A"])), (read(&plant, "A"), 0));
     assert_sound(&second);
 }

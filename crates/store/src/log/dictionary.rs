@@ -25,6 +25,8 @@ const OWN_BITS: u32 = 8;
 /// CBOR's head for an id. Either the whole id has come before, or none of it is worth looking up.
 const ID_HEAD: [u8; 2] = [0x58, 0x20];
 const ID_BYTES: usize = 32;
+/// Nearly every copy is no longer than this.
+const SHORT_BYTES: usize = 48;
 
 /// A dictionary, ready to abridge with.
 pub struct Dictionary {
@@ -154,32 +156,40 @@ pub fn position_in(payload: &[u8]) -> Option<u64> {
 /// The pack that an abridged record stands for, or none if that is not well formed.
 pub fn expand(payload: &[u8], dictionary: &[u8]) -> Option<Vec<u8>> {
     let (unique, sequences) = payload.get(POSITION_BYTES..)?.split_at_checked(BARE_UNIQUE.len())?;
-    let text = follow(sequences, dictionary)?;
-    let (start, rest) = text.split_at_checked(BARE_UNIQUE.start)?;
+    let mut text = [0; BARE_PACK_BYTES + SHORT_BYTES];
+    let len = follow(sequences, dictionary, &mut text)?;
+    let (start, rest) = text[..len].split_at_checked(BARE_UNIQUE.start)?;
     Some([start, unique, rest].concat()).filter(|pack| pack.len() <= BARE_PACK_BYTES)
 }
 
-fn follow(mut sequences: &[u8], dictionary: &[u8]) -> Option<Vec<u8>> {
-    let (mut text, mut copied) = (Vec::with_capacity(4 * sequences.len()), 0);
+/// Puts the first `len` of `bytes` at the start of `room`. It may put more, since a copy of a fixed length needs no call.
+#[inline(always)]
+fn copy(bytes: &[u8], len: usize, room: &mut [u8]) -> Option<usize> {
+    match (bytes.first_chunk::<SHORT_BYTES>(), room.first_chunk_mut()) {
+        (Some(short), Some(room)) if len <= SHORT_BYTES => *room = *short,
+        _ => room.get_mut(..len)?.copy_from_slice(bytes.get(..len)?),
+    }
+    Some(len)
+}
+
+/// Returns the text's length.
+fn follow(mut sequences: &[u8], dictionary: &[u8], text: &mut [u8]) -> Option<usize> {
+    let (mut written, mut copied) = (0, 0);
     while let Some(&first) = sequences.split_off_first() {
         let literals = take_count(first >> 4, LITERALS_MAX, &mut sequences)?;
         let len = take_count(first, COPY_COUNT_MAX, &mut sequences)? + COPY_BYTES_MIN;
-        text.extend_from_slice(sequences.split_off(..literals)?);
+        written += copy(sequences, literals, &mut text[written..])?;
+        sequences = &sequences[literals..];
         let from = match (first & IN_STEP, sequences) {
             (0, []) => break,
             (0, _) => u16::from_le_bytes(sequences.split_off(..PLACE_BYTES)?.try_into().ok()?).into(),
             _ => copied + literals,
         };
-        if len > source(dictionary, &text, from).len() || text.len() > BARE_PACK_BYTES {
-            return None;
-        }
-        match from.checked_sub(DICTIONARY_BYTES) {
-            None => text.extend_from_slice(&dictionary[from..from + len]),
-            Some(own) => text.extend_from_within(own..own + len),
-        }
+        let (earlier, room) = text.split_at_mut(written);
+        written += copy(source(dictionary, earlier, from), len, room)?;
         copied = from + len;
     }
-    Some(text)
+    Some(written)
 }
 
 #[cfg(test)]
@@ -221,6 +231,8 @@ mod tests {
     #[test]
     fn sequences_mean_what_the_docs_say() {
         let sequences = b"\x21ab\x02\x00\x90-\x02\x01\x40\x70\x01the rest";
-        assert_eq!(follow(sequences, b"0123456789").unwrap(), b"ab234-67b234the rest");
+        let mut text = [0; 100];
+        let len = follow(sequences, b"0123456789", &mut text).unwrap();
+        assert_eq!(&text[..len], b"ab234-67b234the rest");
     }
 }

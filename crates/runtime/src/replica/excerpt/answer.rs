@@ -4,7 +4,7 @@
 //! [blocks](super::blocks). But lanes whose blocks are ready go before all others: they cost the tablet much and the plant
 //! little, so the two then work side by side. Each chunk says how far the answer has come, so that it can go on from there.
 
-use super::blocks::BUSY_RUNS;
+use super::blocks::{BUSY_RUNS, END_RUNS_MIN};
 use super::busy::{BusyLane, Progress};
 use super::chunk::{CHUNK_RUNS, Cutter, Sender};
 use super::loading::Loading;
@@ -37,6 +37,8 @@ const BATCH_BYTES_MAX: usize = 48 << 20;
 /// Lanes that are ready are looked for among this many, and so many of them go first.
 const SEARCHED_LANES_MAX: usize = 4_096;
 const READY_LANES_MAX: usize = 16;
+/// News that starts above this height is taken to be a small part of its lane, for which a kept end is of no use.
+const NEAR_START_HEIGHT: u64 = 1_024;
 
 /// Some lanes that have been read, from the `first` to the `last`.
 #[derive(Default)]
@@ -132,7 +134,7 @@ impl LaneAnswer {
                 (step.is_last, self.has_gap) = (false, true);
             }
         }
-        step.is_midway = self.work.is_some();
+        step.is_midway = self.work.as_ref().is_some_and(|it| !matches!(it, Work::Busy(lane, _) if !lane.is_midway()));
         // The next step may be long in coming, so this frees the caches.
         if self.is_long && !step.is_midway {
             self.snapshot = self.snapshot.for_one_pass();
@@ -190,16 +192,18 @@ impl LaneAnswer {
         Ok(wanted)
     }
 
-    fn busy(&self, lane: Wanted, index: Option<usize>) -> Result<Work> {
+    fn busy(&self, replica: &Replica, lane: Wanted, index: Option<usize>) -> Result<Work> {
         // Runs that came again after each break could keep a download from ever getting further.
         let may_repeat = self.kept.is_empty() || lane.request.after == LogPosition::default();
-        Ok(Work::Busy(BusyLane::new(&self.snapshot, lane, may_repeat)?, index))
+        Ok(Work::Busy(BusyLane::new(replica, &self.snapshot, lane, may_repeat)?, index))
     }
 
     fn find_ready(&self, replica: &Replica) -> Vec<usize> {
         let searched = if self.is_long && self.requests.len() > 1 { SEARCHED_LANES_MAX } else { 0 };
-        let size =
-            |(index, lane): (usize, &LaneRequest)| Some((replica.blocks.peek(&lane.part)?.lock().size_bytes(), index));
+        let size = |(index, lane): (usize, &LaneRequest)| {
+            let handle = replica.blocks.peek(&lane.part)?;
+            Some(handle.lock()).filter(|blocks| blocks.has_more_than_end()).map(|blocks| (blocks.size_bytes(), index))
+        };
         let mut ready = Vec::from_iter(self.requests.iter().take(searched).enumerate().filter_map(size));
         ready.sort_unstable();
         ready.iter().skip(ready.len().saturating_sub(READY_LANES_MAX)).map(|(_, index)| *index).collect()
@@ -215,7 +219,7 @@ impl LaneAnswer {
             if lane.places.len() >= BUSY_RUNS
                 && !shares_packs(&lane, &self.snapshot.lane(&neighbour.part, neighbour.after)?)
             {
-                return self.busy(lane, Some(index)).map(Some);
+                return self.busy(replica, lane, Some(index)).map(Some);
             }
         }
         Ok(None)
@@ -230,6 +234,15 @@ impl LaneAnswer {
         Ok(batch.last().or(self.found.front()).is_some_and(|other| shares_packs(lane, &other.places)))
     }
 
+    /// Whether a lane is sent from its blocks and its end, and not in a batch.
+    fn goes_alone(&mut self, replica: &Replica, lane: &mut Wanted, batch: &[Wanted]) -> Result<bool> {
+        let is_busy = lane.places.len() >= BUSY_RUNS;
+        let has_end = lane.places.len() >= END_RUNS_MIN && lane.places[0].last_height.0 <= NEAR_START_HEIGHT;
+        Ok((is_busy || has_end)
+            && !self.is_crowded(replica, lane, batch)?
+            && (is_busy || lane.leave_out_few(&self.snapshot)?))
+    }
+
     fn begin(&mut self, replica: &Replica, units: &mut usize) -> Result<Option<Work>> {
         if let Some(work) = self.next_ready(replica)? {
             return Ok(Some(work));
@@ -242,14 +255,14 @@ impl LaneAnswer {
                 || (runs < CROWDED_RUNS_MAX.min(RUNS_A_PACK * shared_packs) && entries < CROWDED_ENTRIES_MAX)
                 || (batch.len() == 1 && entries < BATCH_ENTRIES);
             let may_go_on = has_room && batch.len() < self.batch_lanes_max && (*units > 0 || shared_packs > 0);
-            let Some(lane) = may_go_on.then(|| self.next_lane(replica)).transpose()?.flatten() else { break };
+            let Some(mut lane) = may_go_on.then(|| self.next_lane(replica)).transpose()?.flatten() else { break };
             if lane.places.is_empty() {
                 *units = units.saturating_sub(1);
                 continue;
             }
-            if lane.places.len() >= BUSY_RUNS && !self.is_crowded(replica, &lane, &batch)? {
+            if self.goes_alone(replica, &mut lane, &batch)? {
                 if batch.is_empty() {
-                    return self.busy(lane, None).map(Some);
+                    return self.busy(replica, lane, None).map(Some);
                 }
                 self.found.push_front(lane);
                 break;

@@ -1,6 +1,6 @@
 //! Finding or making the [blocks](super::blocks) of one busy lane: for an answer, or before any tablet asks.
 
-use super::blocks::{BLOCK_RUNS, BUSY_RUNS, Block, Blocks, LATER_RUNS, Setting, Span};
+use super::blocks::{BLOCK_RUNS, Block, Blocks, END_RUNS_MIN, LATER_RUNS, Setting, Span};
 use super::chunk::Cutter;
 use super::loading::Loading;
 use super::wanted::Wanted;
@@ -10,8 +10,8 @@ use std::ops::Range;
 use twinlaw_history::Run;
 use twinlaw_store::{RunPlace, Snapshot};
 
-/// The most runs of a block that are sent though they are not wanted.
-const SPARE_RUNS_MAX: usize = BLOCK_RUNS / 8;
+/// Up to one run in this many of a block or an end is sent though it is not wanted.
+const SPARE_ONE_IN: usize = 8;
 /// A step sends only so many kept blocks, so that the first are on their way while it finds the rest.
 const KEPT_BLOCK_UNITS: usize = 16;
 /// The most blocks of a lane, and the most entries in them, that one call makes before they are asked for.
@@ -21,7 +21,7 @@ const PREPARED_ENTRIES_MAX: u64 = 128 << 10;
 /// Some of the places that are sent of a lane.
 struct Stretch {
     places: Range<usize>,
-    /// None unless it is a block that other tablets can share.
+    /// None unless it is a block or an end that other tablets can share.
     span: Option<Span>,
 }
 
@@ -50,37 +50,51 @@ pub(super) enum Progress {
 impl BusyLane {
     /// With `may_repeat`, a block that is nearly all wanted goes whole. The tablet has the rest, but taking that again
     /// costs less than making the block anew without it.
-    pub fn new(snapshot: &Snapshot, wanted: Wanted, may_repeat: bool) -> Result<BusyLane> {
+    pub fn new(replica: &Replica, snapshot: &Snapshot, wanted: Wanted, may_repeat: bool) -> Result<BusyLane> {
         let all = snapshot.distinct_lane(&wanted.request.part)?;
-        let (mut places, mut stretches) = (Vec::with_capacity(wanted.places.len()), Vec::new());
+        let (mut places, mut stretches) = (Vec::with_capacity(wanted.places.len()), VecDeque::new());
         let (mut rest, setting) = (wanted.places.iter().peekable(), Setting::of(snapshot));
-        for (first, range) in (0..).step_by(BLOCK_RUNS).zip(all.chunks(BLOCK_RUNS)) {
+        let mut add = |range: &[RunPlace]| {
             let start = places.len();
             for place in range {
                 while rest.next_if(|next| *next < place).is_some() {}
                 places.extend(rest.next_if_eq(&place).copied());
             }
-            if may_repeat && places.len() - start + SPARE_RUNS_MAX >= BLOCK_RUNS {
+            if may_repeat && places.len() - start + range.len() / SPARE_ONE_IN >= range.len() {
                 places.truncate(start);
                 places.extend(range);
             }
-            let span = Span::of(&all[first..], setting);
-            stretches.extend((start < places.len()).then_some(Stretch { places: start..places.len(), span }));
+            start..places.len()
+        };
+        let (in_blocks, end) = all.split_at(runs_in_blocks(&all));
+        for (first, range) in (0..).step_by(BLOCK_RUNS).zip(in_blocks.chunks(BLOCK_RUNS)) {
+            stretches.push_back(Stretch { places: add(range), span: Span::of(&all[first..], setting) });
         }
-        for Stretch { places: own, span } in &mut stretches {
-            span.take_if(|span| Span::of(&places[own.start..], setting) != Some(*span));
-        }
-        // The end of the lane compresses better in one piece.
-        if let [.., before @ Stretch { span: None, .. }, last] = &mut stretches[..] {
-            before.places.end = last.places.end;
-            stretches.pop();
-        }
-        Ok(BusyLane::of(wanted, places, stretches.into()))
+        let own = add(end);
+        // An end that has doubled is made again, for the next tablets too.
+        let shared = match replica.kept_of_end(&wanted.request.part, end, setting) {
+            _ if own.len() < end.len() => 0,
+            kept if 2 * kept >= end.len() => kept,
+            _ => end.len(),
+        };
+        stretches
+            .push_back(Stretch { places: own.start..own.start + shared, span: Span::of_end(&end[..shared], setting) });
+        stretches.push_back(Stretch { places: own.start + shared..own.end, span: None });
+        stretches.retain_mut(|Stretch { places: own, span }| {
+            span.take_if(|span| !span.is_end() && Span::of(&places[own.start..], setting) != Some(*span));
+            own.start < own.end
+        });
+        Ok(BusyLane::of(wanted, places, stretches))
     }
 
     fn of(wanted: Wanted, places: Vec<RunPlace>, stretches: VecDeque<Stretch>) -> BusyLane {
         let (gap, made, later, has_sent, cutter) = Default::default();
         BusyLane { wanted, places, stretches, gap, made, later, has_sent, cutter }
+    }
+
+    /// Whether it has blocks that it cannot send yet.
+    pub fn is_midway(&self) -> bool {
+        !self.gap.is_empty()
     }
 
     /// Adds blocks to `out` in the lane's order, until `units` of work are used up.
@@ -97,7 +111,7 @@ impl BusyLane {
         while *units > 0 {
             if let Some(Stretch { places, span }) = self.gap.pop() {
                 *units = units.saturating_sub(places.len());
-                let Some(block) = self.make(snapshot, places)? else {
+                let Some(block) = self.make(snapshot, places, span.is_some_and(|span| span.is_end()))? else {
                     if !self.has_sent {
                         return Ok(Progress::Unproven);
                     }
@@ -126,10 +140,12 @@ impl BusyLane {
         Ok(if self.gap.is_empty() && self.stretches.is_empty() { Progress::Done } else { Progress::Unfinished })
     }
 
-    fn make(&mut self, snapshot: &Snapshot, own: Range<usize>) -> Result<Option<Block>> {
+    fn make(&mut self, snapshot: &Snapshot, own: Range<usize>, is_end: bool) -> Result<Option<Block>> {
         let (part, after) = (self.wanted.request.part.clone(), &self.places[own.end..]);
         let mut later = std::mem::take(&mut self.later);
-        if later.len() < LATER_RUNS.min(after.len()) {
+        if is_end {
+            later.clear();
+        } else if later.len() < LATER_RUNS.min(after.len()) {
             let mut reader = snapshot.run_reader();
             let runs = after.iter().take(LATER_RUNS).filter_map(|place| reader.run_to_send(&part, place).transpose());
             later = runs.collect::<Result<_, _>>()?;
@@ -150,10 +166,18 @@ impl BusyLane {
     }
 }
 
+fn runs_in_blocks(places: &[RunPlace]) -> usize {
+    places.len().saturating_sub(LATER_RUNS) / BLOCK_RUNS * BLOCK_RUNS
+}
+
 impl Replica {
+    fn kept_of_end(&self, part: &str, end: &[RunPlace], setting: Setting) -> usize {
+        self.blocks.peek(part).map_or(0, |blocks| blocks.lock().kept_of_end(end, setting))
+    }
+
     /// Makes the newest blocks of a lane, if it is busy, so that no tablet has to wait for that. Once it has made one, it
-    /// looks only at the runs after it.
-    pub fn prepare_lane(&self, part: &str) -> Result<()> {
+    /// looks only at the runs after it. It makes the end only `with_end`, since that is soon out of date.
+    pub fn prepare_lane(&self, part: &str, with_end: bool) -> Result<()> {
         let snapshot = self.store.snapshot();
         let mut places = match self.blocks.peek(part).and_then(|blocks| blocks.lock().next(&snapshot)) {
             Some(next) => {
@@ -161,17 +185,20 @@ impl Replica {
                 places.retain(|place| *place >= next);
                 places
             }
-            None if snapshot.lane(part, Default::default())?.len() < BUSY_RUNS => return Ok(()),
+            None if snapshot.lane(part, Default::default())?.len() < END_RUNS_MIN => return Ok(()),
             None => snapshot.distinct_lane(part)?,
         };
-        let count = places.len().saturating_sub(LATER_RUNS) / BLOCK_RUNS;
-        places.drain(..count.saturating_sub(PREPARED_BLOCKS_MAX) * BLOCK_RUNS);
+        places.drain(..runs_in_blocks(&places).saturating_sub(PREPARED_BLOCKS_MAX * BLOCK_RUNS));
         let setting = Setting::of(&snapshot);
         let block = |first| {
             let span = Span::of(places.get(first..)?, setting)?;
             Some(Stretch { places: first..first + BLOCK_RUNS, span: Some(span) })
         };
-        let stretches: VecDeque<_> = (0..).step_by(BLOCK_RUNS).map_while(block).collect();
+        let mut stretches: VecDeque<_> = (0..).step_by(BLOCK_RUNS).map_while(block).collect();
+        let end = runs_in_blocks(&places)..places.len();
+        if with_end && end.len() >= self.kept_of_end(part, &places[end.clone()], setting) + END_RUNS_MIN {
+            stretches.push_back(Stretch { span: Span::of_end(&places[end.clone()], setting), places: end });
+        }
         if stretches.is_empty() || places.iter().map(|it| u64::from(it.entries)).sum::<u64>() > PREPARED_ENTRIES_MAX {
             return Ok(());
         }

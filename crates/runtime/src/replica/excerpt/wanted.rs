@@ -5,6 +5,8 @@ use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// A lane with this many wanted runs is worth some trouble to send less of it.
 const LONG_RUNS: usize = 512;
+/// The most runs that are read to learn which of the wanted ones a peer has after all.
+const HELD_RUNS_MAX: usize = 16;
 
 pub(super) struct Wanted {
     pub request: LaneRequest,
@@ -30,6 +32,25 @@ impl Wanted {
             })?;
         }
         Ok(Wanted { request, places })
+    }
+
+    /// Leaves out the runs that the peer has, if those are few. False if it cannot tell that without reading the lane.
+    pub fn leave_out_few(&mut self, snapshot: &Snapshot) -> Result<bool> {
+        let (LaneRequest { part, theirs, .. }, mut reader) = (&self.request, snapshot.run_reader());
+        let (mut sought, mut held) = (theirs.clone(), Vec::new());
+        while let Some(entry) = sought.pop() {
+            let place = snapshot.run_ending_with(part, entry)?;
+            if let Some(place) = place.filter(|it| self.places.binary_search(it).is_ok() && !held.contains(it)) {
+                if held.len() == HELD_RUNS_MAX {
+                    return Ok(false);
+                }
+                let run = reader.run_to_send(part, &place)?.filter(|run| run.last() == entry);
+                sought.extend(run.iter().flat_map(|run| run.parents()));
+                held.extend(run.map(|_| place));
+            }
+        }
+        self.places.retain(|place| !held.contains(place));
+        Ok(true)
     }
 
     /// What to try next if these runs cannot be proven. Runs that lie in the log twice can put a lane's news out of
