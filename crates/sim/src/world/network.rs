@@ -52,6 +52,7 @@ pub(super) struct Network {
     /// The nodes that each name lists.
     names: BTreeMap<String, Vec<NodeId>>,
     bytes_sent: u64,
+    messages_sent: u64,
     bytes_between: foldhash::HashMap<(NodeId, NodeId), u64>,
 }
 
@@ -98,6 +99,11 @@ impl World {
     /// By all nodes so far.
     pub fn bytes_sent(&self) -> u64 {
         self.network.bytes_sent
+    }
+
+    /// By all nodes so far.
+    pub fn messages_sent(&self) -> u64 {
+        self.network.messages_sent
     }
 
     /// By one node to another so far.
@@ -245,6 +251,7 @@ impl World {
         assert!(message.len() <= MESSAGE_BYTES_MAX, "a message of {} bytes is past the limit", message.len());
         self.digest.update(&message);
         self.network.bytes_sent += message.len() as u64;
+        self.network.messages_sent += 1;
         let Some(to) = self.network.open.get(&from).map(|inbox| inbox.peer) else { return };
         *self.network.bytes_between.entry((from.0.node, to.0.node)).or_default() += message.len() as u64;
         let earliest_ms = self.now_ms + self.delay_ms(from.0.node, to.0.node);

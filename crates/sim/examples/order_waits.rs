@@ -1,0 +1,91 @@
+//! What the protocol's own waits add to receipts, releases and holds on the reference fleet, in virtual time.
+//!
+//! Computing takes no time here, so it also counts the work that shorter waits make. The argument is the orders a second.
+
+use fastrand::Rng;
+use serde_json::json;
+use twinlaw_sim::{NodeId, Timing, World};
+
+const PLANTS: usize = 40;
+const PLANTS_A_SITE: usize = 5;
+/// Between the pairs of sites, and on the diagonal within a pair.
+const ROUND_TRIPS_MS: [[u64; 4]; 4] = [[12, 65, 90, 210], [65, 12, 145, 150], [90, 145, 18, 180], [210, 150, 180, 30]];
+const PARTS: f64 = 1e6;
+const SETTLING_MS: u64 = 2_500;
+const MEASURED_MS: u64 = 1_500;
+const PROBE_GAP_MS: u64 = 10;
+
+fn fleet() -> (World, Vec<NodeId>) {
+    let mut world = World::new(1);
+    world.timing = Timing { jitter_ms: 0, job_ms: 1, stall_ms: 1, bytes_per_ms: 125_000, ..Timing::default() };
+    let mut plants = Vec::new();
+    for index in 0..PLANTS {
+        let plant = world.add_plant(&format!("plant-{index}"), &plants[..index.min(1)]);
+        for (earlier, other) in plants.iter().enumerate() {
+            let (site, theirs) = (index / PLANTS_A_SITE, earlier / PLANTS_A_SITE);
+            let round_trip_ms = if site == theirs { 0 } else { ROUND_TRIPS_MS[site / 2][theirs / 2] };
+            world.set_distance(plant, *other, round_trip_ms / 2);
+        }
+        plants.push(plant);
+    }
+    world.run_for(12_000);
+    (world, plants)
+}
+
+/// The first plant has a fifth of the orders.
+fn draw_plant(plants: &[NodeId], rng: &mut Rng) -> NodeId {
+    plants[if rng.u8(..5) == 0 { 0 } else { rng.usize(1..PLANTS) }]
+}
+
+fn order(key: u64, part: &str, releases: bool) -> String {
+    let hold = json!({"kind": "hold", "part": part, "ref": key.to_string(), "text": "check"});
+    let step = if releases { json!({"kind": "release", "part": part}) } else { hold };
+    json!({"key": key.to_string(), "by": "quality", "steps": [step]}).to_string()
+}
+
+/// The ticks, messages and operations on disks of the whole fleet so far.
+fn work(world: &World, plants: &[NodeId]) -> [u64; 3] {
+    let ticks = |it: &NodeId| world.replica(*it).store().snapshot().tips(world.identity(*it).id())[0].number.0;
+    [plants.iter().map(ticks).sum(), world.messages_sent(), plants.iter().map(|it| world.disk(*it).operations()).sum()]
+}
+
+fn main() {
+    let rate: f64 = std::env::args().nth(1).map_or(4_000.0, |rate| rate.parse().expect("a number of orders"));
+    let ((mut world, plants), mut rng) = (fleet(), Rng::with_seed(1));
+    let (mut orders, mut probes, mut times_ms) = (Vec::new(), Vec::new(), [const { Vec::new() }; 3]);
+    let (mut works, end_ms) = (Vec::new(), SETTLING_MS + MEASURED_MS);
+    for now_ms in 0.. {
+        works.extend([SETTLING_MS, end_ms].contains(&now_ms).then(|| work(&world, &plants)));
+        if now_ms >= end_ms && orders.is_empty() && probes.is_empty() {
+            break;
+        }
+        let is_measured = (SETTLING_MS..end_ms).contains(&now_ms);
+        for _ in 0..(rate / 1_000.0 + rng.f64()) as usize {
+            // A part's popularity falls with its rank to the power of 0.8.
+            let (part, releases) = (format!("P{}", (rng.f64().mul_add(0.94, 0.06).powi(5) * PARTS) as u64), rng.u8(..5) == 0);
+            let pending = world.begin_order(draw_plant(&plants, &mut rng), &order(rng.u64(..), &part, releases));
+            orders.extend(is_measured.then_some((now_ms, releases, pending)));
+        }
+        if is_measured && now_ms % PROBE_GAP_MS == 0 {
+            world.begin_order(draw_plant(&plants, &mut rng), &order(rng.u64(..), &format!("H{now_ms}"), false));
+            probes.push((now_ms, plants.clone()));
+        }
+        world.run_for(1);
+        for (sent_ms, releases, _) in orders.extract_if(.., |(.., pending)| pending.poll().map(Result::unwrap).is_some()) {
+            times_ms[usize::from(releases)].push(now_ms + 1 - sent_ms);
+        }
+        let is_everywhere = |(sent_ms, lacking): &mut (u64, Vec<NodeId>)| {
+            while lacking.pop_if(|plant| world.read(*plant, &format!("H{sent_ms}")).is_ok()).is_some() {}
+            lacking.is_empty()
+        };
+        times_ms[2].extend(probes.extract_if(.., is_everywhere).map(|(sent_ms, _)| now_ms + 1 - sent_ms));
+    }
+    for (name, mut times_ms) in ["receipts", "releases", "holds"].into_iter().zip(times_ms) {
+        times_ms.sort_unstable();
+        let [median, p90, p97, p99] = [50, 90, 97, 99].map(|percent| times_ms[times_ms.len() * percent / 100]);
+        println!("{name:<9} median {median:>3}  p90 {p90:>3}  p97 {p97:>3}  p99 {p99:>3} ms");
+    }
+    let [ticks, messages, operations] = [0, 1, 2].map(|kind| (works[1][kind] - works[0][kind]) * 1_000 / MEASURED_MS);
+    let [messages, operations] = [messages, operations].map(|count| count / PLANTS as u64);
+    println!("a second: {ticks} ticks in all, and {messages} messages and {operations} disk operations for each plant");
+}
