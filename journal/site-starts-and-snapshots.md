@@ -26,4 +26,4 @@ So an order is missed only if every copy in the fleet is gone but the one on a d
 | Name two plants elsewhere in the list, and hear only those | A second dead plant would then seldom matter. But each change of them would need a handover, and a site that loses both could not choose others. |
 
 **The cost.** A site of five used to start with one machine dead *and* its link down, or beside a second dead plant elsewhere. It now waits for one of the two, or for `retire`, as 7f7db13 did.
-Two tests had demanded such a start. They now have one fault at a time, and a new one demands the wait.
+Two tests had demanded such a start. They now demand less, with one fault at a time, and a new one demands the wait. A model that had not written the change checked it.

@@ -62,7 +62,8 @@ fn main() {
         let is_measured = (SETTLING_MS..end_ms).contains(&now_ms);
         for _ in 0..(rate / 1_000.0 + rng.f64()) as usize {
             // A part's popularity falls with its rank to the power of 0.8.
-            let (part, releases) = (format!("P{}", (rng.f64().mul_add(0.94, 0.06).powi(5) * PARTS) as u64), rng.u8(..5) == 0);
+            let (part, releases) =
+                (format!("P{}", (rng.f64().mul_add(0.94, 0.06).powi(5) * PARTS) as u64), rng.u8(..5) == 0);
             let pending = world.begin_order(draw_plant(&plants, &mut rng), &order(rng.u64(..), &part, releases));
             orders.extend(is_measured.then_some((now_ms, releases, pending)));
         }
@@ -71,7 +72,9 @@ fn main() {
             probes.push((now_ms, plants.clone()));
         }
         world.run_for(1);
-        for (sent_ms, releases, _) in orders.extract_if(.., |(.., pending)| pending.poll().map(Result::unwrap).is_some()) {
+        for (sent_ms, releases, _) in
+            orders.extract_if(.., |(.., pending)| pending.poll().map(Result::unwrap).is_some())
+        {
             times_ms[usize::from(releases)].push(now_ms + 1 - sent_ms);
         }
         let is_everywhere = |(sent_ms, lacking): &mut (u64, Vec<NodeId>)| {

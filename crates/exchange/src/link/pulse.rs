@@ -65,7 +65,8 @@ pub(crate) struct Pulse {
     is_used: bool,
     round_trip_ms: Option<u64>,
     least_round_trip_ms: Option<u64>,
-    /// What that was when the tree last took note of it, and when.
+    latest_round_trip_ms: u64,
+    /// What the least was when the tree last took note of it, and when.
     placed: (Option<u64>, u64),
 }
 
@@ -86,6 +87,7 @@ impl Pulse {
             is_used: false,
             round_trip_ms,
             least_round_trip_ms,
+            latest_round_trip_ms: 0,
             placed: (None, now_ms),
         }
     }
@@ -104,6 +106,11 @@ impl Pulse {
 
     pub fn least_round_trip_ms(&self) -> Option<u64> {
         self.least_round_trip_ms
+    }
+
+    /// How much longer than the least the latest round trip was.
+    pub fn queueing_ms(&self) -> u64 {
+        self.latest_round_trip_ms - self.least_round_trip_ms.unwrap_or(0)
     }
 
     /// The least round trip, as the tree is to see it.
@@ -146,6 +153,7 @@ impl Pulse {
 
     /// Queues only ever add to a round trip, so a lower sample is believed at once and a higher one slowly.
     pub fn on_pong(&mut self, sample_ms: u64) {
+        self.latest_round_trip_ms = sample_ms;
         let smoothed = |old_ms: u64| sample_ms.min((old_ms * 15 + sample_ms) / 16);
         self.round_trip_ms = Some(self.round_trip_ms.map_or(sample_ms, smoothed));
         self.least_round_trip_ms = Some(self.least_round_trip_ms.map_or(sample_ms, |ms| ms.min(sample_ms)));

@@ -6,12 +6,13 @@
 //! | module | job |
 //! | --- | --- |
 //! | `sites`, `places` | the tree of plants, and keeping this plant's place in it up to date |
-//! | `spared` | whether this plant is too busy to relay |
+//! | `spared`, `clog` | whether this plant is too busy to relay, or its line too slow |
 //! | `flood`, `relay` | sending ticks and small suffixes along the tree |
 //! | `route` | sending a large suffix to each site once |
 //! | `holders` | when every plant has a large suffix, so that ticks do not build on it too early |
 //! | `tempo` | how long an order waits for others to share its tick |
 
+mod clog;
 mod flood;
 pub(crate) mod holders;
 mod places;
@@ -48,6 +49,7 @@ const UNASKED_BYTES_MAX: u64 = 1 << 20;
 pub(crate) struct Spread {
     sites: Sites,
     spared: spared::Spared,
+    clog: clog::Clog,
     is_place_stale: bool,
     /// When to look for another link to warm.
     warm_ms: u64,
@@ -74,6 +76,7 @@ impl Spread {
         Spread {
             sites: Sites::new(node.me(), node.start()),
             spared: Default::default(),
+            clog: Default::default(),
             is_place_stale: false,
             warm_ms: 0,
             relay: Relay::new(node.start()),
@@ -111,6 +114,7 @@ impl Spread {
         let Some(last) = commit.suffix.seals().last().filter(|_| node.role() == Role::Plant) else { return };
         if last.role == Role::Plant {
             self.spared.on_tick(last.writer == node.me(), commit.new_entries);
+            self.tempo.on_entries(commit.new_entries);
         }
         let tablets = commit.suffix.seals().iter().filter(|seal| seal.role == Role::Tablet);
         for tip in tablets.map(|seal| (seal.writer, seal.tip)).collect::<BTreeMap<_, _>>() {

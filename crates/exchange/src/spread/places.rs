@@ -1,13 +1,13 @@
 //! Keeping this plant's place in the tree up to date, and watching the links that it depends on.
 
-use super::Spread;
 use super::sites::{FAN_OUT, Place, Plant};
 use super::spared::Company;
+use super::{Spread, clog};
 use crate::fetch::Fetch;
 use crate::level::SYNC_PING_MS;
-use crate::link::Link;
+use crate::link::{Link, encode};
 use crate::message::Message;
-use crate::{LinkId, Node};
+use crate::{Channel, LinkId, Node};
 use twinlaw_history::Role;
 
 /// How long a link may be quiet before a ping: to a plant that is near or in use, and to a neighbour in the tree that
@@ -33,6 +33,10 @@ impl Spread {
         let near = node.nearest_plants();
         let near = &near[..near.len().min(FAN_OUT)];
         let idle_ms = WATCHED_QUIET_MS.max(node.mesh().len() as u64 * IDLE_QUIET_MS_PER_PLANT);
+        let is_timed = |id: &LinkId, pinged_ms: u64| {
+            let is_due = now_ms >= pinged_ms + clog::PING_MS && self.relay.is_used_since(pinged_ms);
+            is_due && !tree.children.is_empty() && tree.hubs.contains(id)
+        };
         let is_due = |id: &LinkId, Link { mesh, pulse, once, address, .. }: &Link| match (
             mesh,
             pulse.is_used(),
@@ -40,6 +44,7 @@ impl Spread {
         ) {
             (false, ..) if *once && address.is_none() => now_ms >= pulse.pinged_ms() + SYNC_PING_MS,
             (false, ..) => now_ms >= pulse.pinged_ms() + node.tuning().tablet_ping_ms,
+            (true, ..) if is_timed(id, pulse.pinged_ms()) => true,
             (true, true, true) => pulse.is_ping_due(RELAY_QUIET_MS, now_ms),
             (true, false, false) if !near.contains(id) => pulse.is_ping_due(idle_ms, now_ms),
             (true, ..) => pulse.is_ping_due(WATCHED_QUIET_MS, now_ms),
@@ -104,6 +109,17 @@ impl Spread {
         self.spared.set_strained(is_strained);
     }
 
+    /// If a mate has found the same, the slow line is the whole site's. A flood fills every line.
+    fn is_clogged(&mut self, node: &Node, fetch: &Fetch) -> bool {
+        let (now_ms, tree) = (node.now_ms(), self.sites.tree());
+        let is_relaying = !tree.children.is_empty() && self.relay.is_used_since(now_ms.saturating_sub(clog::PING_MS));
+        let may_yield = is_relaying
+            && !self.sites.mates().any(|(_, mate)| mate.place.clogged)
+            && !fetch.is_flooded(node, &self.holders);
+        let hubs = tree.hubs.iter().filter_map(|id| node.link(*id));
+        self.clog.is_clogged(hubs.map(|link| link.pulse.queueing_ms() > clog::LATE_MS), may_yield, now_ms)
+    }
+
     pub fn update_place(&mut self, node: &mut Node, fetch: &Fetch, counted_plants: usize) {
         let (now_ms, was, old_tree) = (node.now_ms(), self.sites.place(), self.sites.tree().clone());
         let doubt_ms = node.tuning().relay_doubt_ms;
@@ -119,14 +135,22 @@ impl Spread {
             busy_mates: self.sites.mates().filter(|(_, mate)| mate.place.busy).count(),
             is_pressed: fetch.is_flooded(node, &self.holders) || fetch.is_lagging(node),
         };
-        let is_busy = self.spared.is_busy(company, now_ms);
+        let is_clogged = self.is_clogged(node, fetch);
+        let is_busy = self.spared.is_busy(company, now_ms) || is_clogged;
+        self.sites.set_clogged(is_clogged);
         self.sites.update(node.host().is_ready(), is_busy, node.mesh().iter().filter_map(seen));
         self.sites.set_lagging(fetch.is_lagging(node));
         self.is_place_stale = false;
         let in_reach = |id| node.link(id).is_some_and(|link| link.peer_ready && link.is_responsive(now_ms));
         self.holders.set_tree(self.sites.tree(), in_reach, now_ms);
         if self.sites.place() != was {
-            node.send_to_plants(&Message::Place(self.sites.place()));
+            self.sites.count_change();
+            let place = Message::Place(self.sites.place());
+            node.send_to_plants(&place);
+            if is_clogged && !was.clogged {
+                // The usual way is the one that is clogged.
+                node.mesh().to_vec().into_iter().for_each(|id| node.send_bytes(id, Channel::Bulk, encode(0, &place)));
+            }
         }
         if *self.sites.tree() != old_tree {
             let is_opening = |id| node.link(id).is_none_or(|link| now_ms < link.greeted_ms + OPENING_MS);

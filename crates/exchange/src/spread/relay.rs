@@ -155,6 +155,11 @@ impl Relay {
         self.bundle(tree, link).offers.push(offer);
     }
 
+    /// Whether anything has been relayed after this time.
+    pub fn is_used_since(&self, since_ms: u64) -> bool {
+        self.recent.back().is_some_and(|(came_ms, ..)| *came_ms > since_ms)
+    }
+
     pub fn wake_ms(&self) -> Option<u64> {
         (!self.bundles.is_empty()).then_some(self.due_ms)
     }

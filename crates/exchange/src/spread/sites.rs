@@ -19,6 +19,8 @@ pub(crate) type Member = u64;
 /// What a plant tells the others of itself.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Place {
+    /// Counts its changes, since word of one may overtake that of another.
+    pub number: u64,
     /// The same for all plants of a site.
     pub site: u64,
     /// None at a hub.
@@ -28,8 +30,10 @@ pub(crate) struct Place {
     pub busy: bool,
     /// It is working off a backlog of ticks, and gains on it sooner if the fleet makes fewer.
     pub lagging: bool,
+    /// Its [line was too slow](crate::spread::clog) when it was the hub.
+    pub clogged: bool,
 }
-cbor_struct!(Place { site, parent, ready, busy, lagging });
+cbor_struct!(Place { number, site, parent, ready, busy, lagging, clogged });
 
 /// A plant as this one sees it.
 #[derive(Debug, Clone, Copy)]
@@ -45,7 +49,7 @@ pub(crate) struct Plant {
 impl Plant {
     /// A hub stays one until it cannot be, since each change of the tree delays what is on its way.
     fn rank(&self) -> impl Ord + use<> {
-        (!self.place.ready, self.place.busy, self.place.parent.is_some(), self.writer, self.member)
+        (!self.place.ready, self.place.clogged, self.place.busy, self.place.parent.is_some(), self.writer, self.member)
     }
 
     fn claim_to(&self, site: u64, salt: u64) -> (u64, Member) {
@@ -110,6 +114,14 @@ impl Sites {
 
     pub fn set_lagging(&mut self, lagging: bool) {
         self.me.place.lagging = lagging;
+    }
+
+    pub fn set_clogged(&mut self, clogged: bool) {
+        self.me.place.clogged = clogged;
+    }
+
+    pub fn count_change(&mut self) {
+        self.me.place.number += 1;
     }
 
     /// The plants that keep up with the fleet's ticks, this one included.

@@ -22,6 +22,9 @@ impl Touch {
         for seal in commit.suffix.seals().iter().filter(|seal| seal.role == Role::Plant) {
             self.chains.on_admitted(seal.writer, seal.tip, seal.previous);
         }
+        if self.is_hurried {
+            self.next_look_ms = self.looked_ms;
+        }
     }
 
     /// A steady clock stands still while its machine is suspended, which only the wall clock shows. That clock is used

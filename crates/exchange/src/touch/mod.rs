@@ -34,8 +34,8 @@ pub const TOUCH_MS: u64 = 5_000;
 const WORRY_MS: u64 = 2_500;
 /// How often echoes are looked at again while this plant lacks some of their ticks.
 const LOOK_MS: u64 = 50;
-/// The same while a release waits.
-const HURRIED_LOOK_MS: u64 = 5;
+/// The same while a release waits. They are then looked at after each commit too, so this finds only deferred ticks.
+const HURRIED_LOOK_MS: u64 = 10;
 /// The gap between rounds for releases is this share of the time that one takes, within these bounds.
 const ROUNDS_UNDER_WAY: u64 = 8;
 const HURRIED_GAP_MS: std::ops::RangeInclusive<u64> = 2..=20;
@@ -115,6 +115,8 @@ pub(crate) struct Touch {
     hurry_ms: Option<u64>,
     looked_ms: u64,
     next_look_ms: u64,
+    /// At that look, a release waited and the plant was well in touch.
+    is_hurried: bool,
     /// The links whose echoes wait for ticks, and those that are to be asked at once.
     awaiting: BTreeSet<LinkId>,
     urgent: BTreeSet<LinkId>,
@@ -141,6 +143,7 @@ impl Touch {
             hurry_ms: None,
             looked_ms: 0,
             next_look_ms: 0,
+            is_hurried: false,
             awaiting: BTreeSet::new(),
             urgent: BTreeSet::new(),
             questions: BTreeMap::new(),
@@ -344,8 +347,8 @@ impl Touch {
         let is_worried = self.until_ms() < now_ms + WORRY_MS;
         self.looked_ms = now_ms;
         let rest_ms = if is_worried { LOOK_MS } else { 5 * LOOK_MS };
-        let is_hurried = self.wanted_after_ms.is_some() && !is_worried;
-        self.next_look_ms = now_ms + if is_hurried { HURRIED_LOOK_MS } else { rest_ms };
+        self.is_hurried = self.wanted_after_ms.is_some() && !is_worried;
+        self.next_look_ms = now_ms + if self.is_hurried { HURRIED_LOOK_MS } else { rest_ms };
     }
 
     /// Asks as many as are needed and a few more, the quickest first. It asks all if that has not been enough. None is asked

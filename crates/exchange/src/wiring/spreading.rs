@@ -50,6 +50,9 @@ impl Exchange {
 
     pub(super) fn on_place(&mut self, id: LinkId, place: Place) {
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
+        if link.place.is_some_and(|known| known.number > place.number) {
+            return;
+        }
         link.peer_ready |= place.ready;
         let was = link.place.replace(place);
         self.spread.on_place(&self.node, was, place);

@@ -283,6 +283,16 @@ fn a_release_takes_one_round_trip_to_the_quickest_majority() {
 }
 
 #[test]
+fn a_hub_on_a_narrow_line_hands_over_to_a_mate() {
+    for narrow in 3..6 {
+        let slowest_ms = slowest_release_ms(|world, plants| {
+            plants.iter().for_each(|other| world.set_rate(plants[narrow], *other, 12));
+        });
+        assert!(slowest_ms < 190, "{narrow}: {slowest_ms}");
+    }
+}
+
+#[test]
 fn a_plant_on_a_slow_line_delays_no_release_elsewhere() {
     for slow in 3..6 {
         let slowest_ms = slowest_release_ms(|world, plants| {
