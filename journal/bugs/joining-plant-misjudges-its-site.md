@@ -16,6 +16,6 @@ It also read the sites only at its next look, up to 40 ms after it took its firs
 | **Never believe uneven round trips, and believe even ones quickly only if both ends are quick to some mate** | Chosen. A new site of several plants is found in 1.2 s as before, and a plant that stands alone in 30 s. |
 
 Round trips through a broker no longer count as distance either, since the broker may be the one that is far. And an idle plant now corrects a wrong distance at once. It used to wait for its next order, so other plants went on counting it as a site.
-Declaring every finding at once failed the check that an idle fleet writes nothing, so what takes 30 s or a lucky ping is used at once and declared with the next order.
+Declaring every finding at once failed the check that an idle fleet writes nothing, so what takes 30 s or a lucky ping is taken up just before the next order. Using it at once and declaring it later was not enough, since it could change the keepers (seed 1285).
 
 A mate whose line is evenly slow for over half a minute from its first start still passes for another site, until its first quick round trip. Nothing that can be measured tells it from one.

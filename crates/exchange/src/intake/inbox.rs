@@ -23,6 +23,15 @@ pub(crate) struct Pushed {
     pub keep: bool,
 }
 
+/// How soon a suffix is to be imported. Only one that is to be kept passes others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Turn {
+    Last,
+    NextCommit,
+    /// That commit does not wait for company.
+    Now,
+}
+
 #[derive(Default)]
 struct Line {
     /// With when each came.

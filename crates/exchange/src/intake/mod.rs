@@ -16,7 +16,7 @@ mod tests;
 pub(crate) use batch::{Batch, Import, Sharing, Work};
 pub(crate) use cut::{cut, is_compound};
 pub(crate) use import::{Fate, admit};
-pub(crate) use inbox::Pushed;
+pub(crate) use inbox::{Pushed, Turn};
 
 use crate::message::TransferId;
 use crate::{Class, LinkId, Node, Problem, Reply};
@@ -165,11 +165,10 @@ impl Intake {
         self.queues.entry(Source::File(file)).and_modify(|queue| queue.spools.rotate_right(2));
     }
 
-    /// With `rush`, it does not wait for others to share its commit.
-    pub fn push_unasked(&mut self, pushed: Pushed, rush: bool, is_lagging: bool, now_ms: u64) {
-        let jumps = pushed.keep && (rush || is_lagging);
+    pub fn push_unasked(&mut self, pushed: Pushed, turn: Turn, now_ms: u64) {
+        let jumps = pushed.keep && turn != Turn::Last;
         self.inbox.push(pushed, jumps, now_ms);
-        if rush {
+        if turn == Turn::Now {
             self.inbox.rush();
         }
     }

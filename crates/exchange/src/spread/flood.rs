@@ -10,6 +10,9 @@ use crate::{Channel, LinkId, Node};
 use twinlaw_history::WriterId;
 use twinlaw_store::{LogPosition, Verified};
 
+/// How often a parcel may wait for company on its way along the tree.
+const GATHERINGS: u64 = 3;
+
 /// What has come along the tree for this plant.
 pub(crate) enum Relayed {
     /// If it `is_gathered`, it has waited for company at the parent already.
@@ -46,12 +49,18 @@ impl Spread {
         for (link, message) in self.relay.take_for(keepers) {
             node.send_bytes(link, Channel::Urgent, encode(0, &message));
         }
-        let keep = encode(0, &Message::Keep(bytes.clone()));
+        let members = keepers.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect();
+        let parcel = self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers: members, bytes }, node.now_ms());
+        let keep = encode(0, &Message::Keep(parcel));
         keepers.iter().for_each(|id| node.send_bytes(*id, Channel::Urgent, keep.clone()));
-        let keepers = keepers.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect();
-        self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers, bytes }, node.now_ms());
         self.tempo.on_tick();
         self.send_relayed(node);
+    }
+
+    /// A parcel has come straight from its first sender. This plant's echoes will name it, so other plants must get it soon.
+    pub fn on_kept(&mut self, node: &Node, link: LinkId, parcel: Parcel) {
+        let patience_ms = node.tuning().relay_late_ms + GATHERINGS * self.gather_ms(node);
+        self.relay.expect(link, parcel, node.now_ms() + patience_ms);
     }
 
     pub fn tick_wait_ms(&self) -> u64 {
@@ -103,6 +112,7 @@ impl Spread {
     }
 
     pub(super) fn send_relayed(&mut self, node: &mut Node) {
+        self.relay.forward_late(self.sites.tree(), node.now_ms());
         for (link, message) in self.relay.take_due(node.now_ms(), self.gather_ms(node)) {
             node.send_bytes(link, Channel::Urgent, encode(0, &message));
         }

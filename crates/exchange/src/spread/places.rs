@@ -49,8 +49,13 @@ impl Spread {
             (true, false, false) if !near.contains(id) => pulse.is_ping_due(idle_ms, now_ms),
             (true, ..) => pulse.is_ping_due(WATCHED_QUIET_MS, now_ms),
         };
-        let is_measured =
-            |link: &Link| link.mesh && link.peer_ready && node.host().is_ready() && link.pulse.is_sample_due(now_ms);
+        let is_measured = |link: &Link| {
+            link.mesh
+                && link.peer_ready
+                && !link.ends.is_brokered
+                && node.host().is_ready()
+                && link.pulse.is_sample_due(now_ms)
+        };
         let due = node.links().iter().filter(|(id, link)| link.spoke && (is_due(id, link) || is_measured(link)));
         due.map(|(id, _)| *id).collect()
     }

@@ -5,6 +5,8 @@
 //!
 //! When the tree changes, what was on its way through an old neighbour may be lost, and every later tick would wait
 //! for it. So a plant sends a new neighbour its last few seconds again, and drops what it has seen before.
+//!
+//! A keeper gets a tick straight from its writer. If the tree does not bring that tick too, the keeper relays it.
 
 use super::sites::{Member, Tree};
 use crate::LinkId;
@@ -69,6 +71,8 @@ pub(crate) struct Relay {
     due_ms: u64,
     /// A plant's own tick goes to its parent at once, in the packet that asks it to keep the tick.
     is_parent_due: bool,
+    /// What this plant was asked to keep, with when the tree should have brought it, and the link to its first sender.
+    expected: VecDeque<(u64, LinkId, Parcel)>,
 }
 
 impl Relay {
@@ -113,12 +117,29 @@ impl Relay {
     }
 
     /// Starts something on its way to every plant.
-    pub fn publish(&mut self, tree: &Tree, cargo: Cargo, now_ms: u64) {
+    pub fn publish(&mut self, tree: &Tree, cargo: Cargo, now_ms: u64) -> Parcel {
         self.published += 1;
         let parcel = Parcel { from: self.me, number: self.published, cargo };
         self.remember(&parcel, true, now_ms);
         self.pack(tree, tree.neighbours(), &parcel);
         self.is_parent_due = true;
+        parcel
+    }
+
+    pub fn expect(&mut self, link: LinkId, parcel: Parcel, due_ms: u64) {
+        self.expected.push_back((due_ms, link, parcel));
+    }
+
+    pub fn forward_late(&mut self, tree: &Tree, now_ms: u64) {
+        while let Some((due_ms, _, Parcel { from, number, .. })) = self.expected.front() {
+            let has_come = self.seen.iter().any(|seen| seen.contains_key(&(*from, *number)));
+            if !has_come && now_ms < *due_ms {
+                return;
+            }
+            if let Some((_, link, parcel)) = self.expected.pop_front().filter(|_| !has_come) {
+                self.forward(tree, link, true, &parcel, now_ms);
+            }
+        }
     }
 
     /// Passes on what came over `link`, and says whether it is new. It leaves the site only if it is on its way `up`,
@@ -161,7 +182,8 @@ impl Relay {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        (!self.bundles.is_empty()).then_some(self.due_ms)
+        let expected_ms = self.expected.front().map(|(due_ms, ..)| *due_ms);
+        (!self.bundles.is_empty()).then_some(self.due_ms).into_iter().chain(expected_ms).min()
     }
 
     /// The messages that are due. After a quiet spell nothing waits, and then the next go `gather_ms` later.

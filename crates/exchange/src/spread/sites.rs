@@ -153,6 +153,11 @@ impl Sites {
         self.in_reach().filter(|(_, plant)| self.is_near(plant))
     }
 
+    /// Whether the link leads to a mate, and another site is in reach too.
+    pub fn is_mate_among_sites(&self, link: LinkId) -> bool {
+        self.mates().any(|(id, _)| id == link) && self.in_reach().any(|(_, plant)| !self.is_near(plant))
+    }
+
     fn is_near(&self, plant: &Plant) -> bool {
         plant.least_round_trip_ms <= NEAR_MS
     }

@@ -1,7 +1,7 @@
 //! Tells the intake how urgent each source is, and runs its jobs.
 
 use crate::fetch::Haste;
-use crate::intake::{Batch, Import, Origin, Pushed, Source, Terms, Work};
+use crate::intake::{Batch, Import, Origin, Source, Terms, Work};
 use crate::transfer::Purpose;
 use crate::{Class, Exchange, Host, Imported, Patience, Reply};
 use twinlaw_archive::{Cold, noting};
@@ -32,10 +32,6 @@ impl Exchange {
     /// The witnesses from [`Exchange::take_witnesses`] have been sealed, or could not be.
     pub fn witnesses_sealed(&mut self) {
         self.witnesses.on_sealed(&mut self.node);
-    }
-
-    pub(super) fn on_push(&mut self, pushed: Pushed, rush: bool) {
-        self.intake.push_unasked(pushed, rush, self.is_lagging(), self.node.now_ms());
     }
 
     pub(super) fn start_imports(&mut self) {

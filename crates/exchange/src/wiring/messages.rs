@@ -1,7 +1,6 @@
 //! Hands each message that comes to the part that deals with it.
 
 use super::links::IS_REVOKED;
-use crate::intake::Pushed;
 use crate::link::{NOT_OF_VERSION, encode, hello_version, is_optional, version_in};
 use crate::message::{Message, PROTOCOL_VERSION};
 use crate::{Channel, Exchange, LinkId};
@@ -110,10 +109,7 @@ impl Exchange {
             Message::Neighbours(_) => return Err("only a plant tells a tablet of its neighbours"),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
-            Message::Keep(suffix) if link.mesh => {
-                // A writer needs only some of its keepers, so a busy one leaves it to the others.
-                self.on_push(Pushed { bytes: suffix, link: Some(id), keep: true }, !self.spread.sites().place().busy);
-            }
+            Message::Keep(parcel) if link.mesh => self.on_keep(id, parcel)?,
             Message::Relayed { up, parcels, offers } if link.mesh => {
                 self.on_relayed(id, up, parcels);
                 offers.into_iter().for_each(|offer| self.on_offer(id, offer));

@@ -1,9 +1,9 @@
 //! Takes what is spread to the parts that fetch and admit it, and notes which plants hold what.
 
 use crate::fetch::Haste;
-use crate::intake::Origin;
+use crate::intake::{Origin, Pushed, Turn};
 use crate::message::{ChainTip, Message, hand};
-use crate::spread::relay::Parcel;
+use crate::spread::relay::{Cargo, Parcel};
 use crate::spread::sites::Place;
 use crate::spread::{Relayed, Route, Routed};
 use crate::{Exchange, LinkId};
@@ -76,12 +76,26 @@ impl Exchange {
         self.spread.on_handed(&mut self.node, &self.fetch, suffix, origin);
     }
 
+    pub(super) fn on_keep(&mut self, link: LinkId, parcel: Parcel) -> Result<(), &'static str> {
+        let Cargo::Suffix { bytes, .. } = &parcel.cargo else { return Err("only a suffix can be kept") };
+        let (pushed, sites) = (Pushed { bytes: bytes.clone(), link: Some(link), keep: true }, self.spread.sites());
+        // A writer needs only some of its keepers, so a busy one leaves it to the others. A mate has until another site answers.
+        let turn = match (sites.place().busy, sites.is_mate_among_sites(link)) {
+            (true, _) if !self.is_lagging() => Turn::Last,
+            (true, _) | (_, true) => Turn::NextCommit,
+            (false, false) => Turn::Now,
+        };
+        self.intake.push_unasked(pushed, turn, self.node.now_ms());
+        self.spread.on_kept(&self.node, link, parcel);
+        Ok(())
+    }
+
     pub(super) fn on_relayed(&mut self, link: LinkId, up: bool, parcels: Vec<Parcel>) {
         self.update_stale_place();
-        let (now_ms, is_lagging) = (self.node.now_ms(), self.is_lagging());
+        let now_ms = self.node.now_ms();
         self.spread.on_relayed(&self.node, link, up, parcels, |relayed| match relayed {
             Relayed::Suffix { pushed, is_gathered } => {
-                self.intake.push_unasked(pushed, is_gathered, is_lagging, now_ms)
+                self.intake.push_unasked(pushed, if is_gathered { Turn::Now } else { Turn::Last }, now_ms)
             }
             Relayed::Hurry(tip) => self.fetch.wants.hasten(tip, Haste::Awaited, now_ms),
         });

@@ -153,9 +153,11 @@ impl Keepers {
 
 impl Core {
     pub(super) fn advance_keepers(&mut self) {
-        // Its first order must not find a plant that has yet to read where the others stand.
-        let has_just_started = self.replica.is_ready() && self.plant.keepers.sites.own.is_none();
-        let is_due = has_just_started || self.now.steady_ms >= self.plant.keepers.look_ms;
+        // No order may find a plant that has yet to take up what it knows of the sites.
+        let sites = &self.plant.keepers.sites;
+        let is_behind =
+            self.replica.is_ready() && (sites.own.is_none() || (sites.has_put_off && self.plant.unanswered() > 0));
+        let is_due = is_behind || self.now.steady_ms >= self.plant.keepers.look_ms;
         if is_due {
             self.plant.keepers.look_ms = self.now.steady_ms + self.config.tuning.keepers_look_ms;
             self.look_at_plants();

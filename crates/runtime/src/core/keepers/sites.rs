@@ -24,6 +24,8 @@ pub(super) struct Sites {
     pub is_undeclared: bool,
     /// That should not wait for the next order.
     is_pressing: bool,
+    /// Some link shows a distance that is put off until the next order, since it could change the keepers too.
+    pub has_put_off: bool,
     pub map: SiteMap,
     /// The plants in the map, each with its latest declaration.
     mapped: Vec<(WriterId, Option<Tip>)>,
@@ -37,7 +39,6 @@ pub(super) struct Sites {
 
 impl Sites {
     /// Whether the site is worth a declaration. An idle fleet of one unnamed site has nothing to gain from one.
-    /// What only a long wait or a lucky ping has shown could come at any time, and an idle fleet should write nothing.
     pub fn is_due(&self, is_busy: bool) -> bool {
         self.is_undeclared && (is_busy || self.is_pressing)
     }
@@ -111,19 +112,25 @@ impl Core {
         true
     }
 
-    /// Whether what this plant knows of its own site has changed.
+    /// Whether what this plant knows of its own site has changed. What only a long wait or a lucky ping shows could come at
+    /// any time, and an idle fleet should write nothing.
     fn note_distances(&mut self) -> bool {
-        let Sites { own, is_undeclared, is_pressing, are_several, .. } = &mut self.plant.keepers.sites;
+        let is_idle = self.plant.unanswered() == 0;
+        let Sites { own, is_undeclared, is_pressing, has_put_off, are_several, .. } = &mut self.plant.keepers.sites;
         let (own, mut has_news) = (own.get_or_insert_default(), false);
-        *is_pressing &= *is_undeclared;
+        (*is_pressing, *has_put_off) = (*is_pressing && *is_undeclared, false);
         for plant in self.exchange.plants() {
             let id = plant.enrolment.id();
-            let (is_news, presses) = match plant.distance {
-                Some(Distance::Near) if own.far.remove(&id) => {
-                    (own.near.insert(id), plant.round_trip_ms <= Some(PLAINLY_NEAR_MS))
-                }
+            let is_by_chance = match plant.distance {
+                Some(Distance::Near) => own.far.contains(&id) && plant.round_trip_ms > Some(PLAINLY_NEAR_MS),
+                Some(Distance::FarAtLength) => !own.near.contains(&id) && !own.far.contains(&id),
+                Some(Distance::Far) | None => false,
+            };
+            *has_put_off |= is_by_chance && is_idle;
+            let (is_news, presses) = match plant.distance.filter(|_| !(is_by_chance && is_idle)) {
+                Some(Distance::Near) if own.far.remove(&id) => (own.near.insert(id), true),
                 Some(Distance::Near) => (own.near.insert(id), *are_several || own.name.is_some()),
-                Some(far) => (!own.near.contains(&id) && own.far.insert(id), far == Distance::Far),
+                Some(_) => (!own.near.contains(&id) && own.far.insert(id), true),
                 None => (false, false),
             };
             (has_news, *is_pressing) = (has_news || is_news, *is_pressing || (is_news && presses));
