@@ -59,6 +59,8 @@ tuning! {
     archive_slow_ms: 500, 50..=1_000;
     /// How long a read or an order waits for an archive that gives it nothing.
     archive_wait_ms: 10_000, 3_000..=20_000;
+    /// How long a tick, or an import of ticks, is given to end before the next starts beside it.
+    overlap_ms: 2, 1..=20;
 
     // Links.
     /// The wait before a peer is dialled again. It doubles with each failure.

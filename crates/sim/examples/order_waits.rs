@@ -1,6 +1,7 @@
 //! What the protocol's own waits add to receipts, releases and holds on the reference fleet, in virtual time.
 //!
-//! Computing takes no time here, so it also counts the work that shorter waits make. The argument is the orders a second.
+//! Computing takes no time here, so it also counts the work that shorter waits make. The arguments are the orders a
+//! second, and the most milliseconds that a sync takes.
 
 use fastrand::Rng;
 use serde_json::json;
@@ -50,8 +51,11 @@ fn work(world: &World, plants: &[NodeId]) -> [u64; 3] {
 }
 
 fn main() {
-    let rate: f64 = std::env::args().nth(1).map_or(4_000.0, |rate| rate.parse().expect("a number of orders"));
+    let argument =
+        |place, default: u32| std::env::args().nth(place).map_or(default, |it| it.parse().expect("a number"));
+    let (rate, sync_ms) = (f64::from(argument(1, 4_000)), u64::from(argument(2, 0)));
     let ((mut world, plants), mut rng) = (fleet(), Rng::with_seed(1));
+    plants.iter().for_each(|plant| world.slow_syncs(*plant, sync_ms));
     let (mut orders, mut probes, mut times_ms) = (Vec::new(), Vec::new(), [const { Vec::new() }; 3]);
     let (mut works, end_ms) = (Vec::new(), SETTLING_MS + MEASURED_MS);
     for now_ms in 0.. {

@@ -1,6 +1,6 @@
 //! A suffix that has come whole, and that either of two jobs may be the first to verify.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use twinlaw_store::{Error, Source, Spool, Store, Verified};
 
 /// Suffixes of about this many bytes in all are verified together, which makes their signatures cheaper.
@@ -21,6 +21,10 @@ impl Arrival {
 
     pub fn spool(&self) -> &Spool {
         &self.spool
+    }
+
+    pub fn weak_spool(&self) -> Weak<Spool> {
+        Arc::downgrade(&self.spool)
     }
 
     /// Waits if another job is verifying it just now.

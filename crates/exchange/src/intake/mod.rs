@@ -23,7 +23,7 @@ use crate::{Class, LinkId, Node, Problem, Reply};
 use arrival::Arrival;
 use batch::Early;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use twinlaw_archive::Pins;
 use twinlaw_history::{PackHead, Role, WriterId};
 use twinlaw_store::Spool;
@@ -33,6 +33,8 @@ const BATCH_BYTES: u64 = 2 << 20;
 const BATCH_SUFFIXES: usize = 256;
 /// A plant's ticks are joined and judged before that lock is taken. A backlog's speed is then set by how many share a commit.
 const BATCH_TICKS: usize = 1_024;
+/// Batches of what came unasked that may share their syncs.
+const PUSHED_BATCHES_MAX: usize = 3;
 const URGENT_BYTES: u64 = 64 << 10;
 /// Tablets' suffixes up to this size are imported in groups, one group at a time. With a job and an fsync for each, a
 /// thousand connected tablets would take all the threads of ticks.
@@ -53,7 +55,8 @@ pub struct Imported {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Source {
-    Pushed,
+    /// Each batch of what came unasked is a source of its own.
+    Pushed(u64),
     Transfer(TransferId),
     File(u64),
     Shelf,
@@ -104,6 +107,10 @@ pub(crate) struct Intake {
     files: BTreeMap<u64, file::File>,
     files_started: u64,
     inbox: inbox::Inbox,
+    /// How many batches it has given, the last suffix of the latest, and from when the next may overlap that one.
+    pushed: u64,
+    last_pushed: Weak<Spool>,
+    overlap_ms: u64,
     commits: commits::Commits,
     /// A job is importing a group.
     is_grouping: bool,
@@ -127,7 +134,12 @@ impl Intake {
 
     /// When small suffixes that are gathering should be imported.
     pub fn wake_ms(&self) -> Option<u64> {
-        let gathered_ms = self.inbox.due_ms().filter(|_| !self.queues.contains_key(&Source::Pushed));
+        let gathered_ms = match self.pushed_under_way() {
+            0 => self.inbox.due_ms(),
+            count => {
+                self.inbox.due_ms().map(|due_ms| due_ms.max(self.overlap_ms)).filter(|_| count < PUSHED_BATCHES_MAX)
+            }
+        };
         let grouped_ms = (self.awaits_group && !self.is_grouping).then_some(self.grouped_ms);
         gathered_ms.into_iter().chain(grouped_ms).min()
     }
@@ -180,16 +192,31 @@ impl Intake {
     /// Queues the next batch of what came unasked, if it is due.
     pub fn empty_inbox(&mut self, node: &Node, is_lagging: bool, gather_ms: u64) {
         self.inbox.set_paused(is_lagging);
-        if self.queues.contains_key(&Source::Pushed) {
+        let (now_ms, under_way) = (node.now_ms(), self.pushed_under_way());
+        if self.inbox.due_ms().is_none_or(|due_ms| now_ms < due_ms) || (under_way > 0 && now_ms < self.overlap_ms) {
             return;
         }
+        self.overlap_ms = now_ms + node.tuning().overlap_ms;
+        // A batch that overtook the one before would only be deferred.
+        let only_syncs = || self.last_pushed.upgrade().is_some_and(|last| node.host().is_syncing(&last));
+        if under_way >= PUSHED_BATCHES_MAX || (under_way > 0 && !only_syncs()) {
+            return;
+        }
+        self.pushed += 1;
         let is_stale = self.inbox.is_stale();
         for Pushed { bytes, link, keep } in self.inbox.take(node.now_ms(), gather_ms) {
             if keep || !is_stale || !is_logged(node, &bytes) {
                 let origin = Origin { link, tablet: None, keep, handed: false, single: true };
-                self.push(Source::Pushed, Spool::from(Vec::from(bytes)), Some(origin));
+                self.push(Source::Pushed(self.pushed), Spool::from(Vec::from(bytes)), Some(origin));
             }
         }
+        if let Some((last, _)) = self.queues.get(&Source::Pushed(self.pushed)).and_then(|queue| queue.spools.back()) {
+            self.last_pushed = last.weak_spool();
+        }
+    }
+
+    fn pushed_under_way(&self) -> usize {
+        self.queues.range(Source::Pushed(0)..=Source::Pushed(u64::MAX)).count()
     }
 
     /// The jobs to start for the queues that have none.
@@ -212,7 +239,7 @@ impl Intake {
             let ahead = if terms.is_stream && terms.origin.tablet.is_none() { batch.arrivals.len() } else { 0 };
             if may_group && terms.shelve && work_bytes <= GROUPED_BYTES {
                 group.push(batch);
-            } else if *source == Source::Pushed || (work_bytes <= URGENT_BYTES && !terms.is_shift) {
+            } else if matches!(source, Source::Pushed(_)) || (work_bytes <= URGENT_BYTES && !terms.is_shift) {
                 work.push((Class::Urgent, Work::Import(Import::single(batch))));
             } else if work_bytes > GIANT_BYTES {
                 work.push((terms.class, Work::Import(Import::single(batch))));
@@ -270,7 +297,7 @@ impl Queue {
     fn take_batch(&mut self, node: &Node, source: Source, Terms { origin, shelve, .. }: Terms) -> (Batch, u64) {
         let (mut arrivals, mut origins, mut bytes, mut work_bytes) = (Vec::new(), Vec::new(), 0, 0);
         let count_max = if origin.tablet.is_some() { BATCH_SUFFIXES } else { BATCH_TICKS };
-        while work_bytes < BATCH_BYTES && (arrivals.len() < count_max || source == Source::Pushed) {
+        while work_bytes < BATCH_BYTES && (arrivals.len() < count_max || matches!(source, Source::Pushed(_))) {
             let Some((arrival, own)) = self.spools.pop_front() else { break };
             let spool = arrival.spool();
             bytes += cost(spool);

@@ -143,6 +143,10 @@ impl Host for EmptyHost {
         (Vec::new(), self.store.snapshot())
     }
 
+    fn is_syncing(&self, _: &Spool) -> bool {
+        false
+    }
+
     fn admit(&self, _: &[Arc<Verified>]) -> Result<Vec<Admit>, Deferral> {
         unavailable()
     }

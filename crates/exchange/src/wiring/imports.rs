@@ -44,7 +44,7 @@ impl Exchange {
         };
         let terms = |source| {
             let Some((transfer, (link, purpose))) = download(source) else {
-                let (origin, shelve) = (Origin::default(), source != Source::Pushed);
+                let (origin, shelve) = (Origin::default(), !matches!(source, Source::Pushed(_)));
                 return Terms { origin, shelve, class: Class::Bulk, is_stream: false, is_shift: false };
             };
             let (shelve, single, is_stream) = match *purpose {
@@ -120,7 +120,7 @@ impl Exchange {
         match batch.source {
             Source::Transfer(transfer) => self.advance_download(transfer),
             Source::Shelf => self.held.load_next_shelved(&mut self.node),
-            Source::Pushed | Source::File(_) => {}
+            Source::Pushed(_) | Source::File(_) => {}
         }
     }
 }

@@ -132,6 +132,10 @@ impl twinlaw_exchange::Host for Host {
         self.0.take_commits()
     }
 
+    fn is_syncing(&self, spool: &Spool) -> bool {
+        self.0.is_syncing(spool)
+    }
+
     fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Vec<Admit>, Deferral> {
         Ok(self.0.admit(suffixes)?.outcomes)
     }

@@ -19,6 +19,7 @@ mod status;
 mod strangers;
 mod suffix_file;
 mod sweeping;
+mod under_way;
 
 pub use adopt::Adoption;
 pub use eras::ArchiveStatus;

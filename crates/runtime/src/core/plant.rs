@@ -9,6 +9,7 @@ use super::queue::{
 use super::releases::Releases;
 use super::retiring::Retirements;
 use super::start::Start;
+use super::under_way::UnderWay;
 use crate::plant::Revoking;
 use crate::{Answer, Code, Decision, Error, Replica, Result, TickInput, TickOutput, WaitingOrder, Warmed};
 use std::collections::BTreeSet;
@@ -23,6 +24,8 @@ const TICK_ORDERS_MAX: usize = 128;
 const TICK_JOINS_MAX: usize = 1_000;
 /// This many orders are worth a signature, and do not wait for more.
 const TICK_WORTHY_ORDERS: usize = TICK_ORDERS_MAX / 2;
+/// This many are worth a job that loads their lanes while they wait.
+const LOAD_WORTHY_ORDERS: usize = 6;
 /// Blocked orders that one tick judges again, so that they cannot make it long for the others.
 const TICK_REJUDGED_MAX: usize = 32;
 /// A blocked order is given up after so long.
@@ -61,7 +64,10 @@ pub(super) struct Plant {
     pub retirements: Retirements,
     pub censuses: super::revoked::Censuses,
     pub adoptions: super::adopt::Adoptions,
-    ticking: bool,
+    pub is_adopting: bool,
+    under_way: UnderWay<(Given, Result<TickOutput>)>,
+    /// How many of those ticks have witnesses of tablets' suffixes.
+    witnessing: usize,
     wake_ms: Option<u64>,
     pub gathering: Gathering,
     pub rest_until_ms: u64,
@@ -102,6 +108,7 @@ struct Given {
     orders: Vec<Submitted>,
     unsettled: Vec<Range<LogPosition>>,
     keepers: Option<Declaration>,
+    has_witnesses: bool,
 }
 
 impl Given {
@@ -139,7 +146,8 @@ impl Core {
     pub fn orders_that_can_wait(&self) -> usize {
         let plant = &self.plant;
         let is_gathering = plant.wake_ms.is_some() && plant.wake_ms == plant.gathering.wake_ms();
-        match (plant.ticking || plant.gathering.is_loading(), is_gathering) {
+        let is_held_up = !plant.under_way.is_empty() && (plant.wake_ms.is_some() || !plant.under_way.has_room());
+        match (is_held_up || plant.is_adopting || plant.gathering.is_loading(), is_gathering) {
             _ if plant.queue.warms_all(self.now.steady_ms) => 0,
             (true, _) => TICK_ORDERS_MAX,
             (false, true) => TICK_WORTHY_ORDERS.saturating_sub(plant.queue.moving() + 1),
@@ -203,15 +211,19 @@ impl Core {
         if wanted {
             plant.gathering.begin(now_ms, self.exchange.tick_wait_ms());
         }
-        if plant.ticking || plant.gathering.is_loading() {
+        let has_room = plant.under_way.is_empty() || (plant.under_way.has_room() && plant.adoptions.is_empty());
+        if !has_room || plant.is_adopting || plant.gathering.is_loading() {
             return;
         }
+        if !plant.under_way.is_empty() && !(wanted && plant.under_way.may_start(now_ms)) {
+            return plant.wake_ms = wanted.then_some(now_ms + self.config.tuning.overlap_ms);
+        }
         if let Some(adoption) = plant.adoptions.pop_front() {
-            plant.ticking = true;
+            plant.is_adopting = true;
             return self.commit_adoption(adoption);
         }
         if wanted && !(has_orders && plant.queue.moving() >= TICK_WORTHY_ORDERS) {
-            match plant.gathering.next(now_ms, plant.queue.has_due()) {
+            match plant.gathering.next(now_ms, plant.queue.has_due() && plant.queue.moving() >= LOAD_WORTHY_ORDERS) {
                 Next::WaitUntil(wake_ms) => return plant.wake_ms = Some(wake_ms),
                 Next::Load => return self.load_ahead(),
                 Next::Tick => {}
@@ -225,6 +237,9 @@ impl Core {
 
     fn start_tick(&mut self, witness_due: bool, keepers: Option<Declaration>) {
         let mut extras: Vec<_> = keepers.iter().flat_map(Declaration::items).collect();
+        // The next tick would repeat a declaration or an enrolment that it does not know to have been committed.
+        let (is_plain, has_witnesses) =
+            (keepers.is_none() && self.plant.strangers.items().next().is_none(), self.exchange.has_witnesses());
         extras.extend(self.exchange.take_witnesses().into_iter().map(Item::Witness));
         extras.extend(self.plant.strangers.items());
         if witness_due {
@@ -232,7 +247,8 @@ impl Core {
             extras.push(Item::Witness(self.history_witness()));
         }
         let plant = &mut self.plant;
-        plant.ticking = true;
+        let baton = plant.under_way.start(self.now.steady_ms + self.config.tuning.overlap_ms);
+        plant.witnessing += usize::from(has_witnesses);
         plant.gathering.end();
         let due = std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX);
         due.for_each(|ticket| _ = plant.queue.wake(ticket, self.now.steady_ms));
@@ -242,7 +258,7 @@ impl Core {
             (submitted.order.came_ms, submitted.must_ask_again) = (self.now.steady_ms, false);
         }
         plant.pressure.observe(plant.queue.asked(), orders.len(), self.now.steady_ms);
-        let given = Given { orders, unsettled: self.exchange.unsettled(), keepers };
+        let given = Given { orders, unsettled: self.exchange.unsettled(), keepers, has_witnesses };
         let mut input = TickInput {
             orders: given.orders.iter().map(|it| it.order.for_tick(it.warmed.is_some())).collect(),
             unsettled: given.unsettled.clone(),
@@ -259,11 +275,21 @@ impl Core {
         let tick = move |replica: &Replica| {
             let (warmed, was_slow_disk) = preload(replica, &input, &clock);
             input.warmed.push(Arc::new(warmed));
-            (was_slow_disk, replica.tick(input))
+            let output = replica.append_tick(input).and_then(|(output, appended)| {
+                // No later order may pass one that has yet to go back into the queue.
+                if is_plain && output.answers.iter().all(|answer| matches!(answer, Answer::Decided(_))) {
+                    baton.pass();
+                }
+                replica.await_durable(&appended).map(|()| output)
+            });
+            (was_slow_disk, baton, output)
         };
-        self.job(Class::Urgent, tick, |core, (was_slow_disk, output)| {
+        self.job(Class::Urgent, tick, |core, (was_slow_disk, baton, output)| {
             core.note_loading(was_slow_disk);
-            core.on_tick(given, output);
+            core.plant.under_way.end(&baton, (given, output));
+            while let Some((given, output)) = core.plant.under_way.take_ended() {
+                core.on_tick(given, output);
+            }
         });
     }
 
@@ -288,9 +314,8 @@ impl Core {
         })
     }
 
-    /// Lets the next tick start, and sends this one out.
+    /// Sends a tick out.
     pub(super) fn end_tick(&mut self, output: &Result<TickOutput>, declared: Option<Declaration>) {
-        self.plant.ticking = false;
         match output {
             Ok(TickOutput { tick: Some(tick), .. }) => {
                 self.plant.keepers.on_tick(tick.tip, declared, self.now.steady_ms);
@@ -306,7 +331,10 @@ impl Core {
 
     fn on_tick(&mut self, given: Given, output: Result<TickOutput>) {
         self.end_tick(&output, given.keepers);
-        self.exchange.witnesses_sealed();
+        self.plant.witnessing -= usize::from(given.has_witnesses);
+        if self.plant.witnessing == 0 {
+            self.exchange.witnesses_sealed();
+        }
         let answers = match output {
             Ok(output) => output.answers,
             // The caches let go of a block between an order's judgement and the commit.

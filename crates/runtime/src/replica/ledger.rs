@@ -97,6 +97,11 @@ impl Replica {
         ledger.pending.iter().rev().find_map(|entry| entry.own_tip).or(ledger.own_tip)
     }
 
+    pub(crate) fn is_syncing(&self, spool: &twinlaw_store::Spool) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.pending.iter().flat_map(|entry| &entry.commits).any(|it| std::ptr::eq(&**it.suffix.spool(), spool))
+    }
+
     pub(crate) fn hearing(&self) -> Arc<Hearing> {
         self.ledger().hearing.clone()
     }

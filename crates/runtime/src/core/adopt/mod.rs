@@ -54,6 +54,10 @@ pub(super) struct Adoptions {
 
 impl Adoptions {
     /// The next to commit. Each takes the place of a tick.
+    pub fn is_empty(&self) -> bool {
+        self.prepared.is_empty()
+    }
+
     pub fn pop_front(&mut self) -> Option<Prepared> {
         self.prepared.pop_front()
     }
@@ -160,6 +164,7 @@ impl Core {
             (holds, output, entries, adopted)
         };
         self.job(Class::Commit, commit, move |core, (holds, output, entries, adopted)| {
+            core.plant.is_adopting = false;
             holds.into_iter().for_each(|tick| core.end_tick(&Ok(tick), None));
             core.end_tick(&output, None);
             match (call, output) {
