@@ -6,11 +6,11 @@ use twinlaw_runtime::Code;
 #[test]
 fn at_twice_its_capacity_a_plant_refuses_early_and_answers_the_rest_and_every_hold_in_time() {
     let (mut world, plant, _) = fleet::<2>();
-    // A tick of 128 orders now takes about 30 ms.
+    // A tick of 128 orders now takes about 30 ms, and ticks overlap by half.
     (world.timing.job_ms, world.timing.stall_ms) = (30, 30);
     let (mut pending, mut served, mut refused, mut slowest_ms) = (Vec::new(), 0, 0, [0, 0]);
     for step in 0..400 {
-        for index in 0..85 {
+        for index in 0..170 {
             let (key, is_hold) = (format!("{step}-{index}"), index == 0);
             let release = format!(r#"{{"key":"{key}","by":"q","steps":[{{"kind":"release","part":"{key}"}}]}}"#);
             pending.push((
@@ -37,7 +37,7 @@ fn at_twice_its_capacity_a_plant_refuses_early_and_answers_the_rest_and_every_ho
             false
         });
     }
-    assert!(served > 6_000 && refused > 10_000, "{served} served, {refused} refused");
+    assert!(served > 12_000 && refused > 15_000, "{served} served, {refused} refused");
     assert!(slowest_ms[0] < 500 && slowest_ms[1] < 350, "{slowest_ms:?}");
 }
 
