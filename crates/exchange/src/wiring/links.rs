@@ -108,6 +108,7 @@ impl Exchange {
             greeted_ms: link.greeted_ms,
             is_brokered: link.ends.is_brokered,
             busy: link.place.is_some_and(|place| place.busy),
+            lagging: link.place.is_some_and(|place| place.lagging),
             enrolment: &link.peer,
             start: link.peer_start,
             round_trip_ms: link.pulse.round_trip_ms(),

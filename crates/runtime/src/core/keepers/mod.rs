@@ -80,11 +80,14 @@ impl Keepers {
         if outgoing.is_empty() && self.lists.declared_in != self.ticks.back().copied() {
             let cost = |id: &WriterId| {
                 let plant = self.reach.get(*id).filter(|it| it.responsive && it.can_write);
-                plant.map(|it| (self.late.contains(id), !it.ready, it.busy, it.round_trip_ms.unwrap_or(u64::MAX)))
+                plant.map(|it| {
+                    (self.late.contains(id), !it.ready || it.lagging, it.busy, it.round_trip_ms.unwrap_or(u64::MAX))
+                })
             };
             keepers.sort_by_key(|id| (cost(id).is_none(), cost(id)));
             // A large site's spare is the last of its list, so nobody else can spare a busy plant that work.
-            let is_spared = |id: &WriterId| list.quorum > 2 && self.reach.get(*id).is_some_and(|plant| plant.busy);
+            let is_spared =
+                |id: &WriterId| self.reach.get(*id).is_some_and(|it| it.lagging || (list.quorum > 2 && it.busy));
             keepers.truncate(list.quorum + usize::from(!keepers.get(list.quorum).is_some_and(is_spared)));
         }
         self.handing_over().chain(self.stand_ins.iter().chain(&self.sites.asked).copied()).chain(keepers).collect()

@@ -21,6 +21,7 @@ pub(super) struct Neighbour {
     pub responsive: bool,
     pub ready: bool,
     pub busy: bool,
+    pub lagging: bool,
     pub vouches: bool,
     /// It has not said that it cannot take a tick, or it has said since that it has one.
     pub can_write: bool,
@@ -61,7 +62,7 @@ impl Reach {
         let (before, mut names) = (std::mem::take(&mut self.starts), BTreeMap::new());
         for link in links {
             let (id, name) = (link.enrolment.id(), link.enrolment.name());
-            let PlantLink { start, round_trip_ms, responsive, ready, busy, greeted_ms, .. } = link;
+            let PlantLink { start, round_trip_ms, responsive, ready, busy, lagging, greeted_ms, .. } = link;
             let (vouches, may_keep) = (link.standing.vouches, may_keep(name));
             let (can_write, stays_ms) = (true, now_ms + if link.is_brokered { BROKERED_RELINK_MS } else { RELINK_MS });
             self.starts.insert(
@@ -72,6 +73,7 @@ impl Reach {
                     round_trip_ms,
                     responsive,
                     busy,
+                    lagging,
                     ready,
                     vouches,
                     can_write,

@@ -148,7 +148,7 @@ impl Core {
         let nearest_ms = able.iter().filter_map(|it| it.round_trip_ms).min().unwrap_or(0);
         able.sort_by_key(|it| {
             let distance = it.round_trip_ms.map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
-            (keepers.late.contains(&it.id), distance, it.busy, it.id < me, it.id)
+            (it.lagging || keepers.late.contains(&it.id), distance, it.busy, it.id < me, it.id)
         });
         let able = Vec::from_iter(able.iter().map(|it| it.id));
         let mut asked = map.spread_over(me, &able);
