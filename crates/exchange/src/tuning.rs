@@ -77,8 +77,6 @@ tuning! {
     // Fetching and relaying.
     /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
     relay_gather_ms: 4, 1..=40;
-    /// How long a keeper waits for the tree to bring a tick too, beyond three such gaps, before it relays that tick itself.
-    relay_late_ms: 30, 0..=200;
     /// How long a plant may leave a ping unanswered, beyond its round trip, and still be chosen as a relay.
     relay_doubt_ms: 700, 100..=1_000;
     /// How long a suffix that a plant has only heard of is given to come by its route, before it is fetched.

@@ -10,9 +10,6 @@ use crate::{Channel, LinkId, Node};
 use twinlaw_history::WriterId;
 use twinlaw_store::{LogPosition, Verified};
 
-/// How often a parcel may wait for company on its way along the tree.
-const GATHERINGS: u64 = 3;
-
 /// What has come along the tree for this plant.
 pub(crate) enum Relayed {
     /// If it `is_gathered`, it has waited for company at the parent already.
@@ -55,12 +52,6 @@ impl Spread {
         keepers.iter().for_each(|id| node.send_bytes(*id, Channel::Urgent, keep.clone()));
         self.tempo.on_tick();
         self.send_relayed(node);
-    }
-
-    /// A parcel has come straight from its first sender. This plant's echoes will name it, so other plants must get it soon.
-    pub fn on_kept(&mut self, node: &Node, link: LinkId, parcel: Parcel) {
-        let patience_ms = node.tuning().relay_late_ms + GATHERINGS * self.gather_ms(node);
-        self.relay.expect(link, parcel, node.now_ms() + patience_ms);
     }
 
     pub fn tick_wait_ms(&self) -> u64 {
@@ -112,7 +103,6 @@ impl Spread {
     }
 
     pub(super) fn send_relayed(&mut self, node: &mut Node) {
-        self.relay.forward_late(self.sites.tree(), node.now_ms());
         for (link, message) in self.relay.take_due(node.now_ms(), self.gather_ms(node)) {
             node.send_bytes(link, Channel::Urgent, encode(0, &message));
         }

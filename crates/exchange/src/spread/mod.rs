@@ -25,7 +25,6 @@ mod tempo;
 mod tests;
 
 pub(crate) use flood::Relayed;
-pub(crate) use places::OPENING_MS;
 pub(crate) use route::{Route, Routed, Waybill};
 
 use crate::fetch::Fetch;

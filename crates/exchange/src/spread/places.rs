@@ -17,7 +17,7 @@ const RELAY_QUIET_MS: u64 = 150;
 /// Any other link to a plant may be quiet this long for each plant in the fleet.
 const IDLE_QUIET_MS_PER_PLANT: u64 = 40;
 /// A link this young is still being compared, which finds what a relay has lately sent.
-pub(crate) const OPENING_MS: u64 = 1_000;
+const OPENING_MS: u64 = 1_000;
 /// Links are warmed from this round trip on, once they are this old and the sites are known, and this far apart.
 const LONG_MS: u64 = 20;
 const WARM_AFTER_MS: u64 = 3_000;

@@ -5,8 +5,6 @@
 //!
 //! When the tree changes, what was on its way through an old neighbour may be lost, and every later tick would wait
 //! for it. So a plant sends a new neighbour its last few seconds again, and drops what it has seen before.
-//!
-//! A keeper gets a tick straight from its writer. If the tree does not bring that tick too, the keeper relays it.
 
 use super::sites::{Member, Tree};
 use crate::LinkId;
@@ -71,8 +69,6 @@ pub(crate) struct Relay {
     due_ms: u64,
     /// A plant's own tick goes to its parent at once, in the packet that asks it to keep the tick.
     is_parent_due: bool,
-    /// What this plant was asked to keep, with when the tree should have brought it, and the link to its first sender.
-    expected: VecDeque<(u64, LinkId, Parcel)>,
 }
 
 impl Relay {
@@ -126,22 +122,6 @@ impl Relay {
         parcel
     }
 
-    pub fn expect(&mut self, link: LinkId, parcel: Parcel, due_ms: u64) {
-        self.expected.push_back((due_ms, link, parcel));
-    }
-
-    pub fn forward_late(&mut self, tree: &Tree, now_ms: u64) {
-        while let Some((due_ms, _, Parcel { from, number, .. })) = self.expected.front() {
-            let has_come = self.seen.iter().any(|seen| seen.contains_key(&(*from, *number)));
-            if !has_come && now_ms < *due_ms {
-                return;
-            }
-            if let Some((_, link, parcel)) = self.expected.pop_front().filter(|_| !has_come) {
-                self.forward(tree, link, true, &parcel, now_ms);
-            }
-        }
-    }
-
     /// Passes on what came over `link`, and says whether it is new. It leaves the site only if it is on its way `up`,
     /// from a plant that hangs under this one.
     pub fn forward(&mut self, tree: &Tree, link: LinkId, up: bool, parcel: &Parcel, now_ms: u64) -> bool {
@@ -182,8 +162,7 @@ impl Relay {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        let expected_ms = self.expected.front().map(|(due_ms, ..)| *due_ms);
-        (!self.bundles.is_empty()).then_some(self.due_ms).into_iter().chain(expected_ms).min()
+        (!self.bundles.is_empty()).then_some(self.due_ms)
     }
 
     /// The messages that are due. After a quiet spell nothing waits, and then the next go `gather_ms` later.

@@ -5,7 +5,7 @@ use crate::intake::{Origin, Pushed, Turn};
 use crate::message::{ChainTip, Message, hand};
 use crate::spread::relay::{Cargo, Parcel};
 use crate::spread::sites::Place;
-use crate::spread::{OPENING_MS, Relayed, Route, Routed};
+use crate::spread::{Relayed, Route, Routed};
 use crate::{Exchange, LinkId};
 use std::ops::Range;
 use twinlaw_history::{Role, Tip, WriterId};
@@ -86,10 +86,6 @@ impl Exchange {
             (false, false) => Turn::Now,
         };
         self.intake.push_unasked(pushed, turn, self.node.now_ms());
-        // A plant that has just met the others is in no tree yet, and that makes the tick late for nobody else.
-        if self.node.now_ms() >= self.node.links[&link].greeted_ms + OPENING_MS {
-            self.spread.on_kept(&self.node, link, parcel);
-        }
         Ok(())
     }
 
