@@ -215,7 +215,7 @@ impl Core {
         if !has_room || plant.is_adopting || plant.gathering.is_loading() {
             return;
         }
-        if !plant.under_way.is_empty() && !(wanted && plant.under_way.may_start(now_ms)) {
+        if !(plant.under_way.is_empty() || (wanted && plant.under_way.may_start(now_ms))) {
             return plant.wake_ms = wanted.then_some(now_ms + self.config.tuning.overlap_ms);
         }
         if let Some(adoption) = plant.adoptions.pop_front() {

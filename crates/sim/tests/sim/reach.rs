@@ -167,8 +167,9 @@ fn a_tablet_does_not_fall_back_on_the_failing_plant_that_its_peers_name_lists_fi
 #[test]
 fn a_sync_is_served_elsewhere_within_five_seconds_whenever_its_site_goes_dark() {
     let mut elsewhere = 0;
-    for dark_after_ms in 0..12 {
+    for (job_ms, dark_after_ms) in [2, 8].into_iter().flat_map(|job_ms| (0..12).map(move |ms| (job_ms, ms))) {
         let (mut world, plants) = sites();
+        world.timing.job_ms = job_ms;
         let tablet = tablet_at_home(&mut world, &[]);
         world.sync(tablet, plants[0]).unwrap();
         world.run_for(1_000);
@@ -181,5 +182,5 @@ fn a_sync_is_served_elsewhere_within_five_seconds_whenever_its_site_goes_dark() 
         elsewhere += u32::from(synced.peer != world.identity(plants[1]).enrolment().name());
         assert!(world.now_ms() < began_ms + 5_000, "{dark_after_ms}: {synced:?} after {}", world.now_ms() - began_ms);
     }
-    assert!(elsewhere > 4, "{elsewhere}");
+    assert!(elsewhere > 9, "{elsewhere}");
 }
