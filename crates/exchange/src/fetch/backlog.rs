@@ -2,11 +2,29 @@
 //!
 //! After a split, every plant of a site lacks the same history. Only the hub fetches it from another site. Each other plant
 //! keeps asking one mate for what that has got so far, and turns to the far peer itself only if this brings nothing.
+//!
+//! The hub takes it from the nearest plant that has it, since a socket carries only a few megabytes in a round trip.
 
-use super::lag::seals_behind;
+use super::lag::{are_far, seals_behind};
+use crate::link::Link;
 use crate::message::ChainTip;
 use crate::{LinkId, Node};
 use std::collections::BTreeSet;
+
+/// A link with a shorter round trip than this carries a backlog as fast as a plant can import it.
+const SHORT_MS: u64 = 50;
+
+/// Whether a plant that is nearer than the one on `id` may yet send the backlog that this one has shown for `waited_ms`.
+/// After a split, links open in no order.
+pub(super) fn awaits_nearer(node: &Node, id: LinkId, waited_ms: u64) -> bool {
+    let round_trip_ms = node.links()[&id].pulse.least_round_trip_ms().unwrap_or(0);
+    let is_better = |link: &Link| {
+        link.pulse.least_round_trip_ms().is_some_and(|ms| ms < round_trip_ms * 7 / 8)
+            && (link.opening.comparing || are_far(node, link.behind.tips()))
+    };
+    let has_better = || node.mesh().iter().filter_map(|other| node.link(*other)).any(is_better);
+    round_trip_ms >= SHORT_MS && waited_ms < node.tuning().grace_ms * if has_better() { 6 } else { 2 }
+}
 
 /// A far peer's backlog that is left to a mate.
 #[derive(Debug, Clone, Copy)]

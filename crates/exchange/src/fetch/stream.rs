@@ -1,6 +1,6 @@
 //! Fetching what a comparison found, as one stream in the sender's log order, which is a causal order.
 
-use super::backlog::Left;
+use super::backlog::{Left, awaits_nearer};
 use super::lag::are_far;
 use super::pace::{gives_way, is_slow};
 use super::{Fetch, Haste, Pressure};
@@ -27,6 +27,8 @@ pub(crate) struct Behind {
     /// The last stream was a long catch-up, which makes this plant lag while it runs.
     is_far: bool,
     left: Option<Left>,
+    /// Since when a long catch-up has been put off for a nearer plant's sake.
+    put_off_ms: Option<u64>,
     due_ms: u64,
     /// Streams in a row that did not bring all that they were for.
     failures: u32,
@@ -42,7 +44,7 @@ impl Behind {
     }
 
     pub fn is_catching_up(&self) -> bool {
-        (self.streaming && self.is_far) || self.left_to().is_some()
+        (self.streaming && self.is_far) || self.left_to().is_some() || (self.put_off_ms.is_some() && self.has_tips())
     }
 
     /// The mate from which this peer's backlog is expected.
@@ -61,6 +63,10 @@ impl Behind {
     /// Whether the peer has shown tips that no stream has brought yet.
     pub fn has_tips(&self) -> bool {
         !self.tips.is_empty()
+    }
+
+    pub(super) fn tips(&self) -> &BTreeSet<ChainTip> {
+        &self.tips
     }
 
     pub fn is_streaming(&self) -> bool {
@@ -127,7 +133,9 @@ impl Fetch {
         let has_grace = !opening && !self.is_lagging(node) && node.link(id).is_some_and(|link| link.mesh);
         let grace_ms = node.now_ms() + node.tuning().grace_ms;
         let Some(behind) = node.behind_mut(id) else { return };
-        behind.left = behind.left.filter(|_| behind.has_tips());
+        if !behind.has_tips() {
+            (behind.left, behind.put_off_ms) = (None, None);
+        }
         if behind.tips.is_empty() && has_grace {
             behind.due_ms = behind.due_ms.max(grace_ms);
         }
@@ -198,6 +206,11 @@ impl Fetch {
             node.behind_mut(id).expect("it was just found").left = left;
             return Next::Wait;
         }
+        let since_ms = behind.put_off_ms.unwrap_or(now_ms);
+        if is_far && awaits_nearer(node, id, now_ms - since_ms) {
+            node.behind_mut(id).expect("it was just found").put_off_ms = Some(since_ms);
+            return Next::Wait;
+        }
         let lagging = is_far || self.is_lagging(node);
         let thorough = lagging || behind.failures > 0;
         let everything = !mesh || !node.host().is_ready() || (thorough && !self.leaves_shifts_to_routes(node, holders));
@@ -207,7 +220,7 @@ impl Fetch {
         tips.retain(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).is_cold());
         let behind = node.behind_mut(id).expect("it was just found");
         self.wants.stir();
-        behind.left = None;
+        (behind.left, behind.put_off_ms) = (None, None);
         if tips.is_empty() {
             behind.due_ms = now_ms + grace_ms;
             return Next::Wait;

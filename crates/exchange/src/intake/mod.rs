@@ -254,7 +254,7 @@ impl Intake {
             (self.is_grouping, self.grouped_ms) = (true, node.now_ms() + GROUP_GAP_MS);
             work.push((Class::Urgent, Work::Import(Import { batches: group, sharing: Sharing::Small })));
         }
-        work.extend(self.commits.take().map(|import| (Class::Commit, Work::Import(import))));
+        work.extend(std::iter::from_fn(|| self.commits.take()).map(|import| (Class::Commit, Work::Import(import))));
         work
     }
 

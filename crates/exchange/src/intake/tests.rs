@@ -45,16 +45,17 @@ fn a_plants_stream_is_verified_before_its_commit_and_one_batch_ahead() {
 }
 
 #[test]
-fn verified_shifts_share_one_commit_at_a_time() {
+fn verified_shifts_share_two_commits_at_a_time() {
     let (mut bench, mut intake) = (Bench::new(Role::Plant), Intake::default());
-    (0..6).for_each(|transfer| push(&mut intake, transfer, BATCH_BYTES / 4));
+    (0..10).for_each(|transfer| push(&mut intake, transfer, commits::COMMIT_BYTES / 4));
     for (_, work) in take_work(&mut intake, &mut bench, None) {
         let Work::Verify(_, Some(batch)) = work else { panic!() };
         intake.on_verified(batch);
     }
-    for count in [4, 2] {
-        let [(Class::Commit, Work::Import(import))] = &take_work(&mut intake, &mut bench, None)[..] else { panic!() };
-        assert!(import.batches.len() == count && take_work(&mut intake, &mut bench, None).is_empty());
-        intake.on_job_ended(import.sharing);
+    let count = |work| if let (Class::Commit, Work::Import(import)) = work { import.batches.len() } else { panic!() };
+    for counts in [&[4, 4][..], &[2]] {
+        assert_eq!(Vec::from_iter(take_work(&mut intake, &mut bench, None).into_iter().map(count)), counts);
+        assert!(take_work(&mut intake, &mut bench, None).is_empty());
+        intake.on_job_ended(Sharing::Large);
     }
 }

@@ -5,7 +5,7 @@ use super::purpose::ResumeKey;
 use super::reader::BATCH_BYTES;
 use super::spill::Spill;
 use super::staging::{Added, Addition, Partial, Staging};
-use super::{Cargo, Purpose, WINDOW_BYTES, cost};
+use super::{Cargo, Purpose, WINDOW_BYTES, WINDOW_BYTES_MAX, cost};
 use crate::message::{Message, TransferId};
 use crate::{Class, LinkId, Node, Problem};
 use bytes::Bytes;
@@ -36,6 +36,8 @@ struct Download {
     /// What is staged is from an earlier transfer, and the sender has not said that it follows on from it.
     unconfirmed: bool,
     uncredited_bytes: u64,
+    /// Its sender goes by its own measure of the round trip.
+    is_from_plant: bool,
     began_ms: u64,
     heard_ms: u64,
     /// What has come of the latest window of bytes, and how long this node has waited for that.
@@ -56,6 +58,7 @@ impl Download {
             staging,
             unconfirmed,
             uncredited_bytes,
+            is_from_plant: false,
             began_ms,
             heard_ms,
             window_bytes,
@@ -206,7 +209,7 @@ impl Downloads {
         let (unconfirmed, mut new) = (partial.is_some(), Download::new(link, purpose, node.now_ms()));
         new.staging.partial = partial;
         new.staging.spill = self.spill.clone().zip(key.map(ResumeKey::to_bytes));
-        self.add(Download { key, unconfirmed, ..new })
+        self.add(Download { key, unconfirmed, is_from_plant: node.mesh().contains(&link), ..new })
     }
 
     fn send_want(&self, node: &mut Node, transfer: TransferId, want: Want) {
@@ -241,7 +244,9 @@ impl Downloads {
         if download.window_bytes >= WINDOW_BYTES {
             (download.window_bytes, download.waited_ms) = (0, 0);
         }
-        if download.uncredited_bytes > 2 * WINDOW_BYTES {
+        if download.uncredited_bytes
+            > WINDOW_BYTES + if download.is_from_plant { WINDOW_BYTES_MAX } else { WINDOW_BYTES }
+        {
             return Err("a transfer ran past its window");
         }
         download.staging.push(pieces);

@@ -32,6 +32,14 @@ pub(crate) use upload::Uploads;
 
 /// Bytes of one transfer that may be on their way.
 const WINDOW_BYTES: u64 = 4 << 20;
+/// Between plants it is this much for each millisecond of the round trip, if that is more, up to a limit.
+const WINDOW_BYTES_PER_MS: u64 = 64 << 10;
+const WINDOW_BYTES_MAX: u64 = 12 << 20;
+
+fn window_bytes(link: &crate::link::Link) -> u64 {
+    let round_trip_ms = link.pulse.least_round_trip_ms().filter(|_| link.mesh).unwrap_or(0);
+    round_trip_ms.saturating_mul(WINDOW_BYTES_PER_MS).clamp(WINDOW_BYTES, WINDOW_BYTES_MAX)
+}
 
 /// What a piece counts against the window. It is never nothing, so that empty pieces cannot come without end.
 fn cost(piece: &bytes::Bytes) -> u64 {

@@ -1,8 +1,8 @@
 //! Sending transfers, no faster than the receiver takes them in.
 
-use super::WINDOW_BYTES;
 use super::message::{End, Staged, Want};
 use super::reader::{BATCH_BYTES, Batch, Reader, Recipe};
+use super::window_bytes;
 use crate::link::encode;
 use crate::message::{Message, TransferId};
 use crate::{Channel, Class, Deferral, LinkId, Node, Patience, Problem};
@@ -12,7 +12,7 @@ use twinlaw_history::{Role, WriterId};
 
 /// Bytes of all transfers that may be on their way. Past this, each transfer has only one batch out at a time.
 const TOTAL_BYTES: u64 = 128 << 20;
-/// The same on one link that is not between plants. A link whose queue holds much more than this is ended.
+/// The same on one link. A link whose queue holds much more than this is ended.
 const LINK_BYTES: u64 = 16 << 20;
 const PER_LINK_MAX: usize = 256;
 /// Transfers to one tablet over all its links, and the memory for any peer's
@@ -25,9 +25,9 @@ struct Upload {
     /// None while a job has it.
     reader: Option<Reader>,
     unacknowledged_bytes: u64,
-    /// What it may not use of its window yet. A stream between plants earns that with credit, because its receiver
+    /// What it may use of its window so far. A stream between plants earns that with credit, because its receiver
     /// may leave it for a quicker peer's, and all that is on its way then is wasted.
-    withheld_bytes: u64,
+    earned_bytes: u64,
     /// The answer counts as following the want, whatever else has come since.
     hops: u64,
     peer: WriterId,
@@ -57,8 +57,8 @@ impl Uploads {
         let link = &node.links()[&id];
         let (peer, want_bytes) = (link.peer.id(), want.size_bytes());
         let is_stream = link.mesh && matches!(want, Want::Chains { chains, .. } if chains.len() > 1);
-        let (hops, withheld_bytes) = (link.hops + 1, if is_stream { WINDOW_BYTES - BATCH_BYTES } else { 0 });
-        self.open.insert((id, transfer), Upload { withheld_bytes, hops, peer, want_bytes, ..Upload::default() });
+        let (hops, earned_bytes) = (link.hops + 1, if is_stream { BATCH_BYTES } else { u64::MAX });
+        self.open.insert((id, transfer), Upload { earned_bytes, hops, peer, want_bytes, ..Upload::default() });
         let theirs = self.open.values().filter(|upload| upload.peer == peer);
         let is_too_much = (link.peer.role() == Role::Tablet && theirs.clone().count() > PER_TABLET_MAX)
             || theirs.map(|upload| upload.want_bytes).sum::<usize>() > WANT_BYTES_MAX;
@@ -80,7 +80,9 @@ impl Uploads {
         if let Some(upload) = self.open.get_mut(&(link, transfer)) {
             let bytes = bytes.min(upload.unacknowledged_bytes);
             upload.unacknowledged_bytes -= bytes;
-            upload.withheld_bytes = upload.withheld_bytes.saturating_sub(bytes / 2);
+            // Once it has shown that its link is not slow, its window doubles with each round trip.
+            let gained_bytes = if upload.earned_bytes < 2 * BATCH_BYTES { bytes / 2 } else { bytes };
+            upload.earned_bytes = upload.earned_bytes.saturating_add(gained_bytes);
             self.unacknowledged_bytes -= bytes;
             self.stirred.insert((link, transfer));
         }
@@ -101,11 +103,14 @@ impl Uploads {
     /// Reads the next batch of each transfer whose window has room.
     pub fn advance(&mut self, node: &mut Node) {
         while let Some((link, transfer)) = self.stirred.pop_first() {
-            let is_mesh = node.link(link).is_some_and(|link| link.mesh);
+            let Some((is_mesh, full_bytes)) = node.link(link).map(|link| (link.mesh, window_bytes(link))) else {
+                continue;
+            };
             let link_bytes = || self.on_link(link).map(|it| self.open[&(link, it)].unacknowledged_bytes).sum::<u64>();
-            let has_room = self.unacknowledged_bytes < TOTAL_BYTES && (is_mesh || link_bytes() < LINK_BYTES);
+            let has_room = self.unacknowledged_bytes < TOTAL_BYTES
+                && (self.unacknowledged_bytes < LINK_BYTES || link_bytes() < LINK_BYTES);
             let Some(upload) = self.open.get_mut(&(link, transfer)) else { continue };
-            let window = if has_room { WINDOW_BYTES - upload.withheld_bytes } else { BATCH_BYTES };
+            let window = if has_room { full_bytes.min(upload.earned_bytes) } else { BATCH_BYTES };
             let Some(reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
             let hops = upload.hops;
             let then = move |uploads: &mut Self, node: &mut Node, batch| uploads.on_read(node, link, transfer, batch);

@@ -31,7 +31,7 @@ fn threads_max(class: Class, cores: usize) -> Option<usize> {
         // These mostly wait for the disk.
         Class::Urgent => Some(10),
         Class::Sending => Some(4),
-        Class::Commit => Some(2),
+        Class::Commit => Some(3),
         Class::Blocking | Class::Saving | Class::Hurried | Class::Bulk | Class::Heavy | Class::Upkeep => Some(cores),
         Class::Fetch | Class::Era => None,
     }
