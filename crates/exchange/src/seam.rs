@@ -234,6 +234,8 @@ pub enum Class {
     Sending,
     /// Verifying history that other plants' ticks wait behind. Holding it back would make holds late.
     Blocking,
+    /// Verifying and committing a suffix so large that other commits must not wait behind it.
+    Giant,
     /// Verifying large suffixes that no plant has saved yet.
     Saving,
     /// Verifying large suffixes that an order or another plant waits for.

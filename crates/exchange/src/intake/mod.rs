@@ -242,7 +242,7 @@ impl Intake {
             } else if matches!(source, Source::Pushed(_)) || (work_bytes <= URGENT_BYTES && !terms.is_shift) {
                 work.push((Class::Urgent, Work::Import(Import::single(batch))));
             } else if work_bytes > GIANT_BYTES {
-                work.push((terms.class, Work::Import(Import::single(batch))));
+                work.push((Class::Giant, Work::Import(Import::single(batch))));
             } else {
                 work.push((terms.class, Work::Verify(Early(batch.arrivals.clone()), Some(batch))));
             }

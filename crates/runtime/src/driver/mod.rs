@@ -3,6 +3,7 @@
 mod cataloguer;
 mod inbox;
 pub(crate) mod pool;
+mod priority;
 mod strain;
 mod workers;
 

@@ -1,6 +1,8 @@
 //! Threads that serve one queue of jobs. They start when there is work and end when there has been none for a while, so
 //! an idle tablet has none.
 
+use super::priority::Idlers;
+pub(crate) use super::priority::lower_priority;
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -31,6 +33,7 @@ pub(super) struct Pool {
     name: String,
     threads_max: usize,
     niceness: i32,
+    idlers: Option<Idlers>,
     shared: Arc<Shared>,
     handles: Vec<JoinHandle<()>>,
 }
@@ -42,38 +45,25 @@ pub(super) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHand
     std::thread::Builder::new().name(name.to_owned()).spawn(guarded).expect("the system has room for a thread")
 }
 
-/// Makes this thread nicer by so much. Only Linux has a niceness for each thread.
-pub(crate) fn lower_priority(niceness: i32) {
-    #[cfg(target_os = "linux")]
-    if let Some(Ok(reached)) = (niceness > 0).then(|| rustix::process::nice(niceness)) {
-        lengthen_slice(reached, Duration::from_micros(3_000 + 200 * niceness as u64));
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = niceness;
-}
-
-/// However nice a running thread is, Linux lets it use up its slice, unless the thread that wakes has a shorter one. The
-/// usual slice is 3 ms at most. Kernels before 6.12 ignore the request.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn lengthen_slice(niceness: i32, slice: Duration) {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: 0,
-        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-        sched_nice: niceness,
-        sched_priority: 0,
-        sched_runtime: slice.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the attributes state their own size and outlive the call, which concerns only this thread.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+/// Starts a thread that gives way to ticks.
+pub(super) fn spawn_below(
+    name: &str,
+    niceness: i32,
+    idlers: Option<Idlers>,
+    run: impl FnOnce() + Send + 'static,
+) -> JoinHandle<()> {
+    spawn(name, move || {
+        lower_priority(niceness);
+        match idlers {
+            Some(idlers) => idlers.with_thread(run),
+            None => run(),
+        }
+    })
 }
 
 impl Pool {
-    pub fn new(name: String, threads_max: usize, niceness: i32) -> Pool {
-        Pool { name, threads_max, niceness, shared: Arc::default(), handles: Vec::new() }
+    pub fn new(name: String, threads_max: usize, niceness: i32, idlers: Option<Idlers>) -> Pool {
+        Pool { name, threads_max, niceness, idlers, shared: Arc::default(), handles: Vec::new() }
     }
 
     pub fn run(&mut self, work: Work) {
@@ -84,10 +74,9 @@ impl Pool {
         drop(state);
         self.shared.wake.notify_one();
         if more {
-            let (shared, niceness) = (self.shared.clone(), self.niceness);
+            let shared = self.shared.clone();
             self.handles.retain(|handle| !handle.is_finished());
-            self.handles.push(spawn(&self.name, move || {
-                lower_priority(niceness);
+            self.handles.push(spawn_below(&self.name, self.niceness, self.idlers.clone(), move || {
                 while let Some(work) = shared.next() {
                     work();
                 }

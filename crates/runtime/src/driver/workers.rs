@@ -3,19 +3,22 @@
 //! Each class of job has a queue and threads of its own, and the kernel shares the processor among them by their
 //! niceness. So no core idles while there is work, and a tick takes a core from an import without waiting for it to end.
 
-use super::pool::{Pool, Work, lower_priority, spawn};
+use super::pool::{Pool, Work, spawn_below};
+use super::priority::Idlers;
 use super::strain::Strain;
 use std::collections::BTreeMap;
 use std::time::Instant;
 use twinlaw_exchange::Class;
 
 const CORES_MAX: usize = 8;
+/// At a plant, threads that are at least this nice are in [the idle class](super::priority) if they can be.
+const IDLE_NICENESS: i32 = 7;
 
 /// Three steps of niceness halve a thread's share of a full core.
 fn niceness(class: Class) -> i32 {
     match class {
         Class::Urgent | Class::Commit | Class::Fetch => 0,
-        Class::Sending | Class::Blocking => 5,
+        Class::Sending | Class::Blocking | Class::Giant => 5,
         Class::Saving => 7,
         Class::Hurried => 9,
         Class::Bulk => 12,
@@ -32,7 +35,13 @@ fn threads_max(class: Class, cores: usize) -> Option<usize> {
         Class::Urgent => Some(10),
         Class::Sending => Some(4),
         Class::Commit => Some(3),
-        Class::Blocking | Class::Saving | Class::Hurried | Class::Bulk | Class::Heavy | Class::Upkeep => Some(cores),
+        Class::Giant
+        | Class::Blocking
+        | Class::Saving
+        | Class::Hurried
+        | Class::Bulk
+        | Class::Heavy
+        | Class::Upkeep => Some(cores),
         Class::Fetch | Class::Era => None,
     }
 }
@@ -42,12 +51,14 @@ pub(super) struct Workers {
     pools: BTreeMap<Class, Pool>,
     /// Only a plant has ticks that can be late.
     strain: Option<Strain>,
+    idlers: Option<Idlers>,
 }
 
 impl Workers {
     pub fn new(has_ticks: bool) -> Workers {
         let cores = std::thread::available_parallelism().map_or(2, usize::from).min(CORES_MAX);
-        Workers { cores, pools: BTreeMap::new(), strain: has_ticks.then(|| Strain::new(Instant::now())) }
+        let idlers = has_ticks.then(Idlers::start).flatten();
+        Workers { cores, idlers, pools: BTreeMap::new(), strain: has_ticks.then(|| Strain::new(Instant::now())) }
     }
 
     pub fn is_strained(&mut self) -> bool {
@@ -56,16 +67,20 @@ impl Workers {
 
     pub fn run(&mut self, class: Class, mut work: Work) {
         let name = || format!("{class:?}").to_lowercase();
+        let idlers = self.idlers.as_ref().filter(|_| niceness(class) >= IDLE_NICENESS);
+        if let Some(idlers) = idlers {
+            work = idlers.counted(work);
+        }
         let Some(threads_max) = threads_max(class, self.cores) else {
-            return drop(spawn(&name(), move || {
-                lower_priority(niceness(class));
-                work();
-            }));
+            return drop(spawn_below(&name(), niceness(class), idlers.cloned(), work));
         };
         if let Some(strain) = self.strain.as_ref().filter(|_| class == Class::Urgent) {
             work = strain.watched(work);
         }
-        self.pools.entry(class).or_insert_with(|| Pool::new(name(), threads_max, niceness(class))).run(work);
+        self.pools
+            .entry(class)
+            .or_insert_with(|| Pool::new(name(), threads_max, niceness(class), idlers.cloned()))
+            .run(work);
     }
 }
 
@@ -73,6 +88,8 @@ impl Drop for Workers {
     /// No pool starts another job while the jobs of one are awaited.
     fn drop(&mut self) {
         self.pools.values().for_each(Pool::close);
+        // Ending is work too, and a job that never runs keeps the warden watching until then.
+        self.idlers.iter().for_each(|idlers| drop(idlers.counted(Box::new(|| {}))));
     }
 }
 
