@@ -17,7 +17,8 @@ const SHORT_MS: u64 = 50;
 /// Whether a plant that is nearer than the one on `id` may yet send the backlog that this one has shown for `waited_ms`.
 /// After a split, links open in no order.
 pub(super) fn awaits_nearer(node: &Node, id: LinkId, waited_ms: u64) -> bool {
-    let round_trip_ms = node.links()[&id].pulse.least_round_trip_ms().unwrap_or(0);
+    // A short comparison ends before the first ping is answered.
+    let round_trip_ms = node.links()[&id].pulse.least_round_trip_ms().unwrap_or(SHORT_MS);
     let is_better = |link: &Link| {
         link.pulse.least_round_trip_ms().is_some_and(|ms| ms < round_trip_ms * 7 / 8)
             && (link.opening.comparing || are_far(node, link.behind.tips()))
