@@ -12,6 +12,11 @@ impl Request {
         let whole = self.lanes.iter().filter(|lane| self.partial.is_some() || self.snapshot.has_dropped(lane.after));
         let asked = whole.take(if self.partial.is_some() { usize::MAX } else { 2 * SURVEY_LANES }).map(|it| &it.part);
         let mut lanes = Vec::from_iter(stated.chain(self.survey.next_parts()).chain(asked).map(String::as_str));
+        if let Some(partial) = &self.partial {
+            lanes.extend(partial.runs.iter().flatten().map(|(part, _)| part.as_str()));
+            lanes.extend(partial.shelved.iter().flat_map(|(_, parts)| parts).map(String::as_str));
+        }
+        lanes.extend(self.rest.iter().map(|(run, _)| run.part()));
         lanes.sort_unstable();
         lanes.dedup();
         lanes

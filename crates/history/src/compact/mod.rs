@@ -87,6 +87,7 @@ fn number<K: std::hash::Hash + Eq>(numbers: &mut HashMap<K, usize>, key: K) -> (
 }
 
 /// Some runs in compact form.
+#[derive(Clone)]
 pub struct Body {
     pub bytes: Vec<u8>,
     /// The writers that [`decode`] must be given.

@@ -178,6 +178,28 @@ fn a_list_of_more_lanes_than_are_fetched_at_once_comes_whole() {
 }
 
 #[test]
+fn a_list_of_new_parts_that_cite_many_old_plans_comes_in_one_sync() {
+    let mut aged = Aged::new(0);
+    let revise_all = |aged: &mut Aged, stem: &str| {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let parts = Vec::from_iter((0..12).map(|serial| format!("{stem}-{serial}")));
+        for part in &parts {
+            let lines = (0..40).map(|_| format!(r#"{{"characteristic":"C{}","upper":"1"}}"#, rng.u128(..)));
+            let plan = format!("[{}]", Vec::from_iter(lines).join(","));
+            aged.world.order(aged.plants[0], &order(part, "revise", part).replace("[]", &plan)).unwrap();
+        }
+        parts
+    };
+    revise_all(&mut aged, "first");
+    aged.age();
+    let parts = revise_all(&mut aged, "second");
+    aged.restart();
+    let reader = aged.world.add_tablet("reader", &[]);
+    aged.world.follow(reader, &Vec::from_iter(parts.iter().map(String::as_str))).unwrap();
+    assert_eq!(aged.world.sync(reader, aged.plants[1]).unwrap().received, 24);
+}
+
+#[test]
 fn a_shift_that_waits_for_the_archive_is_saved_and_is_never_given_up() {
     let mut aged = Aged::new(0);
     aged.set_archive_dead(true);

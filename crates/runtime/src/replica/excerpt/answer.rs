@@ -72,7 +72,7 @@ pub struct LaneAnswer {
     cutter: Cutter,
     work: Option<Work>,
     batch_lanes_max: usize,
-    sender: Sender,
+    pub(super) sender: Sender,
     /// A lane has been left out or put off, so no later chunk may say that all before it has come.
     has_gap: bool,
     /// It reads through caches of its own. A few lanes' news does not, since other tablets will ask for that too.

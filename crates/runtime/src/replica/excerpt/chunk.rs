@@ -8,6 +8,7 @@ use super::{enrolment_of, plan_bytes};
 use crate::{Replica, Result};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
+use twinlaw_archive::gather;
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 use twinlaw_history::compact::{self, Body, Proven};
 use twinlaw_history::{Enrolment, Invalid, Item, PlanId, WriterId, cbor_enum, cbor_struct, limits};
@@ -89,6 +90,8 @@ pub(super) struct Sender {
     begun: Option<(u64, u64)>,
     /// The same for the plans of one body.
     begun_plans: Option<(u64, u64)>,
+    /// What is yet to be sent, since the first cites a plan that is cold.
+    unsent: Vec<(Body, bool, Option<Mark>)>,
 }
 
 impl Sender {
@@ -117,7 +120,27 @@ impl Sender {
         out.push([mark.to_cbor(), content].concat().into());
     }
 
-    /// Adds a body's chunk to `out`. If it cites large plans, those go first in chunks of their own.
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Cold until all that is unsent can be sent.
+    pub fn touch_unsent(&self, replica: &Replica) -> Result<()> {
+        gather(self.unsent.iter().map(|(body, ..)| self.touch(replica, body))).map(drop)
+    }
+
+    fn touch(&self, replica: &Replica, body: &Body) -> Result<()> {
+        let new = body.plans.iter().filter(|plan| !self.plans.contains(*plan));
+        gather(new.map(|plan| plan_bytes(replica, *plan).map(drop))).map(drop)
+    }
+
+    pub fn send_unsent(&mut self, replica: &Replica, snapshot: &Snapshot, out: &mut Vec<Bytes>) -> Result<()> {
+        let mut unsent = std::mem::take(&mut self.unsent).into_iter();
+        unsent.try_for_each(|(body, is_scattered, mark)| self.send(replica, snapshot, &body, is_scattered, mark, out))
+    }
+
+    /// Adds a body's chunk to `out`, or leaves it [unsent](Self::has_unsent). If it cites large plans, those go first in
+    /// chunks of their own.
     pub fn send(
         &mut self,
         replica: &Replica,
@@ -127,6 +150,11 @@ impl Sender {
         mark: Option<Mark>,
         out: &mut Vec<Bytes>,
     ) -> Result<()> {
+        let is_cold = || self.touch(replica, body).is_err_and(|error| error.unfetched().is_some());
+        if self.has_unsent() || (snapshot.floor().is_some() && is_cold()) {
+            self.unsent.push((body.clone(), is_scattered, mark));
+            return Ok(());
+        }
         let (mut authors, mut plans, mut plans_bytes) = (Vec::new(), Vec::new(), 0);
         let hash = xxh3_64(&body.plans.to_cbor());
         let held = self.begun_plans.filter(|(begun, _)| *begun == hash).map_or(0, |(_, count)| count);

@@ -37,6 +37,9 @@ impl Windows {
 
     /// Cold until the next step can be taken. After an error it can be called again.
     pub fn touch(&mut self, replica: &Replica) -> Result<()> {
+        if self.answer.sender.has_unsent() {
+            return self.answer.sender.touch_unsent(replica);
+        }
         if self.is_dry {
             let whole = self
                 .lanes
@@ -60,8 +63,15 @@ impl Windows {
             Err(error) if error.unfetched().is_some() => return Ok(Step::default()),
             touched => touched?,
         }
-        let step = self.answer.step(replica)?;
-        self.is_dry = step.is_last;
-        Ok(Step { is_last: step.is_last && self.lanes.is_empty(), ..step })
+        let mut step = Step { is_midway: true, ..Step::default() };
+        if self.answer.sender.has_unsent() {
+            self.answer.sender.send_unsent(replica, &self.snapshot, &mut step.chunks)?;
+        } else {
+            step = self.answer.step(replica)?;
+            self.is_dry = step.is_last;
+        }
+        let has_unsent = self.answer.sender.has_unsent();
+        step.is_midway |= has_unsent;
+        Ok(Step { is_last: step.is_last && self.lanes.is_empty() && !has_unsent, ..step })
     }
 }
