@@ -3,7 +3,7 @@
 use super::{Node, Part};
 use crate::fetch::Haste;
 use crate::message::ChainTip;
-use crate::{Class, Deferral, Exchange, Host, Job, LinkId, Output, Patience};
+use crate::{Class, Deferral, Exchange, Host, Job, LinkId, Output, Patience, Problem};
 use twinlaw_archive::{Cold, Pins, noting};
 use twinlaw_store::Error;
 
@@ -116,6 +116,20 @@ impl Exchange {
             Box::new(|_, result| then(result)),
             Pins::default(),
         );
+    }
+
+    /// As [`Exchange::fail_owed`], but not for a tip that turns out to be held below the floor.
+    pub(super) fn fail_unless_archived(&mut self, link: LinkId, tip: ChainTip, problem: Problem) {
+        match self.node.holds(tip.0, tip.1).known() {
+            Err(Error::Cold(cold)) => self.fetch_cold(cold, Patience::Short, move |it, fetched| match fetched {
+                Ok(_pins) => {
+                    it.settle_owed(tip.0);
+                    it.fail_unless_archived(link, tip, problem);
+                }
+                Err(stalled) => it.fail_owed(link, tip, &Problem::deferred(stalled)),
+            }),
+            _ => self.fail_owed(link, tip, &problem),
+        }
     }
 
     /// A peer that hands over an old seal holds none of this node's later ones, and would send its whole chain.

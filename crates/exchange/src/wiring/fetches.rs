@@ -70,7 +70,7 @@ impl Exchange {
             }
             self.fetch.wants.forget_holder((writer, tip), link);
             let unsent = || Problem::deferred("the peer did not send what it offered");
-            self.fail_owed(link, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
+            self.fail_unless_archived(link, (writer, tip), problem.clone().or(waits).unwrap_or_else(unsent));
         }
         // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap. If it
         // waits only in memory, nothing else would ever answer a tablet.
@@ -150,7 +150,7 @@ impl Exchange {
                 let unsent = || Problem::deferred("the peer did not send what it showed");
                 for (writer, tip) in tips {
                     let waits = self.held.missing(writer, tip).map(Problem::missing);
-                    self.fail_owed(id, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
+                    self.fail_unless_archived(id, (writer, tip), problem.clone().or(waits).unwrap_or_else(unsent));
                 }
             }
         }
