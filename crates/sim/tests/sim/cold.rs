@@ -140,6 +140,21 @@ fn with_a_dead_archive_a_hold_reaches_every_plant_and_other_orders_on_its_part_a
 }
 
 #[test]
+fn a_lifted_hold_that_is_sent_again_with_a_dead_archive_stays_lifted() {
+    let mut aged = Aged::new(0);
+    let lift = r#"{"key":"lift","by":"quality","steps":[{"kind":"lift","part":"other","hold":"first"}]}"#;
+    aged.spread_ms(aged.plants[0], lift);
+    aged.age();
+    aged.restart();
+    aged.set_archive_dead(true);
+    let entries = aged.world.replica(aged.plants[2]).entries();
+    aged.spread_ms(aged.plants[2], &order("first", "hold", "other"));
+    assert!(aged.world.replica(aged.plants[2]).entries() > entries, "it gets a second receipt");
+    aged.set_archive_dead(false);
+    aged.assert_all_read("other", "/status", "in-work");
+}
+
+#[test]
 fn plants_that_cannot_reach_the_archive_get_a_ticks_blocks_from_its_writer() {
     let mut aged = Aged::new(0);
     aged.set_archive_dead(true);
