@@ -103,7 +103,7 @@ impl Workload {
     pub fn reconnect_due_us(&self, shift: u32, tablet: u32) -> i64 {
         let (start_us, end_us) = (self.shift_start_us(shift), self.shift_end_us(shift));
         let window = match (self.shape.tricklers().contains(&tablet), self.shape.storm) {
-            (true, _) => end_us - 1_000_000..end_us,
+            (true, _) => end_us - self.shape.trickle_gap_us()..end_us,
             (false, true) => start_us..start_us + 1_000_000,
             (false, false) => start_us..end_us,
         };
@@ -125,7 +125,7 @@ impl Workload {
         let shape = &self.shape;
         let mut parts: BTreeSet<Part> = shape.survivors().map(Part::End).collect();
         parts.extend(self.last_orders().flat_map(|order| order.lanes()));
-        parts.extend(shape.tricklers().filter(|_| shape.duration_s > 1).map(Part::Bench));
+        parts.extend(shape.tricklers().filter(|_| shape.trickled_values() > 1).map(Part::Bench));
         for shift in 0..shape.shifts {
             parts.extend(self.probes(shift).into_iter().map(|(_, part)| part));
             parts.extend((0..shape.tablets).flat_map(|tablet| self.visits(shift, tablet)).map(|visit| visit.part));

@@ -18,7 +18,7 @@ pub enum Part {
     Assembly(u32),
     /// The one assembly that many tablets measure.
     SharedAssembly,
-    /// What a connected tablet measures, once a second.
+    /// What a connected tablet measures.
     Bench(u32),
     /// A new part that one tablet measures last. Once a plant can read it, the plant has that tablet's shift.
     FirstArticle { shift: u32, tablet: u32 },

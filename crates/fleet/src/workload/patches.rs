@@ -129,11 +129,11 @@ impl Workload {
     /// What a connected tablet records during a shift change, each patch with its due time. The last is watched for.
     pub fn trickle(&self, shift: u32, tablet: u32) -> impl Iterator<Item = (i64, Part, Patch)> {
         let mut inspector = self.inspector(shift, tablet);
-        let last = self.shape.duration_s - 1;
-        (0..=last).map(move |second| {
-            let part = if second == last { Part::FirstArticle { shift, tablet } } else { Part::Bench(tablet) };
-            let due_us = self.reconnect_due_us(shift, tablet) - i64::from(last - second) * 1_000_000;
-            (due_us, part, self.measurement(&mut inspector, part, second))
+        let last = self.shape.trickled_values() - 1;
+        (0..=last).map(move |number| {
+            let part = if number == last { Part::FirstArticle { shift, tablet } } else { Part::Bench(tablet) };
+            let due_us = self.reconnect_due_us(shift, tablet) - i64::from(last - number) * self.shape.trickle_gap_us();
+            (due_us, part, self.measurement(&mut inspector, part, number))
         })
     }
 

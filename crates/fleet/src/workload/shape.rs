@@ -31,9 +31,12 @@ pub struct Shape {
     /// Further tablets that run but stay offline
     #[arg(long, default_value = "0", default_value_if("reference", "true", "3000"))]
     pub idle_tablets: u32,
-    /// Further tablets that stay connected and each record one patch a second
+    /// Further tablets that stay connected and each record one value at a time
     #[arg(long, default_value_t = 0)]
     pub trickle_tablets: u32,
+    /// Time between two values of each of those
+    #[arg(long, default_value_t = 1)]
+    pub trickle_gap_s: u32,
     /// Measurements in one tablet's shift
     #[arg(long, default_value_t = 50_000)]
     pub patches: u32,
@@ -138,6 +141,7 @@ impl Shape {
         ensure!((1..=PLANTS_MAX).contains(&self.plants), "--plants must be from 1 to {PLANTS_MAX}");
         ensure!(self.patches > 0 && self.duration_s > 0, "--patches and --duration-s must be at least 1");
         ensure!(self.shifts > 0, "--shifts must be at least 1");
+        ensure!((1..=self.duration_s).contains(&self.trickle_gap_s), "--trickle-gap-s must be from 1 to --duration-s");
         ensure!((1..=self.patches).contains(&self.tablet_parts()), "--tablet-parts must be from 1 to --patches");
         ensure!(self.shared_parts() < self.tablet_parts(), "--shared-parts must be fewer than a tablet's parts");
         ensure!((0.0..=2.0).contains(&self.zipf), "--zipf must be from 0 to 2");
@@ -192,11 +196,20 @@ impl Shape {
         self.tablets..self.tablets + self.trickle_tablets
     }
 
+    /// What one connected tablet records in one shift change.
+    pub fn trickled_values(&self) -> u32 {
+        self.duration_s / self.trickle_gap_s
+    }
+
+    pub fn trickle_gap_us(&self) -> i64 {
+        i64::from(self.trickle_gap_s) * 1_000_000
+    }
+
     /// The patches that tablets record in one shift change.
     pub fn shift_patches(&self) -> u64 {
         u64::from(self.tablets) * u64::from(self.patches + self.notes)
             + u64::from(self.assembly_tablets.min(self.tablets)) * u64::from(CHARACTERISTICS)
-            + u64::from(self.trickle_tablets) * u64::from(self.duration_s)
+            + u64::from(self.trickle_tablets) * u64::from(self.trickled_values())
     }
 
     /// The shape that these command-line flags give.

@@ -107,3 +107,25 @@ fn any_plant_that_alone_can_reach_a_backlog_fetches_it_for_its_site() {
         assert!(world.run_until(15_000, |world| are_level(world, &plants)), "{reaching}");
     }
 }
+
+#[test]
+fn a_backlog_comes_from_the_nearer_of_two_sites_though_the_other_answers_first() {
+    let mut world = World::new(1);
+    world.tuning.lag_ticks = 100;
+    let plants = world.add_sites(&[(Site(0), 1), (Site(60), 1), (Site(100), 1)]);
+    world.run_for(30_000);
+    world.isolate(&plants[2..]);
+    world.run_for(30_000);
+    (0..500).for_each(|key| _ = world.order(plants[key % 2], &hold(&format!("P{key}"), key)).unwrap());
+    world.run_for(5_000);
+    let received = |world: &World| [0, 1].map(|from| world.bytes_sent_between(plants[from], plants[2]));
+    let before = received(&world);
+    world.kill(plants[1]);
+    world.heal();
+    assert!(world.run_until(9_000, |world| received(world)[0] > before[0]));
+    world.run_for(250);
+    world.start(plants[1]).unwrap();
+    assert!(world.run_until(5_000, |world| world.replica(plants[2]).entries() >= 1_000));
+    let [far, near] = [0, 1].map(|from| received(&world)[from] - before[from]);
+    assert!(near > 5 * far, "{near} bytes came from the nearer site, and {far} from the other");
+}
