@@ -23,3 +23,12 @@ and share of the shelf, and one that lacks a cause must be held durably. Groupin
 **What is left.** The slow receipts are mostly in the first second, when all 2,000 first packs come at once. Verifying is then 36% of the plant's time: a first pack
 has five signature checks, two of them repeats. After that, the profile is mostly wake-ups, sockets and
 fsyncs. Letting a tablet push a small pack unasked would save a round trip, and lift the limit of 48 fetches at a time. It was not tried.
+
+## Passing values share a seal
+
+A value that was sealed by itself cost every plant over 500 bytes. Values that are known to pass now wait until 1.9 s after the last seal. At four values a second, each then takes 92 bytes of a plant's log.
+
+The wait counts from the last seal, and not from the first value. So a value that comes after a pause goes at once, where waiting would only have delayed it. A tablet that records every five seconds gains nothing, and loses nothing.
+Part of what is left is the plant's own tick with the witness for each seal. Letting witnesses wait for a tick that is due anyway was not tried.
+
+A tablet now also [sends a small pack unasked](bytes-in-flight.md).

@@ -1,5 +1,7 @@
 # One scheduler, fed by what jobs really cost
 
+[The idle class](idle-class.md) has since replaced this scheduler.
+
 This replaces the spacing of shifts in [overload.md](overload.md).
 
 ## The problem
