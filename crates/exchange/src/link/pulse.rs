@@ -30,7 +30,8 @@ const SAMPLE_MS: [u64; 2] = [150, 1_000];
 pub enum Distance {
     Near,
     Far,
-    /// It is far, which took more than the first few seconds to show.
+    /// These took more than the first few seconds to show.
+    NearAtLength,
     FarAtLength,
 }
 
@@ -181,8 +182,11 @@ impl Pulse {
         let (least_ms, [.., slowest_ms]) = (self.least_round_trip_ms?, self.quickest_ms);
         let are_enough = self.is_long_sampled() || self.vouched_samples >= VOUCHED_SAMPLES;
         let is_far = are_enough && slowest_ms <= least_ms + 2 + least_ms / 8;
-        let far = if self.samples <= QUICK_SAMPLES { Distance::Far } else { Distance::FarAtLength };
-        if least_ms < FAR_MS { Some(Distance::Near) } else { is_far.then_some(far) }
+        let (near, far) = match self.samples <= QUICK_SAMPLES {
+            true => (Distance::Near, Distance::Far),
+            false => (Distance::NearAtLength, Distance::FarAtLength),
+        };
+        if least_ms < FAR_MS { Some(near) } else { is_far.then_some(far) }
     }
 
     fn is_long_sampled(&self) -> bool {
@@ -243,7 +247,9 @@ mod tests {
         for (worth, needed) in [(Worth::Nothing, None), (Worth::Plain, Some(31)), (Worth::Vouched, Some(8))] {
             let mut pulse = Pulse::new(0);
             assert_eq!((1..100).find(|_| sample(&mut pulse, 12, worth).is_some()), needed);
-            assert_eq!([9, 500].map(|sample_ms| sample(&mut pulse, sample_ms, worth)), [Some(Distance::Near); 2]);
+            let near = if needed.is_some() { Distance::NearAtLength } else { Distance::Near };
+            (0..16).for_each(|_| _ = sample(&mut pulse, 12, worth));
+            assert_eq!([9, 500].map(|sample_ms| sample(&mut pulse, sample_ms, worth)), [Some(near); 2]);
         }
     }
 

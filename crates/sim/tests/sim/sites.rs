@@ -144,6 +144,21 @@ fn a_plant_that_stands_alone_is_a_site_within_a_minute() {
 }
 
 #[test]
+fn a_lucky_ping_makes_an_idle_fleet_write_nothing() {
+    let mut world = World::new(1);
+    world.timing.jitter_ms = 40;
+    let plants = world.add_sites(&[(Site(0), 3), (Site(4), 3)]);
+    for (index, plant) in plants.iter().enumerate() {
+        world.config(*plant).site = Some(format!("site-{}", index / 3));
+        world.restart(*plant);
+    }
+    world.run_for(70_000);
+    let hash = world.replica(plants[0]).history_hash();
+    world.run_for(200_000);
+    assert_eq!(world.replica(plants[0]).history_hash(), hash);
+}
+
+#[test]
 fn named_sites_go_by_their_names_however_near_they_are() {
     let mut world = World::new(1);
     let plants = world.add_sites(&[(Site(0), 4)]);

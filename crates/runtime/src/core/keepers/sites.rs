@@ -14,7 +14,7 @@ use twinlaw_history::{Site, Tip, WriterId};
 /// Plants whose round trips differ by less are taken as equally near, so that not all ask the same one.
 const ALIKE_MS: u64 = 8;
 /// A round trip this short is no lucky ping to a plant that is just too far to be a mate.
-const PLAINLY_NEAR_MS: u64 = 4;
+const PLAINLY_NEAR_MS: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Sites {
@@ -121,19 +121,20 @@ impl Core {
         (*is_pressing, *has_put_off) = (*is_pressing && *is_undeclared, false);
         for plant in self.exchange.plants() {
             let id = plant.enrolment.id();
-            let is_by_chance = match plant.distance {
-                Some(Distance::Near) => own.far.contains(&id) && plant.round_trip_ms > Some(PLAINLY_NEAR_MS),
-                Some(Distance::FarAtLength) => !own.near.contains(&id) && !own.far.contains(&id),
-                Some(Distance::Far) | None => false,
-            };
-            *has_put_off |= is_by_chance && is_idle;
-            let (is_news, presses) = match plant.distance.filter(|_| !(is_by_chance && is_idle)) {
-                Some(Distance::Near) if own.far.remove(&id) => (own.near.insert(id), true),
-                Some(Distance::Near) => (own.near.insert(id), *are_several || own.name.is_some()),
-                Some(_) => (!own.near.contains(&id) && own.far.insert(id), true),
-                None => (false, false),
-            };
-            (has_news, *is_pressing) = (has_news || is_news, *is_pressing || (is_news && presses));
+            let is_near = matches!(plant.distance, Some(Distance::Near | Distance::NearAtLength));
+            let was_far = own.far.contains(&id);
+            if plant.distance.is_none() || own.near.contains(&id) || (was_far && !is_near) {
+                continue;
+            }
+            let is_late = was_far || matches!(plant.distance, Some(Distance::NearAtLength | Distance::FarAtLength));
+            if is_idle && is_late && plant.round_trip_ms > Some(PLAINLY_NEAR_MS) {
+                *has_put_off = true;
+                continue;
+            }
+            own.far.remove(&id);
+            if is_near { &mut own.near } else { &mut own.far }.insert(id);
+            has_news = true;
+            *is_pressing |= !is_near || was_far || *are_several || own.name.is_some();
         }
         *is_undeclared |= has_news;
         has_news
