@@ -1,7 +1,7 @@
 # A release takes one round trip
 
 **Problem.** A release counts only on questions that were sent after it came. A round of them began only once the last was answered, so under a stream of releases each waited for up to two round trips to a majority.
-And when one hub of twenty plants dropped to 1 Mbit/s, releases at the other sites took four times as long. That is not mended.
+And when one hub of twenty plants dropped to 1 Mbit/s, releases at the other sites took four times as long. That was [mended later](slow-hub.md).
 
 ## What was changed
 
@@ -46,5 +46,4 @@ These are the 50th and 90th percentiles of releases at the other sites, in ms, w
 | The same, also while it lags | 458 / 867, 493 / 919 |
 | From most of its neighbours in the tree | 497 / 896, 361 / 812, 158 / 240 |
 
-The first good run was taken for a fix, and was luck. None of these was kept. Nobody has looked at whether the hub became busy in the bad runs, or at which ticks the releases waited for, and that comes first.
-Fetching those ticks from the plant that named them is untried. An echo has only the seals' numbers, so it would need a request by number.
+The first good run was taken for a fix, and was luck. None of these was kept. [A later attempt](slow-hub.md) worked.

@@ -59,7 +59,7 @@ pub(crate) enum Message {
     /// The suffix of an offer in a tablet's next message, which may be its hello.
     Enclosed(Enclosed),
     /// A small suffix, unasked. The receiver answers once it is durable there.
-    Keep(Parcel),
+    Keep(Bytes),
     /// What a neighbour in the tree has gathered for the receiver. With `up`, the sender hangs under the receiver.
     Relayed {
         up: bool,
@@ -179,7 +179,7 @@ cbor_enum!(Message, "a kind of message" {
     5 => Probe(hash),
     6 => Compare { opening, spans },
     7 => Offers(offers),
-    8 => Keep(parcel),
+    8 => Keep(suffix),
     9 => Need(missing),
     110 => WantBlocks(hashes),
     111 => Blocks(copies),

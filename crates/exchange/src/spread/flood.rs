@@ -46,10 +46,10 @@ impl Spread {
         for (link, message) in self.relay.take_for(keepers) {
             node.send_bytes(link, Channel::Urgent, encode(0, &message));
         }
-        let members = keepers.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect();
-        let parcel = self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers: members, bytes }, node.now_ms());
-        let keep = encode(0, &Message::Keep(parcel));
+        let keep = encode(0, &Message::Keep(bytes.clone()));
         keepers.iter().for_each(|id| node.send_bytes(*id, Channel::Urgent, keep.clone()));
+        let keepers = keepers.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect();
+        self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers, bytes }, node.now_ms());
         self.tempo.on_tick();
         self.send_relayed(node);
     }

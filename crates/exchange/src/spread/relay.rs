@@ -113,13 +113,12 @@ impl Relay {
     }
 
     /// Starts something on its way to every plant.
-    pub fn publish(&mut self, tree: &Tree, cargo: Cargo, now_ms: u64) -> Parcel {
+    pub fn publish(&mut self, tree: &Tree, cargo: Cargo, now_ms: u64) {
         self.published += 1;
         let parcel = Parcel { from: self.me, number: self.published, cargo };
         self.remember(&parcel, true, now_ms);
         self.pack(tree, tree.neighbours(), &parcel);
         self.is_parent_due = true;
-        parcel
     }
 
     /// Passes on what came over `link`, and says whether it is new. It leaves the site only if it is on its way `up`,

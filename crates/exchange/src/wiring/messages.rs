@@ -109,7 +109,7 @@ impl Exchange {
             Message::Neighbours(_) => return Err("only a plant tells a tablet of its neighbours"),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
-            Message::Keep(parcel) if link.mesh => self.on_keep(id, parcel)?,
+            Message::Keep(suffix) if link.mesh => self.on_keep(id, suffix),
             Message::Relayed { up, parcels, offers } if link.mesh => {
                 self.on_relayed(id, up, parcels);
                 offers.into_iter().for_each(|offer| self.on_offer(id, offer));

@@ -3,7 +3,7 @@
 use crate::fetch::Haste;
 use crate::intake::{Origin, Pushed, Turn};
 use crate::message::{ChainTip, Message, hand};
-use crate::spread::relay::{Cargo, Parcel};
+use crate::spread::relay::Parcel;
 use crate::spread::sites::Place;
 use crate::spread::{Relayed, Route, Routed};
 use crate::{Exchange, LinkId};
@@ -76,9 +76,8 @@ impl Exchange {
         self.spread.on_handed(&mut self.node, &self.fetch, suffix, origin);
     }
 
-    pub(super) fn on_keep(&mut self, link: LinkId, parcel: Parcel) -> Result<(), &'static str> {
-        let Cargo::Suffix { bytes, .. } = &parcel.cargo else { return Err("only a suffix can be kept") };
-        let (pushed, sites) = (Pushed { bytes: bytes.clone(), link: Some(link), keep: true }, self.spread.sites());
+    pub(super) fn on_keep(&mut self, link: LinkId, bytes: bytes::Bytes) {
+        let (pushed, sites) = (Pushed { bytes, link: Some(link), keep: true }, self.spread.sites());
         // A writer needs only some of its keepers, so a busy one leaves it to the others. A mate has until another site answers.
         let turn = match (sites.place().busy, sites.is_mate_among_sites(link)) {
             (true, _) if !self.is_lagging() => Turn::Last,
@@ -86,7 +85,6 @@ impl Exchange {
             (false, false) => Turn::Now,
         };
         self.intake.push_unasked(pushed, turn, self.node.now_ms());
-        Ok(())
     }
 
     pub(super) fn on_relayed(&mut self, link: LinkId, up: bool, parcels: Vec<Parcel>) {

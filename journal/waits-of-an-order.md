@@ -1,0 +1,35 @@
+# The waits on an order's way
+
+**Problem.** Receipts at two sites must have a p99 of 60 ms, holds must be everywhere in 200 ms, and releases must take 300 ms. The goals are 40, 140 and 240, and the distances alone take 30, 105 and 210.
+
+A busy machine cannot time 40 plants, so `crates/sim/examples/order_waits.rs` plays the reference fleet's orders in virtual time. A job takes up to 2 ms there, and computing none. It shows what the protocol's own waits add, and counts the work that shorter ones make.
+It has no shifts, and says nothing of a plant that is short of processor time.
+
+| at 4,000 orders a second; p99 in ms | receipts | releases | holds | ticks a second | a plant's messages a second |
+| --- | --- | --- | --- | --- | --- |
+| Before | 49 | 250 | 140 | 1,540 | 1,560 |
+| **Now** | 38 | 234 | 122 | 2,620 | 2,210 |
+| Now, but relaying every 8 ms as before | 38 | 235 | 129 | 2,640 | 2,010 |
+| Now, with syncs of 0 to 6 ms | 50 | 243 | 135 | 2,630 | 2,200 |
+| The same, with no overlapping | 54 | 248 | 144 | 2,620 | 2,200 |
+| Now, at 10,000 orders | 51 | 250 | 145 | 1,820 | 2,480 |
+| Now, at 24,000 | 57 | 260 | 150 | 1,720 | 3,320 |
+
+## What changed
+
+1. **The wait for a tick is scaled by the square of the load,** up to about 12,000 orders a second. [The old rule](tempo.md) went by ticks alone, so it waited 16 ms at the reference load and hardly more at six times that.
+   Now spare time buys latency, and a loaded fleet makes as few ticks as before. That is the 11 ms off receipts. Each plant's own processor time would be a better measure, but a process cannot see it on a shared machine, and seeds could not replay it.
+2. **Relays gather for 4 ms** in place of 8. That is 7 ms off holds, for a tenth more messages and a third more operations on the disk.
+3. **Ticks overlap their syncs,** and so do batches of imports. That is 4 ms off receipts and 9 off holds on a slow disk. A tick's job sets a flag once it has appended, which the core reads if the job still runs after 2 ms.
+   So a quick disk pays for no second job. A tick with a declaration, or with an order that must go back into the queue, allows no overlap.
+4. **A mate keeps a tick in its next commit,** and not in one of its own, since the receipt waits at least 12 ms for another site. A plant that is working off a backlog is not asked as a spare. These were not measured apart.
+5. **Echoes are looked at after each commit** while a release waits, and not every 5 ms. It went in with the first change, and the two took 15 ms off releases.
+
+## What was not built
+
+- **Keepers that answer on raw bytes.** The trial that suggested it compared one sync with three under a lock. Commits now sync off the lock, and a raw copy needs the same two syncs to keep the promises about damage.
+  And the answer that a receipt waits for longest is from another site, which must have the tick's causes too.
+- **Sending a tick before its own sync.** It would save two syncs of four, but a power cut could then fork the chain.
+- **Echoes that name only what was held a second ago,** which would spare a release its wait for new ticks. A plant that was paused with its clocks would leave out old orders, so P9 would no longer be exact.
+
+Overlapping raised a simulated plant's capacity from about 4,300 orders a second to 6,500, so the test of overload now offers twice as many, and demands twice as many served.
