@@ -55,12 +55,12 @@ impl Spread {
     }
 
     pub fn tick_wait_ms(&self) -> u64 {
-        self.tempo.wait_ms()
+        self.tempo.own_wait_ms(self.sites.next_site_ms().unwrap_or(0))
     }
 
     /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
     pub fn gather_ms(&self, node: &Node) -> u64 {
-        node.tuning().relay_gather_ms.max(self.tempo.wait_ms() * 2 / 3)
+        node.tuning().relay_gather_ms.max(self.tempo.wait_ms() / 2)
     }
 
     pub fn hurry(&mut self, node: &Node, starts: &[LogPosition]) {

@@ -114,7 +114,6 @@ impl Spread {
         let Some(last) = commit.suffix.seals().last().filter(|_| node.role() == Role::Plant) else { return };
         if last.role == Role::Plant {
             self.spared.on_tick(last.writer == node.me(), commit.new_entries);
-            self.tempo.on_entries(commit.new_entries);
         }
         let tablets = commit.suffix.seals().iter().filter(|seal| seal.role == Role::Tablet);
         for tip in tablets.map(|seal| (seal.writer, seal.tip)).collect::<BTreeMap<_, _>>() {

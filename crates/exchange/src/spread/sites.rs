@@ -91,6 +91,7 @@ pub(crate) struct Sites {
     others: BTreeMap<Member, (LinkId, Plant)>,
     tree: Tree,
     upstream: Option<LinkId>,
+    next_site_ms: Option<u64>,
 }
 
 fn mix(values: [u64; 3]) -> u64 {
@@ -105,7 +106,7 @@ impl Sites {
     pub fn new(writer: WriterId, member: Member) -> Sites {
         let place = Place { site: label(writer), ..Place::default() };
         let me = Plant { member, writer, place, least_round_trip_ms: 0, prompt: true };
-        Sites { me, others: BTreeMap::new(), tree: Tree::default(), upstream: None }
+        Sites { me, others: BTreeMap::new(), tree: Tree::default(), upstream: None, next_site_ms: None }
     }
 
     pub fn place(&self) -> Place {
@@ -153,9 +154,14 @@ impl Sites {
         self.in_reach().filter(|(_, plant)| self.is_near(plant))
     }
 
+    /// The round trip to the nearest other site in reach.
+    pub fn next_site_ms(&self) -> Option<u64> {
+        self.next_site_ms
+    }
+
     /// Whether the link leads to a mate, and another site is in reach too.
     pub fn is_mate_among_sites(&self, link: LinkId) -> bool {
-        self.mates().any(|(id, _)| id == link) && self.in_reach().any(|(_, plant)| !self.is_near(plant))
+        self.next_site_ms.is_some() && self.mates().any(|(id, _)| id == link)
     }
 
     fn is_near(&self, plant: &Plant) -> bool {
@@ -182,6 +188,11 @@ impl Sites {
         };
         let parent = parent.map(|(_, plant)| plant.member);
         self.upstream = upstream;
+        self.next_site_ms = self
+            .in_reach()
+            .map(|(_, plant)| plant.least_round_trip_ms)
+            .filter(|ms| (NEAR_MS + 1..u64::MAX).contains(ms))
+            .min();
         (self.me.place.site, self.me.place.parent, self.tree) = (label(site), parent, tree);
     }
 
