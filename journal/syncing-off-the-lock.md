@@ -42,6 +42,17 @@ And a cut in steps copies a torn tail into a plain file, where its mark makes it
 
 ## Measured
 
+On a quiet 32-core machine, `twinlaw fleet --plants 8 --sites 2 --plant-cores 2 --tablets 40 --patches 50000 --order-rate 2000 --duration-s 8` ran three times at each of `80ff9e11` and `d85615ca`, in turn.
+Only the rounds and the spare slots lie between those, so a plant still made one tick at a time. A preload set the time of a sync in the first two rows. Each cell has the range before, and then after.
+
+| a sync takes | receipts' median, ms | receipts' p99, ms | holds' p99, ms | cores at the busiest plant |
+| --- | --- | --- | --- | --- |
+| 1 to 5 ms | 55 to 56; 43 to 44 | 80 to 82; 58 to 60 | 84 to 94; 62 to 68 | 0.45 to 0.52; 0.47 to 0.53 |
+| 1 ms | 28 to 29; 26 | 42 to 43; 35 to 41 | 44 to 56; 39 to 80 | 0.61 to 0.65; 0.62 to 0.74 |
+| What the machine's disk took | 22 to 23; 22 to 23 | 37 to 44; 32 to 42 | 35 to 57; 37 to 45 | 0.79 to 0.84; 0.76 to 0.88 |
+
+So rounds gain on slow disks. On a quick one the ranges overlap, and they save no processor time anywhere.
+
 `cargo run --release -p twinlaw-store --example commits` has four threads commit 800 ticks a second for 5 s. A preload made each sync take 1 to 5 ms, and 1 ms more for each 400 kB.
 Each cell is one run on a busy machine, and gives the ticks' median and p99 in milliseconds. The first column is the same build with `commit` in place of `append`.
 
@@ -82,6 +93,7 @@ The ring of [the format's note](log-format-2.md) needs one. But the proof there 
 
 The simulator runs each job on a stack of its own, and a commit gives way before each round. So every blocking commit has steps, with no change to its callers, and reads, other commits and faults come between them.
 Planted bugs show a pending run, keep an undone one, and publish at the append. They were caught within 152, 12 and 3 seeds. The store's `pipeline.rs` stops the disk at each operation of a stream of overlapping batches.
+No seed takes a log away from a running node, since the checkers know of a lost disk only while its node is down. The runtime's `pending.rs` does that once.
 
 ## What went wrong on the way
 

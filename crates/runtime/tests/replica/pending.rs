@@ -55,3 +55,15 @@ fn a_failed_sync_leaves_nothing_of_its_ticks_in_a_lane_or_in_the_chain() {
         assert_eq!(read(&plant, "A"), read(&site.restart(plant), "A"));
     }
 }
+
+#[test]
+fn no_tick_is_acknowledged_or_shown_once_another_program_has_taken_the_log_away() {
+    let site = Site::new();
+    for plant in plants(&site) {
+        let (before, (_, pending)) = (read(&plant, "A"), append(&plant, site.order(&[hold("A", "H")])));
+        plant.disk.take_away(&plant.disk.locate("log", u64::MAX >> 16).0);
+        assert!(plant.await_durable(&pending).unwrap_err().to_string().contains("removed or replaced"));
+        assert!(plant.tick(input(vec![site.order(&[hold("A", "I")])])).is_err());
+        assert_eq!(read(&plant, "A"), before);
+    }
+}
