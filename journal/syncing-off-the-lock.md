@@ -65,7 +65,7 @@ Each cell is one run on a busy machine, and gives the ticks' median and p99 in m
 | 5 photos of 3 MB | 45, 160 | 14, 63 | 15, 45 |
 | A photo of 30 MB | | 14, 62 | 14, 38 |
 
-A thread there waits for its own last commit too, so its ticks take four syncs. In the case with syncs of 200 ms, the median hold took 923 ms before ticks overlapped each other.
+A thread there waits for its own last commit too, so its ticks take four syncs. In the case with syncs of 200 ms, the median hold took 923 ms before ticks overlapped each other, and 755 and 876 ms after.
 
 - **Suffixes of up to 4 MiB go through the tail.** A file of their own costs four syncs under the lock, after a drain. With syncs of 1 ms the two ways were level at 3 MB (p99 18 and 19 ms), and the file won at 5.5 MB (17 and 27).
 - **A staged file brings its parity,** made from memory with no lock. With syncs of 1 ms, that took the p99 beside a 30 MB photo from 30 to 9 ms.
@@ -77,6 +77,10 @@ Parity is made from the tail's bytes. It used to read each page back with a call
 
 On ext4 a lone tick's commit took 250 µs of processor time, against 80 to 100 µs in RAM. `fdatasync` had 47% of a profile, `pwrite` 6%, and the reads of slots and the check of the file's name 3% each.
 So a cache of the slots was not built. What is left to save is the number of rounds, which the pace of ticks and imports sets.
+A relayed tick, for which nobody waits, could let its second round wait a few milliseconds for the next batch. That is not built.
+
+A plant of the reference fleet seemed to write 35 MB/s for 1.5 MB/s of log. A script with the writes of a 3 kB commit was counted 132 kB in `/proc/PID/io`, but 34 kB in seven requests reached the device.
+The kernel counts a whole large folio when one page of it changes. Writing the head and the zeros page by page took the count to 27 kB, and saved no request and no processor time, so it was left out.
 
 ## Why an answer still waits for two syncs
 
