@@ -65,7 +65,7 @@ Each cell is one run on a busy machine, and gives the ticks' median and p99 in m
 | 5 photos of 3 MB | 45, 160 | 14, 63 | 15, 45 |
 | A photo of 30 MB | | 14, 62 | 14, 38 |
 
-A thread there waits for its own last commit too, so its ticks take four syncs. In the case with syncs of 200 ms, the median hold took 923 ms before ticks overlapped each other, and 755 and 876 ms after.
+A thread there waits for its own last commit too, so its ticks take four syncs. In the case with syncs of 200 ms, the median hold took 923 ms before ticks overlapped each other, and 755 to 876 ms in three runs after.
 
 - **Suffixes of up to 4 MiB go through the tail.** A file of their own costs four syncs under the lock, after a drain. With syncs of 1 ms the two ways were level at 3 MB (p99 18 and 19 ms), and the file won at 5.5 MB (17 and 27).
 - **A staged file brings its parity,** made from memory with no lock. With syncs of 1 ms, that took the p99 beside a 30 MB photo from 30 to 9 ms.
