@@ -312,6 +312,6 @@ impl RunBuilder {
 
     /// Checks the run as any importer would.
     pub fn finish(self) -> Result<Run, Invalid> {
-        Run::parse(self.writer, self.bytes.into())
+        Run::parse_hashed(self.writer, self.bytes.into(), Some(EntryId(self.hasher.finalize().into())))
     }
 }
