@@ -1,13 +1,14 @@
 """Brings plants damaged copies of a suffix that reaches them in no other way."""
 
+import re
 import time
 
 from .host import Host
 from .node import Node
 from .tablets import measure, sourced
 
-SEALED_HEAD = bytes.fromhex("830186015820")
-"""How a sealed pack's head starts, up to the writer id (docs/format.md). Its fourth byte is the seal's version."""
+SEALED_HEAD = re.compile(rb"(\x83\x01|\x84\x02)\x86\x01\x58\x20")
+"""How a sealed pack's head starts in each encoding, up to the writer id. Its fourth byte is the seal's version."""
 
 
 def changed(suffix: bytes, offset: int, mask: int) -> bytes:
@@ -31,11 +32,12 @@ def damaged_copies(suffix: bytes, bare: bool) -> dict[str, bytes]:
         previous = start + 1 + 32
         signature = previous + 32
     else:
-        head = suffix.index(SEALED_HEAD, start)
-        previous = head + len(SEALED_HEAD) + 32 + 1
+        head = SEALED_HEAD.search(suffix, start)
+        assert head, "the last pack is sealed"
+        previous = head.end() + 32 + 1
         signature = previous + 34 + 1 + 2
         assert suffix[previous : previous + 2] == b"\x58\x20", "the last pack names a previous seal"
-        copies["unknown version"] = changed(suffix, head + 3, 3)
+        copies["unknown version"] = changed(suffix, head.start() + 3, 3)
     copies["broken chain"] = changed(suffix, previous + 9, 1)
     copies["bad signature"] = changed(suffix, signature + 9, 1)
     return {f"{damage}, in a bare pack" if bare else damage: copy for damage, copy in copies.items()}
