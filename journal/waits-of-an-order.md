@@ -8,22 +8,29 @@ It has no shifts, and says nothing of a plant that is short of processor time.
 | at 4,000 orders a second; p99 in ms | receipts | releases | holds | ticks a second | a plant's messages a second |
 | --- | --- | --- | --- | --- | --- |
 | Before | 49 | 250 | 140 | 1,540 | 1,560 |
-| **Now** | 38 | 234 | 122 | 2,620 | 2,210 |
-| Now, but relaying every 8 ms as before | 38 | 235 | 129 | 2,640 | 2,010 |
-| Now, with syncs of 0 to 6 ms | 50 | 243 | 135 | 2,630 | 2,200 |
+| **Now** | 40 | 238 | 144 | 1,750 | 1,630 |
+| Now, with syncs of 0 to 6 ms | 52 | 247 | 152 | 1,750 | 1,630 |
+| Now, at 10,000 orders | 45 | 247 | 145 | 1,920 | 2,500 |
+| Now, at 24,000 | 47 | 252 | 149 | 1,990 | 3,410 |
+| Short waits: 5 ms for a tick and 4 for relays, at every plant | 38 | 234 | 122 | 2,620 | 2,210 |
+| The same, but relaying every 8 ms | 38 | 235 | 129 | 2,640 | 2,010 |
+| Short waits, with syncs of 0 to 6 ms | 50 | 243 | 135 | 2,630 | 2,200 |
 | The same, with no overlapping | 54 | 248 | 144 | 2,620 | 2,200 |
-| Now, at 10,000 orders | 51 | 250 | 145 | 1,820 | 2,480 |
-| Now, at 24,000 | 57 | 260 | 150 | 1,720 | 3,320 |
+
+## The wrong guess
+
+Short waits came first: the wait was scaled by the square of the fleet's orders, on the guess that plants had time to spare at the reference load. On 40 two-core machines they had none, since each packet and sync also costs the machine outside the process.
+One shift change there, at 820a0fe4, left the machines 7% idle, with p99s of 129 ms for receipts, 311 for releases and 344 for holds. [An earlier trial](tempo.md) had shown the same. The present rule was chosen after that run, by the model alone.
 
 ## What changed
 
-1. **The wait for a tick is scaled by the square of the load,** up to about 12,000 orders a second. [The old rule](tempo.md) went by ticks alone, so it waited 16 ms at the reference load and hardly more at six times that.
-   Now spare time buys latency, and a loaded fleet makes as few ticks as before. That is the 11 ms off receipts. Each plant's own processor time would be a better measure, but a process cannot see it on a shared machine, and seeds could not replay it.
-2. **Relays gather for 4 ms** in place of 8. That is 7 ms off holds, for a tenth more messages and a third more operations on the disk.
+1. **Half the round trip to the nearest other site counts as waited,** down to a third of the wait. The p99 of receipts is set by the two sites that are 30 ms apart, and the others have time in hand. The feedback then lengthens the others' wait.
+   That takes 9 ms off receipts for 14% more ticks, where short waits took 11 ms for 70% more.
+2. **Relays gather for half the wait,** and for at least 4 ms in place of 8. Only a fleet with few ticks gains by that. Holds on the reference fleet are 4 ms slower than before, and miss their goal.
 3. **Ticks overlap their syncs,** and so do batches of imports. That is 4 ms off receipts and 9 off holds on a slow disk. A tick's job sets a flag once it has appended, which the core reads if the job still runs after 2 ms.
    So a quick disk pays for no second job. A tick with a declaration, or with an order that must go back into the queue, allows no overlap.
 4. **A mate keeps a tick in its next commit,** and not in one of its own, since the receipt waits at least 12 ms for another site. A plant that is working off a backlog is not asked as a spare. These were not measured apart.
-5. **Echoes are looked at after each commit** while a release waits, and not every 5 ms. It went in with the first change, and the two took 15 ms off releases.
+5. **Echoes are looked at after each commit** while a release waits, and not every 5 ms. It went in with the short waits, and the two took 15 ms off releases.
 
 ## What was not built
 
