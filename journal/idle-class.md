@@ -48,6 +48,13 @@ In the idle class all threads have one weight, so saving does not outrank a work
 
 Commits never run in the idle class, and nor does reading for a peer or verifying what ticks wait behind. A suffix of over 8 MiB used to be committed at the priority of its verifying, and now has a class of its own.
 
+## Only in a flood
+
+At first the threads were in the idle class all the time. In one ordinary shift change on the reference fleet, at `820a0fe4`, saving then had a p99 of 287 ms and work lists of 950 ms, against 193 and 688 at `7f7db13`.
+Ticks and their packets had left the machines 7% idle, and shifts and lists took under 4% of them. Much else had changed too, so starvation is a suspicion and is not shown.
+
+Work that small cannot hurt ticks much. So the warden now uses the idle class only while 12 jobs are out, or some have been out for 5 s without a break. At other times those threads have a third of their niceness, which is 2 to 4.
+
 ## Strain
 
 A plant used to count as [strained](the-slowest-plant.md) when its allowance was low. Now it does when one urgent job in twenty has waited over 5 ms to start, for three seconds in a row.

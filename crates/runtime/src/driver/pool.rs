@@ -55,7 +55,7 @@ pub(super) fn spawn_below(
     spawn(name, move || {
         lower_priority(niceness);
         match idlers {
-            Some(idlers) => idlers.with_thread(run),
+            Some(idlers) => idlers.with_thread(niceness, run),
             None => run(),
         }
     })

@@ -4,6 +4,9 @@
 //! other core. The kernel's *idle class* has no such cost. But a thread in it gets almost no time while other programs
 //! fill the machine, and it may hold a lock meanwhile. So threads enter that class only if this process is allowed to take
 //! them out again, and a warden does that whenever they starve.
+//!
+//! They enter it only in a flood. At other times their work is a small part of the plant's and a tablet waits for it, so
+//! the warden makes them only a little nice.
 
 use super::pool::{Work, spawn};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
@@ -18,6 +21,13 @@ const LEAST: Duration = Duration::from_millis(20);
 /// They are then only nice for a while, which doubles each time that they starve again and halves otherwise.
 const RESPITE_MIN: Duration = Duration::from_millis(100);
 const RESPITE_MAX: Duration = Duration::from_secs(10);
+
+/// It is a flood while this many jobs are out, or some have been out all through this many windows. It lasts a little longer.
+const FLOOD_JOBS: usize = 12;
+const FLOOD_WINDOWS: u32 = 50;
+const FLOOD_LINGER: Duration = Duration::from_secs(1);
+/// Outside a flood a thread has a third of its niceness, unless it has this much. Nobody waits for such a thread.
+const UNAWAITED_NICENESS: i32 = 15;
 
 /// Makes this thread nicer by so much.
 pub(crate) fn lower_priority(niceness: i32) {
@@ -48,6 +58,16 @@ mod kernel {
         unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread, policy, &raw const priority) == 0 }
     }
 
+    pub fn set_niceness(thread: i32, niceness: i32) {
+        if let Some(thread) = processor_time(thread).and(rustix::process::Pid::from_raw(thread)) {
+            let _ = rustix::process::setpriority_process(Some(thread), niceness);
+        }
+    }
+
+    pub fn own_niceness() -> i32 {
+        rustix::process::getpriority_process(None).unwrap_or(0)
+    }
+
     /// None unless it is a thread of this process.
     pub fn processor_time(thread: i32) -> Option<Duration> {
         // This is how the kernel numbers a thread's clock.
@@ -68,6 +88,12 @@ mod kernel {
         false
     }
 
+    pub fn set_niceness(_: i32, _: i32) {}
+
+    pub fn own_niceness() -> i32 {
+        0
+    }
+
     pub fn processor_time(_: i32) -> Option<std::time::Duration> {
         None
     }
@@ -75,7 +101,7 @@ mod kernel {
 
 /// The warden shares no lock with the threads that it must rescue.
 enum News {
-    Started(i32),
+    Started { thread: i32, niceness: i32 },
     Ending(i32),
     HasJobs,
 }
@@ -106,14 +132,14 @@ impl Idlers {
         let probe = has_started.recv().ok()?;
         (kernel::set_idle(probe, true) && kernel::set_idle(probe, false)).then(|| drop(end))?;
         let ((news, told), jobs) = (crossbeam_channel::unbounded(), Arc::<Jobs>::default());
-        let warden = Warden { told, jobs: jobs.clone(), threads: BTreeMap::new(), are_idle: true };
+        let warden = Warden { told, jobs: jobs.clone(), threads: BTreeMap::new(), standing: Standing::Prompt };
         spawn("warden", move || _ = warden.run());
         Some(Idlers { jobs, news })
     }
 
     /// This thread is one of them while it does `work`, and must end afterwards.
-    pub fn with_thread(&self, work: impl FnOnce()) {
-        let _ = self.news.send(News::Started(kernel::thread()));
+    pub fn with_thread(&self, niceness: i32, work: impl FnOnce()) {
+        let _ = self.news.send(News::Started { thread: kernel::thread(), niceness });
         work();
         // A stop waits for its end.
         kernel::set_idle(kernel::thread(), false);
@@ -134,25 +160,48 @@ impl Idlers {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Prompt,
+    Nice,
+    Idle,
+}
+
+impl Standing {
+    /// `niceness` counts from the calling thread's.
+    fn give(self, thread: i32, niceness: i32) {
+        let is_raised = self == Standing::Prompt && niceness < UNAWAITED_NICENESS;
+        kernel::set_niceness(thread, kernel::own_niceness() + if is_raised { niceness / 3 } else { niceness });
+        kernel::set_idle(thread, self == Standing::Idle);
+    }
+}
+
 struct Warden {
     told: Receiver<News>,
     jobs: Arc<Jobs>,
-    /// With the processor time that each had at the last look.
-    threads: BTreeMap<i32, Duration>,
-    are_idle: bool,
+    /// With its niceness, and the processor time that it had at the last look.
+    threads: BTreeMap<i32, (i32, Duration)>,
+    standing: Standing,
 }
 
 impl Warden {
     /// This and the two below fail once the plant has stopped.
     fn run(mut self) -> Result<(), RecvTimeoutError> {
-        let mut respite = RESPITE_MIN;
+        let (mut respite, mut full_windows, mut flood_end) = (RESPITE_MIN, 0, Instant::now());
         loop {
             self.await_jobs()?;
-            self.jobs.had_none.store(false, SeqCst);
+            full_windows = if self.jobs.had_none.swap(false, SeqCst) { 0 } else { full_windows + 1 };
+            if self.jobs.count.load(SeqCst) >= FLOOD_JOBS || full_windows >= FLOOD_WINDOWS {
+                flood_end = Instant::now() + FLOOD_LINGER;
+            }
+            if Instant::now() >= flood_end {
+                self.pass(WINDOW, Standing::Prompt)?;
+                continue;
+            }
             self.gained();
-            self.pass(WINDOW, true)?;
+            self.pass(WINDOW, Standing::Idle)?;
             if self.gained() < LEAST && !self.jobs.had_none.load(SeqCst) && self.jobs.count.load(SeqCst) > 0 {
-                self.pass(respite, false)?;
+                self.pass(respite, Standing::Nice)?;
                 respite = RESPITE_MAX.min(2 * respite);
             } else {
                 respite = RESPITE_MIN.max(respite / 2);
@@ -170,9 +219,9 @@ impl Warden {
         }
     }
 
-    fn pass(&mut self, time: Duration, are_idle: bool) -> Result<(), RecvTimeoutError> {
-        if std::mem::replace(&mut self.are_idle, are_idle) != are_idle {
-            self.threads.keys().for_each(|thread| _ = kernel::set_idle(*thread, are_idle));
+    fn pass(&mut self, time: Duration, standing: Standing) -> Result<(), RecvTimeoutError> {
+        if std::mem::replace(&mut self.standing, standing) != standing {
+            self.threads.iter().for_each(|(thread, (niceness, _))| standing.give(*thread, *niceness));
         }
         let end = Instant::now() + time;
         loop {
@@ -185,9 +234,9 @@ impl Warden {
 
     fn hear(&mut self, news: News) {
         match news {
-            News::Started(thread) => {
-                kernel::set_idle(thread, self.are_idle);
-                self.threads.insert(thread, Duration::ZERO);
+            News::Started { thread, niceness } => {
+                self.standing.give(thread, niceness);
+                self.threads.insert(thread, (niceness, Duration::ZERO));
             }
             News::Ending(thread) => _ = self.threads.remove(&thread),
             News::HasJobs => {}
@@ -196,7 +245,7 @@ impl Warden {
 
     /// The processor time that the threads have had since the last call.
     fn gained(&mut self) -> Duration {
-        let gain = |(thread, earlier): (&i32, &mut Duration)| {
+        let gain = |(thread, (_, earlier)): (&i32, &mut (i32, Duration))| {
             let time = kernel::processor_time(*thread).unwrap_or_default();
             time.saturating_sub(std::mem::replace(earlier, time))
         };
@@ -214,10 +263,16 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_gets_no_time_for_its_job_leaves_the_idle_class_for_a_while() {
+    fn a_thread_is_in_the_idle_class_only_in_a_flood_and_leaves_it_for_a_while_if_it_gets_no_time() {
         let Some(idlers) = Idlers::start() else { return assert!(!is_idle()) };
-        let becomes = |wanted| (0..6_000).any(|_| (std::thread::sleep(WINDOW / 10), is_idle() == wanted).1);
-        let job = idlers.counted(Box::new(move || assert!(becomes(true) && becomes(false) && becomes(true))));
-        std::thread::spawn(move || idlers.with_thread(job)).join().unwrap();
+        let (flooded, prompt) = (idlers.clone(), 19.min(kernel::own_niceness() + 3));
+        let job = idlers.counted(Box::new(move || {
+            let comes = |test: &dyn Fn() -> bool| (0..6_000).any(|_| (std::thread::sleep(WINDOW / 10), test()).1);
+            let is_prompt = || !is_idle() && kernel::own_niceness() == prompt;
+            assert!(comes(&is_prompt));
+            let _flood = [(); FLOOD_JOBS].map(|()| flooded.counted(Box::new(|| {})));
+            assert!(comes(&is_idle) && comes(&|| !is_idle()) && comes(&is_idle));
+        }));
+        std::thread::spawn(move || idlers.with_thread(9, job)).join().unwrap();
     }
 }

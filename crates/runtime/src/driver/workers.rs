@@ -11,7 +11,7 @@ use std::time::Instant;
 use twinlaw_exchange::Class;
 
 const CORES_MAX: usize = 8;
-/// At a plant, threads that are at least this nice are in [the idle class](super::priority) if they can be.
+/// At a plant, threads that are at least this nice are in [the idle class](super::priority) during a flood, if they can be.
 const IDLE_NICENESS: i32 = 7;
 
 /// Three steps of niceness halve a thread's share of a full core.
