@@ -170,10 +170,12 @@ macro_rules! numbers {
         }
 
         impl Codec for $name {
+            #[inline]
             fn encode(&self, w: &mut Writer<'_>) {
                 w.uint(self.0);
             }
 
+            #[inline]
             fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
                 let number = r.uint()?;
                 if (1..1 << 40).contains(&number) { Ok(Self(number)) } else { Err(r.expected("a number from 1 to 2^40 - 1")) }

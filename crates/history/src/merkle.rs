@@ -3,8 +3,10 @@
 use crate::Hash;
 use crate::sha_lanes::{hash_all_short, hash_short};
 use sha2::{Digest, Sha256};
+use std::cell::RefCell;
 use std::ops::Range;
 
+const CLIMBED_NODES: usize = 128;
 const PAIRED_NODES_MIN: usize = 16;
 
 /// A node of the tree, with the leaves that it covers.
@@ -149,31 +151,28 @@ impl Tree {
     }
 }
 
-/// Follows audit paths to their roots. Paths from nearby leaves of one tree meet, and from there on are hashed once.
-#[derive(Debug, Default)]
-pub struct Climber {
-    /// By depth, the last two children that were hashed there, and their parent.
-    last: Vec<Option<[Hash; 3]>>,
+thread_local! {
+    /// Two children and their parent. Paths from nearby leaves of one tree meet, and from there on are hashed once.
+    static CLIMBED: RefCell<Vec<Option<[Hash; 3]>>> = RefCell::new(vec![None; CLIMBED_NODES]);
 }
 
-impl Climber {
-    /// The root that `path` leads to from leaf `index` of `count`, or none if the path has the wrong length.
-    pub fn climb(&mut self, leaf: Hash, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
-        self.climb_to(0, leaf, index, count, path)
-    }
+/// The root that `path` leads to from leaf `index` of `count`, or none if the path has the wrong length.
+pub fn climb(leaf: Hash, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
+    CLIMBED.with_borrow_mut(|climbed| climb_with(climbed, leaf, index, count, path))
+}
 
-    fn climb_to(&mut self, depth: usize, leaf: Hash, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
-        if count <= 1 {
-            return (index < count && path.is_empty()).then_some(leaf);
-        }
-        let ((sibling, below), half) = (path.split_last()?, left_count(count));
-        let (left, right) = if index < half {
-            (self.climb_to(depth + 1, leaf, index, half, below)?, *sibling)
-        } else {
-            (*sibling, self.climb_to(depth + 1, leaf, index - half, count - half, below)?)
-        };
-        self.last.resize(self.last.len().max(depth + 1), None);
-        let known = self.last[depth].filter(|last| last[..2] == [left, right]);
-        Some(self.last[depth].insert(known.unwrap_or_else(|| [left, right, parent(left, right)]))[2])
+fn climb_with(climbed: &mut [Option<[Hash; 3]>], leaf: Hash, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
+    if count <= 1 {
+        return (index < count && path.is_empty()).then_some(leaf);
     }
+    let ((sibling, below), half) = (path.split_last()?, left_count(count));
+    let (left, right) = if index < half {
+        (climb_with(climbed, leaf, index, half, below)?, *sibling)
+    } else {
+        (*sibling, climb_with(climbed, leaf, index - half, count - half, below)?)
+    };
+    Some(match &mut climbed[usize::from(left.0[0]) % CLIMBED_NODES] {
+        Some([first, second, known]) if (*first, *second) == (left, right) => *known,
+        slot => slot.insert([left, right, parent(left, right)])[2],
+    })
 }

@@ -21,7 +21,6 @@ pub struct ProofChecker {
     signed: HashSet<(SealId, [u8; 64])>,
     /// The last of those, which the next proof most likely has too.
     latest: Option<Seal>,
-    climber: merkle::Climber,
     /// The signatures that have been put off, if it does that.
     unchecked: Option<Vec<(SealId, [u8; 64], Checker)>>,
 }
@@ -67,8 +66,8 @@ impl ProofChecker {
         self.check_seal(&proof.seal, author)
     }
 
-    fn leads_from(&mut self, proof: &Proof, leaf: Hash) -> bool {
-        self.climber.climb(leaf, proof.index, proof.seal.count, &proof.path) == Some(proof.seal.root)
+    fn leads_from(&self, proof: &Proof, leaf: Hash) -> bool {
+        merkle::climb(leaf, proof.index, proof.seal.count, &proof.path) == Some(proof.seal.root)
     }
 
     /// As [`Seal::check`], unless this very seal has passed before.

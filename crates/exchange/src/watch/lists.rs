@@ -27,7 +27,8 @@ pub(super) struct Watch {
     pub id: u64,
     /// The oldest position for which `moved` is complete.
     floor: LogPosition,
-    parts: BTreeSet<Arc<str>>,
+    /// Nothing that the node does depends on their order.
+    parts: foldhash::HashSet<Arc<str>>,
     /// The lanes that moved since `floor`.
     moved: BTreeSet<Arc<str>>,
     /// Lanes that an answer has left out, so that no token stands for them.
@@ -129,7 +130,7 @@ impl Lists {
         self.slots[slot] = Some(Watch {
             id,
             floor: LogPosition::default(),
-            parts: BTreeSet::new(),
+            parts: Default::default(),
             moved: BTreeSet::new(),
             withheld: BTreeSet::new(),
             behind: BTreeMap::new(),
@@ -222,17 +223,16 @@ impl Lists {
         after: LogPosition,
         statement: Vec<Stated>,
     ) -> Vec<LaneRequest> {
-        let request =
-            |part: &str, after, theirs| (part.to_owned(), LaneRequest { part: part.to_owned(), after, theirs });
         let watch = self.slots[slot].as_mut().expect("an owner's slot is filled");
         watch.floor = watch.floor.max(floor);
+        watch.parts.reserve(statement.iter().filter(|it| it.change == Change::Added).count());
         let Watch { floor, moved, withheld, .. } = watch;
         let after_in = |part: &str| if withheld.contains(part) { LogPosition::default() } else { after };
         let mut requests = BTreeMap::new();
         moved.retain(|part| {
             let watchers = self.watchers.get_mut(part).expect("a watched part has watchers");
             watchers.arm(slot);
-            requests.extend((watchers.end > after).then(|| request(part, after_in(part), Vec::new())));
+            requests.extend((watchers.end > after).then(|| (part.to_string(), (after_in(part), Vec::new()))));
             watchers.end > *floor
         });
         for Stated { part, change, held } in statement {
@@ -242,16 +242,16 @@ impl Lists {
                     if change != Change::Once {
                         self.add(slot, &part);
                     }
-                    requests.extend([request(&part, LogPosition::default(), held)]);
+                    requests.insert(part, (LogPosition::default(), held));
                 }
-                Change::Moved => _ = requests.entry(part).and_modify(|request| request.theirs = held),
+                Change::Moved => _ = requests.entry(part).and_modify(|(_, theirs)| *theirs = held),
                 Change::Dropped => {
                     self.drop_part(slot, &part);
                     requests.remove(&part);
                 }
             }
         }
-        requests.into_values().collect()
+        requests.into_iter().map(|(part, (after, theirs))| LaneRequest { part, after, theirs }).collect()
     }
 
     /// From now on, these lanes are served from their start whenever they move, which may have brought the proof.

@@ -29,10 +29,12 @@ pub trait Codec: Sized {
 macro_rules! cbor_struct {
     ($name:ty { $($field:ident),* $(,)? }) => {
         impl $crate::cbor::Codec for $name {
+            #[inline]
             fn encode(&self, w: &mut $crate::cbor::Writer<'_>) {
                 w.array(<[&str]>::len(&[$(stringify!($field)),*]))$(.put(&self.$field))*;
             }
 
+            #[inline]
             fn decode(r: &mut $crate::cbor::Reader<'_>) -> ::std::result::Result<Self, $crate::cbor::Malformed> {
                 r.array_of(<[&str]>::len(&[$(stringify!($field)),*]))?;
                 Ok(Self { $($field: $crate::cbor::Codec::decode(r)?),* })

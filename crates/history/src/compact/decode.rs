@@ -3,7 +3,7 @@
 use super::columns::{Column, Cursors, Expanded};
 use super::{CHUNK_BYTES_MAX, CHUNK_RUNS_MAX, Life, MALFORMED, NEXT_PART, NUMBERED_PART, Proven, SAME_PART};
 use super::{measurements, proofs, size_bytes, values};
-use crate::cbor::{Codec, Reader, Writer};
+use crate::cbor::{Reader, Writer};
 use crate::{EntryId, FleetId, Height, Invalid, Position, Run, WriterId, limits};
 use bytes::Bytes;
 
@@ -140,7 +140,7 @@ impl<'a> Decoder<'a> {
                 0 => Position { height: Height(from.number(Column::Shape)?), id: EntryId(values.id(from)?) },
                 _ => Some(ends[ends.len().checked_sub(distance)?]).filter(|(_, part)| *part == self.last_part)?.0,
             };
-            parent.encode(&mut Writer::new(bytes));
+            Writer::new(bytes).array(2).uint(parent.height.0).bytes(&parent.id.0);
             distances.push(distance as u32);
         }
         values.values(from, bytes)?;

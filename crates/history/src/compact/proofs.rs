@@ -5,7 +5,7 @@
 use super::columns::{COLUMNS_BYTES_MAX, expand, folded, put_number, squeeze, take_number, unfolded};
 use crate::cbor::{Codec, Reader, Writer};
 use crate::item::run_leaf;
-use crate::merkle::{Climber, left_count};
+use crate::merkle::{climb, left_count};
 use crate::{FleetId, Hash, Invalid, Proof, Run, Seal, SealId, SealNumber};
 use foldhash::HashMap;
 use std::borrow::Cow;
@@ -89,13 +89,12 @@ pub(super) struct Decoder<'a> {
     fleet: FleetId,
     /// For each seal, its last proof and that proof's leaf.
     seals: Vec<(Proof, Hash)>,
-    climber: Climber,
 }
 
 impl<'a> Decoder<'a> {
     pub fn new(mut r: Reader<'a>, fleet: FleetId) -> Result<Self, Invalid> {
         let numbers = expand(&mut r, COLUMNS_BYTES_MAX)?;
-        Ok(Decoder { numbers, read: 0, random: r.rest(), fleet, seals: Vec::new(), climber: Climber::default() })
+        Ok(Decoder { numbers, read: 0, random: r.rest(), fleet, seals: Vec::new() })
     }
 
     fn number<T: TryFrom<u64>>(&mut self) -> Option<T> {
@@ -131,7 +130,7 @@ impl<'a> Decoder<'a> {
         let (count, index, signature) = (self.number()?, self.number()?, self.random()?);
         let previous = if flags & 2 == 0 { None } else { Some(SealId(self.random()?)) };
         let (path, leaf) = (self.own_path()?, run_leaf(run.last().id));
-        let (root, fleet) = (self.climber.climb(leaf, index, count, &path)?, self.fleet);
+        let (root, fleet) = (climb(leaf, index, count, &path)?, self.fleet);
         let seal = Seal { fleet, writer: run.writer(), number, previous, more: flags & 1 != 0, count, root, signature };
         self.seals.push((Proof { seal, index, path }, leaf));
         Some(self.seals.len() - 1)
@@ -144,7 +143,7 @@ impl<'a> Decoder<'a> {
         let index = u32::try_from(i64::from(last.index).checked_add(step)?).ok()?;
         let branch = fork(last.index, index, last.seal.count)?;
         let below = last.path.len().checked_sub(branch.shared + 1)?;
-        let beside = self.climber.climb(*leaf, branch.index, branch.count, &last.path[..below])?;
+        let beside = climb(*leaf, branch.index, branch.count, &last.path[..below])?;
         last.path.splice(..=below, own.into_iter().chain([beside]));
         (last.index, *leaf) = (index, run_leaf(run.last().id));
         Some(place)

@@ -14,7 +14,6 @@ pub fn outside_tree(leaves: impl IntoIterator<Item = Vec<u8>>) -> MemoryBackedTr
 #[test]
 fn roots_and_paths_match_the_outside_tree() {
     assert_eq!(merkle::root(&[]).0, sha256(&[]));
-    let mut climber = merkle::Climber::default();
     for count in 1..=70_u32 {
         let data: Vec<_> = (0..count).map(|index| vec![index as u8; index as usize]).collect();
         let nodes = merkle::nodes(data.iter().map(|data| merkle::leaf(data)));
@@ -28,11 +27,11 @@ fn roots_and_paths_match_the_outside_tree() {
             let flat: Vec<_> = path.iter().flat_map(|hash| hash.0).collect();
             assert_eq!(flat, outside.prove_inclusion(index as usize).as_bytes());
             for claimed in (0..count + 3).chain([u32::MAX]) {
-                assert_eq!(climber.climb(node.hash, claimed, count, &path) == Some(root), claimed == index);
+                assert_eq!(merkle::climb(node.hash, claimed, count, &path) == Some(root), claimed == index);
             }
             path.insert(0, Hash::default());
-            assert_eq!(climber.climb(node.hash, index, count, &path), None);
-            assert!(path.len() < 2 || climber.climb(node.hash, index, count, &path[2..]).is_none());
+            assert_eq!(merkle::climb(node.hash, index, count, &path), None);
+            assert!(path.len() < 2 || merkle::climb(node.hash, index, count, &path[2..]).is_none());
         }
     }
 }

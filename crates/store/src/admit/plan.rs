@@ -96,7 +96,9 @@ impl Plan {
                 new_entries: novelty.entries[all[index].clone()].iter().sum(),
             });
         }
-        let mut rows = Vec::with_capacity(facts.runs.len());
+        let mut rows = Vec::with_capacity(
+            facts.packs.iter().fold(facts.runs.len(), |sum, it| sum + it.orders.len() + it.mentions.len()),
+        );
         rows.extend(facts.runs.iter().filter(|run| wanted[run.pack()]).map(|run| run.row.at(places[run.pack()])));
         let run_rows = rows.len();
         for (place, &pack) in (0..).zip(&packs) {
@@ -104,14 +106,13 @@ impl Plan {
                 let (topic, id, number) = match mention {
                     Mention::Plan(plan) => (Topic::Plan, &plan.0, 0),
                     Mention::Photo(photo) => (Topic::Photo, &photo.0, 0),
-                    Mention::Order(key) => (Topic::Order, &key.0, 0),
                     Mention::Adoption(writer) => (Topic::Adoption, &writer.0, 0),
                     Mention::Witness(writer, number) => (Topic::Witness, &writer.0, number.0),
                     _ => return None,
                 };
-                let print = if matches!(topic, Topic::Order) { 0 } else { facts.keys.print(id) };
-                Some(Row::new(facts.keys.key(topic, id), number, *item, place, 0, print))
+                Some(Row::new(facts.keys.key(topic, id), number, *item, place, 0, facts.keys.print(id)))
             }));
+            rows.extend(facts.packs[pack].orders.iter().map(|(item, key)| Row::new(*key, 0, *item, place, 0, 0)));
         }
         if rows.len() > run_rows || !order.is_sorted() {
             rows.sort();

@@ -13,6 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// How many photos of one pack are remembered, so that citing one again takes no more memory.
 const CITED_PHOTOS_MAX: usize = 4096;
+/// A plan is not noted again if it is among so many of its pack's last mentions.
+const RECENT_MENTIONS: usize = 8;
 
 /// The most that a tablet's run, with the photos that it cites, counts against [`limits::SUFFIX_FACT_BYTES`].
 pub fn patch_run_fact_bytes(run: &Run) -> u64 {
@@ -41,6 +43,8 @@ pub(crate) struct PackFacts {
     pub(super) checksum: u64,
     pub first_run: Option<u32>,
     pub mentions: Vec<(u32, Mention)>,
+    /// The item of each order, and its key in the index.
+    pub orders: Vec<(u32, u64)>,
 }
 
 /// What an item holds or cites, other than entries and their parents.
@@ -52,7 +56,6 @@ pub(crate) enum Mention {
     Witness(WriterId, SealNumber),
     Keepers(Keepers),
     Decree(Box<Decree>),
-    Order(KeyId),
     /// A run by this writer, in another's sealed pack.
     Adoption(WriterId),
     CitedPlan(PlanId),
@@ -156,8 +159,8 @@ impl Facts {
         self.add_runs_of(&other, index);
         self.other_bytes += other.other_bytes;
         self.turning.append(&mut other.turning);
-        let PackFacts { first_run, mentions, .. } = other.packs.remove(0);
-        (self.packs[index].first_run, self.packs[index].mentions) = (first_run, mentions);
+        let (PackFacts { first_run, mentions, orders, .. }, pack) = (other.packs.remove(0), &mut self.packs[index]);
+        (pack.first_run, pack.mentions, pack.orders) = (first_run, mentions, orders);
     }
 
     /// Puts another suffix after those that it has, as one more member.
@@ -208,7 +211,7 @@ impl Facts {
         self.runs.reserve(pack.head().spans().last().map_or(0, |span| span.node.leaves.end as usize));
         let offset = self.end() + LENGTH_BYTES;
         let (len, checksum) = (pack.bytes().len(), xxh3_64(pack.bytes()));
-        self.packs.push(PackFacts { member: 0, seal, offset, len, checksum, first_run: None, mentions: Vec::new() });
+        self.packs.push(PackFacts { member: 0, seal, offset, len, checksum, ..PackFacts::default() });
         self.cited_photos.clear();
         self.grow(2 * size_of::<PackFacts>())
     }
@@ -279,7 +282,12 @@ impl Facts {
             self.turning.push((run.part().to_owned(), run.last()));
         }
         self.packs[pack].first_run.get_or_insert(item);
-        summary.plans.iter().for_each(|&plan| self.mention(item, 0, Mention::CitedPlan(plan)));
+        for &plan in &summary.plans {
+            let mut recent = self.packs[pack].mentions.iter().rev().take(RECENT_MENTIONS);
+            if !recent.any(|(_, it)| matches!(it, Mention::CitedPlan(cited) if *cited == plan)) {
+                self.mention(item, 0, Mention::CitedPlan(plan));
+            }
+        }
         for &(photo, _) in &summary.photos {
             if self.cited_photos.len() == CITED_PHOTOS_MAX {
                 self.cited_photos.clear();
@@ -288,7 +296,10 @@ impl Facts {
                 self.mention(item, 0, Mention::CitedPhoto(photo, run.writer()));
             }
         }
-        summary.key.into_iter().for_each(|key| self.mention(item, 0, Mention::Order(key)));
+        if let Some(key) = summary.key {
+            self.other_bytes += size_of::<(u32, u64)>();
+            self.packs[pack].orders.push((item, self.keys.key(Topic::Order, &key.0)));
+        }
     }
 
     pub fn sort(&mut self) {

@@ -9,6 +9,7 @@ use crate::{Class, Deferral, Host, LinkId, Node, Problem, WorkList};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 use twinlaw_history::Role;
+use twinlaw_store::LogPosition;
 
 /// New history is read ahead of the next sync once it has been in the log for this long.
 const READ_AHEAD_MS: u64 = 30_000;
@@ -22,6 +23,8 @@ struct Check {
     lacking: Lacking,
     /// [`Checks::changes`] when it began.
     changes: u64,
+    /// The log's end at that time. It does not wait to read the answer that this very sync brings.
+    until: LogPosition,
     /// The plant could not look up some seal, so the next sync asks again.
     is_partial: bool,
 }
@@ -75,7 +78,7 @@ impl Check {
     fn go_on(&mut self, host: &dyn Host, fetched: &mut Fetched, list: &Arc<WorkList>) -> Result<Next, Deferral> {
         self.round = self.round.max(fetched.summary.told(self.start));
         loop {
-            let has_more = fetched.step(host, list)?;
+            let has_more = fetched.step(host, list, self.until)?;
             let named = fetched.summary.name(self.round, &mut self.lacking);
             self.round = fetched.summary.round;
             if !named.is_empty() {
@@ -105,10 +108,11 @@ impl Follower {
             Some(Stage::Done(_) | Stage::Noted(_)) | None => {}
             Some(_) => return true,
         }
+        let until = node.host().store().snapshot().position();
         self.advance_check(
             node,
             id,
-            Check { start, round: 0, lacking: Lacking::new(), changes, is_partial: false },
+            Check { start, round: 0, lacking: Lacking::new(), changes, until, is_partial: false },
             None,
         );
         true
@@ -229,7 +233,7 @@ impl Follower {
         let read = move |host: &dyn Host| {
             fetched.with(host, |fetched| {
                 // The next check meets any error again, and reports it.
-                let _ = fetched.step(host, &list);
+                let _ = fetched.step(host, &list, LogPosition(end));
                 fetched.save_if_due(host);
             });
         };

@@ -105,11 +105,11 @@ impl Fetched {
         self.listed = (listed, Some(list.clone()));
     }
 
-    /// Reads on in the log. True if there is more to read.
-    pub fn step(&mut self, host: &dyn Host, list: &Arc<WorkList>) -> Result<bool, Error> {
+    /// Reads on in the log, as far as `until`. True if there is more to read.
+    pub fn step(&mut self, host: &dyn Host, list: &Arc<WorkList>, until: LogPosition) -> Result<bool, Error> {
         self.set_list(list);
         let (log, mut followed, mut former) = (host.store().snapshot(), Found::default(), Found::default());
-        let mut next = log.position();
+        let mut next = until.max(self.read);
         for pack in log.packs_between(self.read..next) {
             let (position, bytes) = pack?;
             if followed.seals.len() + former.seals.len() >= STEP_SEALS {
@@ -141,7 +141,7 @@ impl Fetched {
         if self.summary.followed.len() > STEP_SEALS {
             self.summary.on_lanes_dropped();
         }
-        Ok(next < log.position())
+        Ok(next < until)
     }
 }
 
