@@ -49,6 +49,11 @@ impl<K: Hash + Eq + Copy, V> Cache<K, V> {
         value
     }
 
+    pub fn is_empty(&self) -> bool {
+        let generations = self.generations.lock();
+        generations.young.is_empty() && generations.old.is_empty()
+    }
+
     pub fn clear(&self) {
         let mut generations = self.generations.lock();
         generations.age();

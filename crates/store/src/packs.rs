@@ -68,6 +68,10 @@ impl Packs {
         abridged.map_or((Kind::Data, pack), |payload| (Kind::Abridged, payload.into()))
     }
 
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
     /// Must be called when positions are given up, since other packs will take them.
     pub fn forget(&self) {
         self.heads.clear();

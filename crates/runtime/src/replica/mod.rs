@@ -275,7 +275,12 @@ impl Replica {
     /// Whether there is such a write, or a tablet holds more in memory than it should while it is idle, or may have a
     /// journal to seal early.
     pub fn can_rest(&self) -> bool {
-        let has_spare = || self.lanes.can_rest() || self.briefs.can_rest() || self.blocks.can_rest();
+        let has_spare = || {
+            self.lanes.can_rest()
+                || self.briefs.can_rest()
+                || self.blocks.can_rest()
+                || self.store.snapshot().can_release_packs()
+        };
         let tablet_can = |tablet: &Tablet| tablet.has_refused_batch() || self.store.has_unsaved() || has_spare();
         self.store.has_refused_batch() || self.may_seal_at_rest() || self.tablet.as_ref().is_some_and(tablet_can)
     }

@@ -78,6 +78,10 @@ impl RunReader<'_> {
 }
 
 impl Snapshot {
+    pub fn can_release_packs(&self) -> bool {
+        self.shared.packs.has_frames()
+    }
+
     /// Frees the memory of the packs that were read lately.
     pub fn release_packs(&self) {
         self.shared.packs.forget();
