@@ -296,6 +296,11 @@ pub(crate) enum Outcome {
 cbor_enum!(Outcome, "an outcome" { 0 => Held { safe }, 1 => Shelved(problem), 2 => Problem(problem) });
 
 impl Message {
+    /// Whether nodes send it even when nothing happens.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self, Self::Ping { .. } | Self::Pong { .. } | Self::Probe(_) | Self::Ask { .. } | Self::Echo { .. })
+    }
+
     /// Cuts a peer's reason short. It is kept, shown, and repeated in answers that must fit in a message.
     pub fn shorten_problem(&mut self) {
         if let Message::End { end: End::Failed(problem), .. }

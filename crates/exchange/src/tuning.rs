@@ -53,6 +53,8 @@ tuning! {
     sweep_ms: 50, 20..=150;
     /// How often timeouts are looked at just after a suffix was deferred.
     busy_sweep_ms: 10, 2..=20;
+    /// How long a node has had only heartbeats before it rests, and wakes only for its next deadline.
+    rest_after_ms: 2_000, 1_500..=4_000;
     /// How long the store's upkeep rests after an error.
     upkeep_retry_ms: 1_000, 100..=2_000;
     /// An archive that has not answered for this long is slow. Holds are then written without it.

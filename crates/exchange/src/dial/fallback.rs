@@ -157,6 +157,11 @@ impl Fallback {
         self.links.iter().find(|(id, _)| node.link(**id).is_some_and(|link| serves(node, link))).map(|(_, at)| at)
     }
 
+    /// When it begins to dial, unless a peer of its own serves the tablet by then.
+    pub fn due_ms(&self, node: &Node, swept_ms: u64) -> Option<u64> {
+        Some(self.served_ms + node.tuning().fallback_ms).filter(|due_ms| *due_ms > swept_ms)
+    }
+
     /// Dials the `candidates`, of which the best come first, if that is due. Returns the links that must end.
     pub fn sweep(&mut self, node: &mut Node, candidates: impl FnOnce(&Self) -> Vec<String>) -> Vec<LinkId> {
         self.save_if_due(node);
@@ -199,6 +204,9 @@ impl Fallback {
             let tries = self.tries.entry(next.clone()).or_default();
             (tries.count, tries.dialled_ms, self.dialled_ms) = (tries.count + 1, now_ms, now_ms);
             self.links.insert(node.dial(next), next.clone());
+            if !is_later {
+                node.end_rest();
+            }
         }
         over
     }

@@ -36,6 +36,8 @@ const ADDRESS_BYTES_MAX: usize = 300;
 
 #[derive(Debug, Default)]
 struct Target {
+    /// When it was last due, its plant was linked in another way.
+    is_covered: bool,
     /// Who answered there last, or is said to listen there.
     writer: Option<WriterId>,
     link: Option<LinkId>,
@@ -82,8 +84,10 @@ impl Dialler {
         dialler
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.targets.is_empty()
+    /// When an address that has failed is next to be dialled.
+    pub fn due_ms(&self, swept_ms: u64) -> Option<u64> {
+        let failed = self.targets.values().filter(|it| it.link.is_none() && !it.is_covered);
+        failed.map(|it| it.due_ms).filter(|due_ms| *due_ms > swept_ms).min()
     }
 
     fn learn(&mut self, writer: WriterId, address: String) {
@@ -227,11 +231,14 @@ impl Dialler {
             })
             .partition(|(_, covered)| *covered);
         for (address, _) in covered {
-            self.targets.entry(address).or_default().due_ms = now_ms + node.rng().u64(100..400);
+            let target = self.targets.entry(address).or_default();
+            (target.is_covered, target.due_ms) = (true, now_ms + node.rng().u64(100..400));
         }
         for (address, _) in due {
             let link = node.dial(&address);
-            self.targets.entry(address).and_modify(|it| (it.link, it.dialled_ms) = (Some(link), now_ms));
+            self.targets
+                .entry(address)
+                .and_modify(|it| (it.link, it.dialled_ms, it.is_covered) = (Some(link), now_ms, false));
         }
         if self.note.is_due() {
             let addresses = self.addresses();

@@ -42,6 +42,10 @@ fn probe(node: &mut Node, id: LinkId) {
 }
 
 impl Fetch {
+    pub fn probe_due_ms(&self, node: &Node) -> Option<u64> {
+        (node.is_whole() && !node.links().is_empty()).then(|| self.probes.looked_ms + node.tuning().probe_ms)
+    }
+
     pub fn probe_if_due(&mut self, node: &mut Node, holders: &Holders) {
         let now_ms = node.now_ms();
         if let Some(mate) = node.mesh().iter().find_map(|id| node.link(*id)?.behind.left_to()) {

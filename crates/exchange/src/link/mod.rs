@@ -164,6 +164,14 @@ impl Link {
         std::mem::take(&mut self.early)
     }
 
+    /// Whether it stands, has been measured, and its peer answers.
+    pub fn is_settled(&self, now_ms: u64) -> bool {
+        let is_measured =
+            !self.mesh || self.ends.is_brokered || self.pulse.distance().is_some() || self.pulse.is_long_sampled();
+        let is_prompt = self.pulse.unanswered_ms(now_ms) <= 2 * self.pulse.round_trip_ms().unwrap_or(0);
+        self.greeted && !self.once && self.peer_ready && is_measured && is_prompt
+    }
+
     pub fn is_responsive(&self, now_ms: u64) -> bool {
         if self.mesh { self.pulse.unanswered_ms(now_ms) < PLANT_SILENT_MS } else { !self.is_dead(now_ms) }
     }

@@ -189,7 +189,7 @@ impl Pulse {
         if least_ms < FAR_MS { Some(near) } else { is_far.then_some(far) }
     }
 
-    fn is_long_sampled(&self) -> bool {
+    pub fn is_long_sampled(&self) -> bool {
         self.sampled_ms.1 >= self.sampled_ms.0 + FAR_SPAN_MS
     }
 

@@ -74,6 +74,7 @@ impl Node {
     ) {
         let host = self.host.clone();
         let then = |exchange: &mut Exchange, (result, missed): (R, Option<Cold>)| {
+            exchange.node.end_rest();
             exchange.take_commits();
             then(exchange, result);
             exchange.node.cold.extend(missed.map(|cold| (cold, Patience::Long, None)));

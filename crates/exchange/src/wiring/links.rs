@@ -45,6 +45,7 @@ impl Exchange {
             let problem = Problem::Unreachable(format!("the link to {} ended early: {reason}", sync.address));
             self.end_sync(id, sync, Err(link.opening.problem.take().unwrap_or(problem)));
         }
+        self.node.end_rest();
         self.node.mesh.retain(|other| *other != id);
         self.spread.on_link_down(id, link.mesh);
         if link.mesh {

@@ -29,6 +29,9 @@ impl Exchange {
                 message.shorten_problem();
                 link.hops = link.hops.max(hops.min(u32::MAX.into()));
                 tracing::trace!(link = id.0, from = link.peer.name(), "{:.900}", format!("{message:?}"));
+                if !message.is_heartbeat() {
+                    self.node.end_rest();
+                }
                 self.handle(id, message);
             }
             Err(_) if link.greeted && is_optional(bytes) => {}

@@ -28,6 +28,7 @@ mod photos;
 mod referrals;
 mod spreading;
 mod status;
+mod sweeps;
 mod tablet;
 mod touch;
 mod transfers;
@@ -44,13 +45,12 @@ use crate::{
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// A longer gap between calls means that this process was paused, and its peers were not silent.
-const PAUSE_MS: u64 = 1_000;
-
 pub struct Exchange {
     node: Node,
     started_ms: u64,
     swept_ms: u64,
+    /// As of the last sweep.
+    may_rest: bool,
     dialler: dial::Dialler,
     fallback: dial::Fallback,
     told_neighbours_ms: u64,
@@ -100,6 +100,7 @@ impl Exchange {
             watches: watch::Watches::new(node.rng.u64(..)),
             started_ms: now.steady_ms,
             swept_ms: now.steady_ms,
+            may_rest: false,
             dialler: dial::Dialler::new(host, &node.config),
             fallback: dial::Fallback::new(host, now.steady_ms),
             told_neighbours_ms: now.steady_ms,
@@ -148,7 +149,7 @@ impl Exchange {
     /// Call this before each batch of other calls.
     pub fn set_time(&mut self, now: Now) {
         let gap_ms = now.steady_ms.saturating_sub(self.node.now.steady_ms);
-        if gap_ms > PAUSE_MS {
+        if self.is_pause(gap_ms) {
             self.node.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
         }
         self.touch.iter_mut().for_each(|touch| touch.on_time(self.node.now, now));
@@ -161,26 +162,7 @@ impl Exchange {
         self.fetch.on_batch_ended();
         self.take_work_list();
         self.take_commits();
-        if self.node.now.steady_ms >= self.swept_ms + self.sweep_ms() {
-            self.swept_ms = self.node.now.steady_ms;
-            self.sweep_links();
-            self.dialler.sweep(&mut self.node);
-            self.sweep_fallback();
-            self.sweep_lag();
-            self.sweep_held();
-            self.sweep_streams();
-            self.lone.sweep(&mut self.node, self.spread.holders(), self.arrears.as_deref());
-            self.watches.sweep(&mut self.node);
-            self.follower.sweep_links(&mut self.node);
-            self.act_on_follower();
-            self.sweep_gates();
-            self.sweep_referrals();
-            self.sweep_downloads();
-            self.carrier.sweep(&mut self.node, || self.held.shelf().offers());
-            self.sweep_photos();
-            self.sweep_arrears();
-            self.cold.sweep(&mut self.node);
-        }
+        self.sweep_if_due();
         self.advance_cold();
         self.seal_if_due();
         self.follower.advance(&mut self.node);
@@ -199,25 +181,11 @@ impl Exchange {
 
     /// When to call [`Exchange::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
-        let idle = self.node.links.is_empty()
-            && self.dialler.is_idle()
-            && self.detours.is_idle()
-            && self.syncs.is_idle()
-            && self.held.is_idle();
-        let sweep_ms = self.swept_ms + if idle && self.cold.is_idle() { PAUSE_MS } else { self.sweep_ms() };
         let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
         [self.intake.wake_ms(), self.spread.wake_ms(), self.roster.wake_ms(), touch_ms]
             .into_iter()
             .flatten()
-            .fold(sweep_ms, u64::min)
-    }
-
-    fn sweep_ms(&self) -> u64 {
-        if self.held.has_just_deferred(&self.node) {
-            self.node.config.tuning.busy_sweep_ms
-        } else {
-            self.node.config.tuning.sweep_ms
-        }
+            .fold(self.next_sweep_ms(), u64::min)
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -231,6 +199,7 @@ impl Exchange {
         }
         let was_whole = self.node.is_whole();
         self.node.list = list;
+        self.node.end_rest();
         if was_whole == self.node.is_whole() {
             self.follower.on_list_changed(&mut self.node);
         } else {

@@ -35,6 +35,8 @@ pub(crate) struct Node {
     /// The fetches that have been asked for, and not yet begun.
     pub(super) cold: Vec<(twinlaw_archive::Cold, crate::Patience, Option<crate::cold::Then>)>,
     pub(super) is_archive_down: bool,
+    /// When anything but a heartbeat last happened.
+    pub(super) active_ms: u64,
     dials: u64,
 }
 
@@ -57,6 +59,7 @@ impl Node {
             out: VecDeque::new(),
             cold: Vec::new(),
             is_archive_down: false,
+            active_ms: now.steady_ms,
             dials: 0,
             host,
             config,
@@ -186,13 +189,27 @@ impl Node {
         let Some(link) = self.links.get(&id) else { return };
         // Nothing in an exchange waits for a sign of life.
         let hops = if matches!(message, Message::Ping { .. } | Message::Pong { .. }) { 0 } else { link.hops + 1 };
-        self.send_bytes(id, channel(message), encode(hops, message));
-        if matches!(message, Message::Pong { .. }) {
+        let is_answer = matches!(message, Message::Pong { .. })
+            || (matches!(message, Message::Echo { .. }) && !link.pulse.is_used());
+        if !message.is_heartbeat() {
+            self.end_rest();
+        }
+        self.post(id, channel(message), encode(hops, message));
+        if is_answer {
             self.links.entry(id).and_modify(|link| link.pulse.on_answered());
         }
     }
 
     pub fn send_bytes(&mut self, id: LinkId, channel: Channel, message: Bytes) {
+        self.end_rest();
+        self.post(id, channel, message);
+    }
+
+    pub fn end_rest(&mut self) {
+        self.active_ms = self.now.steady_ms;
+    }
+
+    fn post(&mut self, id: LinkId, channel: Channel, message: Bytes) {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.pulse.on_sent();
         link.bytes_sent += message.len() as u64 + 4;
@@ -218,6 +235,7 @@ impl Node {
     }
 
     pub fn notify(&mut self, notice: Notice) {
+        self.end_rest();
         self.out.push_back(Output::Notice(notice));
     }
 

@@ -15,7 +15,7 @@ pub const CROWDED_TIME: Duration = Duration::from_secs(3);
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// Names that are being looked up, each on a thread.
 pub const LOOKUPS: usize = 512;
-/// Each of two plants' sockets carries a beat when it has carried nothing for this long, so that no firewall forgets it.
+/// Each of two plants' sockets carries a beat when it has carried nothing for once to twice this long, so that no firewall forgets it.
 pub const BEAT_TIME: Duration = Duration::from_secs(2);
 /// Their link ends if either socket brings nothing for this long, however busy the other is.
 pub const SOCKET_SILENT_TIME: Duration = Duration::from_secs(10);

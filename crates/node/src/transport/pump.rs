@@ -12,6 +12,7 @@ use super::{Context, Socket};
 use bytes::{Buf, Bytes};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -85,10 +86,16 @@ async fn send(context: &Context, outbox: &Outbox, carries: Carries, mut writer: 
                 context.traffic.sent_bytes.inc_by(batch.remaining() as u64);
                 writer.write_all_buf(&mut batch).await?;
             }
-            () = tokio::time::sleep(BEAT_TIME), if carries != Carries::Both => writer.write_u32(0).await?,
+            () = tokio::time::sleep(time_to_beat()), if carries != Carries::Both => writer.write_u32(0).await?,
         }
         writer.flush().await?;
     }
+}
+
+/// Beats fall on whole multiples of their time by the wall clock, so that one waking sends them all, and few hear them.
+fn time_to_beat() -> Duration {
+    let past_ms = twinlaw_runtime::wall_ms().rem_euclid(BEAT_TIME.as_millis() as i64);
+    2 * BEAT_TIME - Duration::from_millis(past_ms as u64)
 }
 
 /// Delivers messages until the peer closes in good order.

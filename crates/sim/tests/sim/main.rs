@@ -25,6 +25,7 @@ mod reach;
 mod recalls;
 mod referrals;
 mod regressions;
+mod resting;
 mod scripted;
 mod seeds;
 mod shelves;

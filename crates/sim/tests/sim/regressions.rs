@@ -210,7 +210,7 @@ fn ask_for_lost_photos(photos: u64) {
         assert!(world.run_until(10_000, |world| world.replica(plants[0]).entries() == photos));
         world.wipe(tablet);
 
-        let asking_bytes = bytes_in_a_minute(&mut world) - idle_bytes;
+        let asking_bytes = bytes_in_a_minute(&mut world).saturating_sub(idle_bytes);
         let snapshot = world.replica(plants[1]).store().snapshot();
         assert_eq!(snapshot.wanted_photos(Default::default()).count() as u64, photos);
         // Each of the two may name each photo, in about 34 bytes, once in 5 s. A question and its answer take 60 more.

@@ -24,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_exchange::PlantStart;
 use twinlaw_history::{Tip, WriterId};
 
+const RESTING_LOOK_MS: u64 = 1_000;
 const KEPT_TIPS_MAX: usize = 4;
 const OWN_TICKS_MAX: usize = 4_096;
 
@@ -160,7 +161,13 @@ impl Core {
         let sites = &self.plant.keepers.sites;
         let is_behind =
             self.replica.is_ready() && (sites.own.is_none() || (sites.has_put_off && self.plant.unanswered() > 0));
-        let is_due = is_behind || self.now.steady_ms >= self.plant.keepers.look_ms;
+        // At rest no link has changed, and the first order finds a look overdue.
+        let rests = self.exchange.is_resting() && self.plant.unanswered() == 0;
+        let is_due =
+            is_behind || self.now.steady_ms >= self.plant.keepers.look_ms + if rests { RESTING_LOOK_MS } else { 0 };
+        if rests {
+            self.plant.keepers.reach.on_unchanged(self.now.steady_ms);
+        }
         if is_due {
             self.plant.keepers.look_ms = self.now.steady_ms + self.config.tuning.keepers_look_ms;
             self.look_at_plants();

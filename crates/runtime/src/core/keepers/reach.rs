@@ -44,6 +44,9 @@ pub(super) struct Reach {
     /// A plant and its clone each have a link, and what is true of one need not be of the other.
     starts: BTreeMap<PlantStart, Neighbour>,
     failed: BTreeSet<PlantStart>,
+    /// When the links were last looked at, and for how long they are known to have stayed so.
+    looked_ms: u64,
+    unchanged_ms: u64,
     /// The best start of each plant.
     plants: BTreeMap<WriterId, Neighbour>,
     /// Plants in whose place a new enrolment of the same name is linked, each with that one.
@@ -88,7 +91,10 @@ impl Reach {
         let absent = named.filter(|(id, _)| !linked.contains(id));
         self.replaced = absent.filter_map(|(id, name)| Some((id, *names.get(name)?))).collect();
         let mut changed = BTreeSet::new();
-        for (start, old) in before {
+        let unchanged_ms = std::mem::take(&mut self.unchanged_ms);
+        self.looked_ms = now_ms;
+        for (start, mut old) in before {
+            old.stays_ms += if old.responsive { unchanged_ms } else { 0 };
             if self.starts.get(&start).is_none_or(|new| new.greeted_ms != old.greeted_ms) {
                 changed.insert(old.id);
                 self.failed.remove(&start);
@@ -100,6 +106,11 @@ impl Reach {
         self.failed.retain(|start| self.starts.contains_key(start));
         self.choose_starts();
         changed
+    }
+
+    /// Stands in for a look that would find every link as it was.
+    pub fn on_unchanged(&mut self, now_ms: u64) {
+        self.unchanged_ms = now_ms - self.looked_ms;
     }
 
     fn choose_starts(&mut self) {
