@@ -47,6 +47,18 @@ fn the_second_hundred_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_eras_keep_every_promise() {
+    let mut tally = Tally::default();
+    for seed in 0..20 {
+        println!("seed {seed}");
+        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Eras)).tally);
+    }
+    for wanted in ["eras: drops", "eras: leaps asked for by plants with history"] {
+        assert!(tally.count(wanted) > 0, "no seed had {wanted}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
         // Another thread has other hashers and other compression contexts.
