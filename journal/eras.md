@@ -4,7 +4,7 @@
 So a plant must keep only recent history, and read the rest from an archive that the fleet shares.
 
 A spike had shown that books sorted by part work. Two things had not been tried: look-ups below a floor, and a start from an era. This entry is about those. The formats are in
-[the archive's reference](../crates/archive/README.md) and [the store's](../crates/store/README.md#the-floor). **No node uses any of it yet.** The last section designs the rest.
+[the archive's reference](../crates/archive/README.md) and [the store's](../crates/store/README.md#the-floor). [making-eras.md](making-eras.md) and [cold-reads.md](cold-reads.md) say how nodes use them.
 
 These options lost before any code was written:
 
@@ -115,62 +115,13 @@ These are worked out, and not measured.
 
 ## What remains
 
-Each piece below can have its own owner. The first two unblock the rest. Dropping stays off in real nodes until the simulator passes 10,000 seeds with tiny eras.
-
-### 1. Cold reads in `Core` and the exchange
-
-- Add a job that calls `Store::fetch`, in a pool of its own so that a dead archive holds no other thread. It keeps the `Pins` with whatever waits. `Error::unfetched` gives the blocks.
-- The API's handlers loop around their job, and answer 503 with a code of its own after a time.
-- One cold suffix now fails its whole batch. Give `Outcome` and `Admit` a variant for it. `Store::batch` then prepares the members of a cold group singly, and the suffix waits as a deferred one does, on the shelf if it is large.
-  It must never count as stuck or stranded.
-- `Lookup::Unknown` asks for no fetch, so `!is_yes()` could stay true for ever. Have `Blocks` keep a bounded set of what was found cold, and let the job drain it and then stir the exchange. `is_anothers` in `suffix/verify.rs` asks about
-  every writer, and must first be kept to the log.
-- A tick answers a cold order with a failure, and goes on to later orders on that part. It must give `Answer::Cold`, and `Replica::warm` must fetch. `commit_own` can be cold too, so the warming must pin the lanes' heads.
-- A hold on a part that cannot be fetched needs a rule. Building on the directory's heads is better than on no parents, if those are at hand.
-- `may_need_join` lists the whole lane of each part that a shift touches. It should count heads instead.
-- Call `touch_names` after a start and after each rise.
-
-### 2. Writing, attesting and dropping
-
-- The least plant that is in touch writes an era when its log has grown by a sixty-fourth of the budget, or 32 MiB at most for now. It gives `NewEra::write` its log from the last position that is wholly archived, and calls `Archive::claim`.
-- An attester fetches the volume, checks that it holds each seal, and writes the era again. It signs the manifest's id under a new `Domain`. Signatures go in a message and in objects beside the claim. Three plants attest, at two sites if there are two.
-  Plants of different builds must agree on the bytes, so pin the version of zstd, or compare what the blocks decode to.
-- A claim whose manifest cannot be attested needs a successor, such as a second name for that era.
-- Each place needs an id of its own, so that two names for one folder count once. `Archive::put` now needs every place, so one dead place stops all eras.
-- A photo or a plan that the writer's log lacks keeps a plant from dropping. That plant must offer it to the writer, or write the next era itself.
-- A plant drops when it is over its budget: the oldest closed stretch, with the oldest attested era that `raise_floor` takes. It must not drop a range that is still spreading.
-- `merge_spans` runs inside an era's writing. Its inputs are known from the moment that the eighth span exists, so run it in the background from then on.
-
-### 3. Starting
-
-- An empty plant asks its peers for the latest attested manifest, checks the signatures against the enrolments in it and those against the fleet's key, and calls `Store::begin`. It needs the decrees from its peers first, or revoked plants could attest.
-- A plant that is behind its peers' floor, or was restored, needs the same with history in its log. `Store::recover` already moves a log to the shelf and begins again after a cut. Make that a call that takes a newer manifest, and records no loss.
-- A peer that asks for packs below the floor should be sent the manifest instead. `missing` does serve them, but a try gets only one block further, so a stream must go on from its last tips.
-- A locator stops at the floor, so a fork below it sends that branch from its start. Answer with the peer's own seals through `holds_seal`.
-- A plant has nothing to repair a lost `floor.*` file with. Treat that as a cut, with the manifest from a peer.
-
-### 4. What reads the log from its start
-
-Each of these now gets `BelowFloor`. That is safe, but they do not work.
-
-| reader | needs |
-| --- | --- |
-| The catalogue, recalls and listings | Its terms as a new topic of the directory, which only nominates parts. Its own segments then cover the log alone. |
-| `verify` and `backup` | To begin at the floor. A backup already copies the floor's file. An era is verified by writing it again with `Source::Peer`. |
-| The feed, tablets' tokens, `has_gained`, and the blocks of busy lanes | A position from below the floor must mean "start afresh". Some compare a position's number, which is wrong for the archive's: search for `position.0`. |
-| Revocations | They walk a chain from the last trusted seal, which needs the stream of piece 3. |
-| The frontier's list of parts | The directory, in pages |
-
-### 5. The cache on disk, and busy lanes
-
-- Put a layer of files under `Blocks`, with the rest of the budget. A snapshot may read those. An attester keeps the pages and directories that it has just written, and a plant fetches them for its recent lanes before it drops. Until then a dead archive stops work on any part that began below the floor.
-- Cached and folded lanes are loaded again after each rise, which takes seconds for the busiest. Keep a folded lane whose places are all settled.
-- `may_have_order` reads an order's whole old lanes. A folded lane should keep its keys.
-- Work lists can send pages as they are, since both use the compact form. Pages have every proof, so they are larger than an answer need be.
-
-### 6. The simulator, and then options, S3 and tablets
-
-- Give the simulator two `MemoryPlace`s, tiny eras and a plant that drops nothing. Move the planted bugs there.
-- `Place::get_ranges` is where `object_store` asks for ranges at once. `put_if_absent` is its `PutMode::Create`. A scrub walks a manifest's tables, and copies what one place lacks.
-- When a node first uses a floor, the changelog must say that reusing an order's key on other parts is refused only above it.
-- A tablet gets no floor. Past its budget it copies what it needs to a new store.
+- **Turn dropping on,** once [the simulator allows it](making-eras.md#why-dropping-is-still-off). Until then a real plant makes and attests eras, but neither drops nor leaps.
+- **Spare the busy plants.** Writers and attesters are ranked by id, so the work may fall on the largest. `PlantLink::busy` should come first. An attester also checks every signature again.
+- **Merge in the background.** `merge_spans` runs inside an era's writing, so at a great age one merge holds up all eras. Its inputs are known as soon as the eighth span exists.
+- **A lost `floor.*` file** keeps a store from opening. Treat it as a cut, with the manifest from a peer.
+- **A place that hangs** holds up a plant's round, and a leap.
+- **Serving below the floor** fetches one block for each round trip. A restored writer that forks there sends its whole chain again.
+- **Plants of different builds must get the same bytes** for an era, or they cannot attest it. Pin zstd, or compare what the blocks decode to.
+- **A rolling scrub.** A plant reads an era's copies only when it drops for it.
+- **S3.** `Place::get_ranges` is where `object_store` asks for ranges at once.
+- **A tablet's budget.** A tablet gets no floor. Past its budget it copies what it needs to a new store.
