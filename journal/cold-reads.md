@@ -60,6 +60,28 @@ Pages are also smaller. These are single runs of the store's example `eras`, wit
 | 64 KiB, chosen | 81 MB | 166 ms | 154 MB | 389 ms |
 | 32 KiB | 88 MB | 178 ms | 160 MB | 290 ms |
 
+Work lists no longer stall there. After 160 s of `twinlaw fleet --shifts 20 --duration-s 6 --gap-s 3` on four saturated cores, 212 and 217 tablets had synced with that budget, and about 235 with no archive.
+Neither kept up, since each list had grown to 700,000 entries. With the budget, six answers took so long that rises overtook them four times, and after five minutes a sync passed the run's limit of 120 s.
+
+## Measurements
+
+`cases/plants/slow_or_dead_archive.py` ages three real plants by 160 shifts within 64 MiB. It empties their caches, and adds 30 ms to each opening of a file in the archive. Later it kills and starts them,
+and makes the archive fail and then hang. This is one run, on a 32-core machine with a load average over 100 from other work.
+
+| what | aim | median | worst |
+| --- | --- | --- | --- |
+| An old part is read, 40 times | 500 ms | 81 ms | 293 ms |
+| An old part is ordered on, 40 times | 500 ms | 87 ms | 100 ms |
+| An old part is exported, 24 times | 500 ms | 80 ms | 439 ms |
+| A list of 400 old parts, from one lot and from 20 | 3 s | | 617 ms |
+| All 64,000 parts are listed | | | 13 s |
+| With a hung archive, a recent part is read | | 3 ms | 7 ms |
+| A recent part is ordered on | | 7 ms | 14 ms |
+| A hold on an old part is at every plant, once the archive is known to be down | | 16 ms | 32 ms |
+| A tablet syncs a shift on recent parts | | | 615 ms |
+
+Half a second of that sync is the wait in which the plant learns that its archive is down.
+
 ## Wrong guesses
 
 - **A cache needs no sync.** After a power cut, a plant had dropped its log and lost its copies, so its recent parts needed the archive. The cache is now synced before each rise.
