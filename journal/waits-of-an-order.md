@@ -40,3 +40,10 @@ One shift change there, at 820a0fe4, left the machines 7% idle, with p99s of 129
 - **Echoes that name only what was held a second ago,** which would spare a release its wait for new ticks. A plant that was paused with its clocks would leave out old orders, so P9 would no longer be exact.
 
 Overlapping raised a simulated plant's capacity from about 4,300 orders a second to 6,500, so the test of overload now offers twice as many, and demands twice as many served.
+
+## Holds past capacity
+
+At twice its capacity a plant should keep holds' p99 under 2 s, and does not yet. Three plants had one core each of a busy machine, and the largest had four fifths of the orders. They were sound at 6,000 orders a second.
+Holds' p99 was 5.6 and 0.5 s in two runs at 12,000, and 0.1, 6.0 and 1.7 s in three at 16,000.
+
+The clients opened 3,500 connections, so the guess was that a hold on a new one waits behind those. But letting in every connection that had waited 1.2 s gave 7.5 and 2.7 s, and one run that had not ended after 80 s. It was dropped, and the cause is not known.
