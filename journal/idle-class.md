@@ -55,6 +55,14 @@ Ticks and their packets had left the machines 7% idle, and shifts and lists took
 
 Work that small cannot hurt ticks much. So the warden now uses the idle class only while 12 jobs are out, or some have been out for 5 s without a break. At other times those threads have a third of their niceness, which is 2 to 4.
 
+## Priority alone is still not enough
+
+One checked storm on the reference fleet, at `497ea600`, took 42.9 s. Saving had a p99 of 4.5 s, the longest wait for spreading patches was 5.6 s, and holds had a p99 of 1.6 s. But the largest plant's machine was full,
+and 4.6% of all orders were refused. Their retries took receipts' p99 to 13.9 s, which is far worse than under the scheduler.
+
+We had dropped the scheduler's feedback along with its allowance, though [an earlier trial](shift-change-speed.md#8-the-whole-storm) had shown that a shift's packets and commit have no priority.
+A plant that is about half way to refusing orders now pulls only two shifts at a time, besides those that orders wait for. That should trade some of the storm's length for the refusals. It was not timed when it went in.
+
 ## Strain
 
 A plant used to count as [strained](the-slowest-plant.md) when its allowance was low. Now it does when one urgent job in twenty has waited over 5 ms to start, for three seconds in a row.

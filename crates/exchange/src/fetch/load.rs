@@ -57,6 +57,8 @@ impl Tally {
 
 #[derive(Default)]
 pub(super) struct Load {
+    /// Orders need the time that receiving and committing shifts would take.
+    pub is_eased: bool,
     causes: Tally,
     handed: Tally,
     awaited: Tally,
@@ -108,7 +110,7 @@ impl Load {
             Haste::Cause => self.causes.pulls < CAUSES_MAX,
             Haste::Handed => self.handed.is_under(HANDED_MAX, HANDED_BYTES),
             Haste::Awaited => self.awaited.is_under(SHIFTS_MAX, SHIFT_BYTES),
-            _ => self.others.is_under(SHIFTS_MAX, left_bytes) || self.others.pulls < SHIFTS_MIN,
+            _ => (!self.is_eased && self.others.is_under(SHIFTS_MAX, left_bytes)) || self.others.pulls < SHIFTS_MIN,
         }
     }
 

@@ -33,6 +33,7 @@ pub(crate) struct Fetch {
     pub wants: wants::Wants,
     probes: probe::Probes,
     lagging_until_ms: u64,
+    eased_until_ms: u64,
     /// When a transfer from a plant was last seen to be slow.
     slowed_ms: u64,
     /// In answers to comparisons, in this batch of calls.

@@ -14,8 +14,13 @@ use twinlaw_history::{Tip, WriterId};
 
 /// How far down one line a node looks for a want whose holder is free, beyond the pulls that are under way.
 const LOOK_AHEAD: usize = 256;
+const EASE_MS: u64 = 200;
 
 impl Fetch {
+    pub fn ease(&mut self, node: &Node) {
+        self.eased_until_ms = node.now_ms() + EASE_MS;
+    }
+
     /// The peer on `link` offers a suffix that this node lacks. One that is routed here has a `waybill`.
     pub fn want(
         &mut self,
@@ -53,6 +58,7 @@ impl Fetch {
             return;
         }
         let mut load = Load::of(node, pressure.intake, self.wants.pulls());
+        load.is_eased = node.now_ms() < self.eased_until_ms;
         for haste in Haste::ALL {
             let is_due = |(rank, _): &(u64, ChainTip)| {
                 haste != Haste::Spare || (*rank <= node.now_ms() && !pressure.intake.inbox().is_behind())

@@ -76,3 +76,15 @@ fn a_plant_has_not_caught_up_while_any_of_a_whole_fleets_tips_is_unadmitted() {
     behind.forget_admitted(|(of, _)| of != writer(6_999));
     assert!(!behind.is_admitted() && behind.has_unadmitted(writer(6_999)) && !behind.has_unadmitted(writer(0)));
 }
+
+#[test]
+fn a_plant_that_is_short_of_time_for_orders_pulls_only_two_shifts_and_those_that_are_awaited() {
+    let (mut bench, mut fetch, holders) = (Bench::new(Role::Plant), Fetch::default(), Holders::default());
+    let (link, waybill) = (bench.link(Role::Plant), Some(Default::default()));
+    (0..9).for_each(|writer| fetch.want(bench.node(), &holders, link, tip(writer), Haste::Routed, waybill));
+    fetch.want(bench.node(), &holders, link, tip(9), Haste::Awaited, waybill);
+    fetch.ease(bench.node());
+    assert_eq!(start_pulls(&mut fetch, &mut bench), [(link, 9), (link, 0), (link, 1)]);
+    bench.pass(1_000);
+    assert_eq!(start_pulls(&mut fetch, &mut bench).len(), 7);
+}

@@ -14,6 +14,11 @@ impl Exchange {
         self.fetch.is_lagging(&self.node)
     }
 
+    /// Orders are short of time here, so for a moment few shifts are pulled but those that somebody waits for.
+    pub fn ease_shifts(&mut self) {
+        self.fetch.ease(&self.node);
+    }
+
     pub(super) fn is_flooded(&self) -> bool {
         self.fetch.is_flooded(&self.node, self.spread.holders())
     }

@@ -203,6 +203,9 @@ impl Core {
         plant.pressure.observe_keepers(plant.keepers.uncopied(), plant.keepers.lag_ms(now_ms));
         plant.pressure.observe_imports(self.exchange.import_lag_ms());
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
+        if plant.pressure.is_rising() {
+            self.exchange.ease_shifts();
+        }
         let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
         let own_work =
             witness_due || plant.joins.has_due() || plant.strangers.is_due() || self.exchange.has_witnesses();

@@ -73,6 +73,11 @@ impl Pressure {
         (queued as f64 * self.busy_ms / self.taken.max(1.0)) as u64 + self.keepers_lag_ms
     }
 
+    /// Whether the plant is about half way to refusing orders, for any of its reasons.
+    pub fn is_rising(&self) -> bool {
+        self.queued > SHORT_QUEUE / 2 || self.keepers_lag_ms > WAIT_MS_AIM || self.import_lag_ms > IMPORT_LAG_MS_MAX / 3
+    }
+
     /// Whether the queue is longer than refusals would leave it, as when it is all holds.
     pub fn is_swamped(&self) -> bool {
         self.is_swamped
