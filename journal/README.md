@@ -40,8 +40,10 @@ For a first look, read these in order:
 - [Making each imported tick and shift cheaper](cheaper-imports.md)
 - [The log's second format: where a batch's proof lives](log-format-2.md)
 - [Refilling a hole in place](refilling-holes.md)
-- [Syncing off the commit lock: a design that is not built](syncing-off-the-lock.md)
+- [Syncing off the commit lock](syncing-off-the-lock.md)
 - [Eras: an archive, and a floor under the store](eras.md)
+- [Working above a floor](cold-reads.md)
+- [Room for holds](room-for-holds.md)
 
 ## Orders
 
@@ -56,6 +58,7 @@ For a first look, read these in order:
 - [Ticks are spaced, and bundled for far plants](tick-spacing.md)
 - [The wait for a tick follows the fleet's rate of ticks](tempo.md)
 - [What an order costs at the largest plant](order-cost.md)
+- [The waits on an order's way](waits-of-an-order.md)
 
 ## Staying right under faults
 
@@ -73,6 +76,8 @@ For a first look, read these in order:
 - [The final check](final-check.md)
 - [What the code assumes of others](reliances.md)
 - [Finding a last copy in a lane that a tablet no longer follows](former-lanes.md)
+- [A sync whose site has gone dark](a-site-goes-dark.md)
+- [A site that starts by itself, and snapshots](site-starts-and-snapshots.md)
 
 ## Spreading history among plants
 
@@ -87,6 +92,9 @@ For a first look, read these in order:
 - [A plant that falls behind must be able to catch up](overload.md)
 - [Showing who is behind](who-is-behind.md)
 - [The slowest plant sets every p99](the-slowest-plant.md)
+- [Pulls count bytes, and all plants pull in one order](bytes-in-flight.md)
+- [No scheduler: a pool for each class, and the kernel's idle class](idle-class.md)
+- [A hub on a slow line](slow-hub.md)
 
 ## Tablets and work lists
 
@@ -129,6 +137,7 @@ For a first look, read these in order:
 - [Sites on one machine](sites-on-one-machine.md)
 - [A fair race against Loro, Yrs and SQLite](other-systems.md)
 - [Earlier figures](earlier-figures.md)
+- [The reference fleet after the redesigns](full-size-after-the-redesigns.md)
 
 ## Commits that a clone lacks
 
