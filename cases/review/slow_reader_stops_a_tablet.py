@@ -34,7 +34,8 @@ with twin.fleet() as fleet:
     tablet.sync(plant)
     (log,) = tablet.data.glob("store/log.v1.*")
     middle = len(log.read_bytes().rstrip(b"\0")) // 2 // SECTOR * SECTOR
-    tablet.record([twin.measure("SN-1", "C1", "10.00")] * 100_000)
+    # Equal values would add next to nothing to the log, and the read would then not meet the damage.
+    tablet.record(twin.measure("SN-1", "C1", f"10.{rng.randrange(9999)}") for _ in range(100_000))
     tablet.sync(plant)
     assert tablet.process
     tablet.process.terminate()
