@@ -82,6 +82,10 @@ impl Run {
             }
             _ => {}
         }
+        self.measurement(&part)
+    }
+
+    fn measurement(&mut self, part: &str) -> Value {
         let (characteristic, gauge) = (format!("C{}", self.rng.u8(1..3)), format!("G{}", self.rng.u8(..3)));
         let value = format!("1.{:02}", self.rng.u8(..100));
         json!({"kind": "measure", "part": part, "characteristic": characteristic, "value": value, "gauge": gauge, "lower": "0"})
@@ -102,7 +106,17 @@ impl Run {
             let part = self.draw_part();
             patches.append(&mut self.bulk(&part));
         }
+        if self.one_in(40) {
+            patches.append(&mut self.sheet());
+        }
         self.record_new(tablet, patches, photos);
+    }
+
+    /// Enough measurements that their pack gets a stencil.
+    fn sheet(&mut self) -> Vec<Value> {
+        let part = self.draw_part();
+        self.check.tally.add("calls with a sheet of measurements", 1);
+        (0..self.rng.usize(64..90)).map(|_| self.measurement(&part)).collect()
     }
 
     pub(super) fn record_new(&mut self, tablet: NodeId, patches: Vec<Value>, photos: Vec<PhotoId>) {
