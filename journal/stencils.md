@@ -59,7 +59,9 @@ Unpacking eight numbers with one load, sharing columns of zeros, and hashing a g
 **What it costs.** Taking one run with its proof from a pack whose head is not cached must decode the stencil. That went from 32 to 37 µs on the reference shift, and from 50 to 80 µs on file rows.
 Shifts of short runs take a quarter to a third longer to seal. A tablet still verifies its own pack before it commits it. That is a third of sealing, and it stays, since it is what keeps a fault in the writer from losing patches.
 
-**What is left.** Verifying is about 40% of what a plant spends on a tablet's visit. The socket, the core, the commit, the witness's tick and the handshake have 8 to 13% each.
+**What is left.** Import through the socket rose by about a quarter, with other changes to the log and the scheduler. It is still 2.2 times the fastest other system, against a target of 3.
+On the quiet machine that showed this, verifying took 3.5 ms of a visit's 8, nearly twice what it takes in the tables above. That machine may lack AVX-512, which was not checked.
+A reader with its own code for the commonest row, and no scan after it, might save a tenth of a visit. On the busy machine, verifying is about 40% of what a plant spends on a tablet's visit. The socket, the core, the commit, the witness's tick and the handshake have 8 to 13% each.
 
 ## Hashing had depended on the compiler
 
