@@ -34,13 +34,15 @@ An attester spent 0.36 s of processor time for each MiB of log. That is most of 
 
 ## Why dropping is still off
 
-The rule was 10,000 seeds of the theme `eras`, and every planted bug caught. Neither is met. Of the first 6,200 seeds at `5b76fa73`, seven failed. None lost history or gave a wrong answer, and none has been traced to its cause.
+The rule was 10,000 seeds of the theme `eras`, and every planted bug caught. At `5b76fa73`, eleven of the seeds 0 to 9,386 and 10,000 to 11,499 failed. None lost history or gave a wrong reading, but none has been traced to its cause.
 
 | seeds | failure |
 | --- | --- |
-| 503, 4536 | The last check of eras does not end: a plant keeps an old stretch, or the plants do not settle. |
+| 503, 4536, 9386 | The last check of eras does not end: a plant keeps an old stretch, or the plants do not settle. |
 | 1246, 3362, 3426 | P7: traffic starts again. In the first, a plant makes a tick in a calm fleet. |
-| 5742 | prompt: a hold is late. |
-| 6164 | A node is down when the ending asks for its status. |
+| 7074, 8753 | P7: a sync with nothing missing takes two round trips. |
+| 8911 | P8: a plant answers `archive-stalled` with no fault to explain it. |
+| 5742 | prompt: a hold is late, since a plant restarts in a calm fleet. |
+| 6164 | Four plants leap at the same moment, while the ending asks for a status. Nothing makes plants take turns to leap. |
 
-The seeds caught eight of the ten planted bugs, each within 40 seeds. `dropping-with-one-copy` and `leaping-with-one-copy` were not caught in a few hundred at most. The first needs a place that gives its id but takes no writes, and no fault aims at that.
+The seeds caught nine of the ten planted bugs: `dropping-with-one-copy` at seed 225, and the others within 40 seeds. A few hundred did not catch `leaping-with-one-copy`. It needs a leap while a place lacks an era, and no fault aims at that.
