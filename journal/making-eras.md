@@ -34,7 +34,7 @@ An attester spent 0.36 s of processor time for each MiB of log. That is most of 
 
 ## Why dropping is still off
 
-The rule was 10,000 seeds of the theme `eras`, and every planted bug caught. At `5b76fa73`, eleven of the seeds 0 to 9,386 and 10,000 to 11,499 failed. None lost history or gave a wrong reading, but none has been traced to its cause.
+The rule was 10,000 seeds of the theme `eras`, and every planted bug caught. At `5b76fa73`, eleven of the seeds 0 to 11,499 failed. None lost history or gave a wrong reading, but none has been traced to its cause.
 
 | seeds | failure |
 | --- | --- |
