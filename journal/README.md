@@ -28,6 +28,7 @@ For a first look, read these in order:
 - [Carrying a recall into every lane](gauge-recalls.md)
 - [What an export carries](exports.md)
 - [A second verifier, from the documents alone](second-verifier.md)
+- [Encoding 2: stencils](stencils.md)
 
 ## Storage
 
@@ -44,6 +45,7 @@ For a first look, read these in order:
 - [Eras: an archive, and a floor under the store](eras.md)
 - [Working above a floor](cold-reads.md)
 - [Room for holds](room-for-holds.md)
+- [Making eras, dropping, and starting from an era](making-eras.md)
 
 ## Orders
 
@@ -59,6 +61,7 @@ For a first look, read these in order:
 - [The wait for a tick follows the fleet's rate of ticks](tempo.md)
 - [What an order costs at the largest plant](order-cost.md)
 - [The waits on an order's way](waits-of-an-order.md)
+- [An idle node rests](resting.md)
 
 ## Staying right under faults
 
@@ -109,6 +112,7 @@ For a first look, read these in order:
 - [Compact answers to work lists](compact-answers.md)
 - [Sending a busy plant's tablets to its neighbours](referrals.md)
 - [Work lists: the plant, the link and the tablet side by side](work-lists-side-by-side.md)
+- [Work lists: logged as they were sent, and served from kept ends](lists-as-sent.md)
 
 ## What users see
 

@@ -21,9 +21,9 @@ impl Enclosed {
         self.suffix.len() as u64 <= Self::BYTES_MAX
     }
 
-    /// For a suffix that this tablet has just sealed. None if it is large, or has photos.
+    /// For a suffix that this tablet has just sealed. None if it is large, has photos, or does not end its shift.
     pub fn of(suffix: &Verified) -> Option<Enclosed> {
-        let (first, last) = suffix.seals().first().zip(suffix.seals().last())?;
+        let (first, last) = suffix.seals().first().zip(suffix.seals().last().filter(|last| !last.more))?;
         let is_plain = suffix.size_bytes() <= Self::BYTES_MAX && suffix.photo_indexes().next().is_none();
         let bytes = suffix.spool().in_memory_bytes().filter(|_| is_plain)?;
         Some(Enclosed { previous: first.previous, tip: last.tip, suffix: Bytes::copy_from_slice(bytes) })

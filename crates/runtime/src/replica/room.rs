@@ -61,7 +61,7 @@ impl HoldReserve {
 
 impl Room {
     pub fn require_all(self) -> Result<()> {
-        let detail = "the disk is full, but for room that this plant keeps for holds: free some, or give it an archive";
+        let detail = "the disk is full, but for room that this plant keeps for holds: free some";
         if self == Room::All { Ok(()) } else { Err(Error::new(Code::DiskFull, detail)) }
     }
 
