@@ -540,3 +540,104 @@ had no cap, at `84fe7cc`. The fleet must stay *sound*, which means the three lim
 | Receipts on two plants | 99.9% | 84% | 100% | |
 
 The median plant took 0.62 of a core. The largest was short of processor time, and 3% of all orders were refused and sent again.
+
+## The reference fleet at 34ff9bd
+
+### The method, at 34ff9bd
+
+40 plants and 6,000 tablets take 150 million patches and 4,000 orders a second, on 100 million earlier entries.
+
+```sh
+twinlaw fleet plan --hosts hosts.txt --output plan.json --reference --thorough-plants 0
+```
+
+Then `run` and `report`, as in [fleet.md](../docs/fleet.md), which also defines the figures.
+
+- Each plant had a virtual machine with 2 cores and 1 Gbit/s, at eight sites 12 to 210 ms apart. That machine also ran the plant's load
+  generator and a network tunnel, which took 0.3 to 0.5 of a core. The tablets shared 18 machines, each with 4 cores and 200 Mbit/s.
+- All figures are from `34ff9bd`. A cell with three figures has one run on each of three sets of machines. No machine was chosen for any plant.
+- Unless a section says otherwise, each acknowledged patch and order was read back as submitted, and all plants ended with one history hash.
+- *0.1.0* is `aabd7c5`, and *first* is the first shift change that was measured, a few commits before it. Both were single runs on other machines of the same kind,
+  so a ratio to them is only a guide. Each ratio is of our middle run, and lower is better. [The comparison on one machine](../docs/benchmarks.md#against-version-010) is the fair one.
+
+### Shift change, at 34ff9bd
+
+| figure | floor | must reach | goal | measured | 0.1.0, and ratio | first, and ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Catch-up, median | | | | 0.29, 0.29, 0.30 s | 0.64 s; 0.46 | |
+| Catch-up, p99 | 0.2 s | 0.6 s | 0.35 s | **0.87, 0.80, 0.98 s** | 1.7 s; 0.51 | 1.87 s; 0.46 |
+| Of that, until every plant shows the shift | | | | 0.50, 0.52, 0.59 s | | |
+| Reconnect until saved, p99 | 45 ms | 170 ms | 80 ms | **193, 172, 242 ms** | 168 ms; 1.1 | 242 ms; 0.80 |
+| Order to receipt, median | | | | 30, 27, 27 ms | | |
+| Order to receipt, p99 | | 35 ms | 15 ms | **90, 68, 82 ms** | 51 ms; 1.6 | 86 ms; 0.95 |
+| Receipts on two plants | | 99.9% | | 100% | | |
+| Hold readable at every plant, median | | | | 156, 156, 164 ms | | |
+| Hold readable at every plant, p99 | 106 ms | 200 ms | 140 ms | **328, 270, 393 ms** | 250 ms; 1.3 | 360 ms; 0.91 |
+| Entries a second for a tablet with over 100,000 to fetch, median | | 1,000,000 | | **490,000, 497,000, 484,000** | | 333,000 |
+| Reading of an ordinary part, p99 | | 50 ms | | 14, 14, 17 ms | | 12 ms; 1.2 |
+| Recovery after SIGKILL | | 1 s | | 0.52, 0.41, 0.38 s | | 0.37 s; 1.1 |
+| A plant's peak memory | | 2 GiB | | 888, 903, 912 MiB | | 944 MiB; 0.96 |
+| The largest tablet afterwards | | 30 MiB | | 16, **43**, 14 MiB | | 8.8 MiB; 1.8 |
+| Disk for a patch or an order, in this mix | | 15.4 B | | 13.1 B | | 12.8 B; 1.0 |
+
+The tablet with 43 MiB was one that the generator syncs every second to learn that the run is over, so it was not idle. The next had 14 MiB.
+The earlier figures for catch-up leave out the tablets with much to fetch, which are half of all. No release had to wait to hear from other plants.
+The largest plant took 0.74 of a core, and the median plant 0.6.
+
+### The storm, at 34ff9bd
+
+With `--storm --duration-s 180`, all 3,000 shifts arrive in one second.
+
+| figure | floor | must reach | goal | measured | 0.1.0, and ratio | first, and ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Until all have caught up | 11 s | 45 s | 20 s | **80, 84, 86 s** | 152 s; 0.55 | 170 s; 0.49 |
+| Reconnect until saved, p99 | | 10 s | 5 s | 6.8, 8.9, 6.6 s | 32 s; 0.21 | |
+| Order to receipt, p99 | | 100 ms | 50 ms | **377, 377, 451 ms** | 164 ms; 2.3 | 246 ms; 1.5 |
+| Hold readable at every plant, p99 | | 500 ms | 250 ms | **1.4, 1.1, 2.0 s** | 623 ms; 2.3 | 770 ms; 1.9 |
+| The longest wait of an order for spreading patches | | 10 s | 2 s | **59, 62, 67 s** | 143 s; 0.43 | 151 s; 0.41 |
+| Reading of an ordinary part, p99 | | 50 ms | | **65, 65, 66 ms** | | |
+
+1.6% of orders waited for spreading patches. In the third run, 0.16% were refused and sent again.
+In a fourth run, other work took 0.9 of a core at one plant, and another's disk was held to 1,000 operations a second. That storm took 99 s, with p99s of 500 ms for receipts and 1.3 s for holds.
+
+### A split and a power loss, at 34ff9bd
+
+The shift change again. Two sites with ten plants were cut off from second 126 to 246. The largest plant lost power at second 426, and
+was started again 30 s later. The report was made with `--lost-plant 0 --split-s 126 246`.
+
+| figure | floor | must reach | goal | measured | 0.1.0, and ratio | first, and ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Converging after the split | 3 s | 15 s | 6 s | **36, 37, 38 s** | 60 s; 0.62 | 44 s; 0.84 |
+| The longest catch-up from the power loss on | | 5 s | 2 s | **20, 20, 45 s** | 29 s; 0.70 | 18 s; 1.1 |
+| Order to receipt at the other plants, p99 | | 100 ms | 50 ms | **104, 209, 131 ms** | 143 ms; 0.92 | 123 ms; 1.1 |
+| Receipts on two plants | | 99.9% | | 100% | | 99.97% |
+
+While the largest plant was down, the longest catch-up was 4.5 s. The plants that were cut off refused releases, as they must, and those were 7% of all releases.
+
+### Capacity, at 34ff9bd
+
+Service is *sound* while the p99s are within 3 s for catch-up, 100 ms for receipts and 1 s for holds. It must stay so at three times the reference rates.
+**It is sound at those rates, and not at one and a half times.** The last two rows are one run each.
+
+| `--rate-factor` | catch-up | receipts | holds | orders answered within 1 s |
+| --- | --- | --- | --- | --- |
+| 1 | 0.87 s | 82 ms | 0.33 s | 4,010 a second |
+| 1.5 | 1.5 s | **168 ms** | **1.2 s** | 6,009 a second |
+| 3 | **8.3 s** | **78 s** | **3.5 s** | 11,226 a second |
+
+At three times, 5.6% of orders were refused and sent again later, and no hold was refused. Past capacity, holds must take at most 2 s, and 0.1.0 took 336 s.
+One plant of that run was stopped before the last check, which restarts it.
+
+### Misses, at 34ff9bd
+
+| target | cause |
+| --- | --- |
+| Catch-up | Late in the shift change a work list has up to 400,000 entries. The plant spends [about 90 ms](../docs/benchmarks.md#a-whole-work-list) on a typical one, mostly reading runs that lie far apart in its log. The tablet spends over twice that on hashes, signatures and page faults, and the slowest tablets' machines take more than twice as long again. |
+| Receipts, holds and saving | An order waits about 16 ms for [others to share its tick](tempo.md), and a shorter wait makes more ticks for every plant. The tail has not been traced to one cause. It includes waiting for the commit lock behind a shift's fsync, and machines that lose time to their hosts. |
+| The storm | Every machine is full, and [moving the bytes costs more than checking them](scheduler.md#what-would-help-next). Version 0.1.0 kept receipts and holds quicker by taking nearly twice as long. |
+| Converging after a split | Each plant on the smaller side checks [about 100,000 ticks and 600 shifts](relays-by-site.md#a-backlog-crosses-to-a-site-once) with both cores full. |
+| Catch-up after a power loss | The long waits are for the work lists of 7 to 23 tablets, which came just after the largest plant's restart. It should have referred them to its mates. [The likely cause](bugs/restarted-plant-does-not-refer.md) is fixed, and the run has not been repeated. |
+| Capacity | The largest plant runs out of processor time. [An order's cost](order-cost.md) has no one large part, and loading its lanes is the largest. |
+| [Replaying 500,000 orders, or a million runs](../docs/benchmarks.md#replaying-an-export) | The last stretch of receipts can be judged only after one thread has folded all that came before it. |
+
+Two runs are lacking. The fleet has not been spread over 1,000 machines, and 200 plants have not been run on `34ff9bd` or since. [An older one](earlier-figures.md#200-plants) was not sound.
