@@ -2,6 +2,7 @@
 
 mod cataloguer;
 mod inbox;
+mod inputs;
 pub(crate) mod pool;
 mod priority;
 mod strain;
@@ -11,14 +12,15 @@ use crate::core::{Adoption, Config, Core, OrderAnswer, Output, Readable, Reply, 
 use crate::{Code, Error, Recorded, Replica, Result, WaitingOrder};
 use bytes::Bytes;
 use cataloguer::Cataloguer;
+use inputs::{Input, Inputs};
 use parking_lot::{Mutex, RwLock};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
-use twinlaw_exchange::{Channel, Command, Done, Ends, Imported, LinkId, Now, SyncWith, Synced, WorkList};
+use twinlaw_exchange::{Channel, Command, Ends, Imported, LinkId, Now, SyncWith, Synced, WorkList};
 use twinlaw_history::{Enrolment, PhotoId, Role, WriterId};
 use twinlaw_store::Spool;
 use workers::Workers;
@@ -39,11 +41,6 @@ pub trait Network: Send + Sync {
     fn close(&self, link: LinkId);
 }
 
-enum Input {
-    Call(Done<Core>),
-    Stop,
-}
-
 type Listener = Box<dyn Fn(&Readable) + Send + Sync>;
 type Listeners = RwLock<Vec<Listener>>;
 
@@ -58,7 +55,7 @@ type Turn = Mutex<Option<Instant>>;
 
 struct Shared {
     replica: Arc<Replica>,
-    inputs: Sender<Input>,
+    inputs: Inputs,
     orders: Arc<Orders>,
     listeners: Arc<Listeners>,
     links: AtomicU64,
@@ -100,31 +97,26 @@ fn pledged<T: 'static>(reply: Reply<T>) -> Reply<T> {
 
 impl Runtime {
     pub fn start(replica: Arc<Replica>, config: Config, network: Arc<dyn Network>) -> Runtime {
-        let (inputs, receiver) = mpsc::channel();
+        let (sender, receiver) = mpsc::channel();
         let listeners = Arc::<Listeners>::default();
         let started = Instant::now();
         let seed = RandomState::new().hash_one(replica.identity().id());
         let mut core = Core::new(replica.clone(), config, seed, Now { steady_ms: 0, wall_ms: wall_ms() });
         core.set_clock(started);
         let (orders, turn) = (Arc::<Orders>::default(), Arc::<Turn>::default());
-        let driver = Driver {
-            core,
-            started,
-            network,
-            orders: orders.clone(),
-            turn: turn.clone(),
-            inputs: inputs.clone(),
-            listeners: listeners.clone(),
-        };
+        let driver =
+            Driver { core, started, network, orders: orders.clone(), turn: turn.clone(), listeners: listeners.clone() };
         let catalogues = replica.role() == Role::Plant && replica.options.catalogue_ahead;
         let cataloguer = catalogues.then(|| Cataloguer::start(replica.clone()));
+        let for_jobs = sender.clone();
         let thread = pool::spawn("core", move || {
-            twinlaw_archive::without_waiting(|| driver.run(&receiver));
+            let inputs = Inputs { sender: for_jobs, core: std::thread::current() };
+            twinlaw_archive::without_waiting(|| driver.run(&receiver, &inputs));
             drop(cataloguer);
         });
         Runtime(Arc::new(Shared {
             replica,
-            inputs,
+            inputs: Inputs { sender, core: thread.thread().clone() },
             orders,
             listeners,
             links: AtomicU64::new(1),
@@ -140,7 +132,7 @@ impl Runtime {
 
     /// After a stop, `call` is dropped, and any reply in it says so.
     fn call(&self, call: impl FnOnce(&mut Core) + Send + 'static) {
-        let _ = self.0.inputs.send(Input::Call(Box::new(call)));
+        self.0.inputs.send(Input::Call(Box::new(call)));
     }
 
     fn ask<T: 'static>(&self, reply: Reply<T>, call: impl FnOnce(&mut Core, Reply<T>) + Send + 'static) {
@@ -267,7 +259,7 @@ impl Runtime {
 
     /// Lets the jobs that are running finish, and ends every thread. Nothing that was acknowledged depends on this.
     pub fn stop(&self) {
-        let _ = self.0.inputs.send(Input::Stop);
+        self.0.inputs.send(Input::Stop);
         if let Some(thread) = self.0.thread.lock().take() {
             thread.join().expect("a panic ends the process");
         }
@@ -311,12 +303,11 @@ struct Driver {
     network: Arc<dyn Network>,
     orders: Arc<Orders>,
     turn: Arc<Turn>,
-    inputs: Sender<Input>,
     listeners: Arc<Listeners>,
 }
 
 impl Driver {
-    fn run(mut self, receiver: &Receiver<Input>) {
+    fn run(mut self, receiver: &Receiver<Input>, inputs: &Inputs) {
         let mut workers = Workers::new(self.core.replica().role() == Role::Plant);
         let mut first = None;
         loop {
@@ -347,15 +338,15 @@ impl Driver {
                         self.listeners.read().iter().for_each(|listener| listener(&readable))
                     }
                     Output::Job(job) => {
-                        let inputs = self.inputs.clone();
-                        workers.run(job.class, Box::new(move || _ = inputs.send(Input::Call((job.run)()))));
+                        let inputs = inputs.clone();
+                        workers.run(job.class, Box::new(move || inputs.send(Input::Call((job.run)()))));
                     }
                 }
             }
             let sleep = Duration::from_millis(self.core.wake_ms()).saturating_sub(self.started.elapsed());
             let may_sleep = self.orders.inbox.may_sleep(self.core.orders_that_can_wait());
             *self.turn.lock() = None;
-            first = may_sleep.then(|| receiver.recv_timeout(sleep).ok()).flatten();
+            first = may_sleep.then(|| inputs::next(receiver, sleep)).flatten();
         }
     }
 }
