@@ -39,5 +39,5 @@ pub use error::{Error, Result};
 pub use manifest::{Manifest, Shape, Standing};
 pub use place::{Fault, Folder, MemoryPlace, Place, ReadOnly};
 pub use rows::{Heads, ItemAt, PackAt};
-pub use terms::{ANY_PART, Term, TermKind, note_terms};
+pub use terms::{ANY_PART, Term, TermKind, field_term, note_terms};
 pub use write::EraWriter;

@@ -4,15 +4,19 @@ use crate::BookRun;
 use crate::rows::{key, topic};
 use foldhash::{HashMap, HashSet};
 use sha2::{Digest, Sha256};
+use std::borrow::Cow;
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Action, Body, Disposition, Entry, Patch, Sketch};
+use twinlaw_history::entry::{Action, Body, Disposition, Entry, FieldsRef, Sketch, Submission};
 
-/// Stands for a gauge, tag, writer or step. Two are equal by a chance of 2^-64, which could add a part to a listing and
+/// Stands for a gauge, tag, writer, field or step. Two are equal by a chance of 2^-64, which could add a part to a listing and
 /// never take one away.
 pub type Term = u64;
 
 /// Every part has it.
 pub const ANY_PART: Term = 0;
+
+/// The most texts of one field that a run has terms for. A description may differ in each of a million rows.
+const FIELD_TEXTS_MAX: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum TermKind {
@@ -23,6 +27,21 @@ pub enum TermKind {
     Hold,
     Release,
     Scrap,
+    /// A patch or an accepted step about the part has it. See [`field_term`].
+    Field,
+    /// A run gives the field with this name too many texts to have a term for each.
+    VariedField,
+}
+
+/// What a term is the hash of.
+type TermName<'a> = (TermKind, Cow<'a, [u8]>);
+
+fn field_name((name, text): (&str, &str)) -> Vec<u8> {
+    [name.as_bytes(), &[0xff], text.trim_ascii().as_bytes()].concat()
+}
+
+pub fn field_term(field: (&str, &str)) -> Term {
+    TermKind::Field.term(field_name(field))
 }
 
 impl TermKind {
@@ -33,29 +52,84 @@ impl TermKind {
 }
 
 /// Adds all but the writer of a run, whose entries were checked when it was admitted.
-pub fn note_terms<'a>(entries: &'a [u8], names: &mut HashSet<(TermKind, &'a [u8])>) {
-    let mut r = Reader::new(entries);
+pub fn note_terms<'a>(entries: &'a [u8], names: &mut HashSet<TermName<'a>>) {
+    let (mut r, mut stated) = (Reader::new(entries), Stated::default());
+    let decode = |r: &mut Reader<'a>| Entry::decode(r).expect("history holds checked entries");
     while !r.is_done() {
         if let Some(measure) = Sketch::take(&mut r) {
-            names.extend(measure.gauge.map(|gauge| (TermKind::Gauge, gauge)));
+            names.extend(measure.gauge.map(|gauge| (TermKind::Gauge, gauge.into())));
+            stated.add(measure.fields);
             continue;
         }
-        let steps = match Entry::decode(&mut r).expect("history holds checked entries") {
-            Entry::Patch(Patch { body: Body::Tag { tag }, .. }) => {
-                names.insert((TermKind::Tag, tag.as_bytes()));
-                continue;
+        match decode(&mut r) {
+            Entry::Patch(patch) => {
+                if let Body::Tag { tag } = patch.body {
+                    names.insert((TermKind::Tag, tag.as_bytes().into()));
+                }
+                stated.add(patch.fields);
             }
-            Entry::Patch(_) => continue,
-            Entry::Submission(order) => order.steps,
-            _ => Vec::new(),
-        };
-        // A run that does not start with a patch has none.
-        return names.extend(steps.iter().filter_map(|step| match step.action {
-            Action::Hold { .. } => Some((TermKind::Hold, &[][..])),
-            Action::Release { .. } => Some((TermKind::Release, &[])),
-            Action::Dispose { verdict: Disposition::Scrap, .. } => Some((TermKind::Scrap, &[])),
+            Entry::Submission(order) => {
+                return note_order(
+                    &order,
+                    || matches!(decode(&mut r), Entry::Receipt(it) if it.rejection.is_none()),
+                    names,
+                );
+            }
+            _ => break,
+        }
+    }
+    stated.note(names);
+}
+
+fn note_order(order: &Submission, is_accepted: impl FnOnce() -> bool, names: &mut HashSet<TermName<'_>>) {
+    let mut stated = Stated::default();
+    for step in &order.steps {
+        let kind = match step.action {
+            Action::Hold { .. } => Some(TermKind::Hold),
+            Action::Release { .. } => Some(TermKind::Release),
+            Action::Dispose { verdict: Disposition::Scrap, .. } => Some(TermKind::Scrap),
             _ => None,
-        }));
+        };
+        names.extend(kind.map(|kind| (kind, Cow::default())));
+        if step.part.is_none() {
+            stated.add(step.fields.borrowed());
+        }
+    }
+    if !stated.texts.is_empty() && is_accepted() {
+        stated.note(names);
+    }
+}
+
+/// The fields of one run.
+#[derive(Default)]
+struct Stated<'a> {
+    last: FieldsRef<'a>,
+    /// By name, and at most one more than [`FIELD_TEXTS_MAX`].
+    texts: HashMap<&'a str, Vec<&'a str>>,
+}
+
+impl<'a> Stated<'a> {
+    #[inline]
+    fn add(&mut self, fields: FieldsRef<'a>) {
+        if fields.is_empty() || std::mem::replace(&mut self.last, fields) == fields {
+            return;
+        }
+        for (name, text) in fields.iter() {
+            let texts = self.texts.entry(name).or_default();
+            if texts.len() <= FIELD_TEXTS_MAX && !texts.contains(&text) {
+                texts.push(text);
+            }
+        }
+    }
+
+    fn note(self, names: &mut HashSet<TermName<'_>>) {
+        for (name, texts) in self.texts {
+            if texts.len() > FIELD_TEXTS_MAX {
+                names.insert((TermKind::VariedField, name.as_bytes().to_vec().into()));
+            } else {
+                names.extend(texts.into_iter().map(|text| (TermKind::Field, field_name((name, text)).into())));
+            }
+        }
     }
 }
 
@@ -77,7 +151,7 @@ impl Terms {
         let (mut names, mut hashed, mut writers) = (HashSet::default(), HashMap::default(), HashMap::default());
         for lane in lanes {
             lane.iter().for_each(|it| note_terms(it.run.entry_bytes(), &mut names));
-            let named = names.drain().map(|it @ (kind, name)| *hashed.entry(it).or_insert_with(|| kind.term(name)));
+            let named = names.drain().map(|it| *hashed.entry(it).or_insert_with_key(|(kind, name)| kind.term(name)));
             let written = lane.iter().map(|it| it.run.writer());
             let written = written.map(|it| *writers.entry(it).or_insert_with(|| TermKind::Writer.term(it.0)));
             pairs.extend(named.chain(written).chain([ANY_PART]).map(|term| (term, parts.len())));

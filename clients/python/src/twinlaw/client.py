@@ -4,7 +4,7 @@ import base64
 import contextlib
 import json
 import ssl
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from http.client import HTTPConnection, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from typing import Any, Literal, Self, Unpack, cast
@@ -153,12 +153,14 @@ class Client:
         tag: str | None = None,
         gauge: str | None = None,
         writer: str | None = None,
+        fields: Mapping[str, str] | None = None,
     ) -> Listing:
         """Every part that meets all the filters given, at one frontier."""
         query = _given(status=",".join(statuses) or None, prefix=prefix, tag=tag, gauge=gauge, writer=writer)
+        query["field"] = _pairs(fields)
         parts = []
         while True:
-            page = json.loads(self.call("GET", f"/v1/parts?{urlencode(query)}"))
+            page = json.loads(self.call("GET", f"/v1/parts?{urlencode(query, doseq=True)}"))
             parts += page["parts"]
             if page["next"] is None:
                 withheld = page.get("withheld", [])
@@ -229,6 +231,10 @@ class Client:
 
 def _in_base64(file: Path) -> str:
     return base64.b64encode(file.read_bytes()).decode()
+
+
+def _pairs(fields: Mapping[str, str] | None) -> list[str]:
+    return [f"{name}={text}" for name, text in (fields or {}).items()]
 
 
 def _given(**fields: object) -> dict[str, object]:

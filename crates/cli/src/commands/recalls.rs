@@ -86,14 +86,18 @@ pub struct Parts {
     /// That have an entry by the tablet or plant with this name or id
     #[arg(long, value_name = "NAME")]
     writer: Option<String>,
+    /// That have this field on a patch or from an order, such as heat=H-9. Repeat it for several
+    #[arg(long = "field", value_name = "NAME=TEXT")]
+    fields: Vec<String>,
 }
 
 impl Parts {
     /// It prints nothing until it has every page, so a list is never cut short unnoticed.
     pub fn run(self) -> Result<()> {
-        let Parts { to, statuses, prefix, tag, gauge, writer } = self;
+        let Parts { to, statuses, prefix, tag, gauge, writer, fields } = self;
         let (node, status) = (to.target.connect()?, (!statuses.is_empty()).then(|| statuses.join(",")));
         let filters = [("status", status), ("prefix", prefix), ("tag", tag), ("gauge", gauge), ("writer", writer)];
+        let filters = Vec::from_iter(filters.into_iter().chain(fields.into_iter().map(|it| ("field", Some(it)))));
         let answer = progress::here(|report| {
             let (mut parts, mut after) = (Vec::new(), None);
             loop {

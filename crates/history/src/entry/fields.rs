@@ -24,6 +24,10 @@ pub enum BadFields {
     EmptyName,
     #[error("duplicate field {0:?}")]
     Repeated(String),
+    #[error("field {0:?} has no text")]
+    Blank(String),
+    #[error("{0:?} is not NAME=TEXT, such as heat=H-9")]
+    NoPair(String),
 }
 
 impl Fields {
@@ -53,6 +57,22 @@ impl Fields {
             pairs.into_iter().for_each(|(name, text)| _ = w.text(name).text(text));
         }
         Ok(Fields(bytes.into()))
+    }
+
+    /// Fields to look for, with their texts trimmed. To leave out a blank one would find more than was meant.
+    pub fn sought<'a>(pairs: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Fields, BadFields> {
+        let pairs = Vec::from_iter(pairs.into_iter().map(|(name, text)| (name, text.trim_ascii())));
+        match pairs.iter().find(|(_, text)| text.is_empty()) {
+            Some((name, _)) => Err(BadFields::Blank((*name).into())),
+            None => Fields::new(pairs),
+        }
+    }
+
+    /// The same, with each as `NAME=TEXT`.
+    pub fn parse_sought(typed: &[impl AsRef<str>]) -> Result<Fields, BadFields> {
+        let pairs =
+            typed.iter().map(|it| it.as_ref().split_once('=').ok_or_else(|| BadFields::NoPair(it.as_ref().into())));
+        Fields::sought(pairs.collect::<Result<Vec<_>, _>>()?)
     }
 
     pub fn borrowed(&self) -> FieldsRef<'_> {
@@ -87,6 +107,11 @@ impl<'a> FieldsRef<'a> {
 
     pub fn get(self, name: &str) -> Option<&'a str> {
         self.iter().find_map(|(own, text)| (own == name).then_some(text))
+    }
+
+    /// Whether it has this field with this text, once both texts are trimmed.
+    pub fn states(self, (name, text): (&str, &str)) -> bool {
+        self.get(name).is_some_and(|own| own.trim_ascii() == text.trim_ascii())
     }
 
     #[inline(never)]

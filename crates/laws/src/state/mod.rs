@@ -64,6 +64,7 @@ use patches::Patches;
 use sieve::{Derived, Sifted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use twinlaw_history::entry::Fields;
 
 /// What a set of one lane's entries amounts to.
 ///
@@ -149,11 +150,19 @@ impl State {
     /// Each text that its patches and its own accepted steps give a field, by the field's name.
     pub fn fields(&self) -> BTreeMap<&str, BTreeSet<&str>> {
         let mut texts = BTreeMap::<_, BTreeSet<_>>::new();
-        let of_steps = self.decisions.fields.iter().map(|(_, fields)| fields);
-        for (name, text) in self.evidence.statements.sets().chain(of_steps).flat_map(|fields| fields.iter()) {
+        for (name, text) in self.field_sets().flat_map(|set| set.iter()) {
             texts.entry(name).or_default().insert(text.trim_ascii());
         }
         texts
+    }
+
+    /// Whether [`State::fields`] has each of these.
+    pub fn has_fields(&self, sought: &Fields) -> bool {
+        sought.iter().all(|field| self.sifted().field_sets().any(|set| set.borrowed().states(field)))
+    }
+
+    fn field_sets(&self) -> impl Iterator<Item = &Fields> {
+        self.decisions.fields.values().chain(self.evidence.statements.sets())
     }
 
     /// Both, for less than asking for each.

@@ -223,9 +223,15 @@ impl Sifted {
             reworked: ascending(reworked).collect(),
         };
         let (mut kept, mut positions, mut r) = (Vec::new(), run.positions(), Reader::new(run.entry_bytes()));
+        let mut stated = Vec::new();
         for index in 0..range.end {
             let start = r.clone();
-            if Sketch::take(&mut r).is_some_and(|it| index < range.start || passed.takes(&it, &mesh)) {
+            if let Some(measure) = Sketch::take(&mut r)
+                && (index < range.start || passed.takes(&measure, &mesh))
+            {
+                if !measure.fields.is_empty() && index >= range.start && stated.last() != Some(&measure.fields) {
+                    stated.push(measure.fields);
+                }
                 positions.pass(r.offset() - start.offset());
                 continue;
             }
@@ -245,6 +251,7 @@ impl Sifted {
             }
         }
         evidence.passed = passed;
+        stated.into_iter().for_each(|fields| _ = evidence.statements.intern(fields));
         let mut state = self.with(decisions);
         state.fold_run(&head, kept);
         (state.evidence.calls.repeats() == 0).then(|| Sifted::of(state))
@@ -260,7 +267,7 @@ impl State {
         }
     }
 
-    /// A state with the same status, tags and findings, and as fit for release. It is good for nothing else.
+    /// A state with the same status, tags, fields and findings, and as fit for release. It is good for nothing else.
     pub(crate) fn sifted(&self) -> Cow<'_, State> {
         match (!self.evidence.is_folded()).then(|| self.derived.sifted.get_or_init(|| self.sift()).clone()).flatten() {
             // What replaces an incomplete result may have been sifted out.

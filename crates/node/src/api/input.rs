@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
+use twinlaw_history::entry::Fields;
 use twinlaw_runtime::{Authority, Code};
 
 /// A query whose type denies unknown fields.
@@ -47,6 +48,25 @@ impl<T: DeserializeOwned> Query<T> {
                 None => rejection.body_text(),
             })),
         }
+    }
+}
+
+/// A query that may also have `field=NAME=TEXT`, once for each name.
+pub(crate) struct FieldsQuery<T>(pub T, pub Fields);
+
+impl<T: DeserializeOwned> FromRequestParts<Api> for FieldsQuery<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Answer<Self> {
+        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        let (fields, others): (Vec<_>, Vec<_>) = pairs.partition(|pair| pair.starts_with("field="));
+        let uri = |pairs: Vec<&str>| {
+            Uri::try_from(format!("/?{}", pairs.join("&"))).expect("pieces of a query make a query that is no longer")
+        };
+        let Query::<Vec<(String, String)>>(fields) = Query::of(&uri(fields))?;
+        let fields = Fields::parse_sought(&Vec::from_iter(fields.into_iter().map(|(_, typed)| typed)));
+        let fields = fields.map_err(|cause| Problem::bad_input(format!("the query: {cause}")))?;
+        Ok(FieldsQuery(Query::of(&uri(others))?.0, fields))
     }
 }
 

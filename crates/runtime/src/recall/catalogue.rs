@@ -12,7 +12,7 @@ use twinlaw_store::{Cursor, Disk, Error as StoreError, LogPosition, Snapshot, re
 
 const FILE: &str = "catalogue";
 /// Covers the segments too. A catalogue of another version, or by other laws, is made again.
-const VERSION: u64 = 2;
+const VERSION: u64 = 3;
 /// One step skims about this much log: some tens of milliseconds.
 const STEP_BYTES: u64 = 1 << 20;
 /// The most log that a restart skims again, apart from one step.

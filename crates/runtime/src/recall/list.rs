@@ -2,7 +2,7 @@
 
 use super::archived::{BATCH_PARTS, UNFOLDED, terms_of};
 use super::layers::{Clue, Layers, Rows};
-use super::row::{Kind, Row, Term, status_term};
+use super::row::{Kind, Row, Term, field_terms, status_term};
 use super::upkeep::STEP_FOLDS;
 use super::{Component, Moment};
 use crate::read::place_in_log;
@@ -11,6 +11,7 @@ use parking_lot::MutexGuard;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
+use twinlaw_history::entry::Fields;
 use twinlaw_history::{Hash, cbor_struct};
 use twinlaw_laws::Status;
 use twinlaw_store::Cursor;
@@ -32,6 +33,8 @@ pub struct Filter {
     pub gauge: Option<String>,
     /// It has an entry by the node with this id, or by any with this name.
     pub writer: Option<String>,
+    /// It has each of these, on a patch or on an accepted step.
+    pub fields: Fields,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -135,10 +138,11 @@ impl Replica {
 }
 
 impl Moment<'_> {
-    /// The terms for a filter's gauge, tag and writer. A part must have had one of each list.
+    /// The terms for a filter's gauge, tag, fields and writer. A part must have had one of each list.
     fn terms(&self, filter: &Filter) -> Result<Vec<Vec<Term>>> {
         let names = [(Kind::Gauge, &filter.gauge), (Kind::Tag, &filter.tag)];
         let mut terms: Vec<_> = names.iter().filter_map(|(kind, name)| Some(vec![kind.term(name.as_ref()?)])).collect();
+        terms.extend(filter.fields.iter().map(|field| field_terms(field).into()));
         if let Some(writer) = &filter.writer {
             let nodes = self.snapshot.enrolments().chain([self.replica.identity.enrolment()]);
             let named = nodes.filter(|node| node.name() == writer || writer.parse().is_ok_and(|id| node.id() == id));
@@ -188,6 +192,7 @@ impl Moment<'_> {
         let by_status = by_status.filter(|_| !has_floor || terms.is_empty());
         let clue = by_term.chain(by_status).min_by_key(|clue| layers.cost(clue)).unwrap_or_default();
         let tag = filter.tag.as_ref().map(|tag| Kind::Tag.term(tag));
+        let proofs = Vec::from_iter(filter.fields.iter().map(|field| field_terms(field)[0]));
         // An empty log has no position before its end.
         let end = self.end.0.max(self.unsealed.len().min(1) as u64);
 
@@ -214,6 +219,12 @@ impl Moment<'_> {
             if parts.len() == limit || fold_count >= PAGE_FOLDS_MAX && !parts.is_empty() {
                 next = Some(part);
                 break;
+            }
+            if !proofs.iter().all(|term| row.had(*term, end)) {
+                fold_count += 1;
+                if self.state(&part, |state| state.has_fields(&filter.fields))? != Some(true) {
+                    continue;
+                }
             }
             let folded = match row.folded_at(self.end) {
                 Some(folded) => folded.clone(),

@@ -1,7 +1,7 @@
 //! Questions about many parts: which ones match a filter, where they are used, and which a recall has yet to reach.
 //!
 //! Listings come from the *catalogue*, which has a row for each part. Imports never touch it. It follows the log
-//! afterwards in two stages: a skim finds each run's part, writer, gauges and tags, and a fold finds a lane's status.
+//! afterwards in two stages: a skim finds each run's part, writer, gauges, tags and fields, and a fold finds a lane's status.
 //! A listing finishes the skim first, and folds whichever of its candidates are out of date. So how far the catalogue
 //! has come changes the time of an answer and never its content.
 

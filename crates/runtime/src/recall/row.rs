@@ -10,6 +10,11 @@ pub(super) fn status_term(status: Status) -> Term {
     status as Term
 }
 
+/// A part with this field has one of these. The first proves it.
+pub(super) fn field_terms(field: (&str, &str)) -> [Term; 2] {
+    [twinlaw_archive::field_term(field), Kind::VariedField.term(field.0)]
+}
+
 /// A layer's share of the facts about a part. Positions are in the log.
 #[derive(Debug, Clone)]
 pub(super) struct Row {

@@ -57,6 +57,7 @@ fn any_filter(rng: &mut Rng, writer: &Replica) -> Filter {
         prefix: ["", "", "SN-", "SN-1"][rng.usize(..4)].to_owned(),
         tag: name(rng),
         gauge: name(rng),
+        fields: twinlaw_history::entry::Fields::sought(name(rng).as_deref().map(|heat| ("heat", heat))).unwrap(),
         writer: (has_written && rng.u8(..3) == 0).then(|| writer.identity().id().to_string()),
     }
 }
@@ -142,7 +143,7 @@ fn run(seed: u64) -> usize {
                     fetch(tablet, &whole, &[part]);
                 }
                 let mut value = measure(part, ["1.5", "1.6", "1.7", "3"][rng.usize(..4)]);
-                value["gauge"] = json!(rng.choice(NAMES));
+                (value["gauge"], value["fields"]) = (json!(rng.choice(NAMES)), json!({ "heat": rng.choice(NAMES) }));
                 record(tablet, &[value, count(part), json!({ "kind": "tag", "part": part, "tag": rng.choice(NAMES) })]);
                 send(tablet, &whole);
                 let suffix = offer(&whole, &plant);

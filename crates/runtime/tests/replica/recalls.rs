@@ -33,6 +33,9 @@ fn expected(survey: &BTreeMap<String, (Value, Vec<Value>)>, filter: &Filter) -> 
             && (filter.statuses.is_empty() || filter.statuses.contains(&status))
             && filter.tag.iter().all(|tag| reading["tags"].as_array().unwrap().contains(&json!(tag)))
             && filter.gauge.iter().all(measured)
+            && filter.fields.iter().all(|(name, text)| {
+                reading["fields"][name].as_array().is_some_and(|texts| texts.contains(&json!(text)))
+            })
             && filter.writer.iter().all(|writer| trail.iter().any(|entry| entry["writer"] == *writer));
         is_match.then(|| Listed { part: part.clone(), status, unreleased_component: None })
     });
@@ -51,7 +54,14 @@ impl Day {
         let (part, tablet) = (name(self.rng.usize(..PARTS)), &self.tablets[self.rng.usize(..2)]);
         let (gauge, tag) = (format!("G{}", self.rng.usize(..4)), format!("t{}", self.rng.usize(..2)));
         let order = |steps: &[Value]| drop(tick(&self.plant, vec![self.site.order(steps)]));
-        match self.rng.usize(..20) {
+        let heat = self.rng.usize(..3);
+        let of_heat = |heat: usize, it| with_fields(it, json!({ "heat": format!(" H{heat}"), "lot": heat % 2 }));
+        match self.rng.usize(..25) {
+            20 => drop(record(tablet, &[of_heat(heat, count(&part))])),
+            21 => drop(record(tablet, &[of_heat(heat, measure(&part, "1.5"))])),
+            22 => drop(record(tablet, &Vec::from_iter((heat..20).map(|it| of_heat(it, measure(&part, "1.5")))))),
+            23 => order(&[of_heat(heat, revise(&part))]),
+            24 => order(&[of_heat(heat, lift(&part, "H"))]),
             0 => drop(record(tablet, &[gauged(&part, &gauge, "9")])),
             1..5 => drop(record(tablet, &[gauged(&part, &gauge, "1.5")])),
             5 | 6 => drop(record(tablet, &[json!({ "kind": "tag", "part": part, "tag": tag })])),
@@ -71,7 +81,9 @@ impl Day {
             |choices: &[&str]| rng.choice(choices).filter(|_| rng.usize(..3) == 0).map(|c| c.to_string());
         let (prefix, tag) = (sometimes(&["A", "AB", "A/1", "é", "Z"]).unwrap_or_default(), sometimes(&["t0", "t1"]));
         let (gauge, writer) = (sometimes(&["G0", "G1", "t0"]), sometimes(&[&writer]));
+        let fields = Vec::from_iter(sometimes(&["heat=H0", "heat=H1 "]).into_iter().chain(sometimes(&["lot=1"])));
         Filter {
+            fields: twinlaw_history::entry::Fields::parse_sought(&fields).unwrap(),
             statuses: rng.choose_multiple(Status::ALL, [0, 1, 3][rng.clone().usize(..3)]),
             prefix,
             tag,

@@ -160,6 +160,11 @@ pub fn measure(part: &str, value: &str) -> Value {
     json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": value })
 }
 
+pub fn with_fields(mut patch_or_step: Value, fields: Value) -> Value {
+    patch_or_step["fields"] = fields;
+    patch_or_step
+}
+
 pub fn count(part: &str) -> Value {
     json!({ "kind": "count", "part": part, "counter": "n", "delta": 1 })
 }

@@ -1,7 +1,7 @@
 //! Listing parts, where they are used, and the recalls of gauges.
 
 use super::page_limit;
-use crate::api::input::{JsonUpload, Names, NoQuery, Query};
+use crate::api::input::{FieldsQuery, JsonUpload, Names, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits};
 use axum::extract::State;
@@ -37,10 +37,10 @@ fn status(name: &str) -> Answer<Status> {
     Status::from_name(name).ok_or_else(|| Problem::bad_input(format!("status {name:?} is not one of {known}")))
 }
 
-async fn parts(State(api): State<Api>, Query(asked): Query<Listing>) -> Answer<Json<PartsPage>> {
+async fn parts(State(api): State<Api>, FieldsQuery(asked, fields): FieldsQuery<Listing>) -> Answer<Json<PartsPage>> {
     let Listing { status: names, prefix, tag, gauge, writer, after, limit } = asked;
     let statuses = names.iter().flat_map(|names| names.split(',')).map(status).collect::<Answer<_>>()?;
-    let (filter, limit) = (Filter { statuses, prefix, tag, gauge, writer }, page_limit(limit)?);
+    let (filter, limit) = (Filter { statuses, prefix, tag, gauge, writer, fields }, page_limit(limit)?);
     let page_after = |after: Option<String>| {
         let filter = filter.clone();
         api.recalls.read(move |runtime| Ok(runtime.replica().some_parts(&filter, after.as_deref(), limit)?))
