@@ -5,7 +5,6 @@ use crate::place::{Watched, name_of};
 use crate::{Error, Manifest, Place, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -67,7 +66,7 @@ impl Archive {
 
     fn best_first(&self) -> Vec<&Watched> {
         let mut places = Vec::from_iter(self.places.iter().map(|place| &**place));
-        places.sort_by_cached_key(|place| Reverse(place.promise()));
+        places.sort_by_cached_key(|place| place.rank());
         places
     }
 

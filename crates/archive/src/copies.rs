@@ -1,12 +1,10 @@
 //! Making sure that an era is in enough places, and that those are different ones.
 
 use crate::block::hash;
-use crate::place::Watched;
+use crate::place::{LABEL, Watched};
 use crate::{Archive, Error, Manifest, Result};
 use bytes::Bytes;
 use twinlaw_history::{FleetId, Hash};
-
-const LABEL: &str = "id";
 
 /// How closely a copy is looked at.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

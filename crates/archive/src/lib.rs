@@ -37,7 +37,7 @@ pub use copies::{Depth, Secured};
 pub use eras::{Eras, OldLane};
 pub use error::{Error, Result};
 pub use manifest::{Manifest, Shape, Standing};
-pub use place::{Fault, Folder, MemoryPlace, Place, ReadOnly};
+pub use place::{Fault, Folder, LABEL, MemoryPlace, OBJECT_BYTES_MAX, Place, ReadOnly};
 pub use rows::{Heads, ItemAt, PackAt};
 pub use terms::{ANY_PART, Term, TermKind, field_term, note_terms};
 pub use write::EraWriter;

@@ -1,4 +1,4 @@
-use super::Place;
+use super::{OBJECT_BYTES_MAX, Place};
 use bytes::Bytes;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -68,7 +68,11 @@ fn unless_taken<T>(made: io::Result<T>) -> io::Result<bool> {
 
 impl Place for Folder {
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        fs::read(self.path.join(name)).map(Bytes::from)
+        let mut file = File::open(self.path.join(name))?;
+        let size_bytes = Some(file.metadata()?.len()).filter(|size_bytes| *size_bytes <= OBJECT_BYTES_MAX);
+        let mut bytes = vec![0; size_bytes.ok_or(io::ErrorKind::FileTooLarge)? as usize];
+        file.read_exact(&mut bytes)?;
+        Ok(bytes.into())
     }
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {

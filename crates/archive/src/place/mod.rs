@@ -12,7 +12,13 @@ pub(crate) use watched::{Watched, name_of};
 
 use bytes::Bytes;
 use std::ops::Range;
+use std::time::Duration;
 use std::{fmt, io};
+
+/// The small object that has a place's id.
+pub const LABEL: &str = "id";
+/// A place that offers a larger object is refused, so that it cannot fill a plant's memory.
+pub const OBJECT_BYTES_MAX: u64 = 3 * twinlaw_history::limits::PACK_BYTES as u64;
 
 /// What an object store such as S3 offers, less listing and deleting. Each call may block for long, and nothing that it
 /// returns is trusted. A name is a few words of lower-case letters and digits, with `/` between them.
@@ -28,4 +34,9 @@ pub trait Place: fmt::Display + Send + Sync {
 
     /// The same, but false if the name is taken. Of several callers at once, one gets true.
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
+
+    /// About how long a small request would take just now. This call does not block.
+    fn delay(&self) -> Duration {
+        Duration::ZERO
+    }
 }

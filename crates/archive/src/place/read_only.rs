@@ -31,4 +31,8 @@ impl Place for ReadOnly {
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
         self.put(name, bytes).map(|()| true)
     }
+
+    fn delay(&self) -> std::time::Duration {
+        self.0.delay()
+    }
 }

@@ -5,10 +5,14 @@ use crate::block::hash;
 use crate::{Error, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use twinlaw_history::Hash;
+
+/// Places that answer within this count as equally near.
+const NEAR_MS: u128 = 16;
 
 pub(crate) struct Watched {
     pub place: Arc<dyn Place>,
@@ -36,10 +40,13 @@ impl Watched {
         places.into_iter().map(watched).collect()
     }
 
-    /// The place for which this is highest is the best to ask. It stays low for one that hangs or has failed.
-    pub fn promise(&self) -> u64 {
+    /// The place for which this is least is the best to ask: the nearest that has not just failed. Among those that are
+    /// about as near, one that hangs comes last.
+    pub fn rank(&self) -> impl Ord + use<> {
+        let distance = (self.place.delay().as_millis() / NEAR_MS + 1).ilog2();
         let record = self.record.lock();
-        if record.under_way == 0 && !record.has_failed { u64::MAX } else { record.heard_at }
+        let is_free = record.under_way == 0 && !record.has_failed;
+        (record.has_failed, distance, Reverse(if is_free { u64::MAX } else { record.heard_at }))
     }
 
     pub fn watch<T>(&self, request: impl FnOnce() -> Result<T>) -> Result<T> {

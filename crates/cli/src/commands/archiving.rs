@@ -1,6 +1,6 @@
 //! Working on an archive with no node running.
 
-use super::places::place;
+use super::places;
 use super::{Format, No};
 use crate::{output, progress};
 use anyhow::{Result, ensure};
@@ -38,9 +38,15 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Places {
-    /// A place of the archive. Give it once for each
-    #[arg(long = "archive", value_name = "PLACE", required = true, value_parser = place)]
-    all: Vec<Arc<dyn Place>>,
+    /// A folder or s3://BUCKET/PREFIX. Give it once for each
+    #[arg(long = "archive", value_name = "PLACE", required = true)]
+    all: Vec<String>,
+}
+
+impl Places {
+    fn open(&self) -> Result<Vec<Arc<dyn Place>>> {
+        places::open(&self.all, places::COMMANDS_PATIENCE)
+    }
 }
 
 #[derive(clap::Args)]
@@ -104,7 +110,7 @@ fn describe_latest(archived: &Archived) -> String {
 impl Slice {
     /// With no `--from`, the slice has at most `count` eras.
     fn open(&self, count: u32) -> Result<(Archived, RangeInclusive<u32>)> {
-        let archived = Archived::open(self.places.all.clone(), self.fleet)?;
+        let archived = Archived::open(self.places.open()?, self.fleet)?;
         let latest = archived.latest().era();
         let to = self.to.unwrap_or(latest).min(latest);
         let from = self.from.unwrap_or(to.saturating_sub(count) + 1);
@@ -185,7 +191,7 @@ fn visit(
 impl Export {
     fn run(self) -> Result<()> {
         let exporter = DataFolder::open(&self.data)?.identity()?;
-        let archived = Archived::open(self.places.all, exporter.fleet())?;
+        let archived = Archived::open(self.places.open()?, exporter.fleet())?;
         let (at, now_ms) =
             (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
         let request = ExportRequest { part: self.part, at, photos: self.photos, now_ms };

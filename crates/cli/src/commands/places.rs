@@ -1,12 +1,18 @@
 //! The places that `--archive` names.
 
+use anyhow::{Context, Result};
 use std::sync::Arc;
-use twinlaw_archive::{Folder, Place};
+use std::time::Duration;
+use twinlaw_archive::Place;
 
-/// It does not look at the place, so that no archive can keep a plant from starting.
-pub fn place(text: &str) -> Result<Arc<dyn Place>, String> {
-    if let Some((scheme, _)) = text.split_once("://").filter(|(scheme, _)| !scheme.contains('/')) {
-        return Err(format!("this release cannot use {scheme}:// as an archive: give a folder that the plants share"));
-    }
-    Ok(Arc::new(Folder::new(std::path::absolute(text).map_err(|error| error.to_string())?)))
+/// How long a place may be silent before it counts as down. A plant tries again by itself, and a command does not.
+pub const PLANTS_PATIENCE: Duration = Duration::from_secs(5);
+pub const COMMANDS_PATIENCE: Duration = Duration::from_secs(20);
+
+pub fn open(names: &[String], patience: Duration) -> Result<Vec<Arc<dyn Place>>> {
+    let variables =
+        std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+    let environment = variables.collect();
+    let open = |name| twinlaw_places::open(name, &environment, patience).with_context(|| format!("--archive {name}"));
+    names.iter().map(String::as_str).map(open).collect()
 }

@@ -1,12 +1,12 @@
 //! Running a node.
 
+use super::places;
 use crate::log::Log;
 use anyhow::Result;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Arc;
 use tracing::level_filters::LevelFilter;
-use twinlaw_archive::{Archive, Place};
+use twinlaw_archive::Archive;
 use twinlaw_history::Role;
 use twinlaw_node::{ApiSecurity, Settings, address};
 use twinlaw_runtime::folder::DataFolder;
@@ -41,9 +41,9 @@ pub struct Serve {
     /// Take orders without first catching up with the keepers
     #[arg(long)]
     start_alone: bool,
-    /// A folder that all plants share, to which old history moves. Give it once for each, and keep them at different sites
-    #[arg(long = "archive", value_name = "PLACE", value_parser = super::places::place)]
-    archives: Vec<Arc<dyn Place>>,
+    /// A folder or s3://BUCKET/PREFIX that all plants share, to which old history moves. Give it once for each, and keep them at different sites
+    #[arg(long = "archive", value_name = "PLACE")]
+    archives: Vec<String>,
     /// The disk that a plant with an archive stays within, such as 500GiB
     #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = budget)]
     disk_budget: u64,
@@ -69,6 +69,7 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self) -> Result<()> {
+        let places = places::open(&self.archives, places::PLANTS_PATIENCE)?;
         let log = Log::start(std::io::stderr())?;
         let lines = tracing_subscriber::fmt().with_writer(log.clone()).log_internal_errors(false);
         let lines = lines.with_max_level(self.log).with_target(false);
@@ -100,7 +101,7 @@ impl Serve {
         if let Ok(folder) = DataFolder::open(&data) {
             crate::bad_sector::forget_indexes_on_bus_error(&folder.store_path())?;
         }
-        let archive = (!self.archives.is_empty()).then(|| Archive::new(self.archives));
+        let archive = (!places.is_empty()).then(|| Archive::new(places));
         let archiving =
             Archiving { budget_bytes: self.disk_budget, copies_min: self.min_archives.get(), ..Archiving::default() };
         let runtime = Config { peers, keepers, site, start_alone, advertise, archiving, ..Config::default() };

@@ -1,20 +1,88 @@
 //! `twinlaw archive`, on what a real plant has archived.
 
-use crate::harness::{Site, eventually, hold, measure, revise};
+use crate::harness::{PATIENCE, Site, eventually, hold, measure, revise};
 use base64::Engine;
 use serde_json::json;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use twinlaw_archive::{Archive, Place};
 
-fn files(path: &Path) -> Vec<PathBuf> {
-    path.read_dir().map_or(vec![path.into()], |all| all.flat_map(|entry| files(&entry.unwrap().path())).collect())
+const NEEDS_S3: &str = "this needs a server: run `.ci/run s3`";
+
+/// Gives the names of new, empty places, and has the site's commands reach them.
+type NewPlaces = fn(&mut Site) -> [String; 3];
+
+fn folders(site: &mut Site) -> [String; 3] {
+    ["a", "b", "new"].map(|name| site.path(name)).map(|path| {
+        std::fs::create_dir(&path).unwrap();
+        path.display().to_string()
+    })
 }
 
+fn buckets(site: &mut Site) -> [String; 3] {
+    let server = std::env::var("TWINLAW_TEST_S3").expect(NEEDS_S3);
+    let settings = [("ENDPOINT_URL", &server[..]), ("ACCESS_KEY_ID", "twinlaw"), ("SECRET_ACCESS_KEY", "twinlaw")];
+    site.environment = settings.map(|(name, value)| (format!("AWS_{name}"), value.to_owned())).into();
+    ["a", "b", "new"].map(|name| format!("s3://twinlaw/{}/{name}", site.fleet_id))
+}
+
+fn open(site: &Site, name: &str) -> Arc<dyn Place> {
+    twinlaw_places::open(name, &site.environment.iter().cloned().collect(), PATIENCE).unwrap()
+}
+
+/// Makes two tests of each function: one in folders, and one in buckets.
+macro_rules! in_each_kind_of_place {
+    ($($test:ident),*) => {
+        mod in_folders {
+            $(#[test] fn $test() { super::$test(super::folders) })*
+        }
+        mod in_buckets {
+            $(#[test] #[ignore = "`.ci/run s3` runs it"] fn $test() { super::$test(super::buckets) })*
+        }
+    };
+}
+
+in_each_kind_of_place!(
+    a_race_for_a_name_has_one_winner,
+    an_archive_is_listed_verified_mended_and_exported_from_with_no_node
+);
+
 #[test]
-fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node() {
-    let site = Site::new();
-    ["a", "b", "new"].into_iter().for_each(|name| std::fs::create_dir(site.path(name)).unwrap());
+fn a_bucket_with_no_credentials_is_refused_and_nothing_is_dialled() {
+    let (mut site, listener) = (Site::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let service = |name: &str| (name.to_owned(), format!("http://{}", listener.local_addr().unwrap()));
+    site.environment = ["AWS_ENDPOINT_URL", "AWS_METADATA_ENDPOINT"].map(service).into();
     site.run("enrol fleet --role plant --name lyon --data lyon").ok();
-    let (lyon, bay) = (site.serve("lyon", "--archive a --archive b --disk-budget 32MiB"), site.tablet("bay", &[]));
+    let list = format!("archive list --fleet {}", site.fleet_id);
+    for command in ["serve --data lyon --listen 127.0.0.1:0", &list, "archive export --data lyon --output part SN-1"] {
+        site.run(&format!("{command} --archive s3://bucket/eras")).fails(&["no credentials", "AWS_ACCESS_KEY_ID"]);
+    }
+    listener.set_nonblocking(true).unwrap();
+    assert!(listener.accept().is_err());
+}
+
+fn a_race_for_a_name_has_one_winner(new_places: NewPlaces) {
+    let mut site = Site::new();
+    let [name, ..] = new_places(&mut site);
+    let (place, start) = (open(&site, &name), std::sync::Barrier::new(4));
+    for name in (0..4).map(|round| format!("race{round}")) {
+        let race = |racer: u8| {
+            start.wait();
+            place.put_if_absent(&name, vec![racer].into()).unwrap().then_some(racer)
+        };
+        let winners = std::thread::scope(|scope| {
+            let racers = Vec::from_iter((0..4).map(|racer| scope.spawn(move || race(racer))));
+            Vec::from_iter(racers.into_iter().filter_map(|racer| racer.join().unwrap()))
+        });
+        assert_eq!(place.get(&name).unwrap(), winners);
+    }
+}
+
+fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node(new_places: NewPlaces) {
+    let mut site = Site::new();
+    let names = new_places(&mut site);
+    let [a, b, new] = names.each_ref().map(|name| format!("--archive {name}"));
+    site.run("enrol fleet --role plant --name lyon --data lyon").ok();
+    let (lyon, bay) = (site.serve("lyon", &format!("{a} {b} --disk-budget 32MiB")), site.tablet("bay", &[]));
     lyon.accept("plan", revise("SN-1"));
     lyon.accept("hold", hold("SN-1", "H-1"));
     bay.record(&[measure("SN-1", "bore", "10.2")]);
@@ -31,28 +99,32 @@ fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node() {
     drop((lyon, bay));
 
     let run = |words: &str| site.run(&format!("archive {words} --fleet {}", site.fleet_id));
-    let list = run("list --archive a --json").json();
+    let list = run(&format!("list {a} --json")).json();
     assert!(list["eras"].as_array().unwrap().len() >= 2 && list["attesters"] == json!(["lyon"]), "{list}");
-    assert!(run("verify --archive a --archive b").ok().contains("are whole"));
-    run("verify --archive a --from 90").fails(&["no era"]);
-    run("list --archive new").fails(&["no era that a plant of this fleet has signed"]);
-    site.run(&format!("archive list --archive a --fleet {}", Site::new().fleet_id)).fails(&["another fleet"]);
+    assert!(run(&format!("verify {a} {b}")).ok().contains("are whole"));
+    run(&format!("verify {a} --from 90")).fails(&["no era"]);
+    run(&format!("list {new}")).fails(&["no era that a plant of this fleet has signed"]);
+    site.run(&format!("archive list {a} --fleet {}", Site::new().fleet_id)).fails(&["another fleet"]);
 
-    let largest = files(&site.path("a")).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
-    std::fs::write(&largest, "damaged").unwrap();
-    for places in ["--archive a", "--archive a --archive b"] {
+    let place = open(&site, &names[0]);
+    let era =
+        Archive::new(vec![place.clone()]).manifest(list["eras"][1]["manifest"].as_str().unwrap().parse().unwrap());
+    let (largest, _) = era.unwrap().objects().max_by_key(|(_, size_bytes)| *size_bytes).unwrap();
+    let largest = format!("objects/{largest:.2}/{largest}");
+    place.put(&largest, "damaged".into()).unwrap();
+    for places in [&a, &format!("{a} {b}")] {
         let ran = run(&format!("verify {places}"));
         assert!(ran.code == Some(3) && ran.stdout.contains("gave other bytes"), "{ran:?}");
     }
-    assert_eq!(std::fs::read(&largest).unwrap(), b"damaged");
-    assert_eq!(run("mend --archive a --archive new").code, Some(3));
-    assert!(!site.path("new/id").exists());
-    assert_eq!(run("mend --archive a --archive b --json").json()["copied"], 1);
-    run("mend --archive a --archive new").ok();
-    run("verify --archive new").ok();
+    assert_eq!(place.get(&largest).unwrap(), "damaged");
+    assert_eq!(run(&format!("mend {a} {new}")).code, Some(3));
+    assert!(open(&site, &names[2]).get("id").is_err());
+    assert_eq!(run(&format!("mend {a} {b} --json")).json()["copied"], 1);
+    run(&format!("mend {a} {new}")).ok();
+    run(&format!("verify {new}")).ok();
 
     site.run("enrol fleet --role tablet --name auditor --data auditor").ok();
-    site.run("archive export --archive new --data auditor SN-1 --output part").ok();
+    site.run(&format!("archive export {new} --data auditor SN-1 --output part")).ok();
     assert_eq!(site.run(&format!("replay part --fleet {}", site.fleet_id)).ok(), reading);
-    site.run("archive export --archive new --data auditor SN-9 --output none").fails(&["SN-9"]);
+    site.run(&format!("archive export {new} --data auditor SN-9 --output none")).fails(&["SN-9"]);
 }

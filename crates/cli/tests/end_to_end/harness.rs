@@ -68,6 +68,8 @@ pub fn encoded(text: &str) -> String {
 pub struct Site {
     folder: tempfile::TempDir,
     pub fleet_id: String,
+    /// Each command gets these variables, and no others that begin with `AWS_`.
+    pub environment: Vec<(String, String)>,
 }
 
 #[derive(Debug)]
@@ -99,7 +101,7 @@ impl Ran {
 
 impl Site {
     pub fn new() -> Site {
-        let mut site = Site { folder: tempfile::tempdir().unwrap(), fleet_id: String::new() };
+        let mut site = Site { folder: tempfile::tempdir().unwrap(), fleet_id: String::new(), environment: Vec::new() };
         site.fleet_id = site.run("init fleet").ok().trim().to_owned();
         site
     }
@@ -120,6 +122,10 @@ impl Site {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_twinlaw"));
         command.current_dir(self.folder.path()).args(line.split_whitespace());
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("AWS_")) {
+            command.env_remove(name);
+        }
+        command.envs(self.environment.iter().cloned());
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
