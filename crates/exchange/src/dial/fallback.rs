@@ -18,9 +18,8 @@ const SILENT_MS: u64 = 3_000;
 const PATIENCE_MS: [u64; 3] = [2_000, 3_000, 8_000];
 /// Dials at once to addresses that have not been tried yet. That passes over the rest of a site in one step.
 const FIRST_DIALS_MAX: usize = 5;
-/// The same for later tries, and the gap between those. A tablet that is offline goes on with them for hours.
+/// The same for later tries. A tablet that is offline goes on with them for hours.
 const LATER_DIALS_MAX: usize = 2;
-const LATER_GAP_MS: u64 = 1_000;
 /// How long a plant that answered and could not serve is left alone.
 const PASSED_OVER_MS: u64 = 30_000;
 /// A sync tries this many of the nearest plants, and as many that are spread over the rest.
@@ -199,7 +198,8 @@ impl Fallback {
         let Some(next) = nearer.iter().filter(is_due).min_by_key(|address| tries(address).count) else { return over };
         let dials = self.links.keys().filter(|id| node.link(**id).is_none()).count();
         let is_later = tries(next).count > 0 && best.is_none();
-        let (dials_max, gap_ms) = if is_later { (LATER_DIALS_MAX, LATER_GAP_MS) } else { (FIRST_DIALS_MAX, 0) };
+        let (dials_max, gap_ms) =
+            if is_later { (LATER_DIALS_MAX, node.tuning().redial_max_ms / 2) } else { (FIRST_DIALS_MAX, 0) };
         if dials < dials_max && now_ms >= self.dialled_ms + gap_ms {
             let tries = self.tries.entry(next.clone()).or_default();
             (tries.count, tries.dialled_ms, self.dialled_ms) = (tries.count + 1, now_ms, now_ms);

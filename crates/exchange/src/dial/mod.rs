@@ -247,6 +247,12 @@ impl Dialler {
         }
     }
 
+    /// A tablet has reason to think that its network is back, so it dials its peers without waiting.
+    pub fn hurry(&mut self, node: &Node) {
+        let unanswered = self.targets.values_mut().filter(|it| (it.own_answers, it.refusals) == (0, 0));
+        unanswered.for_each(|it| (it.failures, it.due_ms) = (0, it.due_ms.min(node.now_ms())));
+    }
+
     /// The address of a standing link that this node dialled, now that `peer` has answered there.
     pub fn on_answered(&mut self, link: LinkId, peer: WriterId) -> Option<String> {
         let (address, target) = self.targets.iter_mut().find(|(_, target)| target.link == Some(link))?;

@@ -40,6 +40,11 @@ impl Opening {
         self.is_peer_level() && self.standing_levels > 0 && self.problem.is_none()
     }
 
+    /// Both ends have said how it went.
+    pub fn is_over(&self) -> bool {
+        self.level_sent && self.peer_level.is_some()
+    }
+
     /// The peer has found more to deal with, and will say again when it is level.
     pub fn forget_peer_level(&mut self) {
         self.standing_levels -= 1;

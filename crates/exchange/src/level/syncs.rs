@@ -46,6 +46,19 @@ pub struct Synced {
     pub saved_ms: u64,
 }
 
+impl Synced {
+    fn then(self, next: Synced) -> Synced {
+        Synced {
+            sent: self.sent + next.sent,
+            received: self.received + next.received,
+            bytes_sent: self.bytes_sent + next.bytes_sent,
+            bytes_received: self.bytes_received + next.bytes_received,
+            round_trips: self.round_trips + next.round_trips,
+            ..next
+        }
+    }
+}
+
 pub(crate) struct Sync {
     pub address: String,
     /// The addresses to try if this one cannot be reached or cannot serve it now, the next one last.
@@ -59,6 +72,10 @@ pub(crate) struct Sync {
     /// How many of its links have fallen silent.
     silences: u32,
     pub saved_ms: Option<u64>,
+    /// The tablet was suspended during this exchange, so another must follow.
+    pub is_stale: bool,
+    /// What such exchanges have moved.
+    earlier: Option<Synced>,
 }
 
 impl std::fmt::Debug for Sync {
@@ -104,6 +121,8 @@ impl Syncs {
                 dial_ms: 0,
                 silences: 0,
                 saved_ms: None,
+                is_stale: false,
+                earlier: None,
             },
         );
         true
@@ -147,6 +166,10 @@ impl Syncs {
         heard.into_iter().filter_map(give_way).collect()
     }
 
+    pub fn on_waking(&mut self) {
+        self.0.iter_mut().for_each(|race| race.sync.is_stale = true);
+    }
+
     pub fn is_idle(&self) -> bool {
         self.0.is_empty()
     }
@@ -177,8 +200,16 @@ impl Syncs {
         None
     }
 
-    /// Answers the call, unless it has failed where another peer may do better, and there is one to try.
+    /// Answers the call, unless it has failed where another peer may do better, and there is one to try. A stale sync begins again.
     pub fn answer(&mut self, node: &mut Node, mut sync: Sync, outcome: Result<Synced, Problem>) {
+        let outcome = outcome.map(|synced| match sync.earlier.take() {
+            Some(earlier) => earlier.then(synced),
+            None => synced,
+        });
+        if sync.is_stale && !matches!(outcome, Err(Problem::Refused(_))) {
+            let earlier = outcome.ok().or(sync.earlier.take());
+            return self.dial(node, Sync { is_stale: false, earlier, saved_ms: None, ..sync });
+        }
         let Err(problem @ (Problem::Unreachable(_) | Problem::Deferred(_))) = outcome else {
             return (sync.reply)(outcome);
         };

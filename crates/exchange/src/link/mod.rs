@@ -22,7 +22,7 @@ use twinlaw_history::{Enrolment, Role};
 const PLANT_SILENT_MS: u64 = 1_000;
 const PLANT_DEAD_MS: u64 = 5_500;
 /// A tablet's link may be slow, and a plant has thousands of them.
-const TABLET_DEAD_MS: u64 = 20_000;
+pub(crate) const TABLET_DEAD_MS: u64 = 20_000;
 
 /// What a peer may send before the hellos are through.
 const EARLY_BYTES_MAX: u64 = 2 * crate::MESSAGE_BYTES_MAX as u64;
@@ -75,6 +75,8 @@ pub(crate) struct Link {
     pub is_referred: bool,
     /// It ends for a reason that only an operator can remove.
     pub is_refused: bool,
+    /// This node is a tablet, and has been suspended since the link opened.
+    pub is_stale: bool,
     /// The peer's disk did not take what it was last handed.
     pub cannot_save: bool,
     /// The digest of the list of plants that a tablet has.
@@ -115,6 +117,7 @@ impl Link {
             may_be_referred: false,
             is_referred: false,
             is_refused: false,
+            is_stale: false,
             cannot_save: false,
             neighbours: 0,
             enclosed: None,

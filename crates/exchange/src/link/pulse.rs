@@ -51,6 +51,8 @@ pub(crate) struct Pulse {
     /// When the first thing was heard since anything was sent.
     listening_ms: Option<u64>,
     pinged_ms: u64,
+    /// When this node last answered a ping.
+    answered_ms: Option<u64>,
     /// When the oldest ping went of those since anything was heard.
     asked_ms: Option<u64>,
     pings: u32,
@@ -78,6 +80,7 @@ impl Pulse {
             heard_ms: now_ms,
             listening_ms: None,
             pinged_ms: now_ms,
+            answered_ms: None,
             asked_ms: None,
             pings: 0,
             is_answered: true,
@@ -143,7 +146,12 @@ impl Pulse {
 
     /// An answer asks for no sign of life in return.
     pub fn on_answered(&mut self) {
-        self.is_used = false;
+        (self.is_used, self.answered_ms) = (false, Some(self.heard_ms));
+    }
+
+    /// Whether the link has been measured, and the peer's own pings, one every `gap_ms`, show both ends that it is alive.
+    pub fn is_kept_up_by_peer(&self, gap_ms: u64, now_ms: u64) -> bool {
+        self.pings > 0 && self.answered_ms.is_some_and(|answered_ms| now_ms < answered_ms + gap_ms * 3 / 2)
     }
 
     pub fn on_ping(&mut self, now_ms: u64) {

@@ -37,12 +37,14 @@ impl Spread {
             let is_due = now_ms >= pinged_ms + clog::PING_MS && self.relay.is_used_since(pinged_ms);
             is_due && !tree.children.is_empty() && tree.hubs.contains(id)
         };
+        let is_tablet = node.role() == twinlaw_history::Role::Tablet;
         let is_due = |id: &LinkId, Link { mesh, pulse, once, address, .. }: &Link| match (
             mesh,
             pulse.is_used(),
             tree.has(*id),
         ) {
             (false, ..) if *once && address.is_none() => now_ms >= pulse.pinged_ms() + SYNC_PING_MS,
+            (false, ..) if is_tablet && pulse.is_kept_up_by_peer(node.tuning().tablet_ping_ms, now_ms) => false,
             (false, ..) => now_ms >= pulse.pinged_ms() + node.tuning().tablet_ping_ms,
             (true, ..) if is_timed(id, pulse.pinged_ms()) => true,
             (true, true, true) => pulse.is_ping_due(RELAY_QUIET_MS, now_ms),

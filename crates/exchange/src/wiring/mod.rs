@@ -32,6 +32,7 @@ mod sweeps;
 mod tablet;
 mod touch;
 mod transfers;
+mod waking;
 mod watches;
 
 pub use fleet::CALLERS_MS;
@@ -149,11 +150,13 @@ impl Exchange {
     /// Call this before each batch of other calls.
     pub fn set_time(&mut self, now: Now) {
         let gap_ms = now.steady_ms.saturating_sub(self.node.now.steady_ms);
-        if self.is_pause(gap_ms) {
+        let (is_pause, slept_ms) = (self.is_pause(gap_ms), self.suspended_ms(now));
+        if is_pause {
             self.node.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
         }
         self.touch.iter_mut().for_each(|touch| touch.on_time(self.node.now, now));
         self.node.now = now;
+        slept_ms.into_iter().for_each(|slept_ms| self.on_waking(slept_ms));
     }
 
     /// Acts on all that happened since the last call. Call it after each batch of other calls, after any commit or

@@ -70,6 +70,9 @@ impl Exchange {
     pub(super) fn end_sync(&mut self, id: LinkId, mut sync: Sync, outcome: Result<Synced, Problem>) {
         let Some(home) = self.detours.end(id, outcome.is_err(), self.node.now.steady_ms) else {
             let outcome = outcome.and_then(|synced| self.held.undeliverable().map_or(Ok(synced), Err));
+            if outcome.is_ok() && self.node.role == Role::Tablet {
+                self.dialler.hurry(&self.node);
+            }
             return self.syncs.answer(&mut self.node, sync, outcome);
         };
         tracing::info!(address = sync.address, problem = ?outcome.err(), "a referral failed, so the sync goes back");

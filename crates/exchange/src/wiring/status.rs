@@ -55,6 +55,7 @@ impl Exchange {
                 address: link.address.clone().or_else(|| link.ends.remote_ip.clone()),
                 connected: true,
                 level: link.opening.level_sent
+                    && !link.is_stale
                     && !(lacks_packs || self.follower.has_failed_on(**id))
                     && link.is_responsive(now_ms)
                     && (link.mesh || link.peer_ready)

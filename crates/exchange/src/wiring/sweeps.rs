@@ -3,12 +3,13 @@
 //! A node that has work looks many times a second. One that has long had only heartbeats, and waits for nothing, *rests*:
 //! it sleeps until the first of the few deadlines that can begin new work. Anything else that happens ends the rest.
 
-use crate::Exchange;
 use crate::link::Link;
+use crate::{Exchange, Now};
 use twinlaw_history::Role;
 
-/// The longest that a resting node sleeps.
+/// The longest that a resting node sleeps, and a tablet that has nothing to try again either.
 const REST_MS_MAX: u64 = 1_000;
+const IDLE_TABLET_MS_MAX: u64 = 5_000;
 /// A longer gap between calls means that this process was paused, and its peers were not silent.
 const PAUSE_MS: u64 = 1_000;
 
@@ -20,10 +21,28 @@ impl Exchange {
 
     pub(super) fn is_pause(&self, gap_ms: u64) -> bool {
         // A plant never sleeps that long, since it wakes to compare its history.
-        gap_ms > PAUSE_MS + if self.node.role == Role::Tablet && self.is_resting() { REST_MS_MAX } else { 0 }
+        gap_ms > PAUSE_MS + if self.node.role == Role::Tablet && self.is_resting() { IDLE_TABLET_MS_MAX } else { 0 }
+    }
+
+    /// How long a tablet has been suspended since the last call, if it has. The steady clock stops while a device sleeps.
+    pub(super) fn suspended_ms(&self, now: Now) -> Option<u64> {
+        let gap_ms = now.steady_ms.saturating_sub(self.node.now.steady_ms);
+        let wall_gap_ms = u64::try_from(now.wall_ms - self.node.now.wall_ms).unwrap_or(0);
+        let was_suspended = || self.is_pause(gap_ms) || wall_gap_ms > gap_ms + PAUSE_MS;
+        (self.node.role == Role::Tablet && was_suspended()).then_some(gap_ms.max(wall_gap_ms))
     }
 
     pub(super) fn next_sweep_ms(&self) -> u64 {
+        self.sweep_due_ms(if self.is_idle_tablet() { IDLE_TABLET_MS_MAX } else { REST_MS_MAX })
+    }
+
+    fn is_idle_tablet(&self) -> bool {
+        let has_delivered = || !self.node.host.needs_seal() && self.carrier.problem().is_none();
+        let is_well = |link: &Link| link.opening.is_over() && link.opening.problem.is_none() && has_delivered();
+        self.node.role == Role::Tablet && self.node.links.values().all(is_well)
+    }
+
+    fn sweep_due_ms(&self, rest_ms: u64) -> u64 {
         let (node, tuning) = (&self.node, self.node.tuning());
         if !self.is_resting() {
             return self.swept_ms
@@ -34,16 +53,18 @@ impl Exchange {
             self.dialler.due_ms(self.swept_ms),
             self.fallback.due_ms(node, self.swept_ms),
         ];
-        deadlines.into_iter().flatten().fold(self.swept_ms + REST_MS_MAX, u64::min).max(self.swept_ms + tuning.sweep_ms)
+        deadlines.into_iter().flatten().fold(self.swept_ms + rest_ms, u64::min).max(self.swept_ms + tuning.sweep_ms)
     }
 
     pub(super) fn sweep_if_due(&mut self) {
         let now_ms = self.node.now_ms();
-        if now_ms < self.next_sweep_ms() {
+        // A tablet that a ping has woken looks now, and need not wake again for that.
+        if now_ms < self.sweep_due_ms(REST_MS_MAX) {
             return;
         }
         self.swept_ms = now_ms;
         self.sweep_links();
+        self.sweep_stale_links();
         self.dialler.sweep(&mut self.node);
         self.sweep_fallback();
         self.sweep_lag();

@@ -246,7 +246,10 @@ impl Core {
         let sweep_ms =
             self.plant.sweeping.wake_ms().filter(|_| self.replica.role() == Role::Plant && self.replica.is_ready());
         let eras_ms = self.eras.as_ref().map(|eras| eras.wake_ms());
-        self.plant.wake_ms().into_iter().chain(sweep_ms).chain(eras_ms).fold(self.exchange.wake_ms(), u64::min)
+        [self.plant.wake_ms(), sweep_ms, eras_ms, self.chores_wake_ms()]
+            .into_iter()
+            .flatten()
+            .fold(self.exchange.wake_ms(), u64::min)
     }
 
     pub fn poll(&mut self) -> Option<Output> {

@@ -3,8 +3,8 @@
 use super::Core;
 use twinlaw_exchange::Class;
 
-/// What has not been used for between one and two of these times is let go. An idle node wakes once a second.
-const REST_MS: u64 = 900;
+/// What has not been used for between one and two of these times is let go.
+const REST_MS: u64 = 1_000;
 
 impl Core {
     pub(super) fn advance_rest(&mut self) {
@@ -12,5 +12,11 @@ impl Core {
             self.rested_ms = self.now.steady_ms;
             self.job(Class::Heavy, |replica| replica.rest(), |_, ()| {});
         }
+    }
+
+    /// An idle tablet sleeps for seconds, and a rest or an upkeep that has failed may need another soon.
+    pub(super) fn chores_wake_ms(&self) -> Option<u64> {
+        let due = self.upkeep_due_ms.into_iter().flatten().chain([self.rested_ms + REST_MS]);
+        due.filter(|due_ms| *due_ms > self.now.steady_ms).min()
     }
 }

@@ -74,6 +74,8 @@ impl Run {
             self.damage_and_mend();
         } else if self.one_in(4) {
             self.cut_a_tablet_from_its_peers();
+        } else if self.one_in(4) {
+            self.suspend_a_tablet();
         }
     }
 

@@ -21,6 +21,7 @@ mod results;
 mod returning;
 mod shape;
 mod sites;
+mod suspending;
 mod theme;
 mod work;
 
