@@ -12,7 +12,7 @@ mod progress;
 use clap::Parser;
 use commands::{
     archiving, auditing, backup, enrolling, exchange, gauges, ordering, reading, recalls, recording, resolving,
-    retiring, root, serve, status, tokens,
+    retiring, root, serve, status, tokens, work,
 };
 use std::process::ExitCode;
 
@@ -37,6 +37,7 @@ enum Command {
     Order(ordering::Order),
     Plan(recording::Plan),
     Follow(exchange::Follow),
+    Work(work::Work),
     Sync(exchange::Sync),
     Read(reading::Read),
     Trail(reading::Trail),
@@ -80,6 +81,7 @@ impl Command {
             Command::Order(command) => command.run(),
             Command::Plan(command) => command.run(),
             Command::Follow(command) => command.run(),
+            Command::Work(command) => command.run(),
             Command::Sync(command) => command.run(),
             Command::Read(command) => command.run(),
             Command::Trail(command) => command.run(),

@@ -29,7 +29,7 @@ mod time;
 mod trouble;
 mod words;
 
-pub use form3::{Assembly, form3};
+pub use form3::{Assembly, form3, natural_order};
 pub use options::{
     BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };

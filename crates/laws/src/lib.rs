@@ -21,15 +21,15 @@ mod version;
 pub use ancestry::{Since, since};
 pub use deep::{Deep, deep};
 pub use input::{
-    BadInput, Bearing, Draft, Heard, News, Order, Place, TurningPoint, Warning, mark_as_keyed, mark_as_loaded,
-    meet_recalls, parse_patches, seen_for,
+    BadInput, Bearing, Concern, Draft, Heard, News, Order, Place, TurningPoint, Verdict, Warning, mark_as_keyed,
+    mark_as_loaded, meet_recalls, parse_patches, seen_for,
 };
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Turn, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{
-    Life, MissingPlan, Moved, Plans, RECALLS, Recall, ReplayError, State, Status, end_mark, is_of_a_load, order_of,
-    place_in_call, replay, replay_at,
+    Lack, Life, MissingPlan, Moved, Plans, RECALLS, Recall, ReplayError, State, Status, ToDo, end_mark, is_of_a_load,
+    order_of, place_in_call, replay, replay_at,
 };
 pub use version::{Laws, UnknownLaws};

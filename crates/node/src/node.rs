@@ -1,20 +1,20 @@
-//! A node's life: open the folder, listen, run until a signal, and stop in good order.
+//! A server: open the folder, listen, run until a signal, and stop in good order.
 
 use crate::api::{self, ApiSecurity, Server};
+use crate::life::{self, Life, REOPENING_TIME, Stopped, keep_port};
 use crate::tokens::Tokens;
-use crate::transport::{Transport, limits::CLOSING_TIME};
-use crate::{Running, listener};
+use crate::{Running, open_files};
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use twinlaw_archive::Archive;
 use twinlaw_history::Role;
+use twinlaw_runtime::Config;
 use twinlaw_runtime::folder::{DataFolder, FolderError};
-use twinlaw_runtime::{Config, Replica, Runtime};
 
 /// Where a plant listens for peers unless it is told, and where a second plant on the machine does.
 const PLANT_LISTEN: &str = "0.0.0.0:7420";
@@ -24,11 +24,7 @@ const NETWORK_THREADS: usize = 4;
 /// Threads for blocking calls. They start on demand, and end when idle.
 const BLOCKING_THREADS: usize = 64;
 const BLOCKING_IDLE_TIME: Duration = Duration::from_secs(2);
-/// As much as Linux lets one socket have on its way.
-const WARMING_BYTES: usize = 4 << 20;
-const DAMAGE_POLL_TIME: Duration = Duration::from_secs(1);
-/// For work that had begun, such as a verification, to let go of a store that must be opened again.
-const REOPENING_TIME: Duration = Duration::from_secs(120);
+const PUBLISHING_RETRY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone)]
 pub struct Settings {
@@ -65,10 +61,10 @@ pub fn serve(settings: Settings) -> Result<(), NodeError> {
     let folder = DataFolder::open(&settings.data)?;
     let _lock = folder.lock()?;
     Running::clear(folder.path());
-    listener::raise_file_limit();
+    open_files::raise_file_limit();
     let role = folder.identity()?.role();
     if role == Role::Plant {
-        listener::grow_file_table();
+        open_files::grow_file_table();
     }
     let mut threads = match role {
         Role::Plant => tokio::runtime::Builder::new_multi_thread(),
@@ -84,11 +80,7 @@ pub fn serve(settings: Settings) -> Result<(), NodeError> {
 }
 
 pub(crate) fn bind(address: &str) -> Result<(TcpListener, SocketAddr), NodeError> {
-    let bound = address.to_socket_addrs().and_then(|mut resolved| {
-        let listener = listener::bind(resolved.next().ok_or(io::ErrorKind::AddrNotAvailable)?)?;
-        listener.local_addr().map(|local| (listener, local))
-    });
-    bound.map_err(|cause| NodeError::Listen { address: address.to_owned(), cause })
+    life::bind(address).map_err(|cause| NodeError::Listen { address: address.to_owned(), cause })
 }
 
 async fn run(mut settings: Settings) -> Result<(), NodeError> {
@@ -101,37 +93,17 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
     let mut signalled = std::pin::pin!(async {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     });
-    while let Some((running, replica, is_leap)) = run_once(&settings, &mut signalled).await? {
-        let keep_port = |address: &mut String, bound: SocketAddr| {
-            *address = address.strip_suffix(":0").map_or(address.clone(), |host| format!("{host}:{}", bound.port()));
-        };
+    while let Some((running, stopped, is_leap)) = run_once(&settings, &mut signalled).await? {
         keep_port(&mut settings.api, running.api);
         settings.listen.iter_mut().zip(running.listen).for_each(|(address, bound)| keep_port(address, bound));
         // The operator spoke for the store as it was. Opening it again may cut its log.
         settings.runtime.start_alone &= is_leap;
-        // A long read may still have the store open.
-        let began = Instant::now();
-        while replica.strong_count() > 0 {
-            if began.elapsed() > REOPENING_TIME {
-                return Err(NodeError::StillOpen);
-            }
-            if tokio::time::timeout(Duration::from_millis(5), &mut signalled).await.is_ok() {
-                return Ok(());
-            }
+        tokio::select! {
+            is_closed = stopped.closes() => is_closed.then_some(()).ok_or(NodeError::StillOpen)?,
+            () = &mut signalled => return Ok(()),
         }
     }
     Ok(())
-}
-
-/// No peer has a copy of the packs that a tablet's lanes came in. Only a start can cut them out of the log, after which
-/// the lanes are fetched again, and nobody looks after a tablet's process. A plant keeps serving what it can read,
-/// unless it can no longer commit.
-async fn needs_reopening(replica: &Replica) {
-    let store = replica.store();
-    let is_due = || store.damage().iter().any(|damage| damage.pack.is_none()) && !store.needs_maintenance();
-    while !(store.is_stuck() || (replica.role() == Role::Tablet && is_due())) {
-        tokio::time::sleep(DAMAGE_POLL_TIME).await;
-    }
 }
 
 fn is_full(error: &io::Error) -> bool {
@@ -143,7 +115,7 @@ fn is_full(error: &io::Error) -> bool {
 async fn run_once(
     settings: &Settings,
     signalled: impl Future<Output = ()>,
-) -> Result<Option<(Running, Weak<Replica>, bool)>, NodeError> {
+) -> Result<Option<(Running, Stopped, bool)>, NodeError> {
     let folder = DataFolder::open(&settings.data)?;
     let (identity, tokens) = (folder.identity()?, Tokens::open(&folder)?);
     let (peers, listen) = match &settings.listen {
@@ -181,47 +153,27 @@ async fn run_once(
     });
     let publish_later = async {
         while published.is_none() {
-            tokio::time::sleep(DAMAGE_POLL_TIME).await;
+            tokio::time::sleep(PUBLISHING_RETRY_TIME).await;
             published = running.publish(&settings.data).ok();
         }
         std::future::pending().await
     };
     let mut config = settings.runtime.clone();
-    config.warming_bytes = WARMING_BYTES;
     config.advertise = config.advertise.or(listen.map(|listen| listen.to_string()));
-    let (transport, driver) = Transport::new(&identity);
-    let driver = driver.with_brokers(config.advertise.clone(), &config.peers);
-    let runtime = Runtime::start(replica.clone(), config, transport.clone());
-    let traffic = driver.traffic();
-    let links = tokio::spawn(driver.run(runtime.clone(), peers));
-    let api = api::Shared::start(runtime.clone(), folder, tokens, traffic.clone());
+    let life = Life::start(replica.clone(), config, peers);
+    let api = api::Shared::start(life.runtime().clone(), folder, tokens, life.traffic().clone());
     let (name, role, fleet) = (identity.enrolment().name(), identity.role(), identity.fleet());
     let listen = listen.map(tracing::field::display);
     tracing::info!(name, %role, %fleet, api = server.url(), listen, "serving");
 
     let mut reopening = false;
     let ending = async {
-        tokio::select! { () = signalled => {}, () = needs_reopening(&replica) => reopening = true, () = publish_later => {} }
+        tokio::select! { () = signalled => {}, () = life.needs_reopening() => reopening = true, () = publish_later => {} }
         tracing::info!(reopening, "stopping");
     };
     // Requests in progress finish first, while the links that their answers may wait on are still up.
     server.run(api, ending).await;
-    let stop = move || {
-        runtime.stop();
-        runtime.replica().undo_refused();
-    };
-    tokio::task::spawn_blocking(stop).await.map_err(io::Error::from)?;
-    links.abort();
-    // It has the peers' port until it is gone.
-    let _ = links.await;
-    transport.close_all();
-    let closed = async {
-        while traffic.links.get() > 0 {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    };
-    let _ = tokio::time::timeout(CLOSING_TIME, closed).await;
-    transport.end().await;
+    let stopped = life.stop().await?;
     tracing::info!("stopped");
-    Ok(reopening.then(|| (running, Arc::downgrade(&replica), replica.store().is_to_leap())))
+    Ok(reopening.then(|| (running, stopped, replica.store().is_to_leap())))
 }

@@ -13,7 +13,7 @@ mod replica;
 mod tablet;
 
 pub use core::{Adoption, ArchiveStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status};
-pub use driver::{Network, Runtime, wall_ms};
+pub use driver::{Blown, Fuse, Network, Runtime, wait, wall_ms};
 pub use eras::{Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, PlaceStatus};
 pub use error::{Code, Error, Result};
 pub use export::ExportRequest;
@@ -26,10 +26,12 @@ pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,
     unused_revocation,
 };
-pub use tablet::{Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, WORK_LIST_PARTS_MAX};
+pub use tablet::{
+    Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, WORK_LIST_PARTS_MAX, Work, WorkPage, WorkQuery,
+};
 pub use twinlaw_exchange::{
     AddressNews, Admit, Channel, Commit, Deferred, Ends, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX,
     Provenance, SyncWith, Synced, WorkList, reachable,
 };
 pub use twinlaw_files::Options as FileOptions;
-pub use twinlaw_laws::Laws;
+pub use twinlaw_laws::{Concern, Lack, Laws, ToDo, Verdict};

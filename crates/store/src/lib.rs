@@ -28,7 +28,10 @@ mod suffix;
 mod upkeep;
 
 pub use admit::{Admitted, Ahead, Appended, Batch, Commit, Missing, Outcome, Prepared, Writer};
-pub use disk::{Disk, File, MemoryDisk, Overlay, RealDisk, StandIn, is_unreadable, read_file, replace_file};
+pub use disk::{
+    Disk, File, FileLock, Guest, LOCK_FILE, MemoryDisk, Overlay, RealDisk, StandIn, is_unreadable, read_file,
+    replace_file,
+};
 pub use error::{Damage, Error, Result};
 pub use floor::{Comparison, NewEra, Rise, nonce_after};
 pub use log::{Gap, RecordFile, records_offset};

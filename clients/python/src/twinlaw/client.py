@@ -26,6 +26,7 @@ from .types import (
     Step,
     Synced,
     Uses,
+    Work,
 )
 
 
@@ -129,6 +130,17 @@ class Client:
 
     def unfollow(self, *parts: str) -> None:
         self._json("PATCH", "/v1/worklist", {"drop": parts})
+
+    def work(self, *parts: str) -> list[Work]:
+        """What a tablet has still to measure and to send, on these parts or on its whole work list."""
+        if parts:
+            return cast(dict[str, list[Work]], self._json("POST", "/v1/work", {"parts": parts}))["parts"]
+        found, after = [], ""
+        while after is not None:
+            page = json.loads(self.call("GET", f"/v1/work?{urlencode({'after': after, 'limit': 10_000})}"))
+            found += page["parts"]
+            after = page["next"]
+        return found
 
     def sync(self, peer: str | None = None) -> Synced:
         return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer)))

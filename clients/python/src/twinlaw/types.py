@@ -94,8 +94,22 @@ class Step(TypedDict, total=False):
     ended: str
 
 
+class Concern(TypedDict):
+    index: int
+    verdict: Literal["fail", "void", "mismatched", "early"]
+    part: str
+    characteristic: str | None
+    sample: str | None
+    value: str | None
+    lower: str | None
+    upper: str | None
+    detail: str
+
+
 class Recorded(TypedDict):
     ids: list[str]
+    verdicts: list[Literal["fail", "void", "mismatched", "early", "pass", "unjudged", "reference"] | None]
+    concerns: list[Concern]
     warnings: list[str]
     repeated: bool
 
@@ -236,6 +250,22 @@ class Reading(TypedDict):
 class Component(TypedDict):
     part: str
     status: PartStatus | None
+
+
+class ToDo(TypedDict):
+    characteristic: str
+    sample: str | None
+    why: Literal["rework", "voided", "mismatched", "unmeasured", "unjudged"]
+
+
+class Work(TypedDict):
+    part: str
+    status: PartStatus | None
+    unreleased_component: NotRequired[Component]
+    stale: bool
+    revisions: list[str]
+    to_do: list[ToDo]
+    unsent: int
 
 
 class Change(TypedDict):

@@ -5,12 +5,8 @@ use crate::output;
 use anyhow::{Context, Result};
 use serde_json::json;
 use std::path::PathBuf;
-use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, FleetId, PublicKey, Role, SecretKey};
-use twinlaw_runtime::folder::{DataFolder, FleetFolder, random_bytes};
-
-/// Follows the enrolment in its file, if no other node was enrolled under that name.
-const FIRST: &str = "first";
+use twinlaw_runtime::folder::{DataFolder, EnrolmentFile, FleetFolder, random_bytes};
 
 fn new_key() -> SecretKey {
     SecretKey::from_seed(random_bytes())
@@ -81,9 +77,9 @@ impl Enrol {
         };
         let enrolment = if let Some((key, output)) = self.key.zip(self.output) {
             let enrolment = fleet.enrol(key, &self.name, role)?;
-            let kind = if fleet.is_first(&self.name)? { FIRST } else { "replacement" };
-            output::save(&output, format!("{}\n{kind}\n", hex::encode(enrolment.to_cbor())).as_bytes())?;
-            enrolment
+            let file = EnrolmentFile { enrolment, is_first: fleet.is_first(&self.name)? };
+            output::save(&output, file.to_string().as_bytes())?;
+            file.enrolment
         } else {
             let data = self.data.expect("clap requires it without a key");
             fleet.enrol_node(&data, new_key(), &self.name, role)?.identity()?.enrolment().clone()
@@ -113,14 +109,7 @@ pub struct Keygen {
 
 impl Keygen {
     pub fn run(self) -> Result<()> {
-        let key = match DataFolder::awaited_key(&self.target.data)? {
-            Some(key) => key,
-            None => {
-                let key = new_key();
-                DataFolder::begin(&self.target.data, &key)?;
-                key.public()
-            }
-        };
+        let key = DataFolder::make_key(&self.target.data)?;
         self.target.format.print(&json!({ "key": hex::encode(key) }), |_| vec![hex::encode(key)])
     }
 }
@@ -139,13 +128,11 @@ pub struct Accept {
 
 impl Accept {
     pub fn run(self) -> Result<()> {
-        let file = read_input(&self.file)?;
-        let mut words = file.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-        let bytes = words.next().and_then(|word| hex::decode(word).ok());
-        let enrolment = bytes.and_then(|bytes| Enrolment::from_cbor(&bytes).ok());
-        let enrolment = enrolment.with_context(|| format!("{} is not an enrolment", self.file.display()))?;
+        let file = EnrolmentFile::parse(&read_input(&self.file)?);
+        let EnrolmentFile { enrolment, is_first } =
+            file.with_context(|| format!("{} is not an enrolment", self.file.display()))?;
         enrolment.check(self.fleet.unwrap_or(enrolment.fleet())).context("the enrolment is refused")?;
-        DataFolder::finish(&self.target.data, &enrolment, words.eq([FIRST.as_bytes()]))?;
+        DataFolder::finish(&self.target.data, &enrolment, is_first)?;
         print(&self.target.format, &enrolment)
     }
 }

@@ -20,6 +20,7 @@ pub mod serve;
 mod short_ids;
 pub mod status;
 pub mod tokens;
+pub mod work;
 
 use crate::client::{Answer, Client, Problem};
 use crate::output;

@@ -25,11 +25,11 @@ impl Destination {
         let describe = |answer: &Value| {
             let row = |part: &Value| {
                 let above = Some(words(&part["installed_in"])).filter(|above| !above.is_empty());
-                let standing = |part: &Value| part["status"].as_str().unwrap_or("not held").to_owned();
-                let inside = part.get("unreleased_component");
-                let inside = inside.map(|it| format!(", but component {} is {}", words(&it["part"]), standing(it)));
-                let status = standing(part) + &inside.unwrap_or_default();
-                [words(&part["part"]), status, above.map(|above| format!("in {above}")).unwrap_or_default()]
+                [
+                    words(&part["part"]),
+                    describe_status(part),
+                    above.map(|above| format!("in {above}")).unwrap_or_default(),
+                ]
             };
             let (parts, frontier) = (items(&answer["parts"]), words(&answer["frontier"]));
             let total = format!("{} at frontier {frontier}", counted(parts.len() as u64, "part", "parts"));
@@ -42,6 +42,14 @@ impl Destination {
         output::save(path, format!("{answer}\n").as_bytes())?;
         self.target.format.print_saved(path, answer, describe)
     }
+}
+
+/// Of a part in a listing.
+pub fn describe_status(part: &Value) -> String {
+    let standing = |part: &Value| part["status"].as_str().unwrap_or("not held").to_owned();
+    let inside = part.get("unreleased_component");
+    let inside = inside.map(|it| format!(", but component {} is {}", words(&it["part"]), standing(it)));
+    standing(part) + &inside.unwrap_or_default()
 }
 
 /// What a tablet holds of a part that it does not follow may be of any age. `parts` is called only at such a tablet.

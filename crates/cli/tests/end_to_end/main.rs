@@ -38,3 +38,4 @@ mod upgrading;
 mod upgrading_a_fleet;
 mod views;
 mod watching;
+mod work;

@@ -83,7 +83,7 @@ fn table(reading: &Reading, trail: &Trail, assembly: &Assembly) -> Result<String
         rows.insert(None, Row::default());
     }
     let mut rows: Vec<_> = rows.into_iter().collect();
-    rows.sort_by_cached_key(|(name, _)| (name.is_none(), name.map(natural_order)));
+    rows.sort_by_cached_key(|(name, _)| (name.is_none(), name.map(|name| Vec::from_iter(natural_order(name)))));
 
     let revisions = joined(reading.revisions.iter().map(|revision| Some(&revision.revision)), " or ");
     let subject = [&reading.part, &revisions, assembly.status, &reading.basis].map(cell::text);
@@ -267,7 +267,7 @@ fn joined(pieces: impl IntoIterator<Item = Option<impl AsRef<str>>>, separator: 
 }
 
 /// A key that puts `C2` before `C10`.
-fn natural_order(name: &str) -> Vec<(usize, &[u8])> {
+pub fn natural_order(name: &str) -> impl Iterator<Item = (usize, &[u8])> {
     let runs = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
-    runs.map(|run| (if run[0].is_ascii_digit() { run.len() } else { usize::MAX }, run)).collect()
+    runs.map(|run| (if run[0].is_ascii_digit() { run.len() } else { usize::MAX }, run))
 }

@@ -9,6 +9,7 @@ mod patch;
 mod seen;
 mod ties;
 mod timing;
+mod verdict;
 mod warning;
 
 pub(crate) use heard::second;
@@ -18,6 +19,7 @@ pub use order::Order;
 pub use patch::{Draft, parse_patches};
 pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
 pub use timing::meet_recalls;
+pub use verdict::{Concern, Verdict};
 pub use warning::Warning;
 
 /// Why input was refused.

@@ -57,14 +57,6 @@ impl Draft {
         self.warning(state, None)
     }
 
-    /// Whether this is a measurement that a verdict or a limit passes, and that gives nobody a reason to act.
-    /// `warning` is from [`Draft::check`].
-    pub fn is_known_to_pass(&self, state: &State, warning: Option<&Warning>) -> bool {
-        use Warning::{NoRevision, UnknownCharacteristic, UnknownPart};
-        matches!(warning, None | Some(UnknownPart(_) | NoRevision(_) | UnknownCharacteristic { .. }))
-            && matches!(self.decoded().body, Body::Measure(measure) if state.trial_of(&measure).is_judged())
-    }
-
     /// The warning for a draft that `state` has already under this id. The answer that first had it may have been lost.
     pub fn check_saved(&self, state: &State, id: &EntryId) -> Option<Warning> {
         self.warning(state, Some(id)).ok().flatten()
@@ -162,7 +154,7 @@ impl Draft {
 }
 
 /// The measurement as a fix leaves it. None for a withdrawal, or if the target is not here.
-fn fixed<'a>(correction: &Correction<'_>, state: &'a State) -> Option<Measure<'a>> {
+pub(super) fn fixed<'a>(correction: &Correction<'_>, state: &'a State) -> Option<Measure<'a>> {
     let (evidence, Correction { target, value, verdict, .. }) = (&*state.evidence, *correction);
     let row = evidence.row(evidence.row_of(&target).filter(|_| value.is_some() || verdict.is_some())?);
     let (lower, upper) = evidence.limits_of(row);

@@ -203,6 +203,11 @@ impl Assessment {
         self.awaiting.range(first..=last).map(|(.., finding)| finding)
     }
 
+    /// The characteristic and the sample that each of those findings waits for.
+    pub fn awaited(&self) -> impl Iterator<Item = (u32, Option<u32>)> {
+        self.awaiting.iter().map(|(characteristic, sample, _)| (*characteristic, *sample))
+    }
+
     /// The rows of a characteristic whose meaning may change when its lines in force go from `old` to `new`.
     pub fn rows_revised(
         &mut self,

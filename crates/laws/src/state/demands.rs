@@ -27,6 +27,14 @@ impl std::fmt::Display for Mismatch<'_> {
     }
 }
 
+/// What one revision lacks of one characteristic.
+#[derive(Default)]
+pub(super) struct Shortfall<'a> {
+    /// The samples that a void has left with no value that matches.
+    pub lost: Vec<Option<&'a str>>,
+    is_unmet: bool,
+}
+
 impl Revision {
     fn demand(&self, characteristic: &str, field: &str) -> Option<&str> {
         let of_line = self.plan.get(characteristic).and_then(|line| line.demands.get(field));
@@ -86,12 +94,17 @@ impl State {
         found
     }
 
-    /// The tallies know nothing of revisions, so this looks at each of the characteristic's rows.
     fn lacks_a_match(&self, revision: &Revision, characteristic: u32) -> bool {
+        let Shortfall { lost, is_unmet } = self.shortfall(revision, characteristic);
+        is_unmet || !lost.is_empty()
+    }
+
+    /// The tallies know nothing of revisions, so this looks at each of the characteristic's rows.
+    pub(super) fn shortfall(&self, revision: &Revision, characteristic: u32) -> Shortfall<'_> {
         let (evidence, mut examiner) = (&**self.evidence, self.examiner());
         let name = evidence.name(characteristic);
         let demand = match revision.plan.get(name) {
-            Some(line) if !line.required => return false,
+            Some(line) if !line.required => return Shortfall::default(),
             line => line.map_or(Demand::Replacement, Demand::of),
         };
         let (mut samples, mut is_met) = (BTreeMap::<_, Counts>::new(), false);
@@ -106,8 +119,11 @@ impl State {
         }
         // What was sifted out matches every revision, and has no sample if anything is voided.
         let has_passed = evidence.passed.contains(name);
-        let has_lost = samples.iter().any(|(sample, counts)| counts.lost(demand) && !(sample.is_none() && has_passed));
-        has_lost || !(is_met || has_passed || demand == Demand::Replacement)
+        samples.retain(|sample, counts| counts.lost(demand) && !(sample.is_none() && has_passed));
+        Shortfall {
+            lost: samples.into_keys().collect(),
+            is_unmet: !(is_met || has_passed || demand == Demand::Replacement),
+        }
     }
 
     /// How the counting values miss the revisions in force, of each characteristic that is unmeasured for one. Ascending.

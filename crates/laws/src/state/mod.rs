@@ -34,6 +34,7 @@ mod status;
 mod support;
 mod tags;
 mod ties;
+mod to_do;
 mod trial;
 mod values;
 mod voids;
@@ -52,7 +53,8 @@ pub use recalls::{RECALLS, Recall, end_mark};
 pub(crate) use sight::{SEEN_MAX, SHORT_LIST_MAX};
 pub use status::Status;
 pub use tags::Life;
-pub(crate) use trial::{breaks, has_other_unit};
+pub use to_do::{Lack, ToDo};
+pub(crate) use trial::{Trial, breaks, has_other_unit};
 pub(crate) use voids::GaugeVoids;
 
 use crate::Laws;

@@ -63,7 +63,9 @@ impl Pool {
         let runtime = self.runtime.clone();
         let done = tokio::task::spawn_blocking(move || {
             let _thread = thread;
-            work(&runtime)
+            let outcome = work(&runtime);
+            runtime.after_read(outcome.as_ref().map_err(|Problem(error)| error));
+            outcome
         });
         done.await.unwrap_or_else(|ended| match ended.try_into_panic() {
             Ok(panic) => std::panic::resume_unwind(panic),

@@ -66,7 +66,7 @@ impl Drop for Cataloguer {
     fn drop(&mut self) {
         if let Some((running, thread)) = self.0.take() {
             drop(running);
-            thread.join().expect("a panic ends the process");
+            thread.join().expect("no panic leaves its thread");
         }
     }
 }

@@ -11,6 +11,7 @@ use twinlaw_exchange::Done;
 
 pub(super) enum Input {
     Call(Done<Core>),
+    Observe(super::observers::Observer),
     Stop,
 }
 

@@ -1,8 +1,10 @@
 //! Runs a [`Core`] on threads: one for the state machine, and a pool for each class of job.
 
 mod cataloguer;
+mod fuse;
 mod inbox;
 mod inputs;
+mod observers;
 pub(crate) mod pool;
 mod priority;
 mod strain;
@@ -14,6 +16,7 @@ use bytes::Bytes;
 use cataloguer::Cataloguer;
 use inputs::{Input, Inputs};
 use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -24,6 +27,8 @@ use twinlaw_exchange::{Channel, Command, Ends, Imported, LinkId, Now, SyncWith, 
 use twinlaw_history::{Enrolment, PhotoId, Role, WriterId};
 use twinlaw_store::Spool;
 use workers::Workers;
+
+pub use fuse::{Blown, Fuse};
 
 /// Inputs that are handled before the core acts on them, so that a flood cannot put off a tick.
 const BATCH_INPUTS: usize = 256;
@@ -59,6 +64,8 @@ struct Shared {
     orders: Arc<Orders>,
     listeners: Arc<Listeners>,
     links: AtomicU64,
+    /// Changes to the work list take turns.
+    following: Mutex<()>,
     turn: Arc<Turn>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -95,6 +102,13 @@ fn pledged<T: 'static>(reply: Reply<T>) -> Reply<T> {
     })
 }
 
+/// Blocks until a call of [`Runtime`] that takes a reply has given it.
+pub fn wait<T: Send + 'static>(call: impl FnOnce(Reply<T>)) -> Result<T> {
+    let (sender, receiver) = mpsc::channel();
+    call(Box::new(move |answer| _ = sender.send(answer)));
+    receiver.recv().expect("a pledged reply always answers")
+}
+
 impl Runtime {
     pub fn start(replica: Arc<Replica>, config: Config, network: Arc<dyn Network>) -> Runtime {
         let (sender, receiver) = mpsc::channel();
@@ -120,6 +134,7 @@ impl Runtime {
             orders,
             listeners,
             links: AtomicU64::new(1),
+            following: Mutex::default(),
             turn,
             thread: Mutex::new(Some(thread)),
         }))
@@ -181,16 +196,39 @@ impl Runtime {
 
     /// Replaces a tablet's work list. It blocks until that is durable.
     pub fn follow(&self, list: WorkList) -> Result<()> {
-        self.0.replica.set_work_list(list)?;
+        self.replace_work_list(|_| Ok(list)).map(drop)
+    }
+
+    /// Drops parts from it and adds others, and returns the new list.
+    pub fn change_work_list(&self, mut add: BTreeSet<String>, drop: &BTreeSet<String>) -> Result<Arc<WorkList>> {
+        self.replace_work_list(|list| match list {
+            WorkList::All if drop.is_empty() => Ok(WorkList::All),
+            WorkList::All => {
+                Err(Error::new(Code::BadInput, "this node follows everything, so it has no list to drop from"))
+            }
+            WorkList::Parts(parts) => {
+                add.extend(parts.difference(drop).cloned());
+                Ok(WorkList::Parts(add))
+            }
+        })
+    }
+
+    fn replace_work_list(&self, change: impl FnOnce(&WorkList) -> Result<WorkList>) -> Result<Arc<WorkList>> {
+        let (_turn, replica) = (self.0.following.lock(), &self.0.replica);
+        replica.set_work_list(change(&replica.work_list())?)?;
         self.call(Core::advance);
-        Ok(())
+        Ok(replica.work_list())
     }
 
     /// It blocks.
     pub fn status(&self) -> Result<Status> {
-        let (sender, receiver) = mpsc::channel();
-        self.ask(Box::new(move |status| _ = sender.send(status)), Core::status);
-        receiver.recv().expect("a pledged reply always answers")
+        wait(|reply| self.ask(reply, Core::status))
+    }
+
+    /// A page of a tablet's work list. It blocks.
+    pub fn work(&self, query: &crate::WorkQuery) -> Result<crate::WorkPage> {
+        let delivered = wait(|reply| self.ask(reply, |core, reply| reply(Ok(core.exchange().status().delivered))))?;
+        self.0.replica.work(&delivered, query)
     }
 
     /// Parses the order on the caller's thread, and answers once it has a receipt and its copies.
@@ -230,7 +268,7 @@ impl Runtime {
         self.ask(reply, |core, reply| core.import(suffix, reply));
     }
 
-    pub fn retire(&self, names: Vec<String>, is_forced: bool, reply: Reply<std::collections::BTreeSet<String>>) {
+    pub fn retire(&self, names: Vec<String>, is_forced: bool, reply: Reply<BTreeSet<String>>) {
         self.ask(reply, move |core, reply| core.retire(&names, is_forced, reply));
     }
 
@@ -257,11 +295,25 @@ impl Runtime {
         self.0.listeners.write().push(listener);
     }
 
+    /// `observer` is called on the core's thread after each of its turns, or a few times a second if those are many. It must
+    /// not block.
+    pub fn observe(&self, observer: impl FnMut(&mut Core) + Send + 'static) {
+        self.0.inputs.send(Input::Observe(Box::new(observer)));
+    }
+
+    /// Call this after a read at a tablet, which may have found damage or filled a cache while the core sleeps.
+    pub fn after_read<T>(&self, outcome: Result<&T, &Error>) {
+        let has_met_damage = outcome.is_err_and(|error| matches!(error.kind(), Code::Damaged | Code::DiskFull));
+        if self.0.replica.role() == Role::Tablet && (has_met_damage || self.0.replica.can_rest()) {
+            self.call(|_| {});
+        }
+    }
+
     /// Lets the jobs that are running finish, and ends every thread. Nothing that was acknowledged depends on this.
     pub fn stop(&self) {
         self.0.inputs.send(Input::Stop);
         if let Some(thread) = self.0.thread.lock().take() {
-            thread.join().expect("a panic ends the process");
+            thread.join().expect("no panic leaves its thread");
         }
     }
 
@@ -309,13 +361,16 @@ struct Driver {
 impl Driver {
     fn run(mut self, receiver: &Receiver<Input>, inputs: &Inputs) {
         let mut workers = Workers::new(self.core.replica().role() == Role::Plant);
-        let mut first = None;
+        let (mut first, mut observers) = (None, observers::Observers::default());
         loop {
             *self.turn.lock() = Some(Instant::now());
+            // Taken before the clock is read, so that no call from after a suspension is handled at a time before it.
+            let batch = Vec::from_iter(first.into_iter().chain(receiver.try_iter()).take(BATCH_INPUTS));
             self.core.set_time(Now { steady_ms: self.started.elapsed().as_millis() as u64, wall_ms: wall_ms() });
-            for input in first.into_iter().chain(receiver.try_iter()).take(BATCH_INPUTS) {
+            for input in batch {
                 match input {
                     Input::Call(call) => call(&mut self.core),
+                    Input::Observe(observer) => observers.add(observer),
                     Input::Stop => {
                         self.orders.inbox.close();
                         drop(workers);
@@ -344,6 +399,7 @@ impl Driver {
                 }
             }
             let sleep = Duration::from_millis(self.core.wake_ms()).saturating_sub(self.started.elapsed());
+            let sleep = sleep.min(observers.look(&mut self.core));
             let may_sleep = self.orders.inbox.may_sleep(self.core.orders_that_can_wait());
             *self.turn.lock() = None;
             first = may_sleep.then(|| inputs::next(receiver, sleep)).flatten();

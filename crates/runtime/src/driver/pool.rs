@@ -39,9 +39,13 @@ pub(super) struct Pool {
 }
 
 /// A panic is a broken invariant. Going on without the thread would leave requests unanswered for ever, while a
-/// restart loses nothing, so it ends the process.
+/// restart loses nothing. So it ends the process, or blows the fuse of a node that is only a guest there.
 pub(super) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
-    let guarded = || catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
+    let fuse = super::Fuse::current();
+    let guarded = move || match fuse {
+        Some(fuse) => drop(fuse.guard(run)),
+        None => catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort()),
+    };
     std::thread::Builder::new().name(name.to_owned()).spawn(guarded).expect("the system has room for a thread")
 }
 
@@ -110,6 +114,6 @@ impl Shared {
 impl Drop for Pool {
     fn drop(&mut self) {
         self.close();
-        self.handles.drain(..).for_each(|handle| handle.join().expect("a panic ends the process"));
+        self.handles.drain(..).for_each(|handle| handle.join().expect("no panic leaves its thread"));
     }
 }

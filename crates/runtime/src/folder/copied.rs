@@ -1,12 +1,13 @@
 //! Noticing that a store was put back from a copy. It may be old, so a plant must not vouch as the original did, and a tablet
 //! may be sent calls that the original has saved.
 //!
-//! Copying cannot set a time of birth. This misses a snapshot, a copy that is written over the same files, and any file
-//! system that keeps no such time.
+//! Copying cannot set a time of birth. This misses a snapshot, a copy that is written over the same files, and a plant's file
+//! system if that keeps no such time.
 
 use super::files::list_folder;
 use crate::replica::UNCOPIED_NOTES;
 use crate::{Code, Replica, Result};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 use twinlaw_history::Role;
@@ -36,6 +37,14 @@ impl Births {
         Some(Births { folder_ns: since_1970_ns(store.metadata().ok()?.created().ok()?)?, copied_file_ns })
     }
 
+    /// Where files have no time of birth, as on Android. Nothing writes to the lock file, and copying cannot set the time of
+    /// an inode's last change either. A change of owner passes for a copy, which costs a tablet only a generation.
+    pub fn by_lock_file(store: &Path) -> Option<Births> {
+        let lock = store.join(twinlaw_store::LOCK_FILE).metadata().ok()?;
+        let changed_ns = lock.ctime().checked_mul(1_000_000_000)?.checked_add(lock.ctime_nsec())?;
+        Some(Births { folder_ns: changed_ns.try_into().ok()?, copied_file_ns: 0 })
+    }
+
     /// At a plant's `first_start` the store is new, and no copy.
     pub fn distrust_if_new(self, replica: &Replica, first_start: bool) -> Result<()> {
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
@@ -54,5 +63,26 @@ impl Births {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use twinlaw_store::{LOCK_FILE, RealDisk};
+
+    #[test]
+    fn with_no_times_of_birth_a_copy_is_told_from_a_restart() {
+        let [store, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let start = |store: &Path| {
+            // The kernel's clock for files is coarse.
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            let _open = RealDisk::open(store).unwrap();
+            Births::by_lock_file(store).unwrap().folder_ns
+        };
+        let first_ns = start(store.path());
+        assert_eq!(start(store.path()), first_ns);
+        std::fs::copy(store.path().join(LOCK_FILE), copy.path().join(LOCK_FILE)).unwrap();
+        assert_ne!(start(copy.path()), first_ns);
     }
 }

@@ -2,15 +2,15 @@ use super::FolderError;
 use super::copied::Births;
 use super::files::{self, API_TOKEN, ENROLMENT, KEY};
 use super::{mark, spare};
-use crate::{Options, Replica};
-use std::fs::{File, TryLockError};
+use crate::{Fuse, Options, Replica};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, Identity, Invalid, PublicKey, Role, SecretKey};
-use twinlaw_store::RealDisk;
+use twinlaw_store::{FileLock, RealDisk};
 
 /// A killed process keeps its lock until its memory has been freed, so a restart waits up to two seconds for it.
 const LOCK_TRIES: u32 = 200;
@@ -27,7 +27,7 @@ pub struct DataFolder {
 /// The sole right to change a folder. It ends when dropped, or when the process does.
 #[derive(Debug)]
 #[must_use]
-pub struct FolderLock(#[expect(dead_code, reason = "the open file is the lock")] pub(super) File);
+pub struct FolderLock(#[expect(dead_code, reason = "it is only dropped")] FileLock);
 
 impl DataFolder {
     /// Makes a folder for a node that is already enrolled. Only the API token is random.
@@ -45,6 +45,15 @@ impl DataFolder {
     pub fn begin(path: &Path, key: &SecretKey) -> Result<(), FolderError> {
         DataFolder::require_vacant(path)?;
         files::write_hex(&path.join(KEY), &key.seed())
+    }
+
+    /// Begins the folder with a new key, unless it has one that awaits its enrolment.
+    pub fn make_key(path: &Path) -> Result<PublicKey, FolderError> {
+        if let Some(key) = DataFolder::awaited_key(path)? {
+            return Ok(key);
+        }
+        let key = SecretKey::from_seed(files::random_bytes());
+        DataFolder::begin(path, &key).map(|()| key.public())
     }
 
     /// The public key of a folder that was begun and not finished.
@@ -86,12 +95,10 @@ impl DataFolder {
 
     /// Take this before opening the store, and keep it until the store is closed.
     pub fn lock(&self) -> Result<FolderLock, FolderError> {
-        let folder = File::open(&self.path).map_err(FolderError::at(&self.path))?;
         for _ in 0..LOCK_TRIES {
-            match folder.try_lock() {
-                Ok(()) => return Ok(FolderLock(folder)),
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
-                Err(TryLockError::Error(cause)) => return Err(FolderError::at(&self.path)(cause)),
+            match File::open(&self.path).and_then(FileLock::exclusive).map_err(FolderError::at(&self.path))? {
+                Some(lock) => return Ok(FolderLock(lock)),
+                None => std::thread::sleep(LOCK_PAUSE),
             }
         }
         Err(FolderError::InUse(self.path.clone()))
@@ -125,10 +132,16 @@ impl DataFolder {
 
     /// The same, with other options than the defaults.
     pub fn open_replica_with(&self, change: impl FnOnce(&mut Options)) -> crate::Result<Replica> {
+        self.open_replica_under(None, change)
+    }
+
+    /// The same, for a node that is a guest in its process if it has a fuse.
+    pub fn open_replica_under(&self, fuse: Option<&Fuse>, change: impl FnOnce(&mut Options)) -> crate::Result<Replica> {
         let (identity, seed, mut options) = self.new_life()?;
         change(&mut options);
-        let disk = Arc::new(RealDisk::open(&self.store_path())?);
-        let births = Births::of(&self.store_path());
+        let disk = Arc::new(RealDisk::open_as(&self.store_path(), fuse.map(Fuse::guest))?);
+        let of_a_tablet = || Births::by_lock_file(&self.store_path()).filter(|_| identity.role() == Role::Tablet);
+        let births = Births::of(&self.store_path()).or_else(of_a_tablet);
         let replica = Replica::start(disk, identity, seed, options)?;
         spare::keep(&self.path);
         let mark = mark::read(&self.path)?;

@@ -50,8 +50,8 @@ pub(super) fn make_new_folder(path: &Path) -> Result<(), FolderError> {
 
 /// Writes a file that only its owner can read, unless it exists.
 pub fn write_new(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
-    // Unlike a rename, a link fails if the name is taken, also in a race.
-    publish(path, bytes, |draft| fs::hard_link(draft, path))
+    // This fails if the name is taken, also in a race. It makes a hard link, which Android forbids, only if no rename can do that.
+    publish(path, bytes, |draft| Ok(tempfile::TempPath::try_from_path(draft)?.persist_noclobber(path)?))
 }
 
 /// Writes a file that only its owner can read, in place of any that exists.

@@ -1,5 +1,5 @@
 use super::files::{self, ENROLMENT};
-use super::{DataFolder, FolderError, FolderLock};
+use super::{DataFolder, FolderError};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use twinlaw_history::cbor::Codec;
@@ -157,9 +157,9 @@ impl FleetFolder {
         files::write_new(&self.path.join(CHAIN).join(format!("{:08}", chain.len() + 1)), pack.bytes())
     }
 
-    fn wait_for_lock(&self) -> Result<FolderLock, FolderError> {
-        let folder = File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
-        folder.map(FolderLock).map_err(FolderError::at(&self.path))
+    /// The lock lasts until the file is closed.
+    fn wait_for_lock(&self) -> Result<File, FolderError> {
+        File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder)).map_err(FolderError::at(&self.path))
     }
 }
 

@@ -84,8 +84,12 @@ impl Replica {
     /// No sync has brought a later hold on a part that is not followed, or was not at the last one. So as a component it
     /// counts as not held, unless what is held of it already counts against it.
     pub(crate) fn is_stale_release(&self, part: &str, status: Status) -> bool {
-        status == Status::Released
-            && (!self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.held.contains(part)))
+        status == Status::Released && self.is_stale(part)
+    }
+
+    /// Whether the part is not followed, or was not at the last sync with a plant.
+    pub fn is_stale(&self, part: &str) -> bool {
+        !self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.held.contains(part))
     }
 
     /// The worst status among a part and its components, with the basis of each, as JSON.

@@ -12,6 +12,7 @@ mod moving;
 mod pieces;
 mod record;
 mod recover;
+mod report;
 mod rescue;
 mod reserve;
 mod seal;
@@ -20,10 +21,12 @@ mod unproved;
 mod unsealed;
 mod unsent;
 pub(crate) mod withheld;
+mod work;
 pub(crate) mod work_list;
 
 pub use load::{Load, Loaded, Mode, RawFile};
 pub use record::{RECORD_BYTES_MAX, Recorded};
+pub use work::{Work, WorkPage, WorkQuery};
 pub use work_list::WORK_LIST_PARTS_MAX;
 
 pub(crate) use brief::Brief;

@@ -11,7 +11,7 @@ use serde::Serialize;
 use std::sync::atomic::Ordering;
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce};
-use twinlaw_laws::{Draft, mark_as_keyed, parse_patches};
+use twinlaw_laws::{Concern, Draft, Verdict, mark_as_keyed, parse_patches};
 
 /// The most bytes of JSON Lines in one call.
 pub const RECORD_BYTES_MAX: usize = 256 << 20;
@@ -24,6 +24,10 @@ const CONNECTED_JOURNAL_FACTOR: u64 = 8;
 pub struct Recorded {
     /// One for each patch, in the order of the lines.
     pub ids: Vec<EntryId>,
+    /// One for each id. A patch that is no value has none.
+    pub verdicts: Vec<Option<Verdict>>,
+    /// In the order of the lines.
+    pub concerns: Vec<Concern>,
     pub warnings: Vec<String>,
     /// The key was known, so nothing new was saved.
     pub repeated: bool,

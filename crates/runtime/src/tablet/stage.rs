@@ -3,6 +3,7 @@
 use super::desk::Desk;
 use super::keys::{Key, Memo, Span, key_reused};
 use super::record::{Call, Recorded};
+use super::report::Report;
 use super::unsealed::{OpenRun, Record, Unsealed, UnsealedLane};
 use crate::read::extended;
 use crate::{Code, Error, Replica, Result};
@@ -11,11 +12,8 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Time};
 use twinlaw_history::{Basis, EntryId, Header, KeyId, Nonce, Position, limits};
-use twinlaw_laws::{Draft, Heard, RECALLS, Warning, meet_recalls, place_in_call, seen_for};
+use twinlaw_laws::{Draft, Heard, RECALLS, Verdict, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
-
-/// The most different warnings that one answer lists.
-const WARNINGS_MAX: usize = 100;
 
 /// A call with more values than this does not wait for others to share its seal.
 const WAITING_VALUES_MAX: usize = 64;
@@ -39,8 +37,7 @@ struct Share {
     records: Vec<Record>,
     ids: Vec<EntryId>,
     spans: Vec<Span>,
-    /// Each with the first line that gave it.
-    warnings: BTreeMap<Warning, usize>,
+    report: Report,
 }
 
 impl Share {
@@ -118,7 +115,8 @@ impl<'a> Stage<'a> {
                 format!("one call writes to at most {CALL_PARTS_MAX} parts, not {}: send them in several", parts.len());
             return Err(Error::new(Code::TooLarge, detail));
         }
-        let mut share = Share { ids: vec![EntryId::default(); call.drafts.len()], ..Share::default() };
+        let (ids, report) = (vec![EntryId::default(); call.drafts.len()], Report::new(call.drafts.len()));
+        let mut share = Share { ids, report, ..Share::default() };
         let (nonce, mut is_repeat) =
             (mark.or(call.load).unwrap_or(self.replica.nonce), mark.is_some() && !parts.is_empty());
         let mut found = BTreeMap::new();
@@ -140,9 +138,9 @@ impl<'a> Stage<'a> {
         if call.is_a_question && !is_repeat {
             return Ok(Recorded { repeated: !found.is_empty(), ..Recorded::default() });
         }
-        self.warn_of_saved(found, &share.ids, &mut share.warnings)?;
+        self.warn_of_saved(found, &share.ids, &mut share.report)?;
         if is_repeat {
-            let recorded = Recorded { ids: share.ids, warnings: listed(share.warnings), repeated: true };
+            let recorded = share.report.finish(share.ids, true);
             return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
         self.write_photos(&mut share, &mut call.drafts);
@@ -151,7 +149,7 @@ impl<'a> Stage<'a> {
         if let Some(key) = call.key {
             self.add_memo(key.id, &Memo { content: key.content, spans: share.spans });
         }
-        Ok(Recorded { ids: share.ids, warnings: listed(share.warnings), repeated: false })
+        Ok(share.report.finish(share.ids, false))
     }
 
     fn write_photos(&self, share: &mut Share, drafts: &mut [Draft]) {
@@ -189,13 +187,10 @@ impl<'a> Stage<'a> {
         let mut lane = self.lane(part).cloned().unwrap_or_default();
         let life = (self.replica.identity.id(), nonce);
         for (place, (index, draft)) in drafts.iter().enumerate() {
-            let warning = draft.check(desk.state())?;
-            share.change.is_pressing = share.change.is_pressing
-                || share.ids.len() > WAITING_VALUES_MAX
-                || !draft.is_known_to_pass(desk.state(), warning.as_ref());
-            if let Some(warning) = warning {
-                share.warnings.entry(warning).or_insert(draft.line);
-            }
+            let verdict = share.report.add(*index, draft, desk.state(), draft.check(desk.state())?);
+            // A fix reads the state. Only a new value that passes gives nobody a reason to act.
+            let can_wait = verdict == Some(Verdict::Pass) && !draft.reads_state();
+            share.change.is_pressing |= !can_wait || share.ids.len() > WAITING_VALUES_MAX;
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
             let goes_on = |open: &OpenRun| {
                 open.nonce == nonce && draft.is_next(&open.seen, open.count()) && draft.fits(desk.state(), &open.seen)
@@ -237,18 +232,18 @@ impl<'a> Stage<'a> {
                 Ok(())
             })?;
         }
-        let mut warnings = BTreeMap::new();
-        self.warn_of_saved(by_part(drafts), &ids, &mut warnings)?;
-        Ok(Recorded { ids, warnings: listed(warnings), repeated: true })
+        let mut report = Report::new(drafts.len());
+        self.warn_of_saved(by_part(drafts), &ids, &mut report)?;
+        Ok(report.finish(ids, true))
     }
 
     /// The client of a repeat may never have seen the first answer's warnings.
-    fn warn_of_saved(&self, parts: ByPart<'_>, ids: &[EntryId], warnings: &mut BTreeMap<Warning, usize>) -> Result<()> {
+    fn warn_of_saved(&self, parts: ByPart<'_>, ids: &[EntryId], report: &mut Report) -> Result<()> {
         for (part, drafts) in parts {
             self.replica.with_passing_lane(part, &self.snapshot, |cached| {
                 let state = cached.all.state(self.replica, self.lane(part))?;
                 for (index, draft) in &drafts {
-                    draft.check_saved(state, &ids[*index]).map(|it| warnings.entry(it).or_insert(draft.line));
+                    report.add(*index, draft, state, draft.check_saved(state, &ids[*index]));
                 }
                 Ok(())
             })?;
@@ -300,13 +295,4 @@ fn gave(draft: &Draft, entry: &Entry<'_>) -> bool {
 /// A tablet cannot join. Past the limit it builds on its own last patch and the highest other heads.
 fn parents(desk: &Desk<'_>, lane: &UnsealedLane) -> Basis {
     desk.heads(lane).into_iter().rev().take(limits::RUN_PARENTS - 1).chain(lane.last).collect()
-}
-
-fn listed(warnings: BTreeMap<Warning, usize>) -> Vec<String> {
-    let mut warnings = Vec::from_iter(warnings);
-    // Values that fail come first, so that other warnings do not push them off the list.
-    warnings.sort_by_key(|(warning, line)| (!matches!(warning, Warning::Fails { .. }), *line));
-    let rest = warnings.len().saturating_sub(WARNINGS_MAX);
-    let first = warnings.iter().take(WARNINGS_MAX).map(|(warning, line)| format!("line {line}: {warning}"));
-    first.chain((rest > 0).then(|| format!("and {rest} more warnings"))).collect()
 }

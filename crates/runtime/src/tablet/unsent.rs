@@ -3,7 +3,7 @@
 use crate::{Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{Delivered, Reached, uncited_photos};
-use twinlaw_history::{Domain, Hash, Item, Pack, PhotoId, Role, Tip, WriterId};
+use twinlaw_history::{Domain, Hash, Item, Pack, PhotoId, Role, Run, Tip, WriterId};
 use twinlaw_store::{Snapshot, Spool, Store};
 
 /// The sealed entries and photos that no plant is known to have saved. It is kept, so that a status reads only the packs
@@ -14,15 +14,20 @@ pub(super) struct Backlog {
     shelf: BTreeMap<Hash, Suffix>,
 }
 
+type ByPart = BTreeMap<String, u64>;
+
+/// A photo, and the part of the patch that cites it.
+type Cited = (PhotoId, Option<String>);
+
 /// Of a chain in the log.
 #[derive(Default)]
 struct Chain {
     reached: Reached,
     /// It is counted through these.
     counted: Vec<Tip>,
-    entries: u64,
+    entries: ByPart,
     /// Those that are cited, whether or not they are here.
-    photos: BTreeSet<PhotoId>,
+    photos: BTreeSet<Cited>,
 }
 
 /// The tablets' packs in a suffix on the shelf, and the photos that it brings.
@@ -34,16 +39,23 @@ struct Suffix {
 
 struct ShelvedPack {
     previous: Option<Tip>,
-    entries: u64,
-    photos: Vec<PhotoId>,
+    entries: ByPart,
+    photos: Vec<Cited>,
 }
 
-fn entries_in(items: &[Item]) -> u64 {
-    items.iter().filter_map(Item::run).map(|run| u64::from(run.count())).sum()
+fn add_entries(mut entries: ByPart, items: &[Item]) -> ByPart {
+    for run in items.iter().filter_map(Item::run) {
+        *entries.entry(run.part().to_owned()).or_default() += u64::from(run.count());
+    }
+    entries
 }
 
-fn cited_in(items: &[Item]) -> impl Iterator<Item = PhotoId> {
-    items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos).map(|(id, _)| *id)
+fn cited_by(run: &Run) -> impl Iterator<Item = Cited> {
+    run.summary().photos.iter().map(|(id, _)| (*id, Some(run.part().to_owned())))
+}
+
+fn cited_in(items: &[Item]) -> impl Iterator<Item = Cited> {
+    items.iter().filter_map(Item::run).flat_map(cited_by)
 }
 
 fn brought_in(items: &[Item]) -> impl Iterator<Item = PhotoId> {
@@ -61,8 +73,8 @@ impl Chain {
                 is_saved |= snapshot.descends(writer, *saved, pack.tip()?).known()?;
             }
             let items = Pack::parse(pack.bytes.clone(), snapshot.fleet())?.items()?;
-            self.photos.extend(uncited_photos(&pack, snapshot)?);
-            self.entries += if is_saved { 0 } else { entries_in(&items) };
+            self.photos.extend(uncited_photos(&pack, snapshot)?.into_iter().map(|id| (id, None)));
+            self.entries = add_entries(self.entries, if is_saved { &[] } else { &items });
             self.photos.extend(cited_in(&items));
         }
         Ok(Chain { counted: snapshot.tips(writer), ..self })
@@ -83,18 +95,19 @@ impl Suffix {
             }
             let role = |writer| roles.get(&writer).copied().or(snapshot.enrolment(writer).map(|it| it.role()));
             if let Some(seal) = pack.seal().filter(|seal| role(seal.writer).is_none_or(|role| role == Role::Tablet)) {
-                let (previous, entries, photos) = (seal.previous_tip(), entries_in(&items), cited_in(&items).collect());
+                let (previous, entries, photos) =
+                    (seal.previous_tip(), add_entries(ByPart::new(), &items), cited_in(&items).collect());
                 suffix.packs.insert((seal.writer, seal.tip()), ShelvedPack { previous, entries, photos });
             }
         }
         // One from a repeated call is cited by none of them.
-        let cited = BTreeSet::from_iter(suffix.packs.values().flat_map(|pack| pack.photos.clone()));
+        let cited = BTreeSet::from_iter(suffix.packs.values().flat_map(|pack| &pack.photos).map(|(id, _)| *id));
         suffix
             .packs
             .values_mut()
             .last()
             .into_iter()
-            .for_each(|last| last.photos.extend(suffix.photos.difference(&cited)));
+            .for_each(|last| last.photos.extend(suffix.photos.difference(&cited).map(|id| (*id, None))));
         Ok(suffix)
     }
 }
@@ -114,7 +127,7 @@ impl Backlog {
     }
 
     /// The entries, and the photos.
-    fn count(&self, delivered: &Delivered, snapshot: &Snapshot) -> Result<(u64, BTreeSet<PhotoId>)> {
+    fn count(&self, delivered: &Delivered, snapshot: &Snapshot) -> Result<(Vec<&ByPart>, BTreeSet<Cited>)> {
         let packs = BTreeMap::from_iter(self.shelf.values().flat_map(|suffix| &suffix.packs));
         // True for those whose photos are saved too.
         let mut saved = BTreeMap::<_, bool>::new();
@@ -125,19 +138,19 @@ impl Backlog {
                 *saved.entry((writer, tip)).or_default() |= mark.has_photos;
             }
         }
-        let mut entries = self.chains.values().map(|chain| chain.entries).sum();
+        let mut entries = Vec::from_iter(self.chains.values().map(|chain| &chain.entries));
         let mut cited = BTreeSet::from_iter(self.chains.values().flat_map(|chain| &chain.photos));
         for (name @ (writer, tip), pack) in packs {
             if !snapshot.holds_seal(*writer, *tip).known()? && saved.get(name) != Some(&true) {
-                entries += if saved.contains_key(name) { 0 } else { pack.entries };
+                entries.extend((!saved.contains_key(name)).then_some(&pack.entries));
                 cited.extend(&pack.photos);
             }
         }
         let (brought, mut photos) =
             (BTreeSet::from_iter(self.shelf.values().flat_map(|it| &it.photos)), BTreeSet::new());
-        for id in cited {
+        for (id, part) in cited {
             // A pack may cite a photo whose bytes were never here.
-            photos.extend((brought.contains(id) || snapshot.holds_photo(*id).known()?).then_some(*id));
+            photos.extend((brought.contains(id) || snapshot.holds_photo(*id).known()?).then(|| (*id, part.clone())));
         }
         Ok((entries, photos))
     }
@@ -152,17 +165,32 @@ impl Replica {
     /// How many of the entries and photos that a tablet has recorded or carries no plant is known to have saved. A
     /// suffix that cannot be read just now counts as one.
     pub(crate) fn unsent(&self, delivered: &Delivered) -> Result<u64> {
+        self.unsent_by_part(delivered, |_, _| {})
+    }
+
+    /// The same, which also tells `add` of each part's share, in pieces. A photo counts for each part that cites it.
+    pub(super) fn unsent_by_part(&self, delivered: &Delivered, mut add: impl FnMut(&str, u64)) -> Result<u64> {
         let Some(tablet) = &self.tablet else { return Ok(0) };
         // Taken first, so that each caller has a later snapshot than the last.
         let mut backlog = tablet.backlog.lock();
         let shelved = Vec::from_iter(self.store().shelf().list().iter().map(|shelved| shelved.id));
         let journal = tablet.journal.lock();
         let (unsealed, unsealed_photos) = (journal.entries(), Vec::from_iter(journal.unsealed.photos.keys().copied()));
-        let snapshot = self.store().snapshot();
+        let (snapshot, mut cited) = (self.store().snapshot(), BTreeSet::new());
+        for (part, lane) in &journal.unsealed.lanes {
+            add(part, lane.entries());
+            for run in if unsealed_photos.is_empty() { Vec::new() } else { lane.runs()? } {
+                cited.extend(cited_by(&run));
+            }
+        }
         drop(journal);
         backlog.follow(delivered, self.store(), &shelved, &snapshot)?;
         let (entries, mut photos) = backlog.count(delivered, &snapshot)?;
-        photos.extend(unsealed_photos);
+        let entries = entries.into_iter().flatten().inspect(|(part, count)| add(part, **count));
+        let entries: u64 = entries.map(|(_, count)| count).sum();
+        photos.append(&mut cited);
+        photos.iter().filter_map(|(_, part)| part.as_deref()).for_each(|part| add(part, 1));
+        let photos = BTreeSet::from_iter(photos.into_iter().map(|(id, _)| id).chain(unsealed_photos));
         let unread =
             shelved.iter().filter(|id| !backlog.shelf.contains_key(*id) && self.store().shelf().contains(**id));
         Ok(unsealed + entries + (photos.len() + unread.count()) as u64)

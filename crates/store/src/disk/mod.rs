@@ -12,7 +12,7 @@ mod unreadable;
 pub use memory::MemoryDisk;
 pub use overlay::Overlay;
 pub(crate) use prefixed::Prefixed;
-pub use real::RealDisk;
+pub use real::{FileLock, Guest, LOCK_FILE, RealDisk};
 pub(crate) use small::overwrite_file;
 pub use small::{read_file, replace_file};
 pub use stand_in::StandIn;

@@ -14,19 +14,23 @@ const TRIES: usize = 16;
 const REST_MAX: Duration = Duration::from_millis(800);
 
 /// What a device or a file system says when it fails a read. The system's cache turns all of the former into the first.
-const FAILURES: [Errno; 13] = [
+const FAILURES: &[Errno] = &[
     Errno::IO,
     Errno::NODATA,
     Errno::NOLINK,
     Errno::TIMEDOUT,
     Errno::TIME,
+    #[cfg(not(target_vendor = "apple"))]
     Errno::REMOTEIO,
+    #[cfg(not(target_vendor = "apple"))]
     Errno::REMCHG,
+    #[cfg(not(target_vendor = "apple"))]
     Errno::BADE,
     Errno::ILSEQ,
     Errno::NODEV,
     Errno::NXIO,
     Errno::BADMSG,
+    #[cfg(not(target_vendor = "apple"))]
     Errno::UCLEAN,
 ];
 

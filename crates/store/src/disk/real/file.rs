@@ -1,6 +1,8 @@
 //! An open file of a [`RealDisk`](super::RealDisk).
 
-use super::direct;
+use super::Guest;
+#[cfg(any(target_os = "linux", target_os = "android"))]
+use super::direct::read as read_past_cache;
 use super::names::{FileId, Names, id_of};
 use crate::disk::{File, Syncing, is_unreadable};
 use parking_lot::Mutex;
@@ -18,6 +20,18 @@ pub(super) struct Shared {
     pub names: Names,
     /// When each file last lost a sector.
     pub lost_at: Mutex<BTreeMap<FileId, Instant>>,
+    pub guest: Option<Guest>,
+}
+
+impl Shared {
+    pub fn require_running(&self) -> io::Result<()> {
+        self.guest.as_ref().map_or(Ok(()), Guest::require_running)
+    }
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+fn read_past_cache(_: &fs::File, _: u64, _: &mut [u8]) -> Option<io::Result<()>> {
+    None
 }
 
 pub(super) struct RealFile {
@@ -39,13 +53,15 @@ impl File for RealFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         match self.file.read_exact_at(buffer, offset) {
-            Err(error) if is_unreadable(&error) => direct::read(&self.file, offset, buffer).unwrap_or(Err(error)),
+            Err(error) if is_unreadable(&error) => read_past_cache(&self.file, offset, buffer).unwrap_or(Err(error)),
             read => read,
         }
     }
 
     fn can_read(&self, offset: u64) -> bool {
-        direct::read(&self.file, offset, &mut [0]).unwrap_or_else(|| self.file.read_exact_at(&mut [0], offset)).is_ok()
+        read_past_cache(&self.file, offset, &mut [0])
+            .unwrap_or_else(|| self.file.read_exact_at(&mut [0], offset))
+            .is_ok()
     }
 
     fn rest(&self, duration: Duration) {
@@ -60,14 +76,17 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.shared.require_running()?;
         self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.shared.require_running()?;
         self.file.set_len(size_bytes)
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.shared.require_running()?;
         self.file.sync_data()?;
         self.shared.names.check_file(self.id)
     }

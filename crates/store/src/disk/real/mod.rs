@@ -1,19 +1,25 @@
+#[cfg(any(target_os = "linux", target_os = "android"))]
 mod direct;
 mod file;
+mod guest;
+mod lock;
 mod names;
+
+pub use guest::Guest;
+pub use lock::FileLock;
 
 use self::file::{RealFile, Shared};
 use self::names::{Names, id_of};
 use super::{Disk, File};
 use crate::{Error, Result};
 use bytes::Bytes;
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const LOCK_FILE: &str = "lock";
+pub const LOCK_FILE: &str = "lock";
 const RESERVE_FILE: &str = "reserve";
 /// What cannot be reserved at once is reserved in pieces of this size.
 const RESERVE_PIECE_BYTES: usize = 16 << 10;
@@ -24,20 +30,18 @@ pub struct RealDisk {
     path: PathBuf,
     folder: fs::File,
     is_writable: bool,
-    lock: Option<fs::File>,
+    _lock: Option<FileLock>,
     shared: Arc<Shared>,
-}
-
-/// Closing the file is not enough: a child that another thread is starting shares it for a moment.
-impl Drop for RealDisk {
-    fn drop(&mut self) {
-        self.lock.iter().for_each(|lock| drop(lock.unlock()));
-    }
 }
 
 impl RealDisk {
     /// Opens the folder, making it if need be. Fails with [`Error::Locked`] if it is in use.
     pub fn open(path: &Path) -> Result<RealDisk> {
+        RealDisk::open_as(path, None)
+    }
+
+    /// The same, for a node that may be a guest in its process.
+    pub fn open_as(path: &Path, guest: Option<Guest>) -> Result<RealDisk> {
         let path = std::path::absolute(path)?;
         let new_folders = path.ancestors().take_while(|folder| !folder.exists()).count();
         fs::create_dir_all(&path)?;
@@ -47,7 +51,7 @@ impl RealDisk {
             fs::File::open(parent)?.sync_all()?;
         }
         let lock = writable().create(true).open(path.join(LOCK_FILE))?;
-        RealDisk::locked(path, Some(lock), true)
+        RealDisk::locked(path, Some(lock), true, guest)
     }
 
     /// Opens the folder, if it exists, to lie under an [`Overlay`](super::Overlay). That needs no right to write.
@@ -56,23 +60,20 @@ impl RealDisk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             lock => Some(lock?),
         };
-        path.try_exists()?.then(|| RealDisk::locked(std::path::absolute(path)?, lock, false)).transpose()
+        path.try_exists()?.then(|| RealDisk::locked(std::path::absolute(path)?, lock, false, None)).transpose()
     }
 
-    fn locked(path: PathBuf, lock: Option<fs::File>, is_writable: bool) -> Result<RealDisk> {
+    fn locked(path: PathBuf, lock: Option<fs::File>, is_writable: bool, guest: Option<Guest>) -> Result<RealDisk> {
         // On NFS, an exclusive lock needs a file that is open for writing.
-        let try_lock = if is_writable { fs::File::try_lock } else { fs::File::try_lock_shared };
-        match lock.as_ref().map_or(Ok(()), try_lock) {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
-            Err(TryLockError::Error(error)) => return Err(error.into()),
-        }
+        let take = if is_writable { FileLock::exclusive } else { FileLock::shared };
+        let lock = lock.map(|file| take(file)?.ok_or_else(|| Error::Locked(path.clone()))).transpose()?;
         let folder = fs::File::open(&path)?;
-        let shared = Arc::new(Shared { names: Names::new(&path, &folder)?, lost_at: Default::default() });
-        Ok(RealDisk { folder, path, is_writable, lock, shared })
+        let shared = Arc::new(Shared { names: Names::new(&path, &folder)?, lost_at: Default::default(), guest });
+        Ok(RealDisk { folder, path, is_writable, _lock: lock, shared })
     }
 
     fn at<T>(&self, name: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        self.shared.require_running()?;
         let path = self.path.join(name);
         operation(&path).map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     }
@@ -164,6 +165,9 @@ impl Disk for RealDisk {
     #[allow(unsafe_code)]
     fn map(&self, name: &str) -> io::Result<Bytes> {
         let file = self.at(name, |path| fs::File::open(path))?;
+        if self.shared.guest.is_some() {
+            return guest::copy_of(&*RealFile::new(file, &self.shared)?).map(Bytes::from_owner);
+        }
         // SAFETY: a mapped file must not change. The caller promises never to write it, `create` unlinks and never
         // truncates, and the folder's lock keeps other stores out.
         let map = unsafe { memmap2::Mmap::map(&file) }?;
@@ -195,12 +199,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_is_free_once_it_is_closed_though_a_child_still_shares_its_lock_file() {
-        let folder = tempfile::tempdir().unwrap();
-        let disk = RealDisk::open(folder.path()).unwrap();
-        let _shared = disk.lock.as_ref().unwrap().try_clone().unwrap();
-        drop(disk);
-        RealDisk::open(folder.path()).unwrap();
+    fn a_guest_outlives_a_mapped_file_that_cannot_be_read_and_changes_nothing_once_it_is_halted() {
+        let (folder, guest) = (tempfile::tempdir().unwrap(), Guest::default());
+        let disk = RealDisk::open_as(folder.path(), Some(guest.clone())).unwrap();
+        let file = disk.create("segment").unwrap();
+        file.write_at(0, &[7; 10_000]).unwrap();
+        let mapped = disk.map("segment").unwrap();
+        // A page past the end of a file raises `SIGBUS`, as one that the disk cannot read does.
+        file.truncate(0).unwrap();
+        assert!(mapped[..] == [7; 10_000] && disk.map("segment").unwrap().is_empty());
+        guest.halt();
+        let changes = [file.write_at(0, &[1]), file.truncate(1), file.sync(), disk.remove("segment")];
+        assert!(changes.iter().all(Result::is_err) && disk.create("other").is_err());
     }
 
     #[test]

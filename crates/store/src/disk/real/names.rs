@@ -120,10 +120,17 @@ impl Names {
 }
 
 /// A question about a file's times would make its next write update them, and the next sync slower.
+#[cfg(target_os = "linux")]
 fn id_at(path: &Path) -> io::Result<FileId> {
     use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
     match statx(CWD, path, AtFlags::empty(), StatxFlags::INO) {
         Err(rustix::io::Errno::NOSYS) => Ok(id_of(&fs::metadata(path)?)),
         found => Ok(found.map(|found| (makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino))?),
     }
+}
+
+/// Android before 11 ends an app that calls `statx`.
+#[cfg(not(target_os = "linux"))]
+fn id_at(path: &Path) -> io::Result<FileId> {
+    Ok(id_of(&fs::metadata(path)?))
 }

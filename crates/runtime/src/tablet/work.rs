@@ -1,0 +1,99 @@
+//! The work list as an inspector needs it: how each part stands, what is still to measure, and what is still to send.
+
+use crate::{Component, Replica, Result, WorkList};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use twinlaw_exchange::Delivered;
+use twinlaw_files::natural_order;
+use twinlaw_laws::{State, Status, ToDo};
+
+#[derive(Debug, Clone)]
+pub struct WorkQuery {
+    /// By default, those on the work list and any other with something unsent.
+    pub parts: Option<BTreeSet<String>>,
+    /// Only the parts whose names come after this.
+    pub after: String,
+    pub limit: usize,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Work {
+    pub part: String,
+    /// None if the tablet holds nothing of it, or withholds it until the next sync.
+    pub status: Option<Status>,
+    /// See [`Status::is_marked_by`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreleased_component: Option<Component>,
+    /// It is not followed, or has joined the list since the last sync with a plant. So what is shown may be of any age.
+    pub stale: bool,
+    /// The names of those in force. With none, the tablet does not know what to measure.
+    pub revisions: Vec<String>,
+    /// In the order of Form 3, which has `C2` before `C10`.
+    pub to_do: Vec<ToDo>,
+    /// Its entries and photos that no plant is known to have saved.
+    pub unsent: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct WorkPage {
+    /// By name.
+    pub parts: Vec<Work>,
+    /// The `after` of the next page, unless this is the last.
+    pub next: Option<String>,
+}
+
+/// With whether it is an assembly.
+fn of_state(state: &State) -> (Work, bool) {
+    let (revisions, mut to_do) = (state.revision_names().map(str::to_owned).collect(), state.to_do());
+    to_do.sort_by(|a, b| natural_order(&a.characteristic).cmp(natural_order(&b.characteristic)));
+    (Work { status: Some(state.status()), revisions, to_do, ..Work::default() }, state.components().next().is_some())
+}
+
+impl Replica {
+    /// Each part is shown as it stands when its turn comes, so that a long list holds up no recording.
+    pub(crate) fn work(&self, delivered: &Delivered, query: &WorkQuery) -> Result<WorkPage> {
+        self.tablet("a plant holds every part: only a tablet has a work list")?;
+        let mut names = self.names_for(delivered, query)?;
+        let has_more = names.len() > query.limit;
+        names.truncate(query.limit);
+        let withheld = self.reader().withheld()?;
+        let (mut parts, mut assemblies) = (Vec::new(), BTreeSet::new());
+        for part in names {
+            let mut reader = self.reader();
+            reader.passing = true;
+            let shown =
+                if withheld.has(&part)? { None } else { reader.state(&part, None, |state, _| of_state(state))? };
+            let (work, is_assembly) = shown.unwrap_or_default();
+            assemblies.extend(is_assembly.then(|| part.clone()));
+            parts.push(Work { stale: self.is_stale(&part), part, ..work });
+        }
+        let mut worst = if assemblies.is_empty() { BTreeMap::new() } else { self.worst_components(assemblies)? };
+        for work in &mut parts {
+            let marks = |it: &Component| work.status.is_some_and(|status| status.is_marked_by(it.status));
+            work.unreleased_component = worst.remove(&work.part).filter(marks);
+        }
+        // Counted last, so that a value which is recorded meanwhile is never shown as sent.
+        self.unsent_by_part(delivered, |part, count| {
+            if let Ok(index) = parts.binary_search_by(|work| work.part.as_str().cmp(part)) {
+                parts[index].unsent += count;
+            }
+        })?;
+        Ok(WorkPage { next: parts.last().filter(|_| has_more).map(|last| last.part.clone()), parts })
+    }
+
+    /// Ascending, and more than the limit if there is another page.
+    fn names_for(&self, delivered: &Delivered, WorkQuery { parts, after, limit }: &WorkQuery) -> Result<Vec<String>> {
+        let page_of = |parts: &BTreeSet<String>| {
+            let later = parts.range::<str, _>((Excluded(after.as_str()), Unbounded));
+            Vec::from_iter(later.take(limit.saturating_add(1)).cloned())
+        };
+        let mut names = match (parts, &*self.work_list()) {
+            (Some(parts), _) => return Ok(page_of(parts)),
+            (None, WorkList::Parts(parts)) => BTreeSet::from_iter(page_of(parts)),
+            (None, WorkList::All) => BTreeSet::new(),
+        };
+        self.unsent_by_part(delivered, |part, _| _ = names.insert(part.to_owned()))?;
+        Ok(page_of(&names))
+    }
+}
