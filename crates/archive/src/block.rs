@@ -1,5 +1,6 @@
 //! An object is blocks, end to end. A block is what is fetched, checked and cached at once.
 
+use crate::original::Pattern;
 use crate::table::Node;
 use crate::volume::Packs;
 use crate::{Archive, Error, Page, Result};
@@ -43,6 +44,11 @@ pub(crate) mod kind {
 /// A block of this kind, with the rest compressed.
 pub(crate) fn squeezed(kind: u8, raw: &[u8]) -> Vec<u8> {
     let mut bytes = vec![kind];
+    #[cfg(test)]
+    if crate::original::tests::IS_OTHER_BUILD.get() {
+        Writer::new(&mut bytes).uint(raw.len() as u64).bytes(raw);
+        return bytes;
+    }
     compact::squeeze(raw, &mut Writer::new(&mut bytes));
     bytes
 }
@@ -69,6 +75,14 @@ impl Block {
             Some((&kind::PACKS, body)) => Block::Packs(Packs::parse(body)?),
             _ => return Err(unexpected()),
         })
+    }
+
+    /// The bytes that this build would write for what a block holds.
+    pub fn encoded_anew(bytes: &[u8], fleet: FleetId) -> Result<Vec<u8>> {
+        match bytes.split_first().ok_or_else(unexpected)? {
+            (&kind::PAGE, body) => Page::block(&Page::parse(body, fleet)?.0, fleet),
+            (&kind, body) => Ok(squeezed(kind, &expanded(body)?)),
+        }
     }
 
     /// About how much memory it holds.
@@ -102,16 +116,19 @@ fn unexpected() -> Error {
 pub(crate) struct ObjectWriter<Label> {
     bytes: Vec<u8>,
     blocks: Vec<(Label, u32, Hash)>,
+    pattern: Pattern,
 }
 
 impl<Label> ObjectWriter<Label> {
-    pub fn new() -> Self {
-        ObjectWriter { bytes: Vec::new(), blocks: Vec::new() }
+    pub fn new(pattern: Pattern) -> Self {
+        ObjectWriter { bytes: Vec::new(), blocks: Vec::new(), pattern }
     }
 
-    pub fn push(&mut self, label: Label, block: &[u8]) {
-        self.bytes.extend_from_slice(block);
-        self.blocks.push((label, block.len() as u32, hash(block)));
+    pub fn push(&mut self, label: Label, block: Vec<u8>) -> Result<()> {
+        let block = self.pattern.follow(block)?;
+        self.bytes.extend_from_slice(&block);
+        self.blocks.push((label, block.len() as u32, hash(&block)));
+        Ok(())
     }
 
     /// Writes the object if it has this many bytes, and then returns its blocks. An empty one is never written.

@@ -128,7 +128,7 @@ impl Blocks {
         if self.needs_no_pin(block.hash()) { Ok(()) } else { self.bytes(block).map(drop) }
     }
 
-    fn bytes(&self, block: ColdBlock) -> Result<Arc<Bytes>> {
+    pub(crate) fn bytes(&self, block: ColdBlock) -> Result<Arc<Bytes>> {
         if let Some(bytes) = self.at_hand(block.hash()) {
             cold::pin(|pins| self.add_pin(pins, block.hash(), &bytes));
             return Ok(bytes);

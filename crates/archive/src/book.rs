@@ -1,9 +1,9 @@
 //! A book: an era's runs with their proofs, sorted by part, so that a lane takes a few reads and not one for each tick.
 
-use crate::block::kind;
+use crate::block::{kind, squeezed};
 use crate::{Error, ItemAt, PackAt, Result};
 use std::sync::Arc;
-use twinlaw_history::cbor::{Codec, Reader, Writer};
+use twinlaw_history::cbor::{Codec, Reader};
 use twinlaw_history::compact::{self, Proven};
 use twinlaw_history::{FleetId, Proof, Run, SealNumber, Tip, WriterId, cbor_struct};
 
@@ -47,7 +47,7 @@ cbor_struct!(Margin { era, writers, packs, items, adopters });
 
 /// One block of a book. Its runs ascend by part, and then by where they are.
 #[derive(Clone)]
-pub struct Page(Arc<[BookRun]>);
+pub struct Page(pub(crate) Arc<[BookRun]>);
 
 impl Page {
     /// The runs of one part.
@@ -66,9 +66,8 @@ impl Page {
         let compact::Body { bytes: body, writers, .. } = compact::encode(&proven);
         let (packs, items) = runs.iter().map(|it| (it.at.pack.index, it.at.item)).unzip();
         let adopters = runs.iter().map(|it| it.adopter).collect();
-        let mut bytes = vec![kind::PAGE];
         let margin = Margin { era: runs[0].at.pack.era, writers, packs, items, adopters };
-        compact::squeeze(&margin.to_cbor(), &mut Writer::new(&mut bytes));
+        let mut bytes = squeezed(kind::PAGE, &margin.to_cbor());
         bytes.extend(body);
         fn facts(it: &BookRun) -> impl PartialEq {
             (it.at, it.run.last(), &it.proof, it.adopter)

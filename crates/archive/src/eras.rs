@@ -61,11 +61,11 @@ impl Eras {
         &self.manifest
     }
 
-    fn spans(&self) -> &[Span] {
+    pub(crate) fn spans(&self) -> &[Span] {
         &self.manifest.content.spans
     }
 
-    fn table<'a>(&'a self, root: &'a BlockRef) -> Table<'a> {
+    pub(crate) fn table<'a>(&'a self, root: &'a BlockRef) -> Table<'a> {
         Table { blocks: &self.blocks, root, used: Use::Other }
     }
 
@@ -77,12 +77,12 @@ impl Eras {
         self.spans().iter().map(|span| self.table(&span.directory))
     }
 
-    fn directory_of(&self, era: u32) -> Result<Table<'_>> {
+    pub(crate) fn directory_of(&self, era: u32) -> Result<Table<'_>> {
         let span = self.spans().iter().find(|span| (span.first_era..=span.last_era).contains(&era));
         Ok(self.table(&span.ok_or_else(inconsistent)?.directory))
     }
 
-    fn era(&self, era: u32) -> Result<EraRow> {
+    pub(crate) fn era(&self, era: u32) -> Result<EraRow> {
         let key = key(topic::ERA, &[&era.to_be_bytes()]);
         self.directory_of(era)?.first((&key, &[]), |_, row| Ok(EraRow::from_cbor(row)?))?.ok_or_else(inconsistent)
     }
@@ -293,8 +293,10 @@ mod tests {
         let (place, shape) = (Arc::new(MemoryPlace::new(1)), Shape::default());
         let (archive, part) = (Archive::new(vec![place.clone()]), |serial: u64| format!("SN-{serial:010}"));
         let row = |first| (Name::of(&part(first)).key, names::row(vec![(0, ROW_SERIALS.min(OLD - first) as u32)]));
-        let names = TableWriter::new(&archive, shape).write((0..OLD).step_by(ROW_SERIALS as usize).map(row)).unwrap();
-        let directory = TableWriter::new(&archive, shape).finish().unwrap();
+        let names = TableWriter::new(&archive, shape, Vec::new())
+            .write((0..OLD).step_by(ROW_SERIALS as usize).map(row))
+            .unwrap();
+        let directory = TableWriter::new(&archive, shape, Vec::new()).finish().unwrap();
         let (spans, (fleet, standing)) = (vec![Span { first_era: 1, last_era: 1, directory, names }], <_>::default());
         let objects = Default::default();
         let manifest = Manifest::new(Content { fleet, era: 1, previous: None, shape, spans, standing, objects });

@@ -19,6 +19,7 @@ mod eras;
 mod error;
 mod manifest;
 mod names;
+mod original;
 mod place;
 mod rows;
 mod table;

@@ -56,6 +56,7 @@ pub(crate) struct Span {
 }
 cbor_struct!(Span { first_era, last_era, directory, names });
 
+#[derive(Clone)]
 pub(crate) struct Content {
     pub fleet: FleetId,
     pub era: u32,

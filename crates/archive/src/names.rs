@@ -4,7 +4,8 @@
 //! stem that share their high bits. Only a stem's hash is kept, so two stems may be mistaken for each other, which costs a
 //! fetch and nothing else.
 
-use crate::Result;
+use crate::table::{self, TableWriter};
+use crate::{Archive, Manifest, Result};
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 
@@ -17,8 +18,7 @@ pub(crate) const ROW_SERIALS: u64 = 4096;
 pub(crate) struct Name {
     /// Of its row.
     pub key: Vec<u8>,
-    /// Its place in that row.
-    low: u32,
+    serial: u64,
 }
 
 impl Name {
@@ -31,15 +31,26 @@ impl Name {
         key[end - digits..end].fill(b'0');
         let stem = xxhash_rust::xxh3::xxh3_64(&key).to_be_bytes();
         key.clear();
-        key.extend_from_slice(&stem[..STEM_HASH_BYTES]);
+        key.extend_from_slice(&stem);
+        Name::under(key, serial)
+    }
+
+    /// `key` begins with the hash of a stem.
+    fn under(mut key: Vec<u8>, serial: u64) -> Name {
+        key.truncate(STEM_HASH_BYTES);
         Writer::new(&mut key).uint(serial / ROW_SERIALS);
-        Name { key, low: (serial % ROW_SERIALS) as u32 }
+        Name { key, serial }
+    }
+
+    /// Its place in its row.
+    fn low(&self) -> u32 {
+        (self.serial % ROW_SERIALS) as u32
     }
 
     /// Whether a row with its key has it.
     pub fn is_in(&self, row: &[u8]) -> Result<bool> {
-        let reaching = stretches(row).find(|it| it.as_ref().map_or(true, |(_, end)| *end > self.low));
-        Ok(reaching.transpose()?.is_some_and(|(start, _)| start <= self.low))
+        let reaching = stretches(row).find(|it| it.as_ref().map_or(true, |(_, end)| *end > self.low()));
+        Ok(reaching.transpose()?.is_some_and(|(start, _)| start <= self.low()))
     }
 }
 
@@ -71,9 +82,35 @@ pub(crate) fn union(_key: &[u8], a: &[u8], b: &[u8]) -> Result<Vec<u8>> {
 
 /// In the order of their keys.
 pub(crate) fn rows<'a>(parts: impl Iterator<Item = &'a str>) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+    rows_from(parts.map(|part| (Name::of(part), 1)))
+}
+
+/// Each name comes with how many serials there are from its own on.
+fn rows_from(names: impl Iterator<Item = (Name, u32)>) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
     let mut rows = BTreeMap::<_, Vec<_>>::new();
-    parts.map(Name::of).for_each(|Name { key, low }| rows.entry(key).or_default().push((low, low + 1)));
+    for (mut name, count) in names {
+        let end = name.serial + u64::from(count);
+        while name.serial < end {
+            let next = end.min((name.serial + 1).next_multiple_of(ROW_SERIALS));
+            rows.entry(name.key.clone()).or_default().push((name.low(), name.low() + (next - name.serial) as u32));
+            name = Name::under(name.key, next);
+        }
+    }
     rows.into_iter().map(|(key, stretches)| (key, row(stretches)))
+}
+
+impl Manifest {
+    /// For measuring, since a billion real parts would take days to write. It gives the same era, whose oldest name set also
+    /// claims some serials from each of these names on. That era reads as this one does, but nobody would attest it.
+    pub fn claiming(&self, archive: &Archive, names: impl Iterator<Item = (String, u32)>) -> Result<Manifest> {
+        let (archive, mut content) = (&archive.noting(), (*self.content).clone());
+        let writer = || TableWriter::new(archive, self.shape(), Vec::new());
+        let claimed = writer().write(rows_from(names.map(|(first, count)| (Name::of(&first), count))))?;
+        content.spans[0].names = table::merge(writer(), [content.spans[0].names, claimed].into_iter(), union)?;
+        content.objects.extend(archive.written());
+        let manifest = Manifest::new(content);
+        archive.put(manifest.bytes().clone()).map(|_| manifest)
+    }
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use crate::block::{BlockRef, ObjectWriter};
 use crate::manifest::{Content, Span};
+use crate::original::{Original, Pattern};
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
 use crate::table::{self, TableWriter};
 use crate::terms::Terms;
@@ -23,6 +24,7 @@ pub struct EraWriter<'a> {
     archive: Archive,
     fleet: FleetId,
     previous: Option<&'a Manifest>,
+    original: Option<Original>,
     shape: Shape,
     next: PackAt,
     /// The packs of the volume's block that is being filled.
@@ -41,12 +43,14 @@ impl<'a> EraWriter<'a> {
     pub fn new(archive: &Archive, fleet: FleetId, previous: Option<&'a Manifest>, shape: Shape) -> Self {
         assert!(previous.is_none_or(|previous| previous.fleet() == fleet), "an archive is one fleet's");
         let (suffix, runs, directory, side_table, highest) = Default::default();
-        let (next, volume) = (PackAt { era: previous.map_or(0, Manifest::era) + 1, index: 0 }, ObjectWriter::new());
+        let (next, volume) =
+            (PackAt { era: previous.map_or(0, Manifest::era) + 1, index: 0 }, ObjectWriter::new(Pattern::default()));
         let block_start = 0;
         EraWriter {
             archive: archive.noting(),
             fleet,
             previous,
+            original: None,
             shape,
             next,
             suffix,
@@ -57,6 +61,25 @@ impl<'a> EraWriter<'a> {
             side_table,
             highest,
         }
+    }
+
+    /// For writing `original` again. If its packs give the same content, they then give the very same objects, even if the
+    /// build that wrote it compressed differently.
+    pub fn again(archive: &Archive, previous: Option<&'a Manifest>, original: &Manifest) -> Result<Self> {
+        let writer = EraWriter::new(archive, original.fleet(), previous, original.shape());
+        let original = Original::new(archive, original);
+        Ok(EraWriter { volume: ObjectWriter::new(original.volume()?), original: Some(original), ..writer })
+    }
+
+    /// `root` is that of the same table in the original.
+    fn table(&self, root: Option<BlockRef>) -> Result<TableWriter<'_>> {
+        let patterns = self.original.as_ref().zip(root).map(|(original, root)| original.table(root));
+        Ok(TableWriter::new(&self.archive, self.shape, patterns.transpose()?.unwrap_or_default()))
+    }
+
+    /// One of the two tables of the span that ends with this era.
+    fn table_of_span(&self, era: u32, root: fn(Span) -> BlockRef) -> Result<TableWriter<'_>> {
+        self.table(self.original.as_ref().and_then(|original| original.span_ending(era)).map(root))
     }
 
     /// Adds a verified pack whose causes have been added or are in earlier eras. If it is sealed, `branch` is the one that
@@ -120,7 +143,7 @@ impl<'a> EraWriter<'a> {
     fn close_volume(&mut self, object_bytes: u32) -> Result<()> {
         if !self.suffix.is_empty() {
             let first = std::mem::replace(&mut self.block_start, self.next.index);
-            self.volume.push((first, self.next.index - 1), &Packs::block(&std::mem::take(&mut self.suffix)));
+            self.volume.push((first, self.next.index - 1), Packs::block(&std::mem::take(&mut self.suffix)))?;
         }
         for ((first, last), block) in self.volume.close(object_bytes, &self.archive)? {
             self.side_table.insert(key(topic::VOLUME, &[&last.to_be_bytes()]), (first, block).to_cbor());
@@ -132,7 +155,8 @@ impl<'a> EraWriter<'a> {
     fn write_book(&mut self) -> Result<(BlockRef, Terms)> {
         let mut runs = std::mem::take(&mut self.runs);
         runs.sort_unstable_by(|a, b| (a.run.part(), a.at).cmp(&(b.run.part(), b.at)));
-        let (mut rest, mut object) = (&runs[..], ObjectWriter::new());
+        let pattern = self.original.as_ref().map(Original::book).transpose()?.unwrap_or_default();
+        let (mut rest, mut object) = (&runs[..], ObjectWriter::new(pattern));
         while !rest.is_empty() {
             let mut room_bytes = Some(self.shape.page_bytes.min(PAGE_BYTES_MAX) as usize);
             let fitting = rest.iter().take(compact::CHUNK_RUNS_MAX).take_while(|run| {
@@ -142,7 +166,7 @@ impl<'a> EraWriter<'a> {
             });
             let count = fitting.count();
             let page = rest.split_off(..count).expect("they were counted");
-            object.push(page, &Page::block(page, self.fleet)?);
+            object.push(page, Page::block(page, self.fleet)?)?;
             let object_bytes = if rest.is_empty() { 0 } else { self.shape.object_bytes };
             object.close(object_bytes, &self.archive)?.into_iter().for_each(|(runs, page)| self.note_page(runs, page));
         }
@@ -153,7 +177,7 @@ impl<'a> EraWriter<'a> {
             self.directory.insert(lane_key(lane[0].run.part()), heads.to_cbor());
         }
         let names = names::rows(lanes(&runs).map(|lane| lane[0].run.part()));
-        Ok((TableWriter::new(&self.archive, self.shape).write(names)?, Terms::of(lanes(&runs))))
+        Ok((self.table_of_span(self.next.era, |span| span.names)?.write(names)?, Terms::of(lanes(&runs))))
     }
 
     fn note_page(&mut self, runs: &[BookRun], page: BlockRef) {
@@ -175,40 +199,42 @@ impl<'a> EraWriter<'a> {
         }
         self.close_volume(0)?;
         let (names, terms) = self.write_book()?;
-        let side_table = TableWriter::new(archive, shape).write(self.side_table)?;
+        let (rows, root) = (std::mem::take(&mut self.side_table), self.original.as_ref().map(Original::side_table));
+        let side_table = self.table(root.transpose()?)?.write(rows)?;
         let previous = self.previous.map(Manifest::id);
         self.directory.insert(key(topic::ERA, &[&era.to_be_bytes()]), EraRow { side_table, packs, previous }.to_cbor());
-        for (prefix, number) in self.highest {
+        for (prefix, number) in &self.highest {
             self.directory.insert([&prefix[..], &number.to_be_bytes(), &era.to_be_bytes()].concat(), Vec::new());
         }
-        let directory = TableWriter::new(archive, shape).write(self.directory.into_iter().chain(terms.rows()))?;
+        let rows = std::mem::take(&mut self.directory).into_iter().chain(terms.rows());
+        let directory = self.table_of_span(era, |span| span.directory)?.write(rows)?;
         let mut spans = self.previous.map_or(Vec::new(), |previous| previous.content.spans.clone());
         spans.push(Span { first_era: era, last_era: era, directory, names });
-        merge_spans(&mut spans, archive, shape)?;
+        self.merge_spans(&mut spans)?;
         let (fleet, objects) = (self.fleet, archive.written());
         let manifest = Manifest::new(Content { fleet, era, previous, shape, spans, standing, objects });
+        let manifest = self.original.iter().fold(manifest, |own, original| original.manifest(own));
         archive.put(manifest.bytes().clone())?;
         Ok(manifest)
+    }
+
+    /// Eight spans of one size are merged when a ninth comes. So their merge is known long before a manifest needs it, and
+    /// the newest eras, which most look-ups need, stay in small tables.
+    fn merge_spans(&self, spans: &mut Vec<Span>) -> Result<()> {
+        let eras = |span: &Span| span.last_era - span.first_era;
+        while let Some(first) = spans.windows(FAN_IN + 1).position(|row| eras(&row[0]) == eras(&row[FAN_IN])) {
+            let inputs = &spans[first..first + FAN_IN];
+            let (first_era, last_era) = (inputs[0].first_era, inputs[FAN_IN - 1].last_era);
+            let merge = |root: fn(Span) -> BlockRef, combine: table::Combine| {
+                table::merge(self.table_of_span(last_era, root)?, inputs.iter().copied().map(root), combine)
+            };
+            let (directory, names) = (merge(|it| it.directory, rows::combine)?, merge(|it| it.names, names::union)?);
+            spans.splice(first..first + FAN_IN, [Span { first_era, last_era, directory, names }]);
+        }
+        Ok(())
     }
 }
 
 fn lanes(runs: &[BookRun]) -> impl Iterator<Item = &[BookRun]> {
     runs.chunk_by(|a, b| a.run.part() == b.run.part())
-}
-
-/// Eight spans of one size are merged when a ninth comes. So their merge is known long before a manifest needs it, and
-/// the newest eras, which most look-ups need, stay in small tables.
-fn merge_spans(spans: &mut Vec<Span>, archive: &Archive, shape: Shape) -> Result<()> {
-    let eras = |span: &Span| span.last_era - span.first_era;
-    while let Some(first) = spans.windows(FAN_IN + 1).position(|row| eras(&row[0]) == eras(&row[FAN_IN])) {
-        let inputs = &spans[first..first + FAN_IN];
-        let merged = Span {
-            first_era: inputs[0].first_era,
-            last_era: inputs[FAN_IN - 1].last_era,
-            directory: table::merge(archive, shape, inputs.iter().map(|span| span.directory), rows::combine)?,
-            names: table::merge(archive, shape, inputs.iter().map(|span| span.names), names::union)?,
-        };
-        spans.splice(first..first + FAN_IN, [merged]);
-    }
-    Ok(())
 }

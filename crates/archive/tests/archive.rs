@@ -51,7 +51,7 @@ fn lane(archive: &Archive, manifest: &Manifest, part: &str) -> Result<Vec<Positi
 
 fn write_again(archive: &Archive, manifest: &Manifest, packs: &[Pack]) -> Result<Manifest> {
     let previous = manifest.previous().map(|id| archive.manifest(id)).transpose()?;
-    let mut era = EraWriter::new(archive, manifest.fleet(), previous.as_ref(), manifest.shape());
+    let mut era = EraWriter::again(archive, previous.as_ref(), manifest)?;
     packs.iter().try_for_each(|pack| era.push(pack, 0))?;
     era.finish(manifest.standing().clone())
 }
@@ -188,7 +188,7 @@ fn the_latest_certificate_is_one_that_a_plant_of_the_fleet_has_signed() {
     assert!(archive.latest(fleet).is_err());
 }
 
-/// What is archived must read for ever, and plants of different builds must agree on an era's bytes. So once a release has
+/// What is archived must read for ever, and every later build must be able to check an era. So once a release has
 /// written eras, a change that fails this needs a new kind of block, or a new format of manifest. Before that,
 /// `TWINLAW_WRITE_EXPECTED` makes the sample again from `sample.cbor`, which has its shape, standing and packs.
 #[test]
@@ -216,5 +216,6 @@ fn the_sample_era_reads_and_is_written_again_to_the_byte() {
         let ends = Vec::from_iter(runs.iter().filter(|run| run.part() == part).map(Run::last));
         assert_eq!(lane(&sample, &manifest, part).unwrap(), ends);
     }
-    assert_eq!(write(&Archive::new(vec![Arc::new(MemoryPlace::new(1))])), id);
+    let sample = Archive::new(vec![Arc::new(ReadOnly(Arc::new(Folder::new(&path))))]);
+    assert_eq!(write_again(&sample, &manifest, &packs).unwrap().id(), id);
 }

@@ -1,6 +1,6 @@
 use super::TableWriter;
 use crate::block::{Block, BlockRef};
-use crate::{Archive, Result, Shape};
+use crate::{Archive, Result};
 use std::collections::VecDeque;
 
 /// How many blocks of one table are asked for at once.
@@ -40,17 +40,18 @@ impl Cursor<'_> {
     }
 }
 
-/// Writes one table with the rows of all these. `combine` gets a key that several have, with two of its values: the one
-/// so far, and the one from the next table.
+/// It gets a key that several tables have, with two of its values: the one so far, and the one from the next table.
+pub(crate) type Combine = fn(&[u8], &[u8], &[u8]) -> Result<Vec<u8>>;
+
+/// Writes one table with the rows of all these.
 pub(crate) fn merge(
-    archive: &Archive,
-    shape: Shape,
+    mut writer: TableWriter<'_>,
     roots: impl Iterator<Item = BlockRef>,
-    combine: impl Fn(&[u8], &[u8], &[u8]) -> Result<Vec<u8>>,
+    combine: Combine,
 ) -> Result<BlockRef> {
+    let (archive, mut key) = (writer.archive, Vec::new());
     let mut cursors = Vec::from_iter(roots.map(|root| Cursor { archive, ahead: [(root, None)].into(), leaf: None }));
     cursors.iter_mut().try_for_each(Cursor::advance)?;
-    let (mut writer, mut key) = (TableWriter::new(archive, shape), Vec::new());
     while let Some(least) = cursors.iter().filter_map(|cursor| Some(cursor.row()?.0)).min() {
         least.clone_into(&mut key);
         let mut value: Option<Vec<u8>> = None;

@@ -5,7 +5,7 @@ mod node;
 mod read;
 mod write;
 
-pub(crate) use merge::merge;
+pub(crate) use merge::{Combine, merge};
 pub(crate) use node::Node;
 pub(crate) use read::Table;
 pub(crate) use write::TableWriter;

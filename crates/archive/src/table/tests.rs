@@ -14,15 +14,16 @@ fn merged_tables_of_any_depth_read_as_a_map_does() {
     for seed in 0..60 {
         let (rng, archive) = (&mut Rng::with_seed(seed), Archive::new(vec![Arc::new(MemoryPlace::new(seed))]));
         let shape = Shape { node_bytes: rng.u32(..200), object_bytes: rng.u32(..2000), ..Shape::default() };
+        let writer = || TableWriter::new(&archive, shape, Vec::new());
         let (mut all, mut roots) = (BTreeMap::<_, Vec<u8>>::new(), Vec::new());
         for _ in 0..rng.usize(1..4) {
             let count = [0, 1, 30, 900][rng.usize(..4)];
             let rows = BTreeMap::from_iter((0..count).map(|_| (word(rng, 7), word(rng, 3))));
             rows.iter().for_each(|(key, value)| all.entry(key.clone()).or_default().extend(value));
-            roots.push(TableWriter::new(&archive, shape).write(rows).unwrap());
+            roots.push(writer().write(rows).unwrap());
         }
-        let root = &merge(&archive, shape, roots.into_iter(), |_, a, b| Ok([a, b].concat())).unwrap();
-        assert_eq!(*root, TableWriter::new(&archive, shape).write(all.clone()).unwrap());
+        let root = &merge(writer(), roots.into_iter(), |_, a, b| Ok([a, b].concat())).unwrap();
+        assert_eq!(*root, writer().write(all.clone()).unwrap());
 
         let blocks = &Blocks::new(Default::default(), 0, rng.usize(..5000));
         let (table, own) =

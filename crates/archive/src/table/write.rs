@@ -1,5 +1,6 @@
 use super::node::NodeWriter;
 use crate::block::{BlockRef, ObjectWriter};
+use crate::original::Pattern;
 use crate::{Archive, Result, Shape};
 use twinlaw_history::cbor::Codec;
 
@@ -11,20 +12,24 @@ struct Level {
 
 /// It keeps one object for each level in memory, however large the table is.
 pub(crate) struct TableWriter<'a> {
-    archive: &'a Archive,
+    pub(super) archive: &'a Archive,
     shape: Shape,
     levels: Vec<Level>,
-}
-
-impl Level {
-    fn new() -> Level {
-        Level { node: NodeWriter::default(), object: ObjectWriter::new() }
-    }
+    /// For the levels that have yet to begin, the next one last.
+    patterns: Vec<Pattern>,
 }
 
 impl<'a> TableWriter<'a> {
-    pub fn new(archive: &'a Archive, shape: Shape) -> Self {
-        TableWriter { archive, shape, levels: vec![Level::new()] }
+    pub fn new(archive: &'a Archive, shape: Shape, patterns: Vec<Pattern>) -> Self {
+        TableWriter { archive, shape, levels: Vec::new(), patterns }
+    }
+
+    fn level(&mut self, level: usize) -> &mut Level {
+        if level == self.levels.len() {
+            let object = ObjectWriter::new(self.patterns.pop().unwrap_or_default());
+            self.levels.push(Level { node: NodeWriter::default(), object });
+        }
+        &mut self.levels[level]
     }
 
     /// Keys must ascend.
@@ -33,9 +38,8 @@ impl<'a> TableWriter<'a> {
     }
 
     fn push_at(&mut self, level: usize, key: &[u8], value: &[u8]) -> Result<()> {
-        self.levels.resize_with(self.levels.len().max(level + 1), Level::new);
         // With two rows at least, each level is smaller than the one below it.
-        let node = &self.levels[level].node;
+        let node = &self.level(level).node;
         if node.rows >= 2 && node.raw_bytes() >= self.shape.node_bytes as usize {
             let closed = self.close(level, self.shape.object_bytes)?;
             self.push_above(level, closed)?;
@@ -46,10 +50,10 @@ impl<'a> TableWriter<'a> {
 
     /// Ends a level's node, and its object if that has this many bytes.
     fn close(&mut self, level: usize, object_bytes: u32) -> Result<Vec<(Vec<u8>, BlockRef)>> {
-        let Level { node, object } = &mut self.levels[level];
+        let (archive, Level { node, object }) = (self.archive, self.level(level));
         let (last_key, block) = std::mem::take(node).finish(level == 0);
-        object.push(last_key, &block);
-        object.close(object_bytes, self.archive)
+        object.push(last_key, block)?;
+        object.close(object_bytes, archive)
     }
 
     fn push_above(&mut self, level: usize, closed: Vec<(Vec<u8>, BlockRef)>) -> Result<()> {

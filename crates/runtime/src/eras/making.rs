@@ -105,11 +105,9 @@ impl Replica {
         }
         let previous = trusted.map(|era| self.manifest(archive, era)).transpose()?;
         let again = self.new_era(archive, previous.as_ref(), next.shape(), Source::Peer);
-        Ok(match again.write(archive.volume(&next).map(|pack| Ok(pack?))) {
+        Ok(match again.write_again(&next) {
             Ok(again) if again.id() == next.id() => Attested::Same((&next).into()),
-            Ok(_) => Attested::False(
-                "this plant gets other bytes from its packs, perhaps as another release wrote it".into(),
-            ),
+            Ok(_) => Attested::False("its packs give another era".into()),
             Err(error @ (Error::Refused(_) | Error::Missing(_))) => Attested::False(error.to_string()),
             Err(error) => return Err(error.into()),
         })

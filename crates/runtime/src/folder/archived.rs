@@ -78,7 +78,7 @@ impl Archived {
             scratch,
             options: store_options(era.fleet()),
         };
-        match again.write(self.archive.volume(era).map(|pack| Ok(pack?))) {
+        match again.write_again(era) {
             Ok(again) if again.id() == era.id() => {}
             Ok(_) => problems.push("its packs give another era".to_owned()),
             Err(error) => problems.push(format!("it cannot be written again from its packs: {error}")),

@@ -29,26 +29,36 @@ pub struct NewEra<'a> {
 
 impl NewEra<'_> {
     /// Writes these packs as an era, less the sealed ones that earlier eras have. It waits for the archive.
-    ///
-    /// The same packs in the same order give the same bytes at any node. So to write an era again from its volume is to
-    /// check all of it, and mends any of its objects that a place has lost.
     pub fn write(self, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
-        self.write_within([u64::MAX; 2], packs)
+        let era = EraWriter::new(self.archive, self.options.fleet, self.previous, self.shape);
+        self.write_within(era, [u64::MAX; 2], packs)
     }
 
     /// The same with only the first of the packs: about this many bytes of them, and whole shifts and ticks.
     pub fn write_up_to(self, size_bytes: u64, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
-        self.write_within([size_bytes, RAW_BYTES_MAX], packs)
+        let era = EraWriter::new(self.archive, self.options.fleet, self.previous, self.shape);
+        self.write_within(era, [size_bytes, RAW_BYTES_MAX], packs)
+    }
+
+    /// Writes an era again from its own volume. That gives the same manifest only if all of the era follows from its packs, and
+    /// then mends any of its objects that one of the places has lost.
+    pub fn write_again(self, original: &EraManifest) -> Result<EraManifest> {
+        let (era, packs) = (EraWriter::again(self.archive, self.previous, original)?, self.archive.volume(original));
+        self.write_within(era, [u64::MAX; 2], packs.map(|pack| Ok(pack?)))
     }
 
     /// The room is for the packs' bytes, and for those before compression.
-    fn write_within(self, mut room_bytes: [u64; 2], packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
+    fn write_within(
+        self,
+        mut era: EraWriter<'_>,
+        mut room_bytes: [u64; 2],
+        packs: impl Iterator<Item = Result<Bytes>>,
+    ) -> Result<EraManifest> {
         let (fleet, scratch, options) = (self.options.fleet, self.scratch.clone(), self.options.clone());
         let store = match self.previous {
             Some(previous) => Store::found(scratch, options, previous, 1)?,
             None => Store::open(scratch, options)?,
         };
-        let mut era = EraWriter::new(self.archive, fleet, self.previous, self.shape);
         in_groups(packs, (fleet, GROUP_BYTES.min(room_bytes[0])), |group| {
             self.add(&store, &mut era, group, &mut room_bytes)?;
             Ok(if room_bytes.contains(&0) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
