@@ -125,7 +125,8 @@ impl Follower {
         // A statement that broke off is the same the next time.
         let salt = *self.memory_for(peer).salt.get_or_insert_with(|| node.rng().u64(..));
         let refused = self.fetches().any(|fetch| fetch.refusal.is_some()).then(|| node.list().clone());
-        let has_grown = is_plant && self.closed.is_none() && refused.is_none() && node.host().has_list_grown();
+        let is_judged = self.fetches().any(|fetch| fetch.refusal.as_ref().is_some_and(|it| !it.is_stalled));
+        let has_grown = is_plant && self.closed.is_none() && !is_judged && node.host().has_list_grown();
         let hops = self.next_hops(node, id);
         let unclosed = (self.closed.is_none() && !is_plant).then(|| node.list().clone());
         let state = move |host: &dyn Host| {
@@ -196,6 +197,11 @@ impl Follower {
             Response::Halved(parts) => {
                 downloads.on_query(id, now_ms)?;
                 self.fetch_on(id).into_iter().for_each(|fetch| fetch.halved = Some(parts.clone()));
+                Ok(())
+            }
+            Response::Unfetched(parts) => {
+                downloads.on_query(id, now_ms)?;
+                self.fetch_on(id).into_iter().for_each(|it| (it.is_stalled, it.halved) = (true, parts.clone()));
                 Ok(())
             }
             Response::Kept(kept) => {
@@ -327,13 +333,13 @@ impl Follower {
     }
 
     /// Asks a plant that has refused a grown list for all but those of the `halved` parts that have joined it. Without those,
-    /// any part may be one. False if this is not the time.
+    /// any part may be one. `stalled` is the list that was asked for, if the archive was the reason. False if this is not the time.
     fn ask_for_rest(
         &mut self,
         node: &mut Node,
         id: LinkId,
         problem: &Problem,
-        halved: Option<Vec<String>>,
+        (halved, stalled): (Option<Vec<String>>, Option<Arc<WorkList>>),
         is_early: bool,
     ) -> bool {
         let is_due = problem.delay().is_some() && self.closed.is_none() && self.fetches().next().is_none();
@@ -344,7 +350,10 @@ impl Follower {
         let (of, halved) = (node.list().clone(), halved.map(BTreeSet::from_iter));
         let is_served = |part: &&String| settled.follows(part) || halved.as_ref().is_some_and(|it| !it.contains(*part));
         let list = Arc::new(WorkList::Parts(parts(&of).iter().filter(is_served).cloned().collect()));
-        let refusal = Some(Refusal { problem: problem.clone(), of });
+        if stalled.as_ref().is_some_and(|asked| parts(asked).is_subset(parts(&list))) {
+            return false;
+        }
+        let refusal = Some(Refusal { problem: problem.clone(), of, is_stalled: stalled.is_some() });
         let request = self.begin_after(refusal, id, peer, &list, is_early, node.now_ms());
         request.map(|request| self.ask_for_lanes(node, id, peer, request, true)).is_some()
     }
@@ -352,6 +361,7 @@ impl Follower {
     fn on_lanes_fetched(&mut self, node: &mut Node, id: LinkId, Fetched { peer, ending, admitted }: Fetched) {
         let fetch = self.peers.get(&peer).and_then(|memory| memory.fetch.as_ref()).filter(|fetch| fetch.link == id);
         let (is_behind, is_early) = fetch.map_or((false, false), |it| (it.is_behind, it.is_early));
+        let stalled = fetch.filter(|it| it.is_stalled).map(|it| it.list.clone());
         // The plant knew nothing of a later list.
         let halved = fetch.filter(|it| Arc::ptr_eq(&it.list, node.list())).and_then(|it| it.halved.clone());
         if let Some((rest, refusal)) = fetch.and_then(|it| Some((&it.list, it.refusal.as_ref()?)))
@@ -378,7 +388,8 @@ impl Follower {
             self.drop_if_read(node, carried);
         }
         let problem = if let Sequel::Failed(problem) = &sequel { Some(problem) } else { None };
-        if problem.is_some_and(|problem| is_behind && self.ask_for_rest(node, id, problem, halved, is_early)) {
+        let refusal = problem.filter(|_| is_behind || stalled.is_some());
+        if refusal.is_some_and(|problem| self.ask_for_rest(node, id, problem, (halved, stalled), is_early)) {
             return;
         }
         self.events.push(Event::Fetched(id, problem.cloned()));

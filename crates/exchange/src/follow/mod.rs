@@ -80,7 +80,9 @@ struct Fetch {
     answers: Vec<(Hash, Vec<String>)>,
     /// The plant has said that it is behind in some lanes, so it may refuse a list that has grown.
     is_behind: bool,
-    /// It is about to, and has named the only parts that could show half of something.
+    /// It has said that it cannot fetch some lanes from the archive.
+    is_stalled: bool,
+    /// It is about to refuse, and has named the only parts that could show half of something, or that it cannot fetch.
     halved: Option<Vec<String>>,
     /// It has refused, and this fetch leaves out those of the parts that have joined. It runs alone: an answer for the whole
     /// list must be judged by all that this one brings.
@@ -92,6 +94,8 @@ struct Refusal {
     problem: Problem,
     /// The whole list.
     of: Arc<WorkList>,
+    /// It was for the archive's sake, so the other parts that have joined could still show half of something.
+    is_stalled: bool,
 }
 
 /// What to ask a peer for.
@@ -331,6 +335,7 @@ impl Follower {
             is_early,
             answers: Vec::new(),
             is_behind: false,
+            is_stalled: false,
             halved: None,
             refusal,
         };

@@ -5,9 +5,10 @@
 
 use super::flow::Flows;
 use super::lists::Owner;
+use super::lists::{Lists, Watch};
 use super::making::{Made, Next, Request, Stage};
 use super::message::{Ending, Response, Token};
-use crate::{Class, Deferral, Host, LinkId, Problem};
+use crate::{Class, Deferral, Host, LinkId};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_archive::{Cold, Pins};
 use twinlaw_history::WriterId;
@@ -213,16 +214,14 @@ impl Answers {
         self.go_on(link, out);
     }
 
-    pub fn on_fetched(&mut self, link: LinkId, number: u64, pins: Result<Pins, Deferral>, out: &mut Vec<Response>) {
+    pub fn on_fetched(&mut self, link: LinkId, number: u64, pins: Result<Pins, Deferral>, lists: &Lists) {
         let Some(serving) = self.serving.get_mut(&link).filter(|serving| serving.number == number) else { return };
         let State::AwaitsArchive(stage) = std::mem::replace(&mut serving.state, State::Running) else {
             unreachable!("nothing else ends that wait")
         };
-        match pins {
-            Ok(pins) => serving.pins.add(&pins),
-            Err(deferral) => return self.end(link, Ending::Failed(Problem::Deferred(deferral)), out),
-        }
-        serving.state = State::Idle(stage);
+        pins.iter().for_each(|pins| serving.pins.add(pins));
+        let listed = || lists.of(serving.owner).into_iter().flat_map(Watch::parts).cloned().collect();
+        serving.state = State::Idle(pins.map_or_else(|reason| Stage::Stalled(listed(), reason), |_| stage));
         self.runnable.insert((serving.place, link));
     }
 

@@ -3,7 +3,22 @@
 use super::making::{Made, Next, Request, SURVEY_LANES, Stage};
 use super::message::Ending;
 use crate::{Deferral, Host};
+use std::sync::Arc;
 use twinlaw_archive::{noting, pinning};
+
+/// The most that a name's length takes in a message.
+const LENGTH_BYTES: usize = 3;
+
+/// Those of these parts that are cold, in order. None if they are too many for a message, or if what is cold is no lane's.
+pub(super) fn unfetched(host: &dyn Host, parts: &[Arc<str>]) -> Option<Vec<String>> {
+    let snapshot = host.store().snapshot();
+    // The archive is not to be asked for them again.
+    let is_cold = |part: &&Arc<str>| noting(|| host.touch_lanes(&snapshot, &[part])).1.is_some();
+    let mut cold = Vec::from_iter(parts.iter().filter(is_cold).map(ToString::to_string));
+    cold.sort_unstable();
+    let size_bytes = cold.iter().map(|part| LENGTH_BYTES + part.len()).sum();
+    (1..crate::MESSAGE_BYTES_MAX / 2).contains(&size_bytes).then_some(cold)
+}
 
 impl Request {
     /// The lanes that its next step reads. The first of the answer's go with them, which saves round trips.
@@ -28,7 +43,7 @@ impl Stage {
         match self {
             Stage::Asked(request) => host.touch_lanes(&request.snapshot, &request.next_lanes()),
             Stage::Answering(answer) => answer.touch(),
-            Stage::Broken => Ok(()),
+            Stage::Broken | Stage::Stalled(..) => Ok(()),
         }
     }
 

@@ -76,7 +76,7 @@ impl Watches {
     pub fn start_steps(&mut self, node: &mut Node) {
         for (link, number, cold) in self.answers.cold.drain(..) {
             node.fetch(cold, crate::Patience::Long, move |watches: &mut Watches, _, pins| {
-                watches.answering(link, |answers, out| answers.on_fetched(link, number, pins, out));
+                watches.answers.on_fetched(link, number, pins, &watches.lists);
             });
         }
         while let Some((class, task)) = self.answers.next_task() {

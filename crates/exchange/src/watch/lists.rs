@@ -61,7 +61,7 @@ impl Watch {
         self.behind.iter().map(|(part, shared)| (part.to_string(), shared.clone())).collect()
     }
 
-    fn parts(&self) -> impl Iterator<Item = &Arc<str>> {
+    pub fn parts(&self) -> impl Iterator<Item = &Arc<str>> {
         self.parts.iter().filter(|part| ***part != *RECALLS)
     }
 

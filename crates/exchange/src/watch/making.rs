@@ -128,6 +128,8 @@ pub(super) enum Stage {
     Answering(Box<dyn Answer>),
     /// A step has met something cold, and so cannot go on.
     Broken,
+    /// The archive has been waited for in vain. These are the parts on the list.
+    Stalled(Vec<std::sync::Arc<str>>, Deferral),
 }
 
 /// What comes after a step.
@@ -178,6 +180,10 @@ impl Stage {
         let mut answer = match self {
             Stage::Answering(answer) => answer,
             Stage::Broken => return Ok(Next::End(Some(Ending::Forgotten))),
+            Stage::Stalled(parts, reason) => {
+                *notice = Some(Response::Unfetched(super::cold::unfetched(host, &parts)));
+                return Ok(Next::End(Some(Ending::Failed(Problem::Deferred(reason)))));
+            }
             Stage::Asked(mut request) => {
                 *ahead = request.find_ahead(shared)?;
                 let is_surveyed =

@@ -71,10 +71,12 @@ pub(crate) enum Response {
     Kept(Vec<bool>),
     /// From a plant, before it refuses a list that has grown: no part but these could show half of a tick or shift.
     Halved(Vec<String>),
+    /// From a plant, before it gives up on a list: the parts whose old history it cannot fetch. None if it cannot name them.
+    Unfetched(Option<Vec<String>>),
 }
 cbor_enum!(Response, "a response about lanes" {
     0 => Differ(groups, last), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed, 5 => Doubted(runs),
-    6 => More, 7 => Behind(lanes), 8 => Kept(flags), 9 => Halved(parts),
+    6 => More, 7 => Behind(lanes), 8 => Kept(flags), 9 => Halved(parts), 10 => Unfetched(parts),
 });
 
 /// Asks for what is missing from a work list. The statement before it is the whole list, or its changes since `since`.

@@ -246,3 +246,21 @@ fn recent_and_new_parts_need_no_archive_even_after_a_restart() {
     assert!(aged.spread_ms(plant, &order("release", "release", "recent")) < 400);
     assert!(aged.spread_ms(plant, &order("new", "revise", "new")) < 400);
 }
+
+#[test]
+fn a_part_that_cannot_be_fetched_keeps_no_other_on_its_list_from_a_tablet() {
+    let mut aged = Aged::new(0);
+    aged.restart();
+    aged.set_archive_dead(true);
+    let plant = aged.plants[1];
+    let reader = aged.world.add_tablet("reader", &[plant]);
+    aged.spread_ms(plant, &order("before", "hold", "new"));
+    aged.world.follow(reader, &["new", "old"]).unwrap();
+    assert_eq!(aged.world.sync(reader, plant).unwrap_err().kind(), Code::Deferred);
+    let holds = |world: &World| world.read(reader, "new").map_or(0, |it| it["holds"].as_array().unwrap().len());
+    assert!(holds(&aged.world) == 1 && aged.world.read(reader, "old").is_err());
+    aged.spread_ms(plant, &order("after", "hold", "new"));
+    assert!(aged.world.run_until(3_000, |world| holds(world) == 2));
+    aged.set_archive_dead(false);
+    assert!(aged.world.run_until(10_000, |world| world.read(reader, "old").is_ok()));
+}
