@@ -45,6 +45,12 @@ run_stages() {
         [ "$(nproc)" -ge 16 ] || wait
     done
     wait
+    for stage in "$@"; do
+        grep --quiet ' passed ' "$records/$stage/outcome" && continue
+        printf '\n==== the end of %s, which failed\n' "$stage"
+        grep --after-context 3 --max-count 10 ' panicked at ' "$records/$stage/output" || true
+        tail --lines 25 "$records/$stage/output"
+    done
     printf '\n==== after %d s\n' $SECONDS
     local status=0
     for stage in "$@"; do
