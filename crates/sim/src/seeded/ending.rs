@@ -52,6 +52,7 @@ impl Run {
         }
         self.check.check_nothing_lost();
         self.check.check_calls_whole();
+        self.count_all_rows();
         self.check.tally.add("seeds that end with orphans", self.check.has_orphans().into());
         self.give_up_orphans();
         self.check_archived();

@@ -13,6 +13,8 @@ pub(super) struct Log {
     text: String,
     /// Each row's number as a call.
     rows: Vec<usize>,
+    /// How many of them a load at its own tablet has answered for.
+    answered: usize,
     /// Its tablet has lost a disk, so rows of a text that it does not know may come back at any time.
     is_forgotten: bool,
 }
@@ -43,6 +45,7 @@ impl Run {
             answer = self.world.load(tablet, "log.jsonl", &text, Mode::OnlyNew);
         }
         let loaded = answer.inspect_err(|error| self.check.check_error(tablet, error, &[])).ok()?;
+        self.work.logs.get_mut(&tablet)?.answered = rows;
         let saved = loaded.recorded.ids.len();
         tracing::info!("{tablet} loads a log of {rows} rows: {loaded:?}");
         demand!(
@@ -80,6 +83,17 @@ impl Run {
         let count = self.world.read(plant, part).ok()?["measurements"][format!("log of {owner}")]["count"].as_u64()?;
         demand!("loads", count <= rows.len() as u64, "{count} values count from {owner}'s log of {} rows", rows.len());
         Some(())
+    }
+
+    /// The rows of a load that failed may be on the disk until the next write, and so on a clone's for good.
+    pub(super) fn on_log_cloned(&mut self, original: NodeId) {
+        let Some(log) = self.work.logs.get(&original) else { return };
+        log.rows[log.answered..].iter().for_each(|row| self.check.allow_copy_of_call(*row));
+    }
+
+    /// Each row counts once, however many disks have saved it.
+    pub(super) fn count_all_rows(&mut self) {
+        Vec::from_iter(self.work.logs.keys().copied()).into_iter().for_each(|owner| _ = self.count_rows(owner));
     }
 
     /// The tablet's next disk may lack any of its log's rows, and save them again.

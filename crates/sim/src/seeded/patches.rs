@@ -158,6 +158,7 @@ impl Run {
     pub(super) fn on_tablet_cloned(&mut self, original: NodeId) {
         let failed = self.work.calls.iter().filter(|it| it.tablet == original && it.has_key && it.ids.is_none());
         failed.for_each(|batch| self.check.allow_copy_of_call(batch.number));
+        self.on_log_cloned(original);
     }
 
     /// A client sends a keyed call again to a disk that may never have had it: a restored one, or a clone's.
