@@ -139,7 +139,7 @@ impl Core {
         let (now_ms, started_ms) = self.exchange.wall_times_ms();
         let grown = self.ready_at.map(|(ms, bytes)| (status.log_bytes.saturating_sub(bytes), self.now.steady_ms - ms));
         let complete = move |replica: &Replica| {
-            (status.entries, status.history_hash) = (replica.entries(), replica.history_hash()?);
+            (status.entries, status.history_hash) = replica.entries_and_hash()?;
             status.disk_problem = replica.require_working_disk().err().map(|error| error.to_string());
             status.recovery = Recovery::of(replica)?;
             status.disk_free_bytes = replica.store().disk_free_bytes();

@@ -14,10 +14,14 @@ const UNSEALED: u8 = 0xff;
 impl Replica {
     /// How many entries it holds, sealed or not.
     pub fn entries(&self) -> u64 {
-        let reader = self.reader();
-        // A lane that cannot be read is reported by whoever reads it. It must not keep a node from giving its status.
-        let twice = reader.journal().and_then(|journal| journal.entries_in(&reader.snapshot).ok());
-        reader.snapshot.entries() + reader.unsealed_entries() - twice.unwrap_or(0)
+        count_entries(&self.reader())
+    }
+
+    /// [`Replica::entries`] and [`Replica::history_hash`], both at one frontier.
+    pub fn entries_and_hash(&self) -> Result<(u64, Hash)> {
+        let mut reader = self.reader();
+        let hash = self.name_frontier(&mut reader)?;
+        Ok((count_entries(&reader), hash))
     }
 
     /// Equal on two nodes of one kind, whole-history or work-list, exactly when they hold the same frontier.
@@ -36,6 +40,12 @@ impl Replica {
         (reader.snapshot, chains) = self.named_snapshot();
         Ok(with_lanes(chains, self.beyond_chains(reader)?))
     }
+}
+
+fn count_entries(reader: &Reader<'_>) -> u64 {
+    // A lane that cannot be read is reported by whoever reads it. It must not keep a node from giving its status.
+    let twice = reader.journal().and_then(|journal| journal.entries_in(&reader.snapshot).ok());
+    reader.snapshot.entries() + reader.unsealed_entries() - twice.unwrap_or(0)
 }
 
 /// The history hash of a whole-history node, from that of its chains and what it holds beyond them.

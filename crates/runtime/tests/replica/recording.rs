@@ -154,6 +154,21 @@ fn calls_from_many_threads_are_each_saved_once() {
 }
 
 #[test]
+fn a_history_hash_comes_with_its_own_count_while_patches_are_saved() {
+    let tablet = Site::new().tablet();
+    let mut counts = std::collections::BTreeMap::new();
+    std::thread::scope(|scope| {
+        let saving =
+            scope.spawn(|| (0..3000).for_each(|_| _ = tablet.record(&lines(&[count("A")]), None, NOW_MS).unwrap()));
+        while !saving.is_finished() {
+            let (entries, hash) = tablet.entries_and_hash().unwrap();
+            assert_eq!(*counts.entry(hash).or_insert(entries), entries);
+        }
+    });
+    assert_eq!(tablet.entries_and_hash().unwrap(), (3000, tablet.history_hash().unwrap()));
+}
+
+#[test]
 fn each_role_refuses_the_others_work() {
     let site = Site::new();
     let (tablet, plant) = (site.tablet(), site.plant());
