@@ -31,6 +31,8 @@ pub enum TermKind {
     Field,
     /// A run gives the field with this name too many texts to have a term for each.
     VariedField,
+    /// The lane has a hold for the recall with this id.
+    Recall,
 }
 
 /// What a term is the hash of.
@@ -86,6 +88,10 @@ fn note_order(order: &Submission, is_accepted: impl FnOnce() -> bool, names: &mu
     for step in &order.steps {
         let kind = match step.action {
             Action::Hold { .. } => Some(TermKind::Hold),
+            Action::HoldLot { recall, .. } => {
+                names.insert((TermKind::Recall, recall.0.to_vec().into()));
+                Some(TermKind::Hold)
+            }
             Action::Release { .. } => Some(TermKind::Release),
             Action::Dispose { verdict: Disposition::Scrap, .. } => Some(TermKind::Scrap),
             _ => None,

@@ -11,7 +11,7 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    archiving, auditing, backup, enrolling, exchange, gauges, ordering, reading, recalls, recording, resolving,
+    archiving, auditing, backup, enrolling, exchange, ordering, reading, recalling, recalls, recording, resolving,
     retiring, root, serve, status, tokens, work,
 };
 use std::process::ExitCode;
@@ -43,8 +43,8 @@ enum Command {
     Trail(reading::Trail),
     Parts(recalls::Parts),
     Uses(recalls::Uses),
-    Recall(gauges::Recall),
-    Recalls(gauges::Recalls),
+    Recall(recalling::Recall),
+    Recalls(recalling::Recalls),
     Resolve(resolving::Resolve),
     Frontier(reading::Frontier),
     Photo(reading::Photo),

@@ -25,7 +25,7 @@ pub use input::{
     mark_as_loaded, meet_recalls, parse_patches, seen_for,
 };
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
-pub use ordered::{Turn, turn_of};
+pub use ordered::{Rehearsal, Turn, explain, rehearse, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{

@@ -26,17 +26,19 @@ export function describeStep(step, part) {
 /** @type {(step: Step, part: string) => string} */
 function action(step, part) {
   const other = step.part === part ? undefined : step.part;
+  const suspect = step.having ? stated(step.having) : joined(" since ", `gauge ${step.gauge}`, step.since);
   switch (step.kind) {
     case "revise":
       return `Revision ${step.revision}`;
     case "hold":
+      if (step.having) return `${step.ended ? "End of the hold" : "Hold"} for the recall of ${suspect}: ${step.text}`;
       return `Hold ${step.ref}: ${step.text}`;
     case "lift":
       return `Lift hold ${shortId(step.hold ?? "")}`;
     case "dispose":
       return joined(": ", `Dispose of ${shortId(step.finding ?? "")} as ${step.verdict}`, step.text);
     case "void":
-      return `Void ${step.measurements ? counted(step.measurements.length, "measurement") : `gauge ${step.gauge}`}: ${step.text}`;
+      return `Void ${step.measurements ? counted(step.measurements.length, "measurement") : suspect}: ${step.text}`;
     case "release":
       return joined(", certificate ", "Release", step.certificate);
     case "install":
@@ -44,9 +46,9 @@ function action(step, part) {
     case "remove":
       return joined(" ", "Remove", other, `from ${step.assembly}`);
     case "recall":
-      return `Recall gauge ${step.gauge}: ${step.text}`;
+      return `Recall ${suspect}: ${step.text}`;
     case "end-recall":
-      return `End the recall of gauge ${step.gauge}: ${step.text}`;
+      return `End the recall of ${suspect}: ${step.text}`;
     case "resolve":
       if (step.taken) return `Resolve what was in doubt, as taken ${step.taken} the order: ${step.text}`;
       return `${step.ended ? `Set the end of a recall to ${step.ended}` : "Confirm the end of a recall"}: ${step.text}`;

@@ -72,7 +72,14 @@ export type Reading = {
 
 type Texts<Name extends string> = { [name in Name]?: string };
 
-export type Step = { kind: string; part: string; measurements?: string[]; fields?: Fields; demands?: Fields } & Texts<
+export type Step = {
+  kind: string;
+  part: string;
+  measurements?: string[];
+  fields?: Fields;
+  demands?: Fields;
+  having?: Fields;
+} & Texts<
   | "revision"
   | "ref"
   | "text"
@@ -84,6 +91,7 @@ export type Step = { kind: string; part: string; measurements?: string[]; fields
   | "assembly"
   | "taken"
   | "ended"
+  | "since"
 >;
 
 /** A line of a trail. */

@@ -2,6 +2,7 @@
 
 use twinlaw_archive::{Cold, MaybeCold};
 use twinlaw_history::{Invalid, Refusal};
+use twinlaw_laws::JudgeError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -139,6 +140,18 @@ impl Error {
 
 fn code_of(invalid: &Invalid) -> Code {
     if matches!(invalid, Invalid::TooLarge { .. }) { Code::TooLarge } else { Code::Refused }
+}
+
+impl From<JudgeError<Error>> for Error {
+    fn from(error: JudgeError<Error>) -> Self {
+        match error {
+            JudgeError::Lanes(error) => error,
+            too_large @ (JudgeError::TooLarge { .. } | JudgeError::TooWide) => {
+                Error::new(Code::TooLarge, too_large.to_string())
+            }
+            not_held @ JudgeError::BasisNotHeld { .. } => Error::new(Code::BasisNotHeld, not_held.to_string()),
+        }
+    }
 }
 
 impl From<Invalid> for Error {

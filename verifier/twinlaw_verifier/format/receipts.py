@@ -103,6 +103,7 @@ Blocker: TypeAlias = Id | str
 _OUTCOME_OF: dict[type, type] = {
     submissions.Revise: Revised,
     submissions.Hold: Held,
+    submissions.LotHold: Held,
     submissions.Lift: Lifted,
     submissions.Dispose: Disposed,
     submissions.Void: Voided,

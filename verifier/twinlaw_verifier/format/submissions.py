@@ -1,6 +1,6 @@
 """One lane's share of an order: entries.md, "Steps" and "Submissions"."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeAlias
 
 from ..refusal import Refusal, require
@@ -36,6 +36,16 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class LotHold:
+    """Its kind is `hold`."""
+
+    text: str
+    having: Fields
+    recall: Id
+    ended: int | None
+
+
+@dataclass(frozen=True)
 class Lift:
     hold: str
 
@@ -56,6 +66,7 @@ class Void:
     before: int | None = None
     must_be_seen: bool | None = None
     round: int | None = None
+    since: int | None = None
 
 
 @dataclass(frozen=True)
@@ -88,13 +99,16 @@ class Clear:
 
 @dataclass(frozen=True)
 class Recall:
-    gauge: str
+    """It is of a gauge, or of the lot that has some fields."""
+
+    of: str | Fields
     text: str
+    since: int | None = None
 
 
 @dataclass(frozen=True)
 class EndRecall:
-    gauge: str
+    of: str | Fields
     text: str
 
 
@@ -112,6 +126,7 @@ class Resolve:
 Action: TypeAlias = (
     Revise
     | Hold
+    | LotHold
     | Lift
     | Dispose
     | Void
@@ -257,5 +272,17 @@ def _action(record: Record, schema: int) -> Action:
             of_an_end = it.recall is not None and (it.taken, it.entries) == (None, None)
             require(of_patches or of_an_end, "a resolve is of either patches or a recall")
             return it
+        case 16 if schema >= 4:
+            return Recall(take(stated_fields), take(prose))
+        case 17 if schema >= 4:
+            return EndRecall(take(stated_fields), take(prose))
+        case 18 if schema >= 4:
+            return LotHold(take(prose), take(stated_fields), take(fields.b32), maybe(time))
+        case 19 if schema >= 4:
+            return Recall(take(name), take(prose), take(time))
+        case 20 if schema >= 4:
+            void = Void(take(prose), None, take(name), take(fields.b32), since=take(time))
+            before = maybe(time)
+            return void if before is None else replace(void, before=before, must_be_seen=True)
         case kind:
             raise Refusal(f"schema {schema} has no step of kind {kind}")

@@ -26,6 +26,7 @@ from ..format.submissions import (
     EndRecall,
     Hold,
     Install,
+    LotHold,
     Piece,
     Recall,
     Release,
@@ -37,7 +38,7 @@ from ..format.submissions import (
 )
 from .bags import Bag, Bags, keep_if
 from .doubts import Resolutions
-from .gauges import RECALLS, End, Gauges
+from .gauges import RECALLS, End, Gauges, label
 from .registers import Register
 
 NEEDS_ANSWER = {Disposition.REWORK, Disposition.REPAIR}
@@ -99,6 +100,7 @@ class Effects:
         self.cleared = Bag[Id]()
         self._dispositions = defaultdict[Id, Register[Disposition]](Register)
         self._holds = Bags[Id, tuple[Hold, Held]]()
+        self._ended_recalls = Bag[Id]()
         self._lifts = Bags[Id, Id]()
         self._lifted = Bags[Id, Id]()
         self._split_lifts: set[Id] = set()
@@ -120,6 +122,8 @@ class Effects:
         elif isinstance(action, Hold) and isinstance(outcome, Held):
             self._holds.change(step.id, (action, outcome), sign)
             self._settle_hold(step.id)
+        elif isinstance(action, LotHold) and isinstance(outcome, Held):
+            self._hold_lot(action, outcome, sign)
         elif isinstance(outcome, Lifted):
             self._lifts.change(outcome.hold, step.id, sign)
             self._lifted.change(step.id, outcome.hold, sign)
@@ -160,6 +164,17 @@ class Effects:
                 step, action.assembly if isinstance(action, Install) else None, outcome, sign
             )
 
+    def _hold_lot(self, hold: LotHold, outcome: Held, sign: int) -> None:
+        id, ends = hold.recall, [] if hold.ended is None else [End(hold.ended, True)]
+        if self.part == RECALLS:
+            self.gauges.begin_recall(id, Recall(hold.having, hold.text), sign)
+            for end in ends:
+                self.gauges.end_recalls([id], end, sign)
+        else:
+            self._holds.change(id, (Hold(label(hold.having), hold.text), outcome), sign)
+            self._ended_recalls.change([id] * len(ends), sign)
+            self._settle_hold(id)
+
     def _resolve(self, id: Id, action: Resolve, outcome: Outcome, sign: int) -> None:
         if isinstance(outcome, Resolved) and action.taken is not None:
             self.resolutions.change(id, action.taken, outcome.doubts, sign)
@@ -189,7 +204,7 @@ class Effects:
     def _settle_hold(self, id: Id) -> None:
         if id in self._open_holds:
             self._open_by_ref.change(self._open_holds.pop(id)[0], id, -1)
-        if id in self._holds and id not in self._lifts:
+        if id in self._holds and id not in self._lifts and id not in self._ended_recalls:
             self._open_holds[id] = self._hold(id)
             self._open_by_ref.change(self._open_holds[id][0], id, 1)
 
@@ -202,7 +217,9 @@ class Effects:
         return {
             id: self._hold(id)
             for id in lifted
-            if id in self._holds and self._split_lifts.issuperset(self._lifts[id])
+            if id in self._holds
+            and id not in self._ended_recalls
+            and self._split_lifts.issuperset(self._lifts[id])
         }
 
     def revision(self, effect: Id) -> tuple[str, Id]:

@@ -1,4 +1,4 @@
-"""A lane's voids of gauges, and its recalls: laws.md, "Measurements" and "Recalling a gauge"."""
+"""A lane's voids of gauges, and its recalls: laws.md, "Measurements" and "Recalls"."""
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
@@ -8,11 +8,25 @@ from typing import NamedTuple
 
 from ..format import hashes
 from ..format.fields import Id
+from ..format.records import Fields
 from ..format.submissions import EndRecall, Recall, Void
 from .bags import Bag, Bags, keep_if
 
 RECALLS = "twinlaw/recalls"
 UNDATED = b"\xff" * 32
+BEHIND = b"\xfb" * 32
+
+
+def label(of: str | Fields) -> str:
+    whole = of if isinstance(of, str) else ", ".join(f"{name}={text}" for name, text in of.pairs)
+    return whole.encode()[:1024].decode(errors="ignore")
+
+
+def _least(recalls: Iterable[Recall]) -> Recall:
+    def rank(it: Recall) -> tuple[bool, object, bool, int, str]:
+        return isinstance(it.of, str), it.of, it.since is not None, it.since or 0, it.text
+
+    return min(recalls, key=rank)
 
 
 class End(NamedTuple):
@@ -35,7 +49,10 @@ def _end(ends: Collection[End]) -> End:
 
 
 class Voiding(NamedTuple):
-    """What all the voids of one gauge come to. `mark` is None if none of them is plain."""
+    """What all the voids of one gauge come to. `mark` is None if none of them is plain.
+
+    `older` has each `since`, ascending, with what strikes the values that are known to be older.
+    """
 
     mark: Id | None
     ends_to_see: frozenset[Id]
@@ -44,18 +61,27 @@ class Voiding(NamedTuple):
     recalled: bool
     cut_off: int | None
     text: str
+    older: tuple[tuple[int, "Voiding | None"], ...] = ()
+
+    @property
+    def since(self) -> int | None:
+        return self.older[0][0] if self.older and self.older[0][1] is None else None
 
     @property
     def demanded(self) -> frozenset[Id]:
         return self.ends_to_see | ({self.mark} if self.mark is not None else set())
 
     def strikes(self, seen: frozenset[Id], at: int) -> bool:
+        for since, rest in self.older:
+            if at < since and BEHIND not in seen:
+                return rest is not None and rest.strikes(seen, at)
         unseen = not self.demanded <= seen or (self.strikes_undated and UNDATED in seen)
         return unseen or self.recalled or (self.cut_off is not None and at < self.cut_off)
 
 
 class RecallValue(NamedTuple):
-    gauge: str
+    of: str | Fields
+    since: int | None
     text: str
     ended: int | None
 
@@ -70,13 +96,27 @@ class Gauges:
         self.voids = Bags[str, tuple[Id, Void, int, int]]()
         self._recalls = Bags[Id, Recall]()
         self._ends = Bags[Id, End]()
-        self._end_copies = Bags[Id, tuple[frozenset[Id], tuple[str, str], int]]()
+        self._end_copies = Bags[Id, tuple[frozenset[Id], Recall, int]]()
+        self._renewed: dict[Id, Id] = {}
         self._open: set[Id] = set()
         self.old_ends = Bag[Void]()
 
     def voiding(self, gauge: str, laws: int) -> Voiding:
         """The gauge must have a void."""
-        voids = self.voids[gauge]
+        voids, bounds = self.voids[gauge], defaultdict[Id | None, list[int]](list)
+        unbounded = {void.recall for _, void, _, _ in voids if void.since is None or laws < 4}
+        for _, void, _, _ in voids:
+            if void.since is not None and void.recall not in unbounded:
+                bounds[void.recall].append(void.since)
+        older = []
+        for since in sorted(set(map(min, bounds.values()))):
+            sparing = {recall for recall, times in bounds.items() if min(times) >= since}
+            rest = [copy for copy in voids if copy[1].recall not in sparing]
+            older.append((since, self._sum(rest, laws) if rest else None))
+        return self._sum(voids, laws)._replace(older=tuple(older))
+
+    @staticmethod
+    def _sum(voids: Collection[tuple[Id, Void, int, int]], laws: int) -> Voiding:
         plain = defaultdict[Id, list[tuple[int, int]]](list)
         ends = defaultdict[Id, list[End]](list)
         for id, void, at, made_by in voids:
@@ -116,7 +156,7 @@ class Gauges:
     def put_back(self, void: Void, sign: int) -> None:
         """What a void that was made under laws 3 does in the lane of the recalls."""
         if void.recall is not None and void.gauge is not None:
-            self.begin_recall(void.recall, Recall(void.gauge, void.text), sign)
+            self.begin_recall(void.recall, Recall(void.gauge, void.text, void.since), sign)
             for end in _ends(void):
                 self.end_recalls([void.recall], end, sign)
 
@@ -134,7 +174,9 @@ class Gauges:
     ) -> None:
         """An `end-recall` begins a new recall for each that only some of its copies list."""
         before = self._renewals(id)
-        self._end_copies.change(id, (frozenset(listed), (end.gauge, end.text), laws), sign)
+        for renewal in before:
+            del self._renewed[renewal]
+        self._end_copies.change(id, (frozenset(listed), Recall(end.of, end.text), laws), sign)
         for renewals, its_sign in [(before, -1), (self._renewals(id), 1)]:
             for renewal, recall in renewals.items():
                 self.begin_recall(renewal, recall, its_sign)
@@ -144,16 +186,23 @@ class Gauges:
         if not any(laws >= 3 for _, _, laws in copies):
             return {}
         lists = [listed for listed, _, _ in copies]
-        least = Recall(*min(pair for _, pair, _ in copies))
+        least = _least(recall for _, recall, _ in copies)
         doubtful = frozenset.union(*lists) - frozenset.intersection(*lists)
-        return {hashes.of_bytes("x", id + recall): least for recall in doubtful}
+        renewed = {hashes.of_bytes("x", id + recall): recall for recall in doubtful}
+        self._renewed.update(renewed)
+        return dict.fromkeys(renewed, least)
 
     def _settle(self, id: Id) -> None:
         keep_if(self._open, id, id in self._recalls and id not in self._ends)
 
     def _recall(self, id: Id) -> RecallValue:
-        gauge, text = min((recall.gauge, recall.text) for recall in self._recalls[id])
-        return RecallValue(gauge, text, _end(self._ends[id]).at if id in self._ends else None)
+        own, first_id = _least(self._recalls[id]), id
+        while first_id in self._renewed:
+            first_id = self._renewed[first_id]
+        first = _least(self._recalls[first_id]) if first_id in self._recalls else None
+        since = first.since if first is not None and first.of == own.of else None
+        ended = _end(self._ends[id]).at if id in self._ends else None
+        return RecallValue(own.of, since, own.text, ended)
 
     def recalls(self) -> dict[Id, RecallValue]:
         return {id: self._recall(id) for id in sorted(self._recalls)}
@@ -162,7 +211,8 @@ class Gauges:
         """The gauge and the end of a recall that has been given an end that need not be seen."""
         if id not in self._recalls or all(end.must_be_seen for end in self._ends[id]):
             return None
-        return self._recall(id).gauge, _end(self._ends[id])
+        of = self._recall(id).of
+        return (of, _end(self._ends[id])) if isinstance(of, str) else None
 
-    def open_recalls(self, gauge: str) -> tuple[Id, ...]:
-        return tuple(id for id in sorted(self._open) if self._recall(id).gauge == gauge)
+    def open_recalls(self, of: str | Fields) -> tuple[Id, ...]:
+        return tuple(id for id in sorted(self._open) if self._recall(id).of == of)

@@ -36,6 +36,7 @@ from ..format.submissions import (
     Hold,
     Install,
     Lift,
+    LotHold,
     Piece,
     Recall,
     Release,
@@ -47,6 +48,7 @@ from ..format.submissions import (
 )
 from .cursors import accepted_receipt
 from .effects import NEEDS_ANSWER
+from .gauges import label
 from .registers import Register, reached
 from .states import State
 
@@ -90,7 +92,7 @@ def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
     match action:
         case Revise():
             return Revised(effects.revisions.standing, effects.live_releases())
-        case Hold():
+        case Hold() | LotHold():
             return Held(effects.ended_releases())
         case Lift():
             is_open = partial(effects.is_open_hold, laws=state.laws)
@@ -111,9 +113,9 @@ def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
         case Piece() | Clear() | Recall():
             return Noted()
         case EndRecall():
-            ended = effects.gauges.open_recalls(action.gauge)
+            ended = effects.gauges.open_recalls(action.of)
             if not ended:
-                raise _Fails(Reason.NO_SUCH_RECALL, [action.gauge])
+                raise _Fails(Reason.NO_SUCH_RECALL, [label(action.of)])
             return RecallsEnded(ended)
         case Resolve(recall=bytes(recall)):
             return _resolve_end(recall, action.ended, state)

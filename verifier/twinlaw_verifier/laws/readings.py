@@ -105,13 +105,16 @@ def _added_by_laws_2(state: State) -> dict[str, object]:
                 "recalled": voiding.recalled,
                 "text": voiding.text,
             }
+            | canonical.present({"since": canonical.time(voiding.since)})
             for gauge, voiding in gauges
         ],
         "pieces": [{"run": run, "writer": writer} for run, writer in effects.pieces()],
         "cleared": sorted(effects.cleared),
         "recalls": [
-            {"id": id, "gauge": gauge, "text": text, "ended": canonical.time(ended)}
-            for id, (gauge, text, ended) in effects.gauges.recalls().items()
+            {"id": id, "text": text, "ended": canonical.time(ended)}
+            | {"gauge" if isinstance(of, str) else "having": of}
+            | canonical.present({"since": canonical.time(since)})
+            for id, (of, since, text, ended) in effects.gauges.recalls().items()
         ],
     }
 

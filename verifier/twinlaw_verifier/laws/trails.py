@@ -4,7 +4,7 @@ from ..format.fields import basis_text
 from ..format.patches import Measure, Patch
 from ..format.receipts import EndResolved, Outcome, Receipt
 from ..format.runs import Entry
-from ..format.submissions import Resolve, Step, Submission, Void
+from ..format.submissions import EndRecall, LotHold, Recall, Step, Submission
 from .canonical import dumps, kind, own_fields, present, time
 from .states import State
 
@@ -47,10 +47,13 @@ def _patch(patch: Patch) -> dict[str, object]:
 def _step(step: Step) -> dict[str, object]:
     shown = own_fields(step.action)
     shown.update(id=step.id, index=step.index, kind=kind(step.action), part=step.part)
-    if isinstance(step.action, Void) and step.action.before is not None:
-        shown.update(before=time(step.action.before))
-    if isinstance(step.action, Resolve) and step.action.ended is not None:
-        shown.update(ended=time(step.action.ended))
+    if isinstance(step.action, LotHold):
+        shown.update(kind="hold")
+    if isinstance(step.action, Recall | EndRecall):
+        shown["gauge" if isinstance(step.action.of, str) else "having"] = shown.pop("of")
+    for name in ["before", "ended", "since"]:
+        if isinstance(at := shown.get(name), int):
+            shown[name] = time(at)
     if step.fields is not None:
         shown.update(fields=step.fields)
     if step.expect is not None:

@@ -12,6 +12,7 @@ from urllib.parse import urlencode, urlsplit
 
 from .types import (
     Changes,
+    DryRun,
     FileOptions,
     Listing,
     Loaded,
@@ -124,6 +125,10 @@ class Client:
         )
         return cast(OrderAnswer, self._json("POST", "/v1/orders", body))
 
+    def dry_run(self, steps: Iterable[Step], *, key: str = "a dry run", by: str = "a dry run") -> DryRun:
+        """Writes nothing, and gives every blocker of an order, or each status that it would change."""
+        return cast(DryRun, self._json("POST", "/v1/dry-run", {"key": key, "by": by, "steps": list(steps)}))
+
     def follow(self, *parts: str) -> None:
         """Adds parts to a tablet's work list."""
         self._json("PATCH", "/v1/worklist", {"add": parts})
@@ -183,9 +188,21 @@ class Client:
         """These parts and every assembly above them."""
         return cast(Uses, self._json("POST", "/v1/uses", {"parts": parts}))
 
-    def recall(self, gauge: str, *, key: str, by: str, text: str) -> OrderAnswer:
-        """Voids a gauge's values on every part, also later ones. `recalls` tells when those held now are done."""
-        return self.order([{"kind": "recall", "gauge": gauge, "text": text}], key=key, by=by)
+    def recall(self, gauge: str, *, key: str, by: str, text: str, since: str | None = None) -> OrderAnswer:
+        """Voids a gauge's values on every part, also later ones. `recalls` tells when those held now are done.
+
+        With `since`, in RFC 3339, the values that are known to be older are spared.
+        """
+        step: Step = {"kind": "recall", "gauge": gauge, "text": text}
+        return self.order([step if since is None else step | {"since": since}], key=key, by=by)
+
+    def recall_lot(self, fields: Mapping[str, str], *, key: str, by: str, text: str) -> OrderAnswer:
+        """Holds every part that has all of these fields, also later ones."""
+        return self.order([{"kind": "recall", "having": dict(fields), "text": text}], key=key, by=by)
+
+    def end_lot_recall(self, fields: Mapping[str, str], *, key: str, by: str, text: str) -> OrderAnswer:
+        """Says that the lot is sound after all, which lifts the recall's holds."""
+        return self.order([{"kind": "end-recall", "having": dict(fields), "text": text}], key=key, by=by)
 
     def end_recall(self, gauge: str, *, key: str, by: str, text: str) -> OrderAnswer:
         """Lets the gauge's values count again, if they are dated from now on."""

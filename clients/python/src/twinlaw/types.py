@@ -74,6 +74,8 @@ class Step(TypedDict, total=False):
     ]
     part: str
     expect: str
+    having: dict[str, str]
+    since: str
     fields: dict[str, str]
     demands: dict[str, str]
     revision: str
@@ -157,6 +159,26 @@ class OrderAnswer(TypedDict):
     bases: dict[str, str]
     waited: bool
     waited_for_touch: bool
+
+
+class Blocker(TypedDict):
+    step: int
+    part: str
+    reason: str
+    detail: str
+    blocked_by: list[str]
+
+
+StatusChange = TypedDict("StatusChange", {"part": str, "from": PartStatus | None, "to": PartStatus})
+
+
+class DryRun(TypedDict):
+    frontier: str
+    would_be: Literal["accepted", "rejected"]
+    repeated: bool
+    blockers: list[Blocker]
+    changes: list[StatusChange]
+    parts_reached: int
 
 
 class Synced(TypedDict):
@@ -310,7 +332,9 @@ class Uses(TypedDict):
 
 class Recall(TypedDict):
     id: str
-    gauge: str
+    gauge: str | None
+    since: str | None
+    having: dict[str, str] | None
     text: str
     ended: str | None
     in_doubt: bool

@@ -46,7 +46,7 @@ impl World {
 
     pub fn carry_recalls(&mut self, key: &str) {
         let [recalls, state] = [RECALLS, PART].map(|part| self.state(&self.lane(NORTH, part)));
-        let void = recalls.voids_owed(PART, &state).remove(0).1;
+        let void = recalls.steps_owed(PART, &state).remove(0).1;
         self.try_order(Order::of_a_plant(key.into(), PART, void));
     }
 }

@@ -8,10 +8,11 @@ use twinlaw_history::{Item, Nonce, Run};
 use twinlaw_laws::testing::{Site, doubting};
 use twinlaw_laws::{Heard, Laws, News, Order, RECALLS};
 
+const PARTS: [&str; 3] = ["P", "A", RECALLS];
 const WRITERS: [&str; 3] = [NORTH, SOUTH, ANA];
 
-/// Seals each run that `site` holds, and exports its lanes.
-fn sealed(mut world: World, site: &Site) -> Vec<u8> {
+/// Seals each run that `site` holds, and exports those of `parts` that it has. The first is the one that is read.
+pub fn sealed(mut world: World, site: &Site, parts: &[&str]) -> Vec<u8> {
     world.laws = Laws::Four;
     world.plans.extend(site.plans.clone());
     for run in &site.log {
@@ -21,14 +22,14 @@ fn sealed(mut world: World, site: &Site) -> Vec<u8> {
             .for_each(|name| _ = world.node(name).lanes.entry(run.part().to_owned()).or_default().add(run.clone()));
         world.seal(writer, vec![Item::Run(Run::clone(run))], false);
     }
-    let parts = ["P", "A", RECALLS].into_iter().filter(|part| site.parts().any(|held| held == *part));
+    let parts = parts.iter().copied().filter(|part| site.parts().any(|held| held == *part));
     world.draft(NORTH, &Vec::from_iter(parts)).sign()
 }
 
 pub fn export(seed: u64) -> Vec<u8> {
     let world = World::new();
     let [north, south, tablet] = WRITERS.map(|name| world.identity(name).id());
-    sealed(world, &doubting(seed, [north, south], tablet))
+    sealed(world, &doubting(seed, [north, south], tablet), &PARTS)
 }
 
 struct Shop {
@@ -66,7 +67,7 @@ impl Shop {
 
     fn carry_recalls(&mut self) {
         let [recalls, lane] = [RECALLS, "P"].map(|part| self.plant.state(part));
-        let voids = recalls.voids_owed("P", &lane).into_iter().map(|(_, void)| void).chain(recalls.doubts_owed(&lane));
+        let voids = recalls.steps_owed("P", &lane).into_iter().map(|(_, void)| void).chain(recalls.doubts_owed(&lane));
         voids.for_each(|void| _ = self.plant.decide(&Order::of_a_plant(self.plant.log.len().to_string(), "P", void)));
     }
 }
@@ -135,7 +136,7 @@ pub fn valid() -> Vec<(&'static str, Vec<u8>)> {
         ("age-resolved-before", resolved(age_lost(), "before")),
         ("end-resolved", end_resolved()),
     ];
-    stories.map(|(name, shop)| (name, sealed(World::new(), &shop.plant))).into()
+    stories.map(|(name, shop)| (name, sealed(World::new(), &shop.plant, &PARTS))).into()
 }
 
 #[test]

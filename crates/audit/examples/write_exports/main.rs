@@ -4,12 +4,14 @@
 //!   build must open what an earlier one wrote.
 //! - `random FOLDER FIRST_SEED COUNT` writes `SEED.export` for seeded random histories. A few are invalid.
 //! - `doubts FOLDER FIRST_SEED COUNT` does so for histories in which it is in doubt which came first.
+//! - `recalls FOLDER FIRST_SEED COUNT` does so for recalls of lots, and since a time.
 
 mod corrected;
 mod doubted;
 mod draft;
 mod invalid;
 mod random;
+mod recalled;
 mod retried;
 mod stated;
 mod stencilled;
@@ -25,14 +27,20 @@ fn main() -> io::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match &arguments[..] {
         [kind, folder] if kind == "vectors" => write_vectors(Path::new(folder)),
-        [kind, folder, first, count] if kind == "random" || kind == "doubts" => {
+        [kind, folder, first, count] if ["random", "doubts", "recalls"].contains(&&**kind) => {
             let [first, count] = [first, count].map(|number| number.parse::<u64>().map_err(io::Error::other));
             fs::create_dir_all(folder)?;
             let path = |seed| Path::new(folder).join(format!("{seed}.export"));
-            let export = |seed| if kind == "random" { random::export(seed).0 } else { doubted::export(seed) };
+            let export = |seed| match &**kind {
+                "random" => random::export(seed).0,
+                "doubts" => doubted::export(seed),
+                _ => recalled::export(seed),
+            };
             (first?..).take(count? as usize).try_for_each(|seed| fs::write(path(seed), export(seed)))
         }
-        _ => Err(io::Error::other("give `vectors FOLDER`, or `random` or `doubts` with `FOLDER FIRST_SEED COUNT`")),
+        _ => Err(io::Error::other(
+            "give `vectors FOLDER`, or `random`, `doubts` or `recalls` with `FOLDER FIRST_SEED COUNT`",
+        )),
     }
 }
 
@@ -44,6 +52,7 @@ fn write_vectors(folder: &Path) -> io::Result<()> {
     write_set(&folder.join("laws-3"), retried::valid(), retried::invalid())?;
     write_set(&folder.join("laws-4"), stated::valid(), stated::invalid())?;
     write_set(&folder.join("laws-4"), doubted::valid(), Vec::new())?;
+    write_set(&folder.join("laws-4"), recalled::valid(), Vec::new())?;
     write_set(&folder.join("laws-4"), stencilled::valid(), stencilled::invalid())?;
     write_other_readings(&folder.join("laws-4/valid"), &folder.join("laws-4/valid"))?;
     write_other_readings(&folder.join("valid"), &folder.join("laws-2/of-version-1"))?;

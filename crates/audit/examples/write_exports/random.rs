@@ -108,7 +108,7 @@ impl Story {
     fn use_schema_2(&mut self, plant: &str, part: &str) {
         let (key, lane) = (format!("new-{}", self.world.now_ms), self.world.lane(plant, part));
         let (recalls, state) = (self.world.state(&self.world.lane(plant, RECALLS)), self.world.state(&lane));
-        let owed = recalls.voids_owed(part, &state).into_iter().next();
+        let owed = recalls.steps_owed(part, &state).into_iter().next();
         let piece = lane.runs().last().filter(|_| self.one_in(8)).map(|held| &held.run);
         let piece =
             piece.map(|run| Action::Piece { writer: run.writer(), runs: vec![run.last().id], text: "lost".into() });

@@ -1,7 +1,7 @@
 //! What one entry says, in a line.
 
 use super::optional;
-use twinlaw_history::entry::{Action, Body, FieldsRef, Receipt, Resolved, Step, Submission, Voided};
+use twinlaw_history::entry::{Action, Body, FieldsRef, Receipt, Resolved, Step, Submission, Suspect, Time, Voided};
 
 pub(super) fn patch(body: &Body<'_>) -> String {
     let said = match body {
@@ -43,6 +43,12 @@ pub(super) fn order(submission: &Submission, receipt: &Receipt) -> String {
 }
 
 fn step(step: &Step) -> String {
+    let suspect = |of: &Suspect| match of {
+        Suspect::Gauge(gauge) => format!("gauge {}", gauge.escape_debug()),
+        Suspect::Lot(lot) => format!("a lot{}", fields(lot.borrowed())),
+    };
+    let bound =
+        |since: &Option<Time>| since.map_or(String::new(), |at| format!(" since {}", super::time(at.unix_ms())));
     let asked = match &step.action {
         Action::Revise { revision, .. } => format!(" to {}", quote(revision)),
         Action::Hold { reference, text } => format!(" {}: {}", reference.escape_debug(), quote(text)),
@@ -59,11 +65,14 @@ fn step(step: &Step) -> String {
             format!(" of what writer {writer:.12} wrote, in {} runs; the rest is lost: {}", runs.len(), quote(text))
         }
         Action::Clear { suffix, text } => format!(" unreadable suffix {suffix:.12}: {}", quote(text)),
-        Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => {
-            format!(" of gauge {}: {}", gauge.escape_debug(), quote(text))
+        Action::Recall { of, since, text } => format!(" of {}{}: {}", suspect(of), bound(since), quote(text)),
+        Action::EndRecall { of, text } => format!(" of {}: {}", suspect(of), quote(text)),
+        Action::HoldLot { lot, recall, ended, text } => {
+            let ended = if ended.is_some() { ", which has ended" } else { "" };
+            format!(" for recall {recall:.12} of its lot{}{ended}: {}", fields(lot.borrowed()), quote(text))
         }
-        Action::Void { what: Voided::Recalled { gauge, recall, .. }, text } => {
-            format!(" gauge {} for recall {recall:.12}: {}", gauge.escape_debug(), quote(text))
+        Action::Void { what: Voided::Recalled { gauge, recall, since, .. }, text } => {
+            format!(" gauge {}{} for recall {recall:.12}: {}", gauge.escape_debug(), bound(since), quote(text))
         }
         Action::Resolve { what: Resolved::Patches { taken, .. }, text } => {
             format!(" what was in doubt, as taken {taken} the order: {}", quote(text))

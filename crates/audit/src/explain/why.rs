@@ -69,7 +69,10 @@ impl View<'_> {
     }
 
     fn receipts(&self) -> BTreeMap<EffectId, Position> {
-        let mut effects = self.accepted_steps(|_, effect, receipt| Some((effect, receipt)));
+        let mut effects = self.accepted_steps(|step, effect, receipt| match step.action {
+            Action::HoldLot { recall, .. } => Some((recall, receipt)),
+            _ => Some((effect, receipt)),
+        });
         // The last of equal keys is kept.
         effects.sort_unstable_by_key(|effect| Reverse(*effect));
         effects.into_iter().collect()
@@ -171,7 +174,8 @@ impl Why<'_> {
             },
         );
         self.tell_each("Voided gauges", added(&reading["voided_gauges"]), |_, it| {
-            format!("{}: {}", quote(text(&it["gauge"])), quote(text(&it["text"])))
+            let since = it["since"].as_str().map_or(String::new(), |since| format!(" since {since}"));
+            format!("{}{since}: {}", quote(text(&it["gauge"])), quote(text(&it["text"])))
         });
         let pieces = self.receipts_with(|step| matches!(step.action, Action::Piece { .. }));
         self.narrator.tell_all(&mut self.report, "Pieces of a lost shift or order", &pieces);

@@ -3,13 +3,14 @@
 pub mod archiving;
 pub mod auditing;
 pub mod backup;
+mod dry_run;
 pub mod enrolling;
 pub mod exchange;
-pub mod gauges;
 mod grounds;
 pub mod ordering;
 mod places;
 pub mod reading;
+pub mod recalling;
 pub mod recalls;
 pub mod recording;
 pub mod resolving;
@@ -119,4 +120,9 @@ fn number(value: &Value) -> u64 {
 
 fn entries(count: &Value) -> String {
     output::counted(number(count), "entry", "entries")
+}
+
+/// A time for the node to read. A day alone stands for its start in UTC.
+fn instant(typed: &str) -> Result<String, std::convert::Infallible> {
+    Ok(if typed.len() == "2027-03-01".len() { format!("{typed}T00:00:00Z") } else { typed.to_owned() })
 }

@@ -1,7 +1,7 @@
 //! Submitting an order.
 
 use super::recalls::{read_parts, text_of};
-use super::{No, Target, number, read_input, short_ids};
+use super::{No, Target, dry_run, number, read_input, short_ids};
 use crate::client::Client;
 use crate::output::{self, counted, items, words};
 use crate::progress;
@@ -10,11 +10,11 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use twinlaw_history::entry::{Action, Voided};
+use twinlaw_history::entry::{Action, Suspect, Voided};
 use twinlaw_history::{Basis, Height};
 use twinlaw_runtime::ORDER_BYTES_MAX;
 
-/// The most parts, and the most gauges, that one order is warned about.
+/// The most parts, and the most gauges and lots, that one order is warned about.
 const DOUBTS_MAX: usize = 20;
 /// A lane as low as this may have only rejected orders with the same mistake. So many of an order's are read to see.
 const SHORT_HEIGHT: Height = Height(65);
@@ -33,6 +33,9 @@ pub struct Order {
     /// Allow parts in that file that have no history yet
     #[arg(long, requires = "parts")]
     new_parts: bool,
+    /// Write nothing, and show every blocker and each status that would change
+    #[arg(long)]
+    dry_run: bool,
 }
 
 impl Order {
@@ -48,6 +51,9 @@ impl Order {
             }
         }
         let order = short_ids::in_order(&node, order).context("the order was not submitted")?;
+        if self.dry_run {
+            return dry_run::run(&self.target, &node, &order);
+        }
         let answer = progress::of_step("waiting for the receipt", || node.post("/v1/orders", &order));
         let answer = self.target.format.print_answer(answer, describe_receipt)?;
         ensure!(answer["verdict"] == "accepted", No("the order was rejected".into()));
@@ -92,19 +98,21 @@ fn doubts(node: &Client, order: &twinlaw_laws::Order, bases: &Value) -> Vec<Stri
         }
         _ => false,
     };
-    let (mut parts, mut gauges, mut revised) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut parts, mut suspects, mut revised) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for (part, step) in order.steps() {
         match &step.action {
             Action::Revise { .. } => _ = revised.insert(part),
             Action::Hold { .. } => _ = parts.insert(part),
-            Action::Void { what: Voided::Gauge(gauge), .. } => _ = (parts.insert(part), gauges.insert(&**gauge)),
-            Action::Recall { gauge, .. } => _ = gauges.insert(gauge),
+            Action::Void { what: Voided::Gauge(gauge), .. } => {
+                _ = (parts.insert(part), suspects.insert(Suspect::Gauge(gauge.clone())))
+            }
+            Action::Recall { of, .. } => _ = suspects.insert(of.clone()),
             _ => {}
         }
     }
     let parts = parts.difference(&revised).copied().filter(was_empty).take(DOUBTS_MAX);
     let parts = parts.map(|part| format!("part {part:?} had no history before this order: check its name"));
-    parts.chain(gauges.into_iter().take(DOUBTS_MAX).filter_map(|gauge| doubt_of_gauge(node, gauge))).collect()
+    parts.chain(suspects.iter().take(DOUBTS_MAX).filter_map(|suspect| doubt_of(node, suspect))).collect()
 }
 
 /// Whether a part has no patch, and no other order that was accepted.
@@ -121,12 +129,20 @@ fn has_only(node: &Client, part: &str, order: &twinlaw_laws::Order) -> Result<bo
     Ok(true)
 }
 
-pub fn doubt_of_gauge(node: &Client, gauge: &str) -> Option<String> {
-    let query = form_urlencoded::Serializer::new(String::new()).append_pair("gauge", gauge).finish();
-    let page = node.get(&format!("/v1/parts?limit=1&{query}")).and_then(|answer| answer.json()).ok()?;
-    items(&page["parts"])
-        .is_empty()
-        .then(|| format!("this plant has no measurement by gauge {gauge:?}: check its name"))
+pub fn doubt_of(node: &Client, suspect: &Suspect) -> Option<String> {
+    let mut query = form_urlencoded::Serializer::new(String::new());
+    let doubt = match suspect {
+        Suspect::Gauge(gauge) => {
+            query.append_pair("gauge", gauge);
+            format!("this plant has no measurement by gauge {gauge:?}: check its name")
+        }
+        Suspect::Lot(lot) => {
+            query.extend_pairs(lot.iter().map(|(name, text)| ("field", format!("{name}={text}"))));
+            format!("this plant has no part with {:?}: check its spelling and its case", suspect.label())
+        }
+    };
+    let page = node.get(&format!("/v1/parts?limit=1&{}", query.finish())).and_then(|answer| answer.json()).ok()?;
+    items(&page["parts"]).is_empty().then_some(doubt)
 }
 
 /// An order with its steps once for each part. All else stays as it was typed, for the plant to check.

@@ -1,7 +1,7 @@
 //! Giving a person's word on which came first, where the history does not say.
 
-use super::gauges::await_voids;
 use super::ordering::describe_receipt;
+use super::recalling::await_voids;
 use super::{No, Target};
 use crate::progress;
 use anyhow::{Context, Result, ensure};
@@ -56,8 +56,10 @@ impl Resolve {
         let answer = target.format.print_answer(answer, describe_receipt)?;
         ensure!(answer["verdict"] == "accepted", No("the order was rejected".into()));
         if let Some(id) = recall {
-            progress::of_step("the plants are writing the voids", || await_voids(&node, ("id", &id.to_lowercase())))
-                .context("the order stands, and `twinlaw recalls` shows when it has reached every part")?;
+            progress::of_step("the plants are writing the voids", || {
+                await_voids(&node, ("id", id.to_lowercase().into()))
+            })
+            .context("the order stands, and `twinlaw recalls` shows when it has reached every part")?;
         }
         Ok(())
     }

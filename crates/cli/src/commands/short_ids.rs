@@ -65,7 +65,7 @@ impl Names {
         let holds = self.holds.entry(order).or_default();
         for step in items(&entry["steps"]).iter().filter(|step| step["kind"] == "hold") {
             self.refs.extend(text(&step["ref"]).map(|it| (Kind::Hold, it)));
-            holds.extend(text(&step["id"]));
+            holds.extend(text(&step["recall"]).or(text(&step["id"])));
         }
         for hold in holds {
             self.ids.extend([&id, hold].map(|printed| (Kind::Hold, printed.clone(), hold.clone())));

@@ -1,4 +1,4 @@
-//! Recalling and voiding a gauge.
+//! Recalling a lot, and recalling and voiding a gauge.
 
 use crate::harness::*;
 use serde_json::{Value, json};
@@ -29,7 +29,7 @@ fn a_recall_reaches_released_parts_offline_values_and_old_files_and_can_be_ended
     let recall = "recall --data graz --gauge M-1 --key R-1 --by ana --text dropped";
     assert_eq!(site.run(recall).stderr, "");
     assert_eq!(graz.reading("early")["status"], "escape");
-    assert!(site.run("recalls --data graz").ok().contains("M-1    open    written  dropped"));
+    assert!(site.run("recalls --data graz").ok().contains("M-1           open    written         dropped"));
     tablet.sync(&lyon).json();
     assert_eq!(release(&lyon, "second", "offline"), "missing-measurement");
 
@@ -119,4 +119,39 @@ fn the_lane_of_recalls_is_not_listed_as_a_part() {
     plant.accept("plan", revise("P"));
     site.run("recall --data lyon --gauge G --key R-1 --by ana --text dropped").ok();
     assert_eq!(plant.get("/v1/parts?status=in-work").json()["parts"], json!([{ "part": "P", "status": "in-work" }]));
+}
+
+#[test]
+fn a_lot_is_listed_tried_recalled_and_cleared() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let load = |name: &str, rows: &str| {
+        site.write(name, format!("part,characteristic,value,unit,heat\n{rows}"));
+        site.run(&format!("record --data bay {name}")).ok();
+        tablet.sync(&plant).json();
+    };
+    ["A", "B", "late"].into_iter().for_each(|part| _ = plant.accept(part, revise(part)));
+    load("early.csv", "A,bore,10.0,mm,H-9\nB,bore,10.0,mm,H-10\n");
+    assert_eq!(release(&plant, "first", "A"), Value::Null);
+    let listed = || site.run("parts --data lyon --field heat=H-9 --json").json()["parts"].take();
+    let step = json!({ "kind": "recall", "having": { "heat": "H-9" }, "text": "brittle" });
+    let tried = plant.call("POST", "/v1/dry-run", order("try", step)).json();
+    assert_eq!(tried["changes"], json!([{ "part": "A", "from": "released", "to": "escape" }]));
+    assert!(site.run("recall --data lyon --field heat=H-9 --dry-run").ok().contains("released to escape  1 part"));
+    assert_eq!(listed(), json!([{ "part": "A", "status": "released" }]));
+    assert!(site.run("recall --data lyon --field heat=h-9 --dry-run").stderr.contains("no part with"));
+    site.run("recall --data lyon --field heat= --dry-run").fails(&["has no text"]);
+
+    assert_eq!(site.run("recall --data lyon --field heat=H-9 --key R-1 --by ana --text brittle").stderr, "");
+    assert!(site.run("why --data lyon A").ok().contains("brittle"));
+    load("late.csv", "late,bore,10.0,mm,H-9\n");
+    plant.await_status("late", "held");
+    let tried =
+        site.run_with_input("order --data lyon - --dry-run", &order("k", json!({ "kind": "release", "part": "late" })));
+    assert!(tried.code == Some(3) && tried.stdout.contains("late  steps[0]  open-hold"), "{tried:?}");
+
+    site.run("recall --data lyon --field heat=H-9 --key R-2 --by ana --text sound --end").ok();
+    assert_eq!(listed(), json!([{ "part": "A", "status": "released" }, { "part": "late", "status": "in-work" }]));
+    site.run("recall --data lyon --gauge G --since 2024-05-02 --key R-3 --by ana --text worn").ok();
+    assert_eq!(plant.get("/v1/recalls").json()["recalls"][1]["since"], "2024-05-02T00:00:00Z");
 }

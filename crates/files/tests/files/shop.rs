@@ -41,7 +41,7 @@ impl Shop {
     pub fn sync(&mut self) {
         self.plant.learn(&self.tablet);
         for part in Vec::from_iter(self.plant.parts().filter(|&part| part != RECALLS).map(str::to_owned)) {
-            for (lane, void) in self.plant.state(RECALLS).voids_owed(&part, &self.plant.state(&part)) {
+            for (lane, void) in self.plant.state(RECALLS).steps_owed(&part, &self.plant.state(&part)) {
                 let key = format!("void-{}", self.plant.log.len());
                 assert!(self.plant.decide(&Order::of_a_plant(key, lane, void)).is_accepted());
             }

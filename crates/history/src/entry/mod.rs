@@ -15,6 +15,7 @@ mod scan;
 mod shape;
 mod sketch;
 mod skim;
+mod suspect;
 #[cfg(test)]
 mod tests;
 mod tie;
@@ -30,6 +31,7 @@ pub use receipt::{Blocker, Doubt, Named, Outcome, Receipt, Rejection};
 pub use scan::{Law, Summary, scan};
 pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
+pub use suspect::Suspect;
 pub use tie::Tie;
 pub(crate) use usual_order::{usual_order_id, usual_order_plan};
 pub use words::{Disposition, Reason, Taken, Verdict};

@@ -1,6 +1,6 @@
 use super::limits::{MAX_IDS, MAX_STEPS};
 use super::record::{self, Field, Maybe, Record, maybe, owned_name, owned_text, set, unless_empty};
-use super::{Disposition, Fields, Taken, Time};
+use super::{Disposition, Fields, Suspect, Taken, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Basis, Domain, EffectId, EntryId, Hash, KeyId, OrderId, PlanId, WriterId};
 use sha2::Digest;
@@ -77,14 +77,22 @@ pub enum Action {
         suffix: Hash,
         text: String,
     },
-    /// Begins a recall of a gauge on every part.
+    /// Begins a recall on every part. Only a gauge's can have `since`, which spares the values that are known to be older.
     Recall {
-        gauge: String,
+        of: Suspect,
+        since: Option<Time>,
         text: String,
     },
-    /// Ends each open recall of a gauge.
+    /// Ends each open recall of a gauge or a lot.
     EndRecall {
-        gauge: String,
+        of: Suspect,
+        text: String,
+    },
+    /// Carries a lot's recall into one lane, as a hold that has the recall's id. Only a plant's own orders have it.
+    HoldLot {
+        lot: Fields,
+        recall: EffectId,
+        ended: Option<Time>,
         text: String,
     },
     /// Gives a person's word on which came first, where the history does not say.
@@ -112,6 +120,8 @@ pub enum Voided {
     Recalled {
         gauge: String,
         recall: EffectId,
+        /// With it, an end must be one that must be seen.
+        since: Option<Time>,
         end: Option<RecallEnd>,
     },
 }
@@ -212,7 +222,7 @@ impl Submission {
 impl Action {
     /// The `kind` that users type.
     pub fn kind(&self) -> &'static str {
-        const KINDS: [&str; 16] = [
+        const KINDS: [&str; 21] = [
             "revise",
             "hold",
             "lift",
@@ -229,6 +239,11 @@ impl Action {
             "void",
             "void",
             "resolve",
+            "recall",
+            "end-recall",
+            "hold",
+            "recall",
+            "void",
         ];
         KINDS[self.number() as usize]
     }
@@ -251,12 +266,22 @@ impl Action {
         }
     }
 
+    /// The recall that it carries into a lane, and that one's end.
+    pub fn carried_recall(&self) -> Option<(EffectId, Option<RecallEnd>)> {
+        match self {
+            Action::Void { what: Voided::Recalled { recall, end, .. }, .. } => Some((*recall, *end)),
+            Action::HoldLot { recall, ended, .. } => Some((*recall, ended.map(|at| RecallEnd::new(at, true)))),
+            _ => None,
+        }
+    }
+
     fn number(&self) -> u64 {
         match self {
             Action::Revise { .. } => 0,
             Action::Hold { .. } => 1,
             Action::Lift { .. } => 2,
             Action::Dispose { .. } => 3,
+            Action::Void { what: Voided::Recalled { since: Some(_), .. }, .. } => 20,
             Action::Void { what: Voided::Recalled { end: Some(end), .. }, .. } if end.round > 0 => 14,
             Action::Void { what: Voided::Recalled { end, .. }, .. } => {
                 12 + u64::from(end.is_some_and(|end| end.must_be_seen))
@@ -267,9 +292,13 @@ impl Action {
             Action::Remove { .. } => 7,
             Action::Piece { .. } => 8,
             Action::Clear { .. } => 9,
+            Action::Recall { of: Suspect::Lot(_), .. } => 16,
+            Action::Recall { since: Some(_), .. } => 19,
             Action::Recall { .. } => 10,
+            Action::EndRecall { of: Suspect::Lot(_), .. } => 17,
             Action::EndRecall { .. } => 11,
             Action::Resolve { .. } => 15,
+            Action::HoldLot { .. } => 18,
         }
     }
 }
@@ -310,21 +339,30 @@ impl Step {
             Action::Install { assembly } | Action::Remove { assembly } => write(&[assembly]),
             Action::Piece { writer, runs, text } => write(&[writer, runs, text]),
             Action::Clear { suffix, text } => write(&[suffix, text]),
-            Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => write(&[gauge, text]),
+            Action::Recall { of, since: Some(since), text } => write(&[of, text, since]),
+            Action::Recall { of, text, .. } | Action::EndRecall { of, text } => write(&[of, text]),
+            Action::HoldLot { lot, recall, ended, text } => write(&[text, lot, recall, &maybe(ended)]),
             Action::Resolve { what: Resolved::Patches { taken, entries }, text } => {
                 write(&[text, taken, &unless_empty(entries), &Maybe::<EffectId>(None), &Maybe::<Time>(None)]);
             }
             Action::Resolve { what: Resolved::End { recall, ended }, text } => {
                 write(&[text, &Maybe::<Taken>(None), &Maybe::<EntryId>(None), recall, &maybe(ended)]);
             }
-            Action::Void { what: Voided::Recalled { gauge, recall, end: Some(end) }, text } if end.round > 0 => {
+            Action::Void { what: Voided::Recalled { gauge, recall, since: Some(since), end }, text } => {
+                write(&[text, gauge, recall, since, &maybe(&end.map(|end| end.at))]);
+            }
+            Action::Void { what: Voided::Recalled { gauge, recall, end: Some(end), .. }, text } if end.round > 0 => {
                 write(&[text, gauge, recall, &end.at, &end.round]);
             }
-            Action::Void { what: Voided::Recalled { gauge, recall, end }, text } => {
+            Action::Void { what: Voided::Recalled { gauge, recall, end, .. }, text } => {
                 write(&[text, gauge, recall, &maybe(&end.map(|end| end.at))]);
             }
         }
     }
+}
+
+fn suspect(f: &mut Record<'_, '_>, is_a_lot: bool) -> Result<Suspect, Malformed> {
+    if is_a_lot { f.required(Fields::read_owned).map(Suspect::Lot) } else { f.required(owned_name).map(Suspect::Gauge) }
 }
 
 impl Resolved {
@@ -376,15 +414,26 @@ impl Codec for Step {
                 text: f.required(owned_text)?,
             },
             9 => Action::Clear { suffix: f.required(Hash::decode)?, text: f.required(owned_text)? },
-            10 => Action::Recall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
-            11 => Action::EndRecall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
-            kind @ 12..=14 => Action::Void {
+            kind @ (10 | 16 | 19) => Action::Recall {
+                of: suspect(&mut f, kind == 16)?,
+                text: f.required(owned_text)?,
+                since: (kind == 19).then(|| f.required(Time::decode)).transpose()?,
+            },
+            kind @ (11 | 17) => Action::EndRecall { of: suspect(&mut f, kind == 17)?, text: f.required(owned_text)? },
+            18 => Action::HoldLot {
+                text: f.required(owned_text)?,
+                lot: f.required(Fields::read_owned)?,
+                recall: f.required(EffectId::decode)?,
+                ended: f.optional(Time::decode)?,
+            },
+            kind @ (12..=14 | 20) => Action::Void {
                 text: f.required(owned_text)?,
                 what: Voided::Recalled {
                     gauge: f.required(owned_name)?,
                     recall: f.required(EffectId::decode)?,
+                    since: (kind == 20).then(|| f.required(Time::decode)).transpose()?,
                     end: match kind {
-                        12 => f.optional(Time::decode)?.map(|at| RecallEnd::new(at, false)),
+                        12 | 20 => f.optional(Time::decode)?.map(|at| RecallEnd::new(at, kind == 20)),
                         13 => Some(RecallEnd::new(f.required(Time::decode)?, true)),
                         _ => match (f.required(Time::decode)?, f.required(u32::decode)?) {
                             (_, 0) => return Err(f.expected("a round of 1 or more")),

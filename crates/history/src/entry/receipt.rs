@@ -139,7 +139,7 @@ impl Outcome {
             | (Outcome::Moved { replaces, ends }, Action::Install { .. } | Action::Remove { .. }) => {
                 ascends(replaces) && ascends(ends)
             }
-            (Outcome::Held { ended }, Action::Hold { .. }) => ascends(ended),
+            (Outcome::Held { ended }, Action::Hold { .. } | Action::HoldLot { .. }) => ascends(ended),
             (Outcome::Lifted { .. }, Action::Lift { .. }) | (Outcome::Voided, Action::Void { .. }) => true,
             (Outcome::Released { replaces, revisions, covers, .. }, Action::Release { .. }) => {
                 ascends(replaces) && ascends(revisions) && ascends(covers)

@@ -136,7 +136,7 @@ fn scan_order(
         if let Action::Revise { plan, .. } = step.action {
             summary.plans.push(plan);
         }
-        summary.names_a_recall |= matches!(step.action, Action::Void { what: super::Voided::Recalled { .. }, .. });
+        summary.names_a_recall |= step.action.carried_recall().is_some();
     }
     let mut passed = submission.steps.iter().zip(&receipt.outcomes);
     summary.is_turning = receipt.rejection.is_none() && passed.any(|(step, outcome)| outcome.is_turning(&step.action));

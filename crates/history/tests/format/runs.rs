@@ -91,7 +91,9 @@ fn a_basis_has_one_encoding_and_one_text() {
 
 #[test]
 fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
-    use twinlaw_history::entry::{Action, Outcome, Reason, RecallEnd, Receipt, Rejection, Step, Submission, Voided};
+    use twinlaw_history::entry::{
+        Action, Outcome, Reason, RecallEnd, Receipt, Rejection, Step, Submission, Suspect, Voided,
+    };
     let run = |schema, entries: &[Entry<'_>]| {
         let mut run = RunBuilder::in_schema(schema, WRITER, &header(&[]));
         entries.iter().for_each(|entry| _ = run.push(entry));
@@ -101,7 +103,8 @@ fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
         assert_eq!(run(2, &[entry]).unwrap_err(), Invalid::Unknown { what: "schema", version: 2 });
     }
     let (gauge, text, recall) = (|| "G".to_owned(), || "why".to_owned(), EffectId([1; 32]));
-    let recalled = |end| Action::Void { what: Voided::Recalled { gauge: gauge(), recall, end }, text: text() };
+    let recalled =
+        |end| Action::Void { what: Voided::Recalled { gauge: gauge(), recall, since: None, end }, text: text() };
     let ended = |must_be_seen| recalled(Some(RecallEnd::new(Default::default(), must_be_seen)));
     let order = |action, outcomes, allow_stale, rejection| {
         let steps = vec![Step::new(action)];
@@ -124,8 +127,11 @@ fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
     for entries in [
         accepted(Action::Piece { writer: WRITER, runs: vec![EntryId([2; 32])], text: text() }, Outcome::Noted),
         accepted(Action::Clear { suffix: Hash([3; 32]), text: text() }, Outcome::Noted),
-        accepted(Action::Recall { gauge: gauge(), text: text() }, Outcome::Noted),
-        accepted(Action::EndRecall { gauge: gauge(), text: text() }, Outcome::RecallEnded { recalls: vec![recall] }),
+        accepted(Action::Recall { of: Suspect::Gauge(gauge()), since: None, text: text() }, Outcome::Noted),
+        accepted(
+            Action::EndRecall { of: Suspect::Gauge(gauge()), text: text() },
+            Outcome::RecallEnded { recalls: vec![recall] },
+        ),
         accepted(recalled(None), Outcome::Voided),
         accepted(ended(false), Outcome::Voided),
         order(Action::Lift { hold: text() }, vec![Outcome::Lifted { hold: recall }], true, None),

@@ -79,6 +79,16 @@ impl<'a> Value<'a> {
 
     /// A map of names to text. A null or a blank text states nothing.
     pub fn fields(&self) -> Result<Fields, Fault> {
+        self.pairs(|pairs| Fields::new(pairs))
+    }
+
+    /// Fields to look for. There is at least one.
+    pub fn sought_fields(&self) -> Result<Fields, Fault> {
+        let sought = self.pairs(|pairs| Fields::sought(pairs))?;
+        if sought.is_empty() { Err("it must not be empty".into()) } else { Ok(sought) }
+    }
+
+    fn pairs(&self, make: impl Fn(Vec<(&str, &str)>) -> Result<Fields, BadFields>) -> Result<Fields, Fault> {
         let text = |value: &'_ Value<'_>| match value {
             Value::Null => Ok(String::new()),
             Value::Integer(number) => Ok(number.to_string()),
@@ -88,8 +98,8 @@ impl<'a> Value<'a> {
             Ok((&**name, text(value).map_err(|fault| fault.within(format_args!("field {}", quoted(name))))?))
         });
         let pairs = pairs.collect::<Result<Vec<_>, Fault>>()?;
-        Fields::new(pairs.iter().map(|(name, text)| (*name, text.as_str()))).map_err(|error| match error {
-            BadFields::EmptyName | BadFields::Repeated(_) => error.to_string().into(),
+        make(pairs.iter().map(|(name, text)| (*name, text.as_str())).collect()).map_err(|error| match error {
+            BadFields::EmptyName | BadFields::Repeated(_) | BadFields::Blank(_) => error.to_string().into(),
             _ => Fault::too_large(format!("too long: {error}")),
         })
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{
-    Action, Characteristic, Disposition, Fields, Plan, Resolved, Step, Taken, Voided, key_id, order_id,
+    Action, Characteristic, Disposition, Fields, Plan, Resolved, Step, Suspect, Taken, Voided, key_id, order_id,
 };
 use twinlaw_history::{Domain, EntryId, KeyId, OrderId, PlanId};
 
@@ -24,8 +24,8 @@ const KINDS: &[(&str, &[&str])] = &[
     ("install", &["assembly"]),
     ("remove", &["assembly"]),
     ("clear", &["suffix", "text"]),
-    ("recall", &["gauge", "text"]),
-    ("end-recall", &["gauge", "text"]),
+    ("recall", &["gauge", "since", "having", "text"]),
+    ("end-recall", &["gauge", "having", "text"]),
     ("resolve", &["taken", "entries", "recall", "ended", "text"]),
 ];
 
@@ -191,8 +191,11 @@ impl Order {
             "remove" => Action::Remove { assembly: name("assembly")? },
             "clear" => Action::Clear { suffix: o.required("suffix", |it| it.parsed("id", str::parse))?, text: text()? },
             "resolve" => Action::Resolve { what: resolved(value)?, text: text()? },
-            "recall" => Action::Recall { gauge: name("gauge")?, text: text()? },
-            _ => Action::EndRecall { gauge: name("gauge")?, text: text()? },
+            "recall" => match (suspect(value)?, o.optional("since", |it| it.parsed("time", instant))?) {
+                (Suspect::Lot(_), Some(_)) => return Err("only a gauge's recall can have \"since\"".into()),
+                (of, since) => Action::Recall { of, since, text: text()? },
+            },
+            _ => Action::EndRecall { of: suspect(value)?, text: text()? },
         };
         let part = match action {
             Action::Recall { .. } | Action::EndRecall { .. } | Action::Resolve { what: Resolved::End { .. }, .. } => {
@@ -216,6 +219,15 @@ fn filled_list<'a>(value: &'a Value<'a>) -> Result<&'a [Value<'a>], Fault> {
 fn entry_ids(value: &Value<'_>) -> Result<Vec<EntryId>, Fault> {
     let ids: Result<Vec<_>, _> = filled_list(value)?.iter().map(|id| id.parsed("id", str::parse)).collect();
     Ok(ascending(ids?).collect())
+}
+
+fn suspect(step: &Value<'_>) -> Result<Suspect, Fault> {
+    let o = step.object()?;
+    match (o.optional("gauge", Value::name)?, o.optional("having", Value::sought_fields)?) {
+        (Some(gauge), None) => Ok(Suspect::Gauge(gauge.to_owned())),
+        (None, Some(lot)) => Ok(Suspect::Lot(lot)),
+        _ => Err(r#"a recall needs either "gauge", or "having" with fields such as {"heat": "H-9"}"#.into()),
+    }
 }
 
 fn resolved(step: &Value<'_>) -> Result<Resolved, Fault> {

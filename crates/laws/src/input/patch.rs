@@ -33,8 +33,10 @@ pub struct Draft {
     /// As an entry, but for a default time, an `untag`'s adds and a fix's number.
     pub(super) encoded: Vec<u8>,
     pub(super) taken: Taken,
-    /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next.
+    /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next two.
     pub(super) is_ahead: bool,
+    /// The tablet's time, if that will date it.
+    pub(super) clock: Option<Time>,
     pub(super) recalled: Option<Arc<Recalled>>,
     /// Of its own lane. With none, only the times of receipts are held against its date.
     pub heard: Option<Heard>,
@@ -105,6 +107,7 @@ impl Draft {
             encoded,
             taken,
             is_ahead: false,
+            clock: None,
             recalled: None,
             heard: None,
             call: None,

@@ -7,14 +7,14 @@
 
 use super::heard::{Sequence, second};
 use super::{Draft, Heard, News};
-use crate::state::{GaugeVoids, UNDATED, UNSURE, complement};
+use crate::state::{GaugeVoids, Span, UNSURE, ascending, complement, covers};
 use crate::{Laws, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::EffectId;
 use twinlaw_history::entry::{Body, Correction, Measure, Time};
 
-/// How far the clock of an instrument may be ahead of the tablet's. A later date is false.
+/// How far the clock of an instrument or a plant may be ahead of the tablet's. Past that, one of the two is wrong.
 const AHEAD_MS_MAX: i64 = 5 * 60_000;
 
 /// What a patch says of when it was taken.
@@ -32,6 +32,9 @@ pub(super) enum Taken {
 /// What a tablet knows of one gauge's recalls from the lane [`RECALLS`](crate::RECALLS).
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Recalled {
+    spans: Vec<(EffectId, Span)>,
+    /// The latest `since`.
+    since: Option<Time>,
     is_open: bool,
     /// The latest end.
     cut_off: Option<Time>,
@@ -48,6 +51,8 @@ impl Recalled {
         let mut found = None;
         for recall in recalls.recalls_of(gauge) {
             let found = found.get_or_insert_with(Recalled::default);
+            found.spans.push((recall.id, (recall.since, recall.end)));
+            found.since = found.since.max(recall.since);
             found.cut_off = found.cut_off.max(recall.end.map(|end| end.at));
             match recall.end {
                 None => found.is_open = true,
@@ -72,6 +77,7 @@ pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: &Heard, now: T
     let (mut gauges, has_recalls) = (BTreeMap::<String, _>::new(), recalls.recalls().next().is_some());
     for draft in drafts {
         draft.is_ahead = matches!(draft.taken, Taken::At(at) if at.unix_ms() - now.unix_ms() > AHEAD_MS_MAX);
+        draft.clock = (!matches!(draft.taken, Taken::At(_))).then_some(now);
         if has_recalls && let Body::Measure(Measure { gauge: Some(gauge), .. }) = draft.decoded().body {
             let of_gauge = || Recalled::of(gauge, recalls, heard).map(Arc::new);
             draft.recalled = gauges.entry(gauge.to_owned()).or_insert_with(of_gauge).clone();
@@ -136,6 +142,15 @@ impl Draft {
     pub(super) fn follows_no_end(&self) -> bool {
         let heard = self.recalled.as_ref().and_then(|recalled| recalled.heard_of_the_rest);
         self.is_undated() || matches!(self.taken, Taken::At(at) if Some(at) < heard)
+    }
+
+    /// Whether it has a gauge, and its tablet dates it before a time that is known to have come.
+    pub(super) fn is_behind(&self, state: &State) -> bool {
+        let is_slow = |clock: Time| {
+            state.decisions.latest_at.is_some_and(|at| at.unix_ms() - clock.unix_ms() > AHEAD_MS_MAX)
+                || self.recalled.as_ref().is_some_and(|recalled| Some(clock) < recalled.since)
+        };
+        self.clock.is_some_and(is_slow) && state.laws() >= Laws::Four && self.is_by_a_gauge()
     }
 
     /// Whether its date is held against those of the lane's values.
@@ -282,13 +297,24 @@ impl Draft {
 
     /// Whether a measurement that was saved at `at`, in a run with `seen`, is void, or will be once a plant has it.
     pub(super) fn was_struck(&self, gauge: &str, state: &State, (at, seen): (Time, &[EffectId])) -> bool {
-        let saw = |id: &EffectId| seen.binary_search(id).is_ok();
-        let covers = |it: &Recalled| it.is_open || Some(at) < it.cut_off || saw(&UNDATED) || !it.heard.keys().all(saw);
-        state.decisions.voids(gauge, seen, at) || self.recalled.as_deref().is_some_and(covers)
+        let mut spans = self.recalled.iter().flat_map(|recalled| &recalled.spans);
+        state.decisions.voids(gauge, seen, at) || spans.any(|(id, span)| covers(id, *span, at, seen))
+    }
+
+    /// Whether its own date is before a recall's `since`, and nothing else strikes it.
+    fn is_spared(&self, measure: &Measure<'_>, state: &State) -> bool {
+        let (Taken::At(at), Some(gauge), Some(recalled)) = (self.when(), measure.gauge, &self.recalled) else {
+            return false;
+        };
+        let seen = || Vec::from_iter(ascending(self.sight(measure, state).follows));
+        Some(at) < recalled.since && !self.follows_no_end() && !self.was_struck(gauge, state, (at, &seen()))
     }
 
     /// Why a new measurement is void from the start, or will be once a plant has it.
     pub(super) fn why_void(&self, measure: &Measure<'_>, state: &State) -> Option<&'static str> {
+        if self.is_spared(measure, state) {
+            return None;
+        }
         let recalled = self.recalled.as_deref();
         // The lane's own void may not have been told of the end yet.
         let is_open_in_lane =

@@ -35,42 +35,46 @@ impl Answer {
         self.rejection.iter().flat_map(|rejection| &rejection.blocked_by).map(ToString::to_string).collect()
     }
 
-    /// The reason in words, for people.
     pub fn detail(&self) -> Option<&'static str> {
-        Some(match self.reason()? {
-            Reason::Changed => "the part has changed since the expected basis",
-            Reason::NoSuchHold => "no open hold has this id or ref",
-            Reason::NoSuchFinding => "no finding has this id or ref",
-            Reason::NoSuchMeasurement => "the part has no measurement with this id",
-            Reason::AmbiguousRef => "the ref is ambiguous: give one of these ids",
-            Reason::Scrapped => "the part is scrapped, and scrap is final",
-            Reason::Contested => {
-                "the part is contested: settle it with an order of the kind that clashed, with a revise if a release did, or with \
+        self.reason().map(explain)
+    }
+}
+
+/// A reason in words, for people.
+pub fn explain(reason: Reason) -> &'static str {
+    match reason {
+        Reason::Changed => "the part has changed since the expected basis",
+        Reason::NoSuchHold => "no open hold has this id or ref",
+        Reason::NoSuchFinding => "no finding has this id or ref",
+        Reason::NoSuchMeasurement => "the part has no measurement with this id",
+        Reason::AmbiguousRef => "the ref is ambiguous: give one of these ids",
+        Reason::Scrapped => "the part is scrapped, and scrap is final",
+        Reason::Contested => {
+            "the part is contested: settle it with an order of the kind that clashed, with a revise if a release did, or with \
                  a resolve if it is in doubt when a value was taken"
-            }
-            Reason::OpenHold => "the part has an open hold",
-            Reason::OpenFinding => "the part has an open finding",
-            Reason::NoRevision => "the part has no revision",
-            Reason::MissingMeasurement => {
-                "a required characteristic, or a sample whose measurement was voided, has no counting measurement"
-            }
-            Reason::UnjudgedValue => {
-                "a value has no verdict, and neither it nor the plan has limits for it: correct it with a verdict, or void it"
-            }
-            Reason::ComponentNotReleased => "a component is not released",
-            Reason::AlreadyInstalled => "the part is already installed: remove it first",
-            Reason::NotInstalled => "the part is not installed in this assembly",
-            Reason::Cycle => "the install would make a cycle: the part would contain itself",
-            Reason::NothingInDoubt => "there is no such doubt to resolve",
-            Reason::RecallInDoubt => {
-                "a value counts only by the date on which a release with laws 2 ended this recall of its gauge, and that plant's clock may \
+        }
+        Reason::OpenHold => "the part has an open hold",
+        Reason::OpenFinding => "the part has an open finding",
+        Reason::NoRevision => "the part has no revision",
+        Reason::MissingMeasurement => {
+            "a required characteristic, or a sample whose measurement was voided, has no counting measurement"
+        }
+        Reason::UnjudgedValue => {
+            "a value has no verdict, and neither it nor the plan has limits for it: correct it with a verdict, or void it"
+        }
+        Reason::ComponentNotReleased => "a component is not released",
+        Reason::AlreadyInstalled => "the part is already installed: remove it first",
+        Reason::NotInstalled => "the part is not installed in this assembly",
+        Reason::Cycle => "the install would make a cycle: the part would contain itself",
+        Reason::NothingInDoubt => "there is no such doubt to resolve",
+        Reason::RecallInDoubt => {
+            "a value counts only by the date on which a release with laws 2 ended this recall of its gauge, and that plant's clock may \
                  have been slow: confirm or correct the time with `twinlaw resolve --recall ID`, or sync a tablet and measure again"
-            }
-            Reason::NoSuchRecall => "this gauge has no open recall",
-            Reason::MismatchedField => {
-                "a value states another operation, part number, revision or other field than the plan demands: measure it again"
-            }
-        })
+        }
+        Reason::NoSuchRecall => "this gauge or lot has no open recall",
+        Reason::MismatchedField => {
+            "a value states another operation, part number, revision or other field than the plan demands: measure it again"
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Judges a new order, and writes down the result for each lane that it touches.
 
+use super::objections::Objections;
 use super::steps::{Need, World, decide, moved_in};
 use super::{Answer, Progress};
 use crate::state::Effect;
@@ -22,7 +23,7 @@ pub trait Lanes {
 
 /// The most lanes that an order's steps read, counted again for each step and each lane that it is written to. The
 /// receipts name them all.
-const READS_MAX: usize = 1 << 20;
+pub(super) const READS_MAX: usize = 1 << 20;
 
 /// The most bytes of names and ids that an order repeats across its lanes. Each lane's run has the order's key, its rejection and
 /// the lanes that it read, so a small order can have huge receipts.
@@ -117,7 +118,7 @@ pub fn judge_by<L: Lanes>(
     stamp: &Stamp<'_>,
     lanes: &mut L,
 ) -> Result<Judgement, JudgeError<L::Error>> {
-    let mut bench = Bench { lanes, laws, open: BTreeMap::new(), index: 0, read: BTreeSet::new() };
+    let mut bench = Bench::new(lanes, laws);
     let mut shares = BTreeMap::<String, LaneShare>::new();
     let (mut rejection, mut reads, mut repeated_bytes) = (None, 0, 0);
     let mut repeat = |bytes: usize| {
@@ -130,7 +131,7 @@ pub fn judge_by<L: Lanes>(
         let mut written: BTreeMap<_, _> =
             [part].into_iter().chain(step.action.assembly()).map(|lane| (lane.to_owned(), None)).collect();
         if rejection.is_none() {
-            match decide(&mut bench, part, step)? {
+            match decide(&mut bench, &mut Objections::First, part, step)? {
                 Ok(passed) => {
                     for assembly in passed.assemblies {
                         let outcome = moved_in(&bench.peek(&assembly)?, part);
@@ -150,11 +151,7 @@ pub fn judge_by<L: Lanes>(
             let step = Step { part: (lane != part).then(|| part.to_owned()), ..step.clone() };
             let progress = &mut bench.open(&lane)?.0;
             if let Some(outcome) = outcome.clone().filter(|_| index as usize + 1 < order.steps().len()) {
-                let plan = if let Action::Revise { plan, .. } = &step.action { order.plan(plan) } else { None };
-                progress.effects.push_back((
-                    index,
-                    Effect { id: effect_id(&order.id(), index), step: step.clone(), outcome, plan, at: stamp.at, laws },
-                ));
+                progress.effects.push_back((index, effect_of(order, index, step.clone(), outcome, (stamp.at, laws))));
             }
             let share = shares.entry(lane.clone()).or_default();
             for name in read.iter().filter(|name| **name != lane) {
@@ -209,6 +206,11 @@ pub fn judge_by<L: Lanes>(
     })
 }
 
+pub(super) fn effect_of(order: &Order, index: u32, step: Step, outcome: Outcome, (at, laws): (Time, Laws)) -> Effect {
+    let plan = if let Action::Revise { plan, .. } = &step.action { order.plan(plan) } else { None };
+    Effect { id: effect_id(&order.id(), index), step, outcome, plan, at, laws }
+}
+
 fn named_bytes(part: &str, heads: &Basis) -> usize {
     part.len() + heads.positions().len() * POSITION_BYTES
 }
@@ -221,19 +223,23 @@ struct LaneShare {
     read: BTreeSet<String>,
 }
 
-struct Bench<'a, L> {
+pub(super) struct Bench<'a, L> {
     lanes: &'a mut L,
     laws: Laws,
     /// With each lane's heads before the order.
     open: BTreeMap<String, (Progress, Basis)>,
     /// Of the step being judged.
-    index: u32,
+    pub index: u32,
     /// The lanes that this step's verdict rests on.
-    read: BTreeSet<String>,
+    pub read: BTreeSet<String>,
 }
 
-impl<L: Lanes> Bench<'_, L> {
-    fn open(&mut self, part: &str) -> Result<&mut (Progress, Basis), JudgeError<L::Error>> {
+impl<'a, L: Lanes> Bench<'a, L> {
+    pub fn new(lanes: &'a mut L, laws: Laws) -> Self {
+        Bench { lanes, laws, open: BTreeMap::new(), index: 0, read: BTreeSet::new() }
+    }
+
+    pub fn open(&mut self, part: &str) -> Result<&mut (Progress, Basis), JudgeError<L::Error>> {
         if !self.open.contains_key(part) {
             let (state, heads) = self.lanes.lane(part).map_err(JudgeError::Lanes)?;
             self.open.insert(
@@ -245,7 +251,7 @@ impl<L: Lanes> Bench<'_, L> {
     }
 
     /// A lane's state, for its own outcome only. No other lane's receipt need name it for that.
-    fn peek(&mut self, part: &str) -> Result<State, JudgeError<L::Error>> {
+    pub fn peek(&mut self, part: &str) -> Result<State, JudgeError<L::Error>> {
         let index = self.index;
         Ok(self.open(part)?.0.before(part, index))
     }

@@ -1,15 +1,18 @@
-//! The ordered law. `steps` decides one step, `judge` a new order, and `rejudge` a stored one.
+//! The ordered law. `steps` decides one step, `judge` a new order, `rejudge` a stored one, and `rehearse` a dry run.
 
 mod answer;
 mod cycle;
 mod judge;
 mod kept;
+mod objections;
+mod rehearse;
 mod rejudge;
 mod steps;
 mod turn;
 
-pub use answer::Answer;
+pub use answer::{Answer, explain};
 pub use judge::{JudgeError, Judgement, LaneWrite, Lanes, Stamp, judge, judge_by};
+pub use rehearse::{Rehearsal, rehearse};
 pub use rejudge::{Archive, Check, Rejudge};
 pub use turn::{Turn, turn_of};
 

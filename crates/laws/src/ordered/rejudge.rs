@@ -2,6 +2,7 @@
 
 use super::Progress;
 use super::kept::{Kept, Sibling};
+use super::objections::Objections;
 use super::steps::{Need, World, decide, moved_in};
 use crate::state::{effects_of, order_of};
 use crate::{Laws, MissingPlan, Since, State, since};
@@ -117,7 +118,7 @@ impl<'a, A: Archive> Retrial<'a, A> {
         if [part].into_iter().chain(step.action.assembly()).any(is_unwritten) {
             return lie("is not written in both of its lanes".into());
         }
-        match (decide(self, part, step)?, self.receipt.outcomes.get(place)) {
+        match (decide(self, &mut Objections::First, part, step)?, self.receipt.outcomes.get(place)) {
             (Ok(_), None) => lie("was rejected, and the law accepts it".into()),
             (Ok(passed), Some(_)) if part != lane && !passed.assemblies.iter().any(|assembly| assembly == lane) => {
                 lie("does not concern this lane".into())

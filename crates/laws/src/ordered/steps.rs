@@ -1,11 +1,12 @@
 //! Decides one step from the lanes as the earlier steps left them.
 
 use super::cycle::would_make_cycle;
+use super::objections::{Blocked, Objections};
 use crate::deep::walk;
 use crate::state::ascending;
 use crate::{Laws, Order, State, Status};
-use twinlaw_history::entry::limits::{MAX_BLOCKERS, MAX_IDS, MAX_NAME_BYTES};
-use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Rejection, Resolved, Step, Voided};
+use twinlaw_history::entry::limits::{MAX_IDS, MAX_NAME_BYTES};
+use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Resolved, Step, Suspect, Voided};
 use twinlaw_history::{Basis, EffectId, EntryId};
 
 /// How much of a lane a step looks at. A world may give more.
@@ -43,30 +44,6 @@ pub(super) struct Passed {
     pub assemblies: Vec<String>,
 }
 
-pub(super) struct Blocked {
-    reason: Reason,
-    count: usize,
-    first: Vec<Blocker>,
-}
-
-impl Blocked {
-    pub fn at(self, step: u32) -> Rejection {
-        Rejection { step, reason: self.reason, count: self.count as u32, blocked_by: self.first }
-    }
-}
-
-/// Rejects if there is a blocker. They come in ascending order, and only the first few are taken.
-fn unless_any(reason: Reason, blockers: impl ExactSizeIterator<Item = Blocker>) -> Result<(), Blocked> {
-    match blockers.len() {
-        0 => Ok(()),
-        count => Err(Blocked { reason, count, first: blockers.take(MAX_BLOCKERS).collect() }),
-    }
-}
-
-fn blocked(reason: Reason, blockers: impl ExactSizeIterator<Item = Blocker>) -> Blocked {
-    unless_any(reason, blockers).err().unwrap_or(Blocked { reason, count: 0, first: Vec::new() })
-}
-
 fn entry(id: &EntryId) -> Blocker {
     Blocker::Id(id.0)
 }
@@ -97,13 +74,20 @@ impl Order {
     }
 }
 
-pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result<Result<Passed, Blocked>, W::Error> {
+pub(super) fn decide<W: World>(
+    world: &mut W,
+    o: &mut Objections,
+    part: &str,
+    step: &Step,
+) -> Result<Result<Passed, Blocked>, W::Error> {
     let state = world.state(part, need(step))?;
     if let Some(expect) = &step.expect
         && let Some(heads) = world.changed_since(part, expect)?
     {
         let newer = heads.positions().iter().filter(|head| expect.positions().binary_search(head).is_err());
-        return Ok(Err(blocked(Reason::Changed, ascending(newer.map(|head| entry(&head.id))))));
+        if let Err(blocked) = o.raise(o.blocked(Reason::Changed, ascending(newer.map(|head| entry(&head.id))))) {
+            return Ok(Err(blocked));
+        }
     }
     let decisions = &state.decisions;
     let outcome = match &step.action {
@@ -111,16 +95,16 @@ pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result
             replaces: decisions.revisions.standing_ids(),
             ends: decisions.standing_releases(false),
         }),
-        Action::Hold { .. } => Ok(Outcome::Held { ended: decisions.standing_releases(true) }),
-        Action::Lift { hold } => lift(&state, hold),
-        Action::Dispose { finding, verdict, .. } => dispose(&state.sifted(), finding, *verdict),
-        Action::Void { what, .. } => void(&state, what),
-        Action::Release { .. } => release(world, part, &state)?,
-        Action::Install { assembly } => return install(world, part, &state, assembly),
-        Action::Remove { assembly } => return remove(world, part, &state, assembly),
+        Action::Hold { .. } | Action::HoldLot { .. } => Ok(Outcome::Held { ended: decisions.standing_releases(true) }),
+        Action::Lift { hold } => lift(o, &state, hold),
+        Action::Dispose { finding, verdict, .. } => dispose(o, &state.sifted(), finding, *verdict),
+        Action::Void { what, .. } => void(o, &state, what),
+        Action::Release { .. } => release(world, o, part, &state)?,
+        Action::Install { assembly } => return install(world, o, part, &state, assembly),
+        Action::Remove { assembly } => return remove(world, o, part, &state, assembly),
         Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. } => Ok(Outcome::Noted),
-        Action::EndRecall { gauge, .. } => end_recall(&state, gauge),
-        Action::Resolve { what, .. } => resolve(&state, what),
+        Action::EndRecall { of, .. } => end_recall(o, &state, of),
+        Action::Resolve { what, .. } => resolve(o, &state, what),
     };
     Ok(outcome.map(|outcome| Passed { outcome, assemblies: Vec::new() }))
 }
@@ -131,36 +115,36 @@ pub(super) fn moved_in(assembly: &State, component: &str) -> Outcome {
     Outcome::Moved { replaces, ends: assembly.decisions.standing_releases(false) }
 }
 
-fn lift(state: &State, typed: &str) -> Result<Outcome, Blocked> {
+fn lift(o: &mut Objections, state: &State, typed: &str) -> Result<Outcome, Blocked> {
     let decisions = &state.decisions;
     if let Some(hold) = typed.parse().ok().filter(|id| decisions.open_holds.contains_key(id)) {
         return Ok(Outcome::Lifted { hold });
     }
-    let holds = decisions.holds_by_reference.get(typed).ok_or_else(|| blocked(Reason::NoSuchHold, names([typed])))?;
+    let holds = decisions.holds_by_reference.get(typed).ok_or_else(|| o.blocked(Reason::NoSuchHold, names([typed])))?;
     match holds.first() {
         Some(hold) if holds.size() == 1 => Ok(Outcome::Lifted { hold: *hold }),
-        _ => Err(blocked(Reason::AmbiguousRef, holds.iter().map(effect))),
+        _ => Err(o.blocked(Reason::AmbiguousRef, holds.iter().map(effect))),
     }
 }
 
-fn dispose(state: &State, typed: &str, verdict: Disposition) -> Result<Outcome, Blocked> {
+fn dispose(o: &mut Objections, state: &State, typed: &str, verdict: Disposition) -> Result<Outcome, Blocked> {
     let (evidence, decisions) = (&state.evidence, &state.decisions);
     let is_finding = |id: &EntryId| evidence.subject(id).is_some_and(|subject| state.examiner().is_finding(subject));
     let finding = match (typed.parse().ok().filter(is_finding), evidence.flags_by_reference.get(typed)) {
         (Some(finding), _) => finding,
-        (None, None) => return Err(blocked(Reason::NoSuchFinding, names([typed]))),
+        (None, None) => return Err(o.blocked(Reason::NoSuchFinding, names([typed]))),
         (None, Some(flags)) => {
             let mut examiner = state.examiner();
             let stands = |id: &&EntryId| !examiner.is_left_to_a_copy(evidence.flags[*id].position);
             match Vec::from_iter(flags.iter().filter(stands))[..] {
-                [] => return Err(blocked(Reason::NoSuchFinding, names([typed]))),
+                [] => return Err(o.blocked(Reason::NoSuchFinding, names([typed]))),
                 [flag] => *flag,
-                ref several => return Err(blocked(Reason::AmbiguousRef, several.iter().copied().map(entry))),
+                ref several => return Err(o.blocked(Reason::AmbiguousRef, several.iter().copied().map(entry))),
             }
         }
     };
     if decisions.scrapped.contains(&finding) {
-        return Err(blocked(Reason::Scrapped, [entry(&finding)].into_iter()));
+        return Err(o.blocked(Reason::Scrapped, [entry(&finding)].into_iter()));
     }
     Ok(Outcome::Disposed {
         finding,
@@ -169,37 +153,37 @@ fn dispose(state: &State, typed: &str, verdict: Disposition) -> Result<Outcome, 
     })
 }
 
-fn void(state: &State, what: &Voided) -> Result<Outcome, Blocked> {
+fn void(o: &mut Objections, state: &State, what: &Voided) -> Result<Outcome, Blocked> {
     if let Voided::Measurements(ids) = what {
         let unknown = ids.iter().filter(|id| state.evidence.row_of(id).is_none());
-        unless_any(Reason::NoSuchMeasurement, ascending(unknown.map(entry)))?;
+        o.unless_any(Reason::NoSuchMeasurement, ascending(unknown.map(entry)))?;
     }
     Ok(Outcome::Voided)
 }
 
-fn end_recall(state: &State, gauge: &str) -> Result<Outcome, Blocked> {
-    let open = state.recalls_of(gauge).filter(|recall| recall.end.is_none());
+fn end_recall(o: &mut Objections, state: &State, of: &Suspect) -> Result<Outcome, Blocked> {
+    let open = state.recalls_of_suspect(of).into_iter().filter(|recall| recall.end.is_none());
     match Vec::from_iter(open.map(|recall| recall.id)) {
-        recalls if recalls.is_empty() => Err(blocked(Reason::NoSuchRecall, names([gauge]))),
+        recalls if recalls.is_empty() => Err(o.blocked(Reason::NoSuchRecall, names([&*of.label()]))),
         recalls => Ok(Outcome::RecallEnded { recalls }),
     }
 }
 
-fn resolve(state: &State, what: &Resolved) -> Result<Outcome, Blocked> {
+fn resolve(o: &mut Objections, state: &State, what: &Resolved) -> Result<Outcome, Blocked> {
     match what {
         Resolved::Patches { taken, entries } => {
             let each = Vec::from_iter(entries.iter().map(|id| (id, state.resolvable(*id, *taken))));
             let idle = each.iter().filter(|(_, doubts)| doubts.is_empty());
-            unless_any(Reason::NothingInDoubt, ascending(idle.map(|(id, _)| entry(id))))?;
+            o.unless_any(Reason::NothingInDoubt, ascending(idle.map(|(id, _)| entry(id))))?;
             let named = each.into_iter().flat_map(|(_, doubts)| doubts);
             let doubts = if entries.is_empty() { state.contested_doubts() } else { named.collect() };
             match Vec::from_iter(ascending(doubts).take(MAX_IDS)) {
-                doubts if doubts.is_empty() => Err(blocked(Reason::NothingInDoubt, names([]))),
+                doubts if doubts.is_empty() => Err(o.blocked(Reason::NothingInDoubt, names([]))),
                 doubts => Ok(Outcome::Resolved { doubts }),
             }
         }
         Resolved::End { recall, ended } => {
-            let nothing = || blocked(Reason::NothingInDoubt, [effect(recall)].into_iter());
+            let nothing = || o.blocked(Reason::NothingInDoubt, [effect(recall)].into_iter());
             let (gauge, end) = state.decisions.recalls.resolvable(recall).ok_or_else(nothing)?;
             let (ended, round) = (ended.unwrap_or(end.at), end.round.saturating_add(1));
             Ok(Outcome::EndResolved { gauge: gauge.to_owned(), ended, round })
@@ -207,8 +191,13 @@ fn resolve(state: &State, what: &Resolved) -> Result<Outcome, Blocked> {
     }
 }
 
-fn release<W: World>(world: &mut W, part: &str, state: &State) -> Result<Result<Outcome, Blocked>, W::Error> {
-    if let Err(blocked) = fit_for_release(&state.sifted()) {
+fn release<W: World>(
+    world: &mut W,
+    o: &mut Objections,
+    part: &str,
+    state: &State,
+) -> Result<Result<Outcome, Blocked>, W::Error> {
+    if let Err(blocked) = fit_for_release(o, &state.sifted()) {
         return Ok(Err(blocked));
     }
     let mut doubted_recalls = state.doubted_recalls_relied_on();
@@ -220,8 +209,9 @@ fn release<W: World>(world: &mut W, part: &str, state: &State) -> Result<Result<
     })?;
     let unreleased = components.iter().filter(|(_, is_released)| !**is_released).map(|(name, _)| name.as_str());
     let decisions = &state.decisions;
-    let in_doubt = unless_any(Reason::RecallInDoubt, ascending(doubted_recalls.iter().map(effect)));
-    Ok(unless_any(Reason::ComponentNotReleased, names(unreleased)).and(in_doubt).map(|()| Outcome::Released {
+    let released = o.unless_any(Reason::ComponentNotReleased, names(unreleased));
+    let undoubted = o.unless_any(Reason::RecallInDoubt, ascending(doubted_recalls.iter().map(effect)));
+    Ok(released.and(undoubted).map(|()| Outcome::Released {
         replaces: decisions.releases.standing_ids(),
         revisions: decisions.revisions.standing_ids(),
         covers: decisions.uncovered.iter().take(MAX_IDS).copied().collect(),
@@ -230,25 +220,29 @@ fn release<W: World>(world: &mut W, part: &str, state: &State) -> Result<Result<
 }
 
 /// All that a release needs of the part's own lane.
-fn fit_for_release(state: &State) -> Result<(), Blocked> {
+fn fit_for_release(o: &mut Objections, state: &State) -> Result<(), Blocked> {
     let decisions = &state.decisions;
-    unless_any(Reason::Scrapped, decisions.scrapped.iter().map(entry))?;
-    unless_any(Reason::Contested, ascending(state.contests().flat_map(|contest| contest.sides)).map(|id| effect(&id)))?;
-    unless_any(Reason::OpenHold, decisions.open_holds.iter().map(|(id, _)| effect(id)))?;
-    unless_any(Reason::OpenFinding, state.assessment().open.iter().map(|(id, _)| entry(id)))?;
+    o.unless_any(Reason::Scrapped, decisions.scrapped.iter().map(entry))?;
+    o.unless_any(
+        Reason::Contested,
+        ascending(state.contests().flat_map(|contest| contest.sides)).map(|id| effect(&id)),
+    )?;
+    o.unless_any(Reason::OpenHold, decisions.open_holds.iter().map(|(id, _)| effect(id)))?;
+    o.unless_any(Reason::OpenFinding, state.assessment().open.iter().map(|(id, _)| entry(id)))?;
     let revisions = decisions.revisions.standing_ids();
     if revisions.is_empty() {
-        return Err(blocked(Reason::NoRevision, names([])));
+        o.raise(o.blocked(Reason::NoRevision, names([])))?;
     }
     let mismatched = Vec::from_iter(state.mismatched().iter().map(ToString::to_string));
     let cut = mismatched.iter().map(|text| &text[..text.floor_char_boundary(MAX_NAME_BYTES)]);
-    unless_any(Reason::MismatchedField, names(cut))?;
-    unless_any(Reason::MissingMeasurement, names(state.unmeasured(&revisions)))?;
-    unless_any(Reason::UnjudgedValue, names(state.unjudged().map(|(name, _)| name)))
+    o.unless_any(Reason::MismatchedField, names(cut))?;
+    o.unless_any(Reason::MissingMeasurement, names(state.unmeasured(&revisions)))?;
+    o.unless_any(Reason::UnjudgedValue, names(state.unjudged().map(|(name, _)| name)))
 }
 
 fn install<W: World>(
     world: &mut W,
+    o: &mut Objections,
     part: &str,
     state: &State,
     assembly: &str,
@@ -257,18 +251,19 @@ fn install<W: World>(
     let scrapped = scrapped.into_iter().filter_map(|(name, is_scrapped)| is_scrapped.then_some(name));
     let settled_in = state.installed_in().filter(|_| !state.decisions.placement_is_contested());
     if let Err(blocked) =
-        unless_any(Reason::Scrapped, names(scrapped)).and(unless_any(Reason::AlreadyInstalled, names(settled_in)))
+        o.unless_any(Reason::Scrapped, names(scrapped)).and(o.unless_any(Reason::AlreadyInstalled, names(settled_in)))
     {
         return Ok(Err(blocked));
     }
     if would_make_cycle(world, part, assembly)? {
-        return Ok(Err(blocked(Reason::Cycle, names([assembly]))));
+        return Ok(Err(o.blocked(Reason::Cycle, names([assembly]))));
     }
     Ok(Ok(moved(state.decisions.placement.standing(), assembly)))
 }
 
 fn remove<W: World>(
     world: &mut W,
+    o: &mut Objections,
     part: &str,
     state: &State,
     assembly: &str,
@@ -277,7 +272,7 @@ fn remove<W: World>(
     let is_installed = state.installed_in().any(|name| name == assembly)
         || (state.laws() >= Laws::Three && world.structure(assembly)?.decisions.components.contains(part));
     if !is_installed {
-        return Ok(Err(blocked(Reason::NotInstalled, names(state.installed_in()))));
+        return Ok(Err(o.blocked(Reason::NotInstalled, names(state.installed_in()))));
     }
     // A rival install into another assembly stays in force, and so wins the contest.
     let is_no_rival = |(_, into): (EffectId, &Option<String>)| into.as_ref().is_none_or(|into| into == assembly);

@@ -29,11 +29,13 @@ pub(super) fn of_the_part(state: &State) -> Fields<'_> {
     let gauges: BTreeMap<_, _> = state.decisions.voided_gauges.iter().collect();
     let gauges = gauges.into_iter().map(|(gauge, voids)| {
         let before = voids.before(state.laws());
-        fields! { "before": before, "gauge": gauge, "recalled": voids.is_recalled(), "text": voids.text() }
+        let shown = fields! { "before": before, "gauge": gauge, "recalled": voids.is_recalled(), "text": voids.text() };
+        with_given(shown, fields! { "since": voids.since().filter(|_| state.laws() >= Laws::Four) })
     });
-    let recalls = state
-        .recalls()
-        .map(|it| fields! { "ended": it.end.map(|end| end.at), "gauge": it.gauge, "id": it.id, "text": it.text });
+    let recalls = state.recalls().map(|it| {
+        let shown = fields! { "ended": it.end.map(|end| end.at), "id": it.id, "text": it.text };
+        with_given(shown, fields! { "gauge": it.of.gauge(), "having": it.of.lot(), "since": it.since })
+    });
     fields! {
         "cleared": list(state.cleared()),
         "pieces": list(state.pieces().map(|(run, writer)| fields! { "run": run, "writer": writer })),
@@ -94,4 +96,9 @@ fn broken_limits<'a>(value: Option<Decimal>, (lower, upper): Limits) -> Fields<'
 
 fn has_any(fields: &Fields<'_>) -> bool {
     fields.iter().any(|(_, value)| !matches!(value, Json::Null))
+}
+
+fn with_given<'a>(mut always: Fields<'a>, optional: Fields<'a>) -> Fields<'a> {
+    always.extend(optional.into_iter().filter(|(_, value)| !matches!(value, Json::Null)));
+    always
 }

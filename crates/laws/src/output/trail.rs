@@ -159,13 +159,20 @@ fn step_fields(step: &Step) -> Fields<'_> {
         Action::Install { assembly } | Action::Remove { assembly } => fields! { "assembly": assembly },
         Action::Piece { writer, runs, text } => fields! { "runs": runs, "text": text, "writer": *writer },
         Action::Clear { suffix, text } => fields! { "suffix": *suffix, "text": text },
-        Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => fields! { "gauge": gauge, "text": text },
-        Action::Void { what: Voided::Recalled { gauge, recall, end }, text } => fields! {
+        Action::Recall { of, since, text } => {
+            fields! { "gauge": of.gauge(), "having": of.lot(), "since": *since, "text": text }
+        }
+        Action::EndRecall { of, text } => fields! { "gauge": of.gauge(), "having": of.lot(), "text": text },
+        Action::HoldLot { lot, recall, ended, text } => {
+            fields! { "ended": *ended, "having": lot, "recall": *recall, "text": text }
+        }
+        Action::Void { what: Voided::Recalled { gauge, recall, since, end }, text } => fields! {
             "before": end.map(|end| end.at),
             "gauge": gauge,
             "must_be_seen": end.and_then(|end| end.must_be_seen.then_some(true)),
             "recall": *recall,
             "round": end.map(|end| end.round).filter(|round| *round > 0),
+            "since": *since,
             "text": text,
         },
         Action::Resolve { what: Resolved::Patches { taken, entries }, text } => {

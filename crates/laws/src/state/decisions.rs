@@ -5,13 +5,15 @@
 use super::collections::{Large, SharedMap};
 use super::doubts::Resolutions;
 use super::notices::Notices;
-use super::recalls::{RECALLS, Recalls};
+use super::recalls::{HeldLots, RECALLS, Recalls};
 use super::register::{Merge, Register, differ, unite};
 use super::voids::GaugeVoids;
 use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Disposition, Fields, Outcome, Plan, RecallEnd, Resolved, Step, Time, Voided};
+use twinlaw_history::entry::{
+    Action, Disposition, Fields, Outcome, Plan, RecallEnd, Resolved, Step, Suspect, Time, Voided,
+};
 use twinlaw_history::{EffectId, EntryId, PlanId};
 
 /// One step that passed, as one lane holds it.
@@ -79,6 +81,8 @@ pub(crate) struct Decisions {
     /// What the lane is read by. Nothing else here depends on it, but which holds are open.
     pub laws: Laws,
     pub stance: Stance,
+    /// The time of the latest copy of any effect.
+    pub latest_at: Option<Time>,
     pub revisions: Register<Revision>,
     pub releases: Register<Release>,
     pub ended: Set<EffectId>,
@@ -102,6 +106,7 @@ pub(crate) struct Decisions {
     /// The holds of each lift, and the lifts that have several.
     lifted: Map<EffectId, Vec<EffectId>>,
     split_lifts: SortedSet<EffectId>,
+    pub held_lots: HeldLots,
 
     pub dispositions: Map<EntryId, Register<Disposition>>,
     /// The findings of each disposition.
@@ -137,6 +142,7 @@ pub(crate) struct Decisions {
 impl Decisions {
     pub fn apply(&mut self, lane: &str, effect: &Effect) {
         let (id, Step { part, fields, .. }) = (effect.id, &effect.step);
+        self.latest_at = self.latest_at.max(Some(effect.at));
         let is_least = || self.fields.get(&id).is_none_or(|known| fields.iter().lt(known.iter()));
         if !fields.is_empty() && part.is_none() && is_least() {
             self.fields.insert(id, fields.clone());
@@ -153,6 +159,15 @@ impl Decisions {
             }
             (Action::Hold { reference, text }, Outcome::Held { ended }) => {
                 self.hold(id, Hold { reference: reference.clone(), text: text.clone(), saw_ended: ended.clone() });
+            }
+            (Action::HoldLot { lot, recall, ended, text }, Outcome::Held { ended: saw_ended }) => {
+                let (of, end) = (Suspect::Lot(lot.clone()), ended.map(|at| RecallEnd::new(at, true)));
+                if lane == RECALLS {
+                    return self.recalls.put_back(*recall, of, (None, end), text);
+                }
+                let hold = Hold { reference: of.label(), text: text.clone(), saw_ended: saw_ended.clone() };
+                self.held_lots.add(*recall, of, end, text);
+                self.hold(*recall, hold);
             }
             (_, Outcome::Lifted { hold }) => {
                 update(&mut self.lifts, hold, |lifts| unite(lifts, &[id]));
@@ -178,17 +193,16 @@ impl Decisions {
             (Action::Void { what: Voided::Gauge(gauge), text }, _) => {
                 update(&mut self.voided_gauges, gauge, |voids| voids.void(effect, text));
             }
-            (Action::Void { what: Voided::Recalled { gauge, recall, end }, text }, _) => {
-                update(&mut self.voided_gauges, gauge, |voids| voids.recall(*recall, *end, effect.at, text));
+            (Action::Void { what: Voided::Recalled { gauge, recall, since, end }, text }, _) => {
+                update(&mut self.voided_gauges, gauge, |voids| voids.recall(*recall, (*since, *end), effect.at, text));
                 self.has_old_ends |= end.is_some_and(|end| end.is_in_doubt());
                 if lane == RECALLS && effect.laws >= Laws::Three {
-                    self.recalls.begin(*recall, gauge, text);
-                    end.iter().for_each(|end| self.recalls.end(*recall, *end));
+                    self.recalls.put_back(*recall, Suspect::Gauge(gauge.clone()), (*since, *end), text);
                 }
             }
-            (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
-            (Action::EndRecall { gauge, text }, Outcome::RecallEnded { recalls }) => {
-                self.recalls.compare_copy(effect, recalls, gauge, text);
+            (Action::Recall { of, since, text }, _) => self.recalls.begin(id, of.clone(), *since, text),
+            (Action::EndRecall { of, text }, Outcome::RecallEnded { recalls }) => {
+                self.recalls.compare_copy(effect, recalls, of, text);
                 let end = RecallEnd::new(effect.at, effect.laws >= Laws::Three);
                 recalls.iter().for_each(|id| self.recalls.end(*id, end));
             }
@@ -266,7 +280,9 @@ impl Decisions {
         self.take_hold(&id);
         let counts = |lift| self.laws < Laws::Three || !self.split_lifts.contains(lift);
         let is_lifted = self.lifts.get(&id).is_some_and(|lifts| lifts.iter().any(counts));
-        let Some(hold) = self.holds.get(&id).filter(|_| !is_lifted).cloned() else { return };
+        let Some(hold) = self.holds.get(&id).filter(|_| !is_lifted && !self.held_lots.has_ended(&id)).cloned() else {
+            return;
+        };
         update(&mut self.holds_by_reference, &hold.reference, |holds| holds.insert(id));
         adjust(&mut self.holds_by_sight, hold.saw_ended.clone(), 1);
         self.open_holds.insert(id, hold);

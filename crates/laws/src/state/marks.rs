@@ -13,6 +13,9 @@ pub(crate) const UNSURE: EffectId = EffectId([0xfd; 32]);
 /// copy can get at another time. Or they are flags that may be from before the end of a release.
 pub(crate) const STAMPED: EffectId = EffectId([0xfc; 32]);
 
+/// Their tablet dated them by a clock that the orders which it held show to be slow. So they are not known to be older than anything.
+pub(crate) const BEHIND: EffectId = EffectId([0xfb; 32]);
+
 pub(crate) fn complement(id: &EffectId) -> EffectId {
     EffectId(id.0.map(|byte| !byte))
 }

@@ -1,17 +1,20 @@
-//! The recalls of gauges that one lane's orders began and ended. Plants keep them all in the lane [`RECALLS`].
+//! The recalls that one lane's orders began and ended. Plants keep them all in the lane [`RECALLS`].
 //!
-//! A part is read by its own lane, so plants copy each recall into the lanes that it covers, as a void. What is known of
-//! a recall only grows, and it is copied both ways: a void that has outlived its recall, or that recall's end, puts it back.
+//! A part is read by its own lane, so plants copy each recall into the lanes that it covers, as a void or a hold. What is
+//! known of a recall only grows, and it is copied both ways: a copy that has outlived its recall, or that recall's end, puts it back.
 
+mod lots;
 mod old_ends;
+
+pub(super) use lots::HeldLots;
 
 use super::decisions::update;
 use super::evidence::NONE;
 use super::register::unite;
-use super::{Effect, Set, SortedMap, SortedSet, State, UNDATED, complement};
+use super::{BEHIND, Effect, Set, SortedMap, SortedSet, State, UNDATED, complement};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::{Action, RecallEnd, Time, Voided};
+use twinlaw_history::entry::{Action, Fields, RecallEnd, Suspect, Time, Voided};
 use twinlaw_history::{Domain, EffectId};
 
 /// The name of the lane that holds the fleet's recalls.
@@ -26,10 +29,26 @@ pub fn end_mark(end: EffectId, at: Time) -> EffectId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Recall<'a> {
     pub id: EffectId,
-    pub gauge: &'a str,
+    pub of: &'a Suspect,
+    pub since: Option<Time>,
     pub text: &'a str,
     /// `None` while it is open.
     pub end: Option<RecallEnd>,
+}
+
+/// A recall's `since` and its end.
+pub(crate) type Span = (Option<Time>, Option<RecallEnd>);
+
+/// Whether a value with this date, in a run with `seen`, is known to be older than `since`.
+pub(super) fn is_older(at: Time, seen: &[EffectId], since: Time) -> bool {
+    at < since && seen.binary_search(&BEHIND).is_err()
+}
+
+/// Whether a gauge's recall voids such a value.
+pub(crate) fn covers(recall: &EffectId, (since, end): Span, at: Time, seen: &[EffectId]) -> bool {
+    let saw = |id: &EffectId| seen.binary_search(id).is_ok();
+    !since.is_some_and(|since| is_older(at, seen, since))
+        && end.is_none_or(|end| at < end.at || saw(&UNDATED) || (end.must_be_seen && !saw(recall)))
 }
 
 /// All that two say of one recall's end. A person's last word holds. An end that must be seen needs no date to keep old values
@@ -48,8 +67,12 @@ fn is_news(said: Option<RecallEnd>, known: Option<Option<RecallEnd>>) -> bool {
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Recalls {
-    /// With the gauge and the text. Where copies differ, the least wins.
-    begun: SortedMap<EffectId, (String, String)>,
+    /// With `since` and the text. Where copies differ, the least wins.
+    begun: SortedMap<EffectId, (Suspect, Option<Time>, String)>,
+    /// Those that renew another, with that one.
+    renewed: SortedMap<EffectId, EffectId>,
+    /// By the name and the trimmed text of each field of any copy.
+    by_field: SortedMap<String, SortedMap<String, SortedSet<EffectId>>>,
     /// By the gauge of any copy.
     by_gauge: SortedMap<String, SortedSet<EffectId>>,
     ends: SortedMap<EffectId, RecallEnd>,
@@ -66,18 +89,32 @@ struct EndCopies {
     /// The recalls that they list, ascending.
     by_any: Vec<EffectId>,
     by_all: Vec<EffectId>,
-    /// Of their gauges and texts.
-    least: (String, String),
+    /// With the text.
+    least: (Suspect, String),
     has_laws_3: bool,
 }
 
 impl Recalls {
-    pub fn begin(&mut self, id: EffectId, gauge: &str, text: &str) {
-        let new = (gauge.to_owned(), text.to_owned());
-        update(&mut self.by_gauge, &new.0, |ids| ids.insert(id));
+    pub fn begin(&mut self, id: EffectId, of: Suspect, since: Option<Time>, text: &str) {
+        match &of {
+            Suspect::Gauge(gauge) => update(&mut self.by_gauge, gauge, |ids| ids.insert(id)),
+            Suspect::Lot(lot) => lot.iter().for_each(|(name, text)| {
+                let add = |texts: &mut SortedMap<_, SortedSet<_>>| {
+                    update(texts, &text.trim_ascii().to_owned(), |ids| ids.insert(id))
+                };
+                update(&mut self.by_field, &name.to_owned(), add);
+            }),
+        }
+        let new = (of, since, text.to_owned());
         if self.begun.get(&id).is_none_or(|known| new < *known) {
             self.begun.insert(id, new);
         }
+    }
+
+    /// Takes in a void or a hold that carries a recall.
+    pub fn put_back(&mut self, id: EffectId, of: Suspect, (since, end): Span, text: &str) {
+        self.begin(id, of, since, text);
+        end.into_iter().for_each(|end| self.end(id, end));
     }
 
     pub fn end(&mut self, id: EffectId, end: RecallEnd) {
@@ -88,11 +125,11 @@ impl Recalls {
     }
 
     /// Takes in a copy of an `end-recall`. A recall that only some copies list may be one that the order never meant, and a
-    /// retry ended. Lanes may have that end by now, and cannot lose it, so the gauge is recalled anew.
-    pub fn compare_copy(&mut self, end: &Effect, recalls: &[EffectId], gauge: &str, text: &str) {
-        let (pair, by_all) = ((gauge.to_owned(), text.to_owned()), recalls.to_vec());
-        if end.laws >= Laws::Three {
-            update(&mut self.end_marks, &pair.0, |marks| marks.insert(end_mark(end.id, end.at)));
+    /// retry ended. Lanes may have that end by now, and cannot lose it, so it is begun anew.
+    pub fn compare_copy(&mut self, end: &Effect, recalls: &[EffectId], of: &Suspect, text: &str) {
+        let (pair, by_all) = ((of.clone(), text.to_owned()), recalls.to_vec());
+        if let (Suspect::Gauge(gauge), true) = (of, end.laws >= Laws::Three) {
+            update(&mut self.end_marks, gauge, |marks| marks.insert(end_mark(end.id, end.at)));
         }
         let first = || EndCopies { by_any: Vec::new(), by_all, least: pair.clone(), has_laws_3: false };
         let mut copies = self.end_copies.get(&end.id).cloned().unwrap_or_else(first);
@@ -101,17 +138,18 @@ impl Recalls {
         (copies.least, copies.has_laws_3) = (copies.least.min(pair), copies.has_laws_3 || end.laws >= Laws::Three);
         for doubtful in copies.by_any.iter().filter(|id| copies.has_laws_3 && copies.by_all.binary_search(id).is_err())
         {
-            self.begin(
-                EffectId(Domain::Effect.hash(&[end.id.0, doubtful.0].concat())),
-                &copies.least.0,
-                &copies.least.1,
-            );
+            let renewal = EffectId(Domain::Effect.hash(&[end.id.0, doubtful.0].concat()));
+            self.begin(renewal, copies.least.0.clone(), None, &copies.least.1);
+            self.renewed.insert(renewal, *doubtful);
         }
         self.end_copies.insert(end.id, copies);
     }
 
     fn get(&self, id: &EffectId) -> Option<Recall<'_>> {
-        self.begun.get(id).map(|(gauge, text)| Recall { id: *id, gauge, text, end: self.ends.get(id).copied() })
+        let ((of, _, text), end) = (self.begun.get(id)?, self.ends.get(id).copied());
+        let first = std::iter::successors(Some(id), |id| self.renewed.get(id)).last()?;
+        let since = self.begun.get(first).filter(|(own, ..)| own == of).and_then(|(_, since, _)| *since);
+        Some(Recall { id: *id, of, since, text, end })
     }
 
     fn has_old_ends(&self) -> bool {
@@ -121,7 +159,7 @@ impl Recalls {
     /// A recall that some order or void has given an end that need not be seen, whether or not that one holds.
     pub fn resolvable(&self, id: &EffectId) -> Option<(&str, RecallEnd)> {
         let recall = self.get(id).filter(|_| self.ended_by_date.contains(id))?;
-        Some((recall.gauge, recall.end?))
+        Some((recall.of.gauge()?, recall.end?))
     }
 
     pub fn end_marks(&self, gauge: &str) -> impl Iterator<Item = EffectId> {
@@ -149,27 +187,48 @@ impl State {
     /// Those of one gauge, by id.
     pub fn recalls_of<'a>(&'a self, gauge: &'a str) -> impl Iterator<Item = Recall<'a>> {
         let ids = self.decisions.recalls.by_gauge.get(gauge).into_iter().flat_map(SortedSet::iter);
-        ids.filter_map(|id| self.recall(id)).filter(move |recall| recall.gauge == gauge)
+        ids.filter_map(|id| self.recall(id)).filter(move |recall| recall.of.gauge() == Some(gauge))
     }
 
-    /// For the state of [`RECALLS`]: the voids that it and `part`, whose state is `lane`, owe each other, each with the
+    /// Those of exactly this gauge or lot, by id.
+    pub(crate) fn recalls_of_suspect<'a>(&'a self, of: &'a Suspect) -> Vec<Recall<'a>> {
+        match of {
+            Suspect::Gauge(gauge) => self.recalls_of(gauge).collect(),
+            Suspect::Lot(lot) => {
+                lot.iter().take(1).flat_map(|field| self.recalls_with(field)).filter(|it| it.of == of).collect()
+            }
+        }
+    }
+
+    /// For the state of [`RECALLS`]: the voids and holds that it and `part`, whose state is `lane`, owe each other, each with the
     /// lane that must get it.
     ///
     /// A lane with no value that a recall covers needs no void for it yet, so ask again when it gets more patches.
-    pub fn voids_owed<'a>(&self, part: &'a str, lane: &State) -> Vec<(&'a str, Action)> {
+    pub fn steps_owed<'a>(&self, part: &'a str, lane: &State) -> Vec<(&'a str, Action)> {
+        self.steps_owed_before(part, lane, &[])
+    }
+
+    /// The same before an order whose own steps give the part these fields.
+    pub fn steps_owed_before<'a>(&self, part: &'a str, lane: &State, fields: &[&Fields]) -> Vec<(&'a str, Action)> {
         let mut owed = Vec::new();
-        for (gauge, voids) in lane.decisions.voided_gauges.iter() {
-            for (id, end, text) in voids.recalls() {
-                let listed = self.recall(&id);
-                if is_news(end, listed.map(|listed| listed.end)) {
-                    owed.push((RECALLS, Recall { id, gauge, text, end }.void()));
-                }
-                let behind = listed.filter(|listed| listed.gauge == gauge && is_news(listed.end, Some(end)));
-                owed.extend(behind.map(|listed| (part, listed.void())));
+        let mut compare = |carried: Recall<'_>| {
+            let listed = self.recall(&carried.id);
+            if is_news(carried.end, listed.map(|listed| listed.end)) {
+                owed.push((RECALLS, carried.step()));
             }
+            let behind = listed.filter(|listed| listed.of == carried.of && is_news(listed.end, Some(carried.end)));
+            owed.extend(behind.map(|listed| (part, listed.step())));
+        };
+        for (gauge, voids) in lane.decisions.voided_gauges.iter() {
+            let of = &Suspect::Gauge(gauge.clone());
+            voids.recalls().for_each(|(id, (since, end), text)| compare(Recall { id, of, since, text, end }));
         }
-        if !self.decisions.recalls.begun.is_empty() {
-            owed.extend(self.recalls_that_reach(lane).into_iter().map(|recall| (part, recall.void())));
+        lane.decisions.held_lots.iter().for_each(compare);
+        if !self.decisions.recalls.by_gauge.is_empty() {
+            owed.extend(self.recalls_that_reach(lane).into_iter().map(|recall| (part, recall.step())));
+        }
+        if self.has_recalled_lots() && part != RECALLS {
+            owed.extend(self.lots_that_reach(lane, fields).into_iter().map(|recall| (part, recall.step())));
         }
         owed
     }
@@ -194,7 +253,12 @@ impl State {
         }
         let reached = values.into_iter().flat_map(|(gauge, (earliest, views))| {
             let covers = move |recall: &Recall<'_>| {
-                earliest.is_some_and(|at| views.iter().any(|view| recall.covers(at, &evidence.views[*view as usize])))
+                let covers = |at, view: u32| recall.covers(at, &evidence.views[view as usize]);
+                let mut rows = evidence.gauge_uses[gauge as usize].rows.iter().rev().map(|row| evidence.row(*row));
+                match recall.since {
+                    Some(_) => rows.any(|row| covers(row.at, row.view)),
+                    None => earliest.is_some_and(|at| views.iter().any(|view| covers(at, *view))),
+                }
             };
             unnamed(&evidence.gauges[gauge as usize]).filter(covers)
         });
@@ -205,12 +269,18 @@ impl State {
 impl Recall<'_> {
     /// Whether it voids a value of its gauge that has this date, in a run with `seen`.
     pub fn covers(&self, at: Time, seen: &[EffectId]) -> bool {
-        let saw = |id: &EffectId| seen.binary_search(id).is_ok();
-        self.end.is_none_or(|end| at < end.at || saw(&UNDATED) || (end.must_be_seen && !saw(&self.id)))
+        covers(&self.id, (self.since, self.end), at, seen)
     }
 
-    fn void(&self) -> Action {
-        let what = Voided::Recalled { gauge: self.gauge.to_owned(), recall: self.id, end: self.end };
-        Action::Void { what, text: self.text.to_owned() }
+    /// What carries it into a lane.
+    fn step(&self) -> Action {
+        let (recall, end, text) = (self.id, self.end, self.text.to_owned());
+        match self.of {
+            Suspect::Gauge(gauge) => {
+                let since = self.since.filter(|_| end.is_none_or(|end| end.must_be_seen));
+                Action::Void { what: Voided::Recalled { gauge: gauge.clone(), recall, since, end }, text }
+            }
+            Suspect::Lot(lot) => Action::HoldLot { lot: lot.clone(), recall, ended: end.map(|end| end.at), text },
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The voids of one gauge in one lane.
 
-use super::recalls::join;
+use super::recalls::{Span, covers, is_older, join};
 use super::{Effect, Map, SortedMap, SortedSet, UNDATED};
 use crate::Laws;
 use twinlaw_history::entry::{RecallEnd, Time};
@@ -19,7 +19,9 @@ pub(crate) struct GaugeVoids {
     plain_of_laws_3: usize,
     /// Each recall that a void names, with all that they say of its end, and the least of their texts.
     recalls: SortedMap<EffectId, (Option<RecallEnd>, String)>,
-    /// How many of those have no end.
+    /// For those that spare older values, the earliest `since`.
+    bounds: SortedMap<EffectId, Time>,
+    /// How many have no end.
     open_recalls: usize,
     /// The latest end of any.
     recalled_before: Option<Time>,
@@ -52,8 +54,12 @@ impl GaugeVoids {
         self.note(effect.at, text);
     }
 
-    pub fn recall(&mut self, recall: EffectId, end: Option<RecallEnd>, at: Time, text: &str) {
+    pub fn recall(&mut self, recall: EffectId, (since, end): Span, at: Time, text: &str) {
         let known = self.recalls.get(&recall);
+        match known.map_or(since, |_| since.min(self.bounds.get(&recall).copied())) {
+            Some(since) => self.bounds.insert(recall, since),
+            None => _ = self.bounds.remove(&recall),
+        }
         let (was_open, end) = (known.is_some_and(|(end, _)| end.is_none()), join(end, known.and_then(|it| it.0)));
         let least_text = known.map_or(text, |(_, known)| text.min(known)).to_owned();
         self.open_recalls = self.open_recalls + usize::from(end.is_none()) - usize::from(was_open);
@@ -106,6 +112,11 @@ impl GaugeVoids {
     #[inline]
     pub fn strike(&self, laws: Laws, seen: &[EffectId], at: Time) -> bool {
         let missed = |id: EffectId| seen.binary_search(&id).is_err();
+        if laws >= Laws::Four && !self.bounds.is_empty() && self.bounds.values().any(|since| is_older(at, seen, *since))
+        {
+            return self.firm_mark.is_some_and(|(mark, voided_at)| at < voided_at || missed(mark))
+                || self.recalls().any(|(id, span, _)| covers(&id, span, at, seen));
+        }
         self.is_recalled()
             || Some(at) < self.before(laws)
             || self.mark(laws).is_some_and(|(mark, _)| missed(mark))
@@ -113,7 +124,7 @@ impl GaugeVoids {
             || (laws >= Laws::Three && self.recalled_before.is_some() && !missed(UNDATED))
     }
 
-    /// Whether a recall that has not ended voids the gauge's measurements, whatever their dates.
+    /// Whether a recall that has not ended voids the gauge's measurements, however late they are.
     pub fn is_recalled(&self) -> bool {
         self.open_recalls > 0
     }
@@ -124,14 +135,19 @@ impl GaugeVoids {
         self.recalled_before.max(self.mark(laws).filter(|_| laws > Laws::One).map(|(_, at)| at))
     }
 
+    /// Measurements that are known to be older than this are not void.
+    pub fn since(&self) -> Option<Time> {
+        self.bounds.values().min().copied().filter(|_| self.mark.is_none() && self.bounds.size() == self.recalls.size())
+    }
+
     /// What the lane's voids say of one recall: nothing, that it is open, or how it ended.
     pub fn of_recall(&self, recall: &EffectId) -> Option<Option<RecallEnd>> {
         self.recalls.get(recall).map(|(end, _)| *end)
     }
 
-    /// Each recall that they name, with its end and its text.
-    pub fn recalls(&self) -> impl Iterator<Item = (EffectId, Option<RecallEnd>, &str)> {
-        self.recalls.iter().map(|(id, (end, text))| (*id, *end, &**text))
+    /// Each recall that they name, with its span and its text.
+    pub fn recalls(&self) -> impl Iterator<Item = (EffectId, Span, &str)> {
+        self.recalls.iter().map(|(id, (end, text))| (*id, (self.bounds.get(id).copied(), *end), &**text))
     }
 
     /// The text of the latest void.

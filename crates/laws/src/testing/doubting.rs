@@ -111,7 +111,7 @@ impl Story {
     fn carry_recalls(&mut self, plant: usize) {
         let [recalls, lane] = [RECALLS, PART].map(|part| self.plants[plant].state(part));
         let doubts = recalls.doubts_owed(&lane).into_iter().map(|void| (PART, void));
-        for (part, void) in recalls.voids_owed(PART, &lane).into_iter().chain(doubts) {
+        for (part, void) in recalls.steps_owed(PART, &lane).into_iter().chain(doubts) {
             let order = Order::of_a_plant(format!("void-{}", self.whole.log.len()), part, void);
             self.write(plant, |site| _ = site.decide(&order));
         }

@@ -198,7 +198,7 @@ impl History {
             (site.state(RECALLS), site.state(part), site.heads(part).positions().last().copied());
         // A plant of laws 2 knows neither an end that must be seen, nor that a void puts its recall back.
         let is_known = |(lane, void): &(&str, Action)| site.laws >= Laws::Three || (*lane == part && void.schema() < 3);
-        let owed = recalls.voids_owed(part, &state).into_iter().find(is_known);
+        let owed = recalls.steps_owed(part, &state).into_iter().find(is_known);
         let piece = head.map(|head| Action::Piece { writer: site.writer, runs: vec![head.id], text: "lost".into() });
         let choice = self.rng.u8(..8);
         let order = match owed.or(piece.filter(|_| choice == 0).map(|piece| (part, piece))) {

@@ -261,7 +261,7 @@ impl<'a> Model<'a> {
         });
         voids.clone().any(|(what, voided_at)| match what {
             Voided::Gauge(name) => self.laws > Laws::One && Some(&**name) == gauge && at < voided_at,
-            Voided::Recalled { gauge: name, recall, end: Some(end) } => {
+            Voided::Recalled { gauge: name, recall, end: Some(end), .. } => {
                 let tells_of_it = |step: &Step, _: &Outcome| end_in_void(step) == Some(*recall);
                 let was_heard = event.heard.contains(recall)
                     || (event.sent_at.is_none() && !self.ids(&event.past, &tells_of_it).is_empty());

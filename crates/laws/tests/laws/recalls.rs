@@ -13,7 +13,7 @@ fn recall(kind: &str) -> Value {
 /// Writes the voids that P is owed or owes, and says how many there were.
 pub fn settle(site: &mut Site) -> usize {
     let (recalls, state) = (site.state(RECALLS), site.state(P));
-    let mut owed = recalls.voids_owed(P, &state);
+    let mut owed = recalls.steps_owed(P, &state);
     if owed.is_empty() && site.laws >= Laws::Four {
         let ends_it = |run: &&Arc<Run>| run.part() == RECALLS && run.summary().is_turning;
         let (enders, lane) =
@@ -435,4 +435,20 @@ fn with_right_clocks_the_values_that_followed_an_end_of_laws_2_still_count() {
     plant.ahead_ms = HOUR_MS;
     settle(&mut plant);
     assert_eq!(counting(&upgraded(&[&plant])), 1);
+}
+
+#[test]
+fn a_value_that_a_slow_tablet_dated_is_not_known_to_be_older_than_a_recalls_since() {
+    let mut plant = revised();
+    let mut tablet = peer(&plant, 2);
+    tablet.ahead_ms = -3_600_000;
+    tablet.patch(by_gauge());
+    let older = tablet.patch(with(by_gauge(), "at", "2027-01-15T06:00:00Z"));
+    plant.learn(&tablet);
+    plant.accept(with(recall("recall"), "since", "2027-01-15T07:30:00Z"));
+    assert_eq!((settle(&mut plant), counting(&plant)), (1, 1));
+    assert_eq!(plant.reading(P)["measurements"]["C1"]["id"], older.to_string());
+    assert_eq!(plant.reading(P)["voided_gauges"][0]["since"], "2027-01-15T07:30:00Z");
+    plant.accept(json!({"kind": "void", "gauge": "G", "text": "dropped"}));
+    assert_eq!(counting(&plant), 0);
 }

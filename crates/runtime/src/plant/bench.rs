@@ -11,7 +11,7 @@ use super::folded::{FoldedLane, Moment, Unsettled, in_causal_order};
 use super::standing::Standing;
 use super::{TickInput, WaitingOrder};
 use crate::replica::{Handle, load_in_batches};
-use crate::{Code, Error, Replica, Result};
+use crate::{Error, Replica, Result};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -247,13 +247,7 @@ impl<'a> Bench<'a> {
                 return Ok(Judged::Waits { unsettled: Vec::from_iter(unsettled), deferred: Vec::from_iter(deferred) });
             }
         }
-        settled.map(Judged::Now).map_err(|error| match error {
-            JudgeError::Lanes(error) => error,
-            too_large @ (JudgeError::TooLarge { .. } | JudgeError::TooWide) => {
-                Error::new(Code::TooLarge, too_large.to_string())
-            }
-            not_held @ JudgeError::BasisNotHeld { .. } => Error::new(Code::BasisNotHeld, not_held.to_string()),
-        })
+        Ok(Judged::Now(settled?))
     }
 
     /// Adds a judged order's runs to the tick: all, or on an error none.

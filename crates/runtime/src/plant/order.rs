@@ -111,6 +111,10 @@ impl WaitingOrder {
         if self.is_own { &[] } else { &self.part_hashes }
     }
 
+    pub(crate) fn order(&self) -> &Order {
+        &self.order
+    }
+
     pub fn key(&self) -> &str {
         self.order.key()
     }
@@ -205,7 +209,7 @@ impl Decision {
 
     /// The receipt that the store has for `order`. An order takes effect if any plant accepted it, so such a receipt
     /// goes before one that rejected it.
-    pub(super) fn stored(snapshot: &Snapshot, order: &Order) -> Result<Option<Decision>> {
+    pub(crate) fn stored(snapshot: &Snapshot, order: &Order) -> Result<Option<Decision>> {
         let runs = snapshot.orders(order.key_id(), order.parts())?;
         let answers = runs.iter().filter_map(|(run, proof)| Some((twinlaw_laws::Answer::of(run)?, run, proof)));
         let copies: Vec<_> = answers.filter(|(answer, ..)| answer.order == order.id()).collect();

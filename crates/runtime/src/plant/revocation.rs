@@ -9,7 +9,7 @@ mod remedies;
 use super::{Decision, WaitingOrder};
 use crate::replica::possible_twins;
 use crate::{Code, Commit, Error, Replica, Result};
-use remedies::{AUTHORITY, End, TrustedEnds, ends_in, orders_about};
+use remedies::{AUTHORITY, TrustedEnds, ends_in, orders_about};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,7 +19,7 @@ use twinlaw_store::{LoggedPack, Snapshot};
 
 impl WaitingOrder {
     /// For a client's order. With the key of one of these orders, it would take that one's place.
-    fn check_key(&self) -> Result<()> {
+    pub(crate) fn check_key(&self) -> Result<()> {
         if self.order.key().split_once('/').is_some_and(|(first, _)| first == AUTHORITY) {
             let detail =
                 format!("keys that start with \"{AUTHORITY}/\" are for the orders that plants write themselves");
@@ -186,15 +186,14 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
 fn trusted_ends(snapshot: &Snapshot, decrees: &[Decree]) -> Result<TrustedEnds> {
     let revocations = decrees.iter().filter_map(Decree::revocation);
     let trusts = revocations.map(|(writer, trusted)| Trust::new(snapshot, writer, &trusted));
-    let (trusts, mut ends) = (trusts.collect::<Result<Vec<_>>>()?, TrustedEnds::new());
+    let (trusts, mut ends) = (trusts.collect::<Result<Vec<_>>>()?, TrustedEnds::default());
     for (run, proof) in snapshot.load_proven(RECALLS, &snapshot.lane(RECALLS, Default::default())?)? {
         let mut is_trusted = true;
         for trust in trusts.iter().filter(|trust| trust.writer == run.writer()) {
             is_trusted &= trust.covers(&run, proof.as_ref().map(|proof| proof.seal.tip()))?;
         }
-        for End { recalls, at, mark, .. } in ends_in(&run).into_iter().filter(|_| is_trusted) {
-            let end = (at, mark);
-            recalls.into_iter().for_each(|id| _ = ends.entry(id).and_modify(|it| *it = end.min(*it)).or_insert(end));
+        if is_trusted {
+            ends.add(&run);
         }
     }
     Ok(ends)

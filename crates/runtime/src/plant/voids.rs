@@ -1,9 +1,10 @@
-//! The orders by which a plant carries the recalls of gauges into lanes.
+//! The orders by which a plant carries recalls into lanes. A lot's hold counts as a void here.
 
 use super::WaitingOrder;
 use crate::{Code, Error, Replica, Result};
+use std::collections::BTreeMap;
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Action, Entry, Resolved, Step, Voided, order_id};
+use twinlaw_history::entry::{Action, Entry, Fields, Resolved, Step, order_id};
 use twinlaw_laws::{Order, State};
 
 /// Stands for the person and the token in these orders.
@@ -45,9 +46,9 @@ impl Replica {
     }
 }
 
-/// The voids that a part, whose state is `lane`, and the lane of the recalls owe each other.
-pub(crate) fn voids_owed(recalls: &State, part: &str, lane: &State) -> Vec<Void> {
-    recalls.voids_owed(part, lane).into_iter().map(|(to, void)| (to.to_owned(), void)).collect()
+/// The voids that a part, whose state is `lane`, and the lane of the recalls owe each other. An order is about to give the part `fields`.
+pub(crate) fn voids_owed(recalls: &State, part: &str, lane: &State, fields: &[&Fields]) -> Vec<Void> {
+    recalls.steps_owed_before(part, lane, fields).into_iter().map(|(to, void)| (to.to_owned(), void)).collect()
 }
 
 /// Whether a run with these entries is one of a sweep's orders.
@@ -60,7 +61,30 @@ impl WaitingOrder {
     /// Whether a plant made it to carry recalls into lanes. Nothing that a lane holds or lacks changes its receipt, and
     /// it is about many parts, so it waits for no history and no other order.
     pub(crate) fn is_voiding(&self) -> bool {
-        self.order.steps().all(|(_, step)| matches!(step.action, Action::Void { what: Voided::Recalled { .. }, .. }))
+        self.order.steps().all(|(_, step)| step.action.carried_recall().is_some())
+    }
+
+    /// The fields that its steps give each part.
+    pub(crate) fn fields_by_part(&self) -> BTreeMap<&str, Vec<&Fields>> {
+        let mut fields = BTreeMap::<_, Vec<_>>::new();
+        for (part, step) in self.order.steps().filter(|(_, step)| !step.fields.is_empty()) {
+            fields.entry(part).or_default().push(&step.fields);
+        }
+        fields
+    }
+
+    /// A recall since a time that has not come would spare the values that are being taken now.
+    pub(crate) fn check_since(&self, now_ms: i64) -> Result<()> {
+        self.order.steps().try_for_each(|(_, step)| match step.action {
+            Action::Recall { since: Some(since), .. } if since.unix_ms() > now_ms => {
+                let since = twinlaw_laws::time_text(since);
+                Err(Error::new(
+                    Code::BadInput,
+                    format!("\"since\" is {since}, which has not come by this plant's clock"),
+                ))
+            }
+            _ => Ok(()),
+        })
     }
 
     /// For a client's order.

@@ -30,22 +30,34 @@ pub(super) fn terms_of(statuses: &[Status]) -> Vec<Term> {
 type Batch = (Vec<(String, Row)>, Option<String>);
 
 impl Moment<'_> {
-    /// The next parts with a prefix that either `clue` or the `archived` terms pick. Each row has all of its `needed` terms.
-    pub(super) fn batch(
+    /// The next `count` parts with a prefix that either `clue` or the `archived` terms pick, and the one after those.
+    pub(super) fn names(
         &self,
         (layers, clue, archived): (&Layers, &Clue, &[Term]),
         (prefix, from): (&str, &str),
-        needed: &[Vec<Term>],
         count: usize,
-    ) -> Result<Batch> {
-        let (snapshot, floor) = (&self.snapshot, self.snapshot.floor_position().0);
-        let mut names = snapshot.old_parts(archived, from, 0, count + 1)?;
+    ) -> Result<(Vec<String>, Option<String>)> {
+        let floor = self.snapshot.floor_position().0;
+        let mut names = self.snapshot.old_parts(archived, from, 0, count + 1)?;
         let logged = layers.search(from, clue).filter(|found| !matches!(found, Ok((_, row)) if row.last < floor));
         for found in logged.take(count + 1) {
             names.insert(found?.0);
         }
         let mut names = Vec::from_iter(names.into_iter().take_while(|part| part.starts_with(prefix)).take(count + 1));
         let next = (names.len() > count).then(|| names.remove(count));
+        Ok((names, next))
+    }
+
+    /// The same with their rows. Each has all of its `needed` terms.
+    pub(super) fn batch(
+        &self,
+        search @ (layers, ..): (&Layers, &Clue, &[Term]),
+        range: (&str, &str),
+        needed: &[Vec<Term>],
+        count: usize,
+    ) -> Result<Batch> {
+        let (snapshot, floor) = (&self.snapshot, self.snapshot.floor_position().0);
+        let (names, next) = self.names(search, range, count)?;
         let mut rows = layers.rows(&names)?;
         rows.iter_mut().for_each(|row| _ = row.take_if(|row| row.last < floor));
         let will_do = |row: &Row| row.first < self.end.0 && row.had_all(needed, self.end.0);

@@ -24,6 +24,11 @@ pub(super) struct Clue {
 }
 
 impl Clue {
+    /// What picks the same parts in the archive, if its keys are terms.
+    pub fn archived(&self) -> &[Term] {
+        if self.keys.is_empty() { &[twinlaw_archive::ANY_PART] } else { &self.keys }
+    }
+
     fn fits(&self, row: &Row) -> bool {
         row.last >= self.since || row.keys().any(|key| self.keys.contains(&key))
     }

@@ -5,17 +5,13 @@ use super::layers::{Clue, Layers, Rows};
 use super::row::{Kind, Row, Term, field_terms, status_term};
 use super::upkeep::STEP_FOLDS;
 use super::{Component, Moment};
-use crate::read::place_in_log;
 use crate::{Code, Error, Replica, Result};
 use parking_lot::MutexGuard;
 use serde::Serialize;
 use std::collections::BTreeSet;
-use twinlaw_history::cbor::Codec;
+use twinlaw_history::Hash;
 use twinlaw_history::entry::Fields;
-use twinlaw_history::{Hash, cbor_struct};
 use twinlaw_laws::Status;
-use twinlaw_store::Cursor;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A page that has any part ends after this many folds, about a second's work, even if it is not full.
 const PAGE_FOLDS_MAX: usize = 8192;
@@ -61,31 +57,6 @@ pub struct PartsPage {
     pub next: Option<String>,
 }
 
-/// What a listing carries from page to page.
-struct Bookmark {
-    /// The feed's.
-    cursor: String,
-    frontier: Hash,
-    /// A tablet had unsealed runs or withheld parts, so no position in the log names what it showed.
-    is_fleeting: bool,
-    from: String,
-}
-cbor_struct!(Bookmark { cursor, frontier, is_fleeting, from });
-
-impl Bookmark {
-    fn text(&self) -> String {
-        let bytes = self.to_cbor();
-        hex::encode([&bytes[..], &xxh3_64(&bytes).to_be_bytes()].concat())
-    }
-
-    fn parse(text: &str) -> Option<(Bookmark, Cursor)> {
-        let bytes = hex::decode(text).ok()?;
-        let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| xxh3_64(bytes).to_be_bytes() == **sum)?;
-        let bookmark = Bookmark::from_cbor(bytes).ok()?;
-        place_in_log(&bookmark.cursor).map(|cursor| (bookmark, cursor))
-    }
-}
-
 impl Replica {
     /// At most `limit` matching parts. With the `next` of a page, it goes on at that page's frontier.
     pub fn parts(&self, filter: &Filter, next: Option<&str>, limit: usize) -> Result<PartsPage> {
@@ -104,36 +75,7 @@ impl Replica {
         bookmark.from = bookmark.from.max(filter.prefix.clone());
         let (parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());
-        Ok(PartsPage {
-            parts,
-            withheld,
-            frontier,
-            changes,
-            next: from.map(|from| Bookmark { from, ..bookmark }.text()),
-        })
-    }
-
-    fn resume(&self, next: Option<&str>) -> Result<(Moment<'_>, Bookmark)> {
-        let (mut moment, frontier, cursor) = self.moment()?;
-        let Some(text) = next else {
-            let is_fleeting = !moment.unsealed.is_empty() || moment.withheld.is_waiting();
-            return Ok((moment, Bookmark { cursor, frontier, is_fleeting, from: String::new() }));
-        };
-        let (bookmark, cursor) = Bookmark::parse(text)
-            .ok_or_else(|| Error::new(Code::BadInput, "this is not a page's `next`: copy it whole"))?;
-        let stale = |why| Err(Error::new(Code::StaleCursor, format!("{why}: start the listing again")));
-        if moment.snapshot.has_dropped(cursor.position()) {
-            return stale("the first page is older than all that this plant keeps in its log");
-        }
-        if !moment.snapshot.continues(&cursor)? {
-            return stale("the last page was from another node, or from before this one was restored");
-        }
-        if !bookmark.is_fleeting {
-            (moment.end, moment.unsealed) = (cursor.position(), Default::default());
-        } else if bookmark.frontier != frontier {
-            return stale("this tablet's history has changed since the first page");
-        }
-        Ok((moment, bookmark))
+        Ok(PartsPage { parts, withheld, frontier, changes, next: from.map(|from| bookmark.text_from(from)) })
     }
 }
 

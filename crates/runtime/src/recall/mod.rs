@@ -1,4 +1,5 @@
-//! Questions about many parts: which ones match a filter, where they are used, and which a recall has yet to reach.
+//! Questions about many parts: which ones match a filter, where they are used, which a recall has yet to reach, and what
+//! an order would do to them.
 //!
 //! Listings come from the *catalogue*, which has a row for each part. Imports never touch it. It follows the log
 //! afterwards in two stages: a skim finds each run's part, writer, gauges, tags and fields, and a fold finds a lane's status.
@@ -7,8 +8,10 @@
 
 mod archived;
 mod arrivals;
+mod bookmark;
 mod catalogue;
 mod components;
+mod dry_run;
 mod hearing;
 mod layers;
 mod list;
@@ -23,9 +26,10 @@ mod uses;
 pub(crate) use arrivals::Arrivals;
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
+pub use dry_run::{Blocking, DryRun, DryRunRest, Reached, StatusChange};
 pub(crate) use hearing::Hearing;
 pub use list::{Filter, Listed, PartsPage};
-pub use sweep::{GaugeRecall, Sweep, Swept};
+pub use sweep::{ListedRecall, Sweep, Swept};
 pub use upkeep::Upkeep;
 pub use uses::{Use, Uses};
 

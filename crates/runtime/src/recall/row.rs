@@ -1,7 +1,8 @@
 //! What the catalogue knows of one part.
 
+use twinlaw_history::entry::Suspect;
 use twinlaw_history::{WriterId, cbor_struct};
-use twinlaw_laws::{State, Status};
+use twinlaw_laws::{Recall, State, Status};
 use twinlaw_store::LogPosition;
 
 pub(super) use twinlaw_archive::{Term, TermKind as Kind};
@@ -13,6 +14,15 @@ pub(super) fn status_term(status: Status) -> Term {
 /// A part with this field has one of these. The first proves it.
 pub(super) fn field_terms(field: (&str, &str)) -> [Term; 2] {
     [twinlaw_archive::field_term(field), Kind::VariedField.term(field.0)]
+}
+
+/// A lane that this recall calls for a step in has one of these.
+pub(super) fn terms_of_recall(recall: &Recall<'_>) -> Vec<Term> {
+    match recall.of {
+        Suspect::Gauge(gauge) => vec![Kind::Gauge.term(gauge)],
+        Suspect::Lot(_) if recall.end.is_some() => vec![Kind::Recall.term(recall.id.0)],
+        Suspect::Lot(lot) => lot.iter().take(1).flat_map(field_terms).collect(),
+    }
 }
 
 /// A layer's share of the facts about a part. Positions are in the log.

@@ -1,18 +1,18 @@
-//! Finding the lanes that are owed a void for a recalled gauge.
+//! Finding the lanes that are owed a void for a recalled gauge, or a hold for a recalled lot. Both are called voids here.
 //!
-//! The catalogue names the lanes that had the gauge when a recall began or ended, and the log those that get a value or
+//! The catalogue names the lanes that had the gauge or the field when a recall began or ended, and the log those that get a value or
 //! a void later. A sweep passes a lane only once it has seen that it is owed nothing, whichever plant wrote the void. A
 //! lane or a pack that cannot be read or written is set aside and tried again, so that it holds up no other.
 
 use super::layers::{Clue, after};
-use super::row::Kind;
+use super::row::terms_of_recall;
 use super::{Moment, Upkeep};
 use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, is_of_a_sweep, voids_owed};
 use crate::{Code, Error, Replica, Result, WaitingOrder};
 use serde::Serialize;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::cbor::{Codec, Reader};
-use twinlaw_history::entry::{Action, Entry, Sketch, Step, Voided};
+use twinlaw_history::entry::{Entry, FieldsRef, Sketch, Step};
 use twinlaw_history::{EffectId, Pack, Role, WriterId, cbor_struct};
 use twinlaw_laws::{RECALLS, Recall, State};
 use twinlaw_store::{Cursor, LogPosition, Snapshot};
@@ -24,8 +24,8 @@ const STEP_BYTES: u64 = 1 << 20;
 /// A restart looks again at up to this many of the catalogue's lanes, and about this much log.
 const LISTED_LANES: usize = 4096;
 const UNSAVED_BYTES_MAX: u64 = 8 << 20;
-/// For recalls of more gauges than this, it is cheaper to look at every lane than to search the catalogue.
-const SEARCHED_GAUGES_MAX: usize = 64;
+/// For recalls with more terms than this, it is cheaper to look at every lane than to search the catalogue.
+const SEARCHED_TERMS_MAX: usize = 64;
 /// The most voids in the order of a lane that was set aside. Fewer would cost a lane that is owed thousands their square.
 const OWN_ORDER_VOIDS_MAX: usize = 1024;
 /// With this many lanes set aside, the trouble is the plant's own, and the sweep waits for it to pass.
@@ -46,6 +46,14 @@ fn stage(recall: &Recall<'_>) -> Stage {
 /// Ascending.
 fn stages_of<'a>(recalls: impl Iterator<Item = Recall<'a>>) -> Vec<Stage> {
     BTreeSet::from_iter(recalls.map(|recall| stage(&recall))).into_iter().collect()
+}
+
+/// Picks each lane that one of these recalls may call for a void in.
+pub(super) fn clue_of(recalls: &[Recall<'_>]) -> Clue {
+    match BTreeSet::from_iter(recalls.iter().flat_map(terms_of_recall)) {
+        terms if terms.len() <= SEARCHED_TERMS_MAX => Clue { keys: Vec::from_iter(terms), since: u64::MAX },
+        _ => Clue::default(),
+    }
 }
 
 /// What needs no second look.
@@ -319,13 +327,7 @@ impl Sweep {
             |(stages, _): &&(Vec<_>, _)| !self.lacks_archive || unlisted.iter().all(|it| is_among(stages, it));
         let begun = begun.filter(goes_on);
         unlisted.retain(|recall| begun.is_none_or(|(stages, _)| is_among(stages, recall)));
-        let gauges = BTreeSet::from_iter(unlisted.iter().map(|recall| recall.gauge));
-        let clue = match gauges.len() {
-            ..=SEARCHED_GAUGES_MAX => {
-                Clue { keys: gauges.iter().map(|gauge| Kind::Gauge.term(gauge)).collect(), since: u64::MAX }
-            }
-            _ => Clue::default(),
-        };
+        let clue = clue_of(&unlisted);
         let from = begun.map_or("", |(_, from)| from);
         let (parts, next) = match from.strip_prefix(IN_ARCHIVE) {
             None => {
@@ -336,8 +338,7 @@ impl Sweep {
                 (parts, next.or(moment.snapshot.floor().map(|_| IN_ARCHIVE.to_owned())))
             }
             Some(from) => {
-                let terms = if clue.keys.is_empty() { &[twinlaw_archive::ANY_PART][..] } else { &clue.keys };
-                let parts = Vec::from_iter(moment.snapshot.old_parts(terms, from, 0, LISTED_LANES)?);
+                let parts = Vec::from_iter(moment.snapshot.old_parts(clue.archived(), from, 0, LISTED_LANES)?);
                 let next = parts.get(LISTED_LANES - 1).map(|last| format!("{IN_ARCHIVE}{}", after(last)));
                 self.lacks_archive = false;
                 (parts, next)
@@ -380,25 +381,28 @@ impl Sweep {
     }
 }
 
-/// Whether a run, whose entries were checked when it was admitted, has a value that a recall covers, or a void that says
-/// more or less of a recall than this plant knows, or whose end goes by its date.
+/// Whether a run, whose entries were checked when it was admitted, has a value or a field that a recall covers, or a void that
+/// says more or less of a recall than this plant knows, or whose end goes by its date.
 fn may_be_owed(entries: &[u8], seen: &[EffectId], recalls: &State) -> bool {
     let is_recalled = |value: Sketch<'_>| {
         let gauge = value.gauge.map(String::from_utf8_lossy);
         gauge.is_some_and(|gauge| recalls.recalls_of(&gauge).any(|recall| recall.covers(value.at(), seen)))
     };
-    let differs = |step: &Step| match &step.action {
-        Action::Void { what: Voided::Recalled { recall, end, .. }, .. } => {
-            recalls.recall(recall).is_none_or(|known| known.end != *end || end.is_some_and(|it| !it.must_be_seen))
+    let differs = |step: &Step| match step.action.carried_recall() {
+        Some((recall, end)) => {
+            recalls.recall(&recall).is_none_or(|known| known.end != end || end.is_some_and(|it| !it.must_be_seen))
         }
-        _ => false,
+        None => recalls.recalls_any_of(step.fields.borrowed()),
     };
+    let mut last = FieldsRef::default();
+    let mut is_of_a_lot = |fields| std::mem::replace(&mut last, fields) != fields && recalls.recalls_any_of(fields);
     let mut r = Reader::new(entries);
     while !r.is_done() {
         match Sketch::take(&mut r) {
-            Some(value) if is_recalled(value) => return true,
+            Some(value) if is_recalled(value) || is_of_a_lot(value.fields) => return true,
             Some(_) => {}
             None => match Entry::decode(&mut r) {
+                Ok(Entry::Patch(patch)) if is_of_a_lot(patch.fields) => return true,
                 Ok(Entry::Patch(_)) => {}
                 Ok(Entry::Submission(order)) => return order.steps.iter().any(differs),
                 _ => break,
@@ -424,7 +428,7 @@ impl Moment<'_> {
     fn owed(&self, recalls: &State, part: &str) -> Result<Vec<Void>> {
         // A clone of a busy lane's state makes the next patch copy its measurements.
         let look = |lane: &State| {
-            (voids_owed(recalls, part, lane), (!recalls.old_ends(lane).is_empty()).then(|| lane.clone()))
+            (voids_owed(recalls, part, lane, &[]), (!recalls.old_ends(lane).is_empty()).then(|| lane.clone()))
         };
         match self.state_or_later(part, look)?.unwrap_or_default() {
             (owed, Some(lane)) if owed.is_empty() => {
@@ -449,9 +453,13 @@ impl Moment<'_> {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct GaugeRecall {
+pub struct ListedRecall {
     pub id: EffectId,
-    pub gauge: String,
+    pub gauge: Option<String>,
+    /// In RFC 3339.
+    pub since: Option<String>,
+    /// The fields of a lot.
+    pub having: Option<BTreeMap<String, String>>,
     pub text: String,
     /// When an order ended it, in RFC 3339.
     pub ended: Option<String>,
@@ -485,8 +493,8 @@ impl Replica {
         }
     }
 
-    /// The fleet's recalls by gauge, the open ones last.
-    pub fn recalls(&self) -> Result<Vec<GaugeRecall>> {
+    /// The fleet's recalls by lot or gauge, the open ones last.
+    pub fn recalls(&self) -> Result<Vec<ListedRecall>> {
         if self.role() != Role::Plant {
             return Err(Error::new(Code::WrongRole, "a tablet knows only the voids of its own parts: ask a plant"));
         }
@@ -494,10 +502,12 @@ impl Replica {
         let moment = self.plants_moment();
         let (state, (passed, _)) = (moment.recalls()?, Passed::read(self, &moment.snapshot));
         let mut recalls: Vec<_> = state.recalls().collect();
-        recalls.sort_by_key(|recall| (recall.gauge, recall.end.is_none(), recall.end.map(|end| end.at)));
-        let shown = |recall: &Recall<'_>| GaugeRecall {
+        recalls.sort_by_key(|recall| (recall.of, recall.end.is_none(), recall.end.map(|end| end.at)));
+        let shown = |recall: &Recall<'_>| ListedRecall {
             id: recall.id,
-            gauge: recall.gauge.to_owned(),
+            gauge: recall.of.gauge().map(str::to_owned),
+            since: recall.since.map(twinlaw_laws::time_text),
+            having: recall.of.lot().map(|lot| lot.iter().map(|(name, text)| (name.into(), text.into())).collect()),
             text: recall.text.to_owned(),
             ended: recall.end.map(|end| twinlaw_laws::time_text(end.at)),
             in_doubt: recall.end.is_some_and(|end| end.is_in_doubt()),

@@ -151,7 +151,17 @@ fn run(seed: u64) -> usize {
                 bases.push((part, At::Basis(whole.basis_held(part).unwrap())));
             }
             _ if step % 16 == 15 => {
-                let recall = json!({ "kind": "recall", "gauge": rng.choice(NAMES), "text": "dropped" });
+                let recall = match rng.bool() {
+                    true => json!({ "kind": "recall", "gauge": rng.choice(NAMES), "text": "dropped" }),
+                    false => json!({ "kind": "recall", "having": { "heat": rng.choice(NAMES) }, "text": "brittle" }),
+                };
+                let order = keyed("dry", std::slice::from_ref(&recall));
+                place.set_faults(&[], 0.0);
+                assert_eq!(
+                    plant.dry_run(&order, NOW_MS).unwrap(),
+                    whole.dry_run(&order, NOW_MS).unwrap(),
+                    "seed {seed}"
+                );
                 decide(&plant, &archive, &format!("key-{step}"), &[recall]);
                 send(&plant, &whole);
             }

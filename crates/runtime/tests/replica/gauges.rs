@@ -36,7 +36,7 @@ fn accept_at(site: &Site, plant: &Replica, step: Value, minutes: i64) {
 }
 
 /// What `from` has committed since `tips`, which `to` cannot admit.
-fn deferred(from: &Replica, to: &Replica, tips: &[(WriterId, Vec<Tip>)]) -> Arc<Verified> {
+pub fn deferred(from: &Replica, to: &Replica, tips: &[(WriterId, Vec<Tip>)]) -> Arc<Verified> {
     let mut spool = to.store().spool();
     from.store().snapshot().missing(tips).for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());
     let suffix = verified(to, spool);
@@ -44,18 +44,18 @@ fn deferred(from: &Replica, to: &Replica, tips: &[(WriterId, Vec<Tip>)]) -> Arc<
     suffix
 }
 
-fn tips(node: &Replica) -> Vec<(WriterId, Vec<Tip>)> {
+pub fn tips(node: &Replica) -> Vec<(WriterId, Vec<Tip>)> {
     node.store().snapshot().all_tips().collect()
 }
 
-fn deliver(site: &Site, plant: &Replica, patches: &[Value]) -> std::ops::Range<twinlaw_store::LogPosition> {
+pub fn deliver(site: &Site, plant: &Replica, patches: &[Value]) -> std::ops::Range<twinlaw_store::LogPosition> {
     let tablet = site.tablet();
     record(&tablet, patches);
     send(&tablet, plant)
 }
 
 /// Runs a new sweep to its end, or through `orders_max` orders, and says how many it gave.
-fn sweep(plant: &Replica, orders_max: usize) -> usize {
+pub fn sweep(plant: &Replica, orders_max: usize) -> usize {
     let (mut sweep, mut orders) = (Sweep::default(), 0);
     while orders < orders_max {
         match sweep.step(plant).unwrap() {

@@ -8,6 +8,7 @@ mod gauges;
 mod journal;
 mod loading;
 mod losses;
+mod lots;
 mod no_room;
 mod pending;
 mod random;

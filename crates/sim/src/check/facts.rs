@@ -37,6 +37,7 @@ pub(super) struct RunFacts {
     pub is_hold: bool,
     /// For each patch, the number of the call that recorded it.
     pub calls: Vec<usize>,
+    pub heats: super::lots::Heats,
 }
 
 #[derive(Default)]
@@ -78,6 +79,7 @@ impl RunFacts {
                 .any(|(_, entry)| matches!(entry, Entry::Submission(it) if it.steps.iter().all(is_hold))),
             ids,
             calls,
+            heats: super::lots::Heats::of(run),
         }
     }
 }

@@ -14,6 +14,7 @@
 //! | `blind` | P9: a release is judged against what most plants held 5 s before |
 //! | `releases` | a plant never releases a part while it holds a failure or a hold for it |
 //! | `recalls` | no value counts that was taken before its gauge's recall ended |
+//! | `lots` | each part of a recalled lot is held, and none is released |
 //! | `stated` | a result counts whole, by its last correction, and only for its own operation |
 //! | `pieces` | no piece of a shift or an order is shown until the whole is gone for good |
 //! | `delivery` | a status claims no delivery that has not happened, and a backup restores |
@@ -31,6 +32,7 @@ pub(crate) mod eras;
 mod facts;
 mod holdings;
 mod keepers;
+mod lots;
 mod once;
 mod pieces;
 mod position;
@@ -124,6 +126,8 @@ pub(crate) struct Checker {
     keepers: keepers::Keepers,
     releases: releases::Releases,
     pub recalls: recalls::Recalls,
+    /// The heats whose recall some order has been sent to end.
+    cleared_heats: BTreeSet<String>,
     forgers: BTreeSet<WriterId>,
 }
 

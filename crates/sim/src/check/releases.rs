@@ -44,6 +44,10 @@ impl Releases {
         run.order.and_then(|(key, accepted)| self.orders.get(&key).filter(|_| accepted && !run.is_adopted))
     }
 
+    pub fn may_have_lifted(&self, part: &str) -> bool {
+        self.ended.contains(&holds_on(part))
+    }
+
     /// Those that are certainly open.
     pub fn open(&self) -> impl Iterator<Item = (EntryId, &str)> {
         let open = self.stops.iter().filter(|(_, (_, names))| !names.iter().any(|name| self.ended.contains(name)));
@@ -76,7 +80,12 @@ impl Checker {
             let place = finding.parse().ok().and_then(|id| self.recorded.place_of(id));
             self.releases.ended.extend(place.map(|place| copies_of(part, place)));
         }
-        self.recalls.add_order(key, of_kind("recall", "gauge"), of_kind("end-recall", "gauge"));
+        let steps = || order["steps"].as_array().into_iter().flatten();
+        if steps().all(|step| step["since"].is_null()) {
+            self.recalls.add_order(key, of_kind("recall", "gauge"), of_kind("end-recall", "gauge"));
+        }
+        let ends = steps().filter(|step| step["kind"] == "end-recall");
+        self.cleared_heats.extend(ends.filter_map(|step| step["having"]["heat"].as_str().map(str::to_owned)));
         self.releases.ended.extend(of_kind("lift", "part").iter().map(|part| holds_on(part)));
         let (releases, holds) = (of_kind("release", "part"), of_kind("hold", "part"));
         let new = Order { releases, holds, may_be_stale: false, first_sent_ms: now_ms };
@@ -104,7 +113,7 @@ impl Checker {
 
     /// `tick` is the plant's own, and is not among its holdings yet. The job that made it was handed out at `decided_ms`.
     pub(super) fn check_releases(&mut self, world: &World, node: NodeId, tick: &PackFacts, decided_ms: u64) {
-        for run in &tick.runs {
+        for (index, run) in tick.runs.iter().enumerate() {
             let (machine, releases, part) = (&self.machines[&node], &self.releases, &run.part);
             let Some(order) = releases.accepted(run).filter(|order| order.releases.contains(part)) else { continue };
             for (id, _) in releases.open().filter(|(_, of)| of == part) {
@@ -114,6 +123,7 @@ impl Checker {
                     shelved_ms.is_some_and(|ms| *ms < order.first_sent_ms) || machine.holdings.things.contains(&id.0);
                 demand!("releases", !is_held, "{node} released {part} while it held the failure or hold {id:?}");
             }
+            self.check_release_of_a_lot(node, &tick.runs[..=index]);
             if !order.may_be_stale {
                 self.check_not_blind(world, node, part, decided_ms);
             }

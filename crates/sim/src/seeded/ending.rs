@@ -63,6 +63,7 @@ impl Run {
         self.find_flipped_bits();
         self.check_promptness();
         self.check.check_recalls(&self.world);
+        self.check.check_lots(&self.world);
         self.check.check_stated(&self.world);
         for node in self.nodes() {
             self.check.check_reads(&self.world, node);
@@ -97,6 +98,10 @@ impl Run {
             self.back_up_a_returned_shift();
         } else if self.one_in(8) {
             self.repeat_a_recalled_value();
+        } else if self.one_in(8) {
+            self.recall_since_with_a_slow_tablet();
+        } else if self.rng.bool() {
+            self.order_after_a_dry_run();
         }
         self.finish_agenda();
         self.converge();
@@ -356,7 +361,7 @@ impl Run {
     }
 
     /// Traffic falls to heartbeats, and then stays there.
-    fn go_quiet(&mut self) {
+    pub(super) fn go_quiet(&mut self) {
         let deadline_ms = self.world.now_ms() + DRAIN_MS + WITNESS_MS;
         let is_idle_for = |run: &mut Run, duration_ms: u64| {
             let (bytes, packs) = (run.world.bytes_sent(), run.check.packs());

@@ -11,6 +11,7 @@ mod forgery;
 mod leaving;
 mod loads;
 mod lost_cause;
+mod lots;
 mod mending;
 mod orders;
 mod overflow;

@@ -42,7 +42,7 @@ impl Run {
         json!({"kind": "revise", "part": part, "revision": upper, "characteristics": characteristics})
     }
 
-    fn draw_step(&mut self, plant: NodeId) -> Value {
+    pub(super) fn draw_step(&mut self, plant: NodeId) -> Value {
         let (part, other) = (self.draw_part(), self.draw_part());
         let reading = self.world.read(plant, &part).unwrap_or_default();
         let mut listed = |field: &str| {

@@ -30,6 +30,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (1, ("work: carry a file", Run::carry_file)),
     (1, ("work: import an invalid file", Run::import_forgery)),
     (1, ("work: recall a gauge", Run::recall)),
+    (1, ("work: recall a lot", Run::recall_a_lot)),
     (1, ("work: more than a batch takes", Run::overflow)),
     (1, ("work: decree", Run::decree)),
     (1, ("work: clear a suffix", Run::clear_suffix)),

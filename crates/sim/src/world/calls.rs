@@ -1,6 +1,7 @@
 //! What a user can ask of a node.
 
 use super::{NodeId, PATIENCE_MS, World};
+use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{
@@ -142,5 +143,13 @@ impl World {
         self.process(node).ok_or_else(down)?;
         Ok(serde_json::from_slice(&self.fetching(node, |it| it.reading(part, &At::Latest))?)
             .expect("a reading is JSON"))
+    }
+
+    /// The status of each part that a plant lists.
+    pub fn statuses(&self, plant: NodeId, filter: &twinlaw_runtime::Filter) -> BTreeMap<String, twinlaw_laws::Status> {
+        let page =
+            |next: Option<&str>| self.fetching(plant, |it| it.parts(filter, next, 64)).expect("a healthy plant lists");
+        let pages = std::iter::successors(Some(page(None)), |last| last.next.as_deref().map(|next| page(Some(next))));
+        pages.flat_map(|page| page.parts).map(|listed| (listed.part, listed.status)).collect()
     }
 }

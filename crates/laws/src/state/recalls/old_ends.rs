@@ -31,9 +31,9 @@ impl State {
     /// For the same state: the voids that `lane` is owed before its release is judged. They strike nothing, and tell the lane
     /// which ends are in doubt.
     pub fn doubts_owed(&self, lane: &State) -> Vec<Action> {
-        let is_named = |it: &Recall<'_>| lane.decisions.voided_gauges.get(it.gauge)?.of_recall(&it.id);
+        let is_named = |it: &Recall<'_>| lane.decisions.voided_gauges.get(it.of.gauge()?)?.of_recall(&it.id);
         let in_doubt = self.old_ends(lane).into_iter().filter(|it| it.end.is_some_and(|end| end.is_in_doubt()));
-        in_doubt.filter(|it| is_named(it).is_none()).map(|it| it.void()).collect()
+        in_doubt.filter(|it| is_named(it).is_none()).map(|it| it.step()).collect()
     }
 }
 
@@ -86,7 +86,7 @@ impl Recall<'_> {
     /// Each with its place in the run.
     fn spared_in<'a>(&'a self, run: &'a Run) -> impl Iterator<Item = (u32, EntryId)> + use<'a> {
         (0..).zip(run.entries()).filter_map(|(place, (position, entry))| match entry {
-            Entry::Patch(Patch { at, body: Body::Measure(it), .. }) if it.gauge == Some(self.gauge) => {
+            Entry::Patch(Patch { at, body: Body::Measure(it), .. }) if it.gauge == self.of.gauge() => {
                 self.spares_by_date(at, &run.header().seen).then_some((place, position.id))
             }
             _ => None,

@@ -1,15 +1,16 @@
-//! Listing parts, where they are used, and the recalls of gauges.
+//! Listing parts, where they are used, the recalls, and dry runs.
 
 use super::page_limit;
-use crate::api::input::{FieldsQuery, JsonUpload, Names, NoQuery, Query};
+use crate::api::input::{FieldsQuery, JsonUpload, Names, NoQuery, Query, Upload};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits};
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use std::collections::BTreeSet;
 use twinlaw_laws::Status;
-use twinlaw_runtime::{Code, Filter, PartsPage, Uses};
+use twinlaw_runtime::{Code, Filter, ORDER_BYTES_MAX, PartsPage, Uses, WaitingOrder, wall_ms};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new()
@@ -17,6 +18,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/uses", get(uses_of_one).post(uses_of_many))
         .route("/v1/known", post(known))
         .route("/v1/recalls", get(recalls))
+        .route("/v1/dry-run", post(dry_run))
 }
 
 #[derive(serde::Deserialize)]
@@ -87,4 +89,13 @@ async fn known(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<J
 
 async fn recalls(State(api): State<Api>, _: NoQuery) -> Answer<Json<serde_json::Value>> {
     api.reads.read(|runtime| Ok(Json(serde_json::json!({ "recalls": runtime.replica().recalls()? })))).await
+}
+
+async fn dry_run(State(api): State<Api>, _: NoQuery, body: Upload<ORDER_BYTES_MAX>) -> Answer<Response> {
+    let order = api.recalls.run(move |_| Ok(WaitingOrder::parse(body.bytes()?, "dry run")?)).await?;
+    let (mut run, mut rest) = api.recalls.read(move |it| Ok(it.replica().begin_dry_run(&order, wall_ms())?)).await?;
+    while let Some(next) = rest {
+        rest = run.add(api.recalls.read(move |it| Ok(it.replica().continue_dry_run(&next)?)).await?);
+    }
+    api.recalls.run(|_| Ok(Json(run).into_response())).await
 }

@@ -5,7 +5,8 @@ use crate::plant::folded::Moment;
 use crate::plant::revocation::is_owed_an_order;
 use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, voids_owed};
 use crate::{Result, WaitingOrder};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::entry::Fields;
 use twinlaw_laws::{RECALLS, State};
 
 impl OpenLane {
@@ -19,13 +20,15 @@ impl Bench<'_> {
     /// As [`Bench::judge`]. But each lane that a release reads first gets the voids that it is owed for recalls, in
     /// this tick. For the orders that a revocation calls for there, the release waits.
     pub fn judge_after_recalls(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
+        waiting.check_since(self.input.now_ms)?;
         loop {
             let judged = self.judge(waiting)?;
             let (Judged::Now(judgement), true) = (&judged, waiting.releases()) else { return Ok(judged) };
             let lane = self.open(RECALLS)?;
             let (admitted, held) = (lane.settled.state.clone(), lane.fullest().clone());
             let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
-            let mut owed = self.owed(&admitted, &judgement.read);
+            let fields = if held.has_recalled_lots() { waiting.fields_by_part() } else { BTreeMap::new() };
+            let mut owed = self.owed(&admitted, &judgement.read, &fields);
             if owed.is_empty() {
                 owed = self.owed_for_old_ends(&admitted, &judgement.read)?;
             }
@@ -33,7 +36,7 @@ impl Bench<'_> {
                 // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
                 let mut awaited = BTreeSet::new();
                 for part in judgement.read.iter().filter(|_| !deferred.is_empty()) {
-                    if is_unknown || !self.owed(&held, std::slice::from_ref(part)).is_empty() {
+                    if is_unknown || !self.owed(&held, std::slice::from_ref(part), &fields).is_empty() {
                         awaited.extend(deferred.iter().filter(|it| !self.lanes[part].settled.state.has_cleared(it)));
                     }
                 }
@@ -77,14 +80,15 @@ impl Bench<'_> {
         Ok(owed)
     }
 
-    /// What these lanes, which have just been read, are owed for the recalls in `recalls`.
-    fn owed(&self, recalls: &State, parts: &[String]) -> Vec<Void> {
+    /// What these lanes, which have just been read, are owed for the recalls in `recalls`. The order gives them `fields`.
+    fn owed(&self, recalls: &State, parts: &[String], fields: &BTreeMap<&str, Vec<&Fields>>) -> Vec<Void> {
         let owed = |part: &String| {
             let OpenLane { settled, widest, .. } = &self.lanes[part];
+            let fields = fields.get(&**part).map_or(&[][..], Vec::as_slice);
             // The release is judged on the settled lane, so a void that is only deferred does not count as written.
-            let mut owed = voids_owed(recalls, part, &settled.state);
+            let mut owed = voids_owed(recalls, part, &settled.state, fields);
             if let Some(widest) = widest.as_ref().filter(|_| owed.is_empty()) {
-                owed = voids_owed(recalls, part, &widest.state);
+                owed = voids_owed(recalls, part, &widest.state, fields);
                 owed.retain(|(lane, _)| lane == part);
             }
             owed

@@ -2,7 +2,7 @@
 
 use crate::{Result, WaitingOrder};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, RecallEnd, Step, Time, Voided, effect_id};
+use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, RecallEnd, Step, Suspect, Time, Voided, effect_id};
 use twinlaw_history::{Domain, EffectId, Run};
 use twinlaw_laws::{Laws, Order, RECALLS, end_mark, order_of};
 
@@ -11,28 +11,50 @@ pub(super) const AUTHORITY: &str = "revocation";
 
 /// An accepted `end-recall`, or a `resolve` of a recall's end.
 pub(super) struct End {
-    gauge: String,
-    pub recalls: Vec<EffectId>,
-    pub at: Time,
+    of: Suspect,
+    recalls: Vec<EffectId>,
+    at: Time,
     /// What values that follow it list. They list none for an end of laws 2.
-    pub mark: Option<EffectId>,
+    mark: Option<EffectId>,
 }
 
-/// By recall, the time and the mark of the trusted order that first ended it.
-pub(super) type TrustedEnds = BTreeMap<EffectId, (Time, Option<EffectId>)>;
+/// What trusted orders say of the recalls.
+#[derive(Default)]
+pub(super) struct TrustedEnds {
+    /// By recall, the time and the mark of the one that first ended it.
+    ends: BTreeMap<EffectId, (Time, Option<EffectId>)>,
+    since: BTreeMap<EffectId, Time>,
+}
+
+impl TrustedEnds {
+    pub fn add(&mut self, run: &Run) {
+        for End { recalls, at, mark, .. } in ends_in(run) {
+            for id in recalls {
+                self.ends.entry(id).and_modify(|it| *it = (at, mark).min(*it)).or_insert((at, mark));
+            }
+        }
+        let Some((submission, _)) = order_of(run) else { return };
+        let order = submission.order_id(RECALLS);
+        for (index, step) in submission.indexed_steps() {
+            if let Action::Recall { since: Some(since), .. } = step.action {
+                self.since.insert(effect_id(&order, index), since);
+            }
+        }
+    }
+}
 
 pub(super) fn ends_in(run: &Run) -> Vec<End> {
     let accepted = order_of(run).filter(|(_, receipt)| run.part() == RECALLS && receipt.rejection.is_none());
     let Some((submission, receipt)) = accepted else { return Vec::new() };
     let (order, at) = (submission.order_id(RECALLS), receipt.at);
     let end = |((index, step), outcome): ((u32, &Step), Outcome)| match (&step.action, outcome) {
-        (Action::EndRecall { gauge, .. }, Outcome::RecallEnded { recalls }) => {
+        (Action::EndRecall { of, .. }, Outcome::RecallEnded { recalls }) => {
             let mark = (Laws::of(run) >= Laws::Three).then(|| end_mark(effect_id(&order, index), at));
-            Some(End { gauge: gauge.clone(), recalls, at, mark })
+            Some(End { of: of.clone(), recalls, at, mark })
         }
         // No other order has said the same, so it stands for a recall of its own.
         (_, Outcome::EndResolved { gauge, .. }) => {
-            Some(End { gauge, recalls: vec![effect_id(&order, index)], at, mark: None })
+            Some(End { of: Suspect::Gauge(gauge), recalls: vec![effect_id(&order, index)], at, mark: None })
         }
         _ => None,
     };
@@ -86,25 +108,28 @@ pub(super) fn orders_about<'e>(
     Ok(orders.collect())
 }
 
-/// An end cannot be taken back, so its gauge is recalled anew. If trusted orders ended the same recalls, the new one has ended
+/// An end cannot be taken back, so its gauge or lot is recalled anew. If trusted orders ended the same recalls, the new one has ended
 /// already. It is named by the mark of such an order, and so strikes only the values that are not known to follow that.
 fn recalls_anew(run: &Run, ends: Vec<End>, trusted: &TrustedEnds, text: &str) -> Vec<Action> {
-    let mut gauges = BTreeMap::<_, (Time, Vec<_>)>::new();
-    ends.into_iter().for_each(|end| gauges.entry(end.gauge).or_insert((end.at, Vec::new())).1.extend(end.recalls));
-    let anew = |(gauge, (untrusted_at, recalls)): (String, (Time, Vec<_>))| {
-        let Some(ends) = recalls.iter().map(|id| trusted.get(id).copied()).collect::<Option<BTreeSet<_>>>() else {
-            return vec![Action::Recall { gauge, text: text.to_owned() }];
+    let mut suspects = BTreeMap::<_, (Time, Vec<_>)>::new();
+    ends.into_iter().for_each(|end| suspects.entry(end.of).or_insert((end.at, Vec::new())).1.extend(end.recalls));
+    let anew = |(of, (untrusted_at, recalls)): (Suspect, (Time, Vec<_>))| {
+        let since = of.gauge().and_then(|_| recalls.iter().map(|id| trusted.since.get(id).copied()).min()?);
+        let Some(ends) = recalls.iter().map(|id| trusted.ends.get(id).copied()).collect::<Option<BTreeSet<_>>>() else {
+            return vec![Action::Recall { of, since, text: text.to_owned() }];
         };
+        let Suspect::Gauge(gauge) = of else { return Vec::new() };
         let marked = ends.iter().filter_map(|(at, mark)| Some(((*mark)?, RecallEnd::new(*at, true))));
         let by_date = ends.iter().rfind(|(at, mark)| mark.is_none() && *at > untrusted_at).map(|(at, _)| {
             let recall = EffectId(Domain::Effect.hash(&[&run.last().id.0, gauge.as_bytes()].concat()));
             (recall, RecallEnd::new(*at, false))
         });
-        let void = |(recall, end)| {
-            let what = Voided::Recalled { gauge: gauge.clone(), recall, end: Some(end) };
+        let void = |(recall, end): (_, RecallEnd)| {
+            let since = since.filter(|_| end.must_be_seen);
+            let what = Voided::Recalled { gauge: gauge.clone(), recall, since, end: Some(end) };
             Action::Void { what, text: text.to_owned() }
         };
         marked.chain(by_date).map(void).collect()
     };
-    gauges.into_iter().flat_map(anew).collect()
+    suspects.into_iter().flat_map(anew).collect()
 }

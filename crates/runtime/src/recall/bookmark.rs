@@ -1,0 +1,65 @@
+//! Coming back to a frontier, so that an answer which takes many steps holds nothing between them.
+
+use super::Moment;
+use crate::read::place_in_log;
+use crate::{Code, Error, Replica, Result};
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Hash, cbor_struct};
+use twinlaw_store::Cursor;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// What a pass through the parts carries from page to page.
+pub(super) struct Bookmark {
+    /// The feed's.
+    pub cursor: String,
+    pub frontier: Hash,
+    /// A tablet had unsealed runs or withheld parts, so no position in the log names what it showed.
+    is_fleeting: bool,
+    pub from: String,
+}
+cbor_struct!(Bookmark { cursor, frontier, is_fleeting, from });
+
+impl Bookmark {
+    pub fn text(&self) -> String {
+        let bytes = self.to_cbor();
+        hex::encode([&bytes[..], &xxh3_64(&bytes).to_be_bytes()].concat())
+    }
+
+    /// For going on at another name.
+    pub fn text_from(self, from: String) -> String {
+        Bookmark { from, ..self }.text()
+    }
+
+    fn parse(text: &str) -> Option<(Bookmark, Cursor)> {
+        let bytes = hex::decode(text).ok()?;
+        let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| xxh3_64(bytes).to_be_bytes() == **sum)?;
+        let bookmark = Bookmark::from_cbor(bytes).ok()?;
+        place_in_log(&bookmark.cursor).map(|cursor| (bookmark, cursor))
+    }
+}
+
+impl Replica {
+    /// With no bookmark, it begins at all that is held now.
+    pub(super) fn resume(&self, next: Option<&str>) -> Result<(Moment<'_>, Bookmark)> {
+        let (mut moment, frontier, cursor) = self.moment()?;
+        let Some(text) = next else {
+            let is_fleeting = !moment.unsealed.is_empty() || moment.withheld.is_waiting();
+            return Ok((moment, Bookmark { cursor, frontier, is_fleeting, from: String::new() }));
+        };
+        let (bookmark, cursor) = Bookmark::parse(text)
+            .ok_or_else(|| Error::new(Code::BadInput, "this is not a page's `next`: copy it whole"))?;
+        let stale = |why| Err(Error::new(Code::StaleCursor, format!("{why}: start the listing again")));
+        if moment.snapshot.has_dropped(cursor.position()) {
+            return stale("the first page is older than all that this plant keeps in its log");
+        }
+        if !moment.snapshot.continues(&cursor)? {
+            return stale("the last page was from another node, or from before this one was restored");
+        }
+        if !bookmark.is_fleeting {
+            (moment.end, moment.unsealed) = (cursor.position(), Default::default());
+        } else if bookmark.frontier != frontier {
+            return stale("this tablet's history has changed since the first page");
+        }
+        Ok((moment, bookmark))
+    }
+}

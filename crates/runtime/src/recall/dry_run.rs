@@ -1,0 +1,229 @@
+//! What an order would do at one frontier. Nothing is written, and the scheduler is not involved.
+
+use super::Moment;
+use super::archived::BATCH_PARTS;
+use super::layers::Clue;
+use super::sweep::clue_of;
+use crate::plant::voids::voids_owed;
+use crate::{Code, Decision, Error, Replica, Result, WaitingOrder};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use twinlaw_history::entry::{Action, Fields, Rejection, Time};
+use twinlaw_history::{Basis, Hash, Lane, Role};
+use twinlaw_laws::{Lanes, RECALLS, Rehearsal, Since, State, Status, explain, rehearse, since};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct DryRun {
+    pub frontier: Hash,
+    /// `accepted` or `rejected`.
+    pub would_be: &'static str,
+    /// The order has a receipt already, so it would only get that again.
+    pub repeated: bool,
+    pub blockers: Vec<Blocking>,
+    /// By part. A rejected order has none.
+    pub changes: Vec<StatusChange>,
+    /// How many parts it would take effect on, whether or not their status changes.
+    pub parts_reached: u64,
+}
+
+/// One reason why a step fails.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Blocking {
+    pub step: u32,
+    pub part: String,
+    pub reason: &'static str,
+    pub detail: &'static str,
+    pub blocked_by: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct StatusChange {
+    pub part: String,
+    /// None for a part with no history.
+    pub from: Option<Status>,
+    pub to: Status,
+}
+
+/// The parts that a dry run of a recall has yet to look at.
+#[derive(Clone)]
+pub struct DryRunRest {
+    bookmark: String,
+    recalling: Arc<Recalling>,
+}
+
+struct Recalling {
+    /// As the order would leave them.
+    recalls: State,
+    clue: Clue,
+    /// The order's own parts, which have been looked at.
+    named: BTreeSet<String>,
+    at: Time,
+}
+
+/// What it found in some of them.
+#[derive(Default)]
+pub struct Reached {
+    changes: Vec<StatusChange>,
+    parts: u64,
+    rest: Option<DryRunRest>,
+}
+
+impl Blocking {
+    fn new(part: String, Rejection { step, reason, blocked_by, .. }: Rejection) -> Blocking {
+        let blocked_by = blocked_by.iter().map(ToString::to_string).collect();
+        Blocking { step, part, reason: reason.name(), detail: explain(reason), blocked_by }
+    }
+}
+
+impl Reached {
+    fn add(&mut self, part: String, before: Option<&State>, after: &State) {
+        let (from, to) = (before.map(State::status), after.status());
+        self.changes.extend((from != Some(to)).then_some(StatusChange { part, from, to }));
+        self.parts += 1;
+    }
+}
+
+impl DryRun {
+    fn new(frontier: Hash, blockers: Vec<Blocking>) -> DryRun {
+        let would_be = if blockers.is_empty() { "accepted" } else { "rejected" };
+        DryRun { frontier, would_be, repeated: false, blockers, changes: Vec::new(), parts_reached: 0 }
+    }
+
+    /// It is whole once this returns None.
+    pub fn add(&mut self, Reached { changes, parts, rest }: Reached) -> Option<DryRunRest> {
+        self.changes.extend(changes);
+        self.parts_reached += parts;
+        if rest.is_none() {
+            self.changes.sort_by(|a, b| a.part.cmp(&b.part));
+        }
+        rest
+    }
+}
+
+impl Replica {
+    /// All steps of a dry run, on a thread that may wait for the archive.
+    pub fn dry_run(&self, order: &WaitingOrder, now_ms: i64) -> Result<DryRun> {
+        let (mut run, mut rest) = self.fetching(|| self.begin_dry_run(order, now_ms))?;
+        while let Some(next) = rest {
+            rest = run.add(self.fetching(|| self.continue_dry_run(&next))?);
+        }
+        Ok(run)
+    }
+
+    /// Judges the order's own steps. If it begins, ends or resolves a recall, there is a rest.
+    pub fn begin_dry_run(&self, waiting: &WaitingOrder, now_ms: i64) -> Result<(DryRun, Option<DryRunRest>)> {
+        if self.role() != Role::Plant {
+            return Err(Error::new(Code::WrongRole, "this node is a tablet, which judges no orders: ask a plant"));
+        }
+        waiting.check_key()?;
+        let ((moment, bookmark), order) = (self.resume(None)?, waiting.order());
+        self.touch_lanes(&moment.snapshot, order.parts().chain([RECALLS]).filter(|part| !self.is_folded(part)))?;
+        if let Some(Decision { answer, .. }) = Decision::stored(&moment.snapshot, order)? {
+            let part = |it: &Rejection| order.steps().nth(it.step as usize).map_or("", |(part, _)| part).to_owned();
+            let blockers = Vec::from_iter(answer.rejection.map(|it| Blocking::new(part(&it), it)));
+            return Ok((DryRun { repeated: true, ..DryRun::new(bookmark.frontier, blockers) }, None));
+        }
+        waiting.check_since(now_ms)?;
+        let (at, recalls) =
+            (Time::saturating_from_unix_ms(now_ms), moment.state(RECALLS, State::clone)?.unwrap_or_default());
+        let mut lanes = Source {
+            moment: &moment,
+            recalls: waiting.releases().then_some((&recalls, at)),
+            fields: waiting.fields_by_part(),
+            expected: order.steps().filter(|(_, step)| step.expect.is_some()).map(|(part, _)| part).collect(),
+            before: BTreeMap::new(),
+        };
+        let mut states = match rehearse(order, at, &mut lanes)? {
+            Rehearsal::Accepted(states) => states,
+            Rehearsal::Rejected(all) => {
+                let blockers = all.into_iter().map(|(part, rejection)| Blocking::new(part, rejection));
+                return Ok((DryRun::new(bookmark.frontier, blockers.collect()), None));
+            }
+        };
+        let recalling = states.remove(RECALLS).and_then(|after| {
+            let changed = Vec::from_iter(after.recalls().filter(|it| recalls.recall(&it.id) != Some(*it)));
+            let clue = (!changed.is_empty()).then(|| clue_of(&changed))?;
+            Some(Arc::new(Recalling { recalls: after, clue, named: states.keys().cloned().collect(), at }))
+        });
+        let (mut run, mut reached) = (DryRun::new(bookmark.frontier, Vec::new()), Reached::default());
+        for (part, state) in states {
+            let owed = recalling.as_ref().map(|it| moment.steps_owed(&it.recalls, &part, &state, &[])).transpose()?;
+            let after = state.once_paid(&part, owed.unwrap_or_default(), at);
+            reached.add(part.clone(), lanes.before.get(&part), &after);
+        }
+        reached.rest = recalling.map(|recalling| DryRunRest { bookmark: bookmark.text(), recalling });
+        let rest = run.add(reached);
+        Ok((run, rest))
+    }
+
+    /// Looks at the next parts that a recall may reach. After an error it can be called again.
+    pub fn continue_dry_run(&self, DryRunRest { bookmark, recalling }: &DryRunRest) -> Result<Reached> {
+        let ((moment, bookmark), Recalling { recalls, clue, named, at }) = (self.resume(Some(bookmark))?, &**recalling);
+        let (parts, next) = self.mending_catalogue(|| {
+            moment.names((&moment.layers()?.0, clue, clue.archived()), ("", &bookmark.from), BATCH_PARTS)
+        })?;
+        self.touch_lanes(&moment.snapshot, parts.iter().map(String::as_str).filter(|part| !self.is_folded(part)))?;
+        let mut reached = Reached::default();
+        for part in parts.into_iter().filter(|part| !named.contains(part) && part != RECALLS) {
+            let Some(before) = moment.state(&part, State::clone)? else { continue };
+            let owed = moment.steps_owed(recalls, &part, &before, &[])?;
+            if !owed.is_empty() {
+                let after = before.clone().once_paid(&part, owed, *at);
+                reached.add(part, Some(&before), &after);
+            }
+        }
+        let rest = |from| DryRunRest { bookmark: bookmark.text_from(from), recalling: recalling.clone() };
+        Ok(Reached { rest: next.map(rest), ..reached })
+    }
+}
+
+impl Moment<'_> {
+    /// What plants would write in a part's own lane for `recalls`, if an order gave it `fields`.
+    fn steps_owed(&self, recalls: &State, part: &str, lane: &State, fields: &[&Fields]) -> Result<Vec<Action>> {
+        let mut owed = voids_owed(recalls, part, lane, fields);
+        owed.extend(self.replica.voids_of_early_values(&self.snapshot, recalls, (part, lane), || Ok(()))?);
+        Ok(owed.into_iter().filter(|(lane, _)| lane == part).map(|(_, step)| step).collect())
+    }
+
+    fn with_lane<T>(&self, part: &str, show: impl FnOnce(&Lane) -> T) -> Result<T> {
+        self.replica
+            .with_passing_lane(part, &self.snapshot, |it| Ok(show(it.all.prefix(it.runs_before(self.end)).lane())))
+    }
+}
+
+/// A moment as the ordered law reads it.
+struct Source<'a> {
+    moment: &'a Moment<'a>,
+    /// For an order that releases: each lane first gets what it is owed for these, as it does in a tick.
+    recalls: Option<(&'a State, Time)>,
+    fields: BTreeMap<&'a str, Vec<&'a Fields>>,
+    /// The parts of the steps that have an `expect`. No other lane's heads matter.
+    expected: BTreeSet<&'a str>,
+    /// Each lane with any history that was read.
+    before: BTreeMap<String, State>,
+}
+
+impl Lanes for Source<'_> {
+    type Error = Error;
+
+    fn lane(&mut self, part: &str) -> Result<(State, Basis)> {
+        let held = self.moment.state(part, State::clone)?;
+        self.before.extend(held.clone().map(|state| (part.to_owned(), state)));
+        let mut state = held.unwrap_or_default();
+        if let Some((recalls, at)) = self.recalls {
+            self.moment.replica.touch_lanes(&self.moment.snapshot, state.components())?;
+            let owed =
+                self.moment.steps_owed(recalls, part, &state, self.fields.get(part).map_or(&[], Vec::as_slice))?;
+            state = state.once_paid(part, owed, at);
+            let doubts = recalls.doubts_owed(&state);
+            state = state.once_paid(part, doubts, at);
+        }
+        let heads = self.expected.contains(part).then(|| self.moment.with_lane(part, Lane::heads)).transpose()?;
+        Ok((state, heads.unwrap_or_default()))
+    }
+
+    fn since(&mut self, part: &str, basis: &Basis) -> Result<Since> {
+        self.moment.with_lane(part, |lane| since(lane, &lane.heads(), basis))
+    }
+}

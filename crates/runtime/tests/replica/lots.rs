@@ -1,0 +1,148 @@
+//! Recalls of lots and since a time, and dry runs, at a plant whose sweep runs only when it is told to.
+
+use crate::gauges::{deferred, deliver, sweep, tips};
+use crate::site::*;
+use serde_json::{Value, json};
+use twinlaw_runtime::*;
+
+fn of_heat(kind: &str) -> Value {
+    json!({ "kind": kind, "having": { "heat": "H-9" }, "text": "brittle" })
+}
+
+fn hot(patch_or_step: Value) -> Value {
+    with_fields(patch_or_step, json!({ "heat": "H-9 ", "lot": 7 }))
+}
+
+fn statuses<const N: usize>(plant: &Replica, parts: [&str; N]) -> [Value; N] {
+    sweep(plant, usize::MAX);
+    parts.map(|part| read(plant, part)["status"].take())
+}
+
+/// Each blocker as its part, its reason and how many things it lists.
+fn blockers(run: &DryRun) -> Vec<(&str, &str, usize)> {
+    run.blockers.iter().map(|it| (&*it.part, it.reason, it.blocked_by.len())).collect()
+}
+
+#[test]
+fn no_release_gets_ahead_of_the_sweep_wherever_the_field_is_stated() {
+    let site = Site::new();
+    let (plant, parts) = (site.plant(), ["value", "count", "step", "own", "top", "in", "other"]);
+    site.accept(&plant, &[&parts.map(revise)[..], &[hot(revise("step")), install("in", "top")]].concat());
+    deliver(&site, &plant, &parts.map(|part| measure(part, "1.5")));
+    deliver(&site, &plant, &[measure("value", "1.5"), count("count"), count("in")].map(hot));
+    site.accept(&plant, &[release("in")]);
+    let steps = [of_heat("recall"), release("value"), release("count"), release("step"), hot(release("own"))];
+    let orders = steps.into_iter().chain(["top", "other"].map(release)).map(|step| site.order(&[step]));
+    let held = "open-hold";
+    assert_eq!(
+        gists(&tick(&plant, orders.collect())),
+        ["accepted", held, held, held, held, "component-not-released", "accepted"]
+    );
+
+    site.accept(&plant, &[of_heat("end-recall")]);
+    site.accept(&plant, &[release("top")]);
+    assert_eq!(statuses(&plant, ["own", "value", "in"]), ["in-work", "in-work", "released"]);
+    assert_eq!(gists(&tick(&plant, vec![site.order(&[of_heat("end-recall")])])), ["no-such-recall"]);
+    assert_sound(&plant);
+}
+
+#[test]
+fn a_lift_answers_one_part_whichever_plants_wrote_its_hold() {
+    let site = Site::new();
+    let (plant, other) = (site.plant(), site.plant());
+    deliver(&site, &plant, &["A", "B"].map(count).map(hot));
+    site.accept(&plant, &[of_heat("recall")]);
+    send(&plant, &other);
+    assert_eq!(statuses(&plant, ["A", "B"]), statuses(&other, ["A", "B"]));
+    site.accept(&plant, &[lift("A", "heat=H-9")]);
+    send(&other, &plant);
+    deliver(&site, &plant, &["A", "late"].map(count).map(hot));
+    assert_eq!(statuses(&plant, ["A", "B", "late"]), ["in-work", "held", "held"]);
+    assert_eq!(read(&plant, "B")["holds"].as_array().unwrap().len(), 1);
+    site.accept(&plant, &[of_heat("recall")]);
+    assert_eq!(statuses(&plant, ["A"]), ["held"]);
+}
+
+#[test]
+fn a_recall_of_two_fields_holds_a_part_once_it_has_both() {
+    let site = Site::new();
+    let plant = site.plant();
+    deliver(&site, &plant, &[hot(count("A"))]);
+    site.accept(&plant, &[json!({ "kind": "recall", "having": { "lot": 7, "supplier": "X" }, "text": "mixed" })]);
+    assert_eq!(statuses(&plant, ["A"]), ["in-work"]);
+    site.accept(&plant, &[with_fields(revise("A"), json!({ "supplier": "X" }))]);
+    assert_eq!(statuses(&plant, ["A"]), ["held"]);
+}
+
+#[test]
+fn a_field_that_is_still_spreading_or_a_recall_that_is_only_deferred_stops_a_release() {
+    let site = Site::new();
+    let (plant, other) = (site.plant(), site.plant());
+    site.accept(&plant, &["A", "B"].map(revise));
+    deliver(&site, &plant, &["A", "B"].map(|part| measure(part, "1.5")));
+    let unsettled = vec![deliver(&site, &plant, &[hot(count("A"))])];
+    site.accept(&other, &[revise("C")]);
+    send(&other, &plant);
+    site.accept(&other, &[revise("D")]);
+    let before = tips(&other);
+    site.accept(&other, &[of_heat("recall")]);
+    let releases =
+        || TickInput { unsettled: unsettled.clone(), ..input(["A", "B"].map(|it| site.order(&[release(it)])).into()) };
+    let deferred = [deferred(&other, &plant, &before)].into_iter().collect();
+    assert_eq!(gists(&plant.tick(TickInput { deferred, ..releases() }).unwrap().answers), ["waiting", "accepted"]);
+    send(&other, &plant);
+    assert_eq!(gists(&plant.tick(releases()).unwrap().answers), ["open-hold", "accepted"]);
+}
+
+#[test]
+fn a_recall_since_a_time_spares_older_values_also_after_its_end_until_a_wider_one_comes() {
+    let site = Site::new();
+    let (plant, year) = (site.plant(), |year: &str| format!("{year}-01-01T00:00:00Z"));
+    let recall = |since| json!({ "kind": "recall", "gauge": "G", "since": year(since), "text": "dropped" });
+    let value = |part| json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": "G", "at": year(part) });
+    let parts = ["2020", "2021", "2022"];
+    site.accept(&plant, &parts.map(revise));
+    deliver(&site, &plant, &parts.map(value));
+    site.accept(&plant, &parts.map(release));
+    assert!(
+        matches!(&tick(&plant, vec![site.order(&[recall("2999")])])[0], Answer::Failed(it) if it.kind() == Code::BadInput)
+    );
+    for step in [recall("2022"), json!({ "kind": "end-recall", "gauge": "G", "text": "calibrated" })] {
+        site.accept(&plant, &[step]);
+        assert_eq!(statuses(&plant, parts), ["released", "released", "escape"]);
+    }
+    site.accept(&plant, &[recall("2021")]);
+    assert_eq!(statuses(&plant, parts), ["released", "escape", "escape"]);
+    assert_sound(&plant);
+}
+
+#[test]
+fn a_dry_run_gives_every_blocker_of_every_step_and_writes_nothing() {
+    let site = Site::new();
+    let plant = site.plant();
+    site.accept(&plant, &[revise("A"), revise("B"), hot(revise("C")), hold("A", "H"), install("B", "A")]);
+    deliver(&site, &plant, &[vec![measure("A", "9"); 12], vec![measure("C", "1.5")]].concat());
+    site.accept(&plant, &[of_heat("recall")]);
+    let (frontier, order) =
+        (plant.history_hash().unwrap(), site.order(&[release("A"), lift("B", "H"), release("B"), release("C")]));
+    let run = plant.dry_run(&order, NOW_MS).unwrap();
+    let expected = [
+        ("A", "open-hold", 1),
+        ("A", "open-finding", 12),
+        ("A", "component-not-released", 1),
+        ("B", "no-such-hold", 1),
+        ("B", "missing-measurement", 1),
+        ("C", "open-hold", 1),
+    ];
+    assert_eq!((blockers(&run), run.would_be, &run.changes), (expected.into(), "rejected", &Vec::new()));
+    assert_eq!([run.frontier, plant.history_hash().unwrap()], [frontier; 2]);
+
+    let order = keyed("once", &[lift("A", "H"), hold("new", "H")]);
+    let changes =
+        json!([{ "part": "A", "from": "held", "to": "nonconforming" }, { "part": "new", "from": null, "to": "held" }]);
+    assert_eq!(json!(plant.dry_run(&order, NOW_MS).unwrap().changes), changes);
+    tick(&plant, vec![order.clone()]);
+    let again = plant.dry_run(&order, NOW_MS).unwrap();
+    assert_eq!((again.would_be, again.repeated, again.changes), ("accepted", true, Vec::new()));
+    assert_eq!(plant.dry_run(&keyed("once", &[release("A")]), NOW_MS).unwrap_err().kind(), Code::KeyReused);
+}
