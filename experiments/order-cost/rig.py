@@ -47,8 +47,8 @@ def percentiles(delays: list[int]) -> str:
     return "/".join(f"{delays[int(share * (len(delays) - 1))] / 1000:.0f}" for share in (0.5, 0.99, 1))
 
 
-def report(records: Path, seconds: float) -> int:
-    lines = [json.loads(line) for line in subprocess.check_output(["zstd", "-dc", *records.glob("*.zst")]).splitlines()]
+def report(data: Path, seconds: float) -> int:
+    lines = [json.loads(line) for line in (data / "journal.jsonl").read_text().splitlines()]
     of = lambda kind: [line[kind] for line in lines if isinstance(line, dict) and kind in line]
     orders = of("answered")
     plain = [it for it in orders if not it["waited"] and it["kind"] != "release"]
@@ -78,8 +78,8 @@ def main() -> None:
     parser.add_argument("--beside", help="a command to run meanwhile, with $LARGEST and $SMALL as process ids")
     split = sys.argv.index("--")
     args = parser.parse_args(sys.argv[1:split])
-    with tempfile.TemporaryDirectory() as records:
-        command = [args.program, "fleet", "--prepared", args.prepared, "--records", records, *sys.argv[split + 1 :]]
+    with tempfile.TemporaryDirectory() as data:
+        command = [args.program, "fleet", "--prepared", args.prepared, "--data", data, *sys.argv[split + 1 :]]
         fleet = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         assert fleet.stdout
         said = []
@@ -113,7 +113,7 @@ def main() -> None:
                 helper.kill()
             fleet.send_signal(signal.SIGINT)
             fleet.wait()
-        answered = report(Path(records), args.seconds)
+        answered = report(Path(data), args.seconds)
     for name in pids:
         used: collections.Counter[str] = collections.Counter()
         for thread, (kind, time_ns) in after[name].items():

@@ -11,14 +11,14 @@ pub(crate) fn read<T: Codec>(host: &dyn Host, key: &str) -> Option<T> {
 /// Saves `value` in a job, and then tells the part whether that worked.
 pub(crate) fn save<P: Part>(
     node: &mut Node,
-    class: Class,
     key: &'static str,
     value: &impl Codec,
     then: impl FnOnce(&mut P, &mut Node, bool) + Send + 'static,
 ) {
     let bytes = value.to_cbor();
     node.job(
-        class,
+        // It holds the manifest through its syncs, and a commit that begins a file waits for that.
+        Class::Urgent,
         move |host| host.set_note(key, &bytes),
         move |part, node, saved| {
             then(
@@ -59,6 +59,6 @@ impl Hint {
         within: fn(&mut P) -> &mut Hint,
     ) {
         *self = Hint { is_changed: false, is_saving: true };
-        save(node, Class::Bulk, key, value, move |part, _, _| within(part).is_saving = false);
+        save(node, key, value, move |part, _, _| within(part).is_saving = false);
     }
 }

@@ -208,7 +208,7 @@ impl Vouching {
         }
         let (value, new) = ((self.note.0, Vec::from_iter(self.note.1.clone())), self.note.clone());
         let losses = self.losses;
-        note::save(node, Class::Urgent, STANDING_NOTE, &value, move |vouching: &mut Self, node, worked| {
+        note::save(node, STANDING_NOTE, &value, move |vouching: &mut Self, node, worked| {
             vouching.save_ms = Some(node.now_ms() + if worked { 0 } else { SAVE_RETRY_MS });
             if worked && vouching.losses == losses && vouching.saved.replace(new).is_none() {
                 // If this fails, the next start only empties the note again.

@@ -1,4 +1,4 @@
-use crate::admit::{Committer, Epoch, Pipeline};
+use crate::admit::{CommitLock, Epoch, Pipeline};
 use crate::disk::{Temporaries, Temporary};
 use crate::floor::{self, Floor};
 use crate::index::Keys;
@@ -44,7 +44,7 @@ pub struct Store {
     pub(crate) raising: Mutex<()>,
     long_step: Mutex<()>,
     pub(crate) maintainer: Mutex<Maintainer>,
-    pub(crate) committer: Mutex<Committer>,
+    pub(crate) committer: CommitLock,
     pub(crate) pipeline: Pipeline,
     latest: RwLock<Snapshot>,
     /// How many times in a row a damaged record has kept the index from being rebuilt.
@@ -145,7 +145,7 @@ impl Store {
         let cut_at = salvage.is_some().then(|| held.position());
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
         let pipeline = Pipeline::new(Appender::recover(log.clone(), &scan)?);
-        let committer = Mutex::new(Committer::new(&log, &options));
+        let committer = CommitLock::new(&log, &options);
         held.epoch = Epoch::new(held.position().0);
         let (maintainer, latest) = (Mutex::new(maintainer), RwLock::new(held));
         let store = Store {

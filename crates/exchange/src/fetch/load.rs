@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::WriterId;
 
 /// What a pull counts as if nobody has said its size, and the most that one counts as, so that others go on beside it.
-const GUESSED_BYTES: u64 = 256 << 10;
+pub(super) const GUESSED_BYTES: u64 = 256 << 10;
 const COUNTED_BYTES_MAX: u64 = 1 << 20;
 /// Ticks and their causes are counted, and not weighed.
 const CAUSES_MAX: usize = 64;
@@ -57,8 +57,6 @@ impl Tally {
 
 #[derive(Default)]
 pub(super) struct Load {
-    /// Orders need the time that receiving and committing shifts would take.
-    pub is_eased: bool,
     causes: Tally,
     handed: Tally,
     awaited: Tally,
@@ -73,7 +71,7 @@ fn round_trip_ms(link: &Link) -> u64 {
     link.pulse.least_round_trip_ms().unwrap_or(0)
 }
 
-fn is_shift(haste: Haste) -> bool {
+pub(super) fn is_shift(haste: Haste) -> bool {
     !matches!(haste, Haste::Cause | Haste::Handed)
 }
 
@@ -110,7 +108,7 @@ impl Load {
             Haste::Cause => self.causes.pulls < CAUSES_MAX,
             Haste::Handed => self.handed.is_under(HANDED_MAX, HANDED_BYTES),
             Haste::Awaited => self.awaited.is_under(SHIFTS_MAX, SHIFT_BYTES),
-            _ => (!self.is_eased && self.others.is_under(SHIFTS_MAX, left_bytes)) || self.others.pulls < SHIFTS_MIN,
+            _ => self.others.is_under(SHIFTS_MAX, left_bytes) || self.others.pulls < SHIFTS_MIN,
         }
     }
 

@@ -3,7 +3,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `wants`, `pull` | the suffixes that peers have offered, and which to fetch next from whom |
-//! | `load` | how many bytes may be asked for at once |
+//! | `load`, `spacing` | how many bytes may be asked for at once, and how soon |
 //! | `compare` | finding the chains that differ |
 //! | `stream`, `probe` | fetching what a comparison found, and starting the next comparison |
 //! | `lag`, `backlog` | a plant that has fallen far behind, and sharing that work within a site |
@@ -16,6 +16,7 @@ mod load;
 mod pace;
 mod probe;
 mod pull;
+mod spacing;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -33,7 +34,7 @@ pub(crate) struct Fetch {
     pub wants: wants::Wants,
     probes: probe::Probes,
     lagging_until_ms: u64,
-    eased_until_ms: u64,
+    pub spacing: spacing::Spacing,
     /// When a transfer from a plant was last seen to be slow.
     slowed_ms: u64,
     /// In answers to comparisons, in this batch of calls.

@@ -1,6 +1,6 @@
 //! The choice of which wanted suffix to fetch next, and from whom.
 
-use super::load::Load;
+use super::load::{GUESSED_BYTES, Load, is_shift};
 use super::pace::{gives_way, is_slow};
 use super::wants::{Haste, Holder, Pull};
 use super::{Fetch, Pressure};
@@ -14,13 +14,8 @@ use twinlaw_history::{Tip, WriterId};
 
 /// How far down one line a node looks for a want whose holder is free, beyond the pulls that are under way.
 const LOOK_AHEAD: usize = 256;
-const EASE_MS: u64 = 200;
 
 impl Fetch {
-    pub fn ease(&mut self, node: &Node) {
-        self.eased_until_ms = node.now_ms() + EASE_MS;
-    }
-
     /// The peer on `link` offers a suffix that this node lacks. One that is routed here has a `waybill`.
     pub fn want(
         &mut self,
@@ -58,26 +53,32 @@ impl Fetch {
             return;
         }
         let mut load = Load::of(node, pressure.intake, self.wants.pulls());
-        load.is_eased = node.now_ms() < self.eased_until_ms;
+        let now_ms = node.now_ms();
+        let has_room = |fetch: &Fetch, load: &Load, haste| {
+            load.has_room(haste) && (!is_shift(haste) || fetch.spacing.allows(now_ms))
+        };
         for haste in Haste::ALL {
             let is_due = |(rank, _): &(u64, ChainTip)| {
                 haste != Haste::Spare || (*rank <= node.now_ms() && !pressure.intake.inbox().is_behind())
             };
             let ahead = match haste {
                 Haste::Handed => usize::MAX,
-                _ if !load.has_room(haste) => 0,
+                _ if !has_room(self, &load, haste) => 0,
                 Haste::Cause => usize::MAX,
                 _ => LOOK_AHEAD + self.wants.pulls().len(),
             };
             for (_, tip) in Vec::from_iter(self.wants.line(haste).take_while(is_due).take(ahead)) {
                 // A tick that is to be kept does not wait behind tablets.
                 let counts_as = if haste == Haste::Handed && node.is_plant(tip.0) { Haste::Cause } else { haste };
-                if load.has_room(counts_as)
+                if has_room(self, &load, counts_as)
                     && let Some(link) = self.choose_holder(node, pressure, tip, haste, &load)
                 {
                     let size_bytes = self.wants.size_bytes(tip);
                     let pull = Pull { link, haste, counts_as, size_bytes, began_ms: node.now_ms() };
                     load.add(node, pull, None);
+                    if is_shift(haste) {
+                        self.spacing.on_pull(now_ms, size_bytes.unwrap_or(GUESSED_BYTES));
+                    }
                     let transfer = download(node, link, tip.0, self.wants.tips_at(tip.0, link), haste);
                     self.wants.claim([tip.0], transfer, link, Some(pull));
                 }

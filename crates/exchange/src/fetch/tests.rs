@@ -78,13 +78,17 @@ fn a_plant_has_not_caught_up_while_any_of_a_whole_fleets_tips_is_unadmitted() {
 }
 
 #[test]
-fn a_plant_that_is_short_of_time_for_orders_pulls_only_two_shifts_and_those_that_are_awaited() {
+fn a_plant_that_is_short_of_time_for_orders_spaces_its_shifts_and_takes_the_awaited_first() {
     let (mut bench, mut fetch, holders) = (Bench::new(Role::Plant), Fetch::default(), Holders::default());
     let (link, waybill) = (bench.link(Role::Plant), Some(Default::default()));
     (0..9).for_each(|writer| fetch.want(bench.node(), &holders, link, tip(writer), Haste::Routed, waybill));
     fetch.want(bench.node(), &holders, link, tip(9), Haste::Awaited, waybill);
-    fetch.ease(bench.node());
+    fetch.spacing.ms_per_mib = 32 * 40;
+    bench.pass(100);
     assert_eq!(start_pulls(&mut fetch, &mut bench), [(link, 9), (link, 0), (link, 1)]);
-    bench.pass(1_000);
-    assert_eq!(start_pulls(&mut fetch, &mut bench).len(), 7);
+    bench.pass(40);
+    assert_eq!(start_pulls(&mut fetch, &mut bench), [(link, 2)]);
+    fetch.spacing.ms_per_mib = 0;
+    bench.pass(40);
+    assert_eq!(start_pulls(&mut fetch, &mut bench).len(), 6);
 }

@@ -5,7 +5,7 @@
 
 use super::{Event, Held};
 use crate::link::Link;
-use crate::{Class, Host, Node, note};
+use crate::{Host, Node, note};
 use std::collections::BTreeSet;
 
 use twinlaw_history::{Role, Tip};
@@ -65,7 +65,7 @@ impl Held {
             return;
         }
         self.forgone.save_ms = None;
-        note::save(node, Class::Bulk, NOTE, &tips.clone(), |held: &mut Self, node, worked| {
+        note::save(node, NOTE, &tips.clone(), |held: &mut Self, node, worked| {
             held.forgone.save_ms = Some(node.now_ms() + SAVE_MS);
             if worked {
                 held.forgone.tips = tips.into_iter().collect();

@@ -16,7 +16,7 @@ pub use quorum::Quorum;
 pub use retiring::NotRetired;
 
 use crate::message::Message;
-use crate::{Class, Commit, Host, LinkId, Node, Provenance, note};
+use crate::{Commit, Host, LinkId, Node, Provenance, note};
 use membership::{Listing, Membership, Word};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
@@ -224,7 +224,7 @@ impl Roster {
         if self.save_ms.take_if(|due_ms| !self.is_saved && *due_ms <= now_ms).is_some() {
             self.is_saved = true;
             let saved = (self.membership.listing.clone(), self.is_in_doubt);
-            note::save(node, Class::Urgent, NOTE, &saved, |it: &mut Self, node, worked| {
+            note::save(node, NOTE, &saved, |it: &mut Self, node, worked| {
                 it.is_saved &= worked;
                 it.is_told &= !worked;
                 it.save_ms = Some(node.now_ms() + if worked { 0 } else { SAVE_RETRY_MS });

@@ -40,7 +40,7 @@ impl Exchange {
             let behind =
                 Vec::from_iter(behind.into_iter().map(|(plant, age_ms, before)| (plant, (since_ms(age_ms), before))));
             // If this fails, the next start only counts from itself.
-            self.job(Class::Bulk, move |host| drop(host.set_note(NOTE, &behind.to_cbor())), |_, ()| {});
+            self.job(Class::Urgent, move |host| drop(host.set_note(NOTE, &behind.to_cbor())), |_, ()| {});
         }
         for (link, word) in words {
             match word {

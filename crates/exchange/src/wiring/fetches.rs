@@ -14,9 +14,9 @@ impl Exchange {
         self.fetch.is_lagging(&self.node)
     }
 
-    /// Orders are short of time here, so for a moment few shifts are pulled but those that somebody waits for.
-    pub fn ease_shifts(&mut self) {
-        self.fetch.ease(&self.node);
+    /// Leaves so much time after each MiB of shifts that is pulled from other plants.
+    pub fn space_shifts(&mut self, ms_per_mib: u64) {
+        self.fetch.spacing.ms_per_mib = ms_per_mib;
     }
 
     pub(super) fn is_flooded(&self) -> bool {

@@ -89,7 +89,7 @@ impl Core {
             submitted.must_ask_again = true;
             let is_large = submitted.is_large();
             queue.put_back(submitted, is_large);
-            core.plant.gathering.cut_short();
+            core.plant.gathering.cut_short(core.now.steady_ms);
         });
     }
 

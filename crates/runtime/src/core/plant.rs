@@ -4,7 +4,8 @@ use super::Core;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
 use super::queue::{
-    Gathering, Joins, LARGE_ORDER_BYTES, Next, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted, preload,
+    Easing, Gathering, Joins, LARGE_ORDER_BYTES, Next, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted,
+    preload,
 };
 use super::releases::Releases;
 use super::retiring::Retirements;
@@ -59,6 +60,7 @@ pub(super) struct Plant {
     pub queue: Queue,
     pub joins: Joins,
     pressure: Pressure,
+    easing: Easing,
     blocked: Blocked,
     pub releases: Releases,
     pub retirements: Retirements,
@@ -109,6 +111,7 @@ struct Given {
     unsettled: Vec<Range<LogPosition>>,
     keepers: Option<Declaration>,
     has_witnesses: bool,
+    due_ms: u64,
 }
 
 impl Given {
@@ -203,9 +206,7 @@ impl Core {
         plant.pressure.observe_keepers(plant.keepers.uncopied(), plant.keepers.lag_ms(now_ms));
         plant.pressure.observe_imports(self.exchange.import_lag_ms());
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
-        if plant.pressure.is_rising() {
-            self.exchange.ease_shifts();
-        }
+        self.exchange.space_shifts(plant.easing.ms_per_mib(now_ms, plant.pressure.is_rising()));
         let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
         let own_work =
             witness_due || plant.joins.has_due() || plant.strangers.is_due() || self.exchange.has_witnesses();
@@ -252,7 +253,7 @@ impl Core {
         let plant = &mut self.plant;
         let baton = plant.under_way.start(self.now.steady_ms + self.config.tuning.overlap_ms);
         plant.witnessing += usize::from(has_witnesses);
-        plant.gathering.end();
+        let due_ms = plant.gathering.end(self.now.steady_ms);
         let due = std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX);
         due.for_each(|ticket| _ = plant.queue.wake(ticket, self.now.steady_ms));
         let (mut orders, joins) =
@@ -261,7 +262,7 @@ impl Core {
             (submitted.order.came_ms, submitted.must_ask_again) = (self.now.steady_ms, false);
         }
         plant.pressure.observe(plant.queue.asked(), orders.len(), self.now.steady_ms);
-        let given = Given { orders, unsettled: self.exchange.unsettled(), keepers, has_witnesses };
+        let given = Given { orders, unsettled: self.exchange.unsettled(), keepers, has_witnesses, due_ms };
         let mut input = TickInput {
             orders: given.orders.iter().map(|it| it.order.for_tick(it.warmed.is_some())).collect(),
             unsettled: given.unsettled.clone(),
@@ -334,6 +335,9 @@ impl Core {
 
     fn on_tick(&mut self, given: Given, output: Result<TickOutput>) {
         self.end_tick(&output, given.keepers);
+        if output.as_ref().is_ok_and(|output| output.tick.is_some()) {
+            self.plant.easing.on_tick(self.now.steady_ms - given.due_ms);
+        }
         self.plant.witnessing -= usize::from(given.has_witnesses);
         if self.plant.witnessing == 0 {
             self.exchange.witnesses_sealed();
@@ -365,7 +369,7 @@ impl Core {
                 Answer::Later => self.plant.queue.put_back(submitted, false),
                 Answer::Cold => {
                     // It has waited for company once already.
-                    self.plant.gathering.cut_short();
+                    self.plant.gathering.cut_short(now_ms);
                     self.plant.queue.put_back(submitted, true);
                 }
                 Answer::Waiting { deferred, .. } if now_ms >= longest_wait(&submitted, &deferred).end => {

@@ -19,8 +19,8 @@ pub use batch::Batch;
 pub(crate) use pipeline::Pipeline;
 pub(crate) use plan::Plan;
 pub use prepared::Prepared;
-pub(crate) use writer::Committer;
 pub use writer::{Admitted, Commit, Writer};
+pub(crate) use writer::{CommitLock, Committer};
 
 use std::fmt;
 use twinlaw_history::{PlanId, Position, Refusal, Tip, WriterId, cbor_enum};

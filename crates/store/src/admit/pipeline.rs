@@ -141,7 +141,7 @@ impl Store {
     }
 
     /// Takes the commit lock, and leaves no batch pending. Never call it while holding a [`Writer`](crate::Writer).
-    pub(crate) fn between_commits(&self) -> MutexGuard<'_, Committer> {
+    pub(crate) fn between_commits(&self) -> std::sync::MutexGuard<'_, Committer> {
         let mut committer = self.committer.lock();
         // The batches' own writers hear of a failure.
         let _ = self.settle(&mut committer);

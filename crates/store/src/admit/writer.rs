@@ -10,9 +10,8 @@ use crate::log::{Kind, Log, OpenBatch, Staged};
 use crate::{Error, LogPosition, Options, Result, Snapshot, Store, Verified, limits};
 use bytes::Bytes;
 use foldhash::HashMap;
-use parking_lot::MutexGuard;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use twinlaw_history::WriterId;
 use twinlaw_history::cbor::Codec;
 
@@ -21,6 +20,20 @@ const CARRYING_FILE_BYTES_MIN: u64 = 1 << 20;
 /// Records of this size get a round of their own on a disk with less than that much room to spare, so that no tick fails with them.
 const LONE_BYTES_MIN: u64 = 64 << 10;
 const AMPLE_ROOM_BYTES: u64 = 16 << 20;
+
+/// It is often contended. The other kind of lock then yields the processor several times before it sleeps, and on full cores
+/// each of those gives a whole time slice to whatever else can run, however low its priority.
+pub(crate) struct CommitLock(Mutex<Committer>);
+
+impl CommitLock {
+    pub fn new(log: &Log, options: &Options) -> CommitLock {
+        CommitLock(Mutex::new(Committer::new(log, options)))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Committer> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 /// What the commit lock guards.
 pub(crate) struct Committer {
@@ -37,7 +50,7 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
-    pub fn new(log: &Log, options: &Options) -> Committer {
+    fn new(log: &Log, options: &Options) -> Committer {
         let (extent, sampler) = (log.extent(), Sampler::new(options.first_dictionary_packs));
         let closed_at = extent.closed.last().unwrap_or(&extent.floor).position;
         Committer { touched: HashMap::default(), sampler, stretch_start: closed_at, closed_at, carried: None }

@@ -167,7 +167,8 @@ impl Held {
         if !self.shelf.unwanted.is_empty() && !std::mem::replace(&mut self.shelf.removing, true) {
             let unwanted = Vec::from_iter(std::mem::take(&mut self.shelf.unwanted));
             let remove = move |host: &dyn Host| (host.store().shelf().remove(&unwanted), unwanted);
-            node.job(Class::Bulk, remove, |held: &mut Self, node, (removed, ids)| {
+            // It holds the shelf through its syncs, and ticks that are to be kept wait for that.
+            node.job(Class::Urgent, remove, |held: &mut Self, node, (removed, ids)| {
                 for id in ids {
                     held.forget_if_removed(node, id);
                     // What is still there is read again, as at a start. It may have become the last copy by then.

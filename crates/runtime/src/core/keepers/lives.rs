@@ -50,7 +50,7 @@ impl Core {
         if !closed.is_empty() {
             // If this fails, the next start only waits for more than it has to.
             let save = move |replica: &Replica| drop(replica.set_note(CLOSED_NOTE, Some(&closed.to_cbor())));
-            self.job(Class::Bulk, save, |_, ()| {});
+            self.job(Class::Urgent, save, |_, ()| {});
         }
     }
 }

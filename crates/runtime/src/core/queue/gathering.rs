@@ -35,13 +35,14 @@ impl Gathering {
     }
 
     /// Lets the next tick start as soon as it can.
-    pub fn cut_short(&mut self) {
-        (self.due_ms, self.ahead_ms) = (Some(0), None);
+    pub fn cut_short(&mut self, now_ms: u64) {
+        (self.due_ms, self.ahead_ms) = (Some(now_ms), None);
     }
 
-    /// A tick has started.
-    pub fn end(&mut self) {
-        (self.due_ms, self.ahead_ms) = (None, None);
+    /// A tick has started. Returns since when it has been due.
+    pub fn end(&mut self, now_ms: u64) -> u64 {
+        self.ahead_ms = None;
+        self.due_ms.take().map_or(now_ms, |due_ms| due_ms.min(now_ms))
     }
 
     /// No tick may start meanwhile, since it would find its lanes locked.

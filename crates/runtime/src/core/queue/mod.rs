@@ -6,6 +6,7 @@
 //!
 //! An order that a tick cannot decide yet is *parked*. It stays first in its parts' lines until something wakes it.
 
+mod easing;
 mod gathering;
 mod joins;
 mod pressure;
@@ -13,6 +14,7 @@ mod pressure;
 mod tests;
 mod warming;
 
+pub(super) use easing::Easing;
 pub(super) use gathering::{Gathering, Next};
 pub(super) use joins::Joins;
 pub(super) use pressure::Pressure;
