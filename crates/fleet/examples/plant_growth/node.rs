@@ -13,7 +13,7 @@ use twinlaw_fleet::workload::orders::Order;
 use twinlaw_fleet::workload::{self, EPOCH_MS, Workload};
 use twinlaw_history::Role;
 use twinlaw_runtime::{Admit, Answer, Options, Replica, TickInput, WaitingOrder};
-use twinlaw_store::{LogPosition, RealDisk, Source, Verified};
+use twinlaw_store::{LogPosition, RealDisk, Spool, Verified};
 
 const SPREADING_US: i64 = 1_000_000;
 
@@ -27,6 +27,8 @@ pub struct Node<'a> {
     pub ready: Vec<WaitingOrder>,
     spreading: VecDeque<(i64, Range<LogPosition>, Arc<Verified>)>,
     joins: Vec<String>,
+    /// Its ticks send back the orders that need much loading, as those of a running plant do.
+    has_budget: bool,
     _folder: TempDir,
 }
 
@@ -43,7 +45,17 @@ impl<'a> Node<'a> {
         let mut orders: Vec<_> = plants.clone().flat_map(|plant| workload.orders(0, plant)).chain(probes).collect();
         orders.sort_by_key(|order| order.due_us);
         let (blocked, ready, spreading, joins) = Default::default();
-        Ok(Node { replica, workload, orders: orders.into(), blocked, ready, spreading, joins, _folder: folder })
+        Ok(Node {
+            replica,
+            workload,
+            orders: orders.into(),
+            blocked,
+            ready,
+            spreading,
+            joins,
+            has_budget: plants.start == 0,
+            _folder: folder,
+        })
     }
 
     /// The bodies of the orders that fall due in a step.
@@ -54,7 +66,7 @@ impl<'a> Node<'a> {
 
     pub fn submit(&mut self, bodies: &[String]) -> Result<()> {
         for body in bodies {
-            self.ready.push(WaitingOrder::parse(body.as_bytes(), "owner")?);
+            self.ready.push(WaitingOrder::parse(body.as_bytes(), "owner")?.for_tick(!self.has_budget));
         }
         Ok(())
     }
@@ -82,7 +94,8 @@ impl<'a> Node<'a> {
                 Answer::Decided(_) => {}
                 Answer::Waiting { .. } | Answer::Later => self.blocked.push(order),
                 Answer::Failed(error) => bail!(error),
-                Answer::OutOfTouch | Answer::Cold => bail!("the core alone asks for {answer:?}"),
+                Answer::Cold => self.ready.push(order.for_tick(true)),
+                Answer::OutOfTouch => bail!("the core alone asks for {answer:?}"),
             }
         }
         let Some(tick) = output.tick else { return Ok(None) };
@@ -91,12 +104,9 @@ impl<'a> Node<'a> {
 
     /// Returns the tablets' shifts among them.
     pub fn import(&mut self, now_us: i64, suffixes: &[Vec<u8>]) -> Result<Vec<Arc<Verified>>> {
-        let (mut verified, mut shifts) = (Vec::new(), Vec::new());
-        for bytes in suffixes {
-            let mut spool = self.replica.store().spool();
-            spool.append(bytes)?;
-            verified.push(Arc::new(self.replica.store().verify(spool, Source::Peer)?));
-        }
+        let spools = suffixes.iter().map(|bytes| Arc::new(Spool::from(bytes.clone()))).collect();
+        let verified = self.replica.store().verify_all(spools).into_iter().map(|it| it.map(Arc::new));
+        let (verified, mut shifts) = (verified.collect::<Result<Vec<_>, _>>()?, Vec::new());
         for (outcome, suffix) in self.replica.admit(&verified)?.outcomes.into_iter().zip(verified) {
             ensure!(matches!(outcome, Admit::Admitted { .. }), "this plant is not the one on the tape: {outcome:?}");
             if let (Admit::Admitted { range, .. }, Role::Tablet) = (outcome, suffix.seals()[0].role) {

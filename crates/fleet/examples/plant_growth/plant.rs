@@ -20,7 +20,7 @@ const REPORT_US: i64 = 60_000_000;
 #[derive(Clone, Copy)]
 enum Work {
     Parse,
-    Warm,
+    Load,
     Tick,
     Join,
     Import,
@@ -28,7 +28,7 @@ enum Work {
     Read,
 }
 
-const NAMES: [&str; 7] = ["parse", "warm", "tick", "join", "import", "serve", "read"];
+const NAMES: [&str; 7] = ["parse", "load", "tick", "join", "import", "serve", "read"];
 
 pub struct Plant<'a> {
     node: Node<'a>,
@@ -67,7 +67,7 @@ impl<'a> Plant<'a> {
         self.timed(Work::Parse, |node| node.submit(&bodies))?;
         let orders = std::mem::take(&mut self.node.ready);
         let mut input = self.node.input(now_us, orders);
-        input.warmed = vec![self.timed(Work::Warm, |node| Arc::new(node.replica.warm(&input)))];
+        input.warmed = vec![self.timed(Work::Load, |node| Arc::new(node.replica.preload(&input)))];
         Ok(Vec::from_iter(self.timed(Work::Tick, |node| node.tick(input))?))
     }
 
