@@ -111,8 +111,8 @@ pub(crate) enum Message {
         mate: WriterId,
         address: String,
     },
-    /// How many tablets' syncs wait for the sender, which tells the plants at its site.
-    Queue(u64),
+    /// How much the sender has to do, which tells the plants at its site.
+    Load(crate::referral::Load),
     /// The sender has dealt with everything that the receiver held when the link opened.
     Level {
         entries: u64,
@@ -196,7 +196,7 @@ cbor_enum!(Message, "a kind of message" {
     54 => HowLong(runs),
     55 => Ages(ages),
     52 => Referral { mate, address },
-    53 => Queue(syncs),
+    53 => Load(load),
     56 => Neighbours(neighbours),
     19 => Level { entries, problem, tips },
     20 => Ready(tips),

@@ -3,10 +3,13 @@
 //! A plant at which many syncs are waiting answers a tablet's hello with the address of a site mate that has fewer. The
 //! tablet makes its whole sync there, and comes back if that fails. A referral costs the tablet a second handshake, so a
 //! plant that keeps up makes none.
+//!
+//! But a list takes several times as long at a plant whose cores are nearly full, even with no other sync waiting. So during a
+//! shift change plants also tell their mates how full they are, and a full one refers tablets to a much emptier one.
 
 use crate::LinkId;
 use std::collections::{BTreeMap, VecDeque};
-use twinlaw_history::WriterId;
+use twinlaw_history::{WriterId, cbor_struct};
 
 /// A busy plant has less time for tablets, so each of its syncs counts this many times.
 const BUSY_WEIGHT: u64 = 12;
@@ -16,11 +19,30 @@ const BUSY_QUEUE: u64 = 2;
 const UNDER_WAY_MS: u64 = 250;
 /// After a referral has failed, the tablet takes no other from that plant for this long.
 const DISTRUST_MS: u64 = 3_600_000;
+/// It is a shift change while this many shifts, each of so many patches, have come within this time.
+const SHIFTS_MIN: usize = 5;
+const SHIFT_PATCHES_MIN: u64 = 1_000;
+const SHIFT_CHANGE_MS: u64 = 5_000;
+/// A plant that uses less of its cores than this serves a list sooner than a tablet could get to a mate.
+const FULL_PERCENT: u64 = 15;
+/// A mate is much emptier if it uses at most this much for each 100 here. A tablet that is on its way there adds a little.
+const EMPTIER_PERCENT: u64 = 80;
+const TABLET_PERCENT: u64 = 5;
+/// A smaller change is not reported.
+const REPORTED_STEP_PERCENT: u64 = 2;
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Load {
+    /// The syncs that wait for the plant.
+    queue: u64,
+    /// How much of its cores it uses. None outside a shift change, and while it is behind.
+    percent: Option<u64>,
+}
+cbor_struct!(Load { queue, percent });
 
 #[derive(Default)]
 struct Mate {
-    /// The syncs that it last said were waiting for it.
-    queue: u64,
+    load: Load,
     referred_ms: VecDeque<u64>,
 }
 
@@ -29,7 +51,10 @@ pub(crate) struct Loads {
     /// It refers no tablet while fewer syncs than this wait for it.
     queue_min: u64,
     mates: BTreeMap<LinkId, Mate>,
-    reported: u64,
+    reported: Load,
+    percent: u64,
+    /// When the latest shifts came.
+    shifts_ms: VecDeque<u64>,
 }
 
 fn weighed(queue: u64, is_busy: bool) -> u64 {
@@ -38,11 +63,27 @@ fn weighed(queue: u64, is_busy: bool) -> u64 {
 
 impl Loads {
     pub fn new(queue_min: u64) -> Loads {
-        Loads { queue_min, mates: BTreeMap::new(), reported: 0 }
+        Loads { queue_min, mates: BTreeMap::new(), reported: Load::default(), percent: 0, shifts_ms: VecDeque::new() }
     }
 
-    pub fn on_report(&mut self, link: LinkId, queue: u64) {
-        self.mates.entry(link).or_default().queue = queue;
+    pub fn set_percent(&mut self, percent: u64) {
+        self.percent = percent;
+    }
+
+    /// So many of one tablet's have been admitted at once.
+    pub fn on_patches(&mut self, patches: u64, now_ms: u64) {
+        if patches >= SHIFT_PATCHES_MIN {
+            self.shifts_ms.push_front(now_ms);
+            self.shifts_ms.truncate(SHIFTS_MIN);
+        }
+    }
+
+    fn percent_in_shift_change(&self, now_ms: u64) -> Option<u64> {
+        self.shifts_ms.get(SHIFTS_MIN - 1).filter(|at_ms| now_ms < *at_ms + SHIFT_CHANGE_MS).map(|_| self.percent)
+    }
+
+    pub fn on_report(&mut self, link: LinkId, load: Load) {
+        self.mates.entry(link).or_default().load = load;
     }
 
     pub fn forget_link(&mut self, link: LinkId) {
@@ -50,9 +91,12 @@ impl Loads {
     }
 
     /// What to tell the mates, if it has changed. A short queue counts as none, so a quiet site says nothing.
-    pub fn report(&mut self, queue: u64) -> Option<u64> {
+    pub fn report(&mut self, queue: u64, is_current: bool, now_ms: u64) -> Option<Load> {
         let queue = if queue < self.queue_min / 2 { 0 } else { queue };
-        (std::mem::replace(&mut self.reported, queue) != queue).then_some(queue)
+        let steady =
+            |now: u64| self.reported.percent.filter(|it| it.abs_diff(now) < REPORTED_STEP_PERCENT).unwrap_or(now);
+        let load = Load { queue, percent: self.percent_in_shift_change(now_ms).filter(|_| is_current).map(steady) };
+        (std::mem::replace(&mut self.reported, load) != load).then_some(load)
     }
 
     /// The mate to send the next tablet to, if any would serve it sooner. Each comes with whether it is busy with orders.
@@ -63,15 +107,23 @@ impl Loads {
         mates: impl Iterator<Item = (LinkId, bool)>,
         now_ms: u64,
     ) -> Option<LinkId> {
+        let own_percent = self.percent_in_shift_change(now_ms).filter(|percent| *percent >= FULL_PERCENT);
+        let (mut emptiest, short_queue) = (None::<(u64, LinkId)>, self.queue_min / 2);
         let weigh = |(link, is_busy)| {
             let mate = self.mates.entry(link).or_default();
             while mate.referred_ms.pop_front_if(|at_ms| now_ms >= *at_ms + UNDER_WAY_MS).is_some() {}
-            (weighed(mate.queue.saturating_add(mate.referred_ms.len() as u64), is_busy), link)
+            let (Load { queue, percent }, coming) = (mate.load, mate.referred_ms.len() as u64);
+            let percent = percent.filter(|_| queue == 0).map(|it| (it.saturating_add(coming * TABLET_PERCENT), link));
+            emptiest = emptiest.into_iter().chain(percent).min();
+            (weighed(queue.saturating_add(coming), is_busy), link)
         };
         let (theirs, link) = mates.map(weigh).min()?;
         let queue_min = if is_busy { self.queue_min.min(BUSY_QUEUE) } else { self.queue_min };
-        let is_better = queue >= queue_min && theirs.saturating_add(self.queue_min / 2) < weighed(queue, is_busy);
-        is_better.then(|| self.mates.entry(link).or_default().referred_ms.push_back(now_ms)).map(|()| link)
+        let is_better = queue >= queue_min && theirs.saturating_add(short_queue) < weighed(queue, is_busy);
+        let emptier = emptiest.zip(own_percent).filter(|((theirs, _), own)| *theirs <= own * EMPTIER_PERCENT / 100);
+        let link = is_better.then_some(link).or(emptier.map(|((_, link), _)| link))?;
+        self.mates.entry(link).or_default().referred_ms.push_back(now_ms);
+        Some(link)
     }
 }
 
@@ -134,7 +186,9 @@ mod tests {
         let mut loads = Loads::new(8);
         for tablet in 0..600 {
             if tablet % 30 == 0 {
-                (1..4).for_each(|mate| loads.on_report(LinkId(mate), queues[mate as usize]));
+                (1..4).for_each(|mate| {
+                    loads.on_report(LinkId(mate), Load { queue: queues[mate as usize], percent: None })
+                });
             }
             let mate = loads.choose(queues[0], is_busy, (1..4).map(|mate| (LinkId(mate), false)), tablet * 1_000 / 600);
             queues[mate.map_or(0, |link| link.0 as usize)] += 1;
@@ -156,6 +210,9 @@ mod tests {
         assert_eq!(loads.choose(7, false, [(LinkId(1), false)].into_iter(), 0), None);
         let busy = [1, 2].map(|queue| loads.choose(queue, true, [(LinkId(1), false)].into_iter(), 0));
         assert_eq!(busy, [None, Some(LinkId(1))]);
-        assert_eq!([1, 3, 20, 20, 2, 0].map(|queue| loads.report(queue)), [None, None, Some(20), None, Some(0), None]);
+        assert_eq!(
+            [1, 3, 20, 20, 2, 0].map(|queue| Some(loads.report(queue, true, 0)?.queue)),
+            [None, None, Some(20), None, Some(0), None]
+        );
     }
 }

@@ -32,6 +32,8 @@ enum Speed {
 
 /// For each speed, how many steps may run at once, and as what.
 const TURNS: [(Speed, usize, Class); 2] = [(Speed::Quick, 4, Class::Hurried), (Speed::Long, 2, Class::Heavy)];
+/// So few long answers are a small part of a plant's work, and need not give way to other bulk work.
+const HURRIED_ANSWERS_MAX: usize = 3;
 
 /// Lower goes first. An answer that is midway through a batch holds memory, so it goes before any that is not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -174,6 +176,7 @@ impl Answers {
             let next = self.runnable.range(first..).next().filter(|(place, _)| place.speed == speed)?;
             (self.running[speed as usize] < running_max).then_some((class, *next))
         })?;
+        let class = if self.serving.len() <= HURRIED_ANSWERS_MAX { Class::Hurried } else { class };
         self.runnable.remove(&(place, link));
         self.running[place.speed as usize] += 1;
         let serving = self.serving.get_mut(&link).expect("a runnable answer is being served");

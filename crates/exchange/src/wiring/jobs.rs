@@ -79,7 +79,14 @@ impl Node {
             then(exchange, result);
             exchange.node.cold.extend(missed.map(|cold| (cold, Patience::Long, None)));
         };
-        self.out.push_back(Output::Job(Job::new(class, move || noting(|| work(&*host)), then)));
+        let work = move || {
+            let job = std::any::type_name_of_val(&work);
+            tracing::trace!(job, "begins");
+            let result = noting(|| work(&*host));
+            tracing::trace!(job, "ends");
+            result
+        };
+        self.out.push_back(Output::Job(Job::new(class, work, then)));
     }
 }
 

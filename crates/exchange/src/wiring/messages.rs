@@ -122,7 +122,7 @@ impl Exchange {
             Message::WantBlocks(hashes) if link.mesh => self.cold.on_want(&mut self.node, id, hashes),
             Message::Blocks(copies) if link.mesh => self.cold.on_copies(&mut self.node, copies),
             Message::Place(place) if link.mesh => self.on_place(id, place),
-            Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
+            Message::Load(load) if link.mesh => self.loads.on_report(id, load),
             Message::Introduced(listing) if link.mesh => {
                 link.vouch.introduced = true;
                 self.roster.on_listing(id, link.peer.id(), &listing);
@@ -173,7 +173,7 @@ impl Exchange {
             | Message::Ready(_)
             | Message::Vouches
             | Message::Referral { .. }
-            | Message::Queue(_)
+            | Message::Load(_)
             | Message::Introduced(_) => {
                 return Err("this message is not for this kind of link");
             }

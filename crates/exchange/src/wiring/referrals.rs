@@ -7,6 +7,11 @@ use crate::{Exchange, LinkId, Problem, Synced};
 use twinlaw_history::{Role, WriterId};
 
 impl Exchange {
+    /// How much of its cores this node has lately used.
+    pub fn set_load_percent(&mut self, percent: u64) {
+        self.loads.set_percent(percent);
+    }
+
     /// The syncs that wait for this plant. One that is only downloading waits for its own link.
     fn waiting_syncs(&self) -> u64 {
         let syncs =
@@ -86,11 +91,12 @@ impl Exchange {
                 self.hang_up(id, "the plant that this tablet was referred to did not answer");
             }
         }
+        let is_current = self.spread.sites().place().ready && !self.spread.sites().place().lagging;
         if self.spread.sites().mates().next().is_some()
-            && let Some(queue) = self.loads.report(self.waiting_syncs())
+            && let Some(load) = self.loads.report(self.waiting_syncs(), is_current, self.node.now_ms())
         {
             let mates: Vec<_> = self.spread.sites().mates().map(|(link, _)| link).collect();
-            mates.into_iter().for_each(|mate| self.node.send(mate, &Message::Queue(queue)));
+            mates.into_iter().for_each(|mate| self.node.send(mate, &Message::Load(load)));
         }
     }
 }

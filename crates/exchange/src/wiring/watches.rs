@@ -3,6 +3,7 @@
 use crate::watch::Event;
 use crate::watch::message::Question;
 use crate::{Commit, Exchange, LinkId};
+use twinlaw_history::Role;
 
 impl Exchange {
     pub(super) fn mark_watches(&mut self, commit: &Commit) {
@@ -13,6 +14,9 @@ impl Exchange {
             sources.extend(holders.filter(|link| self.node.tablet_at(*link) == Some(seal.writer)));
         }
         self.watches.mark(commit, &sources);
+        if commit.suffix.seals().last().is_some_and(|seal| seal.role == Role::Tablet) {
+            self.loads.on_patches(commit.new_entries, self.node.now_ms());
+        }
     }
 
     pub(super) fn on_question(&mut self, id: LinkId, question: Question) -> Result<(), &'static str> {

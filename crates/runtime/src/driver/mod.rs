@@ -4,6 +4,7 @@ mod cataloguer;
 mod fuse;
 mod inbox;
 mod inputs;
+mod load;
 mod observers;
 pub(crate) mod pool;
 mod priority;
@@ -362,6 +363,7 @@ impl Driver {
     fn run(mut self, receiver: &Receiver<Input>, inputs: &Inputs) {
         let mut workers = Workers::new(self.core.replica().role() == Role::Plant);
         let (mut first, mut observers) = (None, observers::Observers::default());
+        let mut load = load::Load::new();
         loop {
             *self.turn.lock() = Some(Instant::now());
             // Taken before the clock is read, so that no call from after a suspension is handled at a time before it.
@@ -380,6 +382,7 @@ impl Driver {
             }
             self.orders.inbox.take().into_iter().for_each(|(order, reply)| self.core.order(order, reply));
             self.core.exchange().set_strained(workers.is_strained());
+            load.percent_if_due().inspect(|percent| self.core.exchange().set_load_percent(*percent));
             self.core.advance();
             self.orders.is_swamped.store(self.core.is_swamped(), Relaxed);
             while let Some(output) = self.core.poll() {

@@ -93,3 +93,21 @@ fn a_plant_that_is_still_catching_up_refers_the_tablets_that_knew_it() {
     assert!(!world.replica(plants[0]).is_ready());
     assert_eq!(world.sync(tablets[0], plants[0]).unwrap().peer, world.identity(plants[1]).enrolment().name());
 }
+
+#[test]
+fn in_a_shift_change_a_full_plant_refers_tablets_that_come_one_by_one() {
+    let (mut world, plants, tablets) = fleet();
+    let name = |world: &World, plant: NodeId| world.identity(plant).enrolment().name().to_owned();
+    let shift = String::from_iter([r#"{"kind":"count","part":"C","counter":"n","delta":1}"#, "\n"].repeat(1_000));
+    [plants[0], plants[1]].into_iter().for_each(|plant| world.slow_down(plant, 1));
+    let mut served = Vec::new();
+    for tablet in &tablets[..8] {
+        world.record(*tablet, &shift).unwrap();
+        served.push(world.sync(*tablet, plants[0]).unwrap().peer);
+        assert_eq!(world.read(*tablet, "A").unwrap()["status"], "held");
+        world.run_for(300);
+    }
+    world.run_for(6_000);
+    served.push(world.sync(tablets[8], plants[0]).unwrap().peer);
+    assert_eq!(served, [0, 0, 0, 0, 0, 2, 2, 2, 0].map(|plant| name(&world, plants[plant])));
+}
