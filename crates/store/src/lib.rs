@@ -41,7 +41,9 @@ pub use manifest::{Manifest, Notes, Sign};
 pub use options::{Holding, Options, limits};
 pub use position::LogPosition;
 pub use shelf::{Shelf, Shelved};
-pub use snapshot::{Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, Snapshot, Witnessed};
+pub use snapshot::{
+    Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, SLICE_RUNS_MIN, Slice, Snapshot, Witnessed,
+};
 pub use store::Store;
 pub use suffix::{
     CheckedPack, Chunk, Gathering, SealFacts, Source, Spool, UNSEALED_FRAME_BYTES, Verified, patch_run_fact_bytes,

@@ -4,6 +4,8 @@ use crate::log::{Dictionary, Header, Kind, Log};
 use crate::{LogPosition, Options, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_archive::Cache;
 use twinlaw_history::{BARE_MARK, FleetId, Frame, PackHead};
@@ -18,6 +20,12 @@ pub(crate) struct Opened {
     header: Header,
     /// All of its bytes, if they came with the head. Most ticks are this small.
     whole: Option<Vec<u8>>,
+}
+
+impl Opened {
+    pub fn is_bare(&self) -> bool {
+        self.whole.as_ref().is_some_and(|bytes| bytes[0] == BARE_MARK)
+    }
 }
 
 /// Each method gives `None` if the log is damaged there.
@@ -100,18 +108,19 @@ impl Packs {
         Ok(Some(self.heads.put(position, Arc::new(Opened { position, head, header, whole }), size_bytes)))
     }
 
+    pub fn bytes<'a>(&self, pack: &'a Opened, range: Range<usize>) -> Result<Option<Cow<'a, [u8]>>> {
+        Ok(match &pack.whole {
+            Some(bytes) => Some(bytes[range].into()),
+            None => self.log.range(pack.position.0, pack.header, range)?.map(Cow::Owned),
+        })
+    }
+
     pub fn frame(&self, pack: &Opened, index: usize) -> Result<Option<Arc<Frame>>> {
         if let Some(frame) = self.frames.get((pack.position, index)) {
             return Ok(Some(frame));
         }
         let Some(span) = pack.head.spans().get(index) else { return Ok(None) };
-        let frame = match &pack.whole {
-            Some(bytes) => Some(pack.head.frame(index, &bytes[span.bytes.clone()])),
-            None => self
-                .log
-                .range(pack.position.0, pack.header, span.bytes.clone())?
-                .map(|stored| pack.head.frame(index, &stored)),
-        };
+        let frame = self.bytes(pack, span.bytes.clone())?.map(|stored| pack.head.frame(index, &stored));
         let Some(Ok(frame)) = frame else { return Ok(None) };
         let size_bytes = frame.size_bytes();
         Ok(Some(self.frames.put((pack.position, index), Arc::new(frame), size_bytes)))

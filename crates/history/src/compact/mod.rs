@@ -139,11 +139,12 @@ pub fn encode(runs: &[Proven]) -> Body {
         out.number(Column::Shape, run.count().into());
         let (mut entries, mut effects) = (run.entry_bytes(), None);
         if entry::is_order(entries) {
-            let receipt = values.entry(&mut out, entries);
+            let (ids_before, receipt) = (values.ids_met(), values.entry(&mut out, entries));
             let may_be_named = runs.get(index as usize + 1).is_some_and(|(next, _)| next.part() == run.part());
             effects = (may_be_named && has_outcome(receipt)).then(|| Effects::of(entries, part)).flatten();
             match entry::usual_order_plan(entries) {
                 Some(plan) => plans.extend(plan),
+                None if values.ids_met() == ids_before => {}
                 None => plans.extend(&run.summary().plans),
             }
             entries = receipt;

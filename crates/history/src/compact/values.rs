@@ -41,6 +41,7 @@ enum Source {
 pub(super) struct Encoder {
     ids: HashMap<Hash, Source>,
     known_ids: u32,
+    ids_met: u64,
     runs: u32,
     last_time: i64,
 }
@@ -48,7 +49,7 @@ pub(super) struct Encoder {
 impl Encoder {
     pub fn new(runs: usize) -> Encoder {
         let ids = HashMap::with_capacity_and_hasher(runs + runs / 4, Default::default());
-        Encoder { ids, known_ids: 0, runs: 0, last_time: 0 }
+        Encoder { ids, known_ids: 0, ids_met: 0, runs: 0, last_time: 0 }
     }
 
     /// Later runs can name these effects by this run's place.
@@ -59,7 +60,13 @@ impl Encoder {
         self.runs += 1;
     }
 
+    /// A submission that adds none to these cites no plan.
+    pub fn ids_met(&self) -> u64 {
+        self.ids_met
+    }
+
     pub fn id(&mut self, out: &mut Columns, id: &[u8; 32]) {
+        self.ids_met += 1;
         let next = Source::Known(self.known_ids);
         match self.ids.entry(Hash(*id)).or_insert(next) {
             Source::Known(number) if *number < self.known_ids => {

@@ -48,7 +48,7 @@ impl AsSent {
 impl PackHead {
     /// Given a frame's stored bytes.
     pub(super) fn is_as_sent(&self, stored: &[u8]) -> bool {
-        self.seal().is_none()
+        self.writer_of_runs().is_none()
             && matches!(self.spans(), [span] if stored.len() < span.raw_len)
             && stored.starts_with(MAGIC)
     }
@@ -67,7 +67,7 @@ impl PackHead {
         };
         let mut decode = || {
             if care == Care::Checking && Sha256::digest(stored) != hash.0 {
-                return Err(Invalid::Broken("the frame that starts here does not match its hash"));
+                return Err(super::decode::FALSE_HASH);
             }
             let mut r = Reader::new(&stored[MAGIC.len()..]);
             let raw = compact::expand(&mut r, limits::PACK_RAW_BYTES)?;
@@ -91,6 +91,7 @@ impl Pack {
 
     /// Refuses a pack that only a node's own log may have.
     pub fn check_may_travel(&self) -> Result<(), Refusal> {
-        self.as_sent().map_or(Ok(()), |_| Err(self.head.refuse(Some(0), Invalid::Compression)))
+        let is_local = self.as_sent().is_some() || self.head.whole.is_some();
+        if is_local { Err(self.head.refuse(Some(0), Invalid::Compression)) } else { Ok(()) }
     }
 }

@@ -14,6 +14,8 @@ use std::borrow::Cow;
 const TOGETHER_ITEMS: u32 = 16;
 const TOGETHER_BYTES: usize = 640 << 10;
 
+pub(super) const FALSE_HASH: Invalid = Invalid::Broken("the frame that starts here does not match its hash");
+
 /// Hands over each item with its index, before its frame's hash is checked. Each is dropped before the next is decoded,
 /// which keeps its memory in the allocator's fastest cache.
 pub(super) fn visit<E: From<Refusal>>(
@@ -54,12 +56,12 @@ fn expand(pack: &Pack, span: &FrameSpan) -> Result<Bytes, Invalid> {
 
 /// The last id of each of the sealer's own runs, as far as the frames are well formed. Decoding stops no later.
 fn own_ids(pack: &Pack, spans: &[FrameSpan], frames: &[Result<Bytes, Invalid>]) -> Vec<EntryId> {
-    let Some(seal) = pack.seal() else { return Vec::new() };
+    let Some(writer) = pack.head.writer_of_runs() else { return Vec::new() };
     let items = spans.iter().zip(frames.iter().map_while(|raw| raw.as_ref().ok())).flat_map(|(span, raw)| {
         let mut r = Reader::new(raw);
         span.node.leaves.clone().map(move |_| r.skip_over())
     });
-    last_ids(seal.writer, &Vec::from_iter(items.map_while(Result::ok).filter_map(own_run))).collect()
+    last_ids(writer, &Vec::from_iter(items.map_while(Result::ok).filter_map(own_run))).collect()
 }
 
 fn decode<'a>(
@@ -70,7 +72,7 @@ fn decode<'a>(
     mut visit: impl FnMut(u32, Item),
 ) -> Result<(), Refusal> {
     let refuse_frame = |reason| pack.head.refuse(Some(node.leaves.start), reason);
-    let (raw, sealer) = (raw.map_err(refuse_frame)?, pack.seal().map(|seal| seal.writer));
+    let (raw, sealer) = (raw.map_err(refuse_frame)?, pack.head.writer_of_runs());
     let (mut r, is_hashed) = (Reader::new(&raw), pack.bare_ids.is_some());
     let mut leaves = Vec::with_capacity(if is_hashed { 0 } else { node.leaves.len() });
     for index in node.leaves.clone() {
@@ -90,7 +92,7 @@ fn decode<'a>(
     }
     r.finish().map_err(|malformed| refuse_frame(malformed.into()))?;
     if !is_hashed && merkle::root(&leaves) != node.hash {
-        return Err(refuse_frame(Invalid::Broken("the frame that starts here does not match its hash")));
+        return Err(refuse_frame(FALSE_HASH));
     }
     Ok(())
 }

@@ -4,8 +4,9 @@ use crate::compact::Care;
 use crate::item::{own_run, run_leaves};
 use crate::merkle::{self, Node, TREE_NODE_BYTES, Tree};
 use crate::run::last_ids;
-use crate::{EntryId, FleetId, Invalid, Item, Proof, Refusal, Run, WriterId};
+use crate::{EntryId, FleetId, Invalid, Item, PlanId, Proof, Refusal, Run, WriterId, entry};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 /// One decompressed frame, from which single items are taken. Only those are decoded, and nothing is checked against
@@ -22,10 +23,18 @@ pub struct Frame {
     tree: OnceLock<Option<(Tree, Vec<Option<EntryId>>)>>,
     /// In place of all that, if its pack is [as it was sent](super::AsSent).
     items: Vec<Item>,
+    /// If its pack is a slice, the path from this frame to the seal, with the index that its first item has under that.
+    above: Option<Box<Proof>>,
 }
 
 impl Frame {
-    pub(super) fn new(index: usize, node: &Node, sealer: Option<WriterId>, raw: Vec<u8>) -> Result<Frame, Invalid> {
+    pub(super) fn new(
+        index: usize,
+        node: &Node,
+        sealer: Option<WriterId>,
+        raw: Vec<u8>,
+        above: Option<Box<Proof>>,
+    ) -> Result<Frame, Invalid> {
         let (mut r, mut starts) = (Reader::new(&raw), Vec::with_capacity(node.leaves.len() + 1));
         starts.push(0);
         for _ in node.leaves.clone() {
@@ -33,7 +42,7 @@ impl Frame {
             starts.push(r.offset() as u32);
         }
         r.finish()?;
-        Ok(Frame { index, first_item: node.leaves.start, sealer, raw, starts, ..Frame::default() })
+        Ok(Frame { index, first_item: node.leaves.start, sealer, raw, starts, above, ..Frame::default() })
     }
 
     pub(super) fn as_sent(head: &PackHead, stored: &[u8]) -> Result<Frame, Refusal> {
@@ -73,6 +82,27 @@ impl Frame {
         Some(Proof { seal, index, path })
     }
 
+    pub(super) fn proof_in_slice(&self, index: u32) -> Option<Proof> {
+        let (above, place, mut path) = (self.above.as_ref()?, index - self.first_item, Vec::new());
+        self.tree()?.path(place as usize, &mut path);
+        path.extend_from_slice(&above.path);
+        Some(Proof { seal: above.seal.clone(), index: above.index + place, path })
+    }
+
+    /// The plans that a verified frame cites. None unless it has only its sealer's own runs.
+    pub fn plans_of_own_runs(&self) -> Option<BTreeSet<PlanId>> {
+        let mut plans = BTreeSet::new();
+        for index in self.first_item..self.first_item + self.starts.len() as u32 - 1 {
+            let mut run = Reader::new(own_run(self.encoded(index))?);
+            run.skip().ok()?;
+            match entry::usual_order_plan(run.rest()) {
+                Some(plan) => plans.extend(plan),
+                None => plans.extend(&self.item(index).ok()?.run()?.summary().plans),
+            }
+        }
+        Some(plans)
+    }
+
     /// Whether the item with this index in the pack is in this frame.
     pub fn has(&self, index: u32) -> bool {
         index
@@ -87,9 +117,18 @@ impl Frame {
 
     /// The item with this index in the pack. It must be in this frame.
     pub fn item(&self, index: u32) -> Result<Item, Invalid> {
-        self.decoded(index)
-            .cloned()
-            .map_or_else(|| Item::decode(&mut Reader::new(self.encoded(index)), self.sealer), Ok)
+        let decode = || Item::decode(&mut Reader::new(self.encoded(index)), self.sealer);
+        let Some(proof) = self.proof_in_slice(index) else {
+            return self.decoded(index).cloned().map_or_else(decode, Ok);
+        };
+        let bytes = Bytes::copy_from_slice(own_run(self.encoded(index)).ok_or(super::slice::NOT_OWN_RUNS)?);
+        let run = Run::parse_hashed(proof.seal.writer, bytes, self.known_id(index))?;
+        Ok(Item::Foreign { run, proof: Some(proof.into()) })
+    }
+
+    /// The last id of one of the sealer's own runs, if it has been hashed.
+    fn known_id(&self, index: u32) -> Option<EntryId> {
+        self.tree.get()?.as_ref()?.1[(index - self.first_item) as usize]
     }
 
     /// One of the sealer's own runs in a verified pack, which is known to have `count` entries. It is for passing the run
@@ -97,8 +136,7 @@ impl Frame {
     pub fn own_run(&self, index: u32, count: u32) -> Option<Run> {
         let sealer = self.sealer.filter(|_| self.has(index))?;
         let bytes = Bytes::copy_from_slice(own_run(self.encoded(index))?);
-        let last = self.tree.get().and_then(|hashed| hashed.as_ref()?.1[(index - self.first_item) as usize]);
-        Run::verified_earlier(sealer, bytes, count, last).ok()
+        Run::verified_earlier(sealer, bytes, count, self.known_id(index)).ok()
     }
 
     /// Hashed when the first proof is asked for.

@@ -1,3 +1,4 @@
+use super::slice::{self, SLICE_MARK, Whole};
 use super::stencil::Stencils;
 use super::{Frame, bare};
 use crate::cbor::{Codec, Reader, Writer};
@@ -32,18 +33,20 @@ pub struct PackHead {
     /// Over the frames of a sealed pack.
     tree: Option<Tree>,
     pack_len: usize,
+    /// Set if the pack is a slice.
+    pub(super) whole: Option<Box<Whole>>,
 }
 
 impl PackHead {
-    /// How many bytes [`PackHead::parse`] needs, given at least the first 5 of a pack. Of a bare pack, it needs all.
+    /// How many bytes [`PackHead::parse`] needs, given the first 5 of a pack or 6 of a slice. Of a bare pack, it needs all.
     pub fn len_from(start: &[u8], pack_len: usize) -> Result<usize, Invalid> {
         if start.first() == Some(&bare::BARE_MARK) {
             return bare::check_len(pack_len);
         }
-        let mut r = Reader::new(start);
+        let mut r = Reader::new(start.strip_prefix(&[SLICE_MARK]).unwrap_or(start));
         let len = usize::try_from(r.uint()?).unwrap_or(usize::MAX);
         Invalid::unless_within("a pack's head", len, limits::PACK_BYTES)?;
-        Ok(r.offset() + len)
+        Ok(start.len() - r.rest().len() + len)
     }
 
     /// Reads the head from the first [`PackHead::len_from`] bytes of a pack, or more of it.
@@ -57,6 +60,12 @@ impl PackHead {
         let ((mut seal, spans, stencils), ids) = match start[0] {
             bare::BARE_MARK => bare::parse(start, fleet)
                 .map(|(seal, span, ids)| ((Some(seal), vec![span], Stencils::default()), Some(ids)))?,
+            SLICE_MARK => {
+                let (whole, spans) = slice::parse(start.get(..head_len).ok_or(CUT_SHORT)?, fleet)?;
+                let (pack_len, whole) = (spans[spans.len() - 1].bytes.end, Some(whole.into()));
+                let (seal, tree, stencils) = Default::default();
+                return Ok((PackHead { fleet, seal, tree, pack_len, spans, stencils, whole }, None));
+            }
             _ => (decode_head(start.get(..head_len).ok_or(CUT_SHORT)?, fleet)?, None),
         };
         let tree = seal.is_some().then(|| Tree::new(nodes(&spans)));
@@ -65,14 +74,17 @@ impl PackHead {
             seal.root = tree.root();
         }
         let pack_len = spans.last().map_or(head_len, |last| last.bytes.end);
-        Ok((PackHead { fleet, seal, tree, pack_len, spans, stencils }, ids))
+        Ok((PackHead { fleet, seal, tree, pack_len, spans, stencils, whole: None }, ids))
     }
 
     /// Who sealed a whole pack, if anyone did, and whether more follows it. Nothing is hashed.
     pub fn sealer(pack: &[u8], fleet: FleetId) -> Result<Option<(WriterId, bool)>, Invalid> {
         let head = pack.get(..Self::len_from(pack, pack.len())?).ok_or(CUT_SHORT)?;
-        let seal =
-            if pack[0] == bare::BARE_MARK { Some(bare::split(pack, fleet)?.0) } else { decode_head(head, fleet)?.0 };
+        let seal = match pack[0] {
+            bare::BARE_MARK => Some(bare::split(pack, fleet)?.0),
+            SLICE_MARK => None,
+            _ => decode_head(head, fleet)?.0,
+        };
         Ok(seal.map(|seal| (seal.writer, seal.more)))
     }
 
@@ -106,6 +118,16 @@ impl PackHead {
         self.seal.as_ref()
     }
 
+    /// Its own, or for a slice that of the whole pack.
+    fn original(&self) -> &PackHead {
+        self.whole.as_ref().map_or(self, |whole| &whole.head)
+    }
+
+    /// Who wrote the runs whose items name no writer.
+    pub(super) fn writer_of_runs(&self) -> Option<WriterId> {
+        self.original().seal.as_ref().map(|seal| seal.writer)
+    }
+
     pub fn spans(&self) -> &[FrameSpan] {
         &self.spans
     }
@@ -122,12 +144,13 @@ impl PackHead {
 
     /// About how much memory its tables hold.
     pub fn size_bytes(&self) -> usize {
-        self.spans.len() * (size_of::<FrameSpan>() + merkle::TREE_NODE_BYTES) + self.stencils.size_bytes()
+        let whole = self.whole.as_ref().map_or(0, |whole| size_of::<Whole>() + whole.head.size_bytes());
+        self.spans.len() * (size_of::<FrameSpan>() + merkle::TREE_NODE_BYTES) + self.stencils.size_bytes() + whole
     }
 
     /// The raw bytes of one of its frames.
     pub fn expand<'a>(&self, span: &FrameSpan, stored: &'a [u8]) -> Result<Cow<'a, [u8]>, Invalid> {
-        self.stencils.expand(stored, span.raw_len)
+        self.original().stencils.expand(stored, span.raw_len)
     }
 
     /// Decompresses frame `index` from its stored bytes.
@@ -136,10 +159,17 @@ impl PackHead {
             return Frame::as_sent(self, stored);
         }
         let span @ FrameSpan { node, .. } = &self.spans[index];
-        let sealer = self.seal.as_ref().map(|seal| seal.writer);
+        let above = self.whole.as_ref().and_then(|whole| whole.head.proof_of_frame(whole.first_frame + index));
         self.expand(span, stored)
-            .and_then(|raw| Frame::new(index, node, sealer, raw.into_owned()))
+            .and_then(|raw| Frame::new(index, node, self.writer_of_runs(), raw.into_owned(), above))
             .map_err(|reason| self.refuse(Some(node.leaves.start), reason))
+    }
+
+    /// The path from a frame to the seal, with the index of the frame's first item.
+    fn proof_of_frame(&self, frame: usize) -> Option<Box<Proof>> {
+        let mut path = Vec::new();
+        self.tree.as_ref()?.path(frame, &mut path);
+        Some(Proof { seal: self.seal.clone()?, index: self.spans[frame].node.leaves.start, path }.into())
     }
 
     /// The proof for item `index`, which is in `frame`: made from the seal for the sealer's own run or witness, and
@@ -147,6 +177,9 @@ impl PackHead {
     pub fn proof(&self, frame: &Frame, index: u32) -> Option<Proof> {
         if let Some(item) = frame.decoded(index) {
             return if let Item::Foreign { proof, .. } = item { proof.as_deref().cloned() } else { None };
+        }
+        if let Some(proof) = frame.proof_in_slice(index) {
+            return Some(proof);
         }
         match frame.encoded(index) {
             [_, FOREIGN, ..] => match frame.item(index).ok()? {

@@ -10,6 +10,7 @@ pub(crate) mod compression;
 mod decode;
 mod frame;
 mod head;
+mod slice;
 mod stencil;
 
 pub use as_sent::AsSent;
@@ -17,6 +18,7 @@ pub use bare::{BARE_MARK, BARE_PACK_BYTES, BARE_UNIQUE};
 pub use builder::{PackBuilder, seal_suffix, unsealed_suffix};
 pub use frame::Frame;
 pub use head::{FrameSpan, PackHead};
+pub use slice::{SLICE_MARK, slice};
 
 use crate::cbor::Reader;
 use crate::compact::Care;
@@ -109,6 +111,7 @@ impl Pack {
     pub fn visit<E: From<Refusal>>(&self, mut visit: impl FnMut(u32, Item) -> Result<(), E>) -> Result<(), E> {
         match self.as_sent() {
             Some(stored) => self.head.visit_as_sent(stored, Care::Checking, visit),
+            None if self.head.whole.is_some() => self.visit_slice(visit),
             None => decode::visit(self, &mut visit),
         }
     }
@@ -132,7 +135,7 @@ impl Pack {
             let raw = self.head.expand(span, &self.bytes[span.bytes.clone()])?;
             let mut r = Reader::new(&raw);
             while !r.is_done() {
-                Item::skim(&mut r, self.seal().map(|seal| seal.writer), &mut visit)?;
+                Item::skim(&mut r, self.head.writer_of_runs(), &mut visit)?;
             }
         }
         Ok(())

@@ -210,7 +210,7 @@ fn a_prepared_lane_goes_first_and_is_not_read_again() {
         let mut answer = LaneAnswer::new(plant.store().snapshot(), requests(&tablet, &["P1500"]), Vec::new());
         (1..).find(|_| answer.as_mut().unwrap().as_mut().unwrap().step(plant).unwrap().is_last)
     };
-    assert!(first_step(&cold) < 1_000);
+    assert!(first_step(&cold) <= 1_500, "only lanes before the busy one");
     assert_eq!([&cold, &plant].map(|plant| steps_for_busy_lane(plant)), [Some(5), Some(2)]);
     assert_eq!(first_step(&plant), 7_001, "all of the busy lane, and nothing else yet");
     assert_eq!((fetch(&tablet, &plant, &parts), read(&tablet, "P1500")), (10_000, read(&plant, "P1500")));

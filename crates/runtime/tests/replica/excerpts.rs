@@ -58,6 +58,11 @@ fn a_lane_travels_with_just_the_proofs_that_it_needs() {
 
 #[test]
 fn a_tablet_passes_on_a_busy_lane_that_it_was_served() {
+    // The lane has 125 runs. Up to an eighth of them may come again, which is 13 with their 16 entries, and not 38.
+    assert_eq!([9, 29].map(entries_passed_to_one_that_fetched_in), [150, 150 - 46]);
+}
+
+fn entries_passed_to_one_that_fetched_in(early_round: usize) -> u64 {
     let site = Site::new();
     let (plant, first, second) = (site.plant(), site.tablet(), site.tablet());
     let writers = [site.tablet(), site.tablet(), site.tablet()];
@@ -69,14 +74,16 @@ fn a_tablet_passes_on_a_busy_lane_that_it_was_served() {
         }
         record(writer, &[count("A")]);
         send(writer, &plant);
-        if round == 29 {
+        if round == early_round {
             fetch(&second, &plant, &["A"]);
         }
     }
     assert_eq!(fetch(&first, &plant, &["A"]), 150);
-    assert_eq!(fetch(&second, &first, &["A"]), 150 - 46);
+    let passed = fetch(&second, &first, &["A"]);
+    assert_eq!(second.entries(), 150);
     assert_eq!((read(&second, "A"), fetch(&second, &plant, &["A"])), (read(&plant, "A"), 0));
     assert_sound(&second);
+    passed
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod recording;
 mod revocation;
 mod sectors;
 mod site;
+mod slices;
 mod spreading;
 mod ticks;
 mod verify;

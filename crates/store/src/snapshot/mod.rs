@@ -6,6 +6,7 @@ mod feed;
 mod holes;
 mod lanes;
 mod reader;
+mod slices;
 mod things;
 
 pub use chains::LoggedPack;
@@ -13,6 +14,7 @@ pub use feed::{Changes, Cursor, NotACursor};
 pub use lanes::RunPlace;
 pub(crate) use lanes::{inside, spans};
 pub use reader::RunReader;
+pub use slices::{SLICE_RUNS_MIN, Slice};
 pub use things::Witnessed;
 
 use crate::admit::{Epoch, Plan};

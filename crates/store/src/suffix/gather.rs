@@ -30,7 +30,7 @@ pub struct Chunk {
     /// The enrolments of its runs' writers. They need not be checked yet, since a writer's id covers its key and role, and
     /// [`Gathering::add`] wants a checked enrolment with that id.
     pub authors: Vec<Enrolment>,
-    /// Its runs in compact form.
+    /// Its runs, in compact form or as a slice.
     pub body: bytes::Bytes,
     /// Its lanes have most of their runs elsewhere. So it is cut into frames, or reading one lane would decode too much.
     pub is_scattered: bool,
@@ -59,8 +59,40 @@ impl From<Invalid> for Failure {
 }
 
 impl Chunk {
+    fn is_slice(&self) -> bool {
+        self.body.first() == Some(&SLICE_MARK)
+    }
+
+    /// A slice has no room for enrolments and plans, so they go before it in a chunk of their own.
+    pub fn parted(mut self) -> impl Iterator<Item = Chunk> {
+        let first = (self.is_slice() && !self.items.is_empty()).then(|| Chunk {
+            items: std::mem::take(&mut self.items),
+            authors: Vec::new(),
+            body: compact::encode(&[]).bytes.into(),
+            is_scattered: false,
+        });
+        first.into_iter().chain([self])
+    }
+
+    fn check_slice(self, held: &Snapshot) -> Result<CheckedPack> {
+        let ([author], []) = (&self.authors[..], &self.items[..]) else {
+            return Err(Refusal::from(Invalid::Misplaced("a slice has one author, and nothing but runs")).into());
+        };
+        let (pack, mut facts) = (Pack::parse(self.body, held.fleet())?, Facts::of_one_pack(held.keys(), held.fleet()));
+        pack.verify_slice(author, |index, run| {
+            facts.add_run(index, run, &[]);
+            facts.grow(0)
+        })?;
+        facts.authors.insert(author.id());
+        // Each of its runs is proven, and the sender relies on none of them to vouch for another.
+        Ok(CheckedPack { pack: Some(pack), facts, loose: Loose::default() })
+    }
+
     /// Nearly all the work of taking an answer in is here. `roots` makes checking many enrolments quicker.
     pub fn check(mut self, held: &Snapshot, roots: &Signers) -> Result<CheckedPack> {
+        if self.is_slice() {
+            return self.check_slice(held);
+        }
         self.items.retain(|item| !matches!(item, Item::Enrolment(it) if held.enrolment(it.id()) == Some(it)));
         self.check_items(held.fleet(), roots).map_err(Refusal::from)?;
         let writers = Vec::from_iter(self.authors.iter().map(Enrolment::id));

@@ -4,9 +4,10 @@
 //! [blocks](super::blocks). But lanes whose blocks are ready go before all others: they cost the tablet much and the plant
 //! little, so the two then work side by side. Each chunk says how far the answer has come, so that it can go on from there.
 
+use super::batch::{Batch, Cut};
 use super::blocks::{BUSY_RUNS, END_RUNS_MIN};
 use super::busy::{BusyLane, Progress};
-use super::chunk::{CHUNK_RUNS, Cutter, Sender};
+use super::chunk::{Cutter, Sender};
 use super::loading::Loading;
 use super::mark::{Mark, Spot, cursor_of, spot};
 use super::wanted::Wanted;
@@ -15,18 +16,19 @@ use crate::{LaneRequest, Replica, Result};
 use foldhash::HashMap;
 use std::collections::{BTreeSet, VecDeque};
 use twinlaw_exchange::{Kept, Step};
+use twinlaw_history::Role;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::compact::Proven;
-use twinlaw_store::{LogPosition, RunPlace, Snapshot};
+use twinlaw_store::{LogPosition, RunPlace, SLICE_RUNS_MIN, Slice, Snapshot};
 
 /// The work of one step, in the units of [`Loading::read`].
 const STEP_UNITS: usize = 512;
-/// Encoding this many bytes of a body is such a unit too.
-const BYTES_A_UNIT: usize = 256;
 const FEW_LANES: usize = 32;
 /// A batch ends at either of these, which make about one step.
 const BATCH_RUNS: usize = 512;
 const BATCH_ENTRIES: usize = 16 << 10;
+/// A run that will most likely go in a slice counts only as this fraction of one.
+const SLICED_ONE_IN: usize = 16;
 /// But where many writers have each touched many of its lanes, it goes on until it has this many runs from each of their
 /// packs. Otherwise every run would cost the plant a frame to decode, and the tablet a signature to check.
 const RUNS_A_PACK: usize = 64;
@@ -40,21 +42,17 @@ const READY_LANES_MAX: usize = 16;
 /// News that starts above this height is taken to be a small part of its lane, for which a kept end is of no use.
 const NEAR_START_HEIGHT: u64 = 1_024;
 
-/// Some lanes that have been read, from the `first` to the `last`.
-#[derive(Default)]
-struct Batch {
-    runs: Vec<Proven>,
-    places: Vec<RunPlace>,
-    sent: usize,
-    /// Otherwise its runs are lane by lane.
-    is_in_log_order: bool,
-    is_scattered: bool,
-    first: String,
-    last: String,
+/// What a batch has so far of one pack.
+struct Met {
+    /// None once it has touched a second.
+    only_lane: Option<usize>,
+    /// The latest that are consecutive.
+    items: std::ops::Range<u32>,
 }
 
 enum Work {
-    Loading(Loading),
+    /// With the runs that go as they are stored.
+    Loading(Loading, Vec<Slice>),
     Encoding(Batch),
     /// With its index among the requests, if it goes out of turn.
     Busy(BusyLane, Option<usize>),
@@ -123,14 +121,13 @@ impl LaneAnswer {
         while units > 0 && !step.is_last {
             self.work = match self.work.take() {
                 None => self.begin(replica, &mut units)?,
-                Some(Work::Loading(loading)) => self.load(replica, loading, &mut units, &mut step)?,
+                Some(Work::Loading(loading, slices)) => self.load(replica, loading, slices, &mut units, &mut step)?,
                 Some(Work::Encoding(batch)) => self.encode(replica, batch, &mut units, &mut step)?,
                 Some(Work::Busy(lane, index)) => self.in_blocks(replica, lane, index, &mut units, &mut step)?,
             };
             step.is_last = self.work.is_none() && self.found.is_empty() && self.requests.is_empty();
             if step.is_last && !self.rest.is_empty() {
-                let runs = std::mem::take(&mut self.rest);
-                self.work = Some(Work::Encoding(Batch { runs, is_scattered: true, ..Batch::default() }));
+                self.work = Some(Work::Encoding(Batch::of_loose(std::mem::take(&mut self.rest))));
                 (step.is_last, self.has_gap) = (false, true);
             }
         }
@@ -154,17 +151,15 @@ impl LaneAnswer {
         units: &mut usize,
         step: &mut Step,
     ) -> Result<Option<Work>> {
-        let (body, count) = self.cutter.cut(&batch.runs[batch.sent..]);
-        batch.sent += count;
-        let (part, place) = (batch.runs[batch.sent - 1].0.part(), batch.places.get(batch.sent - 1));
-        let mark = match (batch.sent == batch.runs.len(), batch.is_in_log_order) {
+        let Cut { body, through, units: spent } = batch.cut(&self.snapshot, &mut self.cutter)?;
+        let mark = match (batch.is_sent(), batch.is_in_log_order) {
             (true, _) => self.mark(&batch.last, &batch.last, None),
-            (false, true) => self.mark(&batch.first, &batch.last, place),
-            (false, false) => self.mark(part, part, place),
+            (false, true) => self.mark(&batch.first, &batch.last, through.as_ref()),
+            (false, false) => self.mark(batch.part_reached(), batch.part_reached(), through.as_ref()),
         };
         self.sender.send(replica, &self.snapshot, &body, batch.is_scattered, mark, &mut step.chunks)?;
-        *units = units.saturating_sub(1 + count / 4 + body.bytes.len() / BYTES_A_UNIT);
-        Ok((batch.sent < batch.runs.len()).then_some(Work::Encoding(batch)))
+        *units = units.saturating_sub(spent);
+        Ok((!batch.is_sent()).then_some(Work::Encoding(batch)))
     }
 
     fn next_lane(&mut self, replica: &Replica) -> Result<Option<Wanted>> {
@@ -247,12 +242,11 @@ impl LaneAnswer {
         if let Some(work) = self.next_ready(replica)? {
             return Ok(Some(work));
         }
-        let (mut batch, mut runs, mut entries, mut shared_packs) = (Vec::new(), 0, 0, 0);
-        // By pack, the first lane that it touches, or none once it has touched another.
-        let mut packs = HashMap::<LogPosition, Option<usize>>::default();
+        let (mut batch, mut runs, mut entries, mut all_runs, mut shared_packs) = (Vec::new(), 0, 0, 0, 0);
+        let (mut packs, has_packs) = (HashMap::<LogPosition, Met>::default(), replica.role() == Role::Plant);
         loop {
             let has_room = (runs < BATCH_RUNS && entries < BATCH_ENTRIES)
-                || (runs < CROWDED_RUNS_MAX.min(RUNS_A_PACK * shared_packs) && entries < CROWDED_ENTRIES_MAX)
+                || (all_runs < CROWDED_RUNS_MAX.min(RUNS_A_PACK * shared_packs) && entries < CROWDED_ENTRIES_MAX)
                 || (batch.len() == 1 && entries < BATCH_ENTRIES);
             let may_go_on = has_room && batch.len() < self.batch_lanes_max && (*units > 0 || shared_packs > 0);
             let Some(mut lane) = may_go_on.then(|| self.next_lane(replica)).transpose()?.flatten() else { break };
@@ -268,20 +262,29 @@ impl LaneAnswer {
                 break;
             }
             for place in &lane.places {
-                let first = packs.entry(place.position).or_insert(Some(batch.len()));
-                shared_packs += usize::from(first.take_if(|first| *first != batch.len()).is_some());
-                entries += place.entries as usize;
+                let Met { only_lane, items } =
+                    packs.entry(place.position).or_insert(Met { only_lane: Some(batch.len()), items: 0..0 });
+                shared_packs += usize::from(only_lane.take_if(|only| *only != batch.len()).is_some());
+                *items = if items.end == place.item { items.start } else { place.item }..place.item + 1;
+                let is_sliced =
+                    has_packs && items.len() > SLICE_RUNS_MIN && place.position >= self.snapshot.floor_position();
+                if !is_sliced || items.len().is_multiple_of(SLICED_ONE_IN) {
+                    (runs, entries) = (runs + 1, entries + place.entries as usize);
+                }
             }
-            runs += lane.places.len();
+            all_runs += lane.places.len();
             batch.push(lane);
         }
-        Ok((!batch.is_empty()).then(|| Work::Loading(Loading::new(batch))))
+        let mut loading = Loading::new(batch);
+        let slices = loading.take_slices(&self.snapshot)?;
+        Ok((loading.lanes() > 0).then_some(Work::Loading(loading, slices)))
     }
 
     fn load(
         &mut self,
         replica: &Replica,
         mut loading: Loading,
+        slices: Vec<Slice>,
         units: &mut usize,
         step: &mut Step,
     ) -> Result<Option<Work>> {
@@ -292,14 +295,19 @@ impl LaneAnswer {
             return Ok(None);
         }
         if !is_read {
-            return Ok(Some(Work::Loading(loading)));
+            return Ok(Some(Work::Loading(loading, slices)));
         }
         if loading.size_bytes() < BATCH_BYTES_MAX / 2 {
             self.batch_lanes_max = self.batch_lanes_max.saturating_mul(2);
         }
         let (mut runs, mut first, mut last) = (Vec::new(), None, String::new());
-        let mut begun_lanes = 0;
-        for (wanted, loaded) in loading.finish(&self.snapshot, &BTreeSet::new())? {
+        let (lanes, mut begun_lanes) = (loading.finish(&self.snapshot, &BTreeSet::new())?, 0);
+        // A lane that is left out must be in no slice, and may yet be proven by way of the runs in them.
+        if !slices.is_empty() && lanes.iter().any(|(_, loaded)| loaded.is_none()) {
+            let loading = Loading::new(lanes.into_iter().map(|(wanted, _)| wanted).collect());
+            return Ok(Some(Work::Loading(loading, Vec::new())));
+        }
+        for (wanted, loaded) in lanes {
             begun_lanes += usize::from(!wanted.request.theirs.is_empty() || wanted.whole_lane().is_some());
             self.has_gap |= loaded.is_none();
             match (loaded, wanted.whole_lane()) {
@@ -310,18 +318,11 @@ impl LaneAnswer {
             last = wanted.request.part;
             first.get_or_insert_with(|| last.clone());
         }
-        // In log order, the runs under one seal share a chunk. A tablet reads a lane faster if it lies together.
-        let is_in_log_order = runs.len() > CHUNK_RUNS;
-        if is_in_log_order {
-            runs.sort_by_cached_key(|(place, _)| *place);
-        }
-        let (places, runs): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
         // What is ready to be encoded does not wait for the next step.
         *units = (*units).max(1);
-        let is_scattered = is_in_log_order || begun_lanes > FEW_LANES;
-        let batch =
-            Batch { runs, places, sent: 0, is_in_log_order, is_scattered, first: first.unwrap_or_default(), last };
-        Ok((!batch.runs.is_empty()).then_some(Work::Encoding(batch)))
+        let mut batch = Batch::new(runs, slices, first.unwrap_or_default(), last);
+        batch.is_scattered |= begun_lanes > FEW_LANES;
+        Ok((!batch.is_sent()).then_some(Work::Encoding(batch)))
     }
 
     fn in_blocks(
@@ -343,7 +344,7 @@ impl LaneAnswer {
         }
         Ok(match (progress, index) {
             (Progress::Unfinished, _) => Some(Work::Busy(lane, index)),
-            (Progress::Unproven, None) => Some(Work::Loading(Loading::new(vec![lane.wanted]))),
+            (Progress::Unproven, None) => Some(Work::Loading(Loading::new(vec![lane.wanted]), Vec::new())),
             (Progress::Done, Some(index)) => {
                 // Nothing is left of it when its turn comes.
                 self.requests[index].after = self.snapshot.position();

@@ -20,7 +20,7 @@ pub(super) const CHUNK_RUNS: usize = 2_048;
 const CHUNK_RUN_BYTES: usize = 640 << 10;
 /// The longest body of several runs, and the size of the fragments in which a longer chunk is sent. A break
 /// loses the chunk that it cuts, so a link must carry about this much to make progress.
-const BODY_BYTES_MAX: usize = 64 << 10;
+pub(super) const BODY_BYTES_MAX: usize = 64 << 10;
 /// The room that a chunk has for its introduction besides.
 const INTRODUCTION_BYTES: usize = 8 << 10;
 /// Plans go in chunks of their own once they are this long together.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use twinlaw_exchange::Kept;
 use twinlaw_history::{Refusal, WriterId};
-use twinlaw_store::{Gathering, Result, Snapshot, Verified};
+use twinlaw_store::{Chunk, Gathering, Result, Snapshot, Verified};
 
 /// A call verifies this many chunks, or as many more as it brings.
 const BATCH_CHUNKS: usize = 32;
@@ -71,8 +71,8 @@ impl IncomingLanes {
     }
 
     fn check(&mut self, held: &Snapshot, chunk: &Bytes) -> Result<()> {
-        let opened = self.receiver.open(chunk).map_err(Refusal::from)?;
-        opened.and_then(|chunk| self.checkers.give(held, chunk)).map_or(Ok(()), |pack| self.gathering.add(held, pack?))
+        let opened = self.receiver.open(chunk).map_err(Refusal::from)?.into_iter().flat_map(Chunk::parted);
+        opened.filter_map(|chunk| self.checkers.give(held, chunk)).try_for_each(|pack| self.gathering.add(held, pack?))
     }
 
     /// The whole answer, or none if it brings nothing. Call [`IncomingLanes::forget`] once that is admitted.

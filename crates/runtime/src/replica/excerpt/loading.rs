@@ -3,6 +3,7 @@
 //! All lanes are read together, in one pass backwards through the log. So each frame is decoded once however many of the
 //! lanes it touches, and each writer's last run in a lane, which needs a proof, gets it while its frame is at hand.
 
+use super::chunk::BODY_BYTES_MAX;
 use super::wanted::Wanted;
 use crate::Result;
 use foldhash::HashSet;
@@ -11,7 +12,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use twinlaw_history::compact::{self, Proven};
 use twinlaw_history::{EntryId, Lane, Outline, Run, WriterId, vouch};
-use twinlaw_store::{RunPlace, Snapshot};
+use twinlaw_store::{RunPlace, SLICE_RUNS_MIN, Slice, Snapshot};
 
 /// Work is counted in runs read from small ticks. It takes this many entries to make another such unit.
 const ENTRIES_A_UNIT: usize = 32;
@@ -62,6 +63,28 @@ impl Loading {
     /// With `keeps_all_proofs`, a run keeps any proof that is held, even if it is vouched for.
     pub fn keeping(self, keeps_all_proofs: bool) -> Loading {
         Loading { keeps_all_proofs, ..self }
+    }
+
+    /// Finds the frames that have only wanted runs, and leaves those runs unread.
+    pub fn take_slices(&mut self, snapshot: &Snapshot) -> Result<Vec<Slice>> {
+        // Only reading a lower run would show whether the peer has it, or any below it.
+        let tops = Vec::from_iter(self.wanted.iter().map(|it| it.request.theirs.iter().map(|held| held.height).max()));
+        let is_lacked = |(place, lane): &&(RunPlace, usize)| {
+            tops[*lane].is_none_or(|top| top.0.saturating_add(place.entries.into()) <= place.last_height.0)
+        };
+        let lacked = Vec::from_iter(self.places.iter().filter(is_lacked).map(|(place, _)| *place));
+        let mut slices = Vec::new();
+        for neighbours in lacked.chunk_by(|a, b| (a.position, a.item + 1) == (b.position, b.item)) {
+            if neighbours.len() >= SLICE_RUNS_MIN {
+                slices.extend(snapshot.slices(neighbours, BODY_BYTES_MAX)?);
+            }
+        }
+        let mut rest = slices.iter().peekable();
+        self.places.retain(|(place, _)| {
+            while rest.next_if(|slice| slice.last < *place).is_some() {}
+            rest.peek().is_none_or(|slice| *place < slice.first)
+        });
+        Ok(slices)
     }
 
     pub fn lanes(&self) -> usize {

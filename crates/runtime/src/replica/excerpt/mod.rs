@@ -4,10 +4,11 @@
 //! | --- | --- |
 //! | `wanted`, `loading` | which runs a peer may lack, and reading those from the log |
 //! | `packs` | lanes as unsealed packs, for exports, files and missing causes |
-//! | `answer`, `busy`, `blocks`, `chunk` | lanes in compact chunks, as the answer to a work list |
+//! | `answer`, `batch`, `busy`, `blocks`, `chunk` | lanes in compact chunks and slices, as the answer to a work list |
 //! | `incoming`, `checkers`, `staging`, `mark` | taking such an answer in, and keeping its start if it breaks off |
 
 mod answer;
+mod batch;
 mod blocks;
 mod busy;
 mod checkers;
