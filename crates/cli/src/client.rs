@@ -37,6 +37,7 @@ pub struct Client {
 
 /// A successful answer whose body has not been read.
 pub struct Answer {
+    pub headers: ureq::http::HeaderMap,
     body: ureq::BodyReader<'static>,
     _watch: Watch,
 }
@@ -95,7 +96,8 @@ impl Client {
     pub fn run(&self, request: request::Builder, body: impl AsSendBody) -> Result<Answer> {
         let watch = self.watch();
         let response = self.agent.run(request.body(body)?).context("the node did not answer")?;
-        let (status, answer) = (response.status(), Answer { body: response.into_body().into_reader(), _watch: watch });
+        let (head, body) = response.into_parts();
+        let (status, answer) = (head.status, Answer { headers: head.headers, body: body.into_reader(), _watch: watch });
         if status.is_success() {
             return Ok(answer);
         }

@@ -12,7 +12,7 @@ mod progress;
 use clap::Parser;
 use commands::{
     archiving, auditing, backup, enrolling, exchange, ordering, reading, recalling, recalls, recording, resolving,
-    retiring, root, serve, status, tokens, work,
+    retiring, root, serve, status, tables, tokens, work,
 };
 use std::process::ExitCode;
 
@@ -43,6 +43,7 @@ enum Command {
     Trail(reading::Trail),
     Parts(recalls::Parts),
     Uses(recalls::Uses),
+    Table(tables::Table),
     Recall(recalling::Recall),
     Recalls(recalling::Recalls),
     Resolve(resolving::Resolve),
@@ -87,6 +88,7 @@ impl Command {
             Command::Trail(command) => command.run(),
             Command::Parts(command) => command.run(),
             Command::Uses(command) => command.run(),
+            Command::Table(command) => command.run(),
             Command::Recall(command) => command.run(),
             Command::Recalls(command) => command.run(),
             Command::Resolve(command) => command.run(),

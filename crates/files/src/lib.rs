@@ -5,6 +5,7 @@
 
 mod asides;
 mod callout;
+pub mod cell;
 mod descriptions;
 mod dfq;
 mod fits;

@@ -3,7 +3,7 @@
 //! - JSON comes in through [`parse_patches`] and [`Order::parse`].
 //! - The merge law is [`State::fold`]: a state is a function of the set of entries folded into it.
 //! - The ordered law is [`judge`], and [`Rejudge`] holds stored receipts to it.
-//! - JSON goes out through [`reading`] and [`trail`].
+//! - JSON goes out through [`reading`] and [`trail`], and tables through [`rows`].
 //!
 //! `docs/laws.md` gives every rule and every schema.
 
@@ -13,6 +13,7 @@ mod input;
 mod ordered;
 mod output;
 mod past;
+pub mod rows;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -20,6 +21,7 @@ mod version;
 
 pub use ancestry::{Since, since};
 pub use deep::{Deep, deep};
+pub use input::instant;
 pub use input::{
     BadInput, Bearing, Concern, Draft, Heard, News, Order, Place, TurningPoint, Verdict, Warning, mark_as_keyed,
     mark_as_loaded, meet_recalls, parse_patches, seen_for,

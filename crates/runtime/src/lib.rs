@@ -20,10 +20,10 @@ pub use export::ExportRequest;
 pub use plant::{
     Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, TickInput, TickOutput, Touch, WaitingOrder, Warmed,
 };
-pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
+pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus, yielding};
 pub use recall::{
-    Blocking, Component, DryRun, DryRunRest, Filter, Listed, ListedRecall, PartsPage, Reached, StatusChange, Sweep,
-    Swept, Upkeep, Use, Uses,
+    Blocking, Component, DryRun, DryRunRest, Filter, Listed, ListedRecall, PartsPage, Reached, StatusChange, Survey,
+    Surveyed, Sweep, Swept, Upkeep, Use, Uses,
 };
 pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,

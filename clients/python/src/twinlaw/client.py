@@ -3,9 +3,11 @@
 import base64
 import contextlib
 import json
+import shutil
 import ssl
-from collections.abc import Iterable, Mapping
-from http.client import HTTPConnection, HTTPSConnection, IncompleteRead
+import tempfile
+from collections.abc import Iterable, Iterator, Mapping
+from http.client import HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from typing import Any, Literal, Self, Unpack, cast
 from urllib.parse import urlencode, urlsplit
@@ -26,6 +28,7 @@ from .types import (
     Status,
     Step,
     Synced,
+    TableOptions,
     Uses,
     Work,
 )
@@ -188,6 +191,26 @@ class Client:
         """These parts and every assembly above them."""
         return cast(Uses, self._json("POST", "/v1/uses", {"parts": parts}))
 
+    def frontier(self) -> dict[str, Any]:
+        """A name for all that the node holds now. Tables that are made at one frontier agree with each other."""
+        return cast(dict[str, Any], self._json("GET", "/v1/frontier"))
+
+    def table(
+        self,
+        table: Literal["measurements", "findings", "dispositions"],
+        output: Path | str,
+        **options: Unpack[TableOptions],
+    ) -> str:
+        """Saves a whole table or nothing, and gives its frontier's hash. It is Parquet unless the name ends in .csv."""
+        path = Path(output)
+        asked = {"table": table, "format": "csv" if path.suffix.lower() == ".csv" else "parquet", **options}
+        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".") as folder:
+            draft = Path(folder, "draft")
+            with self._open("POST", "/v1/table", json.dumps(asked).encode()) as response, draft.open("wb") as file:
+                shutil.copyfileobj(response, file, 1 << 20)
+            draft.replace(path)
+        return str(response.getheader("Twinlaw-Frontier"))
+
     def recall(self, gauge: str, *, key: str, by: str, text: str, since: str | None = None) -> OrderAnswer:
         """Voids a gauge's values on every part, also later ones. `recalls` tells when those held now are done.
 
@@ -231,6 +254,13 @@ class Client:
         self, method: str, target: str, body: bytes | None = None, headers: dict[str, bytes] | None = None
     ) -> bytes:
         """Any call, with the answer's exact bytes."""
+        with self._open(method, target, body, headers) as response:
+            return response.read()
+
+    @contextlib.contextmanager
+    def _open(
+        self, method: str, target: str, body: bytes | None, headers: dict[str, bytes] | None = None
+    ) -> Iterator[HTTPResponse]:
         connection = (
             HTTPSConnection(self._url.netloc, timeout=self._timeout_s, context=self._tls)
             if self._url.scheme == "https"
@@ -242,13 +272,14 @@ class Client:
             response = connection.getresponse()
             if response.length is None and not response.chunked:
                 raise ConnectionError("the answer does not say how long it is, so it may have been cut short")
+            if response.status == 200:
+                yield response
+                return
             answer = response.read()
         except IncompleteRead as cut:
             raise ConnectionError("the answer was cut short") from cut
         finally:
             connection.close()
-        if response.status == 200:
-            return answer
         if response.getheader("Content-Type") != "application/problem+json":
             raise ConnectionError(f"something other than a node answered {response.status} {response.reason}")
         problem, retry_after = json.loads(answer), response.getheader("Retry-After")

@@ -181,6 +181,20 @@ class DryRun(TypedDict):
     parts_reached: int
 
 
+class TableOptions(TypedDict, total=False):
+    """Times are in RFC 3339, and `frontier` is what `Client.frontier` gave."""
+
+    format: Literal["parquet", "csv"]
+    prefix: str
+    characteristic: str
+    gauge: str
+    fields: dict[str, str]
+    since: str
+    until: str
+    open: bool
+    frontier: dict[str, object]
+
+
 class Synced(TypedDict):
     peer: str
     sent: int

@@ -20,6 +20,7 @@ mod serials;
 pub mod serve;
 mod short_ids;
 pub mod status;
+pub mod tables;
 pub mod tokens;
 pub mod work;
 

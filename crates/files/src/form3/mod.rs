@@ -2,9 +2,9 @@
 //!
 //! What counts and what is open come from the laws. Nothing is judged again here.
 
-mod cell;
 mod json;
 
+use crate::cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use csv::{QuoteStyle, Terminator, WriterBuilder};

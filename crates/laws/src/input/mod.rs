@@ -16,7 +16,7 @@ pub(crate) use heard::second;
 pub use heard::{Heard, News, TurningPoint};
 pub use loading::Bearing;
 pub use order::Order;
-pub use patch::{Draft, parse_patches};
+pub use patch::{Draft, instant, parse_patches};
 pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
 pub use timing::meet_recalls;
 pub use verdict::{Concern, Verdict};

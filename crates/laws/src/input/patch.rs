@@ -225,7 +225,8 @@ fn time(text: &str) -> Result<Taken, &'static str> {
     }
 }
 
-pub(super) fn instant(text: &str) -> Result<Time, &'static str> {
+/// Reads RFC 3339.
+pub fn instant(text: &str) -> Result<Time, &'static str> {
     let instant: jiff::Timestamp = text.parse().map_err(|_| "expected RFC 3339, such as \"2027-01-05T14:30:00Z\"")?;
     let ms = instant.as_nanosecond().div_euclid(1_000_000).try_into().ok();
     ms.and_then(Time::from_unix_ms).ok_or("expected a year from 1 to 9998")

@@ -108,8 +108,7 @@ fn measurements(state: &State) -> Json<'static> {
     written(*b"{}", measured, |(name, index, last, range), out| {
         let ((value, verdict), (min, max)) = (evidence.corrected(state.laws(), last), range.unzip());
         let (tally, (lower, upper)) = (assessment.tally(index), evidence.limits_of(last));
-        let (trial, stated) = (examiner.examine_corrected(last), evidence.statements.get(last.fields));
-        let is_mismatched = !trial.fails && state.decisions.mismatch(name, stated).is_some();
+        let stated = evidence.statements.get(last.fields);
         let summary = pairs! {
             "count": tally.counts.counting,
             "failing": tally.failing,
@@ -119,7 +118,7 @@ fn measurements(state: &State) -> Json<'static> {
             "lower": lower,
             "max": max,
             "min": min,
-            "result": if is_mismatched { "mismatched" } else { trial.result() },
+            "result": examiner.result(last),
             "sample": evidence.label(last.sample),
             "unit": evidence.label(last.unit),
             "upper": upper,

@@ -33,7 +33,7 @@ impl Evidence {
         generation(subject) > 0 && self.copies(laws, &self.origin(subject).0.id).any(is_earlier)
     }
 
-    pub(super) fn date(&self, subject: Subject) -> Time {
+    pub fn date(&self, subject: Subject) -> Time {
         match subject {
             Subject::Measurement(index) => self.row(index).at,
             Subject::Fix(index) => self.fixes[index as usize].at,

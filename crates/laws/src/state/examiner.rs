@@ -206,6 +206,23 @@ impl<'a> Examiner<'a> {
         self.examine(row, value, verdict, row.view)
     }
 
+    /// The word that a reading has for that.
+    pub fn result(&mut self, row: &Row) -> &'static str {
+        let (trial, stated) = (self.examine_corrected(row), self.evidence.statements.get(row.fields));
+        let mismatch = || self.decisions.mismatch(self.evidence.name(row.characteristic), stated);
+        if !trial.fails && !stated.is_empty() && mismatch().is_some() { "mismatched" } else { trial.result() }
+    }
+
+    /// The lines that can fail a value for `row` which came in a run with `view`.
+    pub fn lines_for(&mut self, row: &Row, view: u32) -> impl Iterator<Item = &'a Characteristic> {
+        let followed = self.view_followed(row);
+        let view = self.evidence.renamed(self.decisions, row, view).map_or(view, |ids| self.pooled_view(ids));
+        let (sight, bound) = (self.sight(view), self.sight(followed));
+        let plans = self.sights[sight].plans.iter().map(|(plan, _)| plan).chain(&self.sights[bound].shipped);
+        let name = self.evidence.name(row.characteristic);
+        plans.filter_map(move |plan| plan.get(name))
+    }
+
     pub fn is_finding(&mut self, subject: Subject) -> bool {
         let evidence = self.evidence;
         // Once disposed of, it stays a finding: a looser revision must not cancel a rework.

@@ -44,6 +44,7 @@ pub use calls::{is_of_a_load, place_in_call};
 pub(crate) use decisions::{Effect, Release};
 pub(crate) use demands::Mismatch;
 pub(crate) use evidence::{Evidence, Limits, Subject};
+pub(crate) use examiner::{Examiner, Fate};
 pub(crate) use fixes::LISTED_FIXES_MAX;
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
@@ -62,7 +63,6 @@ use crate::Laws;
 use assessment::Assessment;
 use collections::{Key, Map, Set, SortedMap, SortedSet};
 use decisions::Decisions;
-use examiner::Examiner;
 use patches::Patches;
 use sieve::{Derived, Sifted};
 use std::collections::{BTreeMap, BTreeSet};
@@ -164,7 +164,7 @@ impl State {
         sought.iter().all(|field| self.sifted().field_sets().any(|set| set.borrowed().states(field)))
     }
 
-    fn field_sets(&self) -> impl Iterator<Item = &Fields> {
+    pub(crate) fn field_sets(&self) -> impl Iterator<Item = &Fields> {
         self.decisions.fields.values().chain(self.evidence.statements.sets())
     }
 

@@ -17,6 +17,7 @@ mod recalls;
 mod receipts;
 mod releases;
 mod results;
+mod rows;
 mod sight;
 
 use serde_json::{Value, json};

@@ -12,8 +12,17 @@ use axum::response::Response;
 use twinlaw_runtime::{Authority, Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
-const POSTED_READS: [&str; 8] =
-    ["/v1/dry-run", "/v1/export", "/v1/graph", "/v1/known", "/v1/reading", "/v1/trail", "/v1/uses", "/v1/values"];
+const POSTED_READS: [&str; 9] = [
+    "/v1/dry-run",
+    "/v1/export",
+    "/v1/graph",
+    "/v1/known",
+    "/v1/reading",
+    "/v1/table",
+    "/v1/trail",
+    "/v1/uses",
+    "/v1/values",
+];
 /// It changes nothing, but only a token that may write can have the whole history in one file.
 const SEND: &str = "/v1/send";
 /// Reads that say how the node is doing, and show none of the history.

@@ -50,3 +50,6 @@ pub const GRAPH_PAGE: usize = 1000;
 pub const GRAPH_PAGE_DEFAULT: usize = 100;
 /// A trail is made and sent in pieces of about this size.
 pub const TRAIL_PIECE_BYTES: usize = 1 << 20;
+/// Tables that are being sent, and the most threads that they share.
+pub const TABLES: usize = 4;
+pub const TABLE_THREADS: usize = 8;

@@ -12,6 +12,7 @@ mod pace;
 mod problem;
 mod routes;
 mod server;
+mod table;
 #[cfg(test)]
 mod tests;
 mod trail;
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     reads: Pool,
     /// A listing may have many lanes to fold.
     recalls: Pool,
+    tables: table::Tables,
     writes: Pool,
     statuses: Pool,
     health_checks: Pool,
@@ -71,6 +73,7 @@ impl Shared {
             crowding: crowding::Crowding::new(server::connections_max()),
             reads: Pool::new(&runtime, limits::READ_THREADS),
             recalls: Pool::new(&runtime, limits::RECALL_THREADS),
+            tables: table::Tables::new(&runtime),
             writes: Pool::new(&runtime, limits::WRITE_THREADS),
             health_checks: Pool::new(&runtime, 1),
             statuses: Pool::new(&runtime, limits::STATUS_THREADS),

@@ -67,10 +67,15 @@ impl Pool {
             runtime.after_read(outcome.as_ref().map_err(|Problem(error)| error));
             outcome
         });
-        done.await.unwrap_or_else(|ended| match ended.try_into_panic() {
-            Ok(panic) => std::panic::resume_unwind(panic),
-            Err(_) => Err(Problem::stopping()),
-        })
+        done.await.unwrap_or_else(cut_short)
+    }
+}
+
+/// For a task that gave no outcome.
+pub(crate) fn cut_short<T>(ended: tokio::task::JoinError) -> Answer<T> {
+    match ended.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(_) => Err(Problem::stopping()),
     }
 }
 

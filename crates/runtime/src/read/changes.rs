@@ -45,7 +45,7 @@ pub struct ChangesPage {
 }
 
 /// Does `work` on a thread that gives way to imports and orders. A thread cannot get its priority back, so it is a new one.
-fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let work = || {
         lower_priority(NICENESS);
         work()

@@ -5,12 +5,12 @@ use super::archived::BATCH_PARTS;
 use super::layers::Clue;
 use super::sweep::clue_of;
 use crate::plant::voids::voids_owed;
-use crate::{Code, Decision, Error, Replica, Result, WaitingOrder};
+use crate::{At, Code, Decision, Error, Replica, Result, WaitingOrder};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::entry::{Action, Fields, Rejection, Time};
-use twinlaw_history::{Basis, Hash, Lane, Role};
+use twinlaw_history::{Basis, Hash, Role};
 use twinlaw_laws::{Lanes, RECALLS, Rehearsal, Since, State, Status, explain, rehearse, since};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -185,11 +185,6 @@ impl Moment<'_> {
         owed.extend(self.replica.voids_of_early_values(&self.snapshot, recalls, (part, lane), || Ok(()))?);
         Ok(owed.into_iter().filter(|(lane, _)| lane == part).map(|(_, step)| step).collect())
     }
-
-    fn with_lane<T>(&self, part: &str, show: impl FnOnce(&Lane) -> T) -> Result<T> {
-        self.replica
-            .with_passing_lane(part, &self.snapshot, |it| Ok(show(it.all.prefix(it.runs_before(self.end)).lane())))
-    }
 }
 
 /// A moment as the ordered law reads it.
@@ -219,11 +214,15 @@ impl Lanes for Source<'_> {
             let doubts = recalls.doubts_owed(&state);
             state = state.once_paid(part, doubts, at);
         }
-        let heads = self.expected.contains(part).then(|| self.moment.with_lane(part, Lane::heads)).transpose()?;
+        let heads = self
+            .expected
+            .contains(part)
+            .then(|| self.moment.lane(part, &At::Latest).map(|lane| lane.heads()))
+            .transpose()?;
         Ok((state, heads.unwrap_or_default()))
     }
 
     fn since(&mut self, part: &str, basis: &Basis) -> Result<Since> {
-        self.moment.with_lane(part, |lane| since(lane, &lane.heads(), basis))
+        self.moment.lane(part, &At::Latest).map(|lane| since(&lane, &lane.heads(), basis))
     }
 }

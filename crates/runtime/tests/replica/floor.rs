@@ -8,6 +8,7 @@ use std::sync::Arc;
 use twinlaw_archive::{Archive, Fault, Manifest, MemoryPlace, Shape};
 use twinlaw_history::Role;
 use twinlaw_laws::Status;
+use twinlaw_laws::rows::Selection;
 use twinlaw_runtime::*;
 use twinlaw_store::{LogPosition, MemoryDisk, NewEra, Source, Store};
 
@@ -70,6 +71,27 @@ fn listing(plant: &Replica, archive: &Archive, filter: &Filter, limit: usize) ->
         let Some(text) = page.next else { return all };
         next = Some(text);
     }
+}
+
+/// Each selected measurement, with why it does not count, and each open finding.
+fn table(plant: &Replica, archive: &Archive, Filter { prefix, gauge, fields, .. }: &Filter) -> Vec<String> {
+    let (mut rows, mut next) = (Vec::new(), Some(String::new()));
+    let selection =
+        Selection { gauge: gauge.clone(), fields: fields.clone(), open: prefix.is_empty(), ..Selection::default() };
+    let survey = warm(plant, archive, || plant.begin_survey(prefix, &selection, None));
+    while let Some(from) = next {
+        let parts;
+        (parts, next) = warm(plant, archive, || plant.survey_names(&survey, &from));
+        rows.extend(warm(plant, archive, || {
+            let mut rows = Vec::new();
+            let done = plant.survey(&survey, &parts, u64::MAX, |lane| match selection.open {
+                true => lane.findings(&selection, |row| rows.push(format!("{} {}", row.part, row.id))),
+                false => lane.measurements(&selection, |row| rows.push(format!("{} {:?}", row.id, row.struck))),
+            });
+            done.map(|_| rows)
+        }));
+    }
+    rows
 }
 
 /// Follows the feed, and knows each part as its last page showed it.
@@ -196,6 +218,7 @@ fn run(seed: u64) -> usize {
         let filter = any_filter(rng, &tablets[0]);
         let listed = listing(&plant, &archive, &filter, rng.usize(1..5));
         assert_eq!(listed, listing(&whole, &archive, &filter, 100), "seed {seed}, step {step}: {filter:?}");
+        assert_eq!(table(&plant, &archive, &filter), table(&whole, &archive, &filter), "seed {seed}, step {step}");
         if (0..rng.usize(..3)).any(|_| !subscriber.turn_page(&plant, &archive)) {
             let all = whole.changes(None, 1_000).unwrap().changes.into_iter().map(|it| (it.part, it.basis));
             assert_eq!(subscriber.bases, all.collect(), "seed {seed}, step {step}: the feed misses nothing");

@@ -8,6 +8,7 @@ mod observing;
 mod orders;
 mod reads;
 mod recalls;
+mod tables;
 mod upkeep;
 mod web;
 mod work_list;
@@ -65,6 +66,7 @@ fn router(api: &Api) -> Router {
         .merge(orders::routes())
         .merge(reads::routes())
         .merge(recalls::routes())
+        .merge(tables::routes())
         .merge(upkeep::routes())
         .merge(work_list::routes())
         .merge(writes::routes())

@@ -1,0 +1,87 @@
+//! Saving a table for analysis.
+
+use super::reading::read_frontier;
+use super::{Target, instant};
+use crate::{output, progress};
+use anyhow::{Context, Result};
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::io::BufReader;
+use std::path::PathBuf;
+use twinlaw_history::entry::Fields;
+
+/// Save all measurements, findings or dispositions that meet the filters, as Parquet or CSV
+#[derive(clap::Args)]
+pub struct Table {
+    #[command(flatten)]
+    target: Target,
+    #[arg(value_parser = ["measurements", "findings", "dispositions"])]
+    table: String,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Without this, it is CSV if the file's name ends in .csv, and otherwise Parquet
+    #[arg(long, value_parser = ["parquet", "csv"])]
+    format: Option<String>,
+    /// Of the parts whose names start with this
+    #[arg(long, value_name = "TEXT")]
+    prefix: Option<String>,
+    /// Of this characteristic
+    #[arg(long, value_name = "NAME")]
+    characteristic: Option<String>,
+    /// By this gauge
+    #[arg(long)]
+    gauge: Option<String>,
+    /// With this field, such as heat=H-9. A row that has no heat goes by its part's. Repeat it for several
+    #[arg(long = "field", value_name = "NAME=TEXT")]
+    fields: Vec<String>,
+    /// From this time on: RFC 3339, or a day in UTC such as 2027-03-01
+    #[arg(long, value_name = "TIME", value_parser = instant)]
+    since: Option<String>,
+    /// From before this time
+    #[arg(long, value_name = "TIME", value_parser = instant)]
+    until: Option<String>,
+    /// Only open findings, or their dispositions
+    #[arg(long)]
+    open: bool,
+    /// As things stood at this frontier, which `twinlaw frontier` wrote
+    #[arg(long, value_name = "FILE")]
+    frontier: Option<PathBuf>,
+}
+
+impl Table {
+    pub fn run(self) -> Result<()> {
+        let Table {
+            target,
+            table,
+            output,
+            format,
+            prefix,
+            characteristic,
+            gauge,
+            fields,
+            since,
+            until,
+            open,
+            frontier,
+        } = self;
+        let is_csv = output.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
+        let (fields, frontier) = (Fields::parse_sought(&fields)?, frontier.as_deref().map(read_frontier).transpose()?);
+        let asked = json!({
+            "table": table, "format": format.as_deref().or(is_csv.then_some("csv")), "frontier": frontier,
+            "prefix": prefix, "characteristic": characteristic, "gauge": gauge,
+            "fields": BTreeMap::from_iter(fields.iter()), "since": since, "until": until, "open": open,
+        });
+        let node = target.connect()?;
+        let (frontier, bytes) = progress::of_step("making the table", || {
+            let answer = target.format.checked(node.post_json("/v1/table", &asked))?;
+            let frontier = answer.headers.get("twinlaw-frontier").context("the node's answer names no frontier")?;
+            let frontier = frontier.to_str()?.to_owned();
+            let saved = output::save(&output, BufReader::with_capacity(1 << 20, answer));
+            anyhow::Ok((frontier, saved.context("the table is not whole; if the node broke it off, its log says why")?))
+        })?;
+        let described =
+            |_: &_| vec![format!("wrote {} to {}, at frontier {frontier}", output::size(bytes), output.display())];
+        target.format.print_saved(&output, &json!({ "bytes": bytes, "frontier": frontier }), described)
+    }
+}

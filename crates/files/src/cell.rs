@@ -1,0 +1,33 @@
+//! Keeps a spreadsheet from running or rewriting users' text.
+
+const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+
+/// Whether text would be taken for a formula, a number, a date or a truth value.
+pub fn needs_apostrophe(text: &str) -> bool {
+    let starts_a_formula = |c: char| c.is_whitespace() || c.is_control() || "=+-@＝＋－＠".contains(c);
+    let letters = || text.chars().filter(|c| c.is_alphabetic()).map(|c| c.to_ascii_lowercase());
+    let is_number_or_date = match letters().take(4).count() {
+        // A small whole number comes back as it went in.
+        0 => !text.parse::<u32>().is_ok_and(|_| text == "0" || !text.starts_with('0')),
+        1 => letters().eq(['e']),
+        3 => MONTHS.iter().any(|month| letters().eq(month.chars())),
+        _ => false,
+    };
+    text.starts_with(starts_a_formula)
+        || (is_number_or_date && text.contains(|c: char| c.is_ascii_digit()))
+        || ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word))
+}
+
+pub(crate) fn text(text: &str) -> String {
+    if needs_apostrophe(text) { format!("'{text}") } else { text.to_owned() }
+}
+
+#[test]
+fn only_text_that_a_spreadsheet_would_change_is_marked() {
+    for risky in ["=1+1", "+A1", "-A1", "@SUM(A1)", "\t=1", " =1", "007", "1.10", "3-4", "1E5", "MAR1", "True"] {
+        assert_eq!(text(risky), format!("'{risky}"));
+    }
+    for plain in ["", "12", "C17", "Ø8 H7", "a=b"] {
+        assert_eq!(text(plain), plain);
+    }
+}

@@ -1,0 +1,95 @@
+//! A lane's measurements, findings and dispositions as rows, each with what the laws make of it.
+
+mod dispositions;
+mod findings;
+mod measurements;
+
+pub use dispositions::Disposed;
+pub use findings::{About, Finding};
+pub use measurements::Measurement;
+
+use crate::State;
+use crate::state::{Examiner, Subject};
+use twinlaw_history::entry::{Decimal, Fields, FieldsRef, Time};
+use twinlaw_history::{Lane, LaneRun};
+
+/// A lane with the state that its runs give in their order.
+pub struct Replayed<'a> {
+    part: &'a str,
+    lane: &'a Lane,
+    state: State,
+}
+
+/// A row must meet all that is given. A disposition has the characteristic, the gauge and the fields of its finding.
+#[derive(Debug, Clone, Default)]
+pub struct Selection {
+    pub characteristic: Option<String>,
+    pub gauge: Option<String>,
+    /// A row that lacks one of these names goes by its part's [fields](State::fields).
+    pub fields: Fields,
+    pub since: Option<Time>,
+    /// Rows are from before this.
+    pub until: Option<Time>,
+    /// Only open findings, and their dispositions.
+    pub open: bool,
+}
+
+/// The narrowest limits among a measurement's own and those of the plans that can fail it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tolerance {
+    pub lower: Option<Decimal>,
+    pub upper: Option<Decimal>,
+    /// None if those plans differ in it.
+    pub nominal: Option<Decimal>,
+}
+
+/// A selection, for a part that has its fields.
+struct Mesh<'a>(&'a Selection);
+
+impl<'a> Replayed<'a> {
+    /// `fold` calls [`State::fold_next`].
+    pub fn new<E>(
+        part: &'a str,
+        lane: &'a Lane,
+        fold: impl Fn(&mut State, &LaneRun) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let mut state = State::default();
+        state.reserve(lane.runs());
+        lane.runs().iter().try_for_each(|held| fold(&mut state, held))?;
+        Ok(Replayed { part, lane, state })
+    }
+}
+
+impl<'a> Mesh<'a> {
+    /// None if no row of the part can match. The state may be a sifted one.
+    fn new(selection: &'a Selection, state: &State) -> Option<Mesh<'a>> {
+        let has = |field| state.field_sets().any(|set| set.borrowed().states(field));
+        selection.fields.iter().all(has).then_some(Mesh(selection))
+    }
+
+    fn passes(&self, characteristic: Option<&[u8]>, gauge: Option<&[u8]>, fields: FieldsRef<'_>, at: Time) -> bool {
+        let Mesh(selection) = self;
+        let is_wanted = |wanted: &Option<String>, own: Option<&[u8]>| {
+            wanted.as_ref().is_none_or(|wanted| Some(wanted.as_bytes()) == own)
+        };
+        is_wanted(&selection.characteristic, characteristic)
+            && is_wanted(&selection.gauge, gauge)
+            && selection.since.is_none_or(|since| at >= since)
+            && selection.until.is_none_or(|until| at < until)
+            && (fields.is_empty() || selection.fields.iter().all(|it| fields.get(it.0).is_none() || fields.states(it)))
+    }
+}
+
+impl Tolerance {
+    fn of(examiner: &mut Examiner<'_>, subject: Subject) -> Tolerance {
+        let evidence = examiner.evidence;
+        let Some(row) = evidence.measurement(subject) else { return Tolerance::default() };
+        let ((mut lower, mut upper), mut nominal) = (evidence.limits_of(row), None);
+        for line in examiner.lines_for(row, evidence.origin(subject).1) {
+            lower = lower.max(line.lower);
+            upper = upper.into_iter().chain(line.upper).min();
+            nominal = Some(line.nominal.filter(|_| nominal.is_none_or(|known| known == line.nominal)));
+        }
+        Tolerance { lower, upper, nominal: nominal.flatten() }
+    }
+}

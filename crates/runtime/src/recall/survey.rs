@@ -1,0 +1,102 @@
+//! Replaying many lanes by name at one frontier, for a table. Any number of threads can each take some of the names.
+
+use super::Moment;
+use super::layers::Clue;
+use super::row::{Kind, field_terms};
+use crate::read::yielding;
+use crate::{At, Code, Error, FrontierFile, Replica, Result};
+use twinlaw_history::{Hash, Lane};
+use twinlaw_laws::rows::{Replayed, Selection};
+use twinlaw_laws::{RECALLS, Status};
+
+/// The most names that one call finds.
+const NAMES: usize = 8_192;
+
+pub struct Survey {
+    /// The history hash of what it shows.
+    pub frontier: Hash,
+    pub selection: Selection,
+    prefix: String,
+    bookmark: String,
+    at: At,
+}
+
+/// What one call got through.
+pub struct Surveyed {
+    pub parts: usize,
+    pub entries: u64,
+}
+
+impl Replica {
+    /// With no frontier, it is of all that is held now.
+    pub fn begin_survey(&self, prefix: &str, selection: &Selection, frontier: Option<&FrontierFile>) -> Result<Survey> {
+        let at = frontier.cloned().map_or(At::Latest, At::Frontier);
+        self.reader_for(RECALLS, &at).map(drop)?;
+        let (moment, bookmark) = self.resume(None)?;
+        if let Some(part) = moment.withheld.left_out(prefix)?.first() {
+            return Err(Error::new(Code::Deferred, format!("this tablet shows part {part:?} only after a sync")));
+        }
+        let frontier = frontier.map_or(bookmark.frontier, |named| named.history_hash);
+        Ok(Survey { frontier, selection: selection.clone(), prefix: prefix.to_owned(), bookmark: bookmark.text(), at })
+    }
+
+    /// Some of the parts from `from` on that may have a selected row, and where the others begin.
+    pub fn survey_names(&self, survey: &Survey, from: &str) -> Result<(Vec<String>, Option<String>)> {
+        let (Survey { selection, prefix, .. }, (moment, _)) = (survey, self.resume(Some(&survey.bookmark))?);
+        self.mending_catalogue(|| {
+            let (layers, _) = moment.layers()?;
+            let by_gauge = selection.gauge.iter().map(|gauge| vec![Kind::Gauge.term(gauge)]);
+            let keys = by_gauge.chain(selection.fields.iter().map(|field| field_terms(field).into()));
+            let clues = keys.map(|keys| Clue { keys, since: u64::MAX });
+            let clue = clues.min_by_key(|clue| layers.cost(clue)).unwrap_or_default();
+            let (mut names, next) =
+                moment.names((&layers, &clue, clue.archived()), (prefix, from.max(prefix)), NAMES)?;
+            if selection.open && survey.at == At::Latest {
+                let (mut rows, floor) = (layers.rows(&names)?.into_iter(), moment.snapshot.floor_position().0);
+                let mut status = || Some(rows.next()?.filter(|row| row.last >= floor)?.folded_at(moment.end)?.status());
+                names.retain(|_| !matches!(status(), Some(Status::InWork | Status::Released)));
+            }
+            Ok((names, next))
+        })
+    }
+
+    /// Replays the first of `parts`, until they have had `entries_max` entries. It gives way to orders and imports.
+    pub fn survey(
+        &self,
+        survey: &Survey,
+        parts: &[String],
+        entries_max: u64,
+        mut visit: impl FnMut(&Replayed<'_>) + Send,
+    ) -> Result<Surveyed> {
+        let (moment, _) = self.resume(Some(&survey.bookmark))?;
+        if moment.snapshot.floor().is_some() {
+            self.touch_lanes(&moment.snapshot, parts.iter().map(String::as_str))?;
+        }
+        let replay = || {
+            let mut done = Surveyed { parts: 0, entries: 0 };
+            while let Some(part) = parts.get(done.parts).filter(|_| done.entries < entries_max) {
+                let lane = moment.lane(part, &survey.at)?;
+                visit(&Replayed::new(part, &lane, |state, held| self.fold(state, held))?);
+                done = Surveyed { parts: done.parts + 1, entries: done.entries + lane.entries() };
+            }
+            Ok(done)
+        };
+        // An error says what was cold.
+        yielding(|| twinlaw_archive::noting(replay).0)
+    }
+}
+
+impl Moment<'_> {
+    /// A copy of a part's lane at this moment, or at a frontier that this moment holds.
+    pub(super) fn lane(&self, part: &str, at: &At) -> Result<Lane> {
+        let mut lane = self.replica.with_passing_lane(part, &self.snapshot, |cached| {
+            Ok(match cached.runs_before(self.end) {
+                runs if runs == cached.places.len() => cached.all.lane().clone(),
+                runs => cached.all.lane().runs()[..runs].iter().map(|held| held.run.clone()).collect(),
+            })
+        })?;
+        self.unsealed.get(part).into_iter().flatten().for_each(|run| _ = lane.add(run.clone()));
+        let basis = if *at == At::Latest { None } else { self.replica.reader().basis(part, at)? };
+        basis.map(|basis| crate::read::under(&lane, part, &basis)).unwrap_or(Ok(lane))
+    }
+}

@@ -1,0 +1,153 @@
+//! Each table's columns, for both formats.
+
+use twinlaw_history::entry::{Body, Decimal, FieldsRef, Flag, Time, Verdict};
+use twinlaw_laws::rows::{Disposed, Finding, Measurement};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// Users' text.
+    Text,
+    /// One of twinlaw's own.
+    Word,
+    /// One that is in no other row.
+    Id,
+    Writer,
+    /// It is written as text, since no one scale fits all.
+    Exact,
+    /// The nearest double.
+    Number,
+    Truth,
+    Time,
+    Fields,
+}
+
+pub(crate) enum Cell<'a> {
+    Text(Option<&'a str>),
+    Word(Option<&'a str>),
+    Id(&'a [u8; 32]),
+    Writer(&'a [u8; 32]),
+    Exact(Option<Decimal>),
+    Number(Option<Decimal>),
+    Truth(bool),
+    Time(Time),
+    Fields(FieldsRef<'a>),
+}
+
+pub(crate) trait Cells {
+    fn put(&mut self, column: usize, cell: Cell<'_>);
+
+    fn end_row(&mut self);
+}
+
+/// Defines a table's headings, and a function that writes one row under them.
+macro_rules! table {
+    ($headings:ident, $write:ident($row:ident: $type:ty) { $($name:literal $kind:ident: $cell:expr,)* }) => {
+        pub(crate) const $headings: &[(&str, Kind)] = &[$(($name, Kind::$kind)),*];
+
+        pub(crate) fn $write($row: &$type, cells: &mut impl Cells) {
+            let mut columns = 0..;
+            $(cells.put(columns.next().unwrap_or_default(), Cell::$kind($cell));)*
+            cells.end_row();
+        }
+    };
+}
+
+table!(MEASUREMENTS, measurement(row: Measurement<'_>) {
+    "part" Text: Some(row.part),
+    "characteristic" Text: Some(row.measure.characteristic),
+    "sample" Text: row.measure.sample,
+    "value" Exact: row.value,
+    "number" Number: row.value,
+    "unit" Text: row.measure.unit,
+    "lower" Exact: row.tolerance.lower,
+    "upper" Exact: row.tolerance.upper,
+    "nominal" Exact: row.tolerance.nominal,
+    "verdict" Word: row.verdict.map(Verdict::name),
+    "result" Word: Some(row.result),
+    "counts" Truth: row.struck.is_none(),
+    "struck" Word: row.struck,
+    "corrected" Truth: (row.value, row.verdict) != (row.measure.value, row.measure.verdict),
+    "recorded_value" Exact: row.measure.value,
+    "companion" Truth: row.is_companion,
+    "gauge" Text: row.measure.gauge,
+    "fields" Fields: row.patch.fields,
+    "time" Time: row.patch.at,
+    "person" Text: row.patch.by,
+    "source" Text: row.patch.source,
+    "writer" Writer: &row.writer.0,
+    "id" Id: &row.id.0,
+});
+
+table!(FINDINGS, finding(row: Finding<'_>) {
+    "part" Text: Some(row.part),
+    "kind" Word: Some(row.patch.body.kind()),
+    "open" Truth: row.is_open,
+    "disposition" Word: Some(&*Vec::from_iter(row.verdicts.iter().map(|it| it.name())).join(",")).filter(|it| !it.is_empty()),
+    "characteristic" Text: row.about.characteristic,
+    "sample" Text: row.about.sample,
+    "value" Exact: row.about.value,
+    "number" Number: row.about.value,
+    "unit" Text: row.about.unit,
+    "lower" Exact: row.tolerance.lower,
+    "upper" Exact: row.tolerance.upper,
+    "code" Text: row.about.code,
+    "severity" Text: flag(row).and_then(|flag| flag.severity),
+    "ref" Text: flag(row).and_then(|flag| flag.reference),
+    "text" Text: if let Body::Correct(fix) = &row.patch.body { Some(fix.text) } else { flag(row).map(|it| it.text) },
+    "gauge" Text: row.about.gauge,
+    "fields" Fields: row.about.fields,
+    "time" Time: row.patch.at,
+    "person" Text: row.patch.by,
+    "source" Text: row.patch.source,
+    "writer" Writer: &row.writer.0,
+    "id" Id: &row.id.0,
+});
+
+table!(DISPOSITIONS, disposition(row: Disposed<'_>) {
+    "part" Text: Some(row.part),
+    "verdict" Word: Some(row.verdict.name()),
+    "text" Text: row.text,
+    "stands" Truth: row.stands,
+    "finding" Id: &row.finding.0,
+    "open" Truth: row.is_finding_open,
+    "characteristic" Text: row.about.characteristic,
+    "value" Exact: row.about.value,
+    "code" Text: row.about.code,
+    "gauge" Text: row.about.gauge,
+    "fields" Fields: row.about.fields,
+    "time" Time: row.at,
+    "person" Text: Some(row.by),
+    "key" Text: Some(row.key),
+    "writer" Writer: &row.writer.0,
+    "id" Id: &row.id.0,
+});
+
+fn flag<'a>(row: &Finding<'a>) -> Option<&'a Flag<'a>> {
+    if let Body::Flag(flag) = &row.patch.body { Some(flag) } else { None }
+}
+
+/// Room in which to write one cell's text.
+#[derive(Default)]
+pub(crate) struct Scratch(String);
+
+impl Scratch {
+    pub fn of(&mut self, value: impl std::fmt::Display) -> &str {
+        self.0.clear();
+        std::fmt::Write::write_fmt(&mut self.0, format_args!("{value}")).expect("a string takes any text");
+        &self.0
+    }
+}
+
+pub(crate) fn in_hex(id: &[u8; 32]) -> [u8; 64] {
+    let mut text = [0; 64];
+    hex::encode_to_slice(id, &mut text).expect("it is twice as long");
+    text
+}
+
+pub(crate) fn nearest_double(value: Decimal) -> f64 {
+    // Both numbers are then exact, so the quotient is rounded once.
+    match (i32::try_from(value.integer()), 10_u32.checked_pow(value.scale().into())) {
+        (Ok(integer), Some(divisor)) => f64::from(integer) / f64::from(divisor),
+        _ => value.to_string().parse().expect("a decimal is a number"),
+    }
+}
