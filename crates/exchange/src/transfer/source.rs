@@ -181,8 +181,15 @@ fn cited_photos(items: &[Item]) -> Vec<PhotoId> {
 
 /// Whether the photos that follow this pack, in a suffix or a commit, are those of its writer's repeated calls.
 pub(crate) fn is_bare(pack: &Pack) -> Result<bool, Error> {
-    let is_run = |item: &Item| item.run().is_some();
-    Ok(pack.seal().is_some() && !pack.first_item()?.as_ref().is_some_and(is_run) && !pack.items()?.iter().any(is_run))
+    for (number, span) in pack.head().spans().iter().enumerate().filter(|_| pack.seal().is_some()) {
+        let frame = pack.frame(number)?;
+        for index in span.node.leaves.clone() {
+            if frame.item(index).map_err(twinlaw_history::Refusal::from)?.run().is_some() {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(pack.seal().is_some())
 }
 
 /// The photos that must travel with a pack of the log that does not cite them. A tablet commits them after a pack with no

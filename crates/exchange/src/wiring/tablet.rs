@@ -30,6 +30,10 @@ impl Exchange {
             match event {
                 Event::Fetched(id, problem) => {
                     self.rests.on_download_ended(Cargo::Lanes, problem.as_ref(), self.node.now_ms());
+                    // The question of ages shares its round trip with the fetch that may follow.
+                    if problem.is_none() {
+                        self.asking.ask(&mut self.node, id);
+                    }
                     if let Some(Problem::Refused(reason)) = problem {
                         self.refusals.note(&self.node, Some(id), false, &reason);
                     }

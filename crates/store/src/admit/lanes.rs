@@ -175,12 +175,13 @@ impl Survey {
             siblings.clear();
             siblings.extend(lane.clone().filter(|&index| wanted[facts.runs[index].pack()]));
             let class_of = |&index: &usize| class(&facts.runs[index].row);
-            siblings.sort_unstable_by_key(|index| (class_of(index), logged_at(&facts.runs[*index])));
+            let kin = |index: &usize| (class_of(index), facts.runs[*index].header_print);
+            siblings.sort_unstable_by_key(|index| (kin(index), logged_at(&facts.runs[*index])));
             let in_lane =
                 twins.split_off(..twins.iter().take_while(|(start, ..)| *start < lane.end).count()).expect("counted");
             // Loaded together, since each load reads whole packs.
             let (mut earlier, mut doubtful) = (Vec::new(), Vec::new());
-            for siblings in siblings.chunk_by(|a, b| class_of(a) == class_of(b)) {
+            for siblings in siblings.chunk_by(|a, b| kin(a) == kin(b)) {
                 let from = &in_lane[in_lane.partition_point(|(_, row, _)| class(row) < class_of(&siblings[0]))..];
                 let logged = &from[..from.partition_point(|(_, row, _)| class(row) == class_of(&siblings[0]))];
                 if let ([index], []) = (siblings, logged) {
@@ -213,6 +214,7 @@ fn count_new<Turn: Ord>(
 ) -> Result<()> {
     let Some(first) = new.first() else { return Ok(()) };
     logged.sort_unstable();
+    logged.dedup();
     let logged = held.load(suffix.facts().part(first), &logged)?;
     let mut ids: BTreeSet<_> = logged.iter().flat_map(|run| run.entries().map(|(position, _)| position.id)).collect();
     new.sort_unstable_by_key(|run| run.place());

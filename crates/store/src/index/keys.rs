@@ -64,7 +64,13 @@ impl Keys {
 
     /// Runs can share entries only if they agree in the bits that this adds to the print of their last id.
     pub fn print_of(self, run: &Run) -> u64 {
-        self.print(&run.last().id.0) | xxh3_64_with_seed(run.header_bytes(), self.print(&run.writer().0)) & HEADER_PRINT
+        self.prints_of(run).0
+    }
+
+    /// The same, with more such bits than a row has room for.
+    pub fn prints_of(self, run: &Run) -> (u64, u32) {
+        let header = xxh3_64_with_seed(run.header_bytes(), self.print(&run.writer().0));
+        (self.print(&run.last().id.0) | header & HEADER_PRINT, (header >> 32) as u32)
     }
 
     pub fn same_id(print: u64, other: u64) -> bool {

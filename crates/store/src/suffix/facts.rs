@@ -69,6 +69,8 @@ pub(crate) struct RunFacts {
     part: Range<u32>,
     /// It may leave out those that end an earlier run of its lane in the same pack.
     pub parents: Range<u32>,
+    /// Runs can share entries only if they agree in this too.
+    pub header_print: u32,
     law: Law,
 }
 
@@ -178,6 +180,7 @@ impl Facts {
             row: run.row.at((first + run.pack()) as u64),
             part: moved(&run.part, self.parts.len()),
             parents: moved(&run.parents, self.parents.len()),
+            header_print: run.header_print,
             law: run.law,
         }));
         self.parents.extend_from_slice(&other.parents);
@@ -268,14 +271,14 @@ impl Facts {
     pub(super) fn add_run(&mut self, item: u32, run: &Run, distances: &[u32]) {
         let (pack, summary) = (self.packs.len() - 1, run.summary());
         let key = self.keys.key(Topic::Run, run.part().as_bytes());
-        let print = self.keys.print_of(run);
+        let (print, header_print) = self.keys.prints_of(run);
         let row = Row::new(key, run.last().height.0, item, pack as u64, run.count() as u16, print);
         let (part, parents) = (self.parts.len() as u32, self.parents.len() as u32);
         self.parts.push_str(run.part());
         self.parents.extend(run.parents().iter().zip(distances).filter(|it| *it.1 == 0).map(|(parent, _)| parent));
         self.parents.extend_from_slice(&run.parents()[distances.len()..]);
         let (part, parents) = (part..self.parts.len() as u32, parents..self.parents.len() as u32);
-        self.runs.push(RunFacts { row, part, parents, law: summary.law });
+        self.runs.push(RunFacts { row, part, parents, header_print, law: summary.law });
         self.has_voids_of_recalls |= summary.names_a_recall;
         if summary.is_turning {
             self.other_bytes += size_of::<(String, Position)>() + run.part().len();
