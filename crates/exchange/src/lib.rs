@@ -46,7 +46,7 @@ pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
 pub use level::{SyncWith, Synced};
-pub use link::{Distance, Ends, PlantLink};
+pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
 pub use roster::{NotRetired, Quorum};
 pub use seam::*;

@@ -5,6 +5,7 @@
 
 use fastrand::Rng;
 use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_sim::{NodeId, Timing, World};
 
 const PLANTS: usize = 40;
@@ -13,7 +14,7 @@ const PLANTS_A_SITE: usize = 5;
 const ROUND_TRIPS_MS: [[u64; 4]; 4] = [[12, 65, 90, 210], [65, 12, 145, 150], [90, 145, 18, 180], [210, 150, 180, 30]];
 const PARTS: f64 = 1e6;
 const SETTLING_MS: u64 = 2_500;
-const MEASURED_MS: u64 = 1_500;
+const MEASURED_MS: u64 = 2_000;
 const PROBE_GAP_MS: u64 = 10;
 
 fn fleet() -> (World, Vec<NodeId>) {
@@ -44,10 +45,29 @@ fn order(key: u64, part: &str, releases: bool) -> String {
     json!({"key": key.to_string(), "by": "quality", "steps": [step]}).to_string()
 }
 
-/// The ticks, messages and operations on disks of the whole fleet so far.
-fn work(world: &World, plants: &[NodeId]) -> [u64; 3] {
-    let ticks = |it: &NodeId| world.replica(*it).store().snapshot().tips(world.identity(*it).id())[0].number.0;
-    [plants.iter().map(ticks).sum(), world.messages_sent(), plants.iter().map(|it| world.disk(*it).operations()).sum()]
+/// What each plant has done: its ticks and syncs so far, and all else since the last call.
+fn work(world: &mut World) -> Vec<BTreeMap<String, u64>> {
+    let mut traffic = world.take_traffic();
+    let of = |plant| {
+        let ticks = world.replica(plant).store().snapshot().tips(world.identity(plant).id())[0].number.0;
+        let more = [("own ticks".to_owned(), ticks), ("syncs".to_owned(), world.disk(plant).syncs())];
+        traffic.remove(&plant).into_iter().flatten().chain(more).collect()
+    };
+    world.nodes().map(of).collect()
+}
+
+/// The plant with the most packets but for the largest is a hub.
+fn print_work(before: &[BTreeMap<String, u64>], after: &[BTreeMap<String, u64>]) {
+    let count = |plant: usize, what| after[plant].get(what).unwrap_or(&0) - before[plant].get(what).unwrap_or(&0);
+    let mut others = Vec::from_iter(1..PLANTS);
+    others.sort_by_key(|plant| count(*plant, "packets with data"));
+    println!("{:<24} median     hub largest    mean", "a second, in and out");
+    for what in BTreeSet::from_iter(after.iter().flat_map(BTreeMap::keys)) {
+        let counts = [others[PLANTS / 2], others[PLANTS - 2], 0].map(|plant| count(plant, what));
+        let mean = (0..PLANTS).map(|plant| count(plant, what)).sum::<u64>() / PLANTS as u64;
+        let cells = counts.into_iter().chain([mean]).map(|count| format!("{:>8}", count * 1_000 / MEASURED_MS));
+        println!("{what:<23}{}", String::from_iter(cells));
+    }
 }
 
 fn main() {
@@ -59,7 +79,7 @@ fn main() {
     let (mut orders, mut probes, mut times_ms) = (Vec::new(), Vec::new(), [const { Vec::new() }; 3]);
     let (mut works, end_ms) = (Vec::new(), SETTLING_MS + MEASURED_MS);
     for now_ms in 0.. {
-        works.extend([SETTLING_MS, end_ms].contains(&now_ms).then(|| work(&world, &plants)));
+        works.extend([SETTLING_MS, end_ms].contains(&now_ms).then(|| work(&mut world)));
         if now_ms >= end_ms && orders.is_empty() && probes.is_empty() {
             break;
         }
@@ -92,7 +112,5 @@ fn main() {
         let [median, p90, p97, p99] = [50, 90, 97, 99].map(|percent| times_ms[times_ms.len() * percent / 100]);
         println!("{name:<9} median {median:>3}  p90 {p90:>3}  p97 {p97:>3}  p99 {p99:>3} ms");
     }
-    let [ticks, messages, operations] = [0, 1, 2].map(|kind| (works[1][kind] - works[0][kind]) * 1_000 / MEASURED_MS);
-    let [messages, operations] = [messages, operations].map(|count| count / PLANTS as u64);
-    println!("a second: {ticks} ticks in all, and {messages} messages and {operations} disk operations for each plant");
+    print_work(&works[0], &works[1]);
 }

@@ -4,7 +4,7 @@ use crate::Channel;
 use crate::held::Talk;
 use crate::message::{FIRST_OPTIONAL_KIND, Message};
 use bytes::Bytes;
-use twinlaw_history::cbor::{Reader, Writer};
+use twinlaw_history::cbor::{Codec, Reader, Writer};
 
 pub(crate) const NOT_OF_VERSION: &str = "a message is not of protocol version ";
 
@@ -29,6 +29,15 @@ fn kind_of(bytes: &[u8]) -> Option<(u64, Reader<'_>)> {
     let mut r = Reader::new(bytes);
     let (_hops, _fields, kind) = (r.uint().ok()?, r.array().ok()?, r.uint().ok()?);
     Some((kind, r))
+}
+
+/// The name of a message's kind, for counting. It is empty if the message is malformed.
+pub fn kind_of_message(bytes: &[u8]) -> String {
+    use std::io::Write;
+    let (mut r, mut start) = (Reader::new(bytes), [0; 24]);
+    // The write ends, with an error, once there is no more room.
+    let _ = r.uint().and_then(|_hops| Message::decode(&mut r)).map(|message| write!(&mut start[..], "{message:?}"));
+    start.into_iter().take_while(u8::is_ascii_alphabetic).map(char::from).collect()
 }
 
 /// The hellos of all versions start alike, whatever follows.

@@ -5,6 +5,7 @@ mod pulse;
 #[cfg(test)]
 mod tests;
 
+pub use codec::kind_of_message;
 pub(crate) use codec::{NOT_OF_VERSION, channel, encode, hello_version, is_optional, version_in};
 
 use crate::Channel;

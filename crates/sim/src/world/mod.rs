@@ -7,6 +7,7 @@ mod faults;
 mod fibre;
 mod network;
 mod node;
+mod traffic;
 
 pub use calls::Pending;
 pub use network::Site;
@@ -74,6 +75,7 @@ pub struct World {
     nodes: Vec<Node>,
     network: Network,
     places: archive::Places,
+    traffic: Option<traffic::Traffic>,
     committed_ms: u64,
     digest: Xxh3Default,
 }
@@ -90,6 +92,7 @@ impl World {
             root: Identity::found(random_key(&mut rng)),
             network: Network::new(rng.u64(..)),
             places: Default::default(),
+            traffic: None,
             rng,
             sync_rng: Rng::with_seed(!seed),
             now_ms: 0,

@@ -254,6 +254,7 @@ impl World {
         self.network.messages_sent += 1;
         let Some(to) = self.network.open.get(&from).map(|inbox| inbox.peer) else { return };
         *self.network.bytes_between.entry((from.0.node, to.0.node)).or_default() += message.len() as u64;
+        self.traffic.iter_mut().for_each(|it| it.on_message([from.0.node, to.0.node], channel, &message, self.now_ms));
         let earliest_ms = self.now_ms + self.delay_ms(from.0.node, to.0.node);
         let bytes_per_ms =
             *self.network.bytes_per_ms.get(&(from.0.node, to.0.node)).unwrap_or(&self.timing.bytes_per_ms);

@@ -377,6 +377,7 @@ impl World {
 
     fn advance(&mut self, process: Process) {
         let is_strained = self.is_slowed(process.node);
+        self.traffic.iter_mut().for_each(|traffic| traffic.count(&[process.node], "turns of the core"));
         let running = self.nodes[process.node.0].running.as_mut().expect("only a running node has tasks");
         running.core.exchange().set_strained(is_strained);
         running.core.exchange().set_load_percent(if is_strained { 90 } else { 20 });
@@ -391,6 +392,7 @@ impl World {
                 Output::Network(command) => self.carry_out(process, command),
                 Output::Committed(_) => self.committed_ms = self.now_ms,
                 Output::Job(job) => {
+                    self.traffic.iter_mut().for_each(|traffic| traffic.count(&[process.node], "jobs"));
                     let delay_ms = self.job_delay_ms(process.node);
                     self.schedule(delay_ms, Event::Task(process, Task::Run(job, self.now_ms)));
                 }
