@@ -2,7 +2,7 @@
 
 use crate::spread::Route;
 use crate::spread::holders::Cover;
-use crate::spread::relay::Parcel;
+use crate::spread::relay::Bundle;
 use crate::spread::sites::Place;
 use crate::tablet::Enclosed;
 use crate::transfer::message::{End, Staged, Want};
@@ -63,8 +63,7 @@ pub(crate) enum Message {
     /// What a neighbour in the tree has gathered for the receiver. With `up`, the sender hangs under the receiver.
     Relayed {
         up: bool,
-        parcels: Vec<Parcel>,
-        offers: Vec<Offer>,
+        bundle: Bundle,
     },
     Route(Route),
     Place(Place),
@@ -208,7 +207,7 @@ cbor_enum!(Message, "a kind of message" {
     60 => AwaitsPhotos { writer, tip },
     61 => CopyPhotos { writer, tip },
     62 => CopiedPhotos { writer, tip, lacked },
-    23 => Relayed { up, parcels, offers },
+    23 => Relayed { up, bundle },
     24 => Route(route),
     25 => Place(place),
     26 => Filler(bytes),

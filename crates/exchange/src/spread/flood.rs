@@ -10,6 +10,11 @@ use crate::{Channel, LinkId, Node};
 use twinlaw_history::WriterId;
 use twinlaw_store::{LogPosition, Verified};
 
+/// No quorum of keepers is larger.
+const QUORUM_MAX: usize = 3;
+/// No beat is taken to be slower.
+const BEAT_MS_MAX: u64 = 100;
+
 /// What has come along the tree for this plant.
 pub(crate) enum Relayed {
     /// If it `is_gathered`, it has waited for company at the parent already.
@@ -25,7 +30,17 @@ impl Spread {
     }
 
     pub fn publish(&mut self, node: &mut Node, tick: &Verified, keepers: &[WriterId]) {
-        self.flood(node, tick, &self.links_to(node, keepers));
+        let now_ms = node.now_ms();
+        self.beat.on_tick(now_ms);
+        // The receipt waits for another site too. A tick that has just missed a beat would take longer than that.
+        let is_soon = self
+            .beat
+            .next_ms(now_ms)
+            .zip(self.sites.next_site_ms())
+            .is_some_and(|(beat_ms, site_ms)| beat_ms <= now_ms + site_ms);
+        let (asked, direct): (Vec<_>, Vec<_>) =
+            self.links_to(node, keepers).into_iter().partition(|link| is_soon && self.sites.is_mate_among_sites(*link));
+        self.flood(node, tick, &direct, &asked);
     }
 
     pub fn ask_keeper(&mut self, node: &mut Node, keeper: WriterId, (writer, tip): ChainTip) {
@@ -34,33 +49,53 @@ impl Spread {
         }
     }
 
-    pub(super) fn flood(&mut self, node: &mut Node, suffix: &Verified, keepers: &[LinkId]) {
+    /// `keepers` get it straight, and the `asked` keep the copy that the tree brings them.
+    pub(super) fn flood(&mut self, node: &mut Node, suffix: &Verified, keepers: &[LinkId], asked: &[LinkId]) {
         let Some(seal) = suffix.seals().last() else { return };
         let Some(bytes) = unasked_bytes(suffix) else {
             for id in node.mesh().to_vec() {
-                let kind = if keepers.contains(&id) { OfferKind::Hand } else { OfferKind::Hurry };
+                let kind =
+                    if keepers.contains(&id) || asked.contains(&id) { OfferKind::Hand } else { OfferKind::Hurry };
                 node.send(id, &Message::Offers(vec![Offer { kind, ..hand(seal.writer, seal.tip) }]));
             }
             return;
         };
-        for (link, message) in self.relay.take_for(keepers) {
-            node.send_bytes(link, Channel::Urgent, encode(0, &message));
-        }
+        send(node, self.relay.take_for(keepers));
         let keep = encode(0, &Message::Keep(bytes.clone()));
         keepers.iter().for_each(|id| node.send_bytes(*id, Channel::Urgent, keep.clone()));
-        let keepers = keepers.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect();
-        self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers, bytes }, node.now_ms());
+        let [keepers, asked] =
+            [keepers, asked].map(|it| it.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect());
+        self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers, asked, bytes }, node.now_ms());
         self.tempo.on_tick();
         self.send_relayed(node);
     }
 
-    pub fn tick_wait_ms(&self) -> u64 {
+    pub fn tick_wait_ms(&self, node: &Node) -> u64 {
+        self.beat.tick_wait_ms(node.now_ms()).unwrap_or_else(|| self.own_wait_ms())
+    }
+
+    fn own_wait_ms(&self) -> u64 {
         self.tempo.own_wait_ms(self.sites.next_site_ms().unwrap_or(0))
     }
 
-    /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
+    /// None unless this plant's site keeps a beat.
+    pub fn next_beat_ms(&self, node: &Node) -> Option<u64> {
+        self.beat.next_ms(node.now_ms())
+    }
+
+    /// The least time between two commits of relayed ticks. A hub makes its own as it sends its mates theirs.
     pub fn gather_ms(&self, node: &Node) -> u64 {
-        node.tuning().relay_gather_ms.max(self.tempo.wait_ms() / 2)
+        let beat_ms = self.next_beat_ms(node).filter(|_| self.sites.tree().parent.is_none());
+        beat_ms.map_or(node.tuning().relay_gather_ms, |beat_ms| beat_ms.saturating_sub(node.now_ms()))
+    }
+
+    /// A bundle that was part of its sender's beat has been dealt with.
+    pub fn on_beat(&mut self, node: &mut Node, link: LinkId, period_ms: u64) {
+        if self.sites.tree().parent == Some(link) {
+            let (period_ms, now_ms) = (period_ms.min(BEAT_MS_MAX), node.now_ms());
+            self.beat.on_beat(period_ms, now_ms);
+            send(node, self.relay.on_beat(self.sites.tree(), period_ms, now_ms));
+        }
     }
 
     pub fn hurry(&mut self, node: &Node, starts: &[LogPosition]) {
@@ -85,12 +120,14 @@ impl Spread {
                 continue;
             }
             match parcel.cargo {
-                Cargo::Suffix { keepers, bytes } => {
+                Cargo::Suffix { keepers, asked, bytes } => {
                     self.tempo.on_tick();
                     if !keepers.contains(&node.start()) {
                         // The relay may not have it in its log, and its first sender has all its causes.
                         let link = self.sites.link_to(parcel.from);
-                        deliver(Relayed::Suffix { pushed: Pushed { bytes, link, keep: false }, is_gathered });
+                        let asker = link.filter(|_| asked.contains(&node.start()));
+                        self.asked_by_tree.extend(asker.map(|link| (link, asked.len().min(QUORUM_MAX) as u32)));
+                        deliver(Relayed::Suffix { pushed: Pushed { bytes, link, keep: asker.is_some() }, is_gathered });
                     }
                 }
                 Cargo::Hurry(tip) if node.holds(tip.0, tip.1).is_yes() && !self.holders.is_spreading(tip) => {}
@@ -102,9 +139,16 @@ impl Spread {
         }
     }
 
-    pub(super) fn send_relayed(&mut self, node: &mut Node) {
-        for (link, message) in self.relay.take_due(node.now_ms(), self.gather_ms(node)) {
-            node.send_bytes(link, Channel::Urgent, encode(0, &message));
+    pub fn send_relayed(&mut self, node: &mut Node) {
+        let (now_ms, is_hub) = (node.now_ms(), self.sites.tree().parent.is_none());
+        let gather_ms = node.tuning().relay_gather_ms.max(if is_hub { self.own_wait_ms() } else { 0 });
+        if is_hub && self.relay.is_due(now_ms) {
+            self.beat.on_beat(gather_ms, now_ms);
         }
+        send(node, self.relay.take_due(self.sites.tree(), now_ms, gather_ms));
     }
+}
+
+fn send(node: &mut Node, bundles: Vec<(LinkId, Message)>) {
+    bundles.into_iter().for_each(|(link, message)| node.send_bytes(link, Channel::Urgent, encode(0, &message)));
 }

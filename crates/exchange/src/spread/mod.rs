@@ -8,13 +8,16 @@
 //! | `sites`, `places` | the tree of plants, and keeping this plant's place in it up to date |
 //! | `spared`, `clog` | whether this plant is too busy to relay, or its line too slow |
 //! | `flood`, `relay` | sending ticks and small suffixes along the tree |
+//! | `beat`, `letters` | timing ticks to a busy hub's bundles, and sending answers and questions in those |
 //! | `route` | sending a large suffix to each site once |
 //! | `holders` | when every plant has a large suffix, so that ticks do not build on it too early |
 //! | `tempo` | how long an order waits for others to share its tick |
 
+mod beat;
 mod clog;
 mod flood;
 pub(crate) mod holders;
+pub(crate) mod letters;
 mod places;
 pub(crate) mod relay;
 mod route;
@@ -55,6 +58,9 @@ pub(crate) struct Spread {
     warm_ms: u64,
     relay: Relay,
     tempo: Tempo,
+    beat: beat::Beat,
+    /// The plants whose last tick to be kept came along the tree, each with how many answers it waits for.
+    asked_by_tree: BTreeMap<LinkId, u32>,
     holders: Holders,
     /// The links that have been sent their filler.
     warmed: BTreeSet<LinkId>,
@@ -81,6 +87,8 @@ impl Spread {
             warm_ms: 0,
             relay: Relay::new(node.start()),
             tempo: Default::default(),
+            beat: Default::default(),
+            asked_by_tree: BTreeMap::new(),
             holders: Default::default(),
             warmed: BTreeSet::new(),
             duties: BTreeMap::new(),
@@ -138,7 +146,7 @@ impl Spread {
         } else if seal.role == Role::Tablet && suffix.size_bytes() <= PUSH_BYTES_MAX {
             // The nearest plant's answer tells the tablet that two plants have it.
             let keeper = node.nearest_plants().first().copied().filter(|_| origin.link.is_some());
-            self.flood(node, suffix, keeper.as_slice());
+            self.flood(node, suffix, keeper.as_slice(), &[]);
             node.notify(Notice::Settled { start: None, parts });
         }
     }
@@ -176,7 +184,6 @@ impl Spread {
                 }
             }
         }
-        self.send_relayed(node);
         is_due
     }
 }

@@ -94,6 +94,7 @@ impl Spread {
 
     pub fn on_link_down(&mut self, id: LinkId, was_mesh: bool) {
         self.warmed.remove(&id);
+        self.asked_by_tree.remove(&id);
         self.is_place_stale |= was_mesh;
     }
 

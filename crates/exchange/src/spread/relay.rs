@@ -6,13 +6,14 @@
 //! When the tree changes, what was on its way through an old neighbour may be lost, and every later tick would wait
 //! for it. So a plant sends a new neighbour its last few seconds again, and drops what it has seen before.
 
+use super::letters::{Letter, Word};
 use super::sites::{Member, Tree};
 use crate::LinkId;
 use crate::message::{ChainTip, Message, Offer};
 use bytes::Bytes;
 use foldhash::HashMap;
-use std::collections::{BTreeMap, VecDeque};
-use twinlaw_history::{cbor_enum, cbor_struct};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use twinlaw_history::{SealNumber, cbor_enum, cbor_struct};
 
 /// What is sent again to a new neighbour: longer than it takes to notice that an old one is dead.
 const RECENT_MS: u64 = 2_500;
@@ -21,15 +22,18 @@ const RECENT_BYTES_MAX: usize = 16 << 20;
 const SEEN_MS: u64 = 10_000;
 const MESSAGE_BYTES: usize = 1 << 20;
 const MESSAGE_ITEMS: usize = 10_000;
+/// Keepers' answers that are remembered, to count those for one tick.
+const KEPT_REMEMBERED: usize = 128;
 
 #[derive(Debug, Clone)]
 pub(crate) enum Cargo {
-    /// A suffix that its first sender has in its log, and has sent straight to `keepers` as well.
-    Suffix { keepers: Vec<Member>, bytes: Bytes },
+    /// A suffix that its first sender has in its log, and has sent straight to `keepers` as well. The `asked` are to keep
+    /// this copy, and answer by letter.
+    Suffix { keepers: Vec<Member>, asked: Vec<Member>, bytes: Bytes },
     /// An order waits for this suffix to reach every plant.
     Hurry(ChainTip),
 }
-cbor_enum!(Cargo, "a kind of cargo" { 0 => Suffix { keepers, bytes }, 1 => Hurry(tip) });
+cbor_enum!(Cargo, "a kind of cargo" { 0 => Suffix { keepers, asked, bytes }, 1 => Hurry(tip) });
 
 #[derive(Debug, Clone)]
 pub(crate) struct Parcel {
@@ -47,11 +51,20 @@ impl Parcel {
 }
 
 /// What waits for one neighbour.
-#[derive(Debug, Default)]
-struct Bundle {
-    parcels: Vec<Parcel>,
-    offers: Vec<Offer>,
-    bytes: usize,
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Bundle {
+    pub parcels: Vec<Parcel>,
+    pub offers: Vec<Offer>,
+    pub letters: Vec<Letter>,
+    /// It is part of a hub's [beat](super::beat), and the next is this much later.
+    pub beat_ms: Option<u64>,
+}
+cbor_struct!(Bundle { parcels, offers, letters, beat_ms });
+
+impl Bundle {
+    fn len(&self) -> usize {
+        self.parcels.len() + self.offers.len() + self.letters.len()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -64,11 +77,12 @@ pub(crate) struct Relay {
     /// The same of each parcel by its name, in two generations.
     seen: [HashMap<(Member, u64), bool>; 2],
     generation_ms: u64,
-    /// By neighbour, and by whether that is this plant's parent.
-    bundles: BTreeMap<(LinkId, bool), Vec<Bundle>>,
+    /// By neighbour, and by whether that is this plant's parent. Each has its size with it.
+    bundles: BTreeMap<(LinkId, bool), Vec<(Bundle, usize)>>,
     due_ms: u64,
-    /// A plant's own tick goes to its parent at once, in the packet that asks it to keep the tick.
-    is_parent_due: bool,
+    /// The neighbours for which something cannot wait until then.
+    pressing: BTreeSet<LinkId>,
+    kept: VecDeque<(Member, SealNumber)>,
 }
 
 impl Relay {
@@ -76,21 +90,19 @@ impl Relay {
         Relay { me, ..Relay::default() }
     }
 
-    fn bundle(&mut self, tree: &Tree, link: LinkId) -> &mut Bundle {
+    fn bundle(&mut self, tree: &Tree, link: LinkId, added_bytes: usize) -> &mut Bundle {
         let bundles = self.bundles.entry((link, tree.parent == Some(link))).or_default();
-        let has_room = |it: &Bundle| it.bytes < MESSAGE_BYTES && it.parcels.len() + it.offers.len() < MESSAGE_ITEMS;
+        let has_room = |(it, bytes): &(Bundle, usize)| *bytes < MESSAGE_BYTES && it.len() < MESSAGE_ITEMS;
         if !bundles.last().is_some_and(has_room) {
-            bundles.push(Bundle::default());
+            bundles.push(Default::default());
         }
-        bundles.last_mut().expect("one was just made")
+        let (bundle, bytes) = bundles.last_mut().expect("one was just made");
+        *bytes += added_bytes;
+        bundle
     }
 
     fn pack(&mut self, tree: &Tree, links: impl Iterator<Item = LinkId>, parcel: &Parcel) {
-        for link in links {
-            let bundle = self.bundle(tree, link);
-            bundle.bytes += parcel.size_bytes();
-            bundle.parcels.push(parcel.clone());
-        }
+        links.for_each(|link| self.bundle(tree, link, parcel.size_bytes()).parcels.push(parcel.clone()));
     }
 
     fn remember(&mut self, parcel: &Parcel, up: bool, now_ms: u64) {
@@ -118,7 +130,7 @@ impl Relay {
         let parcel = Parcel { from: self.me, number: self.published, cargo };
         self.remember(&parcel, true, now_ms);
         self.pack(tree, tree.neighbours(), &parcel);
-        self.is_parent_due = true;
+        self.pressing.extend(tree.parent);
     }
 
     /// Passes on what came over `link`, and says whether it is new. It leaves the site only if it is on its way `up`,
@@ -152,7 +164,24 @@ impl Relay {
 
     /// For one plant only, with whatever else goes there.
     pub fn tell(&mut self, tree: &Tree, link: LinkId, offer: Offer) {
-        self.bundle(tree, link).offers.push(offer);
+        self.bundle(tree, link, 0).offers.push(offer);
+    }
+
+    /// Puts a letter on its way. Keepers' answers go down to their writer together, as soon as there are enough.
+    pub fn post(&mut self, tree: &Tree, link: LinkId, letter: Letter) {
+        let is_pressing = match letter.word {
+            Word::Echo(_) => false,
+            _ if tree.parent == Some(link) => true,
+            Word::Ask(_) => false,
+            Word::Kept { tick: (_, tip), of } => {
+                self.kept.truncate(KEPT_REMEMBERED);
+                self.kept.push_front((letter.to, tip.number));
+                self.kept.iter().filter(|it| **it == (letter.to, tip.number)).count() == of as usize
+            }
+        };
+        self.pressing.extend(is_pressing.then_some(link));
+        let size_bytes = if let Word::Echo(echo) = &letter.word { echo.size_bytes() } else { 0 };
+        self.bundle(tree, link, size_bytes).letters.push(letter);
     }
 
     /// Whether anything has been relayed after this time.
@@ -164,29 +193,45 @@ impl Relay {
         (!self.bundles.is_empty()).then_some(self.due_ms)
     }
 
-    /// The messages that are due. After a quiet spell nothing waits, and then the next go `gather_ms` later.
-    pub fn take_due(&mut self, now_ms: u64, gather_ms: u64) -> Vec<(LinkId, Message)> {
-        let (all, parent) = (now_ms >= self.due_ms, std::mem::take(&mut self.is_parent_due));
-        if self.bundles.is_empty() || !(all || parent) {
-            return Vec::new();
-        }
-        if all {
+    /// The parent's bundle has come. The children get theirs at once, and what is not pressing waits for the keeper's answers.
+    pub fn on_beat(&mut self, tree: &Tree, period_ms: u64, now_ms: u64) -> Vec<(LinkId, Message)> {
+        self.due_ms = now_ms + period_ms / 2;
+        self.take(|link, _| tree.children.contains(&link), Some(period_ms))
+    }
+
+    /// Whether all that waits is to go. After a quiet spell nothing waits.
+    pub fn is_due(&self, now_ms: u64) -> bool {
+        self.wake_ms().is_some_and(|due_ms| due_ms <= now_ms)
+    }
+
+    /// The messages that are due. The next go `gather_ms` later, but for pressing ones.
+    pub fn take_due(&mut self, tree: &Tree, now_ms: u64, gather_ms: u64) -> Vec<(LinkId, Message)> {
+        let pressing = std::mem::take(&mut self.pressing);
+        if self.is_due(now_ms) {
             self.due_ms = now_ms + gather_ms;
+            return self.take(|_, _| true, tree.parent.is_none().then_some(gather_ms));
         }
-        self.take(|_, up| all || up)
+        let mut due = self.take(|link, up| up && pressing.contains(&link), None);
+        // A child would pay a commit for any parcel.
+        for link in pressing {
+            let bundles = self.bundles.get_mut(&(link, false)).into_iter().flatten();
+            let letters = Vec::from_iter(bundles.flat_map(|(bundle, _)| bundle.letters.drain(..)));
+            let bundle = (!letters.is_empty()).then(|| Bundle { letters, ..Bundle::default() });
+            due.extend(bundle.map(|bundle| (link, Message::Relayed { up: false, bundle })));
+        }
+        due
     }
 
     /// All that waits for these neighbours, which are about to get a tick that may build on it.
     pub fn take_for(&mut self, links: &[LinkId]) -> Vec<(LinkId, Message)> {
-        self.take(|link, _| links.contains(&link))
+        self.take(|link, _| links.contains(&link), None)
     }
 
-    fn take(&mut self, is_due: impl Fn(LinkId, bool) -> bool) -> Vec<(LinkId, Message)> {
+    fn take(&mut self, is_due: impl Fn(LinkId, bool) -> bool, beat_ms: Option<u64>) -> Vec<(LinkId, Message)> {
         let due = self.bundles.extract_if(.., |(link, up), _| is_due(*link, *up));
         due.flat_map(|((link, up), bundles)| {
-            bundles
-                .into_iter()
-                .map(move |Bundle { parcels, offers, .. }| (link, Message::Relayed { up, parcels, offers }))
+            let bundles = bundles.into_iter().map(|(bundle, _)| bundle).filter(|bundle| bundle.len() > 0);
+            bundles.map(move |bundle| (link, Message::Relayed { up, bundle: Bundle { beat_ms, ..bundle } }))
         })
         .collect()
     }
@@ -198,7 +243,7 @@ mod tests {
     use crate::spread::sites::tests::fleet;
 
     fn cargo() -> Cargo {
-        Cargo::Suffix { keepers: Vec::new(), bytes: Bytes::from_static(b"tick") }
+        Cargo::Suffix { keepers: Vec::new(), asked: Vec::new(), bytes: Bytes::from_static(b"tick") }
     }
 
     #[test]
@@ -210,11 +255,11 @@ mod tests {
             let (mut relays, mut copies, mut crossings) = (vec![(origin, relay)], vec![0; plants.len()], 0);
             while let Some((plant, mut relay)) = relays.pop() {
                 copies[plant] += 1;
-                for (LinkId(next), message) in relay.take_due(0, 10) {
-                    let (Message::Relayed { up, parcels, .. }, next) = (message, next as usize) else { panic!() };
+                for (LinkId(next), message) in relay.take_due(plants[plant].tree(), 0, 10) {
+                    let (Message::Relayed { up, bundle }, next) = (message, next as usize) else { panic!() };
                     crossings += usize::from(site_of[plant] != site_of[next]);
                     let mut relay = Relay::default();
-                    relay.forward(plants[next].tree(), LinkId(plant as u64), up, &parcels[0], 0);
+                    relay.forward(plants[next].tree(), LinkId(plant as u64), up, &bundle.parcels[0], 0);
                     relays.push((next, relay));
                 }
             }
@@ -227,8 +272,8 @@ mod tests {
         let (old_hub, mate, far) = (LinkId(1), LinkId(2), LinkId(3));
         let under = |parent| Tree { parent: Some(parent), ..Tree::default() };
         let (mut writer, mut next_hub) = (Relay::new(7), Relay::new(8));
-        let sent = |relay: &mut Relay, now_ms| match &relay.take_due(now_ms, 10)[..] {
-            [(link, Message::Relayed { parcels, .. })] if parcels.len() == 1 => (*link, parcels[0].clone()),
+        let sent = |relay: &mut Relay, now_ms| match &relay.take_due(&Tree::default(), now_ms, 10)[..] {
+            [(link, Message::Relayed { bundle, .. })] if bundle.len() == 1 => (*link, bundle.parcels[0].clone()),
             other => panic!("{other:?}"),
         };
         writer.publish(&under(old_hub), cargo(), 0);
@@ -245,7 +290,7 @@ mod tests {
         let (tree, mut relay) = (Tree { hubs: vec![LinkId(1)], ..Tree::default() }, Relay::default());
         let send = |now_ms| {
             relay.publish(&tree, cargo(), 0);
-            relay.take_due(now_ms, 10).len()
+            relay.take_due(&tree, now_ms, 10).len()
         };
         assert_eq!((0..100).map(send).sum::<usize>(), 10);
         assert_eq!(relay.wake_ms(), Some(100));

@@ -144,6 +144,16 @@ impl Sites {
         self.others.get(&member).map(|(link, _)| *link)
     }
 
+    /// The neighbour in the tree that leads to a plant.
+    pub fn way_to(&self, member: Member) -> Option<LinkId> {
+        let parent = |(_, plant): &&(LinkId, Plant)| self.others.get(&plant.place.parent?);
+        let (link, top) = std::iter::successors(self.others.get(&member), parent).take(self.others.len()).last()?;
+        match top.place.parent {
+            None => self.tree.parent.or(Some(*link)),
+            Some(parent) => (parent == self.me.member).then_some(*link),
+        }
+    }
+
     /// The other plants that are ready and answer promptly.
     pub fn in_reach(&self) -> impl Iterator<Item = (LinkId, &Plant)> {
         self.others.values().filter(|(_, plant)| plant.can_relay()).map(|(link, plant)| (*link, plant))

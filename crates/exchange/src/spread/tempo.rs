@@ -46,13 +46,9 @@ impl Tempo {
         }
     }
 
-    pub fn wait_ms(&self) -> u64 {
-        self.wait_ms
-    }
-
     /// For a plant with this round trip to the nearest other site.
     pub fn own_wait_ms(&self, round_trip_ms: u64) -> u64 {
-        self.wait_ms.saturating_sub(round_trip_ms / 2).max(self.wait_ms / 3)
+        self.wait_ms.saturating_sub(round_trip_ms / 2).max(self.wait_ms / 2)
     }
 }
 
@@ -64,17 +60,17 @@ mod tests {
     fn settled(plants: f64, orders_a_second: f64) -> (u64, u64) {
         let (mut tempo, mut rate) = (Tempo::default(), 0.0);
         for window in 1..100 {
-            rate = plants / (tempo.wait_ms() as f64 / 1_000.0 + plants / orders_a_second);
+            rate = plants / (tempo.wait_ms as f64 / 1_000.0 + plants / orders_a_second);
             tempo.ticks = (rate * WINDOW_MS as f64 / 1_000.0) as u64;
             tempo.sweep(window * WINDOW_MS, false, 0.0);
         }
-        (tempo.wait_ms(), rate as u64)
+        (tempo.wait_ms, rate as u64)
     }
 
     #[test]
-    fn a_remote_plant_waits_less_but_never_less_than_a_third() {
+    fn a_remote_plant_waits_less_but_never_less_than_half() {
         let tempo = Tempo { wait_ms: 21, ..Tempo::default() };
-        assert_eq!([0, 12, 200].map(|round_trip_ms| tempo.own_wait_ms(round_trip_ms)), [21, 15, 7]);
+        assert_eq!([0, 12, 200].map(|round_trip_ms| tempo.own_wait_ms(round_trip_ms)), [21, 15, 10]);
     }
 
     #[test]

@@ -38,10 +38,10 @@ fn a_relayed_tick_is_delivered_once_and_not_to_a_keeper_that_was_sent_it_directl
     let (link, mut spread, own) = (bench.link(Role::Plant), Spread::new(bench.node()), bench.node().start());
     let (mut sender, tree) = (Relay::new(5), Tree { children: vec![link], ..Tree::default() });
     for (byte, keepers) in [(1, vec![]), (2, vec![own])] {
-        sender.publish(&tree, Cargo::Suffix { keepers, bytes: Bytes::from(vec![byte]) }, 0);
+        sender.publish(&tree, Cargo::Suffix { keepers, asked: vec![], bytes: Bytes::from(vec![byte]) }, 0);
     }
-    let [(_, Message::Relayed { parcels, .. })] = &sender.take_for(&[link])[..] else { panic!("one message is due") };
-    let (parcels, mut delivered) = ([&parcels[..], parcels].concat(), Vec::new());
+    let [(_, Message::Relayed { bundle, .. })] = &sender.take_for(&[link])[..] else { panic!("one message is due") };
+    let (parcels, mut delivered) = ([&bundle.parcels[..]; 2].concat(), Vec::new());
     spread.on_relayed(bench.node(), link, false, parcels, |relayed| match relayed {
         Relayed::Suffix { pushed, .. } => delivered.extend(pushed.bytes),
         Relayed::Hurry(_) => panic!("no hurry was relayed"),

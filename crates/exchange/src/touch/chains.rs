@@ -45,6 +45,11 @@ pub(crate) struct Summary {
 cbor_struct!(Summary { writers, numbers, seals, named });
 
 impl Summary {
+    /// No less than it takes in a message.
+    pub(super) fn size_bytes(&self) -> usize {
+        9 * self.numbers.len() + 100 * (1 + self.named.len())
+    }
+
     pub(super) fn sum_of_named(&self) -> u64 {
         let Named { tips, spans, bundles } = &self.named;
         // The factor is odd, so it loses no bit of the id, and it is not 1, so a span differs from an admitted tip.

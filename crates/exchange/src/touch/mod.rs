@@ -42,9 +42,13 @@ const HURRIED_GAP_MS: std::ops::RangeInclusive<u64> = 2..=20;
 /// How soon a round that has failed at every plant is repeated.
 const REPEAT_MS: u64 = 700;
 /// A plant that owes this many answers is asked only that often.
-const OWED_MAX: usize = 16;
+const OWED_MAX: usize = 32;
 /// A round that takes this much longer than expected is widened to every plant.
 const LATE_MS: u64 = 50;
+/// A round that begins this long before the site's beat is in time for it.
+const LAST_CALL_MS: u64 = 3;
+/// A plant whose answer is this late is asked on its own link, since the tree may be broken.
+const LETTER_LATE_MS: u64 = 200;
 /// Echoes of one link that wait for their ticks.
 const AWAITED_MAX: usize = 8;
 
@@ -56,8 +60,10 @@ pub(crate) struct Ask {
     in_full: bool,
     /// Stands for the tips that the asker would name itself, since a fork stays for good and need not be repeated.
     named: u64,
+    /// It goes along the tree, and so does its echo.
+    by_letter: bool,
 }
-cbor_struct!(Ask { sent_ms, in_full, named });
+cbor_struct!(Ask { sent_ms, in_full, named, by_letter });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Echo {
@@ -66,6 +72,12 @@ pub(crate) struct Echo {
     held: Option<Summary>,
 }
 cbor_struct!(Echo { sent_ms, held });
+
+impl Echo {
+    pub fn size_bytes(&self) -> usize {
+        self.held.as_ref().map_or(0, Summary::size_bytes)
+    }
+}
 
 struct Peer {
     id: WriterId,
@@ -85,6 +97,10 @@ impl Peer {
     /// How long it would take to hear it, at the least.
     fn cost_ms(&self, now_ms: u64) -> u64 {
         self.round_trip_ms.max(self.owed.front().map_or(0, |asked_ms| now_ms - asked_ms))
+    }
+
+    fn answers_in_time(&self, now_ms: u64) -> bool {
+        self.heard_ms.is_some() && self.cost_ms(now_ms) < self.round_trip_ms + LETTER_LATE_MS
     }
 
     /// True if it should be asked again at once.
@@ -113,6 +129,7 @@ pub(crate) struct Touch {
     majority_ms: u64,
     /// When the next is due.
     hurry_ms: Option<u64>,
+    next_beat_ms: Option<u64>,
     looked_ms: u64,
     next_look_ms: u64,
     /// At that look, a release waited and the plant was well in touch.
@@ -141,6 +158,7 @@ impl Touch {
             is_widened: false,
             majority_ms: 0,
             hurry_ms: None,
+            next_beat_ms: None,
             looked_ms: 0,
             next_look_ms: 0,
             is_hurried: false,
@@ -181,26 +199,34 @@ impl Touch {
         self.urgent.remove(&link);
     }
 
+    /// While the site keeps a beat, questions go by letter.
+    pub fn set_next_beat(&mut self, next_beat_ms: Option<u64>) {
+        self.next_beat_ms = next_beat_ms;
+    }
+
     pub fn on_ask(&mut self, link: LinkId, ask: Ask) {
-        self.questions.insert(link, ask);
+        // A letter may have been overtaken.
+        if self.questions.get(&link).is_none_or(|other| other.sent_ms <= ask.sent_ms) {
+            self.questions.insert(link, ask);
+        }
     }
 
     /// Answers the questions that have come.
-    fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo)> {
+    fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo, bool)> {
         let mut summaries = [None, None];
         let mut questions = std::mem::take(&mut self.put_off);
         questions.append(&mut self.questions);
-        let answer = |(link, Ask { sent_ms, in_full, named })| {
+        let answer = |(link, Ask { sent_ms, in_full, named, by_letter })| {
             let held: &Summary =
                 summaries[usize::from(in_full)].get_or_insert_with(|| self.chains.summary(in_full, holdings));
-            (link, Echo { sent_ms, held: Some(held.without(named)) })
+            (link, Echo { sent_ms, held: Some(held.without(named)) }, by_letter)
         };
         questions.into_iter().map(answer).collect()
     }
 
     /// Answers them with only that this plant is not ready.
-    fn take_empty_echoes(&mut self) -> Vec<(LinkId, Echo)> {
-        let answer = |(link, Ask { sent_ms, .. })| (link, Echo { sent_ms, held: None });
+    fn take_empty_echoes(&mut self) -> Vec<(LinkId, Echo, bool)> {
+        let answer = |(link, Ask { sent_ms, by_letter, .. })| (link, Echo { sent_ms, held: None }, by_letter);
         self.put_off.extend(&self.questions);
         std::mem::take(&mut self.questions).into_iter().map(answer).collect()
     }
@@ -247,7 +273,9 @@ impl Touch {
             Some(last_ms) if last_ms <= wanted_ms => {
                 let gap_ms =
                     (self.majority_ms / ROUNDS_UNDER_WAY).clamp(*HURRIED_GAP_MS.start(), *HURRIED_GAP_MS.end());
-                ((last_ms + gap_ms).max(wanted_ms + 1), false)
+                let last_call_ms =
+                    self.next_beat_ms.map(|ms| ms.saturating_sub(LAST_CALL_MS)).filter(|ms| *ms > last_ms);
+                ((last_ms + gap_ms).min(last_call_ms.unwrap_or(u64::MAX)).max(wanted_ms + 1), false)
             }
             Some(last_ms) if self.is_widened => (last_ms + REPEAT_MS, true),
             Some(last_ms) => (last_ms + REPEAT_MS.min(self.majority_ms.saturating_add(LATE_MS)), true),
@@ -314,13 +342,15 @@ impl Touch {
             self.choose_whom_to_ask(now_ms, false, self.round_ms / 2);
         }
         self.hurry_ms = self.hurried_round().map(|(due_ms, _)| due_ms);
-        let mut named = None;
+        let is_widened_now = self.is_widened && self.hurried_ms == Some(now_ms);
+        let (mut named, has_beat) = (None, self.next_beat_ms.is_some() && !is_widened_now);
         let ask = |link| {
             let named = *named.get_or_insert_with(|| self.chains.summary(false, holdings).sum_of_named());
             let peer = self.peers.get_mut(&link).expect("a link's part goes with it");
             (peer.asked_ms, peer.was_unclear) = (Some(now_ms), std::mem::take(&mut peer.is_unclear));
+            let by_letter = has_beat && !peer.was_unclear && peer.answers_in_time(now_ms);
             peer.owed.extend((peer.owed.len() < OWED_MAX).then_some(now_ms));
-            (link, Ask { sent_ms: now_ms, in_full: peer.was_unclear, named })
+            (link, Ask { sent_ms: now_ms, in_full: peer.was_unclear, named, by_letter })
         };
         std::mem::take(&mut self.urgent).into_iter().map(ask).collect()
     }

@@ -1,7 +1,6 @@
 //! What became of a suffix, and who must hear of it.
 
 use crate::intake::{Fate, Imported, Origin, Source};
-use crate::message::{Message, Outcome};
 use crate::{Exchange, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::{Hash, Role};
@@ -123,10 +122,7 @@ impl Exchange {
             self.on_held_by_plant(id, seal.writer, seal.tip);
         }
         if origin.keep {
-            self.node.send(
-                id,
-                &Message::Outcome { writer: seal.writer, tip: seal.tip, outcome: Outcome::Held { safe: None } },
-            );
+            self.spread.answer_kept(&mut self.node, id, (seal.writer, seal.tip));
         }
     }
 

@@ -113,10 +113,7 @@ impl Exchange {
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
             Message::Keep(suffix) if link.mesh => self.on_keep(id, suffix),
-            Message::Relayed { up, parcels, offers } if link.mesh => {
-                self.on_relayed(id, up, parcels);
-                offers.into_iter().for_each(|offer| self.on_offer(id, offer));
-            }
+            Message::Relayed { up, bundle } if link.mesh => self.on_relayed(id, up, bundle),
             Message::Route(route) if link.mesh => self.on_route(id, route),
             Message::Filler(_) if link.mesh => {}
             Message::WantBlocks(hashes) if link.mesh => self.cold.on_want(&mut self.node, id, hashes),

@@ -176,6 +176,7 @@ impl Exchange {
 
         self.advance_spread();
         self.advance_touch();
+        self.spread.send_relayed(&mut self.node);
         self.start_pulls();
         self.start_imports();
         self.uploads.advance(&mut self.node);

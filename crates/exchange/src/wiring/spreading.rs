@@ -3,7 +3,7 @@
 use crate::fetch::Haste;
 use crate::intake::{Origin, Pushed, Turn};
 use crate::message::{ChainTip, Message, hand};
-use crate::spread::relay::Parcel;
+use crate::spread::relay::Bundle;
 use crate::spread::sites::Place;
 use crate::spread::{Relayed, Route, Routed};
 use crate::{Exchange, LinkId};
@@ -35,7 +35,12 @@ impl Exchange {
 
     /// How long an order should wait for others to share its tick.
     pub fn tick_wait_ms(&self) -> u64 {
-        self.spread.tick_wait_ms()
+        self.spread.tick_wait_ms(&self.node)
+    }
+
+    /// Whether the fleet is so busy that this plant's site keeps a beat.
+    pub fn is_on_a_beat(&self) -> bool {
+        self.spread.next_beat_ms(&self.node).is_some()
     }
 
     /// An order waits for the suffixes that start at these places: they jump the queue at the plants that lack them.
@@ -77,6 +82,7 @@ impl Exchange {
     }
 
     pub(super) fn on_keep(&mut self, link: LinkId, bytes: bytes::Bytes) {
+        self.spread.on_asked_directly(link);
         let (pushed, sites) = (Pushed { bytes, link: Some(link), keep: true }, self.spread.sites());
         // A writer needs only some of its keepers, so a busy one leaves it to the others. A mate has until another site answers.
         let turn = match (sites.place().busy, sites.is_mate_among_sites(link)) {
@@ -87,15 +93,22 @@ impl Exchange {
         self.intake.push_unasked(pushed, turn, self.node.now_ms());
     }
 
-    pub(super) fn on_relayed(&mut self, link: LinkId, up: bool, parcels: Vec<Parcel>) {
+    pub(super) fn on_relayed(&mut self, link: LinkId, up: bool, Bundle { parcels, offers, letters, beat_ms }: Bundle) {
         self.update_stale_place();
         let now_ms = self.node.now_ms();
         self.spread.on_relayed(&self.node, link, up, parcels, |relayed| match relayed {
             Relayed::Suffix { pushed, is_gathered } => {
-                self.intake.push_unasked(pushed, if is_gathered { Turn::Now } else { Turn::Last }, now_ms)
+                self.intake.push_unasked(pushed, if is_gathered { Turn::Now } else { Turn::NextCommit }, now_ms)
             }
             Relayed::Hurry(tip) => self.fetch.wants.hasten(tip, Haste::Awaited, now_ms),
         });
+        offers.into_iter().for_each(|offer| self.on_offer(link, offer));
+        for letter in letters {
+            if let Some((sender, message)) = self.spread.on_letter(&self.node, letter) {
+                self.handle(sender, message);
+            }
+        }
+        beat_ms.into_iter().for_each(|period_ms| self.spread.on_beat(&mut self.node, link, period_ms));
     }
 
     pub(super) fn on_route(&mut self, link: LinkId, route: Route) {

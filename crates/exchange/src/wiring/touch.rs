@@ -36,13 +36,20 @@ impl Exchange {
         let is_ready = self.node.host().is_ready() && !self.roster.is_in_doubt();
         let is_established = self.is_established();
         if let Some(touch) = &mut self.touch {
-            let messages = touch.speak(
+            touch.set_next_beat(self.spread.next_beat_ms(&self.node));
+            let words = touch.speak(
                 &Stock { log: self.node.view(), held: &self.held },
                 is_ready,
                 is_established,
                 self.node.now_ms(),
             );
-            messages.into_iter().for_each(|(link, message)| self.node.send(link, &message));
+            for (link, word, by_letter) in words {
+                if by_letter {
+                    self.spread.post(&mut self.node, link, word)
+                } else {
+                    self.node.send(link, &word.into())
+                }
+            }
         }
     }
 }

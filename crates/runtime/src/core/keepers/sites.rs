@@ -140,7 +140,7 @@ impl Core {
         has_news
     }
 
-    /// One at each further site that some order wants, the nearest first, and one to spare.
+    /// One at each further site that some order wants, the nearest first, and one to spare unless the fleet is busy.
     fn choose_plants_elsewhere(&mut self) {
         let (me, keepers) = (self.replica.identity().id(), &mut self.plant.keepers);
         let (map, are_several) = (&keepers.sites.map, keepers.sites.are_several);
@@ -156,6 +156,7 @@ impl Core {
         keepers.sites.in_reach = asked.len();
         asked.truncate(keepers.uncopied.most_sites_wanted().max(2));
         let spare = able.into_iter().find(|id| !asked.contains(id) && map.are_apart(asked[0], *id));
+        let spare = spare.filter(|_| !self.exchange.is_on_a_beat());
         keepers.sites.asked = asked.into_iter().filter(|id| *id != me).chain(spare).collect();
     }
 

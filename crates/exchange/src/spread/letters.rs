@@ -1,0 +1,81 @@
+//! *Letters* are short messages from one plant to another that ride in the tree's bundles, and so cost no packets of their own.
+//!
+//! A letter is lost if the tree changes under it. So only what is asked again when it is late travels in this way.
+
+use super::Spread;
+use super::sites::Member;
+use crate::message::{ChainTip, Message, Outcome};
+use crate::touch::{Ask, Echo};
+use crate::{LinkId, Node};
+use twinlaw_history::{cbor_enum, cbor_struct};
+
+/// Plants may briefly disagree on the tree, and a letter must not circle among them.
+const HOPS_MAX: u32 = 8;
+
+#[derive(Debug, Clone)]
+pub(crate) enum Word {
+    Ask(Ask),
+    Echo(Echo),
+    /// A keeper has admitted this tick. Its writer has no use for fewer than `of` such letters, and waits for that many.
+    Kept {
+        tick: ChainTip,
+        of: u32,
+    },
+}
+cbor_enum!(Word, "a kind of letter" { 0 => Ask(ask), 1 => Echo(echo), 2 => Kept { tick, of } });
+
+impl From<Word> for Message {
+    fn from(word: Word) -> Message {
+        match word {
+            Word::Ask(ask) => Message::Ask(ask),
+            Word::Echo(echo) => Message::Echo(echo),
+            Word::Kept { tick: (writer, tip), .. } => {
+                Message::Outcome { writer, tip, outcome: Outcome::Held { safe: None } }
+            }
+        }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Letter {
+    from: Member,
+    pub to: Member,
+    hops: u32,
+    pub word: Word,
+}
+cbor_struct!(Letter { from, to, hops, word });
+
+impl Spread {
+    /// Sends a letter to the plant on this link, or a message if the tree does not lead there.
+    pub fn post(&mut self, node: &mut Node, link: LinkId, word: Word) {
+        let to = node.link(link).map(|link| link.peer_start);
+        match to.and_then(|to| Some((to, self.sites.way_to(to)?))) {
+            Some((to, way)) => {
+                self.relay.post(self.sites.tree(), way, Letter { from: node.start(), to, hops: 1, word })
+            }
+            None => node.send(link, &word.into()),
+        }
+    }
+
+    /// Passes a letter on. One for this plant comes back as the message that its sender's own link would have brought.
+    pub fn on_letter(&mut self, node: &Node, letter: Letter) -> Option<(LinkId, Message)> {
+        if letter.to == node.start() {
+            return Some((self.sites.link_to(letter.from)?, letter.word.into()));
+        }
+        let way = self.sites.way_to(letter.to).filter(|_| letter.hops < HOPS_MAX)?;
+        self.relay.post(self.sites.tree(), way, Letter { hops: letter.hops + 1, ..letter });
+        None
+    }
+
+    /// Tells the plant on this link that its tick is admitted here, in the way that it last asked.
+    pub fn answer_kept(&mut self, node: &mut Node, link: LinkId, tick: ChainTip) {
+        match self.asked_by_tree.get(&link) {
+            Some(&of) => self.post(node, link, Word::Kept { tick, of }),
+            None => node.send(link, &Word::Kept { tick, of: 1 }.into()),
+        }
+    }
+
+    pub fn on_asked_directly(&mut self, link: LinkId) {
+        self.asked_by_tree.remove(&link);
+    }
+}
