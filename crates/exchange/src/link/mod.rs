@@ -207,6 +207,8 @@ pub struct PlantLink<'a> {
     pub ready: bool,
     /// It is short of time, and should be spared what others can do.
     pub busy: bool,
+    /// It relays its site's ticks.
+    pub is_hub: bool,
     /// It is working off a backlog of ticks, and could only shelve a new one.
     pub lagging: bool,
     /// This node has admitted all that the plant held when the link opened, and knows the plants that it knew.

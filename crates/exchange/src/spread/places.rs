@@ -2,7 +2,7 @@
 
 use super::sites::{FAN_OUT, Place, Plant};
 use super::spared::Company;
-use super::{Spread, clog};
+use super::{Spread, clog, tempo};
 use crate::fetch::Fetch;
 use crate::level::SYNC_PING_MS;
 use crate::link::{Link, encode};
@@ -164,7 +164,7 @@ impl Spread {
             let is_opening = |id| node.link(id).is_none_or(|link| now_ms < link.greeted_ms + OPENING_MS);
             self.relay.on_new_tree(self.sites.tree(), &old_tree, is_opening, now_ms);
         }
-        let away = 1.0 - self.sites.keeping_up() as f64 / (1 + counted_plants) as f64;
-        self.tempo.sweep(now_ms, fetch.is_flooded(node, &self.holders), away.max(0.0));
+        let away = tempo::share_away(1 + counted_plants, self.sites.keeping_up());
+        self.tempo.sweep(now_ms, fetch.is_flooded(node, &self.holders), away);
     }
 }

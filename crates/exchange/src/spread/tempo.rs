@@ -14,11 +14,16 @@ const WAIT_US_PER_TICK: f64 = 30.0;
 const IN_A_FLOOD: f64 = 6.0;
 /// And up to this many times again while plants are out of reach or catching up, since they must check all those
 /// ticks at once.
-const IN_A_SPLIT: f64 = 12.0;
+const IN_A_SPLIT: f64 = 16.0;
 const WAIT_MS_MAX: u64 = 40;
 const WINDOW_MS: u64 = 250;
 /// The weight of the latest window. A greater one would make the wait swing.
 const WEIGHT: f64 = 0.2;
+
+/// The share of the fleet that is out of reach or catching up. The first few are no reason for all others to wait.
+pub(super) fn share_away(plants: usize, keeping_up: usize) -> f64 {
+    plants.saturating_sub(keeping_up + 1 + plants / 16) as f64 / plants as f64
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Tempo {
@@ -34,7 +39,7 @@ impl Tempo {
         self.ticks += 1;
     }
 
-    /// `away` is the share of the fleet that is out of reach or catching up.
+    /// `away` is the [`share_away`].
     pub fn sweep(&mut self, now_ms: u64, is_flooded: bool, away: f64) {
         let span_ms = now_ms - self.since_ms;
         if span_ms >= WINDOW_MS {
@@ -65,6 +70,11 @@ mod tests {
             tempo.sweep(window * WINDOW_MS, false, 0.0);
         }
         (tempo.wait_ms, rate as u64)
+    }
+
+    #[test]
+    fn one_dead_plant_is_no_split() {
+        assert_eq!([(4, 3), (40, 39), (40, 27)].map(|(plants, here)| share_away(plants, here)), [0.0, 0.0, 0.25]);
     }
 
     #[test]

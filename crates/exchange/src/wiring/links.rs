@@ -109,6 +109,7 @@ impl Exchange {
             greeted_ms: link.greeted_ms,
             is_brokered: link.ends.is_brokered,
             busy: link.place.is_some_and(|place| place.busy),
+            is_hub: link.place.is_some_and(|place| place.parent.is_none()),
             lagging: link.place.is_some_and(|place| place.lagging),
             enrolment: &link.peer,
             start: link.peer_start,

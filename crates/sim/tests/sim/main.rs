@@ -1,6 +1,7 @@
 mod adopting;
 mod ages;
 mod backlog;
+mod beats;
 mod causes;
 mod clones;
 mod cold;

@@ -21,6 +21,7 @@ pub(super) struct Neighbour {
     pub responsive: bool,
     pub ready: bool,
     pub busy: bool,
+    pub is_hub: bool,
     pub lagging: bool,
     pub vouches: bool,
     /// It has not said that it cannot take a tick, or it has said since that it has one.
@@ -76,6 +77,7 @@ impl Reach {
                     round_trip_ms,
                     responsive,
                     busy,
+                    is_hub: link.is_hub,
                     lagging,
                     ready,
                     vouches,

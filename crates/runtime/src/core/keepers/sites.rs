@@ -147,16 +147,24 @@ impl Core {
         let is_able = |it: &&Neighbour| it.responsive && it.ready && it.can_write && !map.are_together(me, it.id);
         let mut able = Vec::from_iter(keepers.reach.all().filter(|_| are_several).filter(is_able));
         let nearest_ms = able.iter().filter_map(|it| it.round_trip_ms).min().unwrap_or(0);
-        able.sort_by_key(|it| {
+        let is_on_a_beat = self.exchange.is_on_a_beat();
+        let is_spared = |it: &Neighbour| it.busy || (it.is_hub && is_on_a_beat);
+        let cost = |it: &&Neighbour| {
             let distance = it.round_trip_ms.map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
-            (it.lagging || keepers.late.contains(&it.id), distance, it.busy, it.id < me, it.id)
-        });
+            (it.lagging || keepers.late.contains(&it.id), distance, is_spared(it))
+        };
+        able.sort_by_key(cost);
+        // Mates take the best in turn. Most plants then keep for the one that keeps for them, over one link.
+        let is_before = |it: &&Neighbour| it.id < me && !is_spared(it) && map.are_together(me, it.id);
+        if let Some(best) = able.chunk_by_mut(|a, b| cost(a) == cost(b)).next() {
+            best.rotate_left(keepers.reach.all().filter(is_before).count() % best.len());
+        }
         let able = Vec::from_iter(able.iter().map(|it| it.id));
         let mut asked = map.spread_over(me, &able);
         keepers.sites.in_reach = asked.len();
         asked.truncate(keepers.uncopied.most_sites_wanted().max(2));
         let spare = able.into_iter().find(|id| !asked.contains(id) && map.are_apart(asked[0], *id));
-        let spare = spare.filter(|_| !self.exchange.is_on_a_beat());
+        let spare = spare.filter(|_| !is_on_a_beat);
         keepers.sites.asked = asked.into_iter().filter(|id| *id != me).chain(spare).collect();
     }
 
