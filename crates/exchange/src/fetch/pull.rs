@@ -42,6 +42,12 @@ impl Fetch {
         waybill.into_iter().for_each(|it| self.wants.set_size(tip, it.size_bytes));
     }
 
+    /// Whether this chain is being pulled because its route did not come.
+    pub fn is_pulling_unrouted(&self, writer: WriterId) -> bool {
+        let pull = self.wants.claim_of(writer).and_then(|(transfer, _)| self.wants.pull(transfer));
+        pull.is_some_and(|pull| pull.haste == Haste::Spare)
+    }
+
     /// `download` begins to fetch these tips of one chain.
     pub fn start_pulls(
         &mut self,

@@ -118,7 +118,7 @@ impl Spread {
         self.holders.at(start).next().is_some()
     }
 
-    pub fn on_commit(&mut self, node: &mut Node, commit: &Commit) {
+    pub fn on_commit(&mut self, node: &mut Node, fetch: &Fetch, commit: &Commit) {
         let Some(last) = commit.suffix.seals().last().filter(|_| node.role() == Role::Plant) else { return };
         if last.role == Role::Plant {
             self.spared.on_tick(last.writer == node.me(), commit.new_entries);
@@ -130,6 +130,8 @@ impl Spread {
             }
             if let Some(route) = self.duties.remove(&tip) {
                 self.pass_along(node, Route { from: node.start(), ..route }, false);
+            } else if fetch.is_pulling_unrouted(tip.0) && !fetch.is_flooded(node, &self.holders) {
+                self.mend_route(node, tip, &commit.suffix);
             }
         }
     }

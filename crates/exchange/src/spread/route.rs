@@ -60,6 +60,15 @@ impl Spread {
         self.pass_along(node, Route { tip, from: node.start(), targets, waybill, suffix }, true);
     }
 
+    /// A route that never reached a hub has most likely not reached its mates either, and they need not wait for it in turn.
+    pub(super) fn mend_route(&mut self, node: &mut Node, tip: ChainTip, suffix: &Verified) {
+        if self.sites.tree().parent.is_none() {
+            let targets = self.sites.mates().map(|(_, mate)| mate.member).collect();
+            let waybill = Waybill { size_bytes: suffix.size_bytes(), saved_at_ms: 0 };
+            self.pass_along(node, Route { tip, from: node.start(), targets, waybill, suffix: None }, false);
+        }
+    }
+
     pub(super) fn pass_along(&mut self, node: &mut Node, route: Route, enters: bool) {
         // A long link is quick only if it has lately carried much, so single shifts keep to a few. A flood needs all.
         let salt = if route.suffix.is_some() { 0 } else { u64::from(route.tip.1.id.0[0]) };

@@ -226,7 +226,7 @@ impl Exchange {
             self.tell_arrears(&commit);
             self.mark_watches(&commit);
             self.follower.on_commit(&mut self.node, &commit);
-            self.spread.on_commit(&mut self.node, &commit);
+            self.spread.on_commit(&mut self.node, &self.fetch, &commit);
             let me = self.node.me;
             let is_fetched = |tip| self.held.missing(me, tip).is_some() || self.fetch.wants.is_coming(me);
             self.lone.on_commit(&self.node, &commit, self.spread.holders(), is_fetched);
