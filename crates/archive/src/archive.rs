@@ -2,7 +2,7 @@
 
 use crate::block::{BlockRef, hash};
 use crate::place::{Watched, name_of};
-use crate::{Error, Manifest, Place, Result};
+use crate::{Blocks, Eras, Error, Manifest, Place, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -97,6 +97,14 @@ impl Archive {
         Manifest::parse(self.get(id)?)
     }
 
+    /// The manifest of the era with this number, from 1 to that of `latest`.
+    pub fn earlier(&self, latest: &Manifest, number: u32) -> Result<Manifest> {
+        let blocks = Arc::new(Blocks::new(latest.fleet(), 0, 0));
+        let eras = Eras::new(latest.clone(), blocks.clone());
+        let id = blocks.warm(self, || eras.manifest_of(number))?;
+        self.manifest(id.ok_or_else(|| Error::Format(format!("{latest:?} does not list era {number}")))?)
+    }
+
     /// The blocks that could be read, and why another could not. Neighbours in an object take one request.
     pub(crate) fn read(&self, wanted: &[BlockRef]) -> (BTreeMap<BlockRef, Bytes>, Result<()>) {
         let (mut lacking, mut found, mut outcome) = (wanted.to_vec(), BTreeMap::new(), Ok(()));
@@ -121,12 +129,16 @@ fn read_from(place: &Watched, wanted: &[BlockRef], found: &mut BTreeMap<BlockRef
     let (mut answers, mut outcome) = (place.place.get_ranges(&ranges).into_iter(), Ok(()));
     for (row, (name, range)) in rows.into_iter().zip(&ranges) {
         let answer = answers.next().unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into()));
-        let Ok(bytes) = answer.map_err(|cause| outcome = Err(place.failed(name)(cause))) else { continue };
+        let mut fail = |error| {
+            place.suspect(row[0].object, &error);
+            outcome = Err(error);
+        };
+        let Ok(bytes) = answer.map_err(|cause| fail(place.failed(name)(cause))) else { continue };
         for block in row {
             let own = bytes.get((block.offset - range.start) as usize..(block.end() - range.start) as usize);
             match own.filter(|own| hash(own) == block.hash) {
                 Some(own) => _ = found.insert(*block, bytes.slice_ref(own)),
-                None => outcome = Err(place.damaged(block.object)),
+                None => fail(place.damaged(block.object)),
             }
         }
     }

@@ -9,6 +9,8 @@ use twinlaw_history::{Domain, Enrolment, FleetId, Hash, Identity, Role, cbor_str
 /// A certificate with more is not read, since each costs a check.
 pub const SIGNATURES_MAX: usize = 16;
 const LATEST: &str = "eras/latest";
+/// Eras that come quickly may get no certificate of their own. A search looks past so many.
+const GAP_ERAS: u32 = 8;
 
 /// Names an era, and with it all before it.
 ///
@@ -93,6 +95,23 @@ impl Archive {
         Ok(found.filter(|certificate| certificate.signers(fleet).next().is_some()))
     }
 
+    fn numbered(&self, index: usize, number: u32, fleet: FleetId) -> Result<Option<Certificate>> {
+        Ok(self.certificate_at(index, &name_of(number), fleet)?.filter(|it| it.era.number == number))
+    }
+
+    /// For a place that has lost its copy of a recent one. The stride doubles while there are more, and then halves.
+    fn search(&self, index: usize, fleet: FleetId) -> Result<Option<Certificate>> {
+        let (mut last, mut stride, mut is_past) = (None::<Certificate>, 1_u32, false);
+        while stride > 0 {
+            let from = last.as_ref().map_or(0, |it| it.era.number).saturating_add(stride);
+            let mut tried = (from..from.saturating_add(GAP_ERAS)).map(|number| self.numbered(index, number, fleet));
+            let found = tried.find_map(Result::transpose).transpose()?;
+            is_past |= found.is_none();
+            (last, stride) = (found.or(last), if is_past { stride / 2 } else { stride.saturating_mul(2) });
+        }
+        Ok(last)
+    }
+
     /// Leaves the certificate of an attested era in each place, for those who have no plant to ask.
     pub fn publish(&self, certificate: &Certificate, fleet: FleetId) -> Result<()> {
         let bytes = Bytes::from(certificate.to_cbor());
@@ -112,11 +131,13 @@ impl Archive {
     /// The greatest that any place shows. A place may withhold a later one. It fails only if no place can be asked.
     pub fn latest(&self, fleet: FleetId) -> Result<Option<Certificate>> {
         let latest_at = |index| {
-            let mut latest = self.certificate_at(index, LATEST, fleet)?;
+            let mut latest = self
+                .certificate_at(index, LATEST, fleet)?
+                .map_or_else(|| self.search(index, fleet), |it| Ok(Some(it)))?;
             // Plants race to write that name, so a later era may have lost.
             loop {
                 let number = latest.as_ref().map_or(0, |it| it.era.number).wrapping_add(1);
-                match self.certificate_at(index, &name_of(number), fleet)?.filter(|it| it.era.number == number) {
+                match self.numbered(index, number, fleet)? {
                     None => return Ok::<_, Error>(latest),
                     next => latest = next,
                 }

@@ -22,6 +22,7 @@ mod names;
 mod original;
 mod place;
 mod rows;
+mod scrub;
 mod table;
 mod terms;
 mod volume;

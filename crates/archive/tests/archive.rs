@@ -188,6 +188,43 @@ fn the_latest_certificate_is_one_that_a_plant_of_the_fleet_has_signed() {
     assert!(archive.latest(fleet).is_err());
 }
 
+#[test]
+fn a_place_that_has_lost_its_latest_certificate_is_searched_past_gaps_in_few_requests() {
+    let (place, fleet, plant) = (Arc::new(MemoryPlace::new(1)), root().fleet(), Author::new(Role::Plant, 1).identity);
+    let archive = Archive::new(vec![place.clone()]);
+    for number in (3..1_000).filter(|number| number % 7 > 2) {
+        let era = EraId { number, manifest: Hash([1; 32]) };
+        archive.publish(&Certificate { era, attestations: vec![Attestation::new(&plant, era)] }, fleet).unwrap();
+        place.edit(|all| all.insert("eras/latest".into(), "damaged".into()));
+        let before = place.reads();
+        assert_eq!(archive.latest(fleet).unwrap().map(|it| it.era), Some(era));
+        assert!(place.reads() - before < 120);
+    }
+}
+
+#[test]
+fn bad_copies_that_a_read_or_a_spot_check_meets_are_mended_or_stay_counted() {
+    let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+    let both = Archive::new(vec![places[0].clone(), places[1].clone()]);
+    let (manifest, whole) = (Line::new(Shape::default()).add(&both), places[0].objects());
+    places[0].set_faults(&[Fault::Failure], 1.0);
+    both.spot_check(&manifest, 0);
+    assert_eq!(both.bad_copies(), 0);
+    places[0].set_faults(&[], 0.0);
+    places[1].edit(|all| all.clear());
+    lane(&both, &manifest, "busy").unwrap();
+    assert!(both.bad_copies() == 1 && both.mend_noted().len() == 1);
+    (0..whole.len() as u64).for_each(|choice| both.spot_check(&manifest, choice));
+    (0..2).for_each(|_| drop(both.mend_noted()));
+    assert!(places[1].objects() == whole && (both.bad_copies(), both.mended_copies()) == (0, whole.len() as u64));
+
+    places.iter().for_each(|place| place.edit(|all| all.clear()));
+    both.spot_check(&manifest, 0);
+    let before = places[0].reads();
+    assert!((0..1_000).all(|_| both.mend_noted().is_empty()) && both.bad_copies() == 2);
+    assert!(places[0].reads() - before < 50);
+}
+
 /// What is archived must read for ever, and every later build must be able to check an era. So once a release has
 /// written eras, a change that fails this needs a new kind of block, or a new format of manifest. Before that,
 /// `TWINLAW_WRITE_EXPECTED` makes the sample again from `sample.cbor`, which has its shape, standing and packs.

@@ -112,8 +112,12 @@ fn plainly(error: object_store::Error) -> io::Error {
     let words = root.split(['<', '{', '\n']).next().unwrap_or_default();
     let words = words.replace("Server returned non-2xx status code:", "it answered") + code.unwrap_or_default();
     let words = words.trim_end_matches([':', ' ']).chars().filter(|it| !it.is_control()).take(CAUSE_CHARS_MAX);
-    let is_absent = matches!(error, object_store::Error::NotFound { .. }) && code != Some("NoSuchBucket");
-    io::Error::new(if is_absent { ErrorKind::NotFound } else { ErrorKind::Other }, String::from_iter(words))
+    let kind = match (&error, code) {
+        (_, Some("InvalidRange")) => ErrorKind::UnexpectedEof,
+        (object_store::Error::NotFound { .. }, code) if code != Some("NoSuchBucket") => ErrorKind::NotFound,
+        _ => ErrorKind::Other,
+    };
+    io::Error::new(kind, String::from_iter(words))
 }
 
 impl std::fmt::Display for Bucket {

@@ -392,6 +392,8 @@ class Archive(TypedDict):
     floor_era: int
     floor_bytes: int
     unarchived_bytes: int
+    bad_copies: int
+    mended_copies: int
     stalled: str | None
 
 

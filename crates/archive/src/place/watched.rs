@@ -6,6 +6,7 @@ use crate::{Error, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,12 +14,17 @@ use twinlaw_history::Hash;
 
 /// Places that answer within this count as equally near.
 const NEAR_MS: u128 = 16;
+/// No more bad copies of one place are remembered. A read notes another again.
+const BAD_MAX: usize = 256;
 
 pub(crate) struct Watched {
     pub place: Arc<dyn Place>,
     /// All places of an archive share it.
     steps: Arc<AtomicU64>,
     record: Mutex<Record>,
+    /// The objects that it was found to lack or to have damaged, each with how often that has been looked at since.
+    pub bad: Mutex<BTreeMap<Hash, u32>>,
+    pub mended: AtomicU64,
 }
 
 #[derive(Default)]
@@ -36,7 +42,10 @@ pub(crate) fn name_of(object: Hash) -> String {
 impl Watched {
     pub fn all(places: Vec<Arc<dyn Place>>) -> Vec<Arc<Watched>> {
         let steps = Arc::<AtomicU64>::default();
-        let watched = |place| Arc::new(Watched { place, steps: steps.clone(), record: Mutex::default() });
+        let watched = |place| {
+            let (record, bad, mended) = Default::default();
+            Arc::new(Watched { place, steps: steps.clone(), record, bad, mended })
+        };
         places.into_iter().map(watched).collect()
     }
 
@@ -69,6 +78,19 @@ impl Watched {
         Error::Damaged { place: self.place.to_string(), object }
     }
 
+    /// Notes a bad copy, unless the error says only that the place could not be asked.
+    pub fn suspect(&self, object: Hash, error: &Error) {
+        use io::ErrorKind::{FileTooLarge, NotFound, UnexpectedEof};
+        let is_bad = match error {
+            Error::Place { cause, .. } => matches!(cause.kind(), FileTooLarge | NotFound | UnexpectedEof),
+            error => matches!(error, Error::Damaged { .. }),
+        };
+        let mut bad = self.bad.lock();
+        if is_bad && bad.len() < BAD_MAX {
+            bad.entry(object).or_default();
+        }
+    }
+
     /// None if nothing has this name.
     pub fn find(&self, name: &str) -> Result<Option<Bytes>> {
         self.watch(|| match self.place.get(name) {
@@ -81,7 +103,11 @@ impl Watched {
         self.watch(|| {
             let name = name_of(object);
             let bytes = self.place.get(&name).map_err(self.failed(&name))?;
-            if hash(&bytes) == object { Ok(bytes) } else { Err(self.damaged(object)) }
+            if hash(&bytes) != object {
+                return Err(self.damaged(object));
+            }
+            self.bad.lock().remove(&object);
+            Ok(bytes)
         })
     }
 

@@ -5,9 +5,12 @@ use super::{Format, No};
 use crate::{output, progress};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::SystemTime;
 use twinlaw_archive::{Manifest, Place};
 use twinlaw_history::{Basis, FleetId};
@@ -16,6 +19,10 @@ use twinlaw_runtime::{At, ExportRequest};
 
 /// How many of the latest eras are listed, unless others are asked for.
 const LISTED_ERAS: u32 = 20;
+/// So many eras are listed or mended at once, which mostly waits for the places.
+const COPIERS: usize = 16;
+/// To verify an era takes a core, and up to half a gigabyte.
+const CHECKERS_MAX: usize = 4;
 
 /// List, verify or mend an archive, or export a part from it. No node need be running
 #[derive(clap::Args)]
@@ -121,11 +128,12 @@ impl Slice {
     fn list(self) -> Result<()> {
         let (archived, numbers) = self.open(LISTED_ERAS)?;
         let (mut eras, mut rows) = (Vec::new(), vec![["era", "entries so far", "size", "manifest"].map(String::from)]);
-        for era in archived.eras(numbers) {
-            let era = era?;
-            let (entries, bytes) = (era.standing().entries, era.objects().map(|(_, bytes)| bytes).sum());
-            eras.push(json!({"era": era.era(), "entries": entries, "bytes": bytes, "manifest": era.id()}));
-            rows.push([era.era().to_string(), entries.to_string(), output::size(bytes), era.id().to_string()]);
+        let summary =
+            |era: Manifest| (era.era(), era.standing().entries, era.objects().map(|(_, bytes)| bytes).sum(), era.id());
+        for era in each(&numbers, "reading eras", COPIERS, |number| archived.era(number).map(summary)) {
+            let (number, entries, bytes, id) = era?;
+            eras.push(json!({"era": number, "entries": entries, "bytes": bytes, "manifest": id}));
+            rows.push([number.to_string(), entries.to_string(), output::size(bytes), id.to_string()]);
         }
         let answer = json!({"latest": archived.latest().era(), "attesters": attesters(&archived), "eras": eras});
         self.format.print(&answer, |_| [vec![describe_latest(&archived)], output::table(rows)].concat())
@@ -133,15 +141,20 @@ impl Slice {
 
     fn verify(self) -> Result<()> {
         let (archived, numbers) = self.open(u32::MAX)?;
-        let problems = visit(&archived, &numbers, "verifying eras", |era| archived.verify(era));
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(CHECKERS_MAX);
+        let found =
+            each(&numbers, "verifying eras", threads, |it| problems_of(&archived, it, |era| archived.verify(era)));
+        let problems = [archived.verify_places(), found.concat()].concat();
         self.conclude(&numbers, json!({}), describe_latest(&archived), problems)
     }
 
     fn mend(self) -> Result<()> {
         ensure!(self.places.all.len() > 1, "give --archive for the place to mend, and for another to copy from");
-        let ((archived, numbers), mut copied) = (self.open(u32::MAX)?, 0);
-        let mend = |era: &Manifest| archived.mend(era).map(|count| copied += count).map(|()| Vec::new());
-        let problems = visit(&archived, &numbers, "mending eras", mend);
+        let ((archived, numbers), copied) = (self.open(u32::MAX)?, AtomicU64::new(0));
+        let mend =
+            |era: &Manifest| archived.mend(era).map(|count| copied.fetch_add(count, Relaxed)).map(|_| Vec::new());
+        let problems = each(&numbers, "mending eras", COPIERS, |number| problems_of(&archived, number, mend)).concat();
+        let copied = copied.into_inner();
         if problems.is_empty() && numbers == (1..=archived.latest().era()) {
             archived.declare_whole()?;
         }
@@ -165,26 +178,28 @@ impl Slice {
     }
 }
 
-/// Goes on past an era that fails, and returns every problem.
-fn visit(
+fn problems_of(
     archived: &Archived,
-    numbers: &RangeInclusive<u32>,
-    step: &str,
-    mut problems_of: impl FnMut(&Manifest) -> twinlaw_runtime::Result<Vec<String>>,
+    number: u32,
+    look: impl Fn(&Manifest) -> twinlaw_runtime::Result<Vec<String>>,
 ) -> Vec<String> {
-    progress::here(|report| {
-        let mut all = Vec::new();
-        for (done, era) in (0..).zip(archived.eras(numbers.clone())) {
-            report(step, done, u64::from(numbers.end() - numbers.start()) + 1);
-            match era {
-                Ok(era) => {
-                    let problems = problems_of(&era).unwrap_or_else(|error| vec![error.to_string()]);
-                    all.extend(problems.into_iter().map(|problem| format!("era {}: {problem}", era.era())));
-                }
-                Err(error) => all.push(format!("the earlier eras cannot be found: {error}")),
-            }
+    let problems = archived.era(number).and_then(|era| look(&era)).unwrap_or_else(|error| vec![error.to_string()]);
+    problems.into_iter().map(|problem| format!("era {number}: {problem}")).collect()
+}
+
+/// Works on several eras at once. The newest one's result comes first.
+fn each<T: Send>(numbers: &RangeInclusive<u32>, step: &str, threads: usize, work: impl Fn(u32) -> T + Sync) -> Vec<T> {
+    let (waiting, (sender, results)) = (&Mutex::new(numbers.clone().rev()), mpsc::channel());
+    let (next, work) = (|| waiting.lock().expect("counting does not panic").next(), &work);
+    std::thread::scope(|scope| {
+        for sender in std::iter::repeat_n(sender, threads) {
+            scope.spawn(move || std::iter::from_fn(next).try_for_each(|it| sender.send((Reverse(it), work(it))).ok()));
         }
-        all
+        progress::here(|report| {
+            let total = u64::from(numbers.end() - numbers.start()) + 1;
+            let counted = results.iter().zip(1..).inspect(|(_, done)| report(step, *done, total));
+            BTreeMap::from_iter(counted.map(|(result, _)| result)).into_values().collect()
+        })
     })
 }
 

@@ -98,6 +98,10 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("disk problem", text("disk_problem")),
         ("archive", describe_archive(archive)),
         ("archive stalled", words(&archive["stalled"])),
+        (
+            "bad copies in archives",
+            archive["bad_copies"].as_u64().filter(|it| *it > 0).map(|it| it.to_string()).unwrap_or_default(),
+        ),
         ("syncs", catch_ups),
         ("delivery", delivery),
         ("not admitted", text("problem")),

@@ -118,6 +118,8 @@ fn register_archive(registry: &mut Registry, archive: &ArchiveStatus) {
         ("archive_store_bytes", "Size of the store, less its cache", archive.store_bytes),
         ("archive_budget_bytes", "The disk budget", archive.budget_bytes),
         ("archive_sound_places", "Different archives that answer", sound as u64),
+        ("archive_bad_copies", "Copies that are known to be missing or damaged", archive.bad_copies),
+        ("archive_mended_copies", "Bad copies mended since the start", archive.mended_copies),
         ("archive_stalled", "1 if history cannot be fetched, archived or dropped", archive.stalled.is_some().into()),
     ] {
         registry.register(name, help, ConstGauge::new(value));

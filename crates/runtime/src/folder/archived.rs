@@ -2,7 +2,7 @@
 
 use super::{FolderError, random_bytes};
 use crate::{Code, Error, ExportRequest, Options, Replica, Result};
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tempfile::TempDir;
 use twinlaw_archive::{Archive, Certificate, Depth, Manifest, Place, ReadOnly};
@@ -54,14 +54,26 @@ impl Archived {
         self.certificate.signers(self.latest.fleet())
     }
 
-    /// Newest first. Each is found by its hash in the next one, so this reads every later manifest too.
-    pub fn eras(&self, numbers: RangeInclusive<u32>) -> impl Iterator<Item = Result<Manifest>> {
-        let first = *numbers.start();
-        let previous = move |era: &Result<Manifest>| {
-            Some(self.archive.manifest(era.as_ref().ok().filter(|era| era.era() > first)?.previous()?).map_err(failed))
+    /// `number` is from 1 to that of the latest.
+    pub fn era(&self, number: u32) -> Result<Manifest> {
+        self.archive.earlier(&self.latest, number).map_err(failed)
+    }
+
+    /// Why some place would not count as a copy, or could not be read by itself, even if it had every object.
+    pub fn verify_places(&self) -> Vec<String> {
+        let (fleet, mut ids) = (self.latest.fleet(), BTreeSet::new());
+        let mut lack = |index| {
+            Ok(match self.archive.place_id(index, fleet, None)? {
+                None => Some("has no sound file `id`"),
+                Some(id) if !ids.insert(id) => Some("has the same id as another"),
+                Some(_) => self.archive.among(&[index], 1).latest(fleet)?.is_none().then_some("has no certificate"),
+            })
         };
-        let all = std::iter::successors(Some(Ok(self.latest.clone())), previous);
-        all.filter(move |era| era.as_ref().map_or(true, |era| numbers.contains(&era.era())))
+        let problems = self.places.iter().enumerate().filter_map(|(index, place)| match lack(index) {
+            Ok(lack) => lack.map(|lack| format!("the archive {place} {lack}")),
+            Err(error) => Some(failed(error).to_string()),
+        });
+        problems.collect()
     }
 
     /// What is wrong with an era. Each place must have each of its objects, and writing the era again from its packs,

@@ -248,6 +248,18 @@ fn recent_and_new_parts_need_no_archive_even_after_a_restart() {
 }
 
 #[test]
+fn plants_mend_a_rotten_place_as_they_drop_though_nobody_reads_from_it() {
+    let mut aged = Aged::new(256 << 10);
+    let rotten = aged.world.places()[1].clone();
+    let is_volume = |bytes: &[u8]| bytes[0] == b'v';
+    let lost = rotten.edit(|all| Vec::from_iter(all.extract_if(.., |_, bytes| is_volume(bytes))));
+    aged.age();
+    let mended = lost.iter().filter(|(name, bytes)| rotten.objects().get(name) == Some(bytes)).count() as u64;
+    let counts = aged.plants.map(|plant| aged.world.status(plant).unwrap().archive.unwrap().mended_copies);
+    assert!(mended > 3 && counts.iter().sum::<u64>() > 3, "{mended} of {}, {counts:?}", lost.len());
+}
+
+#[test]
 fn a_part_that_cannot_be_fetched_keeps_no_other_on_its_list_from_a_tablet() {
     let mut aged = Aged::new(0);
     aged.restart();

@@ -24,6 +24,10 @@ pub struct ArchiveStatus {
     pub floor_bytes: u64,
     /// The log from its first pack on that is in no attested era.
     pub unarchived_bytes: u64,
+    /// Copies that this plant has found missing or damaged, and has yet to mend.
+    pub bad_copies: u64,
+    /// Those that it has mended since it started.
+    pub mended_copies: u64,
     /// Why eras cannot be made, or history cannot be dropped.
     pub stalled: Option<String>,
 }
@@ -53,6 +57,8 @@ impl Core {
             floor_era: number(floor),
             floor_bytes: held.floor_position().0,
             unarchived_bytes: held.position().0 - covered.unwrap_or(held.floor_position()).0,
+            bad_copies: eras.archive.bad_copies(),
+            mended_copies: eras.archive.mended_copies(),
             stalled: [self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
                 .into_iter()
                 .flatten()
