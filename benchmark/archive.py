@@ -57,12 +57,12 @@ def timed(what: str, work: Callable[[Input], object], inputs: Iterable[Input]) -
 
 def start(node: Node, *more: str) -> Node:
     node.launch(*(other for other in plants if other is not node), options=[*options, *more], env=buckets.env)
-    twin.until(lambda: (status := node.status())["ready"] and status["archive"]["floor_era"], "a plant is ready", 600)
+    twin.until(lambda: node.status()["ready"], "a plant is ready", 120)
     return node
 
 
-def stopped(count: int, lost: str) -> Iterable[Node]:
-    """Kills the plant so many times, and each time removes some of its store."""
+def stopped(plant: Node, count: int, lost: str) -> Iterable[Node]:
+    """Kills a plant so many times, and each time removes some of its store."""
     for _ in range(count):
         plant.kill()
         for file in (plant.data / "store").glob(lost):
@@ -78,7 +78,7 @@ def quiet() -> None:
 
 def cold(*inputs: Input) -> Iterable[Input]:
     """Empties the plant's caches before each."""
-    for each, node in zip(inputs, stopped(len(inputs), "cache.*"), strict=True):
+    for each, node in zip(inputs, stopped(plant, len(inputs), "cache.*"), strict=True):
         start(node)
         quiet()
         yield each
@@ -121,16 +121,16 @@ with twin.fleet() as fleet:
     shutil.copytree(aged / "archive/objects", fleet.root / "archive/objects", copy_function=os.symlink)
     buckets.round_trip_s["archive"] = ROUND_TRIP_S
     options = ["--archive", "s3://archive", "--min-archives", "1"]
-    plants = first, plant = [fleet.enrol("plant") for _ in range(2)]
+    plants = plant, second = [fleet.enrol("plant") for _ in range(2)]
     print(f"{'':<44}{'times':>6}{'median ms':>11}{'p99 ms':>9}{'ranges each':>13}")
 
-    timed("A fleet's first plant is rebuilt", lambda node: start(node, "--start-alone"), [first])
-    twin.cli("retire", "--data", first.data, "founder", "--force", check=False)
-    start(plant)
+    timed("A fleet's first plant is rebuilt", lambda node: start(node, "--start-alone"), [plant])
+    twin.cli("retire", "--data", plant.data, "founder", "--force", check=False)
+    start(second)
     quiet()
-    timed("A wiped plant is ready", start, stopped(3, "*"))
+    timed("A wiped plant is ready", start, stopped(second, 3, "*"))
     quiet()
-    timed("A crashed plant is ready", start, stopped(5, "nothing"))
+    timed("A crashed plant is ready", start, stopped(plant, 5, "nothing"))
     timed("An old part is read", lambda it: plant.reading(it)["part"] == it, old_parts(200))
     timed("An old part is exported", lambda it: get(plant, "export", part=it), old_parts(200))
     timed("A list of 400 scattered old parts", lambda tablet: tablet.sync(plant)["received"] >= 400 * 22, lists(5))

@@ -6,7 +6,7 @@ restarts and waits to catch up, so it keeps the link open and serves nothing. Th
 Right: the page has a notice, as it does with no link. Wrong: P is green, "nothing is open against it", with no notice for as
 long as the plant waits. A full disk at the tablet does the same. With CONTROL=1 the plant stays down.
 
-It needs Chromium, and `npm ci` in crates/node/web.
+It needs Chromium, and `npm ci` in crates/node/web. So `.ci/run` runs it with the pages.
 """
 
 # run: by hand
@@ -28,7 +28,7 @@ const page = await browser.newPage();
 await page.goto(process.env.PAGE);
 await giveToken(page, process.env.PAGE_TOKEN);
 await settled(page);
-await page.waitForTimeout(4000);
+await page.locator(".banner", { hasText: /\\S/ }).waitFor({ timeout: 60000 }).catch(() => {});
 console.log(JSON.stringify([await page.locator(".heading .good").count(), await page.locator(".banner").innerText()]));
 await browser.close();
 """

@@ -15,7 +15,7 @@ from outcome import attempt, finish, given
 from twin import Json, Node
 
 SHIFTS = int(os.environ.get("SHIFTS", "160"))
-BUDGET = os.environ.get("BUDGET", "64MiB")
+BUDGET = os.environ.get("BUDGET", "32MiB")
 # Each opening of a file in an archive is slow, fails or hangs, as the file $MODE says.
 SHARE = r"""
 #define _GNU_SOURCE
@@ -140,6 +140,8 @@ with twin.fleet() as fleet, ThreadPoolExecutor(16) as pool:
     timed("verify", 300_000, lambda plant: print(plant.call("POST", "verify")), [c])
     everything = sorted(part for number in range(SHIFTS) for part in lot(number))
     timed("all parts are listed", 300_000, lambda it: twin.need(listed(it) == everything, "a listing differs"), [c])
+    # Otherwise it would give the other plants every block that they cannot fetch.
+    forget(c)
 
     for index, trouble in enumerate(("failing", "hanging")):
         mode.write_text("near")

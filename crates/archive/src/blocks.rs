@@ -87,6 +87,8 @@ pub struct Blocks {
     fleet: FleetId,
     /// This much stays in the cache of name sets, as long as nothing is added to it.
     pub(crate) kept_name_bytes: usize,
+    /// So much of them is kept on disk.
+    pub(crate) stashed_name_bytes: u64,
     /// By [`Use`].
     decoded: [Cache<Hash, Held>; 2],
     encoded: Cache<Hash, Bytes>,
@@ -100,11 +102,20 @@ impl Blocks {
     pub fn new(fleet: FleetId, name_bytes: usize, other_bytes: usize) -> Blocks {
         let (decoded, encoded) = ([name_bytes, other_bytes / 4 * 3].map(Cache::new), Cache::new(other_bytes / 4));
         let (in_memory, stash, strays) = Default::default();
-        Blocks { fleet, kept_name_bytes: name_bytes / 2, decoded, encoded, in_memory, stash, strays }
+        Blocks {
+            fleet,
+            kept_name_bytes: name_bytes / 2,
+            stashed_name_bytes: 0,
+            decoded,
+            encoded,
+            in_memory,
+            stash,
+            strays,
+        }
     }
 
-    pub fn with_stash(self, stash: impl Stash + 'static) -> Blocks {
-        Blocks { stash: Some(Box::new(stash)), ..self }
+    pub fn with_stash(self, stash: impl Stash + 'static, size_bytes: u64) -> Blocks {
+        Blocks { stash: Some(Box::new(stash)), stashed_name_bytes: size_bytes / 8, ..self }
     }
 
     pub fn name_of(bytes: &[u8]) -> Hash {

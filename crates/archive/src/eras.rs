@@ -96,10 +96,12 @@ impl Eras {
         }
     }
 
-    /// Cold until the name sets are at hand, as far as they fit in their cache, the newest first.
+    /// Cold until the name sets are at hand, the newest first: in memory as far as their cache goes, and then on disk.
     pub fn touch_names(&self) -> Result<()> {
-        let mut room_bytes = self.blocks.kept_name_bytes;
-        gather(self.spans().iter().rev().map(|span| self.name_set(span).touch(&mut room_bytes))).map(drop)
+        let (mut memory_bytes, mut disk_bytes) = (self.blocks.kept_name_bytes, self.blocks.stashed_name_bytes);
+        let sets = || self.spans().iter().rev().map(|span| self.name_set(span));
+        let decoded = sets().map(|set| set.touch(&mut memory_bytes));
+        gather(decoded.chain(sets().map(|set| set.touch_stored(&mut disk_bytes)))).map(drop)
     }
 
     /// Reads each directory whose name set has the part, the oldest first.

@@ -112,6 +112,10 @@ fn claims(names: u32) -> impl Iterator<Item = (String, u32)> {
     })
 }
 
+fn number(text: &str) -> u32 {
+    text.parse().expect("ERAS and NAMES are numbers")
+}
+
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let [fleet, folder, eras, names @ ..] = &arguments[..] else {
@@ -131,10 +135,10 @@ fn main() {
     site.plant.set_ready(true);
 
     let (archive, (sender, volumes)) = (&Archive::new(vec![Arc::new(Folder::new(folder))]), mpsc::sync_channel(8));
-    let lots = 0..eras.parse().expect("ERAS is a number");
+    let (eras, names) = (number(eras), names.first().map(|names| number(names)));
     let maker = std::thread::spawn(move || {
         let mut start = LogPosition(0);
-        for lot in lots {
+        for lot in 0..eras {
             site.make(lot);
             let held = site.plant.store().snapshot();
             let packs = held.packs_between(std::mem::replace(&mut start, held.position())..held.position());
@@ -142,15 +146,17 @@ fn main() {
         }
     });
     let write = |previous: Option<Manifest>, packs: Vec<_>| {
+        // Not in the last era, which plants may want to attest.
+        let previous = previous.map(|era| match names.filter(|_| era.era() + 1 == eras) {
+            Some(names) => era.claiming(archive, claims(names)).unwrap(),
+            None => era,
+        });
         let (previous, scratch, options) = (previous.as_ref(), Arc::new(MemoryDisk::new(0)), options.store.clone());
         let era = NewEra { archive, previous, shape: Shape::default(), source: Source::Own, scratch, options };
         Some(era.write(packs.into_iter().map(Ok)).unwrap())
     };
-    let mut latest = volumes.into_iter().fold(None, write).expect("there is an era");
+    let latest = volumes.into_iter().fold(None, write).expect("there is an era");
     maker.join().unwrap();
-    if let Some(names) = names.first() {
-        latest = latest.claiming(archive, claims(names.parse().expect("NAMES is a number"))).unwrap();
-    }
     let era = (&latest).into();
     archive.publish(&Certificate { era, attestations: vec![Attestation::new(&plant, era)] }, plant.fleet()).unwrap();
 }

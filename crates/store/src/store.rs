@@ -83,7 +83,9 @@ impl Store {
         }
         let shelf = Shelf::open(disk.clone(), temporaries.clone(), layout, &options)?;
         let blocks = Blocks::new(options.fleet, options.name_cache_bytes, options.archive_cache_bytes);
-        let blocks = Arc::new(blocks.with_stash(floor::Stash::new(&disk, options.archive_disk_bytes)));
+        let blocks = Arc::new(
+            blocks.with_stash(floor::Stash::new(&disk, options.archive_disk_bytes), options.archive_disk_bytes),
+        );
         let floor = Floor::load(&log, &blocks)?;
         let (salt, (mut state, writers), lost_up_to) = match Checkpoint::read(&*disk)? {
             Some((checkpoint, _)) if checkpoint.fleet != options.fleet => {

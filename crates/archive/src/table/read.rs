@@ -1,5 +1,5 @@
 use crate::block::BlockRef;
-use crate::cold::Use;
+use crate::cold::{ColdBlock, Use};
 use crate::{Blocks, Result, gather};
 
 /// Reads one table from the blocks at hand. `read` is given a row's key after the prefix, and its value.
@@ -71,5 +71,24 @@ impl Table<'_> {
         let Some(left_bytes) = room_bytes.checked_sub(size_bytes) else { return Ok(()) };
         *room_bytes = left_bytes;
         gather(block?.node()?.children.iter().rev().map(|root| Table { root, ..self }.touch(room_bytes))).map(drop)
+    }
+
+    /// The same, but its leaves need only be on disk. They count as they are stored, and are not decoded.
+    pub fn touch_stored(self, room_bytes: &mut u64) -> Result<()> {
+        if *room_bytes == 0 {
+            return Ok(());
+        }
+        let block = self.blocks.get(self.root, self.used)?;
+        let children = &block.node()?.children;
+        let Some(last) = children.last() else { return Ok(()) };
+        let are_leaves = self.blocks.get(last, self.used)?.node()?.children.is_empty();
+        let touches = children.iter().rev().map(|root| {
+            *room_bytes = room_bytes.saturating_sub(root.size_bytes.into());
+            match are_leaves && *room_bytes > 0 {
+                true => self.blocks.touch(ColdBlock(*root, self.used)),
+                false => Table { root, ..self }.touch_stored(room_bytes),
+            }
+        });
+        gather(touches).map(drop)
     }
 }

@@ -6,6 +6,7 @@ mod dropping;
 mod leaping;
 mod making;
 mod places;
+mod scrubbing;
 mod tending;
 
 pub(crate) use leaping::{LeapRule, leap_if_asked};

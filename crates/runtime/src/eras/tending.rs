@@ -57,13 +57,14 @@ pub(crate) struct Tender {
     /// The floor and the end of the log when the store was last measured, and the size of its index.
     measured: Option<(LogPosition, LogPosition, u64)>,
     passed_eras: u32,
+    scrubbed: Option<u32>,
 }
 
 impl Tender {
     /// `seed` must be fresh at each start.
     pub fn new(config: Archiving, seed: u64) -> Tender {
         let (report, base, held, published, measured, passed_eras) = Default::default();
-        Tender { config, seed, report, base, held, published, measured, passed_eras }
+        Tender { config, seed, report, base, held, published, measured, passed_eras, scrubbed: None }
     }
 
     /// Nothing from `unsettled` on is dropped.
@@ -79,6 +80,10 @@ impl Tender {
         let outcome = self.measure(replica).and_then(|()| self.go_round(replica, archive, errand, unsettled));
         let outcome = outcome.and_then(|rise| self.enough_places(archive, self.config.copies_min).map(|_| rise));
         self.report.problem = outcome.as_ref().err().map(ToString::to_string);
+        if let (Ok(None), Some(archive)) = (&outcome, self.report.sound_places(archive).filter(|_| replica.is_ready()))
+        {
+            replica.scrub(&archive, &mut self.scrubbed, self.seed);
+        }
         outcome.ok()?
     }
 
