@@ -3,9 +3,9 @@
 //! A block is at hand if its bytes are, in memory or on the node's own disk. Decoded, it takes some twenty times as much room.
 //! So that is done only when it is read, and has a cache of its own.
 
-use crate::block::{Block, BlockRef, hash};
+use crate::block::{Block, BlockRef, hash, kind};
 use crate::cold::{self, ColdBlock, Use};
-use crate::{Archive, Cache, Cold, MaybeCold, Result, noting};
+use crate::{Archive, Cache, Cold, MaybeCold, Page, Result, noting};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -91,6 +91,8 @@ pub struct Blocks {
     pub(crate) stashed_name_bytes: u64,
     /// By [`Use`].
     decoded: [Cache<Hash, Held>; 2],
+    /// Single lanes of pages.
+    lanes: Cache<Hash, Page>,
     encoded: Cache<Hash, Bytes>,
     /// All that a cache or a pin holds.
     in_memory: Mutex<HashMap<Hash, Weak<Bytes>>>,
@@ -100,13 +102,15 @@ pub struct Blocks {
 
 impl Blocks {
     pub fn new(fleet: FleetId, name_bytes: usize, other_bytes: usize) -> Blocks {
-        let (decoded, encoded) = ([name_bytes, other_bytes / 4 * 3].map(Cache::new), Cache::new(other_bytes / 4));
+        let decoded = [name_bytes, other_bytes / 2].map(Cache::new);
+        let (lanes, encoded) = (Cache::new(other_bytes / 4), Cache::new(other_bytes / 4));
         let (in_memory, stash, strays) = Default::default();
         Blocks {
             fleet,
             kept_name_bytes: name_bytes / 2,
             stashed_name_bytes: 0,
             decoded,
+            lanes,
             encoded,
             in_memory,
             stash,
@@ -132,6 +136,23 @@ impl Blocks {
         let block = Block::parse(&bytes, self.fleet)?;
         let size_bytes = block.size_bytes() + bytes.len();
         Ok(cache.put(named.hash, Arc::new(Held { block, bytes, size_bytes }), size_bytes))
+    }
+
+    /// A page with at least this part's runs. A lane that `is_long` takes only its own runs from a page. All its pages together
+    /// would fit in no cache, so each pass over the lane would decode them again.
+    pub(crate) fn page(&self, named: &BlockRef, part: &str, is_long: bool) -> Result<Page> {
+        let key = hash(&[&named.hash.0, part.as_bytes()].concat());
+        if let Some(page) = self.lanes.get(key) {
+            return Ok(Page::clone(&page));
+        }
+        let is_whole = !is_long || self.decoded[Use::Other as usize].get(named.hash).is_some();
+        let bytes = (!is_whole).then(|| self.bytes(ColdBlock(*named, Use::Other))).transpose()?;
+        let Some(body) = bytes.as_ref().and_then(|bytes| bytes.strip_prefix(&[kind::PAGE])) else {
+            return self.get(named, Use::Other)?.page();
+        };
+        let page = Page::parse_lane(body, self.fleet, part)?;
+        self.lanes.put(key, Arc::new(page.clone()), ENTRY_BYTES + page.size_bytes());
+        Ok(page)
     }
 
     /// Cold unless the block is at hand.

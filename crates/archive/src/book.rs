@@ -2,10 +2,11 @@
 
 use crate::block::{kind, squeezed};
 use crate::{Error, ItemAt, PackAt, Result};
+use std::cmp::Ordering;
 use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader};
-use twinlaw_history::compact::{self, Proven};
-use twinlaw_history::{FleetId, Proof, Run, SealNumber, Tip, WriterId, cbor_struct};
+use twinlaw_history::compact::{self, Care, Proven};
+use twinlaw_history::{FleetId, Invalid, Proof, Run, SealNumber, Tip, WriterId, cbor_struct};
 
 /// A run, and where the archive has it.
 #[derive(Debug, Clone)]
@@ -45,6 +46,25 @@ struct Margin {
 }
 cbor_struct!(Margin { era, writers, packs, items, adopters });
 
+fn unplaced() -> Error {
+    Error::Format("a page lacks a place or a seal for a run".to_owned())
+}
+
+impl Margin {
+    /// With the rest of the page.
+    fn parse(body: &[u8]) -> Result<(Margin, &[u8])> {
+        let mut r = Reader::new(body);
+        Ok((Margin::from_cbor(&compact::expand(&mut r, compact::CHUNK_BYTES_MAX)?)?, r.rest()))
+    }
+
+    fn placed(&self, index: usize, (run, proof): Proven) -> Result<BookRun> {
+        let facts = self.packs.get(index).zip(self.items.get(index)).zip(self.adopters.get(index));
+        let ((&index, &item), &adopter) =
+            facts.filter(|(_, it)| proof.is_some() || it.is_some()).ok_or_else(unplaced)?;
+        Ok(BookRun { at: ItemAt { pack: PackAt { era: self.era, index }, item }, run, proof, adopter })
+    }
+}
+
 /// One block of a book. Its runs ascend by part, and then by where they are.
 #[derive(Clone)]
 pub struct Page(pub(crate) Arc<[BookRun]>);
@@ -77,17 +97,27 @@ impl Page {
     }
 
     pub(crate) fn parse(body: &[u8], fleet: FleetId) -> Result<Page> {
-        let mut r = Reader::new(body);
-        let margin = Margin::from_cbor(&compact::expand(&mut r, compact::CHUNK_BYTES_MAX)?)?;
-        let Margin { era, writers, packs, items, adopters } = margin;
-        let runs = compact::decode(r.rest(), &writers, fleet)?;
-        let is_sealed = runs.iter().zip(&adopters).all(|((_, proof), adopter)| proof.is_some() || adopter.is_some());
-        if [packs.len(), items.len(), adopters.len()] != [runs.len(); 3] || !is_sealed {
-            return Err(r.expected("a place and a seal for each run").into());
+        let (margin, body) = Margin::parse(body)?;
+        let runs = compact::decode(body, &margin.writers, fleet)?;
+        if [margin.packs.len(), margin.items.len(), margin.adopters.len()] != [runs.len(); 3] {
+            return Err(unplaced());
         }
-        let places = packs.into_iter().zip(items).map(|(index, item)| ItemAt { pack: PackAt { era, index }, item });
-        let runs = runs.into_iter().zip(places.zip(adopters));
-        Ok(Page(runs.map(|((run, proof), (at, adopter))| BookRun { at, run, proof, adopter }).collect()))
+        runs.into_iter().enumerate().map(|(index, run)| margin.placed(index, run)).collect::<Result<_>>().map(Page)
+    }
+
+    /// The same page with only one part's runs. It does not check those before them, and stops after them.
+    pub(crate) fn parse_lane(body: &[u8], fleet: FleetId, part: &str) -> Result<Page> {
+        let ((margin, body), mut passed, mut runs) = (Margin::parse(body)?, 0, Vec::new());
+        let visited = compact::visit(body, &margin.writers, fleet, Care::Trusting, |(run, proof), _| {
+            match run.part().cmp(part) {
+                Ordering::Less => passed += 1,
+                Ordering::Equal => runs.push((Run::parse(run.writer(), run.bytes().clone())?, proof)),
+                Ordering::Greater => return Err(None::<Invalid>),
+            }
+            Ok(())
+        });
+        visited.err().flatten().map_or(Ok(()), Err)?;
+        (passed..).zip(runs).map(|(index, run)| margin.placed(index, run)).collect::<Result<_>>().map(Page)
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

@@ -16,6 +16,9 @@ use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, Height, KeyId, PhotoId, PlanId, SealId, SealNumber, Tip, WriterId};
 
+/// So many pages stay in the cache whole, where they serve the neighbouring parts too.
+const SHORT_LANE_PAGES: usize = 128;
+
 #[derive(Clone)]
 pub struct Eras {
     manifest: Manifest,
@@ -129,11 +132,13 @@ impl Eras {
             if table.first((key, &[]), |_, it| Heads::parse(it))?.is_none_or(|heads| heads.top() < *heights.start()) {
                 return Ok(Vec::new());
             }
-            let rows = table.all((key, &[0]), &|_, row| Ok(PageRow::from_cbor(row)?))?;
-            let rows = rows.iter().filter(|row| row.highest >= *heights.start() && row.lowest <= *heights.end());
-            gather(rows.map(|row| self.blocks.get(&row.page, Use::Other)?.page()))
+            let mut rows = table.all((key, &[0]), &|_, row| Ok(PageRow::from_cbor(row)?))?;
+            rows.retain(|row| row.highest >= *heights.start() && row.lowest <= *heights.end());
+            Ok(rows)
         };
-        Ok(OldLane { part, pages: self.in_lane(part, read)? })
+        let rows = self.in_lane(part, read)?;
+        let pages = rows.iter().map(|row| self.blocks.page(&row.page, part, rows.len() > SHORT_LANE_PAGES));
+        Ok(OldLane { part, pages: gather(pages)? })
     }
 
     /// False if the archive has no run of this part. It reads only the name sets.
@@ -173,7 +178,7 @@ impl Eras {
 
     /// The page that has this run of a part, if it is one.
     pub fn page(&self, part: &str, at: ItemAt) -> Result<Option<Page>> {
-        let read = |_: &[u8], row: &[u8]| self.blocks.get(&PageRow::from_cbor(row)?.page, Use::Other)?.page();
+        let read = |_: &[u8], row: &[u8]| self.blocks.page(&PageRow::from_cbor(row)?.page, part, false);
         self.directory_of(at.pack.era)?.first((&lane_key(part), &at.key()), read)
     }
 

@@ -76,6 +76,12 @@ fn at_ten_thousand_eras_a_manifest_is_small_and_an_old_part_takes_a_few_round_tr
         assert!(place.round_trips() - before <= 4);
     }
     assert_eq!(lane(&archive, &manifest, "busy").unwrap(), line.busy);
+    let blocks = Arc::new(Blocks::new(manifest.fleet(), 1 << 20, 128 << 20));
+    let (eras, at) =
+        (Eras::new(manifest.clone(), blocks.clone()), ItemAt { pack: PackAt { era: 5, index: 0 }, item: 0 });
+    blocks.warm(&archive, || eras.lane("busy", ALL_HEIGHTS)).unwrap();
+    let page = eras.page("busy", at).unwrap().unwrap();
+    assert!(page.run("busy", at).is_some() && page.lane("SN-5").is_empty(), "a long lane keeps no other's runs");
     let (blocks, eras) = reader(&manifest);
     assert_eq!(blocks.warm(&archive, || eras.heads("busy")).unwrap().unwrap().ends().last(), line.busy.last());
     for era in [1, 8, 9, 4096, 4097, 10_000] {

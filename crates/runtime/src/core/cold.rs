@@ -17,6 +17,8 @@ pub(super) struct Awaited {
     results: (Sender<Done<Core>>, Receiver<Done<Core>>),
     /// The orders that are parked for a fetch, and since when.
     orders: BTreeMap<Ticket, u64>,
+    /// The holds among them that do not wait for a long fetch, and when each stops waiting.
+    holds: BTreeMap<Ticket, u64>,
     look_ms: u64,
     /// The floor under which all that holds need was last fetched.
     warm_floor: LogPosition,
@@ -25,8 +27,8 @@ pub(super) struct Awaited {
 
 impl Default for Awaited {
     fn default() -> Self {
-        let (orders, look_ms, warm_floor, is_warming) = Default::default();
-        Awaited { results: channel(), orders, look_ms, warm_floor, is_warming }
+        let (orders, holds, look_ms, warm_floor, is_warming) = Default::default();
+        Awaited { results: channel(), orders, holds, look_ms, warm_floor, is_warming }
     }
 }
 
@@ -72,25 +74,37 @@ impl Core {
     /// Parks an order until these blocks are at hand. A hold that has waited for a moment is written without them.
     pub(super) fn await_archive(&mut self, submitted: Submitted, cold: Cold) {
         let can_do_without = submitted.order.is_plain_hold() && !submitted.order.is_unsighted;
+        let (now_ms, slow_ms) = (self.now.steady_ms, self.config.tuning.archive_slow_ms);
+        // Blocks may keep coming, from a slow archive or for a part that is in thousands of eras.
+        let until_ms = (submitted.since_ms + 2 * slow_ms).max(now_ms + slow_ms / 2);
+        let is_urgent = can_do_without && !submitted.is_large();
         let ticket = self.plant.queue.park(submitted);
-        self.cold.orders.insert(ticket, self.now.steady_ms);
+        self.cold.orders.insert(ticket, now_ms);
+        self.cold.holds.extend(is_urgent.then_some((ticket, until_ms)));
         self.fetch_then(cold, if can_do_without { Patience::Short } else { Patience::Long }, move |core, fetched| {
-            let queue = &mut core.plant.queue;
-            let Some(mut submitted) = core.cold.orders.remove(&ticket).and_then(|_| queue.unpark(ticket)) else {
-                return;
-            };
-            match fetched {
-                Ok(pins) => submitted.pins.add(&pins),
-                Err(_) if can_do_without => submitted.order.is_unsighted = true,
-                Err(error) => return submitted.answer(Err(error)),
+            // A hold that has stopped waiting for these blocks may be parked again, for others.
+            if !is_urgent || core.cold.holds.contains_key(&ticket) {
+                core.end_wait(ticket, if can_do_without { Ok(fetched.ok()) } else { fetched.map(Some) });
             }
-            // Its lanes have yet to be loaded, and it has waited for company once already.
-            submitted.warmed = None;
-            submitted.must_ask_again = true;
-            let is_large = submitted.is_large();
-            queue.put_back(submitted, is_large);
-            core.plant.gathering.cut_short(core.now.steady_ms);
         });
+    }
+
+    /// With no pins, the order is a hold that is to do without the archive.
+    fn end_wait(&mut self, ticket: Ticket, fetched: Result<Option<Pins>>) {
+        let queue = &mut self.plant.queue;
+        self.cold.holds.remove(&ticket);
+        let Some(mut submitted) = self.cold.orders.remove(&ticket).and_then(|_| queue.unpark(ticket)) else { return };
+        match fetched {
+            Ok(Some(pins)) => submitted.pins.add(&pins),
+            Ok(None) => submitted.order.is_unsighted = true,
+            Err(error) => return submitted.answer(Err(error)),
+        }
+        // Its lanes have yet to be loaded, and it has waited for company once already.
+        submitted.warmed = None;
+        submitted.must_ask_again = true;
+        let is_large = submitted.is_large();
+        queue.put_back(submitted, is_large);
+        self.plant.gathering.cut_short(self.now.steady_ms);
     }
 
     pub(super) fn advance_cold(&mut self) {
@@ -111,12 +125,13 @@ impl Core {
         }
         self.cold.look_ms = now_ms + LOOK_MS;
         let wait_ms = if self.exchange.is_archive_down() { 0 } else { self.config.tuning.archive_slow_ms };
-        let queue = &mut self.plant.queue;
-        let is_in_the_way =
-            |ticket: &Ticket, since_ms: &mut u64| now_ms >= *since_ms + wait_ms && queue.delays_a_hold(*ticket);
-        for (ticket, _) in Vec::from_iter(self.cold.orders.extract_if(.., is_in_the_way)) {
+        let waiting = self.cold.orders.iter().filter(|(_, since_ms)| now_ms >= **since_ms + wait_ms);
+        for ticket in Vec::from_iter(waiting.map(|(it, _)| *it).filter(|it| self.plant.queue.delays_a_hold(*it))) {
             let detail = "this order needs history from the archive, which is slow, and a hold on its part cannot wait";
-            queue.unpark(ticket).into_iter().for_each(|it| it.answer(Err(Error::new(Code::ArchiveStalled, detail))));
+            self.end_wait(ticket, Err(Error::new(Code::ArchiveStalled, detail)));
+        }
+        for (ticket, _) in Vec::from_iter(self.cold.holds.extract_if(.., |_, until_ms| now_ms >= *until_ms)) {
+            self.end_wait(ticket, Ok(None));
         }
     }
 

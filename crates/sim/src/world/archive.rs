@@ -25,6 +25,7 @@ impl Default for Places {
 #[derive(Default)]
 pub(super) struct Mounts {
     pub places: Vec<usize>,
+    pub delay_ms: u64,
     is_cut_off: Arc<AtomicBool>,
 }
 
@@ -96,6 +97,11 @@ impl World {
     /// Makes each of a plant's requests to its archive fail, or ends that.
     pub fn cut_off_from_archive(&mut self, plant: NodeId, is_cut_off: bool) {
         self.nodes[plant.0].mounts.is_cut_off.store(is_cut_off, Relaxed);
+    }
+
+    /// Each of a plant's fetches from its archive takes this much longer.
+    pub fn slow_archive(&mut self, plant: NodeId, by_ms: u64) {
+        self.nodes[plant.0].mounts.delay_ms = by_ms;
     }
 
     /// It has each object that a plant ever tried to write.

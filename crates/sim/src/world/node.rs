@@ -393,7 +393,9 @@ impl World {
                 Output::Committed(_) => self.committed_ms = self.now_ms,
                 Output::Job(job) => {
                     self.traffic.iter_mut().for_each(|traffic| traffic.count(&[process.node], "jobs"));
-                    let delay_ms = self.job_delay_ms(process.node);
+                    let far_ms = self.nodes[process.node.0].mounts.delay_ms
+                        * u64::from(job.class == twinlaw_exchange::Class::Fetch);
+                    let delay_ms = self.job_delay_ms(process.node) + far_ms;
                     self.schedule(delay_ms, Event::Task(process, Task::Run(job, self.now_ms)));
                 }
             }

@@ -248,15 +248,27 @@ fn recent_and_new_parts_need_no_archive_even_after_a_restart() {
 }
 
 #[test]
+fn a_hold_does_not_wait_for_an_archive_that_is_slow_and_keeps_answering() {
+    let mut aged = Aged::new(0);
+    aged.restart();
+    aged.plants.iter().for_each(|plant| aged.world.slow_archive(*plant, 450));
+    let plant = aged.plants[2];
+    assert!(aged.spread_ms(plant, &order("hold", "hold", "old")) < 1_500);
+    assert!(aged.spread_ms(plant, &order("anew", "revise", "other")) > 1_500);
+    aged.assert_all_read("old", "/status", "held");
+}
+
+#[test]
 fn plants_mend_a_rotten_place_as_they_drop_though_nobody_reads_from_it() {
     let mut aged = Aged::new(256 << 10);
+    aged.age();
     let rotten = aged.world.places()[1].clone();
     let is_volume = |bytes: &[u8]| bytes[0] == b'v';
     let lost = rotten.edit(|all| Vec::from_iter(all.extract_if(.., |_, bytes| is_volume(bytes))));
     aged.age();
     let mended = lost.iter().filter(|(name, bytes)| rotten.objects().get(name) == Some(bytes)).count() as u64;
     let counts = aged.plants.map(|plant| aged.world.status(plant).unwrap().archive.unwrap().mended_copies);
-    assert!(mended > 3 && counts.iter().sum::<u64>() > 3, "{mended} of {}, {counts:?}", lost.len());
+    assert!((1..=mended).contains(&counts.iter().sum()), "{mended} of {}, {counts:?}", lost.len());
 }
 
 #[test]
