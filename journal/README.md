@@ -44,6 +44,8 @@ For a first look, read these in order:
 - [Syncing off the commit lock](syncing-off-the-lock.md)
 - [Eras: an archive, and a floor under the store](eras.md)
 - [Working above a floor](cold-reads.md)
+- [Buckets, and places that hang](buckets.md)
+- [Eras that another build wrote](eras-across-builds.md)
 - [Room for holds](room-for-holds.md)
 - [Making eras, dropping, and starting from an era](making-eras.md)
 
