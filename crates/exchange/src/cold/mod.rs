@@ -111,6 +111,12 @@ impl Fetcher {
         self.silent_ms.is_some_and(|since_ms| node.now_ms() >= since_ms + node.tuning().archive_slow_ms)
     }
 
+    /// The archive was not silent while this process stood still.
+    pub fn on_pause(&mut self, gap_ms: u64) {
+        let heard = self.waiters.values_mut().map(|waiter| &mut waiter.heard_ms);
+        heard.chain(&mut self.silent_ms).for_each(|ms| *ms += gap_ms);
+    }
+
     pub fn is_idle(&self) -> bool {
         self.waiters.is_empty()
     }

@@ -153,6 +153,7 @@ impl Exchange {
         let (is_pause, slept_ms) = (self.is_pause(gap_ms), self.suspended_ms(now));
         if is_pause {
             self.node.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
+            self.cold.on_pause(gap_ms);
         }
         self.touch.iter_mut().for_each(|touch| touch.on_time(self.node.now, now));
         self.node.now = now;

@@ -187,8 +187,12 @@ impl Node {
 impl Node {
     pub fn send(&mut self, id: LinkId, message: &Message) {
         let Some(link) = self.links.get(&id) else { return };
-        // Nothing in an exchange waits for a sign of life.
-        let hops = if matches!(message, Message::Ping { .. } | Message::Pong { .. }) { 0 } else { link.hops + 1 };
+        // Nothing in an exchange waits for a sign of life, or for the last word of the node that syncs.
+        let hops = match message {
+            Message::Ping { .. } | Message::Pong { .. } => 0,
+            Message::Level { .. } if link.opening.sync.is_some() => 0,
+            _ => link.hops + 1,
+        };
         let is_answer = matches!(message, Message::Pong { .. })
             || (matches!(message, Message::Echo { .. }) && !link.pulse.is_used());
         if !message.is_heartbeat() {

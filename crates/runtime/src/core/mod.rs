@@ -173,6 +173,7 @@ impl Core {
                 if order.needs_touch() {
                     self.exchange.hear_plants_after(self.now.steady_ms);
                 }
+                self.eras.iter_mut().for_each(|eras| eras.on_order());
                 self.plant.queue.submit(order, Some(reply), self.now.steady_ms);
             }
             Err(error) => match error.unfetched() {

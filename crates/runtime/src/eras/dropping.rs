@@ -30,20 +30,20 @@ impl Replica {
         held.packs_between(floor..limit).next().map(|_| end)
     }
 
-    /// Checks a rise with the oldest era that will do. Then it reads, from every place, each era that the floor would come
+    /// Checks a rise with the oldest era that will do, up to `last`. Then it reads, from every place, each era that the floor would come
     /// to rest on, and mends what is lacking there. So whatever others have seen, this plant has seen enough copies.
     /// The floor may have to be higher than was asked, up to `limit`.
     pub(super) fn plan_drop(
         &self,
         archive: &Archive,
-        attested: &Manifest,
+        (attested, last): (&Manifest, u32),
         mut floor: LogPosition,
         limit: LogPosition,
     ) -> Result<Option<Rise>> {
         let held = self.store().snapshot();
         let present = held.floor().map_or(0, |(_, era)| era.era());
         let mut number = present.max(1);
-        while number <= attested.era() {
+        while number <= last {
             let era = self.manifest_among(archive, attested, number)?;
             if held.compare(archive, Some(&era))?.first_sealed() < floor {
                 number += 1;

@@ -12,6 +12,8 @@ pub(crate) struct LeapRule {
     pub is_unsupplied: bool,
     /// Its log has nothing that it ever answered for, so the leap is no drop.
     pub is_newcomer: bool,
+    /// If not, it only finds out whether it must leap.
+    pub has_turn: bool,
 }
 
 /// Makes the leap that the last life asked for. It gives the store, and why the leap failed if it did.

@@ -17,6 +17,8 @@ pub(crate) struct Errand {
     pub base: Option<EraId>,
     /// Its certificate, while that is enough to drop on.
     pub attested: Option<Certificate>,
+    /// The number of the last era on which the floor may rest.
+    pub unrivalled: u32,
     /// The era to which this plant may leap.
     pub leap: Option<(EraId, LeapRule)>,
 }
@@ -32,6 +34,8 @@ pub(crate) struct Report {
     pub covered: Option<(Option<EraId>, LogPosition)>,
     /// Packs that this plant has left for the next era.
     pub left: Option<Hash>,
+    /// A leap is due, and safe.
+    pub must_leap: bool,
     pub problem: Option<String>,
 }
 
@@ -75,7 +79,7 @@ impl Tender {
         errand: &Errand,
         unsettled: LogPosition,
     ) -> Option<Rise> {
-        self.seed = self.seed.wrapping_add(1);
+        (self.seed, self.report.must_leap) = (self.seed.wrapping_add(1), false);
         self.report.places = replica.survey_places(archive, self.seed);
         let outcome = self.measure(replica).and_then(|()| self.go_round(replica, archive, errand, unsettled));
         let outcome = outcome.and_then(|rise| self.enough_places(archive, self.config.copies_min).map(|_| rise));
@@ -119,14 +123,21 @@ impl Tender {
             archive.publish(certificate, fleet)?;
             self.published = Some(certificate.clone());
         }
-        let limit = covered.min(unsettled);
+        let mut limit = covered.min(unsettled).min(replica.store().replayed_from());
+        if self.report.kept_bytes < self.config.kept_bytes() || errand.unrivalled == 0 {
+            return Ok(None);
+        }
+        if errand.unrivalled < attested.era() {
+            let last = replica.manifest_among(archive, &attested, errand.unrivalled)?;
+            limit = limit.min(replica.store().snapshot().compare(archive, Some(&last))?.first_sealed());
+        }
         let Some(floor) =
             replica.wanted_floor(&self.config, self.report.kept_bytes, limit).filter(|_| self.config.drops)
         else {
             return Ok(None);
         };
         let archive = &self.enough_places(all, self.config.copies_min)?;
-        let rise = replica.plan_drop(archive, &attested, floor, limit)?;
+        let rise = replica.plan_drop(archive, (&attested, errand.unrivalled), floor, limit)?;
         // Without a certificate, nobody could find the history in a place once the plants are gone.
         archive.publish(certificate, fleet)?;
         // A place that got a new id between two questions could have passed for two.
@@ -164,7 +175,10 @@ impl Tender {
         if !rule.is_newcomer {
             replica.secure_for_leap(&self.enough_places(all, self.config.copies_min)?, era)?;
         }
-        replica.store().request_leap(era)?;
+        if rule.has_turn {
+            replica.store().request_leap(era)?;
+        }
+        self.report.must_leap = true;
         Ok(true)
     }
 

@@ -65,6 +65,9 @@ impl Checker {
                 return Some(format!("{node} lacks {:?} of {}", run.ids[0], run.part));
             }
         }
+        if let Some(plant) = self.plant_on_a_lost_line(world) {
+            return Some(format!("{plant} has yet to leap from a line of eras that has lost"));
+        }
         let mut others = self.unadmitted();
         if let Some(id) = others.keys().next().filter(|_| self.ledger.destroyed_packs.is_empty()) {
             return Some(format!("a plant lacks the pack {id:?}, which {:?} have", self.holders(*id)));

@@ -22,7 +22,18 @@ pub(super) struct Floor {
     certificates: Vec<Certificate>,
     was_empty: bool,
     is_to_leap: bool,
+    absence: Option<Absence>,
 }
+
+/// A plant that was ready has asked to leap, and has not been ready since.
+struct Absence {
+    since_ms: u64,
+    /// The plants that were in its reach then, each with its life.
+    told: Vec<(NodeId, u64)>,
+}
+
+/// A round that began before a plant was ready has ended within this long.
+const ROUND_MS: u64 = 3_000;
 
 /// An era and those before it, the oldest first.
 pub(super) fn line_of(world: &World, last: Option<Hash>) -> Vec<Manifest> {
@@ -55,8 +66,10 @@ impl Checker {
             let has_changed_lines = earlier.is_some_and(|earlier| line.iter().all(|it| it.id() != earlier.manifest));
             self.tally.add("eras: leaps", (floor.is_to_leap && era > floor.era).into());
             self.tally.add("eras: leaps to a rival line of eras", (has_changed_lines && era > floor.era).into());
-            *floor = Floor { position, era, was_empty: machine.holdings.seals.is_empty(), ..Floor::default() };
+            let (was_empty, absence) = (machine.holdings.seals.is_empty(), floor.absence.take());
+            *floor = Floor { position, era, was_empty, absence, ..Floor::default() };
         }
+        floor.absence.take_if(|_| replica.is_ready() && !floor.is_to_leap);
         if let counted @ 1.. = if replica.is_ready() { world.core(plant).counted_plants().len() } else { 0 } {
             floor.fewest_plants = Some(floor.fewest_plants.map_or(counted, |fewest| fewest.min(counted)));
         }
@@ -65,6 +78,7 @@ impl Checker {
         let has_risen = std::mem::replace(&mut floor.position, position) != position || floor.era != era;
         let earlier = std::mem::replace(&mut floor.era, era).map_or(0, |era| era.number);
         if replica.store().is_to_leap() && !std::mem::replace(&mut floor.is_to_leap, true) {
+            self.check_turn(world, plant);
             self.check_leap(world, plant);
         }
         if has_risen {
@@ -100,6 +114,33 @@ impl Checker {
         let gained = left.log.iter().filter(|pack| !pack.things().all(|it| machine.holdings.things.contains(&it)));
         Vec::from_iter(gained.cloned()).into_iter().for_each(|pack| self.machine(plant).holdings.add(pack));
         self.tally.add("eras: drops", 1);
+    }
+
+    pub(super) fn plant_on_a_lost_line(&self, world: &World) -> Option<NodeId> {
+        let floors = || self.remaining_plants().filter_map(|(plant, it)| Some((plant, it.floor.era?)));
+        floors().next()?;
+        let latest =
+            self.remaining_plants().filter_map(|(_, it)| it.floor.certificates.last()).map(|it| it.era).max()?;
+        let line = line_of(world, Some(latest.manifest));
+        floors().find(|(_, era)| *era < latest && line.iter().all(|it| it.id() != era.manifest)).map(|(plant, _)| plant)
+    }
+
+    /// Of two ready plants that are in reach, the second waits some turns for the first to be back.
+    fn check_turn(&mut self, world: &World, plant: NodeId) {
+        let (now_ms, calm_ms) = (world.now_ms(), world.now_ms().saturating_sub(ROUND_MS));
+        let was_ready = |it: NodeId| self.machines[&it].ready_ms.is_some_and(|ms| ms <= calm_ms) && !self.has_clone(it);
+        if !was_ready(plant) || self.reach.overloaded_until_ms > calm_ms {
+            return;
+        }
+        let is_told = |it: &NodeId| was_ready(*it) && self.reach.are_linked_since(plant, *it, calm_ms);
+        let told = Vec::from_iter(self.plants().map(|(it, _)| it).filter(is_told).map(|it| (it, world.life(it))));
+        let is_awaited = |it: &Absence| {
+            it.told.contains(&(plant, world.life(plant))) && now_ms < it.since_ms + world.era_turn_ms(plant)
+        };
+        let away = self.plants().find(|(_, it)| it.floor.absence.as_ref().is_some_and(is_awaited)).map(|(it, _)| it);
+        demand!("eras", away.is_none(), "{plant} leaps while {away:?} is away for its own leap");
+        self.tally.add("eras: leaps that took their turn", (!told.is_empty()).into());
+        self.machine(plant).floor.absence = Some(Absence { since_ms: now_ms, told });
     }
 
     fn check_leap(&mut self, world: &World, plant: NodeId) {

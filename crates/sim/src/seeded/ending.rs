@@ -23,8 +23,6 @@ const ADOPT_MS_MAX: u64 = 60_000;
 const GIVE_UP_MS_MAX: u64 = 1_380_000;
 const REBUILD_MS: u64 = 3_000;
 const REFERRALS_MAX: usize = 3;
-/// A sync does not wait for the archive to say what became of an old seal, and a table has a few levels.
-const COLD_SYNCS: usize = 3;
 const IDLE_MS: u64 = 4_000;
 /// A plant witnesses its history once more, up to a minute after it last moved.
 const WITNESS_MS: u64 = 62_000;
@@ -406,20 +404,20 @@ impl Run {
         if !(0..REFERRALS_MAX).any(|_| sync(self).peer == name) {
             return;
         }
-        if self.world.replica(plant).store().snapshot().floor().is_some() {
-            (0..COLD_SYNCS).for_each(|_| _ = sync(self));
-        }
         // It goes on offering a pack that it has let go of until the job that removes it has ended.
         self.run_for(2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms);
         // What no second plant is known to have is offered at every sync.
         let carried = self.world.replica(tablet).store().shelf().list().len();
-        let (level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());
+        let (mut level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());
         let own = snapshot.tips(self.world.identity(tablet).id()).len();
         let tips = snapshot.all_tips().map(|(_, tips)| tips.len()).sum::<usize>();
         let lacked_photos = self.check.lacked_photos(plant);
+        // Now and then a plant asks some whole-history peer for all the photos that it lacks, but never twice running.
+        if lacked_photos > 0 && *self.world.replica(tablet).work_list() == WorkList::All {
+            level = std::cmp::min_by_key(level, sync(self), |it| it.bytes_sent + it.bytes_received);
+        }
         if self.check.packs() == packs {
-            let is_whole = *self.world.replica(tablet).work_list() == WorkList::All;
-            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, (lacked_photos, is_whole));
+            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, lacked_photos);
         }
         if lacked_photos > 0 {
             return self.check.tally.add("syncs that were asked for photos that are gone", 1);

@@ -7,6 +7,7 @@ use super::shape::{Action, among};
 use crate::NodeId;
 use crate::check::{demand, eras::name_of};
 use bytes::Bytes;
+use serde_json::json;
 use std::collections::BTreeMap;
 use twinlaw_archive::{Archive, Blocks, Fault, Shape};
 use twinlaw_history::Hash;
@@ -17,6 +18,8 @@ pub(super) const FAULTS: &[Action] = &[
     ("fault: plant cut off from the archive", Run::cut_off_from_archive),
     ("fault: lying archive", Run::make_a_place_lie),
     ("fault: rot in an archive", Run::rot),
+    ("fault: absence beside a dead archive", Run::miss_eras_with_one_copy),
+    ("fault: split with eras on both sides", Run::make_rival_lines),
 ];
 
 /// A few rows, runs or packs fill a block, so that small eras have deep tables and lanes on many pages.
@@ -24,12 +27,24 @@ const TINY: Shape = Shape { node_bytes: 300, page_bytes: 2_000, volume_block_byt
 /// Several times the longest that an era which cannot be attested stands in the way.
 const ARCHIVED_MS_MAX: u64 = 400_000;
 const POLL_MS: u64 = 1_000;
+const MUCH_ORDERS: u64 = 10;
+const ORDER_GAP_MS: u64 = 200;
+/// Long enough for each side to find that the other is gone.
+const SPLIT_MS: u64 = 6_000;
 
 #[derive(Default)]
 pub(super) struct Troubles {
     /// The places and the plants that have one now. Each has one at a time.
     places: Vec<usize>,
     plants: Vec<NodeId>,
+    has_aimed: bool,
+}
+
+impl Troubles {
+    /// A fault that aims at a leap writes much history, so a seed has only one.
+    fn take_turn(&mut self) -> Option<()> {
+        (!std::mem::replace(&mut self.has_aimed, true)).then_some(())
+    }
 }
 
 fn is_whole((name, bytes): &(String, Bytes)) -> bool {
@@ -70,15 +85,18 @@ impl Run {
         self.check.tally.add("seeds with eras", 1);
     }
 
-    /// Does `end` after a while.
-    fn trouble_place(&mut self, place: usize, end: impl FnOnce(&mut Run) + 'static) -> Option<()> {
+    fn trouble_place(&mut self, place: usize) -> Option<()> {
+        let outage_ms = self.draw_outage_ms();
+        self.trouble_place_for(place, outage_ms)
+    }
+
+    fn trouble_place_for(&mut self, place: usize, outage_ms: u64) -> Option<()> {
         let troubled = &mut self.faults.troubles.places;
         (!troubled.contains(&place)).then(|| troubled.push(place))?;
         self.check.on_archive_trouble(true);
-        self.end_later(move |run| {
+        self.later(outage_ms, move |run| {
             tracing::info!(ms = run.world.now_ms(), "place {place} is well again");
             run.world.places()[place].set_faults(&[], 0.0);
-            end(run);
             // An operator does what the status says of a place that has lost its id.
             let (archive, fresh) = (Archive::new(vec![run.world.places()[place].clone()]), run.rng.u128(..));
             let fresh = Hash(twinlaw_history::Domain::Key.hash(&fresh.to_le_bytes()));
@@ -92,9 +110,51 @@ impl Run {
         let (count, are_all) = (self.world.places().len(), self.rng.bool());
         let first = self.rng.usize(..count);
         for place in (0..count).filter(|place| are_all || *place == first) {
-            self.trouble_place(place, |_| {})?;
+            self.trouble_place(place)?;
             self.world.places()[place].set_faults(&[Fault::Failure], 1.0);
         }
+        Some(())
+    }
+
+    /// Has a plant log a few eras' worth of a small budget.
+    fn order_much(&mut self, plant: NodeId) {
+        for index in 0..MUCH_ORDERS {
+            self.later(index * ORDER_GAP_MS, move |run| {
+                let hold = json!({"kind": "hold", "part": "much", "ref": "H", "text": run.noise(3_000).1});
+                run.awake([plant]).into_iter().for_each(|plant| run.order_as_is(plant, json!({"steps": [hold]})));
+            });
+        }
+    }
+
+    /// A plant's last order goes into an era that a place lacks, and it comes back far behind while that is still so.
+    fn miss_eras_with_one_copy(&mut self) -> Option<()> {
+        let absent =
+            self.awake(self.plants.clone()).filter(|_| self.plants.len() > 3 && self.world.places().len() == 2)?;
+        let other = self.awake(self.plants.clone().into_iter().filter(|it| *it != absent))?;
+        self.faults.troubles.take_turn()?;
+        let (place, away_ms) = (self.rng.usize(..2), 2 * MUCH_ORDERS * ORDER_GAP_MS);
+        self.trouble_place_for(place, 3 * away_ms)?;
+        self.world.places()[place].set_faults(&[Fault::Failure], 1.0);
+        self.order_as_is(absent, json!({"steps": [{"kind": "hold", "part": "absent", "ref": "H", "text": "wait"}]}));
+        self.later(away_ms / 2, move |run| {
+            if run.world.is_running(absent) && run.starting.insert(absent) {
+                run.world.kill(absent);
+                run.later(away_ms, move |run| run.start(absent));
+            }
+            run.order_much(other);
+        });
+        Some(())
+    }
+
+    /// Each half of a large fleet drops into eras of its own, so that one of them must leap afterwards.
+    fn make_rival_lines(&mut self) -> Option<()> {
+        let mut plants = Some(self.plants.clone()).filter(|plants| plants.len() >= 6)?;
+        self.faults.troubles.take_turn()?;
+        self.rng.shuffle(&mut plants);
+        let (side, others) = plants.split_at(plants.len() / 2);
+        let outage_ms = SPLIT_MS + self.draw_outage_ms();
+        side.iter().for_each(|plant| self.cut_off(*plant, others, outage_ms));
+        [side[0], others[0]].into_iter().for_each(|plant| self.order_much(plant));
         Some(())
     }
 
@@ -116,7 +176,7 @@ impl Run {
 
     fn make_a_place_lie(&mut self) -> Option<()> {
         let place = self.rng.usize(..self.world.places().len());
-        self.trouble_place(place, |_| {})?;
+        self.trouble_place(place)?;
         let faults = if self.rng.bool() { Fault::ALL.to_vec() } else { vec![among(&mut self.rng, &Fault::ALL)] };
         self.world.places()[place].set_faults(&faults, among(&mut self.rng, &[0.02, 0.2, 1.0]));
         Some(())
@@ -130,7 +190,7 @@ impl Run {
         }
         let (count, odds) = (self.world.places().len(), among(&mut self.rng, &[1, 3, 20]));
         let place = self.rng.usize(..count);
-        self.trouble_place(place, |_| {})?;
+        self.trouble_place(place)?;
         let (elsewhere, rng) = (self.whole_objects((0..count).filter(|it| *it != place)), &mut self.rng);
         self.world.places()[place].edit(|objects| {
             objects.retain(|name, bytes| {
@@ -150,14 +210,23 @@ impl Run {
     /// In a healthy fleet, eras come to have all but the end of each log, and each plant drops what its budget asks.
     pub(super) fn check_archived(&mut self) {
         let deadline_ms = self.world.now_ms() + ARCHIVED_MS_MAX;
-        while let Some(reason) = self.plants.clone().into_iter().find_map(|plant| self.unarchived(plant)) {
+        while let Some(reason) = self.any_unarchived() {
             demand!("eras", self.world.now_ms() < deadline_ms, "{reason}");
             self.run_for(POLL_MS);
         }
     }
 
-    fn unarchived(&mut self, plant: NodeId) -> Option<String> {
-        self.shape.has_eras.then_some(())?;
+    /// Logs differ in their order and their memos. So only the writer's must lack less than the smallest era.
+    fn any_unarchived(&mut self) -> Option<String> {
+        let (plants, mut lacked_bytes) = (self.shape.has_eras.then(|| self.plants.clone())?, Vec::new());
+        plants.iter().find_map(|plant| self.unarchived(*plant, &mut lacked_bytes)).or_else(|| {
+            let era_bytes = plants.iter().map(|it| self.world.archiving(*it).budget_bytes / 64).min()?;
+            let is_due = lacked_bytes.len() == plants.len() && lacked_bytes.iter().all(|it| *it >= era_bytes);
+            is_due.then(|| format!("no era is written for {lacked_bytes:?} bytes"))
+        })
+    }
+
+    fn unarchived(&mut self, plant: NodeId, lacked_bytes: &mut Vec<u64>) -> Option<String> {
         let pending = self.world.begin(plant, twinlaw_runtime::core::Core::status);
         let Some(status) = self.wait(plant, pending).ok().filter(|it| it.ready && self.world.is_running(plant)) else {
             return Some(format!("{plant} is not ready"));
@@ -171,6 +240,7 @@ impl Run {
             self.check.tally.add("excused: eras that wait for a plant that has left", 1);
             return None;
         }
+        lacked_bytes.push(archive.unarchived_bytes);
         let (options, end) = (store.options(), store.snapshot().position().0);
         // The last stretches may be in no era, or be needed by a start.
         let slack_bytes = archive.unarchived_bytes.max(options.checkpoint_bytes);
@@ -183,11 +253,8 @@ impl Run {
             self.check.tally.add("excused: floors that wait for a twin in the last stretches", 1);
             return None;
         }
-        // A plant does not listen to its clone.
-        let agrees = |other: &NodeId| {
-            self.world.identity(*other).id() == status.writer
-                || self.world.core(*other).attested_era().map(|it| it.era.manifest) == archive.manifest
-        };
+        let agrees =
+            |other: &NodeId| self.world.core(*other).attested_era().map(|it| it.era.manifest) == archive.manifest;
         let is_done = archive.unarchived_bytes < archive.budget_bytes / 8
             && archive.stalled.is_none()
             && self.plants.iter().all(agrees)

@@ -113,6 +113,10 @@ impl World {
         self.nodes[plant.0].config.archiving
     }
 
+    pub(crate) fn era_turn_ms(&self, plant: NodeId) -> u64 {
+        self.nodes[plant.0].config.tuning.era_turn_ms
+    }
+
     /// Reads from a running node, and fetches what is cold as its API does.
     pub fn fetching<T>(&self, node: NodeId, mut read: impl FnMut(&Arc<Replica>) -> Result<T>) -> Result<T> {
         self.replica(node).fetching(|| read(self.replica(node)))

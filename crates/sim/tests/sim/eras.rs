@@ -154,8 +154,8 @@ fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
         let (era, mut word) = (EraId::from(&manifest), Vec::new());
         let signed = Certificate { era, attestations: vec![Attestation::new(world.identity(rogue), era); 3] };
         let (mut w, none) = (Writer::new(&mut word), None::<u64>);
-        w.array(8).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
-        w.uint(u64::MAX).put(&none);
+        w.array(11).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
+        w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none);
         world.begin::<()>(rogue, |core, _| core.exchange().say_of_eras(word.into()));
         world.run_for(100_000);
         assert_eq!(archive(&mut world, plant).manifest, is_attested.then_some(manifest.id()));

@@ -40,6 +40,11 @@ impl Store {
         starts.zip(&extent.closed).map(|(start, end)| LogPosition(start.position)..LogPosition(end.position)).collect()
     }
 
+    /// A start replays the log from here on, so no floor can be higher.
+    pub fn replayed_from(&self) -> LogPosition {
+        LogPosition(self.snapshot().state().flushed.0)
+    }
+
     /// Ends a stretch where the log ends now. Never call it while holding a [`Writer`](crate::Writer).
     pub fn close(&self) -> Result<LogPosition> {
         self.between_commits().close(self)

@@ -5,9 +5,13 @@
 //! | `words` | what plants say to each other |
 //! | `rule` | whose word is enough |
 //! | `turns` | which era is attested, and who makes the next |
+//! | `load` | how busy this plant is |
+//! | `leaps` | whose turn it is to leap |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
+mod leaps;
+mod load;
 mod rule;
 mod status;
 mod turns;
@@ -44,6 +48,8 @@ impl Drop for Leash {
 pub(super) struct Eras {
     archive: Archive,
     turns: Turns,
+    leaps: leaps::Leaps,
+    load: load::Load,
     /// What the other plants have been told.
     said: Option<Word>,
     due_ms: u64,
@@ -72,6 +78,8 @@ impl Eras {
         Some(Box::new(Eras {
             archive: replica.archive().filter(|_| replica.role() == twinlaw_history::Role::Plant)?.clone(),
             turns: Turns::default(),
+            leaps: Default::default(),
+            load: Default::default(),
             said: None,
             due_ms: now_ms,
             making: None,
@@ -89,6 +97,16 @@ impl Eras {
         }))
     }
 
+    pub fn on_order(&mut self) {
+        self.load.orders += 1;
+    }
+
+    /// Whether a round that may end in a leap is under way.
+    fn may_be_leaping(&self) -> bool {
+        let leap = self.round.as_ref().filter(|_| self.tender.is_none()).and_then(|(errand, ..)| errand.leap);
+        self.report.must_leap && leap.is_some_and(|(_, rule)| rule.has_turn)
+    }
+
     pub fn wake_ms(&self) -> u64 {
         self.due_ms
     }
@@ -103,10 +121,13 @@ impl Core {
     }
 
     pub(super) fn on_word_of_eras(&mut self, plant: PlantStart, word: &[u8]) {
-        let fleet = self.replica.identity().fleet();
+        let (fleet, me) = (self.replica.identity().fleet(), self.replica.identity().id());
         // A plant that cannot be understood takes no part in eras, and the status names it.
-        if let Some(word) = Word::from_cbor(word).ok().filter(|_| self.eras.is_some()) {
-            self.stirred_eras().turns.words.hear(fleet, plant, word);
+        let Some(word) = Word::from_cbor(word).ok().filter(|_| self.eras.is_some()) else { return };
+        let words = &mut self.stirred_eras().turns.words;
+        match plant.0 == me {
+            true => words.of_clone = word.attested.map(|it| words.checked(fleet, it)),
+            false => words.hear(fleet, plant, word),
         }
     }
 
@@ -145,6 +166,8 @@ impl Core {
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
+            own.load = eras.load.class(facts.now_ms, facts.turn_ms);
+            own.must_leap = report.must_leap;
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
             // One pack that no era has keeps all of the log after it, however little is new at the writer.
             let (config, unarchived_bytes) = (&self.config.archiving, report.unarchived_bytes(facts.position));
@@ -161,7 +184,8 @@ impl Core {
             let is_free = eras.making.is_none() && places.is_some();
             let task = is_free.then(|| eras.turns.next(facts, covered.map(|(_, position)| position))).flatten();
             let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
-            (task, Errand { base, attested, leap: self.leap_in_view(&mut eras, facts) })
+            let (unrivalled, leap) = (eras.turns.unrivalled(facts), self.leap_in_view(&mut eras, facts));
+            (task, Errand { base, attested, unrivalled, leap })
         });
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
@@ -175,6 +199,8 @@ impl Core {
     /// and it lacks more than its disk could take.
     fn leap_in_view(&self, eras: &mut Eras, facts: &Facts<'_>) -> Option<(EraId, LeapRule)> {
         let (is_ready, config) = (self.replica.is_ready(), &self.config.archiving);
+        let may_have_begun = eras.may_be_leaping() || self.replica.store().is_to_leap();
+        let has_turn = eras.leaps.name(facts, &mut eras.turns.words, is_ready && may_have_begun) || !is_ready;
         // Until then it does not know which plants are revoked.
         let knows_fleet = self.config.start_alone || !self.exchange.quorums().is_empty();
         let is_resting =
@@ -191,6 +217,7 @@ impl Core {
         let rule = LeapRule {
             lag_bytes: if is_ready { config.kept_bytes() } else { FETCHED_ERAS_MAX * config.era_bytes_max() },
             is_unsupplied,
+            has_turn,
             is_newcomer: eras.was_empty && !is_ready && (is_unsupplied || others().any(|word| word.has_floor)),
         };
         (!is_ready || 2 * (facts.in_reach.len() + 1) > facts.fleet.counted.len()).then_some((era, rule))
@@ -258,6 +285,8 @@ impl Core {
         let eras = self.stirred_eras();
         let is_called_off = eras.making.take().is_some_and(|(_, leash)| leash.0.load(Relaxed));
         let (problem, rest_ms) = match outcome {
+            // This plant has told the others of a rival since, and they count on its signing no other.
+            Ok(Attested::Same(_)) if is_called_off && matches!(task, Task::Attest(_)) => (None, tuning.era_look_ms),
             Ok(Attested::Same(era)) => {
                 tracing::debug!(era = era.number, manifest = %era.manifest, ?task, "signed an era");
                 eras.problem = None;

@@ -1,7 +1,8 @@
 //! Which era is attested, and when this plant writes or attests one. Nothing here has a clock, a link or an archive.
 //!
 //! No step needs plants to agree. The plant that wrote the latest era writes the next, and those that attested it attest
-//! the next. Each other waits its turn for as long as eras keep coming, so it takes over from one that is dead or slow.
+//! the next, unless others are far less busy. Each other waits its turn for as long as eras keep coming, so it takes over
+//! from one that is dead or slow.
 
 use super::rule::{Fleet, Named};
 use super::words::{SIGNED_MAX, Word, Words};
@@ -155,6 +156,14 @@ impl Turns {
         facts.fleet.are_enough(&Vec::from_iter(self.able(facts).into_iter().map(|(plant, _)| plant)))
     }
 
+    /// The last era that can no longer lose to a rival, unless that was made out of reach. A plant that dropped history for
+    /// a later one might have to leap.
+    pub fn unrivalled(&self, facts: &Facts<'_>) -> u32 {
+        let base = self.base(facts.floor);
+        let agrees = |(_, word): &(_, &Word)| word.attested.as_ref().map(|it| it.era) == base;
+        number(base).saturating_sub(if self.able(facts).iter().all(agrees) { 0 } else { WRITTEN_MAX as u32 })
+    }
+
     /// The plants that count, and could not work on an era.
     pub fn unable(&self, facts: &Facts<'_>) -> Vec<String> {
         let able = self.able(facts);
@@ -180,8 +189,9 @@ impl Turns {
 
     fn to_attest(&self, facts: &Facts<'_>) -> Option<EraId> {
         let last = Vec::from_iter(self.words.own.attested.iter().flat_map(signers));
-        let mut able = Vec::from_iter(self.able(facts).into_iter().map(|(plant, _)| plant));
-        able.sort_by_key(|plant| (!last.contains(plant), *plant));
+        let mut able = self.able(facts);
+        able.sort_by_key(|(plant, word)| (word.rank(last.contains(plant)), *plant));
+        let able = Vec::from_iter(able.into_iter().map(|(plant, _)| plant));
         let is_due = |(era, open): &(&EraId, &Open)| {
             let certificate = self.certificate(facts, **era);
             let signers = signers(&certificate);
@@ -206,7 +216,7 @@ impl Turns {
     }
 
     fn turns_to_write(&self, facts: &Facts<'_>) -> u64 {
-        let rank = |((id, _), word): &(Named<'_>, &Word)| (!word.is_writer, *id);
+        let rank = |((id, _), word): &(Named<'_>, &Word)| (word.rank(word.is_writer), *id);
         let ahead = self.able(facts).iter().filter(|it| rank(it) < rank(&(facts.me, &self.words.own))).count();
         let is_anothers =
             |era: &EraId| era.number as usize > number(self.base(facts.floor)) as usize + self.written.len();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use twinlaw_archive::{Attestation, Certificate, EraId, SIGNATURES_MAX};
 use twinlaw_exchange::PlantStart;
-use twinlaw_history::{FleetId, Hash, cbor_struct};
+use twinlaw_history::{FleetId, Hash, WriterId, cbor_struct};
 
 /// A plant names no more eras as signed by itself.
 pub(super) const SIGNED_MAX: usize = 8;
@@ -26,8 +26,21 @@ pub(super) struct Word {
     pub era_bytes: u64,
     /// Packs that it has left in the archive for the next era.
     pub left: Option<Hash>,
+    /// See [`Load::class`](super::load::Load::class).
+    pub load: u32,
+    /// It is ready, and waits for its turn to leap.
+    pub must_leap: bool,
+    /// The plant whose turn it takes that to be.
+    pub leaper: Option<WriterId>,
 }
-cbor_struct!(Word { attested, signed, held, has_floor, is_able, is_writer, era_bytes, left });
+cbor_struct!(Word { attested, signed, held, has_floor, is_able, is_writer, era_bytes, left, load, must_leap, leaper });
+
+impl Word {
+    /// The least goes first. A plant that `has_the_work` keeps it until it is two classes busier than another.
+    pub fn rank(&self, has_the_work: bool) -> (u32, bool) {
+        (self.load.saturating_sub(has_the_work.into()), !has_the_work)
+    }
+}
 
 /// Every attestation here has been checked.
 #[derive(Default)]
@@ -36,6 +49,8 @@ pub(super) struct Words {
     pub others: BTreeMap<PlantStart, Word>,
     /// What the archive showed at the start.
     pub published: Option<Certificate>,
+    /// What a running copy of this plant last found to be attested. It may be linked with other plants than this one is.
+    pub of_clone: Option<Certificate>,
 }
 
 impl Words {
@@ -58,7 +73,7 @@ impl Words {
 
     /// The certificates that someone has found to be enough.
     pub fn claimed(&self) -> impl Iterator<Item = &Certificate> {
-        self.all().filter_map(|word| word.attested.as_ref()).chain(&self.published)
+        self.all().filter_map(|word| word.attested.as_ref()).chain(&self.published).chain(&self.of_clone)
     }
 
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
