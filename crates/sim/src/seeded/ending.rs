@@ -23,6 +23,8 @@ const ADOPT_MS_MAX: u64 = 60_000;
 const GIVE_UP_MS_MAX: u64 = 1_380_000;
 const REBUILD_MS: u64 = 3_000;
 const REFERRALS_MAX: usize = 3;
+/// A sync does not wait for a slow archive to say what became of an old seal, and a table has a few levels.
+const COLD_SYNCS: usize = 3;
 const IDLE_MS: u64 = 4_000;
 /// A plant witnesses its history once more, up to a minute after it last moved.
 const WITNESS_MS: u64 = 62_000;
@@ -404,8 +406,15 @@ impl Run {
         if !(0..REFERRALS_MAX).any(|_| sync(self).peer == name) {
             return;
         }
+        let job_ms_max = 2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms;
+        if self.world.replica(plant).store().snapshot().floor().is_some()
+            && job_ms_max >= self.world.config(plant).tuning.archive_slow_ms
+        {
+            self.check.tally.add("excused: syncs that came before the measured one, for a slow archive", COLD_SYNCS);
+            (0..COLD_SYNCS).for_each(|_| _ = sync(self));
+        }
         // It goes on offering a pack that it has let go of until the job that removes it has ended.
-        self.run_for(2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms);
+        self.run_for(job_ms_max);
         // What no second plant is known to have is offered at every sync.
         let carried = self.world.replica(tablet).store().shelf().list().len();
         let (mut level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());
