@@ -4,6 +4,7 @@
 
 mod access;
 mod archive_commands;
+mod archiving;
 mod auditing;
 mod bad_input;
 mod brokers;

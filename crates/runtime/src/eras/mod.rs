@@ -30,14 +30,11 @@ pub struct Archiving {
     /// Nothing is dropped until this many different places have it.
     pub copies_min: usize,
     pub shape: Shape,
-    /// Without this, eras are made and the log grows all the same. It stays off until the simulator has passed 10,000 seeds
-    /// with it: see `journal/eras.md`.
-    pub drops: bool,
 }
 
 impl Default for Archiving {
     fn default() -> Archiving {
-        Archiving { budget_bytes: DISK_BUDGET_BYTES, copies_min: 2, shape: Shape::default(), drops: false }
+        Archiving { budget_bytes: DISK_BUDGET_BYTES, copies_min: 2, shape: Shape::default() }
     }
 }
 

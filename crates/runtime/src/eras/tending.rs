@@ -111,7 +111,7 @@ impl Tender {
         if self.report.published.is_none() {
             self.report.published = Some(archive.latest(fleet)?);
         }
-        if let Some((era, rule)) = errand.leap.filter(|(era, _)| self.held != Some(*era) && self.config.drops)
+        if let Some((era, rule)) = errand.leap.filter(|(era, _)| self.held != Some(*era))
             && self.leap_if_due(replica, all, &replica.manifest(archive, era)?, rule)?
         {
             return Ok(None);
@@ -131,9 +131,7 @@ impl Tender {
             let last = replica.manifest_among(archive, &attested, errand.unrivalled)?;
             limit = limit.min(replica.store().snapshot().compare(archive, Some(&last))?.first_sealed());
         }
-        let Some(floor) =
-            replica.wanted_floor(&self.config, self.report.kept_bytes, limit).filter(|_| self.config.drops)
-        else {
+        let Some(floor) = replica.wanted_floor(&self.config, self.report.kept_bytes, limit) else {
             return Ok(None);
         };
         let archive = &self.enough_places(all, self.config.copies_min)?;

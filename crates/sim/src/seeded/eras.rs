@@ -62,7 +62,6 @@ impl Run {
             budget_bytes: among(rng, &budgets),
             copies_min: count.min(2),
             shape: among(rng, &[TINY, Shape::default()]),
-            drops: true,
         };
         for (index, plant) in self.plants.clone().into_iter().enumerate() {
             let (mut archiving, mut places) = (usual, Vec::from_iter(0..count));

@@ -40,7 +40,7 @@ impl Aged {
             world.give_archive(
                 plant,
                 &[0, 1],
-                Archiving { budget_bytes: 1 << 20, drops: true, shape: TINY, ..Archiving::default() },
+                Archiving { budget_bytes: 1 << 20, shape: TINY, ..Archiving::default() },
             );
             let store = &mut world.options(plant).store;
             (store.archive_cache_bytes, store.archive_disk_bytes, store.has_heads) = (0, disk_bytes, false);

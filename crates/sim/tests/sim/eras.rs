@@ -14,7 +14,7 @@ fn fleet_with<const N: usize>(places: &[usize], budget_bytes: u64) -> (World, [N
     let plants: [_; N] = std::array::from_fn(|index| world.enrol(&format!("plant-{index}"), Role::Plant));
     world.place(&plants, Site(0));
     for plant in plants {
-        world.give_archive(plant, places, Archiving { budget_bytes, drops: true, ..Archiving::default() });
+        world.give_archive(plant, places, Archiving { budget_bytes, ..Archiving::default() });
         world.set_peers(plant, &plants);
         world.start(plant).unwrap();
     }

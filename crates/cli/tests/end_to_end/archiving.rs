@@ -1,0 +1,113 @@
+//! Real plants move their history into two folders.
+
+use crate::harness::{Node, Site, converge, eventually, hold};
+use crate::stored::stored;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use std::fs;
+
+const ARCHIVES: &str = "--archive east --archive west --disk-budget 32MiB";
+
+fn make_archives(site: &Site) {
+    ["east", "west"].into_iter().for_each(|name| fs::create_dir(site.path(name)).unwrap());
+}
+
+/// Records photos until the plant has dropped all that it had before.
+fn age(plant: &Node, tablet: &Node) {
+    let (end, mut photo) = (plant.status()["log_bytes"].as_u64(), vec![0; 1 << 20]);
+    for seed in 0..24 {
+        fastrand::Rng::with_seed(seed).fill(&mut photo);
+        let attachment = json!({"name": "a.jpg", "type": "image/jpeg", "base64": BASE64_STANDARD.encode(&photo)});
+        tablet.record(&[json!({"kind": "note", "part": format!("SN-{seed}"), "text": "", "attachment": attachment})]);
+        tablet.sync(plant).json();
+    }
+    eventually("the plant dropped its old log", || {
+        let archive = plant.status()["archive"].take();
+        (archive["floor_bytes"].as_u64() >= end && archive["store_bytes"].as_u64() <= Some(16 << 20)).then_some(())
+    });
+}
+
+/// A plant's API is away for a moment as it leaps.
+fn await_leap(site: &Site, name: &str) {
+    eventually("the plant was ready on an era", || {
+        let status: Value = serde_json::from_str(&site.run(&format!("status --data {name} --json")).stdout).ok()?;
+        (status["ready"] == true && status["archive"]["floor_era"] != 0).then_some(())
+    });
+}
+
+#[test]
+fn plants_stay_within_their_budget_and_a_wiped_one_goes_on_from_the_latest_era() {
+    let site = Site::new();
+    make_archives(&site);
+    for name in ["lyon", "graz"] {
+        site.run(&format!("enrol fleet --role plant --name {name} --data {name}")).ok();
+    }
+    let lyon = site.serve("lyon", ARCHIVES);
+    let options = format!("{ARCHIVES} --peer {}", lyon.address);
+    let (graz, tablet) = (site.serve("graz", &options), site.tablet("bay", &[]));
+    let receipt = graz.accept("first", hold("old", "H-1"));
+    converge(&[&lyon, &graz]);
+    let reading = lyon.reading("old");
+    age(&lyon, &tablet);
+    assert!(lyon.get("/metrics").text().contains("twinlaw_archive_sound_places 2\n"));
+
+    drop(graz);
+    fs::remove_dir_all(site.path("graz/store")).unwrap();
+    let graz = site.launch("graz", &options, &[]);
+    await_leap(&site, "graz");
+    converge(&[&lyon, &graz]);
+    for plant in [&lyon, &graz] {
+        assert_eq!(plant.reading("old"), reading);
+        assert_eq!(plant.accept("first", hold("old", "H-1"))["tick"], receipt["tick"]);
+    }
+    lyon.stop();
+    site.run("serve --data lyon --listen 127.0.0.1:0").fails(&["give --archive"]);
+}
+
+#[test]
+fn folders_of_every_release_go_on_into_an_archive_and_read_the_same() {
+    for folder in ["before-laws-2", "before-laws-3", "before-laws-4"] {
+        let site = stored(folder);
+        make_archives(&site);
+        let options = format!("{ARCHIVES} --start-alone");
+        let (plant, tablet) = (site.serve("plant", &options), site.serve("tablet", ""));
+        let counted = eventually("plants counted", || {
+            plant.status()["counted_plants"].as_array().filter(|it| !it.is_empty()).cloned()
+        });
+        let others =
+            Vec::from_iter(counted.iter().filter_map(Value::as_str).filter(|name| plant.status()["name"] != *name));
+        if !others.is_empty() {
+            site.run(&format!("retire --data plant {} --force", others.join(" "))).ok();
+        }
+        tablet.sync(&plant).json();
+        let listing = plant.get("/v1/parts").json();
+        let read_all = |plant: &Node| {
+            let parts = listing["parts"].as_array().unwrap().iter().map(|row| row["part"].as_str().unwrap());
+            let read =
+                |part| ["reading", "trail"].map(|what| plant.get(&format!("/v1/{what}?part={part}")).text().to_owned());
+            Vec::from_iter(parts.map(read))
+        };
+        let before = read_all(&plant);
+        age(&plant, &tablet);
+        assert!(before.len() > 5 && read_all(&plant) == before, "{folder}");
+
+        drop(plant);
+        fs::remove_dir_all(site.path("plant/store")).unwrap();
+        let plant = site.launch("plant", &options, &[]);
+        await_leap(&site, "plant");
+        assert!(read_all(&plant) == before, "{folder}");
+    }
+}
+
+#[test]
+fn options_that_cannot_work_are_refused() {
+    let site = Site::new();
+    site.run("enrol fleet --role tablet --name bay --data bay").ok();
+    site.run("serve --data bay --archive east").fails(&["a tablet takes no --archive"]);
+    for (option, why) in
+        [("--archive gs://bucket", "gs://"), ("--disk-budget 31MiB", "32MiB"), ("--min-archives 0", "zero")]
+    {
+        let ran = site.run(&format!("serve --data bay {option}"));
+        assert!(ran.code != Some(0) && ran.stderr.contains(why), "{ran:?}");
+    }
+}
