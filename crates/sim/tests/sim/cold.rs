@@ -288,3 +288,15 @@ fn a_part_that_cannot_be_fetched_keeps_no_other_on_its_list_from_a_tablet() {
     aged.set_archive_dead(false);
     assert!(aged.world.run_until(10_000, |world| world.read(reader, "old").is_ok()));
 }
+
+#[test]
+fn a_plant_that_was_paused_does_not_blame_the_archive() {
+    for after_ms in 1..12 {
+        let mut aged = Aged::new(0);
+        aged.restart();
+        let pending = aged.world.begin_order(aged.plants[0], &order("anew", "revise", "old"));
+        aged.world.run_for(after_ms * 4);
+        aged.world.pause(aged.plants[0], 30_000);
+        aged.world.wait(pending).unwrap();
+    }
+}

@@ -175,7 +175,11 @@ fn both_sides_of_a_split_drop_into_eras_of_their_own_and_lose_nothing() {
     assert_level(&mut world, &plants[..3], &["B-0"]);
     assert_level(&mut world, &plants[3..], &["C-0"]);
     world.heal();
-    assert_eq!(run_for(&mut world, 60_000), 3);
+    let leaps = (0..600).map(|_| {
+        assert!(plants.iter().filter(|plant| !is_ready(&world, **plant)).count() <= 1, "they take turns");
+        run_for(&mut world, 100)
+    });
+    assert_eq!(leaps.sum::<usize>(), 3);
     work(&mut world, plants[3], "D", 10);
     assert_level(&mut world, &plants, &["A-0", "B-0", "C-0", "D-0"]);
 }
@@ -237,4 +241,38 @@ fn a_photo_that_only_one_plant_has_goes_into_an_era() {
         let id = twinlaw_history::PhotoId(twinlaw_history::Domain::Photo.hash(b"uncited"));
         assert!(plants.iter().all(|plant| world.fetching(*plant, |it| it.photo(id)).is_ok()));
     }
+}
+
+#[test]
+fn a_busy_plant_leaves_eras_to_the_others() {
+    for busy in 0..4 {
+        let (mut world, plants) = fleet_with::<4>(&[0, 1], 4 << 20);
+        for index in 0..1_800 {
+            drop(world.begin_order(plants[busy], &hold(&format!("A-{index}"))));
+            world.run_for(5);
+        }
+        let places = Archive::new(world.places().iter().map(|place| place.clone() as Arc<dyn Place>).collect());
+        let latest = places.latest(world.root().fleet()).unwrap().unwrap();
+        assert!(latest.attestations.iter().all(|it| it.plant.id() != world.identity(plants[busy]).id()));
+        assert!(archive(&mut world, plants[busy]).unarchived_bytes < 200 << 10);
+    }
+}
+
+#[test]
+fn plants_that_hear_only_their_clones_of_a_greater_era_go_on_from_it() {
+    let (mut world, plants) = fleet::<2>();
+    let clones = plants.map(|plant| world.clone_node(plant));
+    world.cut(plants[0], clones[1]);
+    world.cut(plants[1], clones[0]);
+    for clone in clones {
+        world.set_peers(clone, &[plants, clones].concat());
+        world.start(clone).unwrap();
+    }
+    run_for(&mut world, 20_000);
+    world.isolate(&clones);
+    work(&mut world, plants[0], "A", 30);
+    work(&mut world, clones[1], "B", 10);
+    (0..2).for_each(|index| world.heal_between(plants[index], clones[index]));
+    run_for(&mut world, 120_000);
+    assert_eq!(archive(&mut world, clones[0]).manifest, archive(&mut world, plants[0]).manifest);
 }
