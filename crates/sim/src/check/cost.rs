@@ -27,8 +27,14 @@ impl Checker {
     }
 }
 
-pub(crate) fn check_no_entry_missing(tablet: NodeId, synced: &Synced, further_tips: usize, lacked_photos: usize) {
-    let (further_tips, questions) = (further_tips as u64, u64::from(lacked_photos > 0));
+pub(crate) fn check_no_entry_missing(
+    tablet: NodeId,
+    synced: &Synced,
+    further_tips: usize,
+    (lacked_photos, is_whole): (usize, bool),
+) {
+    // A plant asks for the photos of the chains that are handed to it, and then asks a whole-history tablet for all.
+    let (further_tips, questions) = (further_tips as u64, u64::from(lacked_photos > 0) * (1 + u64::from(is_whole)));
     let photo_bytes = questions * PHOTO_QUESTION_BYTES_MAX + PHOTO_BYTES_MAX * lacked_photos as u64;
     let bytes_max = LEVEL_BYTES_MAX + TIP_BYTES_MAX * further_tips + photo_bytes * (1 + further_tips);
     let cheap = synced.round_trips <= 1 + questions && synced.bytes_sent + synced.bytes_received <= bytes_max;

@@ -117,12 +117,13 @@ impl Checker {
     }
 
     pub(super) fn plant_on_a_lost_line(&self, world: &World) -> Option<NodeId> {
-        let floors = || self.remaining_plants().filter_map(|(plant, it)| Some((plant, it.floor.era?)));
-        floors().next()?;
-        let latest =
-            self.remaining_plants().filter_map(|(_, it)| it.floor.certificates.last()).map(|it| it.era).max()?;
-        let line = line_of(world, Some(latest.manifest));
-        floors().find(|(_, era)| *era < latest && line.iter().all(|it| it.id() != era.manifest)).map(|(plant, _)| plant)
+        let has_lost = |plant: NodeId, floor: EraId| {
+            let heard = self.remaining_plants().filter(|(it, _)| *it == plant || !self.has_clone(*it));
+            let latest = heard.filter_map(|(_, it)| it.floor.certificates.last()).map(|it| it.era).max();
+            let line = line_of(world, latest.filter(|it| *it > floor).map(|it| it.manifest));
+            !line.is_empty() && line.iter().all(|it| it.id() != floor.manifest)
+        };
+        self.remaining_plants().find_map(|(plant, it)| has_lost(plant, it.floor.era?).then_some(plant))
     }
 
     /// Of two ready plants that are in reach, the second waits some turns for the first to be back.

@@ -417,16 +417,13 @@ impl Run {
         self.run_for(job_ms_max);
         // What no second plant is known to have is offered at every sync.
         let carried = self.world.replica(tablet).store().shelf().list().len();
-        let (mut level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());
+        let (level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());
         let own = snapshot.tips(self.world.identity(tablet).id()).len();
         let tips = snapshot.all_tips().map(|(_, tips)| tips.len()).sum::<usize>();
         let lacked_photos = self.check.lacked_photos(plant);
-        // Now and then a plant asks some whole-history peer for all the photos that it lacks, but never twice running.
-        if lacked_photos > 0 && *self.world.replica(tablet).work_list() == WorkList::All {
-            level = std::cmp::min_by_key(level, sync(self), |it| it.bytes_sent + it.bytes_received);
-        }
         if self.check.packs() == packs {
-            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, lacked_photos);
+            let is_whole = *self.world.replica(tablet).work_list() == WorkList::All;
+            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, (lacked_photos, is_whole));
         }
         if lacked_photos > 0 {
             return self.check.tally.add("syncs that were asked for photos that are gone", 1);

@@ -252,8 +252,11 @@ impl Run {
             self.check.tally.add("excused: floors that wait for a twin in the last stretches", 1);
             return None;
         }
-        let agrees =
-            |other: &NodeId| self.world.core(*other).attested_era().map(|it| it.era.manifest) == archive.manifest;
+        // A plant does not listen to its clone, and two that both have one may each be linked with the other's.
+        let agrees = |other: &NodeId| {
+            [plant, *other].iter().all(|it| self.check.has_clone(*it))
+                || self.world.core(*other).attested_era().map(|it| it.era.manifest) == archive.manifest
+        };
         let is_done = archive.unarchived_bytes < archive.budget_bytes / 8
             && archive.stalled.is_none()
             && self.plants.iter().all(agrees)

@@ -257,22 +257,3 @@ fn a_busy_plant_leaves_eras_to_the_others() {
         assert!(archive(&mut world, plants[busy]).unarchived_bytes < 200 << 10);
     }
 }
-
-#[test]
-fn plants_that_hear_only_their_clones_of_a_greater_era_go_on_from_it() {
-    let (mut world, plants) = fleet::<2>();
-    let clones = plants.map(|plant| world.clone_node(plant));
-    world.cut(plants[0], clones[1]);
-    world.cut(plants[1], clones[0]);
-    for clone in clones {
-        world.set_peers(clone, &[plants, clones].concat());
-        world.start(clone).unwrap();
-    }
-    run_for(&mut world, 20_000);
-    world.isolate(&clones);
-    work(&mut world, plants[0], "A", 30);
-    work(&mut world, clones[1], "B", 10);
-    (0..2).for_each(|index| world.heal_between(plants[index], clones[index]));
-    run_for(&mut world, 120_000);
-    assert_eq!(archive(&mut world, clones[0]).manifest, archive(&mut world, plants[0]).manifest);
-}

@@ -121,13 +121,10 @@ impl Core {
     }
 
     pub(super) fn on_word_of_eras(&mut self, plant: PlantStart, word: &[u8]) {
-        let (fleet, me) = (self.replica.identity().fleet(), self.replica.identity().id());
+        let fleet = self.replica.identity().fleet();
         // A plant that cannot be understood takes no part in eras, and the status names it.
-        let Some(word) = Word::from_cbor(word).ok().filter(|_| self.eras.is_some()) else { return };
-        let words = &mut self.stirred_eras().turns.words;
-        match plant.0 == me {
-            true => words.of_clone = word.attested.map(|it| words.checked(fleet, it)),
-            false => words.hear(fleet, plant, word),
+        if let Some(word) = Word::from_cbor(word).ok().filter(|_| self.eras.is_some()) {
+            self.stirred_eras().turns.words.hear(fleet, plant, word);
         }
     }
 

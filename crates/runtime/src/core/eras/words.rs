@@ -49,8 +49,6 @@ pub(super) struct Words {
     pub others: BTreeMap<PlantStart, Word>,
     /// What the archive showed at the start.
     pub published: Option<Certificate>,
-    /// What a running copy of this plant last found to be attested. It may be linked with other plants than this one is.
-    pub of_clone: Option<Certificate>,
 }
 
 impl Words {
@@ -73,7 +71,7 @@ impl Words {
 
     /// The certificates that someone has found to be enough.
     pub fn claimed(&self) -> impl Iterator<Item = &Certificate> {
-        self.all().filter_map(|word| word.attested.as_ref()).chain(&self.published).chain(&self.of_clone)
+        self.all().filter_map(|word| word.attested.as_ref()).chain(&self.published)
     }
 
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
