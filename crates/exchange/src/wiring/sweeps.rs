@@ -19,7 +19,8 @@ impl Exchange {
         self.may_rest && self.swept_ms >= self.node.active_ms + self.node.tuning().rest_after_ms
     }
 
-    pub(super) fn is_pause(&self, gap_ms: u64) -> bool {
+    /// Whether this process stood still, if it was not called for this long.
+    pub fn is_pause(&self, gap_ms: u64) -> bool {
         // A plant never sleeps that long, since it wakes to compare its history.
         gap_ms > PAUSE_MS + if self.node.role == Role::Tablet && self.is_resting() { IDLE_TABLET_MS_MAX } else { 0 }
     }

@@ -117,6 +117,12 @@ impl Core {
         }
     }
 
+    pub(super) fn allow_for_pause(&mut self, gap_ms: u64) {
+        if self.exchange.is_pause(gap_ms) {
+            self.cold.orders.values_mut().for_each(|since_ms| *since_ms += gap_ms);
+        }
+    }
+
     /// No order passes an earlier one on its part, so one that keeps a hold waiting for a slow archive is refused.
     fn let_holds_pass(&mut self) {
         let now_ms = self.now.steady_ms;

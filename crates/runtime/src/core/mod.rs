@@ -155,6 +155,7 @@ impl Core {
 
     /// Call this before each batch of other calls.
     pub fn set_time(&mut self, now: Now) {
+        self.allow_for_pause(now.steady_ms.saturating_sub(self.now.steady_ms));
         self.now = now;
         self.clock.tell(now.steady_ms);
         self.exchange.set_time(now);

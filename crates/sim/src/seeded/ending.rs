@@ -406,15 +406,12 @@ impl Run {
         if !(0..REFERRALS_MAX).any(|_| sync(self).peer == name) {
             return;
         }
-        let job_ms_max = 2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms;
-        if self.world.replica(plant).store().snapshot().floor().is_some()
-            && job_ms_max >= self.world.config(plant).tuning.archive_slow_ms
-        {
+        if self.world.replica(plant).store().snapshot().floor().is_some() && self.can_fetches_be_slow(plant) {
             self.check.tally.add("excused: syncs that came before the measured one, for a slow archive", COLD_SYNCS);
             (0..COLD_SYNCS).for_each(|_| _ = sync(self));
         }
         // It goes on offering a pack that it has let go of until the job that removes it has ended.
-        self.run_for(job_ms_max);
+        self.run_for(2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms);
         // What no second plant is known to have is offered at every sync.
         let carried = self.world.replica(tablet).store().shelf().list().len();
         let (level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());

@@ -11,7 +11,7 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use twinlaw_archive::{Archive, Blocks, Fault, Shape};
 use twinlaw_history::Hash;
-use twinlaw_runtime::Archiving;
+use twinlaw_runtime::{Archiving, Code, Error};
 
 pub(super) const FAULTS: &[Action] = &[
     ("fault: dead archive", Run::kill_places),
@@ -204,6 +204,18 @@ impl Run {
             });
         });
         Some(())
+    }
+
+    /// Whether a stalled job can keep a fetch for so long that the plant takes its archive to be slow.
+    pub(super) fn can_fetches_be_slow(&mut self, plant: NodeId) -> bool {
+        2 * (self.world.timing.stall_ms + self.world.timing.job_ms) >= self.world.config(plant).tuning.archive_slow_ms
+    }
+
+    /// An order whose fetch is slow is refused if a hold is behind it.
+    pub(super) fn has_made_way_for_a_hold(&mut self, plant: NodeId, sent_ms: u64, error: &Error) -> bool {
+        error.kind() == Code::ArchiveStalled
+            && error.to_string().contains("a hold on its part cannot wait")
+            && (self.check.reach.overloaded_until_ms > sent_ms || self.can_fetches_be_slow(plant))
     }
 
     /// In a healthy fleet, eras come to have all but the end of each log, and each plant drops what its budget asks.

@@ -190,6 +190,7 @@ impl Run {
                     run.check.check_out_of_touch(plant, key, sent_ms, run.world.now_ms());
                 }
                 Err(error) if error.kind() == Code::Busy && may_be_busy => {}
+                Err(error) if !is_hold && run.has_made_way_for_a_hold(plant, sent_ms, &error) => {}
                 Err(error) => run.check.check_error(plant, &error, USUAL_ERRORS),
             }
         });
