@@ -115,8 +115,6 @@ These are worked out, and not measured.
 
 ## What remains
 
-- **Turn dropping on,** once [the simulator allows it](making-eras.md#why-dropping-is-still-off). Until then a real plant makes and attests eras, but neither drops nor leaps.
-- **Spare the busy plants.** Writers and attesters are ranked by id, so the work may fall on the largest. `PlantLink::busy` should come first. An attester also checks every signature again.
 - **Merge in the background.** `merge_spans` runs inside an era's writing, so at a great age one merge holds up all eras. Its inputs are known as soon as the eighth span exists.
 - **A lost `floor.*` file** keeps a store from opening. Treat it as a cut, with the manifest from a peer.
 - **A place that hangs** holds up a plant's round, and a leap.

@@ -32,17 +32,4 @@ sight for a time. A leap only when the era has everything lost, since a restored
 These are single runs on a loaded machine. In an aged fleet with a budget of 32 MiB, disks stayed between 28 and 32 MiB over 75 eras, and a wiped plant was ready in 1.9 s.
 An attester spent 0.36 s of processor time for each MiB of log. That is most of a core at the reference peak. Receipts beside it have not been measured on a quiet machine.
 
-## Why dropping is still off
-
-The rule was 10,000 seeds of the theme `eras`, and every planted bug caught. At `5b76fa73`, eleven of the seeds 0 to 11,499 failed. None lost history or gave a wrong reading, but none has been traced to its cause.
-
-| seeds | failure |
-| --- | --- |
-| 503, 4536, 9386 | The last check of eras does not end: a plant keeps an old stretch, or the plants do not settle. |
-| 1246, 3362, 3426 | P7: traffic starts again. In the first, a plant makes a tick in a calm fleet. |
-| 7074, 8753 | P7: a sync with nothing missing takes two round trips. |
-| 8911 | P8: a plant answers `archive-stalled` with no fault to explain it. |
-| 5742 | prompt: a hold is late, since a plant restarts in a calm fleet. |
-| 6164 | Four plants leap at the same moment, while the ending asks for a status. Nothing makes plants take turns to leap. |
-
-The seeds caught nine of the ten planted bugs: `dropping-with-one-copy` at seed 225, and the others within 40 seeds. A few hundred did not catch `leaping-with-one-copy`. It needs a leap while a place lacks an era, and no fault aims at that.
+[earning-the-drop.md](earning-the-drop.md) says what the simulator found, and [years-of-age.md](years-of-age.md) what long runs did.
