@@ -35,3 +35,8 @@ Separate lines are each whole and true, and cost one leap when a clone stops. So
 | None | An order may make way for a hold when an overloaded plant's fetch is slow. Convergence now also waits for each leap that is due. |
 
 Two faults now aim at leaps. One keeps a plant away while a place is dead, and caught `leaping-with-one-copy` within 70 seeds. The other splits a large fleet so that both sides drop, and catches `leaping-out-of-turn` within 300.
+
+## The sweep
+
+Of the seeds 200,000 to 210,199, all but one passed, with 500,000 drops and 6,600 leaps. In 208,527 both plants had lost their disks, and one rightly leapt to history that only the archive had, just as the ending read from it.
+All fourteen planted bugs were caught. `dropping-with-one-copy` took 692 seeds, and no other over 300.
