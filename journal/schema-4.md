@@ -73,17 +73,6 @@ A value answers a rework if it matches the revisions in force *or* those that it
 The running totals know nothing of revisions. Each characteristic keeps the one text that it has seen for each field, so the usual lane shows at once that nothing can mismatch. Only
 otherwise are that characteristic's rows walked, at each status.
 
-## Room for recalls by lot and by date
+## Recalls by lot and by date
 
-No build accepts these yet. They follow the gauge's recall: an order in `twinlaw/recalls`, which plants carry into each lane, so that a lane is still read by itself.
-
-| step | its own fields | outcome |
-| --- | --- | --- |
-| 16 `recall`, by field | `field: name, text of the field: name, text: prose` | 7 |
-| 17 `end-recall`, by field | the same | 8, with the recalls that it ended |
-| 18 `hold`, for a recall; only a plant's own | `text: prose, field: name, text of the field: name, recall: effect id, ended: boolean` | 1 |
-| 19 `recall`, of a gauge since a time | `gauge: name, text: prose, since: time` | 7 |
-| 20 `void`, for such a recall; only a plant's own | `text: prose, gauge: name, recall: effect id, since: time, before: time?` | 4 |
-
-A field's text may have 4,096 bytes, so those places need that limit in place of a name's. Step 20 with a `before` is an end that must be seen. Reasons from 20 on and outcomes from 11 on are free.
-`State::fields` gives what a lane states, and `Sketch` has a measurement's fields for an index that does not decode.
+Steps 16 to 20 were kept free for these. [lot-recalls.md](lot-recalls.md) says how they were filled.

@@ -34,7 +34,7 @@ A `source` such as `log.dfq:17 (04.01.2027/06:10:59)` repeats the row's time as 
 | Two patches on each of 2,500 parts | 219 | 198 |
 | One on each of 10,000 | 789 | 747 |
 
-The last two are mostly the ids in their runs' headers. The generator sends its rows over the API, so they have no row marks. A timed file that is loaded has one in each row, which is nearly 8 random bytes.
+The last two are mostly the ids in their runs' headers. The generator sends its rows over the API, so they have no row marks. A timed file that is loaded has one in each row, [made to compress](row-marks.md).
 
 ## Time
 

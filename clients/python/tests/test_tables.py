@@ -64,9 +64,9 @@ def shop(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Shop]:
 
 def test_values_are_exact_and_have_their_narrowest_limits(shop: Shop) -> None:
     assert shop.select("value, recorded_value, number, lower, upper, fields, id", options="--prefix P/1") == [
-        ("10.0100", "10.0100", 10.01, "9.9", "10.05", {}, shop.ids[0]),
+        ("10.0100", None, 10.01, "9.9", "10.05", {}, shop.ids[0]),
         ("10.02", "100.2", 10.02, "9.9", "10.10", {"operation": "20"}, shop.ids[1]),
-        (LONG, LONG, 10.0, "9.9", "10.10", {"operation": "60"}, shop.ids[2]),
+        (LONG, None, 10.0, "9.9", "10.10", {"operation": "60"}, shop.ids[2]),
     ]
     assert shop.select("value::decimal(38, 36)", options="--gauge old") == [(Decimal(LONG),)]
 
@@ -89,7 +89,9 @@ def test_each_row_says_what_became_of_it(shop: Shop, kind: str) -> None:
         ("use-as-is", False, shop.ids[1], "bo"),
         ("no-defect", True, shop.ids[1], "bo"),
     ]
-    assert shop.select("epoch_ms(time), person", options="--until 2026-02-01", kind=kind) == [(1767225600001, "ana")]
+    assert shop.select("epoch_ms(time), person, writer", options="--until 2026-02-01", kind=kind) == [
+        (1767225600001, "ana", "tablet")
+    ]
     assert shop.select("part", options="--prefix none", kind=kind) == []
 
 

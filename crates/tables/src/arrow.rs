@@ -1,7 +1,7 @@
 //! Rows as Arrow's arrays.
 
 use crate::Table;
-use crate::columns::{Cell, Cells, Kind, Scratch, in_hex, nearest_double};
+use crate::columns::{Cell, Cells, Kind, in_hex, nearest_double};
 use arrow_array::RecordBatch;
 use arrow_array::builder::{
     ArrayBuilder, BooleanBuilder, Float64Builder, MapBuilder, MapFieldNames, StringBuilder, TimestampMillisecondBuilder,
@@ -18,7 +18,6 @@ enum Column {
 pub(crate) struct Builder {
     table: Table,
     columns: Vec<Column>,
-    scratch: Scratch,
     rows: usize,
     batches: Vec<RecordBatch>,
 }
@@ -30,7 +29,7 @@ impl Column {
     fn new(kind: Kind) -> Column {
         let text = || StringBuilder::with_capacity(0, 0);
         match kind {
-            Kind::Text | Kind::Word | Kind::Id | Kind::Writer | Kind::Exact => Column::Text(text()),
+            Kind::Text | Kind::Word | Kind::Id | Kind::Exact => Column::Text(text()),
             Kind::Number => Column::Number(Float64Builder::with_capacity(0)),
             Kind::Truth => Column::Truth(BooleanBuilder::with_capacity(0)),
             Kind::Time => Column::Time(TimestampMillisecondBuilder::with_capacity(0).with_timezone("UTC")),
@@ -55,7 +54,7 @@ impl Column {
 impl Builder {
     pub fn new(table: Table) -> Builder {
         let columns = table.columns().iter().map(|(_, kind)| Column::new(*kind)).collect();
-        Builder { table, columns, scratch: Scratch::default(), rows: 0, batches: Vec::new() }
+        Builder { table, columns, rows: 0, batches: Vec::new() }
     }
 
     /// Takes the rows since the last batch.
@@ -77,10 +76,11 @@ impl Cells for Builder {
     fn put(&mut self, column: usize, cell: Cell<'_>) {
         match (&mut self.columns[column], cell) {
             (Column::Text(texts), Cell::Text(text) | Cell::Word(text)) => texts.append_option(text),
-            (Column::Text(texts), Cell::Id(id) | Cell::Writer(id)) => {
-                texts.append_option(str::from_utf8(&in_hex(id)).ok())
+            (Column::Text(texts), Cell::Id(id)) => texts.append_option(str::from_utf8(&in_hex(id)).ok()),
+            (Column::Text(texts), Cell::Exact(value)) => {
+                let room = &mut [0; _];
+                texts.append_option(value.map(|value| value.text(room)));
             }
-            (Column::Text(texts), Cell::Exact(value)) => texts.append_option(value.map(|value| self.scratch.of(value))),
             (Column::Number(numbers), Cell::Number(value)) => numbers.append_option(value.map(nearest_double)),
             (Column::Truth(truths), Cell::Truth(truth)) => truths.append_value(truth),
             (Column::Time(times), Cell::Time(time)) => times.append_value(time.unix_ms()),

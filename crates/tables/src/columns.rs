@@ -11,7 +11,6 @@ pub(crate) enum Kind {
     Word,
     /// One that is in no other row.
     Id,
-    Writer,
     /// It is written as text, since no one scale fits all.
     Exact,
     /// The nearest double.
@@ -25,7 +24,6 @@ pub(crate) enum Cell<'a> {
     Text(Option<&'a str>),
     Word(Option<&'a str>),
     Id(&'a [u8; 32]),
-    Writer(&'a [u8; 32]),
     Exact(Option<Decimal>),
     Number(Option<Decimal>),
     Truth(bool),
@@ -67,14 +65,14 @@ table!(MEASUREMENTS, measurement(row: Measurement<'_>) {
     "counts" Truth: row.struck.is_none(),
     "struck" Word: row.struck,
     "corrected" Truth: (row.value, row.verdict) != (row.measure.value, row.measure.verdict),
-    "recorded_value" Exact: row.measure.value,
+    "recorded_value" Exact: row.measure.value.filter(|own| Some(*own) != row.value),
     "companion" Truth: row.is_companion,
     "gauge" Text: row.measure.gauge,
     "fields" Fields: row.patch.fields,
     "time" Time: row.patch.at,
     "person" Text: row.patch.by,
     "source" Text: row.patch.source,
-    "writer" Writer: &row.writer.0,
+    "writer" Text: row.writer,
     "id" Id: &row.id.0,
 });
 
@@ -99,7 +97,7 @@ table!(FINDINGS, finding(row: Finding<'_>) {
     "time" Time: row.patch.at,
     "person" Text: row.patch.by,
     "source" Text: row.patch.source,
-    "writer" Writer: &row.writer.0,
+    "writer" Text: row.writer,
     "id" Id: &row.id.0,
 });
 
@@ -118,24 +116,12 @@ table!(DISPOSITIONS, disposition(row: Disposed<'_>) {
     "time" Time: row.at,
     "person" Text: Some(row.by),
     "key" Text: Some(row.key),
-    "writer" Writer: &row.writer.0,
+    "writer" Text: row.writer,
     "id" Id: &row.id.0,
 });
 
 fn flag<'a>(row: &Finding<'a>) -> Option<&'a Flag<'a>> {
     if let Body::Flag(flag) = &row.patch.body { Some(flag) } else { None }
-}
-
-/// Room in which to write one cell's text.
-#[derive(Default)]
-pub(crate) struct Scratch(String);
-
-impl Scratch {
-    pub fn of(&mut self, value: impl std::fmt::Display) -> &str {
-        self.0.clear();
-        std::fmt::Write::write_fmt(&mut self.0, format_args!("{value}")).expect("a string takes any text");
-        &self.0
-    }
 }
 
 pub(crate) fn in_hex(id: &[u8; 32]) -> [u8; 64] {

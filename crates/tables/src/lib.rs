@@ -84,7 +84,14 @@ impl Rows {
 
     pub fn finish(self) -> Group {
         match self.1 {
-            Either::Parquet(builder) => Group { batches: builder.finish(), ..Group::default() },
+            Either::Parquet(builder) => {
+                let batches = builder.finish();
+                Group {
+                    size_bytes: batches.iter().map(RecordBatch::get_array_memory_size).sum(),
+                    batches,
+                    text: Vec::new(),
+                }
+            }
             Either::Csv(builder) => Group { text: builder.finish(), ..Group::default() },
         }
     }
@@ -94,18 +101,20 @@ impl Rows {
 #[derive(Default)]
 pub struct Group {
     batches: Vec<RecordBatch>,
+    /// Of the batches.
+    size_bytes: usize,
     text: Vec<u8>,
 }
 
 impl Group {
     pub fn extend(&mut self, later: Group) {
+        self.size_bytes += later.size_bytes;
         self.batches.extend(later.batches);
         if self.text.is_empty() { self.text = later.text } else { self.text.extend(later.text) }
     }
 
     pub fn is_full(&self) -> bool {
-        !self.text.is_empty()
-            || self.batches.iter().map(RecordBatch::get_array_memory_size).sum::<usize>() >= GROUP_BYTES
+        !self.text.is_empty() || self.size_bytes >= GROUP_BYTES
     }
 }
 
@@ -124,7 +133,7 @@ impl File {
     }
 
     /// The work of encoding a group, for any thread.
-    pub fn encoding(&self, Group { batches, text }: Group) -> impl FnOnce() -> Encoded + Send + use<> {
+    pub fn encoding(&self, Group { batches, text, .. }: Group) -> impl FnOnce() -> Encoded + Send + use<> {
         let encoder = if let Either::Parquet(file) = &self.0 { Some(file.encoder()) } else { None };
         move || Encoded(encoder.map_or(Either::Csv(text), |encoder| Either::Parquet(encoder.encode(batches))))
     }

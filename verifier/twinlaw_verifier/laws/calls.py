@@ -3,7 +3,7 @@
 from collections.abc import Hashable, Iterable
 
 from ..format.fields import Id
-from ..format.patches import Correct, Flag, Note, Patch, Untag, is_fix
+from ..format.patches import Correct, Flag, Measure, Note, Patch, Untag, is_fix
 from ..format.runs import Entry
 from .bags import Bags
 
@@ -85,7 +85,10 @@ def _is_of_a_load(entry: Entry) -> bool:
 def _in_call(entry: Entry) -> Hashable:
     """Of a patch with a call mark or a row mark."""
     assert isinstance(entry.body, Patch)
-    return spot(entry), type(entry.body.content).__name__
+    content = entry.body.content
+    if entry.body.row_mark and isinstance(content, Measure):
+        return spot(entry), entry.body.at, content.value and content.value.number
+    return spot(entry), type(content).__name__
 
 
 class Calls:

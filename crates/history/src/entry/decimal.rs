@@ -25,6 +25,8 @@ pub enum BadDecimal {
 impl Decimal {
     pub const MAX_DIGITS: u32 = 38;
     pub const MAX_SCALE: u8 = 64;
+    /// A sign, a zero and a point come before the most places.
+    pub const MAX_TEXT_BYTES: usize = Self::MAX_SCALE as usize + 3;
 
     /// `None` past [`Self::MAX_DIGITS`] or [`Self::MAX_SCALE`].
     #[inline]
@@ -39,6 +41,40 @@ impl Decimal {
 
     pub fn scale(self) -> u8 {
         self.scale
+    }
+
+    /// Its text, which it writes at the end of `room`.
+    #[inline]
+    pub fn text(self, room: &mut [u8; Self::MAX_TEXT_BYTES]) -> &str {
+        let mut start = room.len();
+        let mut put = |byte| {
+            start -= 1;
+            room[start] = byte;
+        };
+        let (mut rest, mut digits) = (self.integer.unsigned_abs(), 0);
+        while rest > 0 || digits <= self.scale {
+            if digits == self.scale && digits > 0 {
+                put(b'.');
+            }
+            // Dividing 128 bits takes several times as long.
+            let tens = u64::try_from(rest).map_or_else(|_| rest / 10, |narrow| (narrow / 10).into());
+            put(b'0' + (rest - tens * 10) as u8);
+            (rest, digits) = (tens, digits + 1);
+        }
+        if self.integer < 0 {
+            put(b'-');
+        }
+        std::str::from_utf8(&room[start..]).expect("digits are ASCII")
+    }
+
+    /// The same number with no zeros at its end. A spreadsheet that saves `10.00` again writes `10`.
+    pub fn without_zeros(self) -> Decimal {
+        let (mut integer, mut scale) = (self.integer, self.scale);
+        let ends_in_zero = |integer: i128| i64::try_from(integer).map_or_else(|_| integer % 10 == 0, |it| it % 10 == 0);
+        while scale > 0 && ends_in_zero(integer) {
+            (integer, scale) = (integer / 10, scale - 1);
+        }
+        Decimal { integer, scale }
     }
 
     /// Limits are exact and inclusive.
@@ -110,24 +146,7 @@ impl std::str::FromStr for Decimal {
 
 impl fmt::Display for Decimal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // From the last digit back. A sign, a zero and a point come before the most places.
-        let (mut text, mut start) = ([0; Self::MAX_SCALE as usize + 3], Self::MAX_SCALE as usize + 3);
-        let mut put = |byte| {
-            start -= 1;
-            text[start] = byte;
-        };
-        let (mut rest, mut digits) = (self.integer.unsigned_abs(), 0);
-        while rest > 0 || digits <= self.scale {
-            if digits == self.scale && digits > 0 {
-                put(b'.');
-            }
-            put(b'0' + (rest % 10) as u8);
-            (rest, digits) = (rest / 10, digits + 1);
-        }
-        if self.integer < 0 {
-            put(b'-');
-        }
-        f.write_str(std::str::from_utf8(&text[start..]).expect("digits are ASCII"))
+        f.write_str(self.text(&mut [0; _]))
     }
 }
 

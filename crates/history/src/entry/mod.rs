@@ -6,6 +6,7 @@
 mod decimal;
 mod fields;
 pub mod limits;
+mod marked_value;
 mod order;
 mod patch;
 mod plan;
@@ -24,6 +25,7 @@ mod words;
 
 pub use decimal::{BadDecimal, Decimal};
 pub use fields::{BadFields, Fields, FieldsRef};
+pub use marked_value::MarkedValue;
 pub use order::{Action, RecallEnd, Resolved, Share, Step, Submission, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};
 pub use plan::{BadPlan, Characteristic, Plan};

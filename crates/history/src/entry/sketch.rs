@@ -17,8 +17,9 @@ pub struct Sketch<'a> {
     pub judges_itself: bool,
     pub sample: Option<&'a [u8]>,
     pub fields: FieldsRef<'a>,
-    /// It is a further value or has some, or it has a row mark and so may have copies.
+    /// It is a further value or has some.
     pub is_tied: bool,
+    pub row_mark: u64,
 }
 
 impl<'a> Sketch<'a> {
@@ -40,7 +41,7 @@ impl<'a> Sketch<'a> {
         let (characteristic, value) = (r.text_bytes()?, decimal(r, true)?);
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
         let (mut fails_itself, mut judges_itself, mut sample) = (false, false, None);
-        let mut stated = FieldsRef::default();
+        let (mut stated, mut is_tied, mut row_mark) = (FieldsRef::default(), false, 0);
         if fields > 7 {
             let verdict = Option::<super::Verdict>::decode(r)?;
             sample = text(r, fields > 8)?;
@@ -48,7 +49,10 @@ impl<'a> Sketch<'a> {
             let _source = text(r, fields > 11)?;
             if fields > 12 {
                 stated = if r.null() { stated } else { FieldsRef::read_again(r)? };
-                (13..fields).try_for_each(|_| r.skip())?;
+                for _ in 13..fields.min(15) {
+                    is_tied |= !r.null() && r.skip().map(|()| true)?;
+                }
+                row_mark = if fields > 15 { r.uint()? } else { 0 };
             }
             judges_itself = verdict.is_some() || limits != (None, None);
             fails_itself = verdict == Some(super::Verdict::Fail) || value.is_some_and(|value| value.is_outside(limits));
@@ -63,7 +67,8 @@ impl<'a> Sketch<'a> {
             judges_itself,
             sample,
             fields: stated,
-            is_tied: fields > 13,
+            is_tied,
+            row_mark,
         })
     }
 }
@@ -118,7 +123,8 @@ mod tests {
             let expected = Sketch {
                 at_ms: -1,
                 fields,
-                is_tied: has(11) || has(12) || has(13),
+                is_tied: has(11) || has(12),
+                row_mark: has(13).into(),
                 judges_itself: measure.verdict.is_some() || has(5) || has(6),
                 sample: measure.sample.map(str::as_bytes),
                 characteristic: "Ø17".as_bytes(),

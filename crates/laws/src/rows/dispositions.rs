@@ -2,7 +2,7 @@ use super::{About, Mesh, Replayed, Selection};
 use crate::order_of;
 use std::collections::BTreeSet;
 use twinlaw_history::entry::{Action, Disposition, Outcome, Time, effect_id};
-use twinlaw_history::{EffectId, EntryId, WriterId};
+use twinlaw_history::{EffectId, EntryId};
 
 pub struct Disposed<'a> {
     pub part: &'a str,
@@ -18,7 +18,7 @@ pub struct Disposed<'a> {
     pub key: &'a str,
     pub by: &'a str,
     pub at: Time,
-    pub writer: WriterId,
+    pub writer: Option<&'a str>,
 }
 
 impl Replayed<'_> {
@@ -59,7 +59,7 @@ impl Replayed<'_> {
                         key: &order.key,
                         by: &order.by,
                         at: receipt.at,
-                        writer: run.writer(),
+                        writer: (self.name_of)(run.writer()),
                     };
                     (is_finding_open || !selection.open).then(|| visit(&disposed));
                 }

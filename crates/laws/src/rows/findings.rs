@@ -1,6 +1,7 @@
 use super::{Mesh, Replayed, Selection, Tolerance};
 use crate::State;
 use crate::state::{Subject, ascending};
+use std::ops::Range;
 use twinlaw_history::cbor::Reader;
 use twinlaw_history::entry::{Decimal, Disposition, Entry, FieldsRef, Law, Patch, Sketch};
 use twinlaw_history::{EntryId, Position, WriterId};
@@ -8,7 +9,7 @@ use twinlaw_history::{EntryId, Position, WriterId};
 pub struct Finding<'a> {
     pub part: &'a str,
     pub id: EntryId,
-    pub writer: WriterId,
+    pub writer: Option<&'a str>,
     pub patch: &'a Patch<'a>,
     pub about: About<'a>,
     pub tolerance: Tolerance,
@@ -75,7 +76,7 @@ impl Replayed<'_> {
             visit(&Finding {
                 part: self.part,
                 id,
-                writer,
+                writer: (self.name_of)(writer),
                 patch,
                 about: About::of(state, subject),
                 tolerance: Tolerance::of(&mut examiner, subject),
@@ -87,13 +88,18 @@ impl Replayed<'_> {
 
     /// The writer of each of these ascending patches, and its run's bytes from it on.
     fn locate(&self, sought: &[(Position, Subject)]) -> Vec<(WriterId, &[u8])> {
-        let mut found = vec![Default::default(); sought.len()];
-        for run in self.lane.runs().iter().map(|held| &held.run).filter(|run| run.law() == Law::Merge) {
-            let mut next = sought.partition_point(|(position, _)| position.height < run.first_height());
-            let end = sought.partition_point(|(position, _)| position.height <= run.last().height);
-            if next == end {
-                continue;
-            }
+        let (mut found, mut rivals) = (vec![Default::default(); sought.len()], vec![0; sought.len()]);
+        let runs = self.lane.runs().iter().map(|held| &held.run).filter(|run| run.law() == Law::Merge).map(|run| {
+            let start = sought.partition_point(|(position, _)| position.height < run.first_height());
+            (run, start..sought.partition_point(|(position, _)| position.height <= run.last().height))
+        });
+        let runs = Vec::from_iter(runs.filter(|(_, level)| !level.is_empty()));
+        let after = |height| sought.partition_point(|(position, _)| position.height <= height);
+        for (_, level) in &runs {
+            let firsts = std::iter::successors(Some(level.start), |it| Some(after(sought.get(*it)?.0.height)));
+            firsts.take_while(|first| *first < level.end).for_each(|first| rivals[first] += 1);
+        }
+        for (run, Range { start: mut next, end }) in runs {
             let (mut r, mut positions, mut height) =
                 (Reader::new(run.entry_bytes()), run.positions(), run.first_height());
             while next < end {
@@ -103,10 +109,12 @@ impl Replayed<'_> {
                 }
                 positions.pass(bytes.len() - r.rest().len());
                 if sought[next].0.height == height {
-                    if let Ok(index) = sought.binary_search_by_key(&positions.last(), |(position, _)| *position) {
+                    // Where only one run has the height, nothing need be hashed.
+                    let mut search = || sought.binary_search_by_key(&positions.last(), |(position, _)| *position);
+                    if let Ok(index) = if rivals[next] == 1 { Ok(next) } else { search() } {
                         found[index] = (run.writer(), bytes);
                     }
-                    next = sought.partition_point(|(position, _)| position.height <= height);
+                    next = after(height);
                 }
                 height.0 += 1;
             }

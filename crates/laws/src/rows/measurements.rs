@@ -1,13 +1,13 @@
 use super::{Mesh, Replayed, Selection, Tolerance};
 use crate::state::{Fate, Subject};
+use twinlaw_history::EntryId;
 use twinlaw_history::cbor::Reader;
 use twinlaw_history::entry::{Body, Decimal, Entry, Law, Measure, Patch, Sketch, Verdict};
-use twinlaw_history::{EntryId, WriterId};
 
 pub struct Measurement<'a> {
     pub part: &'a str,
     pub id: EntryId,
-    pub writer: WriterId,
+    pub writer: Option<&'a str>,
     /// These two are as it was recorded.
     pub patch: &'a Patch<'a>,
     pub measure: &'a Measure<'a>,
@@ -26,12 +26,12 @@ pub struct Measurement<'a> {
 impl Replayed<'_> {
     /// By position.
     pub fn measurements(&self, selection: &Selection, mut visit: impl FnMut(&Measurement<'_>)) {
-        let Replayed { part, lane, state } = self;
+        let Replayed { part, lane, state, name_of } = self;
         let Some(mesh) = Mesh::new(selection, state) else { return };
         // The state has a row for each measurement, in this order.
         let (mut selected, mut rows) = (Vec::new(), 0..);
         for held in lane.runs().iter().filter(|held| held.run.law() == Law::Merge) {
-            let mut r = Reader::new(held.run.entry_bytes());
+            let (mut r, writer) = (Reader::new(held.run.entry_bytes()), name_of(held.run.writer()));
             for index in 0..held.run.count() {
                 let (bytes, sketch) = (r.rest(), Sketch::take(&mut r));
                 match sketch {
@@ -39,7 +39,7 @@ impl Replayed<'_> {
                     Some(it) if index >= held.held => {
                         let row =
                             rows.next().filter(|_| mesh.passes(Some(it.characteristic), it.gauge, it.fields, it.at()));
-                        selected.extend(row.map(|row| (row, &held.run, bytes)));
+                        selected.extend(row.map(|row| (row, writer, bytes)));
                     }
                     Some(_) => {}
                 }
@@ -51,7 +51,7 @@ impl Replayed<'_> {
         let (evidence, mut examiner) = (&**state.evidence, state.examiner());
         assert_eq!(rows.start as usize, evidence.rows.len());
         selected.sort_by_key(|(row, ..)| evidence.row(*row).position);
-        for (index, run, bytes) in selected {
+        for (index, writer, bytes) in selected {
             let Ok(Entry::Patch(patch @ Patch { body: Body::Measure(measure), .. })) =
                 &Entry::decode(&mut Reader::new(bytes))
             else {
@@ -62,7 +62,7 @@ impl Replayed<'_> {
             visit(&Measurement {
                 part,
                 id: row.position.id,
-                writer: run.writer(),
+                writer,
                 patch,
                 measure,
                 value,

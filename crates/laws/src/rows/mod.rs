@@ -11,13 +11,14 @@ pub use measurements::Measurement;
 use crate::State;
 use crate::state::{Examiner, Subject};
 use twinlaw_history::entry::{Decimal, Fields, FieldsRef, Time};
-use twinlaw_history::{Lane, LaneRun};
+use twinlaw_history::{Lane, LaneRun, WriterId};
 
 /// A lane with the state that its runs give in their order.
 pub struct Replayed<'a> {
     part: &'a str,
     lane: &'a Lane,
     state: State,
+    name_of: &'a dyn Fn(WriterId) -> Option<&'a str>,
 }
 
 /// A row must meet all that is given. A disposition has the characteristic, the gauge and the fields of its finding.
@@ -51,12 +52,13 @@ impl<'a> Replayed<'a> {
     pub fn new<E>(
         part: &'a str,
         lane: &'a Lane,
+        name_of: &'a dyn Fn(WriterId) -> Option<&'a str>,
         fold: impl Fn(&mut State, &LaneRun) -> Result<(), E>,
     ) -> Result<Self, E> {
         let mut state = State::default();
         state.reserve(lane.runs());
         lane.runs().iter().try_for_each(|held| fold(&mut state, held))?;
-        Ok(Replayed { part, lane, state })
+        Ok(Replayed { part, lane, state, name_of })
     }
 }
 

@@ -19,7 +19,7 @@ use super::tags::Life;
 use crate::Laws;
 use indexmap::map::Entry;
 use std::mem::{Discriminant, discriminant};
-use twinlaw_history::entry::{Decimal, Time, Verdict};
+use twinlaw_history::entry::{Decimal, MarkedValue, Patch, Time, Verdict};
 use twinlaw_history::{EffectId, EntryId, Height, Nonce, Position, Run, WriterId};
 
 /// Its writer unless it is shared, its kind, and its nonce with the digest of what it wrote to the lane.
@@ -159,8 +159,9 @@ enum Slot {
     OfCall(u32, u64, Discriminant<Saved>, Option<Discriminant<Subject>>),
     /// With the index of a content.
     OfMixedNonce(u32, u64, u32),
-    /// A row mark, and a kind of patch.
+    /// A row mark, and a kind of patch that is no measurement.
     RowMark(u64, Discriminant<Saved>, Option<Discriminant<Subject>>),
+    MarkedValue(MarkedValue),
 }
 
 /// A run's nonce and call by their indexes, and the place of a patch at some height. With no call, that is the height.
@@ -319,11 +320,11 @@ impl Evidence {
 
     /// Takes in a run's patch at `position`.
     #[inline]
-    pub(super) fn place_patch(&mut self, run: Placed, position: Position, row_mark: u64, new: Saved) {
-        if row_mark != 0 {
+    pub(super) fn place_patch(&mut self, run: Placed, position: Position, patch: &Patch<'_>, new: Saved) {
+        if patch.row_mark != 0 {
+            let other = Slot::RowMark(patch.row_mark, discriminant(&new), new.subject().as_ref().map(discriminant));
             // It has no generation, since those of two tablets do not say which was first.
-            return self
-                .fill(Slot::RowMark(row_mark, discriminant(&new), new.subject().as_ref().map(discriminant)), new);
+            return self.fill(patch.marked_value().map_or(other, Slot::MarkedValue), new);
         }
         let place = run.place + (position.height.0 - run.height.0);
         if run.saving.generation > 0 && new.subject().is_some() {
@@ -419,7 +420,7 @@ impl Calls {
         let is_of_a_load = || match slot {
             Slot::OfCall(call, ..) => self.calls[*call as usize].1 != CallKind::Keyed,
             Slot::OfMixedNonce(..) => false,
-            Slot::RowMark(..) => true,
+            Slot::RowMark(..) | Slot::MarkedValue(_) => true,
         };
         laws >= Laws::Four || (laws == Laws::Three && !is_of_a_load())
     }

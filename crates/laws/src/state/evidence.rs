@@ -208,7 +208,7 @@ impl Evidence {
                 self.calls.count(counter, *delta)
             }
         };
-        self.place_patch(origin.placed, position, patch.row_mark, saved);
+        self.place_patch(origin.placed, position, patch, saved);
         saved.subject()
     }
 

@@ -10,12 +10,13 @@ use super::assessment::Assessment;
 use super::calls::{Call, Marked};
 use super::companions::is_companion;
 use super::decisions::{Decisions, Effect, Stance};
-use super::evidence::IndexMap;
+use super::evidence::{IndexMap, IndexSet};
 use super::moved::Moved;
 use super::patches::{Patches, RunHead, patch};
 use super::trial::{breaks, has_limits};
 use super::{Life, State, UNSURE, ascending};
 use std::borrow::Cow;
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::cbor::Reader;
@@ -70,6 +71,8 @@ pub(crate) struct Passed {
     calls: IndexMap<Call, u64>,
     /// Whether the runs of each writer and nonce have call marks.
     lives: IndexMap<Life, bool>,
+    /// A hash of each marked value, sifted out or not.
+    marked: IndexSet<u64>,
 }
 
 impl Passed {
@@ -167,6 +170,7 @@ impl Sifted {
     pub fn size_bytes(&self) -> usize {
         1024 + self.evidence.size_bytes()
             + (self.evidence.passed.calls.len() + self.evidence.passed.lives.len()) * 80
+            + self.evidence.passed.marked.len() * 32
             + self.derived.assessment.get().map_or(0, Assessment::size_bytes)
     }
 
@@ -226,7 +230,13 @@ impl Sifted {
         let mut stated = Vec::new();
         for index in 0..range.end {
             let start = r.clone();
-            if let Some(measure) = Sketch::take(&mut r)
+            let sketch = Sketch::take(&mut r);
+            if let Some(value) = sketch.as_ref().and_then(Sketch::marked_value).filter(|_| index >= range.start)
+                && !passed.marked.insert(passed.marked.hasher().hash_one(value))
+            {
+                return None;
+            }
+            if let Some(measure) = sketch
                 && (index < range.start || passed.takes(&measure, &mesh))
             {
                 if !measure.fields.is_empty() && index >= range.start && stated.last() != Some(&measure.fields) {

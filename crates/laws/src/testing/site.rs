@@ -23,6 +23,8 @@ pub struct Site {
     pub laws: Laws,
     /// It writes patches as the release with laws 3 did, whatever it reads by.
     pub has_earlier_patches: bool,
+    /// The row mark of each patch that it writes.
+    pub row_mark: u64,
     /// Every run that it holds, in a causal order. An order's runs are next to each other.
     pub log: Vec<Arc<Run>>,
     pub plans: BTreeMap<PlanId, Arc<Plan>>,
@@ -79,6 +81,7 @@ impl Site {
         let heard = self.heard.clone().unwrap_or_else(|| Heard::all_at(Time::default()));
         meet_recalls(&mut drafts, &self.state(RECALLS), &heard, self.now());
         drafts.iter_mut().for_each(|draft| draft.heard.clone_from(&self.heard));
+        drafts.iter_mut().for_each(|draft| draft.set_row_mark(self.row_mark));
         key.into_iter().for_each(|nonce| mark(&mut drafts, nonce));
         self.photos.extend(drafts.iter().filter_map(|draft| draft.photo.clone()));
         let mut rest = &drafts[..];

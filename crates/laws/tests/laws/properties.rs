@@ -429,3 +429,29 @@ fn a_long_lane_that_is_kept_up_through_revisions_reads_as_a_replay_does() {
         }
     }
 }
+
+#[test]
+fn rows_with_marks_are_sifted_only_while_none_has_a_copy() {
+    for seed in seeds(2_000) {
+        let (mut plant, mut rng) = (revised(), Rng::with_seed(seed));
+        let mut tablets = [2, 3].map(|id| peer(&plant, id));
+        for _ in 0..10 {
+            let tablet = &mut tablets[rng.usize(..2)];
+            match rng.u8(..8) {
+                0 => plant.accept(revise(["2", "3"][rng.usize(..2)])),
+                1 => plant.accept(json!({"kind": "void", "gauge": "G", "text": "dropped"})),
+                2 => _ = plant.submit([release()]),
+                3 => tablet.learn(&plant),
+                _ => {
+                    let value =
+                        with(measure(["1.5", "1.50", "1.6", "2.5"][rng.usize(..4)]), "gauge", rng.choice(["G", "H"]));
+                    tablet.row_mark = rng.u64(1..3);
+                    tablet.patch(with(value, "at", "2027-01-15T08:04:00Z"));
+                    plant.learn(tablet);
+                }
+            }
+            let sifted = replay(&Archive::lane(&plant, P).unwrap(), &|id: &_| plant.plan(id)).unwrap();
+            assert_eq!(sifted.status(), plant.status(P), "seed {seed}");
+        }
+    }
+}

@@ -17,7 +17,8 @@ fn rows_say_what_readings_do() {
         };
         for part in whole.parts() {
             let (lane, reading) = (whole.lane(part).unwrap(), whole.reading(part));
-            let replayed = Replayed::new(part, &lane, |state, held| state.fold_next(held, &|id: &_| whole.plan(id)));
+            let replayed =
+                Replayed::new(part, &lane, &|_| None, |state, held| state.fold_next(held, &|id: &_| whole.plan(id)));
             let (replayed, mut open, mut counting) = (replayed.unwrap(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
             replayed.findings(&Selection::default(), |row| {
                 assert!(row.is_open || !row.verdicts.is_empty());

@@ -5,7 +5,7 @@ use super::layers::Clue;
 use super::row::{Kind, field_terms};
 use crate::read::yielding;
 use crate::{At, Code, Error, FrontierFile, Replica, Result};
-use twinlaw_history::{Hash, Lane};
+use twinlaw_history::{Enrolment, Hash, Lane};
 use twinlaw_laws::rows::{Replayed, Selection};
 use twinlaw_laws::{RECALLS, Status};
 
@@ -73,10 +73,14 @@ impl Replica {
             self.touch_lanes(&moment.snapshot, parts.iter().map(String::as_str))?;
         }
         let replay = || {
+            let own = Some(self.identity.enrolment());
+            let enrolment = |id| moment.snapshot.enrolment(id).or(own.filter(|own| own.id() == id));
             let mut done = Surveyed { parts: 0, entries: 0 };
             while let Some(part) = parts.get(done.parts).filter(|_| done.entries < entries_max) {
                 let lane = moment.lane(part, &survey.at)?;
-                visit(&Replayed::new(part, &lane, |state, held| self.fold(state, held))?);
+                visit(&Replayed::new(part, &lane, &|id| enrolment(id).map(Enrolment::name), |state, held| {
+                    self.fold(state, held)
+                })?);
                 done = Surveyed { parts: done.parts + 1, entries: done.entries + lane.entries() };
             }
             Ok(done)

@@ -383,7 +383,7 @@ impl Sweep {
 
 /// Whether a run, whose entries were checked when it was admitted, has a value or a field that a recall covers, or a void that
 /// says more or less of a recall than this plant knows, or whose end goes by its date.
-fn may_be_owed(entries: &[u8], seen: &[EffectId], recalls: &State) -> bool {
+fn may_be_owed<'a>(entries: &'a [u8], seen: &[EffectId], recalls: &State) -> bool {
     let is_recalled = |value: Sketch<'_>| {
         let gauge = value.gauge.map(String::from_utf8_lossy);
         gauge.is_some_and(|gauge| recalls.recalls_of(&gauge).any(|recall| recall.covers(value.at(), seen)))
@@ -395,7 +395,9 @@ fn may_be_owed(entries: &[u8], seen: &[EffectId], recalls: &State) -> bool {
         None => recalls.recalls_any_of(step.fields.borrowed()),
     };
     let mut last = FieldsRef::default();
-    let mut is_of_a_lot = |fields| std::mem::replace(&mut last, fields) != fields && recalls.recalls_any_of(fields);
+    let mut is_of_a_lot = |fields: FieldsRef<'a>| {
+        !fields.is_empty() && std::mem::replace(&mut last, fields) != fields && recalls.recalls_any_of(fields)
+    };
     let mut r = Reader::new(entries);
     while !r.is_done() {
         match Sketch::take(&mut r) {

@@ -104,8 +104,9 @@ pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) 
             if !counts_all && file_of(&patch).is_none() {
                 continue;
             }
-            let in_call = first_place.map(|first| (Some(call), first + index));
-            match (patch.row_mark != 0).then_some((None, patch.row_mark)).or(in_call).map(|it| firsts.entry(it)) {
+            let in_call = first_place.map(|first| (Some(call), first + index, None));
+            let by_mark = (patch.row_mark != 0).then(|| (None, patch.row_mark, patch.marked_value()));
+            match by_mark.or(in_call).map(|it| firsts.entry(it)) {
                 Some(Slot::Occupied(first)) => {
                     copies.insert(position.id, *first.get());
                     later_loads.entry(*first.get()).or_default().push(nonce);

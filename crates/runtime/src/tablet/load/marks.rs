@@ -1,26 +1,31 @@
 //! Row marks, by which the laws count a timed row once, whichever tablets load it and from whichever version of its file.
 //!
-//! A mark is a hash of what the row says, with its time. Nothing else in the file goes into it, so a log may grow at either
-//! end, drop its oldest rows or be sorted. Rows that are equal in all of that get the first marks of one sequence.
+//! A mark is a hash of what the row says. Nothing else in the file goes into it, so a log may grow at either end, drop its
+//! oldest rows or be sorted. Rows that are equal, in their times too, get the first marks of one sequence.
+//!
+//! Marks are made to compress. The laws compare a lone measurement's time and value, so its mark leaves those out. Each field
+//! adds a number of its own, so another heat moves all of a part's marks by the same amount.
 //! The hash is a stored format: a later build must give a row the same mark.
 
 use super::file::FileRow;
 use super::held::Held;
 use super::memory::name;
+use super::row::Row;
 use foldhash::{HashMap, HashSet};
 use twinlaw_files::Clock;
 use twinlaw_history::KeyId;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::limits::MAX_ROW_MARK;
+use twinlaw_history::entry::limits::{MAX_FIELDS, MAX_ROW_MARK};
+use twinlaw_history::entry::{Body, Decimal, Time};
 
 /// Gives out the marks for one part's new rows.
 pub(super) struct Marks<'t> {
     /// The part's drafts, by their ascending indexes.
     drafts: &'t [usize],
     /// With the content, since a row that damage has left incomplete is mended by a copy.
-    held: HashSet<(u64, &'t [u8])>,
+    held: HashSet<(u64, Time, &'t [u8])>,
     /// How far each sequence has been used.
-    used: HashMap<KeyId, u64>,
+    used: HashMap<(KeyId, u64, Time, Option<Decimal>), u64>,
     has_own_sources: bool,
     /// The user says that the rows were measured again.
     are_again: bool,
@@ -28,7 +33,8 @@ pub(super) struct Marks<'t> {
 
 impl<'t> Marks<'t> {
     pub fn new(drafts: &'t [usize], held: &'t [Held<'_>], has_own_sources: bool, are_again: bool) -> Self {
-        let held = held.iter().map(|it| (it.row.head.1.row_mark, &*it.content)).filter(|(mark, _)| *mark != 0);
+        let held =
+            held.iter().map(|it| (it.row.head.1.row_mark, it.at(), &*it.content)).filter(|(mark, ..)| *mark != 0);
         Marks { drafts, held: held.collect(), used: HashMap::default(), has_own_sources, are_again }
     }
 
@@ -41,20 +47,27 @@ impl<'t> Marks<'t> {
         let distances = row.row.patches().map(|(draft, _)| (*draft, place(draft) - place(&row.row.head.0)));
         let distances = Vec::from_iter(distances);
         // Outside JSON Lines, the author may be only whoever loads the file.
-        let (by, source, fields) = row.row.details(self.has_own_sources);
+        let (by, source, _) = row.row.details(self.has_own_sources);
         let sample = if row.number.is_some() { row.series() } else { row.row.sample() };
         let texts = [by.filter(|_| self.has_own_sources), source, sample].map(|it| it.map(str::to_owned).to_cbor());
         let layout = Vec::from_iter(distances.iter().flat_map(|(_, distance)| distance.to_be_bytes()));
-        let sizes = [fields.len(), layout.len()].map(|size| (size as u64).to_be_bytes()).concat();
-        let sequence =
-            name("row", &[&date.unix_ms().to_be_bytes(), &sizes, &texts.concat(), &fields, &layout, &row.content]);
-        let used = self.used.entry(sequence).or_default();
+        let mut head = row.row.head.1.clone();
+        let of_fields =
+            head.fields.iter().map(|(field, text)| number("row field", &[field.as_bytes(), &[0xff], text.as_bytes()]));
+        let of_fields: u64 = of_fields.map(|number| number % (MAX_ROW_MARK / 4 / MAX_FIELDS as u64)).sum();
+        let (value, said) = match &mut head.body {
+            Body::Measure(lone) if row.row.further.is_empty() => {
+                (lone.value.take(), Row { head: ((), head), further: Vec::new() }.content())
+            }
+            _ => (None, [&date.unix_ms().to_be_bytes(), &*row.content].concat()),
+        };
+        let sequence = name("row", &[&(layout.len() as u64).to_be_bytes(), &texts.concat(), &layout, &said]);
+        let used = self.used.entry((sequence, of_fields, date, value.map(Decimal::without_zeros))).or_default();
         loop {
-            let hash = name("row mark", &[&sequence.0, &used.to_be_bytes()]).0;
             // The middle half of the range leaves room for any distance.
-            let number = u64::from_be_bytes(*hash.first_chunk().expect("8 of 32 bytes"));
-            let mark = MAX_ROW_MARK / 4 + number % (MAX_ROW_MARK / 2);
-            if !self.held.contains(&(mark, &*row.content)) {
+            let own = number("row mark", &[&sequence.0, &used.to_be_bytes()]) % (MAX_ROW_MARK / 4);
+            let mark = MAX_ROW_MARK / 4 + own + of_fields;
+            if !self.held.contains(&(mark, date, &*row.content)) {
                 *used += 1;
                 return distances.into_iter().map(|(draft, it)| (draft, mark.wrapping_add_signed(it))).collect();
             } else if self.are_again {
@@ -63,4 +76,8 @@ impl<'t> Marks<'t> {
             *used += 1;
         }
     }
+}
+
+fn number(kind: &str, pieces: &[&[u8]]) -> u64 {
+    u64::from_be_bytes(*name(kind, pieces).0.first_chunk().expect("8 of 32 bytes"))
 }

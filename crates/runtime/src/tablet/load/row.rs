@@ -50,15 +50,6 @@ pub(super) fn series(sample: Option<&str>) -> (Option<&str>, usize) {
     last.parse().map_or((Some(sample), 1), |number| (name, number))
 }
 
-/// A spreadsheet that saves `10.00` again writes `10`.
-pub(super) fn without_zeros(number: Decimal) -> Decimal {
-    let (mut integer, mut scale) = (number.integer(), number.scale());
-    while scale > 0 && integer % 10 == 0 {
-        (integer, scale) = (integer / 10, scale - 1);
-    }
-    Decimal::new(integer, scale).expect("it has only lost digits")
-}
-
 impl<'a, T> Row<'a, T> {
     pub fn patches(&self) -> impl Iterator<Item = &(T, Patch<'a>)> {
         [&self.head].into_iter().chain(&self.further)
@@ -91,7 +82,8 @@ impl<'a, T> Row<'a, T> {
             let mut body = patch.body.clone();
             match &mut body {
                 Body::Measure(it) => {
-                    [it.value, it.lower, it.upper] = [it.value, it.lower, it.upper].map(|it| it.map(without_zeros));
+                    [it.value, it.lower, it.upper] =
+                        [it.value, it.lower, it.upper].map(|it| it.map(Decimal::without_zeros));
                     (it.sample, it.tie, it.further_count) = (self.addition(it.sample), None, 0);
                 }
                 Body::Untag { adds, .. } => adds.clear(),

@@ -3,7 +3,7 @@
 use super::file::FileRow;
 use super::held::{Held, Standing};
 use super::rivals::wider_names;
-use super::row::{Details, measure, series, without_zeros};
+use super::row::{Details, measure, series};
 use foldhash::HashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::Hash;
@@ -65,7 +65,8 @@ impl<'t, 'a> Twins<'t, 'a> {
 
     /// Pairs the chosen rows with withdrawn results of which an earlier release read less, such as only the verdict.
     pub fn pair_with_withdrawn(&mut self, is_chosen: impl Fn(usize) -> bool) {
-        let gist = |value: Option<Decimal>, verdict| (value.map(without_zeros), value.map_or(verdict, |_| None));
+        let gist =
+            |value: Option<Decimal>, verdict| (value.map(Decimal::without_zeros), value.map_or(verdict, |_| None));
         self.pair_as_read_earlier(
             |held| {
                 let it = measure(&held.row.head.1).filter(|_| held.standing == Standing::Withdrawn)?;
