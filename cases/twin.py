@@ -102,8 +102,15 @@ class Node:
     def token(self) -> str:
         return (self.data / "api-token").read_text().strip()
 
-    def call(self, method: str, path: str, body: bytes | None = None, kind: str = "application/json") -> bytes:
-        headers = {"Authorization": f"Bearer {self.token()}", "Content-Type": kind}
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        kind: str = "application/json",
+        headers: dict[str, str] | None = None,
+    ) -> bytes:
+        headers = {"Authorization": f"Bearer {self.token()}", "Content-Type": kind, **(headers or {})}
         request = urllib.request.Request(f"http://{self.api}/v1/{path}", body, headers, method=method)
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=300) as answer:
             return answer.read()

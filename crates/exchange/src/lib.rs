@@ -9,6 +9,7 @@
 
 mod ages;
 mod arrears;
+mod assurance;
 mod census;
 mod cold;
 mod dial;
@@ -40,9 +41,11 @@ mod watch;
 mod wiring;
 mod witnesses;
 
+pub use assurance::Thing;
 pub use cold::Patience;
 pub use dial::{AddressNews, KnownPlant, reachable};
 pub use fetch::compare::converse;
+pub use follow::moved_tokens;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
 pub use level::{SyncWith, Synced};

@@ -168,6 +168,15 @@ pub(crate) enum Message {
     HowLong(Vec<(String, twinlaw_history::Position)>),
     /// One for each of those, or none where the sender lacks the order.
     Ages(Vec<Option<crate::ages::Age>>),
+    /// Asks a plant which of these it holds. A tablet is answered for that plant's sureties too.
+    AreAssured {
+        number: u64,
+        things: Vec<crate::Thing>,
+    },
+    Assured {
+        number: u64,
+        answers: Vec<bool>,
+    },
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -194,6 +203,8 @@ cbor_enum!(Message, "a kind of message" {
     51 => Response(response),
     54 => HowLong(runs),
     55 => Ages(ages),
+    90 => AreAssured { number, things },
+    91 => Assured { number, answers },
     52 => Referral { mate, address },
     53 => Load(load),
     56 => Neighbours(neighbours),

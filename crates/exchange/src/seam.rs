@@ -307,6 +307,10 @@ pub enum Notice {
     Settled { start: Option<LogPosition>, parts: Vec<String> },
     /// What a plant now [says of eras](Exchange::say_of_eras).
     Eras(PlantStart, Bytes),
+    /// A tablet's question waits for [`Exchange::ask_sureties`].
+    SuretiesWanted,
+    /// A plant has told this tablet that these would outlive any one site.
+    Assured(Vec<crate::Thing>),
     /// A link has opened, and its peer has shown that it holds this enrolment's key.
     Linked(Box<twinlaw_history::Enrolment>),
 }

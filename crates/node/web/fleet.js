@@ -97,6 +97,7 @@ function overview(status) {
     status.joining_awaits.length > 0 && `This plant does not count yet, and awaits ${status.joining_awaits.join(", ")}`,
     status.start_alone && "This plant started without waiting for its keepers",
     status.disk_problem && `The disk is in trouble: ${status.disk_problem}`,
+    status.budget?.over && `This tablet is over its disk budget: ${status.budget.over}`,
     status.archive?.stalled && `The archive is stalled: ${status.archive.stalled}`,
     status.problem && `The latest suffix was not admitted: ${status.problem}`,
     status.damage.length > 0 && `The log is damaged: ${status.damage.join("; ")}`,

@@ -174,6 +174,7 @@ export type Status = {
   version: string;
   disk_free_bytes: number | null;
   disk_problem: string | null;
+  budget: { budget_bytes: number; used_bytes: number; over: string | null } | null;
   archive: { stalled: string | null } | null;
   catch_up: { count: number; median_ms: number; p99_ms: number; max_ms: number };
   orders_waiting: number;

@@ -12,7 +12,9 @@ mod recall;
 mod replica;
 mod tablet;
 
-pub use core::{Adoption, ArchiveStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status};
+pub use core::{
+    Adoption, ArchiveStatus, BudgetStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status,
+};
 pub use driver::{Blown, Fuse, Network, Runtime, wait, wall_ms};
 pub use eras::{Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, PlaceStatus};
 pub use error::{Code, Error, Result};
@@ -29,6 +31,7 @@ pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,
     unused_revocation,
 };
+pub use tablet::budget::{TABLET_BUDGET_BYTES, TABLET_BUDGET_BYTES_MIN};
 pub use tablet::{
     Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, WORK_LIST_PARTS_MAX, Work, WorkPage, WorkQuery,
 };

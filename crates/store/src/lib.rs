@@ -24,6 +24,7 @@ mod shelf;
 mod snapshot;
 mod state;
 mod store;
+mod successor;
 mod suffix;
 mod upkeep;
 
@@ -45,6 +46,7 @@ pub use snapshot::{
     Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, SLICE_RUNS_MIN, Slice, Snapshot, Witnessed,
 };
 pub use store::Store;
+pub use successor::Successor;
 pub use suffix::{
     CheckedPack, Chunk, Gathering, SealFacts, Source, Spool, UNSEALED_FRAME_BYTES, Verified, patch_run_fact_bytes,
 };

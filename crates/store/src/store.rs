@@ -3,8 +3,8 @@ use crate::disk::{Temporaries, Temporary};
 use crate::floor::{self, Floor};
 use crate::index::Keys;
 use crate::log::{Appender, Ending, Layout, Log, Scan};
-use crate::packs::Packs;
 use crate::snapshot::Shared;
+use crate::successor::{Stump, finish_succession};
 use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Survey, Writers};
 use crate::*;
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -42,7 +42,7 @@ pub struct Store {
     unheeded_losses: u64,
     /// Locks are taken in this order.
     pub(crate) raising: Mutex<()>,
-    long_step: Mutex<()>,
+    pub(crate) long_step: Mutex<()>,
     pub(crate) maintainer: Mutex<Maintainer>,
     pub(crate) committer: CommitLock,
     pub(crate) pipeline: Pipeline,
@@ -53,6 +53,13 @@ pub struct Store {
     has_given_up: AtomicBool,
     cuts: Mutex<Cuts>,
     pub(crate) is_to_leap: AtomicBool,
+    /// The manifest may name a [`Successor`], and the store has not gone on in it.
+    pub(crate) is_between_logs: AtomicBool,
+}
+
+/// What a replay of the whole log starts from.
+fn first_state(log: &Log, floor: Option<&Floor>) -> state::State {
+    floor.map(Floor::state).or_else(|| Some(Stump::of(log)?.state(log.floor()))).unwrap_or_default()
 }
 
 impl Store {
@@ -71,6 +78,7 @@ impl Store {
     fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
         let manifest = Arc::new(Manifest::read(disk.clone())?);
         floor::finish_leap(&*disk, &manifest)?;
+        finish_succession(&disk, &manifest)?;
         let layout =
             Layout { manifest: manifest.clone(), file_bytes: options.file_bytes, has_heads: options.has_heads };
         // A plant with no readable record is left to its operator. A tablet has a journal to deliver.
@@ -97,7 +105,7 @@ impl Store {
             }
             unusable => {
                 Checkpoint::remove(&*disk)?;
-                let state = floor.as_deref().map(Floor::state).unwrap_or_default();
+                let state = first_state(&log, floor.as_deref());
                 (
                     options.seed,
                     (state, Writers::default()),
@@ -106,20 +114,7 @@ impl Store {
             }
         };
         state.index.floor = floor.as_ref().map_or(0, |floor| floor.position().0);
-        let shared = Arc::new(Shared {
-            fleet: options.fleet,
-            is_tablet: options.is_tablet,
-            keys: Keys { salt },
-            packs: Packs::new(log.clone(), &options),
-            blocks,
-            signers: twinlaw_history::Signers::new(options.signers),
-            holding: Mutex::new(options.holding),
-            damage: Mutex::default(),
-            rebuilds: Mutex::default(),
-            index_damaged: false.into(),
-            absent: Mutex::default(),
-            false_heights: Mutex::default(),
-        });
+        let shared = Shared::new(&log, &options, Keys { salt }, blocks);
         let mut maintainer =
             Maintainer::new(disk.clone(), temporaries.clone(), options.checkpoint_bytes, (state.clone(), writers))?;
         let (start, mut scan) = (state.commit.position, Scan::new(&log, state.commit));
@@ -166,6 +161,7 @@ impl Store {
             has_given_up: false.into(),
             cuts: Mutex::default(),
             is_to_leap: false.into(),
+            is_between_logs: false.into(),
             raising: Mutex::default(),
             long_step: Mutex::default(),
         };
@@ -385,6 +381,8 @@ impl Store {
         (self.has_given_up.load(Relaxed) && self.maintainer.try_lock().is_some_and(|maintainer| maintainer.abandoned))
             || stalls >= MAX_STALLS
             || self.is_to_leap.load(Relaxed)
+            || (self.require_one_log().is_err()
+                && self.maintainer.try_lock().is_some_and(|_| self.require_one_log().is_err()))
             || self.disk.has_more_room()
             || (stalls > 0 && self.damage().iter().any(|damage| damage.pack.is_none()))
     }
@@ -441,6 +439,7 @@ impl Store {
         self.unexamined().into_iter().for_each(|position| self.snapshot().examine(position));
         let surveyed = self.unsurveyed().map_or(Ok(()), |damage| self.survey(damage));
         let mut maintainer = self.maintainer.lock();
+        self.require_one_log()?;
         if self.must_abandon(&maintainer) && !self.options.is_tablet {
             self.snapshot().forget_readable_damage();
         }
@@ -469,7 +468,7 @@ impl Store {
         tracing::warn!("rebuilding the damaged index from the log");
         Checkpoint::remove(&*self.disk)?;
         let floor = Floor::load(&old.shared.packs.log, &old.shared.blocks)?;
-        let state = floor.as_deref().map(Floor::state).unwrap_or_default();
+        let state = first_state(&old.shared.packs.log, floor.as_deref());
         let mut fresh = Maintainer::new(
             self.disk.clone(),
             self.temporaries.clone(),

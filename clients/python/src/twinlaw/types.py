@@ -382,6 +382,12 @@ class ArchivePlace(TypedDict):
     problem: str | None
 
 
+class Budget(TypedDict):
+    budget_bytes: int
+    used_bytes: int
+    over: str | None
+
+
 class Archive(TypedDict):
     places: list[ArchivePlace]
     min_archives: int
@@ -414,6 +420,7 @@ class Status(TypedDict):
     disk_free_bytes: int | None
     disk_days_left: float | None
     disk_problem: str | None
+    budget: Budget | None
     archive: Archive | None
     spreading: int
     catch_up: CatchUp

@@ -10,7 +10,7 @@ use twinlaw_archive::Archive;
 use twinlaw_history::Role;
 use twinlaw_node::{ApiSecurity, Settings, address};
 use twinlaw_runtime::folder::DataFolder;
-use twinlaw_runtime::{Archiving, Config, DISK_BUDGET_BYTES_MIN};
+use twinlaw_runtime::{Archiving, Config, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, TABLET_BUDGET_BYTES_MIN};
 
 /// Run a node, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -44,9 +44,9 @@ pub struct Serve {
     /// A folder or s3://BUCKET/PREFIX that all plants share, to which old history moves. Give it once for each, and keep them at different sites
     #[arg(long = "archive", value_name = "PLACE")]
     archives: Vec<String>,
-    /// The disk that a plant with an archive stays within, such as 500GiB
-    #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = budget)]
-    disk_budget: u64,
+    /// The disk that a tablet, or a plant with an archive, stays within [default: 256MiB for a tablet, 8GiB for a plant]
+    #[arg(long, value_name = "SIZE", value_parser = budget)]
+    disk_budget: Option<u64>,
     /// How many different archives must have some history before this plant drops it
     #[arg(long, value_name = "N", default_value = "2")]
     min_archives: NonZeroUsize,
@@ -94,6 +94,8 @@ impl Serve {
         if DataFolder::open(&data).and_then(|folder| folder.identity()).is_ok_and(|own| own.role() == Role::Plant) {
             #[cfg(target_os = "linux")]
             crate::allocator::keep_freed_pages_longer();
+            let is_enough = self.disk_budget.is_none_or(|bytes| bytes >= DISK_BUDGET_BYTES_MIN);
+            anyhow::ensure!(is_enough, "give a plant a --disk-budget of at least {}MiB", DISK_BUDGET_BYTES_MIN >> 20);
         } else if !self.archives.is_empty() {
             DataFolder::open(&data)?.identity()?;
             anyhow::bail!("a tablet takes no --archive: its plants keep the fleet's history");
@@ -102,9 +104,10 @@ impl Serve {
             crate::bad_sector::forget_indexes_on_bus_error(&folder.store_path())?;
         }
         let archive = (!places.is_empty()).then(|| Archive::new(places));
-        let archiving =
-            Archiving { budget_bytes: self.disk_budget, copies_min: self.min_archives.get(), ..Archiving::default() };
-        let runtime = Config { peers, keepers, site, start_alone, advertise, archiving, ..Config::default() };
+        let (disk_budget_bytes, budget_bytes) = (self.disk_budget, self.disk_budget.unwrap_or(DISK_BUDGET_BYTES));
+        let archiving = Archiving { budget_bytes, copies_min: self.min_archives.get(), ..Archiving::default() };
+        let runtime =
+            Config { peers, keepers, site, start_alone, advertise, archiving, disk_budget_bytes, ..Config::default() };
         let served = twinlaw_node::serve(Settings { data, api, api_security, listen, archive, runtime });
         if !log.finish() {
             // Printing an error would hang too.
@@ -116,8 +119,12 @@ impl Serve {
 
 fn budget(text: &str) -> Result<u64, String> {
     match text.parse::<bytesize::ByteSize>() {
-        Ok(size) if size.0 >= DISK_BUDGET_BYTES_MIN => Ok(size.0),
-        _ => Err(format!("give a size of at least {}MiB, such as 8GiB", DISK_BUDGET_BYTES_MIN >> 20)),
+        Ok(size) if size.0 >= TABLET_BUDGET_BYTES_MIN => Ok(size.0),
+        _ => Err(format!(
+            "give a size of at least {}MiB, or {}MiB for a tablet, such as 8GiB",
+            DISK_BUDGET_BYTES_MIN >> 20,
+            TABLET_BUDGET_BYTES_MIN >> 20
+        )),
     }
 }
 

@@ -61,7 +61,8 @@ fn describe_status(status: &Value) -> Vec<String> {
     let text = |name: &str| words(&status[name]);
     let said_if = |name: &str, remark: &str| if status[name] == true { remark.to_owned() } else { String::new() };
     let count = |name: &str| if number(&status[name]) > 0 { text(name) } else { String::new() };
-    let archive = &status["archive"];
+    let (archive, budget) = (&status["archive"], &status["budget"]);
+    let [used, allowed] = ["used_bytes", "budget_bytes"].map(|name| output::size(number(&budget[name])));
     let log = output::size(number(&status["log_bytes"]).saturating_sub(number(&archive["floor_bytes"])));
     let index = output::size(number(&status["index_bytes"]));
     let state = if status["ready"] == true { "ready" } else { "catching up" };
@@ -96,6 +97,8 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("history", format!("{}, hash {}", entries(&status["entries"]), text("history_hash"))),
         ("disk", format!("{log} of log, {index} of indexes{}", free.unwrap_or_default())),
         ("disk problem", text("disk_problem")),
+        ("budget", if budget.is_null() { String::new() } else { format!("{used} of {allowed} used") }),
+        ("over budget", words(&budget["over"])),
         ("archive", describe_archive(archive)),
         ("archive stalled", words(&archive["stalled"])),
         (

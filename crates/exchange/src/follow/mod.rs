@@ -20,6 +20,7 @@ mod tests;
 mod token;
 
 pub(crate) use former::{Fate, Named};
+pub use token::moved_tokens;
 
 use crate::watch::message::{Change, Ending, Page, Token};
 use crate::{LinkId, Problem, WorkList};
@@ -211,6 +212,11 @@ impl Follower {
         let Follower { downloads, mut former, .. } = std::mem::take(self);
         former.note_change();
         *self = Follower { downloads, former, ..Follower::default() };
+    }
+
+    /// Whether no fetch is under way, and no tokens are being loaded.
+    pub fn is_idle(&self) -> bool {
+        !self.is_loading && self.fetches().next().is_none()
     }
 
     fn restore(&mut self, list: &Arc<WorkList>, loaded: Vec<(Saved, Vec<String>)>) {

@@ -58,3 +58,10 @@ pub(super) fn load(host: &dyn Host, list: &WorkList) -> Vec<(Saved, Vec<String>)
     let moved = |saved: Saved| snapshot.parts_between(LogPosition(saved.position)..snapshot.position());
     read(&snapshot, list).1.into_iter().filter(recent).filter_map(|saved| Some((saved, moved(saved).ok()?))).collect()
 }
+
+/// The memo for the successor of a log, which has all of the lanes on this list, and may lack those of any earlier one.
+pub fn moved_tokens(old: &Snapshot, list: &WorkList, moved: impl Fn(LogPosition) -> LogPosition) -> Vec<u8> {
+    let (digest, mut tokens) = read(old, list);
+    tokens.iter_mut().for_each(|saved| saved.position = moved(LogPosition(saved.position)).0);
+    (digest, tokens).to_cbor()
+}

@@ -31,7 +31,7 @@ impl Photos {
             || (shelved.is_some() && held.shelf().absent_photos(writer).any(|id| !log.holds_photo(id).is_yes()));
         if !is_lacking {
             let Outcome::Held { safe } = outcome else { return outcome };
-            return Outcome::Held { safe: self.safe_with_photos(node, writer, tip, safe) };
+            return Outcome::Held { safe: self.safe_with_photos(node, link, (writer, tip), safe) };
         }
         self.withheld.entry(link).or_default().insert((writer, tip), shelved.clone());
         node.send(link, &Message::AwaitsPhotos { writer, tip });
@@ -51,29 +51,42 @@ impl Photos {
             } else if let Some(outcome) = shelved.filter(|_| !node.holds(writer, tip).is_yes()) {
                 node.send(link, &Message::Outcome { writer, tip, outcome });
             } else {
-                let safe = self.safe_with_photos(node, writer, tip, safe.through(node, writer, tip));
+                let safe = self.safe_with_photos(node, link, (writer, tip), safe.through(node, writer, tip));
                 node.send(link, &Message::Outcome { writer, tip, outcome: Outcome::Held { safe } });
             }
         }
     }
 
     /// Cuts `safe` back to where a second plant has the photos too, and asks one to copy the rest. The tablet learns the
-    /// answer when it next offers the tip.
-    fn safe_with_photos(&mut self, node: &mut Node, writer: WriterId, tip: Tip, safe: Option<Tip>) -> Option<Tip> {
+    /// answer when it next offers the tip. A carrier lets go on this word, so for a carrier only another site counts, if there is one.
+    fn safe_with_photos(
+        &mut self,
+        node: &mut Node,
+        link: LinkId,
+        (writer, tip): ChainTip,
+        safe: Option<Tip>,
+    ) -> Option<Tip> {
         let snapshot = node.snapshot();
         if snapshot.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Root) {
             return safe;
         }
-        let copied = self.copies.through(writer, tip, &snapshot);
+        let elsewhere = self.elsewhere.as_ref().filter(|_| node.tablet_at(link) != Some(writer));
+        let copied =
+            if elsewhere.is_some() { &self.copies_elsewhere } else { &self.copies }.through(writer, tip, &snapshot);
         if copied != Some(tip) {
             // The plants take turns, so that one with a full disk holds up nobody for long.
-            let plants = node.nearest_plants();
+            let mut plants = node.nearest_plants();
+            plants.retain(|id| elsewhere.is_none_or(|it| it.contains(&node.links()[id].peer.id())));
             self.questions_sent += 1;
             if let Some(plant) = plants.get(self.questions_sent % plants.len().max(1)) {
                 node.send(*plant, &Message::CopyPhotos { writer, tip });
             }
         }
         safe.min(copied)
+    }
+
+    pub fn set_elsewhere(&mut self, plants: Option<std::collections::BTreeSet<WriterId>>) {
+        self.elsewhere = plants;
     }
 
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
@@ -108,8 +121,13 @@ impl Photos {
     }
 
     /// Another plant holds this chain through `tip`. False if its word counts for nothing.
-    pub fn on_copied(&mut self, node: &Node, (writer, tip): ChainTip, lacked: Vec<PhotoId>) -> bool {
+    pub fn on_copied(&mut self, node: &Node, link: LinkId, (writer, tip): ChainTip, lacked: Vec<PhotoId>) -> bool {
         let counts = lacked.len() <= LACKED_MAX && node.holds(writer, tip).is_yes();
+        let is_elsewhere =
+            node.link(link).zip(self.elsewhere.as_ref()).is_some_and(|(link, it)| it.contains(&link.peer.id()));
+        if counts && is_elsewhere {
+            self.copies_elsewhere.on_answer(writer, tip, lacked.clone(), &node.snapshot());
+        }
         if counts {
             self.copies.on_answer(writer, tip, lacked, &node.snapshot());
         }

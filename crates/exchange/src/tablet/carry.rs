@@ -210,7 +210,11 @@ impl Carrier {
     /// Hands over a chain in the log. What two plants have of it may be left out.
     pub fn hand(&self, log: &Snapshot, (writer, tip): ChainTip) -> Offer {
         let safe = self.safe(writer).filter(|safe| log.descends(writer, tip, *safe).is_yes());
-        Offer { writer, tip, kind: OfferKind::HandAbove(safe.map(|safe| safe.number).max()) }
+        Offer {
+            writer,
+            tip,
+            kind: OfferKind::HandAbove(safe.map(|safe| safe.number).max().max(log.let_go_through(writer, tip))),
+        }
     }
 
     /// What a tablet hands from its log to a peer of this role. A plant is always offered the tablet's own chain.

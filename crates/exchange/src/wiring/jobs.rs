@@ -38,6 +38,7 @@ macro_rules! parts {
 parts! {
     asking: crate::ages::Asking,
     telling: crate::ages::Telling,
+    assuring: crate::assurance::Telling,
     downloads: crate::transfer::Downloads,
     uploads: crate::transfer::Uploads,
     follower: crate::follow::Follower => act_on_follower,

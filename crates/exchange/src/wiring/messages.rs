@@ -190,6 +190,12 @@ impl Exchange {
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
             Message::HowLong(runs) => self.telling.on_question(&mut self.node, id, runs)?,
             Message::Ages(ages) => self.asking.on_answer(&mut self.node, id, ages)?,
+            Message::AreAssured { .. } if self.node.role != Role::Plant => return Err("only a plant gives assurance"),
+            Message::AreAssured { number, things } => self.assuring.on_question(&mut self.node, id, number, things)?,
+            Message::Assured { number, answers } if link.mesh => {
+                self.assuring.on_answer(&mut self.node, Some(id), number, &answers)
+            }
+            Message::Assured { answers, .. } => self.seeking.on_answer(&mut self.node, id, &answers)?,
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,
             Message::Credit { transfer, bytes } => self.uploads.on_credit(id, transfer, bytes),

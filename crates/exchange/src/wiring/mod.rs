@@ -7,6 +7,7 @@ mod answers;
 mod arrears;
 #[cfg(test)]
 pub(crate) mod bench;
+mod budget;
 mod census;
 mod cold;
 mod enclosed;
@@ -76,6 +77,10 @@ pub struct Exchange {
     arrears: Option<Box<crate::arrears::Arrears>>,
     asking: crate::ages::Asking,
     telling: crate::ages::Telling,
+    seeking: crate::assurance::Asking,
+    assuring: crate::assurance::Telling,
+    /// A tablet is going on in a new log.
+    is_silent: bool,
     censuses: crate::census::Censuses,
     /// What each plant is told of eras as its link opens.
     word_of_eras: Option<crate::message::Message>,
@@ -123,6 +128,9 @@ impl Exchange {
             touch: None,
             arrears: None,
             asking: Default::default(),
+            seeking: Default::default(),
+            assuring: Default::default(),
+            is_silent: false,
             telling: crate::ages::Telling::new(&node),
             censuses: Default::default(),
             word_of_eras: None,

@@ -24,7 +24,7 @@ impl Exchange {
     }
 
     pub(super) fn on_photos_copied(&mut self, link: LinkId, (writer, tip): ChainTip, lacked: Vec<PhotoId>) {
-        if self.photos.on_copied(&self.node, (writer, tip), lacked) {
+        if self.photos.on_copied(&self.node, link, (writer, tip), lacked) {
             self.safe.note(&mut self.node, link, writer, tip);
         }
     }

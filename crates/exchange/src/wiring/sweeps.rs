@@ -80,6 +80,8 @@ impl Exchange {
         self.sweep_downloads();
         self.carrier.sweep(&mut self.node, || self.held.shelf().offers());
         self.sweep_photos();
+        self.seeking.sweep(&mut self.node);
+        self.assuring.sweep(&mut self.node);
         self.sweep_arrears();
         self.cold.sweep(&mut self.node);
         self.may_rest = now_ms >= self.node.active_ms + self.node.tuning().rest_after_ms && self.waits_for_nothing();

@@ -8,6 +8,7 @@ impl Exchange {
     /// Whether this node's hello would tell the whole truth.
     pub(super) fn can_speak(&self) -> bool {
         !self.held.shelf().is_loading()
+            && !self.is_silent
             && !self.sealer.is_owed()
             && !self.follower.is_loading()
             && !self.downloads.is_loading()

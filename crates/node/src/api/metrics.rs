@@ -74,6 +74,14 @@ impl Metrics {
             registry.register(name, help, ConstGauge::new(value));
         }
         status.archive.iter().for_each(|archive| register_archive(&mut registry, archive));
+        if let Some(budget) = &status.budget {
+            registry.register(
+                "budget_bytes",
+                "The disk that this tablet is to stay within",
+                ConstGauge::new(budget.budget_bytes),
+            );
+            registry.register("budget_used_bytes", "What its store takes of that", ConstGauge::new(budget.used_bytes));
+        }
         if let Some(days) = status.disk_days_left {
             registry.register("disk_days_left", "How long the room lasts if nothing is dropped", ConstGauge::new(days));
         }

@@ -4,6 +4,7 @@
 
 mod adopt;
 mod blocked;
+mod budget;
 mod cold;
 mod eras;
 mod host;
@@ -22,6 +23,7 @@ mod sweeping;
 mod under_way;
 
 pub use adopt::Adoption;
+pub use budget::BudgetStatus;
 pub use eras::ArchiveStatus;
 pub use plant::OrderAnswer;
 pub use status::{Fork, Recovery, Status};
@@ -54,6 +56,8 @@ pub struct Config {
     pub tuning: exchange::Tuning,
     /// Only a plant that has an [archive](crate::Options::archive) goes by it.
     pub archiving: crate::Archiving,
+    /// The disk that a tablet stays within. With none it is [`TABLET_BUDGET_BYTES`](crate::TABLET_BUDGET_BYTES).
+    pub disk_budget_bytes: Option<u64>,
     /// The filler that opens a long link's windows. A network that has no windows needs none.
     pub warming_bytes: usize,
 }
@@ -89,6 +93,7 @@ pub struct Core {
     /// None with no archive.
     eras: Option<Box<eras::Eras>>,
     cold: cold::Awaited,
+    budget: budget::Budget,
     /// When a plant became ready, and the size of its log then.
     ready_at: Option<(u64, u64)>,
     now: Now,
@@ -136,6 +141,7 @@ impl Core {
             plant,
             ready_at: None,
             cold: Default::default(),
+            budget: Default::default(),
             now,
             clock,
             out: VecDeque::new(),
@@ -237,6 +243,8 @@ impl Core {
             self.advance_cold();
             self.advance_plant();
             self.take_from_exchange();
+        } else {
+            self.advance_budget();
         }
         self.advance_upkeep();
         self.advance_rest();
@@ -273,6 +281,8 @@ impl Core {
                     }
                     if self.replica.role() == Role::Plant {
                         self.on_notice(notice);
+                    } else if let Notice::Assured(things) = notice {
+                        self.budget.assured.extend(things);
                     }
                 }
             }

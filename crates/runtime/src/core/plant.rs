@@ -172,6 +172,8 @@ impl Core {
                 }
             }
             Notice::Eras(plant, word) => self.on_word_of_eras(plant, &word),
+            Notice::SuretiesWanted => self.ask_sureties(),
+            Notice::Assured(_) => {}
             Notice::CannotKeep(keeper) => plant.keepers.cannot_keep(keeper),
             Notice::Settled { start, parts } => {
                 start.into_iter().for_each(|start| plant.blocked.settled(start));

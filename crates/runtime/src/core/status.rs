@@ -43,6 +43,8 @@ pub struct Status {
     pub disk_problem: Option<String>,
     /// None unless this is a plant with an archive.
     pub archive: Option<super::ArchiveStatus>,
+    /// None at a plant.
+    pub budget: Option<super::BudgetStatus>,
     /// A tablet's entries and photos that no plant is known to have saved.
     pub unsent: u64,
     pub keepers: Vec<String>,
@@ -126,6 +128,7 @@ impl Core {
             disk_days_left: None,
             disk_problem: None,
             archive: self.archive_status(),
+            budget: self.budget_status(),
             unsent: 0,
             keepers: snapshot.keepers(enrolment.id()).into_iter().flatten().map(|id| self.plant_name(*id)).collect(),
             site: self.site_name(),
@@ -142,6 +145,10 @@ impl Core {
             (status.entries, status.history_hash) = replica.entries_and_hash()?;
             status.disk_problem = replica.require_working_disk().err().map(|error| error.to_string());
             status.recovery = Recovery::of(replica)?;
+            if let Some(budget) = &mut status.budget {
+                budget.used_bytes = replica.used_bytes()?;
+                budget.over.take_if(|_| budget.used_bytes <= budget.budget_bytes);
+            }
             status.disk_free_bytes = replica.store().disk_free_bytes();
             status.disk_days_left =
                 status.disk_free_bytes.zip(grown).and_then(|(free, (bytes, ms))| days_left(free, bytes, ms));

@@ -75,6 +75,10 @@ impl Place {
                 return Ok((!place.is_stale(snapshot)?).then(|| (Vec::from_iter(parts), place)));
             }
         }
+        // A tablet's new log begins with all that it has kept.
+        if let Some(floor) = snapshot.succeeded_at().filter(|floor| place.stored.position() < *floor) {
+            place.stored = snapshot.cursor_at(floor);
+        }
         // The floor has risen during the pass.
         if snapshot.has_dropped(place.stored.position()) {
             return place.changes(snapshot, limit);

@@ -50,7 +50,7 @@ impl Replica {
             .ok_or_else(|| Error::new(Code::BadInput, "this is not a page's `next`: copy it whole"))?;
         let stale = |why| Err(Error::new(Code::StaleCursor, format!("{why}: start the listing again")));
         if moment.snapshot.has_dropped(cursor.position()) {
-            return stale("the first page is older than all that this plant keeps in its log");
+            return stale("the first page is older than all that this node keeps in its log");
         }
         if !moment.snapshot.continues(&cursor)? {
             return stale("the last page was from another node, or from before this one was restored");

@@ -69,7 +69,7 @@ impl Catalogue {
     }
 
     /// Starts again from nothing. The files go at the next save.
-    pub(super) fn forget(&mut self) {
+    pub(crate) fn forget(&mut self) {
         *self = Catalogue { is_open: true, ..Catalogue::new(self.disk.clone(), self.memory_bytes_max) };
     }
 

@@ -17,6 +17,8 @@ use twinlaw_laws::{Heard, News, RECALLS, State};
 use twinlaw_store::{LogPosition, Snapshot};
 
 const NOTE: &str = "heard";
+/// Before the id of an order's last entry, it is the key of a memo.
+pub(crate) const GIVEN_KEY: &[u8] = b"given ";
 /// An order that came a while ago may seem to have come later, by at most this fraction of that while.
 const PRECISION: i64 = 256;
 /// A call that is saved after a sync may have the earlier time by this much, with no change to the clock.
@@ -62,7 +64,7 @@ fn extended(timeline: &Timeline, (position, now): (u64, Time)) -> Timeline {
 
 /// The key of the memo that says when the order with this last entry was [`Given`].
 fn memo_key(order: &EntryId) -> Vec<u8> {
-    [b"given ", &order.0[..]].concat()
+    [GIVEN_KEY, &order.0[..]].concat()
 }
 
 impl Replica {
@@ -103,13 +105,32 @@ impl Replica {
             // News that was overtaken by earlier news must not look like a clock that went back.
             let is_overtaken = (0..=OVERTAKEN_MS_MAX).contains(&(at.unix_ms() - now.unix_ms()));
             *timeline = Arc::new(extended(timeline, (position, if is_overtaken { at } else { now })));
-            let note = (self.store().snapshot().cursor().to_string(), Vec::clone(timeline)).to_cbor();
-            // Without the note, the next start takes the orders for new. That voids more values, and never fewer.
-            if let Err(error) = self.set_note(NOTE, Some(&note)) {
-                tracing::warn!(%error, "cannot note when orders came");
-            }
+            self.note_timeline(timeline);
         }
         timeline.clone()
+    }
+
+    fn note_timeline(&self, timeline: &Timeline) {
+        let note = (self.store().snapshot().cursor().to_string(), Vec::clone(timeline)).to_cbor();
+        // Without the note, the next start takes the orders for new. That voids more values, and never fewer.
+        if let Err(error) = self.set_note(NOTE, Some(&note)) {
+            tracing::warn!(%error, "cannot note when orders came");
+        }
+    }
+
+    pub(crate) fn timeline_so_far(&self) -> Timeline {
+        let held = self.hearing().timeline.lock().clone();
+        held.map_or_else(|| self.saved_timeline().unwrap_or_default(), Arc::unwrap_or_clone)
+    }
+
+    /// For the successor of a log, where the same orders have other positions.
+    pub(crate) fn set_timeline(&self, timeline: Timeline) {
+        *self.hearing().timeline.lock() = Some(Arc::new(timeline));
+        self.hearing().is_current.store(false, Ordering::Release);
+    }
+
+    pub(crate) fn save_timeline(&self) {
+        self.hearing().timeline.lock().iter().for_each(|timeline| self.note_timeline(timeline));
     }
 
     /// None if the log has been cut since, so that its positions mean something else.

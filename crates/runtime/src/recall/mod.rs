@@ -28,6 +28,7 @@ pub(crate) use arrivals::Arrivals;
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
 pub use dry_run::{Blocking, DryRun, DryRunRest, Reached, StatusChange};
+pub(crate) use hearing::GIVEN_KEY;
 pub(crate) use hearing::Hearing;
 pub use list::{Filter, Listed, PartsPage};
 pub use survey::{Survey, Surveyed};

@@ -49,6 +49,26 @@ impl Replica {
         gather([snapshot.touch_for_holds().map_err(Into::into), self.touch_lanes(&snapshot, [RECALLS])]).map(drop)
     }
 
+    /// A tablet's log has just had a successor. The journal's lock and the store's writer are still held.
+    pub(crate) fn on_new_log(&self, new: &Snapshot) {
+        self.enter(super::ledger::Entry {
+            commits: Vec::new(),
+            moved: Vec::new(),
+            own_tip: None,
+            snapshot: new.clone(),
+        });
+        *self.lane_heads.lock() = Default::default();
+        *self.loose.lock() = Default::default();
+    }
+
+    /// Frees the room of what was derived from the old log. Nothing would take a file that stays for the new log's.
+    pub(crate) fn forget_catalogue(&self) {
+        let mut catalogue = self.catalogue.lock();
+        catalogue.forget();
+        let is_derived = |name: &&String| name.starts_with("catalogue") || *name == super::heads_file::NAME;
+        self.disk.list().iter().flatten().filter(is_derived).for_each(|name| _ = self.disk.remove(name));
+    }
+
     /// As [`Store::raise_floor`](twinlaw_store::Store::raise_floor). It waits for the archive.
     pub fn raise_floor(&self, position: LogPosition, era: &Manifest) -> Result<bool> {
         self.fetching(|| Ok(self.store.plan_rise(position, era)?))?.map_or(Ok(false), |rise| self.rise(rise))

@@ -9,7 +9,7 @@ use twinlaw_history::{Basis, Hash, cbor_struct};
 use twinlaw_store::{Disk, File};
 use xxhash_rust::xxh3::xxh3_64;
 
-const NAME: &str = "lane-heads";
+pub(super) const NAME: &str = "lane-heads";
 const DRAFT: &str = "lane-heads.new";
 const WRITE_BYTES: usize = 256 << 10;
 const SUM_BYTES: usize = size_of::<u64>();

@@ -126,7 +126,7 @@ pub struct Replica {
     notes: Mutex<notes::Notes>,
     recent: Mutex<recent::Recent>,
     /// The floor does not rise while this is shared.
-    floor_lock: parking_lot::RwLock<()>,
+    pub(crate) floor_lock: parking_lot::RwLock<()>,
     pub(crate) work_list: Mutex<Arc<WorkList>>,
     pub(crate) tablet: Option<Tablet>,
 }

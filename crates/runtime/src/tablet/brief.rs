@@ -45,6 +45,9 @@ impl Brief {
     }
 
     fn refresh(&mut self, replica: &Replica, part: &str, snapshot: &Snapshot) -> Result<()> {
+        if self.through > LogPosition::default() && snapshot.has_dropped(self.through) {
+            *self = Brief::default();
+        }
         if self.through < snapshot.position() {
             let places = snapshot.lane(part, self.through)?;
             load_in_batches(snapshot, part, &places, |place, run| self.add(replica, snapshot, place, run))?;

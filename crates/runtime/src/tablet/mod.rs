@@ -2,6 +2,7 @@
 
 mod ages;
 mod brief;
+pub(crate) mod budget;
 mod desk;
 mod group;
 mod joined;
@@ -52,6 +53,7 @@ pub(crate) struct Tablet {
     /// Its lock is taken before the journal's.
     backlog: Mutex<unsent::Backlog>,
     ages: Mutex<ages::Ages>,
+    budget: budget::Budget,
     connected: AtomicBool,
     /// Changed under the journal's lock, and read without it.
     needs_seal: AtomicBool,
@@ -99,6 +101,7 @@ impl Tablet {
             calls: group::Group::new(),
             backlog: Mutex::default(),
             ages: Mutex::default(),
+            budget: Default::default(),
             connected: AtomicBool::new(false),
             following: Mutex::default(),
             joined,

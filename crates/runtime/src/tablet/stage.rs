@@ -1,5 +1,6 @@
 //! Turns calls into runs and journal records, without yet changing what anyone can read.
 
+use super::budget::Gone;
 use super::desk::Desk;
 use super::keys::{Key, Memo, Span, key_reused};
 use super::record::{Call, Recorded};
@@ -10,7 +11,7 @@ use crate::{Code, Error, Replica, Result};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::{Entry, Time};
+use twinlaw_history::entry::{Body, Entry, Time};
 use twinlaw_history::{Basis, EntryId, Header, KeyId, Nonce, Position, limits};
 use twinlaw_laws::{Draft, Heard, RECALLS, Verdict, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
@@ -21,10 +22,14 @@ const WAITING_VALUES_MAX: usize = 64;
 /// The most parts that one call writes to. Each takes about 1.5 KiB of memory until it is sealed.
 const CALL_PARTS_MAX: usize = 200_000;
 
+const IDS_ARE_GONE: &str = "this call was saved before, and plants have its patches. Their ids are not given, since this tablet has let go of \
+                            some of its parts to stay within its disk budget";
+
 /// The calls of one write.
 pub(super) struct Stage<'a> {
     replica: &'a Replica,
     snapshot: Snapshot,
+    gone: Gone,
     saved: &'a Unsealed,
     change: Unsealed,
     records: Vec<Record>,
@@ -62,7 +67,15 @@ fn by_part(drafts: &[Draft]) -> ByPart<'_> {
 
 impl<'a> Stage<'a> {
     pub fn new(replica: &'a Replica, saved: &'a Unsealed) -> Self {
-        Stage { replica, snapshot: replica.store().snapshot(), saved, change: Unsealed::default(), records: Vec::new() }
+        let snapshot = replica.store().snapshot();
+        Stage {
+            replica,
+            gone: replica.gone(&snapshot),
+            snapshot,
+            saved,
+            change: Unsealed::default(),
+            records: Vec::new(),
+        }
     }
 
     pub fn finish(self) -> (Unsealed, Vec<Record>) {
@@ -105,8 +118,13 @@ impl<'a> Stage<'a> {
 
     pub fn add(&mut self, mut call: Call) -> Result<Recorded> {
         self.brief_drafts(&mut call)?;
-        if let Some(memo) = call.key.map(|key| self.memo(key)).transpose()?.flatten() {
-            let recorded = self.repeat(&call.drafts, memo)?;
+        if let Some(key) = call.key
+            && let Some(memo) = self.memo(key)?
+        {
+            let recorded = match memo.spans.is_empty() {
+                true => self.repeat_by_mark(&call.drafts, key.mark())?,
+                false => self.repeat(&call.drafts, memo)?,
+            };
             return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
         let (parts, mark) = (by_part(&call.drafts), call.key.map(|key| key.mark()));
@@ -131,6 +149,7 @@ impl<'a> Stage<'a> {
             if call.is_a_question {
                 continue;
             }
+            self.require_what_they_change(part, &drafts)?;
             self.replica.with_desk((part, self.lane(part)), &self.snapshot, &drafts, |desk| {
                 self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now))
             })?;
@@ -235,6 +254,41 @@ impl<'a> Stage<'a> {
         let mut report = Report::new(drafts.len());
         self.warn_of_saved(by_part(drafts), &ids, &mut report)?;
         Ok(report.finish(ids, true))
+    }
+
+    /// The same for a call whose lanes were let go of. The ids can be told only if all of those are back.
+    fn repeat_by_mark(&self, drafts: &[Draft], mark: Nonce) -> Result<Recorded> {
+        let mut share = Share { ids: vec![EntryId::default(); drafts.len()], ..Share::default() };
+        for (part, drafts) in by_part(drafts) {
+            match self.find_saved(&mut share, part, &drafts, mark) {
+                // The memo has shown that the call is the same, so its runs are not all here.
+                Err(error) if error.kind() == Code::KeyReused => {
+                    return Ok(Recorded {
+                        warnings: vec![IDS_ARE_GONE.to_owned()],
+                        repeated: true,
+                        ..Recorded::default()
+                    });
+                }
+                found => found?,
+            }
+        }
+        self.repeat(drafts, Memo { content: Default::default(), spans: share.spans })
+    }
+
+    /// A correction or an untag goes by the patches before it, and would do less than it says without them.
+    fn require_what_they_change(&self, part: &str, drafts: &[(usize, &Draft)]) -> Result<()> {
+        let mut changing = drafts.iter().filter(|(_, draft)| draft.reads_state()).peekable();
+        if changing.peek().is_none() || self.gone.loads(part)?.is_none() {
+            return Ok(());
+        }
+        let held = self.replica.with_passing_lane(part, &self.snapshot, |cached| {
+            let lane = extended(cached.all.lane(), self.lane(part))?;
+            Ok(foldhash::HashSet::from_iter(lane.runs().iter().flat_map(|it| it.run.entries()).map(|(at, _)| at.id)))
+        })?;
+        match changing.all(|(_, draft)| matches!(draft.given().body, Body::Correct(it) if held.contains(&it.target))) {
+            true => Ok(()),
+            false => self.gone.refuse(part, "correct or untag what was recorded on it"),
+        }
     }
 
     /// The client of a repeat may never have seen the first answer's warnings.

@@ -5,6 +5,7 @@
 //!
 //! A part that has joined a list is in the same doubt until it is served. If others have written to it, it is shown as old, with
 //! a warning. If it has only the tablet's own patches, it would pass for a new part, so it is withheld.
+//! So is a part that the tablet has let go of for its [budget](super::budget).
 
 use super::joined::Growth;
 use crate::read::Reader;
@@ -16,7 +17,7 @@ use twinlaw_store::Snapshot;
 
 /// As of one snapshot.
 #[derive(Default)]
-pub(crate) struct Withheld(Option<Wait>);
+pub(crate) struct Withheld(Option<Wait>, super::budget::Gone);
 
 struct Wait {
     list: Arc<WorkList>,
@@ -49,6 +50,9 @@ impl Withheld {
     }
 
     pub fn has(&self, part: &str) -> Result<bool> {
+        if self.1.loads(part)?.is_some() {
+            return Ok(true);
+        }
         let Some(Wait { list, growth, own, log, .. }) = &self.0 else { return Ok(false) };
         match log.as_ref().filter(|_| !own.contains(part) && has_joined(list, growth, part)) {
             Some(log) => Ok(!log.lane(part, Default::default())?.is_empty()),
@@ -57,6 +61,7 @@ impl Withheld {
     }
 
     pub fn refuse(&self, part: &str) -> Result<()> {
+        self.1.refuse(part, "show it")?;
         let Some(wait) = &self.0 else { return Ok(()) };
         if !self.has(part)? {
             return Ok(());
@@ -93,15 +98,19 @@ impl Reader<'_> {
     }
 
     fn withheld_among(&self, only: Option<&str>) -> Result<Withheld> {
+        Ok(Withheld(self.wait_among(only)?, self.replica.gone(&self.snapshot)))
+    }
+
+    fn wait_among(&self, only: Option<&str>) -> Result<Option<Wait>> {
         let replica = self.replica;
-        let Some(tablet) = &replica.tablet else { return Ok(Withheld(None)) };
+        let Some(tablet) = &replica.tablet else { return Ok(None) };
         let (growth, list) = {
             let joined = tablet.joined.lock();
             (joined.clone(), replica.work_list())
         };
         let is_whole = *list == WorkList::All;
         let cause = if is_whole { replica.part_without_pack(self)? } else { None };
-        let Some(growth) = growth.or_else(|| cause.is_some().then(Default::default)) else { return Ok(Withheld(None)) };
+        let Some(growth) = growth.or_else(|| cause.is_some().then(Default::default)) else { return Ok(None) };
         let is_new = |part: &&str| has_joined(&list, &growth, part);
         if cause.is_some() || (!is_whole && growth.may_be_halved) {
             let unsealed = match only {
@@ -109,16 +118,16 @@ impl Reader<'_> {
                 None => self.unsealed_parts(0).collect(),
             };
             let own = unsealed.into_iter().filter(is_new).map(str::to_owned).collect();
-            return Ok(Withheld(Some(Wait { own, list, growth, cause, log: Some(self.snapshot.clone()) })));
+            return Ok(Some(Wait { own, list, growth, cause, log: Some(self.snapshot.clone()) }));
         }
-        let (WorkList::Parts(parts), mut own) = (&*list, BTreeSet::new()) else { return Ok(Withheld(None)) };
+        let (WorkList::Parts(parts), mut own) = (&*list, BTreeSet::new()) else { return Ok(None) };
         let asked = only.map_or_else(|| parts.iter().map(String::as_str).collect(), |part| vec![part]);
         for part in asked.into_iter().filter(is_new) {
             let is_held = self.unsealed(part).is_some() || !self.snapshot.lane(part, Default::default())?.is_empty();
             own.extend((is_held && !self.has_others_runs(part)?).then(|| part.to_owned()));
         }
         let waits = !own.is_empty() && self.shows_others_runs(parts)?;
-        Ok(Withheld(waits.then_some(Wait { own, list, growth, cause, log: None })))
+        Ok(waits.then_some(Wait { own, list, growth, cause, log: None }))
     }
 
     /// With none, there is nothing that a part could lack the other half of.

@@ -51,7 +51,8 @@ impl Replica {
         self.work_list.lock().clone()
     }
 
-    /// Durably replaces the work list. Lanes that are no longer followed stay readable, as they last stood.
+    /// Durably replaces the work list. Lanes that are no longer followed stay readable as they last stood, until
+    /// the tablet needs their room.
     pub fn set_work_list(&self, list: WorkList) -> Result<()> {
         if list == WorkList::All && self.role() == Role::Plant {
             return Ok(());
@@ -61,6 +62,7 @@ impl Replica {
         if *self.work_list() == list {
             return Ok(());
         }
+        self.prepare_budget_for(&list)?;
         if list == WorkList::All {
             self.expect_loose_heads()?;
         }

@@ -80,13 +80,18 @@ impl Checker {
             }
             Ok(read) => Some(read),
         };
+        demand!("budget", !self.must_refuse(node, part), "{node} has let go of {part}, and reads it as new or absent");
         if shown.is_some() {
             self.check_no_half(world, node, part);
         }
         let (machine, nothing) = (&self.machines[&node], HashSet::default());
         let shown = shown.as_ref().map_or(&nothing, |read| &read.ids);
         for (_, id) in machine.saved.iter().flat_map(|saved| &saved.patches).filter(|(of, _)| of == part) {
-            demand!("P1", shown.contains(id), "{node} does not show {id:?} of {part}, which it acknowledged");
+            demand!(
+                "P1",
+                shown.contains(id) || machine.holdings.is_gone(&id.0),
+                "{node} does not show {id:?} of {part}, which it acknowledged"
+            );
         }
         for id in machine.holdings.runs().filter(|run| run.part == part).flat_map(|run| &run.ids) {
             demand!("P4", shown.contains(id), "{node} does not show {id:?} of {part}, which it admitted");

@@ -9,8 +9,22 @@ use twinlaw_history::{Hash, Role, SealId};
 use twinlaw_runtime::Replica;
 use twinlaw_store::{LogPosition, MemoryDisk, Snapshot, Store};
 
+/// All that a tablet's present disk has let go of for its budget. Some may have come back.
+#[derive(Clone, Default)]
+pub(super) struct LetGo {
+    /// Where its log begins.
+    pub floor: Option<LogPosition>,
+    pub things: HashSet<Thing>,
+    /// Those that any earlier log had.
+    pub seals: BTreeSet<SealId>,
+    pub parts: BTreeSet<String>,
+    /// Those of the parts that it has not followed since.
+    pub unlisted: BTreeSet<String>,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Holdings {
+    pub let_go: LetGo,
     read_to: LogPosition,
     pub log: Vec<Rc<PackFacts>>,
     pub seals: BTreeSet<SealId>,
@@ -65,6 +79,11 @@ impl Holdings {
         let logged = packs.into_iter().map(|(_, pack)| pack);
         let logged = logged.filter(|(pack, _)| pack.id().is_none_or(|id| !archived.contains(&id)));
         old.into_iter().map(|pack| (pack, false)).chain(logged).collect()
+    }
+
+    /// Whether it has let go of this, and not got it back.
+    pub fn is_gone(&self, thing: &Thing) -> bool {
+        self.let_go.things.contains(thing) && !self.things.contains(thing)
     }
 
     pub fn add(&mut self, pack: Rc<PackFacts>) {

@@ -19,12 +19,14 @@
 //! | `pieces` | no piece of a shift or an order is shown until the whole is gone for good |
 //! | `delivery` | a status claims no delivery that has not happened, and a backup restores |
 //! | `eras` | a plant drops only what attested eras have, in enough places |
+//! | `budget` | a tablet lets go only of what two sites have, and never shows it as new |
 //! | `convergence` | in the end every node has all that it should |
 
 mod agreement;
 mod answers;
 mod basis;
 mod blind;
+mod budget;
 mod convergence;
 pub(crate) mod cost;
 mod delivery;
@@ -215,7 +217,13 @@ impl Checker {
         let was_whole = std::mem::replace(&mut machine.is_whole, *replica.work_list() == WorkList::All);
         let went_back = was_whole && !machine.is_whole;
         let was_waiting = went_back && machine.has_run_without_pack();
-        let earlier = restarted.then(|| std::mem::take(&mut machine.holdings));
+        let floor = replica.store().snapshot().succeeded_at();
+        let has_new_log = floor != machine.holdings.let_go.floor;
+        let mut earlier = (restarted || has_new_log).then(|| std::mem::take(&mut machine.holdings));
+        if let Some(Holdings { let_go, seals, .. }) = earlier.as_ref().filter(|_| floor.is_some()) {
+            machine.holdings.let_go = holdings::LetGo { floor, seals: &let_go.seals | seals, ..let_go.clone() };
+        }
+        machine.holdings.let_go.unlisted.retain(|part| !replica.work_list().follows(part));
         if restarted {
             (machine.started_ms, machine.ready_ms) = (world.now_ms(), None);
         }
@@ -238,7 +246,7 @@ impl Checker {
                 self.first_shelved_ms.entry(run.ids[0]).or_insert(world.now_ms());
             }
         }
-        if restarted || !unshelved.is_empty() {
+        if restarted || has_new_log || !unshelved.is_empty() {
             self.machine(node).forget_what_is_gone();
         }
         if went_back {
@@ -246,9 +254,14 @@ impl Checker {
         }
         new_packs.iter().for_each(|pack| self.check_adoptions(world, node, pack));
         whole::check_tips(node, &self.machines[&node]);
+        if let Some(earlier) = earlier.as_mut().filter(|_| has_new_log) {
+            self.check_let_go(world, node, earlier);
+        }
         self.check_calls_sealed_whole(node);
         if let Some(earlier) = earlier {
-            self.check_recovery(world, node, &earlier);
+            if restarted {
+                self.check_recovery(world, node, &earlier);
+            }
             unshelved.extend(earlier.shelved().cloned());
         }
         self.check_unshelved(node, &unshelved);

@@ -93,10 +93,16 @@ impl Checker {
         self.note_losses_of(|_| true, |_| true);
     }
 
-    fn note_losses_of(&mut self, may_go: impl Fn(&Thing) -> bool, pack_may_go: impl Fn(&SealId) -> bool) {
+    pub(super) fn note_losses_of(&mut self, may_go: impl Fn(&Thing) -> bool, pack_may_go: impl Fn(&SealId) -> bool) {
         let (mut packs, mut things) = (BTreeSet::new(), HashSet::default());
         for machine in self.machines.values() {
-            things.extend(machine.saved.iter().flat_map(|saved| saved.things()));
+            things.extend(
+                machine
+                    .saved
+                    .iter()
+                    .flat_map(|saved| saved.things())
+                    .filter(|it| !machine.holdings.let_go.things.contains(it)),
+            );
             let logged = machine.holdings.log.iter().filter(|_| machine.is_whole);
             things.extend(logged.flat_map(|pack| &pack.blobs));
             for pack in machine.copies().filter(|pack| pack.id().is_none_or(|id| packs.insert(id))) {
@@ -118,7 +124,11 @@ impl Checker {
         let unsealed: HashSet<_> = earlier.in_memory.iter().flat_map(|pack| pack.things()).collect();
         let is_kept = |thing| held.things.contains(thing) || unsealed.contains(thing);
         demand!("P1", earlier.things.iter().all(is_kept), "{node} restarted without something that it had shown");
-        for id in saved.iter().flat_map(|saved| &saved.photos).filter(|id| !held.things.contains(&id.0)) {
+        for id in saved
+            .iter()
+            .flat_map(|saved| &saved.photos)
+            .filter(|id| !held.things.contains(&id.0) && !held.is_gone(&id.0))
+        {
             demand!(
                 "P1",
                 world.fetching(node, |it| it.photo(*id)).is_ok(),

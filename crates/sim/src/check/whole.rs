@@ -12,7 +12,12 @@ use twinlaw_runtime::WorkList;
 pub(super) fn check_causes(node: NodeId, machine: &Machine, pack: &PackFacts) {
     let held = &machine.holdings;
     if let Some(previous) = pack.seal.as_ref().and_then(|seal| seal.previous) {
-        demand!("P3", held.seals.contains(&previous), "{node} admitted a pack before its previous seal {previous:?}");
+        let is_own_stump = pack.writer() == Some(machine.writer) && held.let_go.seals.contains(&previous);
+        demand!(
+            "P3",
+            held.seals.contains(&previous) || is_own_stump,
+            "{node} admitted a pack before its previous seal {previous:?}"
+        );
     }
     let mut earlier: HashSet<_> = pack.blobs.iter().copied().collect();
     for run in &pack.runs {
@@ -63,7 +68,9 @@ impl Checker {
         };
         let has_joined =
             replica.work_list().follows(part) && replica.list_before_growth().is_some_and(|old| !old.follows(part));
-        machine.role == Role::Tablet && waits && has_joined
+        let is_back =
+            replica.work_list().follows(part) && !has_joined && machine.holdings.runs().any(|run| run.part == part);
+        (machine.role == Role::Tablet && waits && has_joined) || (self.has_let_go_of(node, part) && !is_back)
     }
 
     /// A tablet has just shown this part. If it follows everything, or the part is on its list with only its own patches, it must

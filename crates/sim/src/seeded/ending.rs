@@ -56,6 +56,7 @@ impl Run {
         self.check.tally.add("seeds that end with orphans", self.check.has_orphans().into());
         self.give_up_orphans();
         self.check_archived();
+        self.check_budgets();
         self.go_quiet();
         self.measure_syncs();
         self.retire_and_return();
@@ -384,7 +385,8 @@ impl Run {
     fn measure_syncs(&mut self) {
         let (offline, plant) = (self.offline_tablets(), self.plants[self.rng.usize(..self.plants.len())]);
         let mut alone = offline.into_iter().filter(|tablet| self.world.config(*tablet).peers.is_empty());
-        let Some(tablet) = alone.next() else { return };
+        // A tablet that is over its budget has questions of its own to ask.
+        let Some(tablet) = alone.next().filter(|_| !self.shape.has_budgets) else { return };
         // Another tablet could hand it a pack between two of these syncs.
         self.tablets.iter().for_each(|other| self.world.cut(tablet, *other));
         self.measure_syncs_of(tablet, plant);

@@ -2,6 +2,7 @@
 
 mod between_syncs;
 mod blind;
+mod budgets;
 mod ending;
 mod eras;
 mod fallback;

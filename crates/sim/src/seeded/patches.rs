@@ -211,7 +211,17 @@ impl Run {
         let lines: String = patches.iter().map(|patch| format!("{patch}\n")).collect();
         let answer = self.world.record_with_key(tablet, &lines, has_key.then_some(&*key));
         tracing::info!("{tablet} records call {key} of {} bytes: {:?}", lines.len(), answer.as_ref().map(|it| &it.ids));
+        let mut gone = patches.iter().filter(|patch| self.check.has_let_go_of(tablet, part_of(patch))).peekable();
+        let (has_gone, changes_gone) =
+            (gone.peek().is_some(), gone.any(|it| it["kind"] == "correct" || it["kind"] == "untag"));
         let recorded = match (answer, ids) {
+            (Err(error), None) if changes_gone && error.kind() == Code::Deferred => {
+                self.work.calls[index].is_forgotten = true;
+                return self.check.tally.add("budgets: corrections and untags refused", 1);
+            }
+            (Ok(again), _) if has_gone && again.repeated && again.ids.is_empty() => {
+                return self.check.tally.add("budgets: repeats answered with no ids", 1);
+            }
             // It knows of a copy from another disk, and has not fetched all of that.
             (Err(error), _) if has_copies => return self.check.check_error(tablet, &error, &[Code::BasisNotHeld]),
             (Err(error), _) => return self.check.check_error(tablet, &error, &[]),

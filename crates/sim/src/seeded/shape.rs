@@ -27,6 +27,7 @@ pub(super) struct Shape {
     pub sudden_odds: Option<u32>,
     pub loses_disks: bool,
     pub has_eras: bool,
+    pub has_budgets: bool,
     /// How many more times the work may be more than a batch takes.
     pub overflows: u8,
     pub theme: Option<Theme>,
@@ -62,8 +63,13 @@ impl Shape {
         for action in super::eras::FAULTS.iter().filter(|_| has_eras) {
             deck.extend(std::iter::repeat_n(*action, among(rng, &[0, 0, 3, 8])));
         }
+        let has_budgets = theme == Some(Theme::Budgets);
+        for action in super::budgets::WORK.iter().filter(|_| has_budgets) {
+            deck.extend(std::iter::repeat_n(*action, deck.len() / among(rng, &[6, 16])));
+        }
         Shape {
             has_eras,
+            has_budgets,
             actions: if rng.u8(..8) == 0 { rng.usize(60..150) } else { rng.usize(15..60) },
             parts: rng.usize(1..6),
             failure_odds: among(rng, &[4, 20, 100]),
@@ -109,6 +115,7 @@ impl Run {
         self.tablets = (0..tablets).map(|index| self.enrol(&format!("tablet-{index}"), Role::Tablet)).collect();
         self.draw_sites();
         self.draw_archives();
+        self.draw_budgets();
         let is_mesh = self.rng.bool();
         for (index, plant) in self.plants.clone().into_iter().enumerate().filter(|_| plants > 1) {
             // In a tree the first plant often has no peer, like that of a fleet that grew from one.
@@ -127,6 +134,7 @@ impl Run {
         self.world.nodes().for_each(|node| self.start(node));
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_work_list(tablet, true));
         self.look_at_all();
+        self.await_whole_fleet();
         // Most fleets are up before the work begins.
         let warm_up_ms = among(&mut self.rng, &[0, 2_000, 6_000, 6_000]);
         for _ in 0..warm_up_ms / 500 {
@@ -139,7 +147,7 @@ impl Run {
     fn draw_sites(&mut self) {
         let is_large = self.plants.len() > 5;
         self.check.tally.add("seeds with over five plants", is_large.into());
-        if is_large == self.one_in(6) {
+        if (is_large || self.shape.has_budgets) == self.one_in(6) {
             return;
         }
         self.check.tally.add("seeds with sites", 1);

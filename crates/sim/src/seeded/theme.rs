@@ -17,6 +17,8 @@ pub enum Theme {
     Sites,
     /// Tiny eras, faulty archives, and plants that fall behind them.
     Eras,
+    /// Tablets with tiny disk budgets, whose lists keep changing.
+    Budgets,
 }
 
 impl Theme {
@@ -40,6 +42,7 @@ impl Theme {
             Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
             Theme::Sites => &["site cut off", "site without power", "site destroyed", "rollback beside a keeper"],
             Theme::Eras => &["wipe", "restore", "partition", "power loss in a job"],
+            Theme::Budgets => &["site cut off", "full disk", "failing writes", "power loss in a job"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
         };
         action.strip_prefix("fault: ").is_some_and(|fault| faults.contains(&fault))

@@ -62,7 +62,8 @@ impl Run {
         let whole = if is_first { self.one_in(4) } else { was_whole != self.one_in(6) };
         let all = 0..self.shape.parts + self.shape.actions / ACTIONS_PER_PART;
         let parts = all.filter(|_| !self.one_in(3)).map(|index| format!("P{index}")).collect();
-        let list = if whole { WorkList::All } else { WorkList::Parts(parts) };
+        let can_be_whole = self.world.replica(tablet).store().snapshot().succeeded_at().is_none();
+        let list = if whole && can_be_whole { WorkList::All } else { WorkList::Parts(parts) };
         tracing::info!("{tablet} follows {list:?}");
         if let Err(error) = self.world.set_work_list(tablet, list) {
             self.check.check_error(tablet, &error, &[]);

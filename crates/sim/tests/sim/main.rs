@@ -2,6 +2,7 @@ mod adopting;
 mod ages;
 mod backlog;
 mod beats;
+mod budgets;
 mod causes;
 mod clones;
 mod cold;

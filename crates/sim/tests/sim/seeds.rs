@@ -59,6 +59,18 @@ fn the_first_seeds_with_eras_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_budgets_keep_every_promise() {
+    let mut tally = Tally::default();
+    for seed in 0..30 {
+        println!("seed {seed}");
+        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Budgets)).tally);
+    }
+    for wanted in ["budgets: parts that came back", "budgets: repeats answered with no ids"] {
+        assert!(tally.count(wanted) > 0, "no seed had {wanted}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
         // Another thread has other hashers and other compression contexts.

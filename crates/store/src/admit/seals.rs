@@ -28,6 +28,12 @@ impl Seals {
             for (index, seal) in packs.clone().filter_map(|index| Some((index, facts.packs[index].seal?))) {
                 let writer = seal.writer;
                 wanted[index] = first[&(writer, seal.tip)] == index && !held.holds_seal(writer, seal.tip).known()?;
+                // A first pack may be one that was let go of, and would then pass for a fork.
+                if wanted[index] && seal.previous.is_none() && held.stump_tip(writer, 0).is_some() {
+                    gap = Some(Missing::Seal { writer, tip: seal.tip });
+                    wanted[packs].fill(false);
+                    break;
+                }
                 let Some(tip) = seal.previous.filter(|_| wanted[index]) else { continue };
                 let bringer = first.get(&(writer, tip));
                 if bringer.is_some_and(|pack| (packs.start..index).contains(pack))

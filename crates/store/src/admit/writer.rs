@@ -50,7 +50,7 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
-    fn new(log: &Log, options: &Options) -> Committer {
+    pub fn new(log: &Log, options: &Options) -> Committer {
         let (extent, sampler) = (log.extent(), Sampler::new(options.first_dictionary_packs));
         let closed_at = extent.closed.last().unwrap_or(&extent.floor).position;
         Committer { touched: HashMap::default(), sampler, stretch_start: closed_at, closed_at, carried: None }
@@ -145,6 +145,7 @@ impl<'a> Writer<'a> {
     /// writes it. It is visible and not durable, so the caller must keep a durable copy for as long as [`Store::has_unsaved`].
     pub fn begin_in_memory(&mut self) -> Result<()> {
         assert!(self.open.is_none(), "no batch has begun");
+        self.store.require_one_log()?;
         self.or_undo(Writer::settle)?;
         self.store.pipeline.appender.lock().begin_in_memory()?;
         (self.has_used_disk, self.in_memory) = (true, true);
@@ -158,6 +159,7 @@ impl<'a> Writer<'a> {
     /// The open batch, or else a new one.
     fn batch(&mut self) -> Result<&mut OpenBatch> {
         if self.open.is_none() {
+            self.store.require_one_log()?;
             let start = match self.working.appended().is_durable() {
                 true => self.store.pipeline.appender.lock().begin().inspect_err(|_| self.has_used_disk = true)?,
                 false => self.working.state().commit.after_mark(),
@@ -199,6 +201,7 @@ impl<'a> Writer<'a> {
 
     /// If the disk refuses, the last file goes on, and the next batch tries again.
     fn close_if_due(&mut self) -> Result<()> {
+        self.store.require_one_log()?;
         let stretch_bytes = self.working.position().0.saturating_sub(self.committer.stretch_start);
         if self.open.is_none() && self.log().is_due_to_close(stretch_bytes) {
             self.or_undo(Writer::settle)?;

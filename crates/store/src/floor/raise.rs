@@ -18,7 +18,7 @@ fn refused<T>(why: String) -> Result<T> {
 
 impl Snapshot {
     /// A chain as it was at a position at or above the floor. Branches are numbered in log order, so it has the first ones.
-    fn chain_before(&self, writer: WriterId, chain: &Chain, position: LogPosition) -> Result<Chain> {
+    pub(crate) fn chain_before(&self, writer: WriterId, chain: &Chain, position: LogPosition) -> Result<Chain> {
         let mut before = Chain::default();
         for (index, branch) in chain.branches.iter().enumerate() {
             let dropped = self.dropped_tip(writer, index);

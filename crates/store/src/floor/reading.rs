@@ -48,7 +48,8 @@ impl Snapshot {
 
     /// The last seal below the floor on a branch.
     pub(crate) fn dropped_tip(&self, writer: WriterId, branch: usize) -> Option<Tip> {
-        Some(self.floor.as_ref()?.dropped(writer)?.branches.get(branch)?.tip)
+        let Some(floor) = &self.floor else { return self.stump_tip(writer, branch) };
+        Some(floor.dropped(writer)?.branches.get(branch)?.tip)
     }
 
     /// Whether a seal that the archive has is below the floor, and so not in the log.
@@ -89,7 +90,7 @@ impl Snapshot {
 
     /// As [`Snapshot::old_seal`], but never cold for the last seal below the floor, which many peers and packs name.
     pub(crate) fn old_branch(&self, writer: WriterId, tip: Tip) -> Result<Option<usize>> {
-        match self.floor.as_ref().and_then(|floor| floor.dropped(writer)?.branch_ending_at(tip)) {
+        match self.dropped_tips(writer).iter().position(|dropped| *dropped == tip) {
             None => Ok(self.old_seal(writer, tip)?.map(|(branch, _)| branch)),
             branch => Ok(branch),
         }

@@ -182,6 +182,13 @@ impl Log {
         Ok(())
     }
 
+    /// Another log has taken this one's place from `floor` on. Every later read of this one fails.
+    pub fn retire(&self, floor: u64) {
+        let _no_opening = self.listing.lock();
+        self.floor_position.store(floor, SeqCst);
+        self.files.write().clear();
+    }
+
     /// Finishes a drop that a crash cut short.
     pub(super) fn remove_dropped_files(&self) -> Result<()> {
         for file in self.disk.list()? {

@@ -151,6 +151,9 @@ impl Snapshot {
         let branch = self.branch_of(writer, tip)?.filter(|_| (1..=tip.number.0).contains(&number.0));
         let Some((chain, branch)) = self.chain(writer).zip(branch) else { return Ok(None) };
         let branch = chain.ancestor_branch(branch, number);
+        if let Some(last) = self.stump_tip(writer, branch).filter(|last| number <= last.number) {
+            return Ok((number == last.number).then_some(last));
+        }
         if let Some((tip, _)) = self.old_seal_on(writer, branch, number)? {
             return Ok(Some(tip));
         }
@@ -246,6 +249,7 @@ impl Walk {
         for (writer, seals) in theirs {
             let Some(chain) = held.chain(writer) else { continue };
             for (branch, first) in chain.first_lacked(seals).into_iter().enumerate() {
+                let first = held.stump_tip(writer, branch).map_or(first, |last| first.max(last.number.0 + 1));
                 let numbers = first..chain.branches[branch].tip.number.0 + 1;
                 stretches.push(Stretch { writer, branch, numbers, positions: Vec::new().into_iter() });
             }

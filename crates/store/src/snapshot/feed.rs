@@ -82,7 +82,8 @@ impl Snapshot {
         &self,
         range: Range<LogPosition>,
     ) -> impl Iterator<Item = Result<(LogPosition, Bytes)>> + Send + use<> {
-        let (held, mut next, end) = (self.clone(), range.start, range.end.min(self.position()));
+        let start = self.succeeded_at().filter(|_| range.start == LogPosition(0)).unwrap_or(range.start);
+        let (held, mut next, end) = (self.clone(), start, range.end.min(self.position()));
         let mut ahead = ReadAhead::default();
         std::iter::from_fn(move || {
             while next < end {
@@ -98,6 +99,25 @@ impl Snapshot {
             }
             None
         })
+    }
+
+    /// Calls `visit` with the key and value of each memo between two positions that this store gave out, in log order.
+    pub fn visit_memos(
+        &self,
+        range: Range<LogPosition>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut ahead, mut at) = (ReadAhead::default(), range.start);
+        while at < range.end {
+            let (header, payload) = self.record_ahead(&mut ahead, at)?;
+            if header.kind == crate::log::Kind::Note {
+                let (key, value): (Bytes, Bytes) =
+                    twinlaw_history::cbor::Codec::from_cbor(&payload).map_err(|_| self.damaged(at))?;
+                visit(&key, &value)?;
+            }
+            at.0 += header.record_bytes();
+        }
+        Ok(())
     }
 
     /// The packs after the one at `position` that were committed with it. It ends after an error.
@@ -168,6 +188,9 @@ impl Snapshot {
 
     /// Whether this log is the one that a cursor was taken from, or grew from it.
     pub fn continues(&self, cursor: &Cursor) -> Result<bool> {
+        if *cursor == Cursor::default() && self.succeeded_at().is_some() {
+            return Ok(true);
+        }
         Ok(cursor.log.position <= self.state.commit.position && self.shared.packs.log.reaches(cursor.log)?)
     }
 

@@ -22,6 +22,7 @@ use crate::floor::Floor;
 use crate::index::{Bucket, Keys, Row, Topic};
 use crate::packs::{Opened, Packs};
 use crate::state::State;
+use crate::successor::Stump;
 use crate::{Disk, Error, Holding, LogPosition, Lookup, Missing, Outcome, Result, Verified};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -38,6 +39,8 @@ pub(crate) struct Shared {
     pub keys: Keys,
     pub packs: Packs,
     pub blocks: Arc<Blocks>,
+    /// With the log's floor, if this is a tablet that has let go of history.
+    pub stump: Option<(crate::log::End, Stump)>,
     pub signers: Signers,
     pub holding: Mutex<Holding>,
     pub damage: Mutex<holes::Damages>,
@@ -48,6 +51,26 @@ pub(crate) struct Shared {
     pub absent: Mutex<HashMap<(u64, Position), LogPosition>>,
     /// Entries that were asked for at a false height.
     pub false_heights: Mutex<std::collections::BTreeSet<Position>>,
+}
+
+impl Shared {
+    pub fn new(log: &Arc<crate::log::Log>, options: &crate::Options, keys: Keys, blocks: Arc<Blocks>) -> Arc<Shared> {
+        Arc::new(Shared {
+            fleet: options.fleet,
+            is_tablet: options.is_tablet,
+            keys,
+            packs: Packs::new(log.clone(), options),
+            blocks,
+            stump: Stump::of(log).map(|stump| (log.floor(), stump)),
+            signers: twinlaw_history::Signers::new(options.signers),
+            holding: Mutex::new(options.holding),
+            damage: Mutex::default(),
+            rebuilds: Mutex::default(),
+            index_damaged: false.into(),
+            absent: Mutex::default(),
+            false_heights: Mutex::default(),
+        })
+    }
 }
 
 /// A consistent view of a store. It is cheap to take and to clone, and holds no lock. While it lives, it keeps the
@@ -123,7 +146,7 @@ impl Snapshot {
     }
 
     pub fn log_bytes(&self) -> u64 {
-        self.state.position
+        self.state.position - self.succeeded_at().unwrap_or_default().0
     }
 
     /// The index's size on disk, with what is still in memory counted as it will be written.
@@ -154,6 +177,7 @@ impl Snapshot {
             Missing::Entry { part, position } => self.find(part, *position)?.map(|place| place.position),
             Missing::Plan(plan) => self.plan_at(*plan)?.map(|(position, _)| position),
             Missing::Unfetched => return Err(Error::Missing(Missing::Unfetched)),
+            Missing::Enrolment(writer) if self.stump_tip(*writer, 0).is_some() => None,
             Missing::Enrolment(writer) => {
                 self.chain(*writer).map(|_| self.branch_positions(*writer, 0, 1, 1)).transpose()?.map(|first| first[0])
             }
@@ -215,7 +239,7 @@ impl Snapshot {
 
     /// 0 if there is no floor.
     pub fn floor_position(&self) -> LogPosition {
-        self.floor.as_ref().map_or(LogPosition(0), |floor| floor.position())
+        self.floor.as_ref().map(|floor| floor.position()).or(self.succeeded_at()).unwrap_or_default()
     }
 
     /// In log order, from the floor up.

@@ -113,6 +113,10 @@ impl Maintainer {
             .try_for_each(|name| self.disk.remove(name))?)
     }
 
+    pub fn flushed(&self) -> &State {
+        &self.flushed
+    }
+
     /// How much of the log the checkpoint on disk covers.
     pub fn saved_position(&self) -> Option<u64> {
         (!self.unsaved && !self.abandoned).then_some(self.flushed.commit.position)

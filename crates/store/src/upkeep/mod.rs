@@ -13,7 +13,7 @@ mod writers;
 pub(crate) use aside::after_earlier_losses;
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use maintainer::{Maintainer, is_due, unflushed_share};
-pub(crate) use replay::replay;
+pub(crate) use replay::{Group, replay};
 pub(crate) use salvage::Salvage;
 pub use salvage::TOKENS_MEMO;
 pub(crate) use survey::Survey;

@@ -57,16 +57,38 @@ pub(crate) fn replay(
     }
 }
 
-struct Group {
+/// Packs that were verified earlier.
+pub(crate) struct Group {
     records: Vec<Range<u64>>,
     facts: Facts,
     spool: Spool,
 }
 
 impl Group {
-    fn apply(self, held: &mut Snapshot) -> Result<()> {
-        let suffix = Verified::new(self.facts, self.spool.into(), Hash::default(), Vec::new());
-        Plan::replayed(held, &suffix)?.apply(held, &self.records).map(drop)
+    pub fn new(held: &Snapshot) -> Group {
+        Group { records: Vec::new(), facts: Facts::new(held.keys(), held.fleet()), spool: Spool::in_memory() }
+    }
+
+    pub fn add(&mut self, pack: Vec<u8>) -> Result<()> {
+        let Group { facts, spool, .. } = self;
+        spool.append_pack(&pack)?;
+        let pack = Pack::parse(pack.into(), facts.fleet)?;
+        facts.begin_pack(&pack)?;
+        pack.visit(|index, item| match item {
+            twinlaw_history::Item::Enrolment(enrolment) if enrolment.fleet() != facts.fleet => {
+                Err(Error::other_fleet(enrolment.fleet()))
+            }
+            item => facts.add(index, item),
+        })
+    }
+
+    pub fn into_suffix(self) -> Verified {
+        Verified::new(self.facts, self.spool.into(), Hash::default(), Vec::new())
+    }
+
+    fn apply(mut self, held: &mut Snapshot) -> Result<()> {
+        let records = std::mem::take(&mut self.records);
+        Plan::replayed(held, &self.into_suffix())?.apply(held, &records).map(drop)
     }
 }
 
@@ -91,19 +113,9 @@ fn apply(held: &mut Snapshot, records: Vec<Record>) -> Result<()> {
             held.apply_record(Topic::Dictionary, &[], range)?;
             continue;
         }
-        let new =
-            || Group { records: Vec::new(), facts: Facts::new(held.keys(), held.fleet()), spool: Spool::in_memory() };
-        let Group { facts, spool, records } = group.get_or_insert_with(new);
-        records.push(range);
-        spool.append_pack(&payload)?;
-        let pack = Pack::parse(payload.into(), held.fleet())?;
-        facts.begin_pack(&pack)?;
-        pack.visit(|index, item| match item {
-            twinlaw_history::Item::Enrolment(enrolment) if enrolment.fleet() != facts.fleet => {
-                Err(Error::other_fleet(enrolment.fleet()))
-            }
-            item => facts.add(index, item),
-        })?;
+        let group = group.get_or_insert_with(|| Group::new(held));
+        group.records.push(range);
+        group.add(payload)?;
     }
     group.map_or(Ok(()), |group| group.apply(held))
 }

@@ -107,6 +107,11 @@ impl Fetched {
 
     /// Reads on in the log, as far as `until`. True if there is more to read.
     pub fn step(&mut self, host: &dyn Host, list: &Arc<WorkList>, until: LogPosition) -> Result<bool, Error> {
+        if self.read > LogPosition(0) && host.store().snapshot().has_dropped(self.read) {
+            // Rounds go on counting, since a check that is under way has one.
+            *self =
+                Fetched { summary: Summary { round: self.summary.round, ..Summary::default() }, ..Fetched::default() };
+        }
         self.set_list(list);
         let (log, mut followed, mut former) = (host.store().snapshot(), Found::default(), Found::default());
         let mut next = until.max(self.read);

@@ -85,6 +85,18 @@ impl SiteMap {
         if without_me.len() > with_me.len() { without_me } else { with_me }
     }
 
+    /// Those of the `others` that must have some history besides `me`, for it to be at two sites if there are two. That is the
+    /// first one `in_reach` that stands apart, or else all that may do so. Only if all are known to be mates will one of those do.
+    pub fn sureties(&self, me: WriterId, others: &[WriterId], in_reach: &[WriterId]) -> Vec<WriterId> {
+        let mut in_reach = in_reach.iter().copied().filter(|plant| others.contains(plant));
+        let unplaced = Vec::from_iter(others.iter().copied().filter(|other| !self.are_together(me, *other)));
+        match in_reach.clone().find(|plant| self.are_apart(me, *plant)) {
+            Some(elsewhere) => vec![elsewhere],
+            None if unplaced.is_empty() => Vec::from_iter(in_reach.next()),
+            None => unplaced,
+        }
+    }
+
     /// The name that an operator has given to this plant's site, here or at a mate.
     pub fn name_of(&self, plant: WriterId) -> Option<&String> {
         let mates = self.names.iter().filter(|(other, _)| self.are_together(plant, **other));

@@ -72,6 +72,16 @@ impl Core {
         self.plant.keepers.sites.map.are_apart(a, b)
     }
 
+    /// Puts tablets' questions to the plants that must have some history too, before a tablet lets go of it.
+    pub(in crate::core) fn ask_sureties(&mut self) {
+        let (me, others) = (self.replica.identity().enrolment(), self.exchange.other_plants());
+        let others = Vec::from_iter(others.iter().filter(|(_, name)| *name != me.name()).map(|(id, _)| *id));
+        // A plant that is starting or joining may not know the whole fleet.
+        let (map, knows_fleet) = (&self.plant.keepers.sites.map, self.replica.is_ready() && self.exchange.counts());
+        self.exchange
+            .ask_sureties(|in_reach| if knows_fleet { map.sureties(me.id(), &others, in_reach) } else { Vec::new() });
+    }
+
     pub(super) fn look_at_sites(&mut self) {
         if self.replica.is_ready() {
             self.map_sites();
@@ -94,6 +104,8 @@ impl Core {
                 .chain(sites.own.iter().map(|own| (me, Some(own))));
             sites.map = SiteMap::new(&BTreeMap::from_iter(plants));
             sites.are_several = sites.map.has_several();
+            let elsewhere = latest.iter().map(|(id, _)| *id).filter(|id| sites.map.are_apart(me, *id));
+            self.exchange.set_plants_elsewhere(sites.are_several.then(|| elsewhere.collect()));
             sites.mapped = latest;
         }
     }

@@ -30,7 +30,7 @@ impl<'a> Packs<'a> {
     pub fn new(snapshot: &'a Snapshot) -> Self {
         let (latest, unproven) = Default::default();
         // Under a floor, any enrolment may have come with a pack that is gone.
-        let enrolled = snapshot.enrolments().filter(|_| snapshot.floor().is_some());
+        let enrolled = snapshot.enrolments().filter(|_| snapshot.floor_position().0 > 0);
         let enrolments = enrolled.map(|it| (it.id(), it.clone())).collect();
         let dropped =
             |(writer, tips): (_, Vec<Tip>)| snapshot.dropped_tips(writer).iter().filter(|it| tips.contains(it)).count();

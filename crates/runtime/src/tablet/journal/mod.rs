@@ -30,6 +30,8 @@ pub(crate) struct Journal {
     entries: u64,
     /// The bytes of the file's records that the store does not have yet.
     size_bytes: u64,
+    /// Whether the file may have others too.
+    has_sealed: bool,
     /// Counts the writes of this life. What was recovered is the first.
     pub writes: u64,
     /// The entries that it and the store had when it was opened, some of them perhaps twice.
@@ -76,15 +78,16 @@ impl Journal {
             }
             let was_damaged = !changes.is_empty() || !to_shelve.is_empty() || !file.gaps().is_empty();
             rescue::shelve(store, identity, to_shelve)?;
+            let mut keeps_sealed = false;
             if was_damaged {
                 // The new ids must be the same at every later start, since patches will build on them.
                 file.replace(&batches.encode(&unsealed)?)?;
             } else if has_sealed {
-                warn_if_kept(file.replace(&batches.encode(&unsealed)?));
+                warn_if_kept(file.replace(&batches.encode(&unsealed)?).inspect_err(|_| keeps_sealed = true));
             }
-            Result::<_>::Ok((file, unsealed, batches, changes, was_damaged))
+            Result::<_>::Ok((file, unsealed, batches, changes, was_damaged, keeps_sealed))
         };
-        let (file, unsealed, batches, changes, was_damaged) = match read() {
+        let (file, unsealed, batches, changes, was_damaged, has_sealed) = match read() {
             Err(error) if error.kind() == Code::DiskFull => {
                 reserve.release();
                 read()?
@@ -104,6 +107,7 @@ impl Journal {
                 batches,
                 entries,
                 size_bytes,
+                has_sealed,
                 writes: 1,
                 opened_entries: store.snapshot().entries() + entries,
                 was_damaged,
@@ -184,7 +188,7 @@ impl Journal {
     /// Forgets everything, now that the store has it. The file keeps it until [`Journal::drop_sealed`].
     pub(super) fn forget(&mut self, seal: twinlaw_history::Tip) {
         (self.unsealed, self.entries, self.size_bytes) = Default::default();
-        self.batches = Batches::after(Some(seal));
+        (self.batches, self.has_sealed) = (Batches::after(Some(seal)), self.has_sealed || self.file.size_bytes() > 0);
     }
 
     /// Empties the file, unless it has something unsealed. The store must have made the rest durable.
@@ -198,9 +202,18 @@ impl Journal {
             emptied = self.file.clear();
         }
         if emptied.is_ok() {
+            self.has_sealed = false;
             let _ = self.manifest.set_sign(Sign::Offered, false);
         }
         warn_if_kept(emptied);
+    }
+
+    /// Tries [`Journal::drop_sealed`] again if that is due, and says whether the file is now free of sealed records.
+    pub(super) fn has_only_unsealed(&mut self) -> bool {
+        if self.has_sealed {
+            self.drop_sealed();
+        }
+        !self.has_sealed
     }
 
     /// Returns what writes all that is unsealed now as a new journal on another disk.

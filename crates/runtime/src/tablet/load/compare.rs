@@ -10,6 +10,7 @@ use super::rivals::Rivals;
 use super::row::{measure, series};
 use super::twins::Twins;
 use crate::Result;
+use crate::tablet::budget::Loads;
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use twinlaw_files::Clock;
@@ -66,10 +67,11 @@ fn is_in(start: Option<Start>, line: usize) -> bool {
 }
 
 impl<'a> Comparison<'a> {
+    /// With the part comes what it had of this tablet's loads, if the tablet has let go of it.
     pub fn add_part<'h>(
         &self,
         found: &mut Findings,
-        part: &str,
+        (part, gone): (&str, Option<Loads>),
         share: &Share<'a>,
         held: &[Held<'h>],
         state: &State,
@@ -79,7 +81,7 @@ impl<'a> Comparison<'a> {
     {
         let rows: Vec<FileRow<'h>> = self.file.rows(share);
         let mut twins = Twins::new(&rows, held, self.file.outline.text.is_none());
-        let skipped = self.skip_loaded(found, &rows, &mut twins);
+        let skipped = self.skip_loaded(found, &rows, &mut twins, gone.is_some());
         // A log that grows after it was corrected goes on from the correction.
         let log = self.known.rows.map(|start| start.loaded.log);
         let is_superseded = |held: &Held<'_>| held.standing == Standing::Replaced && log.is_some() && held.log == log;
@@ -116,6 +118,9 @@ impl<'a> Comparison<'a> {
             found.has_untimed_harm |= row.clock == Clock::None && bearing != Bearing::Harmless;
             let twin = twins.of(index);
             let doubt = match skipped[index] {
+                false if twin.is_none() && gone.is_some_and(|loads| self.may_count_twice(row, loads)) => {
+                    Some(Doubt::LetGo)
+                }
                 _ if self.mode != Mode::Plain => None,
                 true if bearing == Bearing::Harmless || self.is_surely_old(row, twin) => None,
                 true => Some(Doubt::WrittenSince),
@@ -167,8 +172,14 @@ impl<'a> Comparison<'a> {
     }
 
     /// Finds the rows that this tablet has loaded from the start of this text, and pairs them. The memos outlive
-    /// damage to the patches, so a row with no twin is not among them.
-    fn skip_loaded<'h>(&self, found: &mut Findings, rows: &[FileRow<'h>], twins: &mut Twins<'_, 'h>) -> Vec<bool> {
+    /// damage to the patches, so a row with no twin is among them only if the tablet has let go of its part.
+    fn skip_loaded<'h>(
+        &self,
+        found: &mut Findings,
+        rows: &[FileRow<'h>],
+        twins: &mut Twins<'_, 'h>,
+        is_gone: bool,
+    ) -> Vec<bool> {
         if !matches!(self.mode, Mode::Plain | Mode::OnlyNew) {
             return vec![false; rows.len()];
         }
@@ -186,12 +197,19 @@ impl<'a> Comparison<'a> {
             |_| true,
             |held| held.run().writer() == self.writer && nonces.contains(&Some(held.run().header().nonce)),
         );
-        let skipped = Vec::from_iter((0..rows.len()).map(|index| twins.of(index).is_some()));
+        let is_loaded = |index: usize| twins.of(index).is_some() || (is_gone && is_in(read_alike, rows[index].line));
+        let skipped = Vec::from_iter((0..rows.len()).map(is_loaded));
         for (index, row) in (0..).zip(rows).filter(|(index, _)| skipped[*index]) {
             let of_memos = read_alike.filter(|_| is_in(read_alike, row.line)).map(|start| start.loaded.log);
             found.grown = found.grown.or(of_memos).or(twins.of(index).and_then(|it| it.log));
         }
         skipped
+    }
+
+    /// Whether saving a row could repeat one that the tablet has let go of, in a way that the laws would not notice.
+    fn may_count_twice(&self, row: &FileRow<'_>, loads: Loads) -> bool {
+        let is_marked = row.clock == Clock::Own && loads != Loads::Unmarked && !is_in(self.known.text, row.line);
+        !is_marked && (self.mode == Mode::OnlyNew || (self.mode == Mode::Plain && loads != Loads::None))
     }
 
     /// Whether no later test can have written a skipped row again.

@@ -192,8 +192,15 @@ impl Transaction<'_> {
         let (mode, writer, shares) = (self.load.mode, self.replica.identity.id(), file.shares());
         let unmarked = if self.outline.text.is_some() { Unmarked::None } else { Unmarked::OfEarlierReleases };
         let (comparison, mut found) = (Comparison { file, mode, known, nonces, writer }, Findings::default());
+        let gone = self.replica.gone(self.memory.snapshot);
         for (part, share) in &shares {
-            self.with_part(part, unmarked, |held, state| comparison.add_part(&mut found, part, share, held, state))?;
+            if mode == Mode::Replace {
+                gone.refuse(part, "tell which values this file replaces")?;
+            }
+            let gone = gone.loads(part)?;
+            self.with_part(part, unmarked, |held, state| {
+                comparison.add_part(&mut found, (part, gone), share, held, state)
+            })?;
         }
         Ok(found)
     }

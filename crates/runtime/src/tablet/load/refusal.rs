@@ -20,6 +20,7 @@ pub(super) enum Doubt {
     WrittenSince,
     Clash(Clash, String),
     Empty(String),
+    LetGo,
     Early,
 }
 
@@ -41,6 +42,10 @@ impl Doubt {
             }
             Doubt::Clash(Clash::Equal, origin) => format!("an equal patch for {of} is already recorded, from {origin}"),
             Doubt::Empty(origin) => format!("{}, and this row is empty", recorded(origin)),
+            Doubt::LetGo => format!(
+                "this row for {of} may be recorded already, and this tablet has let go of that part to stay within its disk \
+                 budget. It can compare the row, also for --only-new and --replace, once it follows the part and has synced"
+            ),
             Doubt::Early => format!("this value for {of} would answer a rework, but it has no date"),
         }
     }

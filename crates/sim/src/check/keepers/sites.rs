@@ -24,7 +24,11 @@ impl Checker {
         self.keepers.sites.are_named = is_named;
     }
 
-    pub(super) fn count_sites(&self, plants: impl Iterator<Item = NodeId>) -> usize {
+    pub(in crate::check) fn are_sites_named(&self) -> bool {
+        self.keepers.sites.are_named
+    }
+
+    pub(in crate::check) fn count_sites(&self, plants: impl Iterator<Item = NodeId>) -> usize {
         let writers = plants.map(|plant| self.machines[&plant].writer);
         BTreeSet::from_iter(writers.map(|writer| self.keepers.sites.of.get(&writer).map(|site| site.0).ok_or(writer)))
             .len()

@@ -1,0 +1,82 @@
+//! A tablet's side. It asks on the links to plants that it has anyway, and opens none.
+
+use super::{QUESTION_THINGS_MAX, Thing};
+use crate::message::Message;
+use crate::{LinkId, Node, Notice};
+use twinlaw_history::Role;
+
+/// Until some are assured, a question has only so many. In a fleet of one plant none ever is.
+const TRIAL_THINGS: usize = 64;
+/// The most questions that one sync waits for.
+const SYNC_QUESTIONS_MAX: u32 = 3;
+/// What was not assured is asked about again after this long, and after twice as long each time that nothing comes of it.
+const AGAIN_MS: u64 = 1_000;
+const DOUBLINGS_MAX: u32 = 6;
+
+#[derive(Default)]
+pub(crate) struct Asking {
+    due: Vec<Thing>,
+    /// They are due again once no others are.
+    denied: Vec<Thing>,
+    question: Option<(LinkId, Vec<Thing>)>,
+    /// The link of the last question, and how many it has had.
+    asked_on: Option<(LinkId, u32)>,
+    was_assured: bool,
+    vain_rounds: u32,
+    rested_ms: u64,
+}
+
+impl Asking {
+    /// These take the place of all earlier ones.
+    pub fn set(&mut self, node: &mut Node, mut things: Vec<Thing>) {
+        node.rng().shuffle(&mut things);
+        (self.due, self.denied) = (things, Vec::new());
+        self.sweep(node);
+    }
+
+    /// Asks the peer, if that is a plant and a question is due. Returns whether the link has one open.
+    pub fn ask(&mut self, node: &mut Node, id: LinkId) -> bool {
+        let Some(link) = node.link(id).filter(|link| link.peer.role() == Role::Plant) else { return false };
+        let count = self.asked_on.filter(|(asked, _)| *asked == id && link.once).map_or(0, |(_, count)| count);
+        if self.is_due(node) && count < SYNC_QUESTIONS_MAX {
+            if self.due.is_empty() {
+                self.due = std::mem::take(&mut self.denied);
+            }
+            let most = if self.was_assured { QUESTION_THINGS_MAX } else { TRIAL_THINGS };
+            let things = self.due.split_off(self.due.len().saturating_sub(most));
+            node.send(id, &Message::AreAssured { number: 0, things: things.clone() });
+            (self.question, self.asked_on) = (Some((id, things)), Some((id, count + 1)));
+        }
+        self.question.as_ref().is_some_and(|(asked, _)| *asked == id)
+    }
+
+    fn is_due(&self, node: &Node) -> bool {
+        self.question.is_none() && node.now_ms() >= self.rested_ms && self.due.len() + self.denied.len() > 0
+    }
+
+    pub fn on_answer(&mut self, node: &mut Node, id: LinkId, answers: &[bool]) -> Result<(), &'static str> {
+        let question = self.question.take_if(|(asked, things)| *asked == id && things.len() == answers.len());
+        let mut assured = Vec::new();
+        for (thing, is_assured) in question.ok_or("an assurance came unasked")?.1.into_iter().zip(answers) {
+            if *is_assured { &mut assured } else { &mut self.denied }.push(thing);
+        }
+        self.was_assured = !assured.is_empty();
+        self.vain_rounds = if self.was_assured { 0 } else { DOUBLINGS_MAX.min(self.vain_rounds + 1) };
+        if !self.was_assured || (self.due.is_empty() && !self.denied.is_empty()) {
+            self.rested_ms = node.now_ms() + (AGAIN_MS << self.vain_rounds);
+        }
+        if self.was_assured {
+            node.notify(Notice::Assured(assured));
+        }
+        node.stir(id);
+        Ok(())
+    }
+
+    pub fn sweep(&mut self, node: &mut Node) {
+        let unanswered = self.question.take_if(|(id, _)| node.link(*id).is_none());
+        self.due.extend(unanswered.into_iter().flat_map(|(_, things)| things));
+        if self.is_due(node) {
+            node.link_ids(|link| link.peer.role() == Role::Plant).into_iter().for_each(|id| node.stir(id));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A part that a tablet has let go of is neither new nor absent. It is *gone* until it is followed, and a node with the whole
+//! history has served it again. Meanwhile it takes patches, and is not shown.
+
+use super::SERVED_KEY;
+use super::names::{Loads, Names};
+use crate::tablet::joined::Joined;
+use crate::{Code, Error, Replica, Result, WorkList};
+use std::sync::Arc;
+use twinlaw_store::Snapshot;
+
+pub(super) fn served_key(part: &str) -> Vec<u8> {
+    [SERVED_KEY, part.as_bytes()].concat()
+}
+
+/// The parts that are gone as of one snapshot.
+#[derive(Default)]
+pub(crate) struct Gone(Option<(Arc<Names>, Snapshot, Arc<WorkList>, Joined)>);
+
+impl Gone {
+    /// None unless the part is gone.
+    pub fn loads(&self, part: &str) -> twinlaw_store::Result<Option<Loads>> {
+        let Some((_, log, list, joined)) = &self.0 else { return Ok(None) };
+        let is_served = list.follows(part) && joined.as_ref().is_none_or(|growth| growth.settled.contains(part));
+        // A plant that is far behind may have served nothing of it.
+        if is_served && log.holds_lane(part).known()? { Ok(None) } else { self.by_the_log(part) }
+    }
+
+    /// The same, whatever the work list says.
+    fn by_the_log(&self, part: &str) -> twinlaw_store::Result<Option<Loads>> {
+        let Some((names, log, ..)) = &self.0 else { return Ok(None) };
+        let Some(loads) = names.get(log, part)? else { return Ok(None) };
+        Ok(log.memo(&served_key(part))?.is_none().then_some(loads))
+    }
+
+    /// Fails if the part is gone. `what` is what the tablet then cannot do.
+    pub fn refuse(&self, part: &str, what: &str) -> Result<()> {
+        let detail = || {
+            format!(
+                "this tablet has let go of the history of part {part:?} to stay within its disk budget, so it cannot {what}. \
+                 Plants have that history: follow the part, and sync with one"
+            )
+        };
+        self.loads(part)?.map_or(Ok(()), |_| Err(Error::new(Code::Deferred, detail())))
+    }
+}
+
+impl Replica {
+    pub(crate) fn gone(&self, log: &Snapshot) -> Gone {
+        Gone(self.tablet.as_ref().filter(|tablet| !tablet.budget.names.is_known_empty(log)).map(|tablet| {
+            let joined = tablet.joined.lock();
+            (tablet.budget.names.clone(), log.clone(), self.work_list(), joined.clone())
+        }))
+    }
+
+    /// Whether it has let go of this part for its disk budget, and has not been served it since.
+    pub fn has_let_go_of(&self, part: &str) -> Result<bool> {
+        Ok(self.gone(&self.reader().snapshot).loads(part)?.is_some())
+    }
+
+    /// Must succeed before the work list becomes `new`. A part that has been served again stays readable when it leaves.
+    pub(in crate::tablet) fn prepare_budget_for(&self, new: &WorkList) -> Result<()> {
+        let (log, old) = (self.store().snapshot(), self.work_list());
+        if *new == WorkList::All && log.succeeded_at().is_some() {
+            let detail = "this tablet has let go of history to stay within its disk budget, so it cannot follow the whole \
+                          history. Enrol a new tablet for that, with a budget to match";
+            return Err(Error::new(Code::BadInput, detail));
+        }
+        let (WorkList::Parts(old), gone @ Gone(Some(_))) = (&*old, self.gone(&log)) else { return Ok(()) };
+        let mut served = Vec::new();
+        for part in old.iter().filter(|part| !new.follows(part)) {
+            served.extend(
+                (gone.by_the_log(part)?.is_some() && gone.loads(part)?.is_none()).then(|| (served_key(part), [])),
+            );
+        }
+        if served.is_empty() { Ok(()) } else { self.set_memos(served) }
+    }
+}

@@ -1,0 +1,202 @@
+//! The names of all parts that a tablet has ever let go of. The set is exact, and lies in the log as memos.
+//!
+//! It is cut into sorted *pages*. A name is stored as what it adds to the one before, and each page is compressed. So
+//! consecutive serial numbers take a fraction of a byte each.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use twinlaw_history::cbor::{Codec, Reader};
+use twinlaw_store::{Error, LogPosition, Result, Snapshot, Writer};
+
+/// Before the first name of a page, it is the key of that page.
+pub(super) const KEY: &[u8] = b"the parts that were let go of, from ";
+/// The key of the memo with those first names. No name is such a byte.
+const FIRSTS_KEY: &[u8] = b"the parts that were let go of, from \xff";
+const PAGE_NAMES: usize = 2_048;
+/// So many names are gathered before they are put into their pages.
+const WAITING_NAMES_MAX: usize = 32_768;
+
+/// Whether a part had rows that this tablet loaded from files.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Loads {
+    None,
+    /// Those with a time of day have row marks, so the laws count a copy of one once.
+    Marked,
+    /// It had patches that an earlier release saved, which left no sure sign of a file.
+    Unmarked,
+}
+
+type Page = Vec<(String, Loads)>;
+
+fn damaged() -> Error {
+    Error::DamagedFile("the log's list of the parts that were let go of".to_owned())
+}
+
+fn encode(page: &[(String, Loads)]) -> Result<Bytes> {
+    let (mut raw, mut before) = (Vec::new(), &b""[..]);
+    for (name, loads) in page {
+        let shared = before.iter().zip(name.as_bytes()).take_while(|(a, b)| a == b).count();
+        raw.extend((shared as u64 * 3 + *loads as u64, Bytes::copy_from_slice(&name.as_bytes()[shared..])).to_cbor());
+        before = name.as_bytes();
+    }
+    Ok(Bytes::copy_from_slice(&zstd::bulk::compress(&raw, 0)?))
+}
+
+fn decode(bytes: &[u8]) -> Option<Page> {
+    let (raw, mut name, mut page) = (zstd::decode_all(bytes).ok()?, Vec::new(), Page::new());
+    let mut r = Reader::new(&raw);
+    while !r.rest().is_empty() {
+        let (head, rest) = <(u64, Bytes)>::decode(&mut r).ok()?;
+        name.truncate(head as usize / 3);
+        name.extend(rest);
+        page.push((
+            str::from_utf8(&name).ok()?.to_owned(),
+            [Loads::None, Loads::Marked, Loads::Unmarked][head as usize % 3],
+        ));
+    }
+    Some(page)
+}
+
+fn stored_page(log: &Snapshot, first: &str) -> Result<Option<Bytes>> {
+    if first.is_empty() && log.memo(FIRSTS_KEY)?.is_none() {
+        return Ok(None);
+    }
+    log.memo(&[KEY, first.as_bytes()].concat())
+}
+
+fn firsts(log: &Snapshot) -> Result<Vec<String>> {
+    // If damage has taken the memo, there is one page, which is lost.
+    let lost = log.succeeded_at().map(|_| String::new());
+    log.memo(FIRSTS_KEY)?.map_or(Ok(Vec::from_iter(lost)), |bytes| Vec::from_cbor(&bytes).map_err(|_| damaged()))
+}
+
+/// Looks names up. It keeps the page that it read last, since calls name their parts in order.
+#[derive(Default)]
+pub(super) struct Names(Mutex<Option<Read>>);
+
+struct Read {
+    floor: LogPosition,
+    firsts: Vec<String>,
+    page: Option<(usize, Page)>,
+}
+
+impl Names {
+    /// True once a look-up has found that this log has no such set, as most have not.
+    pub fn is_known_empty(&self, log: &Snapshot) -> bool {
+        self.0.lock().as_ref().is_some_and(|read| read.floor == log.floor_position() && read.firsts.is_empty())
+    }
+
+    pub fn get(&self, log: &Snapshot, part: &str) -> Result<Option<Loads>> {
+        let (mut known, floor) = (self.0.lock(), log.floor_position());
+        let Read { firsts, page, .. } = match &mut *known {
+            Some(read) if read.floor == floor => read,
+            other => other.insert(Read { floor, firsts: firsts(log)?, page: None }),
+        };
+        let Some(index) = firsts.partition_point(|first| **first <= *part).checked_sub(1) else { return Ok(None) };
+        let (_, page) = match page {
+            Some(page) if page.0 == index => page,
+            other => match stored_page(log, &firsts[index])?.and_then(|bytes| decode(&bytes)) {
+                Some(page) => other.insert((index, page)),
+                // Damage has taken the page, so the part may have been on it.
+                None => return Ok(Some(Loads::Marked)),
+            },
+        };
+        Ok(page.binary_search_by(|(name, _)| (**name).cmp(part)).ok().map(|index| page[index].1))
+    }
+}
+
+/// The set of an old log, as it grows for that log's successor.
+pub(super) struct Growing<'a> {
+    old: &'a Snapshot,
+    /// By first name. None for one that is as it was.
+    pages: BTreeMap<String, Option<Bytes>>,
+    waiting: BTreeMap<String, Loads>,
+}
+
+impl<'a> Growing<'a> {
+    pub fn new(old: &'a Snapshot) -> Result<Self> {
+        let mut pages = BTreeMap::from_iter(firsts(old)?.into_iter().map(|first| (first, None)));
+        pages.entry(String::new()).or_insert(Some(encode(&[])?));
+        Ok(Growing { old, pages, waiting: BTreeMap::new() })
+    }
+
+    pub fn add(&mut self, part: &str, loads: Loads) {
+        match self.waiting.get_mut(part) {
+            Some(known) => *known = loads.max(*known),
+            None => _ = self.waiting.insert(part.to_owned(), loads),
+        }
+    }
+
+    pub fn sort_in_if_many(&mut self) -> Result<()> {
+        if self.waiting.len() >= WAITING_NAMES_MAX { self.sort_in() } else { Ok(()) }
+    }
+
+    fn page(&self, first: &str) -> Result<Option<Bytes>> {
+        self.pages[first].clone().map_or_else(|| stored_page(self.old, first), |bytes| Ok(Some(bytes)))
+    }
+
+    fn sort_in(&mut self) -> Result<()> {
+        while let Some((last, _)) = self.waiting.last_key_value() {
+            let first = self.pages.range(..=last.clone()).next_back().expect("one page begins with no name").0.clone();
+            let mut names = self.waiting.split_off(&first);
+            // A page that is lost stands for every name.
+            let Some(page) = self.page(&first)?.and_then(|bytes| decode(&bytes)) else { continue };
+            for (name, loads) in page {
+                names.entry(name).and_modify(|known| *known = loads.max(*known)).or_insert(loads);
+            }
+            let names = Vec::from_iter(names);
+            let size = names.len().div_ceil(names.len().div_ceil(PAGE_NAMES));
+            for (index, page) in names.chunks(size).enumerate() {
+                self.pages.insert(if index == 0 { &first } else { &page[0].0 }.clone(), Some(encode(page)?));
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes all of its memos.
+    pub fn finish(mut self, writer: &mut Writer<'_>) -> Result<()> {
+        self.sort_in()?;
+        for first in self.pages.keys() {
+            let Some(page) = self.page(first)? else { continue };
+            writer.memo(&[KEY, first.as_bytes()].concat(), &page)?;
+            super::carry::commit_if_large(writer)?;
+        }
+        writer.memo(FIRSTS_KEY, &Vec::from_iter(self.pages.into_keys()).to_cbor())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use twinlaw_store::{MemoryDisk, Options, Store};
+
+    #[test]
+    fn it_has_exactly_the_names_that_were_added_over_many_logs() {
+        let open =
+            || Store::open(std::sync::Arc::new(MemoryDisk::new(1)), Options::tablet(Default::default(), 1)).unwrap();
+        let (mut store, mut model) = (open(), BTreeMap::new());
+        let name = |number: u64| format!("{}{number}", ["SN-", "é", "è", ""][number as usize % 4]);
+        for round in 1..5 {
+            let (old, next) = (store.snapshot(), open());
+            let mut growing = Growing::new(&old).unwrap();
+            for step in 0..3_000 {
+                let (part, loads) = (
+                    name(step * step * round % 20_011),
+                    [Loads::None, Loads::Marked, Loads::Unmarked][step as usize % 3],
+                );
+                growing.add(&part, loads);
+                model.entry(part).and_modify(|known| *known = loads.max(*known)).or_insert(loads);
+            }
+            let mut writer = next.writer();
+            growing.finish(&mut writer).and_then(|()| writer.commit()).unwrap();
+            drop(writer);
+            store = next;
+        }
+        let (names, log) = (Names::default(), store.snapshot());
+        assert!(firsts(&log).unwrap().len() > 2);
+        for part in std::collections::BTreeSet::from_iter((0..20_011).map(name)) {
+            assert_eq!(names.get(&log, &part).unwrap(), model.get(&part).copied(), "{part}");
+        }
+    }
+}

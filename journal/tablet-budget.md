@@ -1,0 +1,63 @@
+# A tablet's disk budget
+
+## The problem
+
+A tablet kept every lane that it had ever followed, which came to about 1 GB after 1,000 shifts. A plant's floor does not help. A tablet has no archive to read from,
+and what it must keep is not the end of its log, but some lanes that run through all of it.
+
+## How room is freed
+
+Only the last option was built. The others fell on paper.
+
+| option | why not |
+| --- | --- |
+| Remove the packs that no kept lane needs, and keep all positions | A pack has hundreds of lanes. One part that is always followed would keep a pack of every shift. |
+| Copy to a new store, and start again on it, as a plant's leap does | A start closes the API's port, so a patch could be refused for the budget. |
+| Begin a new chain, as a wiped tablet does | Each tablet would add a fork at every plant a few times a year. |
+| **Write a successor beside the log, and change to it while running** | Chosen. The tablet's own runs in kept lanes become runs with proofs, and its chain begins at a *stump*. |
+
+Calls wait only while the successor takes in what came meanwhile, and for the change itself. Lanes that were needed again in that time are copied then. Giving up instead could starve a busy tablet.
+What peers remember of a work list is the danger: a part that leaves, is dropped and comes back would look unchanged to them. So the tablet waits for its syncs to end, closes its standing links,
+and keeps only the tokens of its present list.
+
+## What may go
+
+The marks that a tablet had said "two plants", and only of its own chain. Fetched runs may be last copies too. So the tablet names seals and photos, and its plant asks another site.
+Two plants whose distance is unknown count as one site elsewhere. Here that would be a guess, so all such plants must answer.
+
+**My first version never let go on a busy tablet.** A later seal stood for an earlier one that was still unassured, so each question named a seal that had had no time to spread. The simulator's
+demand that a tablet does let go caught it in 6 of 120 seeds. A second fault counted enrolments as room to be freed, and made 270,000 new logs in those seeds.
+
+## What is remembered
+
+| what | chosen | other options |
+| --- | --- | --- |
+| The parts that went | Their exact names, in compressed pages | With no names, each new part outside the list would have to be withheld. A filter takes 10 bits a name, and withholds some new parts. |
+| A call's key | Its memo, without the way to its ids | That way costs 40 bytes for each part of the call: 16 KB for a reference shift. |
+| A loaded file | Its memos, and for each part whether it had loaded rows | Refusing every file for such a part would refuse patches for the budget. |
+| The seals of the stump | Only its tips. An older pack that comes back is carried like another tablet's. | Four bytes a seal is 115 KB a shift at a tablet that seals each second. |
+
+A part is shown again once a node with the whole history has served it. A hash of its old heads would prove that nothing is missing, also at a plant that lags, but would cost 8 bytes a part for ever.
+
+A whole-history tablet lets go of nothing, since its frontier is its chains. For the same reason a tablet with a stump cannot become one.
+
+A carrier lets go of a shift once its plant has heard that another site has it. That rule still takes a fleet whose sites are not yet known for one site. The shift's writer does not.
+
+## What it costs
+
+`benchmark/tablet_age.py` ran 1,000 shifts once for each budget, with a release build. The machine had a load average of about 150 on 32 cores, so the times say little beyond their trend.
+This workload logs 0.3 MiB a shift. Each cell has the median and then the most, but the disk has the least and the most.
+
+| budget | shifts | disk, MiB | memory, MiB | sync, ms | one patch while room is freed, ms |
+| --- | --- | --- | --- | --- | --- |
+| 256 MiB | 1 to 100 | 2, 32 | 61, 74 | 168, 1,026 | |
+| | 901 to 1,000 | 46, 76 | 44, 72 | 174, 879 | |
+| | the worst tenth | 98, 142 | 64, 80 | 215, 1,409 | 14, 1,219 |
+| 64 MiB | 1 to 100 | 2, 32 | 43, 72 | 198, 912 | |
+| | 901 to 1,000 | 6, 36 | 66, 83 | 136, 296 | 12, 212 |
+| | the worst tenth | 9, 38 | 66, 83 | 235, 912 | 16, 919 |
+
+Memory was read just after each call of 50,000 patches. The slowest call was not compared with one while nothing is freed, so the load's share in it is not known.
+
+What still grows is worked out here, and not measured. A key takes about 130 bytes and a file about 600, and each new log copies them. In 40 years of three shifts a day that is 6 MB with one keyed call a shift,
+570 MB with a hundred, and 260 MB with ten files. Consecutive serial numbers take under a byte each, and random names of 128 bits about 300 MB at 400 a shift.
