@@ -3,7 +3,6 @@
 use crate::core::Core;
 use crate::core::releases::Clock;
 use crate::{Replica, TickInput, WaitingOrder, Warmed};
-use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_exchange::Class;
 
@@ -23,11 +22,22 @@ pub(in crate::core) fn preload(replica: &Replica, input: &TickInput, clock: &Clo
 /// Whether loading, which has just ended on this thread, waited long for the disk. Waiting for a core takes as
 /// long, but more jobs would only make that worse.
 fn was_slow_disk(orders: usize, loading_ms: u64) -> bool {
+    loading_ms > SLOW_LOADING_MS + orders as u64 / 2 && may_have_read_the_disk()
+}
+
+/// Since the last call on this thread.
+#[cfg(target_os = "linux")]
+fn may_have_read_the_disk() -> bool {
     use nix::sys::resource::{UsageWho, getrusage};
+    use std::cell::Cell;
     thread_local!(static READ_BLOCKS: Cell<std::ffi::c_long> = const { Cell::new(0) });
     let has_read = |now| READ_BLOCKS.replace(now) < now;
-    loading_ms > SLOW_LOADING_MS + orders as u64 / 2
-        && getrusage(UsageWho::RUSAGE_THREAD).ok().is_none_or(|usage| has_read(usage.block_reads()))
+    getrusage(UsageWho::RUSAGE_THREAD).ok().is_none_or(|usage| has_read(usage.block_reads()))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn may_have_read_the_disk() -> bool {
+    true
 }
 
 impl Core {

@@ -1,0 +1,102 @@
+//! What the bindings cannot reach. `clients/tablet` tests the rest against a real plant.
+
+use crate::host::Open;
+use crate::*;
+use std::path::Path;
+use std::sync::mpsc::channel;
+use tempfile::TempDir;
+use twinlaw_history::{Role, SecretKey};
+use twinlaw_runtime::folder::FleetFolder;
+
+/// Two tablets of one fleet, each of which listens.
+fn tablets() -> (TempDir, [Tablet; 2]) {
+    let site = tempfile::tempdir().unwrap();
+    let fleet = FleetFolder::create(&site.path().join("fleet"), SecretKey::from_seed([0; 32])).unwrap();
+    let tablets = [1, 2].map(|seed| {
+        let folder = site.path().join(seed.to_string());
+        fleet.enrol_node(&folder, SecretKey::from_seed([seed; 32]), &seed.to_string(), Role::Tablet).unwrap();
+        Tablet::new(folder.to_str().unwrap(), Settings { listen: Some("127.0.0.1:0".into()), ..Settings::default() })
+            .unwrap()
+    });
+    (site, tablets)
+}
+
+fn count(tablet: &Tablet) -> Result<Recorded> {
+    let (part, counter) = ("A".into(), "cycles".into());
+    tablet
+        .record(vec![Patch::Count { part, counter, delta: 1, by: None, taken: None, source: None, fields: None }], None)
+}
+
+/// Runs its closure while the stack unwinds.
+struct Meanwhile<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for Meanwhile<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+#[test]
+fn a_panic_on_any_thread_is_an_error_and_the_tablet_goes_on_with_all_that_it_saved() {
+    let on_the_callers: fn(&Open) = |_| panic!("planted");
+    let on_the_cores: fn(&Open) = |open| {
+        let (alive, is_alive) = channel::<()>();
+        open.runtime.observe(move |_| panic!("planted {alive:?}"));
+        is_alive.recv().unwrap_err();
+    };
+    let handed_on: fn(&Open) = |_| std::panic::resume_unwind(Box::new("planted"));
+    let (_site, [tablet, other]) = tablets();
+    let address = tablet.status().unwrap().listening_at;
+    for panic in [on_the_callers, on_the_cores, handed_on] {
+        count(&tablet).unwrap();
+        let failed = tablet.host.call(|open| {
+            panic(open);
+            Ok(())
+        });
+        assert!(matches!(&failed, Err(TabletError::Bug(detail)) if detail.contains("planted")), "{failed:?}");
+    }
+    assert_eq!(tablet.reading("A", None).unwrap().counters["cycles"], "3");
+    other.follow(vec!["A".into()]).unwrap();
+    other.sync(address).unwrap();
+    assert_eq!(other.reading("A", None).unwrap().counters["cycles"], "3");
+}
+
+#[test]
+fn nothing_is_saved_between_a_panic_and_the_next_opening() {
+    let (_site, [tablet, other]) = tablets();
+    let line = br#"{"kind":"count","part":"A","counter":"cycles","delta":100}"#;
+    count(&tablet).unwrap();
+    let failed = tablet.host.call::<()>(|open| {
+        let _late = Meanwhile(|| drop((open.runtime.record(line, None), count(&other))));
+        panic!("planted")
+    });
+    assert!(failed.is_err());
+    assert_eq!([tablet, other].map(|it| it.reading("A", None).unwrap().counters["cycles"].clone()), ["1", "1"]);
+}
+
+#[test]
+fn a_tablet_that_cannot_open_its_data_again_says_why_and_tries_again_at_the_next_call() {
+    let (site, [tablet, _]) = tablets();
+    let (key, aside) = (site.path().join("1/key"), site.path().join("aside"));
+    std::fs::rename(&key, &aside).unwrap();
+    tablet.host.call::<()>(|_| panic!("planted")).unwrap_err();
+    assert!(matches!(count(&tablet), Err(TabletError::Storage(detail)) if detail.contains("key")));
+    std::fs::rename(aside, key).unwrap();
+    count(&tablet).unwrap();
+}
+
+#[test]
+fn the_types_hold_every_field_of_each_reading_among_the_vectors() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/laws-4/valid");
+    let mut counts = (0, 0);
+    for path in std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        let (name, bytes) = (path.to_str().unwrap(), std::fs::read(&path).unwrap());
+        if name.ends_with(".reading.json") {
+            counts.0 += usize::from(reading::typed::<Reading>(&bytes).expect(name).laws == 4);
+        } else if name.ends_with(".trail.jsonl") {
+            let lines = bytes.split_inclusive(|byte| *byte == b'\n');
+            counts.1 += lines.filter(|line| reading::typed::<Entry>(line).expect(name).height > 0).count();
+        }
+    }
+    assert!(counts.0 > 10 && counts.1 > 100, "{counts:?}");
+}

@@ -1,0 +1,101 @@
+//! The work list.
+
+use crate::{Result, Tablet, TabletError};
+use std::collections::BTreeSet;
+pub use twinlaw_laws::Status as PartStatus;
+pub use twinlaw_runtime::{Component, Lack, ToDo, Work};
+use twinlaw_runtime::{WorkList, WorkQuery};
+
+/// From the worst to the best.
+#[uniffi::remote(Enum)]
+pub enum PartStatus {
+    /// It was released, although what is known now counts against that.
+    Escape,
+    Scrapped,
+    /// Orders about it clash, until a later one settles that.
+    Contested,
+    Held,
+    /// It has an open finding.
+    Nonconforming,
+    InWork,
+    Released,
+}
+
+#[uniffi::remote(Record)]
+pub struct Component {
+    pub part: String,
+    /// None if the tablet does not hold it, or if its release may be out of date.
+    pub status: Option<PartStatus>,
+}
+
+/// Why a value is wanted.
+#[uniffi::remote(Enum)]
+pub enum Lack {
+    /// A rework or a repair waits for a value that passes.
+    Rework,
+    /// A void has struck what was measured.
+    Voided,
+    /// What was measured states another text for a field than the plan demands.
+    Mismatched,
+    Unmeasured,
+    /// A value has neither limits nor a verdict. A correction can give it a verdict.
+    Unjudged,
+}
+
+#[uniffi::remote(Record)]
+pub struct ToDo {
+    pub characteristic: String,
+    /// The sample that the new value must state.
+    pub sample: Option<String>,
+    pub why: Lack,
+}
+
+#[uniffi::remote(Record)]
+pub struct Work {
+    pub part: String,
+    /// None if the tablet holds nothing of the part, or withholds it until the next sync.
+    pub status: Option<PartStatus>,
+    /// A bad component at any depth. Show it with the status.
+    pub unreleased_component: Option<Component>,
+    /// The part is not followed, or has joined the list since the last sync. So what is shown may be of any age.
+    pub stale: bool,
+    /// The names of those in force. With none, the tablet does not know what to measure.
+    pub revisions: Vec<String>,
+    /// In the plan's order, which has C2 before C10.
+    pub to_do: Vec<ToDo>,
+    /// The part's entries and photos that no plant is known to have saved.
+    pub unsent: u64,
+}
+
+#[uniffi::export]
+impl Tablet {
+    /// Adds parts to the work list. The next sync brings their history.
+    pub fn follow(&self, parts: Vec<String>) -> Result<(), TabletError> {
+        self.host.call(|open| open.runtime.change_work_list(BTreeSet::from_iter(parts), &BTreeSet::new()).map(drop))
+    }
+
+    /// Takes parts off the work list. What was recorded about them is still sent.
+    pub fn unfollow(&self, parts: Vec<String>) -> Result<(), TabletError> {
+        self.host.call(|open| open.runtime.change_work_list(BTreeSet::new(), &BTreeSet::from_iter(parts)).map(drop))
+    }
+
+    /// Replaces the work list.
+    pub fn follow_only(&self, parts: Vec<String>) -> Result<(), TabletError> {
+        self.host.call(|open| open.runtime.follow(WorkList::Parts(BTreeSet::from_iter(parts))))
+    }
+
+    /// The parts on the work list, and any other with something unsent, by name. `after` and `limit` give one page.
+    #[uniffi::method(default(after = None, limit = None))]
+    pub fn work_list(&self, after: Option<String>, limit: Option<u32>) -> Result<Vec<Work>, TabletError> {
+        let limit = limit.map_or(usize::MAX, |limit| limit as usize);
+        let query = WorkQuery { parts: None, after: after.unwrap_or_default(), limit };
+        Ok(self.host.call(|open| open.runtime.work(&query))?.parts)
+    }
+
+    /// The same for one part, whether or not it is on the list.
+    pub fn work(&self, part: String) -> Result<Work, TabletError> {
+        let query = WorkQuery { parts: Some([part].into()), after: String::new(), limit: 1 };
+        let found = self.host.call(|open| open.runtime.work(&query))?.parts.pop();
+        found.ok_or_else(|| TabletError::BadInput("a part's name is not empty".into()))
+    }
+}
