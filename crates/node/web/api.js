@@ -1,6 +1,6 @@
 // Calls to the node. The token lives in this tab's session storage, and leaves it only in a header.
 
-/** @import { Component, Deep, Entry, Graph, Parts, Position, Reading, Status, Writers } from "./shapes.js" */
+/** @import { Component, Counts, Deep, Entry, Graph, Parts, Position, Reading, Search, Status, Writers } from "./shapes.js" */
 
 const TOKEN = "twinlaw-token";
 const USES_MAX = 100_000;
@@ -45,9 +45,15 @@ export const writers = (signal) => json("writers", signal);
 /** @type {(signal: AbortSignal) => Promise<{parts?: string[]}>} */
 export const workList = (signal) => json("worklist", signal);
 
-/** @type {(signal: AbortSignal, prefix: string, limit: number) => Promise<Parts>} */
-export const parts = (signal, prefix, limit) =>
-  json(`parts?${new URLSearchParams({ prefix, limit: `${limit}` })}`, signal);
+const query = (/** @type {Record<string, string>} */ fields) =>
+  new URLSearchParams(Object.entries(fields).filter(([, text]) => text));
+
+/** @type {(signal: AbortSignal, search: Search, from: string, limit: number) => Promise<Parts>} */
+export const parts = (signal, search, from, limit) =>
+  json(`parts?${query({ ...search, from, limit: `${limit}` })}`, signal);
+
+/** @type {(signal: AbortSignal, search: Search) => Promise<Counts>} Of every status. */
+export const counts = (signal, search) => json(`counts?${query({ ...search, status: "" })}`, signal);
 
 /**
  * A part's reading, with the status of each component at any depth. That is null where it is not known here.

@@ -10,7 +10,7 @@ import { clipped, counted, joined, label, number, shortId, stated } from "./word
 /** @import { Child, Tone } from "./dom.js" */
 
 /** @type {Map<string, [Tone, string]>} The worst first. */
-const STATUSES = new Map([
+export const STATUSES = new Map([
   ["escape", ["bad", "It was released, and what is known now calls that release into question."]],
   ["scrapped", ["bad", "It was scrapped. That is final."]],
   ["contested", ["warn", "Orders clash, or it is in doubt which came first. A later order must settle it."]],

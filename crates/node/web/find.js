@@ -1,45 +1,97 @@
-// Finding a part by the start of its name.
+// Finding parts by the start of their name, their status and a field.
 
 import * as api from "./api.js";
+import { statusButtons } from "./counts.js";
 import { el, fill, loader, refill } from "./dom.js";
 import { statusPill } from "./facts.js";
 import { findLink, partLink } from "./place.js";
 import { reach, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
+import { number } from "./words.js";
+
+/** @import { Parts, Search } from "./shapes.js" */
+/**
+ * Where a page starts, and how many parts came before it. A name is kept in place of the API's cursor, which would show
+ * each part as it stood when the first page was read.
+ * @typedef {{from: string, skipped: number}} Start
+ */
 
 const PARTS_SHOWN = 50;
 const TYPING_PAUSE_MS = 120;
 
-/** @type {(main: HTMLElement, prefix: string, page: AbortSignal) => void} */
-export function findPage(main, prefix, page) {
-  const field = el("input", { type: "search", value: prefix, ariaLabel: "Part", spellcheck: false });
-  field.placeholder = "The start of a part's name";
+/** @type {(listing: Parts, typed: string) => string | undefined} The part with just that name, or else the only one. */
+function meant({ parts, next, withheld = [] }, typed) {
+  const names = [...withheld, ...parts.map((it) => it.part)];
+  if (names.includes(typed)) return typed;
+  return names.length === 1 && !next ? names[0] : undefined;
+}
+
+/** @type {(listing: Parts, starts: Start[], go: (starts: Start[]) => void) => HTMLElement | null} */
+function pager({ parts, next }, starts, go) {
+  if (!next && starts.length === 0) return null;
+  const skipped = starts.at(-1)?.skipped ?? 0;
+  const later = { from: `${parts.at(-1)?.part}\0`, skipped: skipped + parts.length };
+  /** @type {(label: string, sign: string, to: Start[], disabled: boolean) => HTMLElement} */
+  const button = (label, sign, to, disabled) =>
+    // The value makes a refresh replace a button that now leads elsewhere.
+    el("button", { ariaLabel: label, title: label, value: JSON.stringify(to), disabled, onclick: () => go(to) }, sign);
+  return el(
+    "div",
+    "pager",
+    parts.length > 0 && el("span", "", `${number(skipped + 1)}–${number(later.skipped)}`),
+    button("Previous page", "‹", starts.slice(0, -1), starts.length === 0),
+    button("Next page", "›", [...starts, later], !next),
+  );
+}
+
+/** @type {(main: HTMLElement, asked: Search, page: AbortSignal) => void} */
+export function findPage(main, asked, page) {
+  /** @type {(ariaLabel: string, placeholder: string, value: string) => HTMLInputElement} */
+  const input = (ariaLabel, placeholder, value) =>
+    el("input", { ariaLabel, placeholder, value, spellcheck: false, autocapitalize: "none" });
+  const [askedName = "", ...askedText] = asked.field.split("=");
+  const part = Object.assign(input("Part", "The start of a part's name", asked.prefix), { type: "search" });
+  const fieldName = input("Field", "A field, such as lot", askedName);
+  const fieldText = input("The field's text", "Its whole text", askedText.join("="));
+  let { status } = asked;
+  /** @type {Start[]} Of each page after the first, up to the one on show. */
+  let starts = history.state ?? [];
+  const wanted = () => {
+    const [name, text] = [fieldName.value.trim(), fieldText.value.trim()];
+    return { prefix: part.value, status, field: name && text && `${name}=${text}` };
+  };
+
   const found = el("section", { className: "card found", ariaLabel: "Parts" });
   const [load, doubts] = [loader(found, page), el("div", "")];
-  let searches = 0;
+  const statuses = statusButtons(page, (picked) => {
+    status = picked;
+    search();
+  });
   const list = async (/** @type {AbortSignal} */ signal) => {
-    const [listing, node] = await Promise.all([api.parts(signal, field.value, PARTS_SHOWN), reach(signal)]);
-    const { parts, next, withheld = [] } = listing;
+    const [filters, from] = [wanted(), starts.at(-1)?.from ?? ""];
+    statuses.show(filters);
+    const [listing, node] = await Promise.all([api.parts(signal, filters, from, PARTS_SHOWN), reach(signal)]);
+    const { parts, withheld = [] } = listing;
+    /** @type {(name: string, state: HTMLElement) => HTMLElement} */
+    const row = (name, state) => el("a", { href: partLink(name) }, el("bdi", "", name), state);
     refill(doubts, warning(node.isolation));
     return [
-      ...withheld
-        .slice(0, PARTS_SHOWN)
-        .map((part) => el("a", { href: partLink(part) }, el("bdi", "", part), el("span", "quiet", "waits for a sync"))),
-      ...parts.map(({ part, status, unreleased_component }) =>
-        el(
-          "a",
-          { href: partLink(part) },
-          el("bdi", "", part),
-          statusPill(status, unreleased_component, node.follows(part)),
-        ),
-      ),
-      parts.length + withheld.length === 0 &&
-        el("p", "empty", "No part held here has such a name. Capitals and spaces count."),
-      next && el("p", "empty", "There may be more. Type more of the name."),
+      !filters.field &&
+        (fieldName.value || fieldText.value) &&
+        el("p", "empty", "A field needs both its name and its text."),
+      ...withheld.slice(0, from ? 0 : PARTS_SHOWN).map((name) => row(name, el("span", "quiet", "waits for a sync"))),
+      ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, node.follows(it.part)))),
+      parts.length + withheld.length === 0 && el("p", "empty", "No part held here matches. Capitals and spaces count."),
+      pager(listing, starts, search),
     ];
   };
-  const search = () => {
-    searches++;
+  let [searches, pause] = [0, 0];
+  const search = (/** @type {Start[]} */ at = []) => {
+    const { prefix, ...filters } = wanted();
+    clearTimeout(pause);
+    [starts, searches] = [at, searches + 1];
+    history.replaceState(starts, "", findLink(prefix, filters));
+    scrollTo(0, 0);
     load(list);
   };
   const refresh = async (/** @type {AbortSignal} */ signal) => {
@@ -50,25 +102,31 @@ export function findPage(main, prefix, page) {
     if (found.ariaBusy) await load(async () => rows);
     else refill(found, ...rows);
   };
-  let pause = 0;
-  field.oninput = () => {
+  const oninput = () => {
     clearTimeout(pause);
-    pause = window.setTimeout(() => {
-      history.replaceState(null, "", findLink(field.value));
-      search();
-    }, TYPING_PAUSE_MS);
+    pause = window.setTimeout(() => search(), TYPING_PAUSE_MS);
   };
   page.addEventListener("abort", () => clearTimeout(pause));
-  const onsubmit = (/** @type {Event} */ event) => {
+  /** A scanner presses Enter before the list has caught up with its typing, so this asks for itself. */
+  const onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
-    if (field.value) location.hash = partLink(field.value);
+    search();
+    const [before, filters] = [searches, wanted()];
+    const listing = await api.parts(page, filters, "", 2).catch(() => null);
+    const one = listing ? meant(listing, filters.prefix) : filters.prefix;
+    if (one && before === searches && !page.aborted) location.hash = partLink(one);
   };
-  const form = el("form", { onsubmit }, field, el("button", "", "Open"));
+  const form = el(
+    "form",
+    { onsubmit, oninput },
+    el("div", "", part, el("button", "", "Open")),
+    el("div", "", fieldName, fieldText),
+  );
   fill(
     main,
     banner(polling(page, CHECK_EVERY_MS, refresh), doubts),
-    el("div", "find", el("h1", "", "Find a part"), form, found),
+    el("div", "find", el("h1", "", "Find a part"), form, statuses.element, found),
   );
-  field.focus();
+  part.focus();
   found.ariaBusy = "true";
 }

@@ -155,14 +155,15 @@ export function measurementsCard(reading) {
     const own = limits(measured) !== limits(line) && limits(measured);
     return [
       el("div", "", el("bdi", "name", name), about && el("small", "clamped", about)),
-      el("div", "figure quiet", limits(line), own && el("small", "", `own: ${own}`)),
+      // A narrow screen has room only for the first few columns.
+      el("div", "figure", pill(...result)),
       measured && el("b", "figure", measured.value ? joined(" ", measured.value, measured.unit) : measured.verdict),
+      el("div", "figure quiet", limits(line), own && el("small", "", `own: ${own}`)),
       picture(row),
       measured && el("span", "figure quiet", number(measured.count)),
-      pill(...result),
     ];
   };
-  const columns = ["Characteristic", "Limits", "Latest", "Range", "Count", "Result"];
+  const columns = ["Characteristic", "Result", "Latest", "Limits", "Range", "Count"];
   const empty = "It has no plan and no measurement.";
   return table({ title: "Measurements", columns, size: 25, cells, empty, text: ({ row }) => row.name }, rows(reading))
     .element;

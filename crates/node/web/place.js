@@ -4,14 +4,18 @@
 
 export const FLEET = "#fleet";
 
-export const findLink = (/** @type {string} */ prefix) => `#${new URLSearchParams({ find: prefix })}`;
+/** @type {(prefix: string, filters?: {status?: string, field?: string}) => string} */
+export const findLink = (prefix, filters = {}) =>
+  `#${new URLSearchParams([["find", prefix], ...Object.entries(filters).filter(([, text]) => text)])}`;
 
 /** @type {(part: string, at?: Position) => string} */
 export const partLink = (part, at) => `#${new URLSearchParams({ part })}${at ? `&at=${at.height}:${at.id}` : ""}`;
 
 export function place() {
   const fields = new URLSearchParams(location.hash.slice(1));
-  return { fleet: fields.has("fleet"), find: fields.get("find") ?? "", part: fields.get("part"), at: fields.get("at") };
+  const text = (/** @type {string} */ name) => fields.get(name) ?? "";
+  const find = { prefix: text("find"), status: text("status"), field: text("field") };
+  return { fleet: fields.has("fleet"), find, part: fields.get("part"), at: fields.get("at") };
 }
 
 /**

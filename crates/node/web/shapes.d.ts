@@ -120,6 +120,11 @@ export type Run = {
 
 export type Graph = { rows: number; runs: Run[] };
 
+/** `field` is `NAME=TEXT`. Whatever is empty matches every part. */
+export type Search = { prefix: string; status: string; field: string };
+
+export type Counts = { counts: { status: string; parts: number; exact: boolean }[] };
+
 export type Parts = {
   parts: { part: string; status: string; unreleased_component?: Component }[];
   withheld?: string[];

@@ -24,8 +24,8 @@ pub use plant::{
 };
 pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus, yielding};
 pub use recall::{
-    Blocking, Component, DryRun, DryRunRest, Filter, Listed, ListedRecall, PartsPage, Reached, StatusChange, Survey,
-    Surveyed, Sweep, Swept, Upkeep, Use, Uses,
+    Blocking, Component, Count, Counts, DryRun, DryRunRest, Filter, Listed, ListedRecall, PartsPage, Reached,
+    StatusChange, Survey, Surveyed, Sweep, Swept, Upkeep, Use, Uses,
 };
 pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,

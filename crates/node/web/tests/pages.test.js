@@ -97,6 +97,55 @@ test("a part is found by the start of its name, and shows what stands against it
     await hasRow(page, "Components", PART, "escape");
   }));
 
+test("parts are listed by status and field, in pages that stay current, and Enter opens a single match", async () => {
+  const names = Array.from({ length: 120 }, (_, index) => `LOT/${100 + index}`);
+  const hold = (/** @type {string} */ part) => ({ kind: "hold", part, ref: "H-1", text: "wait" });
+  const ofHeat = names.map((part, index) => ({ ...revise("A"), part, fields: { heat: index < 70 ? "H=9" : "H-8" } }));
+  await lyon.order("", ...ofHeat, ...["LOT/100", "LOT/218", "LOT/219"].map(hold));
+  await visit(findLink("LOT/"), async (page) => {
+    const button = (/** @type {string} */ name) => page.getByRole("button", { name, exact: true });
+    const shown = () => card(page, "Parts").locator("bdi").allTextContents();
+    await button("in-work 117").waitFor();
+    await button("held 3").click();
+    await eventually("only the held were shown", async () => `${await shown()}` === "LOT/100,LOT/218,LOT/219");
+    await page.getByRole("searchbox").press("Enter");
+    await page.getByLabel("Field", { exact: true }).fill("heat");
+    await page.getByLabel("The field's text").fill("H=9");
+    await button("all 70").click();
+    await button("Next page").click();
+    await page.getByText("51–70").waitFor();
+    assert.deepEqual(await shown(), names.slice(50, 70));
+    await lyon.order("", hold("LOT/160"));
+    await button("held 2").waitFor();
+    await page.getByRole("link", { name: "LOT/160 held" }).click();
+    await hasStatus(page, "held");
+    await page.goBack();
+    await page.getByText("51–70").waitFor();
+    await button("Previous page").click();
+    await page.getByText("1–50").waitFor();
+
+    await button("held 2").click();
+    await page.getByRole("searchbox").fill("LOT/16");
+    await page.keyboard.press("Enter");
+    await page.getByRole("heading", { name: "LOT/160" }).waitFor();
+  });
+  const { counts } = await lyon.call("GET", "counts?prefix=LOT/&status=held,in-work&limit=10");
+  assert.deepEqual(counts, [
+    { status: "held", parts: 4, exact: true },
+    { status: "in-work", parts: 19, exact: false },
+  ]);
+});
+
+test("a measurement's result is in view on a screen of any width", () =>
+  visit(partLink(PART), async (page) => {
+    const measured = card(page, "Measurements");
+    for (const width of [360, 600, 800, 1180]) {
+      await page.setViewportSize({ width, height: 820 });
+      const [result, box] = [await measured.getByText("Above limit").boundingBox(), await measured.boundingBox()];
+      assert.ok(result && box && result.x + result.width <= box.x + box.width, `${width}`);
+    }
+  }));
+
 test("an entry shows the part as it stood there, and that is what is exported", () =>
   visit(partLink(PART), async (page) => {
     const exported = async () => {

@@ -23,6 +23,8 @@ pub struct Filter {
     pub statuses: Vec<Status>,
     /// Its name starts with this.
     pub prefix: String,
+    /// Its name is this or a later one.
+    pub from: String,
     /// It has this tag now.
     pub tag: Option<String>,
     /// It was ever measured with this gauge, whether or not that measurement still counts.
@@ -31,6 +33,13 @@ pub struct Filter {
     pub writer: Option<String>,
     /// It has each of these, on a patch or on an accepted step.
     pub fields: Fields,
+}
+
+impl Filter {
+    /// No earlier name matches.
+    pub(super) fn start(&self) -> &str {
+        self.prefix.as_str().max(&self.from)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -72,7 +81,7 @@ impl Replica {
         let (moment, mut bookmark) = self.resume(next)?;
         // Any of them might match.
         let withheld = moment.withheld.left_out(&filter.prefix)?;
-        bookmark.from = bookmark.from.max(filter.prefix.clone());
+        bookmark.from = bookmark.from.max(filter.start().to_owned());
         let (parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());
         Ok(PartsPage { parts, withheld, frontier, changes, next: from.map(|from| bookmark.text_from(from)) })
@@ -123,7 +132,7 @@ impl Moment<'_> {
     }
 
     /// The parts, and where the next page starts.
-    fn page(&self, filter: &Filter, from: &str, limit: usize) -> Result<(Vec<Listed>, Option<String>)> {
+    pub(super) fn page(&self, filter: &Filter, from: &str, limit: usize) -> Result<(Vec<Listed>, Option<String>)> {
         let (terms, (layers, settled)) = (self.terms(filter)?, self.layers()?);
         // Each of these picks every part that matches, and some more. A stored status holds only for a settled part.
         let by_term = terms.iter().map(|keys| Clue { keys: keys.clone(), since: u64::MAX });

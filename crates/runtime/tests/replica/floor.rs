@@ -56,6 +56,7 @@ fn any_filter(rng: &mut Rng, writer: &Replica) -> Filter {
     Filter {
         statuses: (0..rng.usize(..3)).filter_map(|_| rng.choice(Status::ALL)).collect(),
         prefix: ["", "", "SN-", "SN-1"][rng.usize(..4)].to_owned(),
+        from: ["", "", "SN-2"][rng.usize(..3)].to_owned(),
         tag: name(rng),
         gauge: name(rng),
         fields: twinlaw_history::entry::Fields::sought(name(rng).as_deref().map(|heat| ("heat", heat))).unwrap(),

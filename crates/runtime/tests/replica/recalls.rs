@@ -30,6 +30,7 @@ fn expected(survey: &BTreeMap<String, (Value, Vec<Value>)>, filter: &Filter) -> 
         let status = Status::from_name(reading["status"].as_str().unwrap()).unwrap();
         let measured = |gauge: &String| trail.iter().any(|entry| entry["gauge"] == *gauge);
         let is_match = part.starts_with(&filter.prefix)
+            && *part >= filter.from
             && (filter.statuses.is_empty() || filter.statuses.contains(&status))
             && filter.tag.iter().all(|tag| reading["tags"].as_array().unwrap().contains(&json!(tag)))
             && filter.gauge.iter().all(measured)
@@ -83,6 +84,7 @@ impl Day {
         let (gauge, writer) = (sometimes(&["G0", "G1", "t0"]), sometimes(&[&writer]));
         let fields = Vec::from_iter(sometimes(&["heat=H0", "heat=H1 "]).into_iter().chain(sometimes(&["lot=1"])));
         Filter {
+            from: sometimes(&["A/1", "B"]).unwrap_or_default(),
             fields: twinlaw_history::entry::Fields::parse_sought(&fields).unwrap(),
             statuses: rng.choose_multiple(Status::ALL, [0, 1, 3][rng.clone().usize(..3)]),
             prefix,
@@ -98,6 +100,11 @@ impl Day {
         let writer = self.rng.choice(writers).unwrap_or_else(|| self.plant.identity().id().to_string());
         let filter = self.filter(writer);
         let (wanted, frontier) = (expected(&survey(&self.plant), &filter), self.plant.history_hash().unwrap());
+        let limit = self.rng.usize(1..9);
+        for count in self.plant.counts(&filter, limit).unwrap().counts {
+            let all = wanted.iter().filter(|it| it.status == count.status).count();
+            assert!(if count.exact { count.parts == all } else { (limit..=all).contains(&count.parts) }, "{count:?}");
+        }
         let (mut found, mut next) = (Vec::new(), None);
         loop {
             let page = self.plant.parts(&filter, next.as_deref(), self.rng.usize(1..6)).unwrap();

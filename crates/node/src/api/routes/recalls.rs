@@ -9,12 +9,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use std::collections::BTreeSet;
+use twinlaw_history::entry::Fields;
 use twinlaw_laws::Status;
-use twinlaw_runtime::{Code, Filter, ORDER_BYTES_MAX, PartsPage, Uses, WaitingOrder, wall_ms};
+use twinlaw_runtime::{Code, Counts, Filter, ORDER_BYTES_MAX, PartsPage, Uses, WaitingOrder, wall_ms};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new()
         .route("/v1/parts", get(parts))
+        .route("/v1/counts", get(counts))
         .route("/v1/uses", get(uses_of_one).post(uses_of_many))
         .route("/v1/known", post(known))
         .route("/v1/recalls", get(recalls))
@@ -27,6 +29,8 @@ struct Listing {
     status: Option<String>,
     #[serde(default)]
     prefix: String,
+    #[serde(default)]
+    from: String,
     tag: Option<String>,
     gauge: Option<String>,
     writer: Option<String>,
@@ -39,10 +43,23 @@ fn status(name: &str) -> Answer<Status> {
     Status::from_name(name).ok_or_else(|| Problem::bad_input(format!("status {name:?} is not one of {known}")))
 }
 
+impl Listing {
+    fn split(self, fields: Fields) -> Answer<(Filter, Option<String>, usize)> {
+        let Listing { status: names, prefix, from, tag, gauge, writer, after, limit } = self;
+        let statuses = names.iter().flat_map(|names| names.split(',')).map(status).collect::<Answer<_>>()?;
+        Ok((Filter { statuses, prefix, from, tag, gauge, writer, fields }, after, page_limit(limit)?))
+    }
+}
+
+async fn counts(State(api): State<Api>, FieldsQuery(asked, fields): FieldsQuery<Listing>) -> Answer<Json<Counts>> {
+    let (filter, None, limit) = asked.split(fields)? else {
+        return Err(Problem::bad_input("after goes only with a listing"));
+    };
+    api.recalls.read(move |runtime| Ok(Json(runtime.replica().counts(&filter, limit)?))).await
+}
+
 async fn parts(State(api): State<Api>, FieldsQuery(asked, fields): FieldsQuery<Listing>) -> Answer<Json<PartsPage>> {
-    let Listing { status: names, prefix, tag, gauge, writer, after, limit } = asked;
-    let statuses = names.iter().flat_map(|names| names.split(',')).map(status).collect::<Answer<_>>()?;
-    let (filter, limit) = (Filter { statuses, prefix, tag, gauge, writer, fields }, page_limit(limit)?);
+    let (filter, after, limit) = asked.split(fields)?;
     let page_after = |after: Option<String>| {
         let filter = filter.clone();
         api.recalls.read(move |runtime| Ok(runtime.replica().some_parts(&filter, after.as_deref(), limit)?))
