@@ -23,7 +23,9 @@ function total(counts, status) {
  */
 export function statusButtons(page, pick) {
   const buttons = ["", ...STATUSES.keys()].map((status) => {
-    const [count, className] = [el("b", "figure"), STATUSES.get(status)?.[0] ?? "plain"];
+    // Not every released part is good: one may have a bad component, or not be followed.
+    const className = STATUSES.get(status)?.[0].replace("good", "plain") ?? "plain";
+    const count = el("b", "figure");
     return {
       status,
       count,

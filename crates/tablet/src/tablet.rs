@@ -11,6 +11,8 @@ use twinlaw_runtime::folder::DataFolder;
 
 /// A device that is out of reach for a whole shift must not keep its radio awake. The wait doubles up to this.
 const REDIAL_MS_MAX: u64 = 30_000;
+/// Nor may a device whose plant has no second plant to pass its shift to.
+const OFFER_AGAIN_MS: u64 = 8_000;
 
 #[derive(Debug, Clone, Default, uniffi::Record)]
 pub struct Settings {
@@ -40,7 +42,7 @@ impl Tablet {
     pub fn new(folder: &str, settings: Settings) -> Result<Tablet, TabletError> {
         let peers = settings.peers.iter().map(|peer| address(peer)).collect::<Result<_>>()?;
         let mut config = Config { peers, ..Config::default() };
-        config.tuning.redial_max_ms = REDIAL_MS_MAX;
+        (config.tuning.redial_max_ms, config.tuning.offer_again_ms) = (REDIAL_MS_MAX, OFFER_AGAIN_MS);
         // The app may change its working folder before the data is opened again.
         let folder = DataFolder::open(&std::path::absolute(folder).map_err(bad("the folder"))?)?;
         crate::enrolling::require_tablet(folder.identity()?.role())?;

@@ -2,8 +2,10 @@
 
 use crate::host::Open;
 use crate::*;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::mpsc::channel;
+use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use twinlaw_history::{Role, SecretKey};
 use twinlaw_runtime::folder::FleetFolder;
@@ -83,6 +85,33 @@ fn a_tablet_that_cannot_open_its_data_again_says_why_and_tries_again_at_the_next
     assert!(matches!(count(&tablet), Err(TabletError::Storage(detail)) if detail.contains("key")));
     std::fs::rename(aside, key).unwrap();
     count(&tablet).unwrap();
+}
+
+#[test]
+fn lost_sectors_are_an_error_and_the_tablet_fetches_again_what_was_in_them() {
+    let (site, [tablet, other]) = tablets();
+    let parts = Vec::from_iter((0..40).map(|number| format!("P{number}")));
+    let mut rng = fastrand::Rng::with_seed(1);
+    for part in parts.clone() {
+        let text = std::iter::repeat_with(|| rng.alphanumeric()).take(30_000).collect();
+        let (attachment, by, taken, source, fields) = Default::default();
+        other.record(vec![Patch::Note { part, text, attachment, by, taken, source, fields }], None).unwrap();
+    }
+    let address = other.status().unwrap().listening_at;
+    tablet.follow(parts.clone()).and_then(|()| tablet.sync(address.clone())).unwrap();
+    drop(tablet);
+
+    let tablet = Tablet::new(site.path().join("1").to_str().unwrap(), Settings::default()).unwrap();
+    let mut files = std::fs::read_dir(site.path().join("1/store")).unwrap().map(|entry| entry.unwrap().path());
+    let log = files.find(|path| path.file_name().unwrap().to_str().unwrap().starts_with("log.v")).unwrap();
+    std::fs::File::options().write(true).open(log).unwrap().write_all_at(&vec![0; 500_000], 100_000).unwrap();
+    let read_all = || parts.iter().map(|part| Ok(tablet.reading(part, None)?.entries)).sum::<Result<u64>>();
+    assert!(matches!(read_all(), Err(TabletError::Damaged(_))));
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while tablet.sync(address.clone()).and_then(|_| read_all()) != Ok(40) {
+        assert!(Instant::now() < deadline, "{:?}", read_all());
+    }
+    assert!(tablet.status().unwrap().problems.concat().contains("damaged"));
 }
 
 #[test]

@@ -10,6 +10,8 @@ use twinlaw_history::Role;
 /// The longest that a resting node sleeps, and a tablet that has nothing to try again either.
 const REST_MS_MAX: u64 = 1_000;
 const IDLE_TABLET_MS_MAX: u64 = 5_000;
+/// Until it may rest, such a tablet looks this often once it has been quiet for as long.
+const DOZING_MS: u64 = 400;
 /// A longer gap between calls means that this process was paused, and its peers were not silent.
 const PAUSE_MS: u64 = 1_000;
 
@@ -34,7 +36,12 @@ impl Exchange {
     }
 
     pub(super) fn next_sweep_ms(&self) -> u64 {
-        self.sweep_due_ms(if self.is_idle_tablet() { IDLE_TABLET_MS_MAX } else { REST_MS_MAX })
+        if !self.is_idle_tablet() {
+            return self.sweep_due_ms(REST_MS_MAX);
+        }
+        let quiet_ms = self.swept_ms.saturating_sub(self.node.active_ms);
+        let is_dozing = !self.is_resting() && quiet_ms > DOZING_MS && self.waits_for_nothing();
+        self.sweep_due_ms(IDLE_TABLET_MS_MAX).max(if is_dozing { self.swept_ms + DOZING_MS } else { 0 })
     }
 
     fn is_idle_tablet(&self) -> bool {

@@ -22,6 +22,7 @@ pub(crate) struct Crowding {
     answer_bytes: Arc<Semaphore>,
     /// Sounds at each look that finds no free slot.
     full: Notify,
+    accepted: Notify,
 }
 
 /// The most bytes that an answer in pieces has in memory at once. It goes in the answer's extensions.
@@ -43,18 +44,25 @@ impl AsRef<[u8]> for Charged {
 impl Crowding {
     pub fn new(connections: usize) -> Arc<Crowding> {
         let (slots, answer_bytes) = (Semaphore::new(connections).into(), Semaphore::new(ANSWERS_BYTES).into());
-        Arc::new(Crowding { slots, answer_bytes, full: Notify::new() })
+        Arc::new(Crowding { slots, answer_bytes, full: Notify::new(), accepted: Notify::new() })
     }
 
     fn is_full(&self) -> bool {
         self.slots.available_permits() == 0
     }
 
+    pub fn on_accepted(&self) {
+        self.accepted.notify_one();
+    }
+
+    /// After a look that finds room, it sleeps until another connection comes.
     pub async fn keep_looking(&self) {
         loop {
             sleep(CROWDED_TIME).await;
             if self.is_full() {
                 self.full.notify_waiters();
+            } else {
+                self.accepted.notified().await;
             }
         }
     }
@@ -189,6 +197,7 @@ mod tests {
         tokio::spawn(async move { looker.keep_looking().await });
         assert!(timeout(HOUR, crowding.too_slow(Instant::now(), 1)).await.is_err());
         let _slot = crowding.slots.acquire().await;
+        crowding.on_accepted();
         for (size_bytes, goes) in [(1, true), (60 * CROWDED_BODY_BYTES_A_SECOND, false)] {
             assert_eq!(timeout(3 * CROWDED_TIME, crowding.too_slow(Instant::now(), size_bytes)).await.is_ok(), goes);
         }
@@ -201,6 +210,7 @@ mod tests {
         tokio::spawn(async move { looker.keep_looking().await });
         assert!(timeout(HOUR, crowding.eviction(&unused)).await.is_err());
         let _slot = crowding.slots.acquire().await;
+        crowding.on_accepted();
         assert!(timeout(3 * CROWDED_TIME, crowding.eviction(&unused)).await.is_ok());
         let asking = async {
             for _ in 0..100 {

@@ -89,6 +89,7 @@ impl Server {
             let mut door = listener.as_ref().map(|(listener, _)| Door::new(listener, slots));
             while let Some(door) = &mut door {
                 let (socket, remote, slot) = door.next(|| api.runtime.is_swamped()).await;
+                api.crowding.on_accepted();
                 let shared = shared.clone();
                 tasks.spawn(async move {
                     shared.serve(socket, remote).await;

@@ -54,6 +54,16 @@ fn an_idle_fleet_says_little_and_its_first_order_gets_all_its_copies() {
 }
 
 #[test]
+fn a_tablet_seldom_wakes_to_offer_again_what_only_one_plant_has() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("north", &[]);
+    let tablet = world.add_tablet("t", &[plant]);
+    world.record(tablet, r#"{"kind":"note","part":"A","text":"burr"}"#).unwrap();
+    let steps = steps(&mut world, tablet);
+    assert!(steps < 100, "{steps}");
+}
+
+#[test]
 fn a_tablet_with_no_peer_wakes_every_five_seconds() {
     let mut world = World::new(1);
     let tablet = world.add_tablet("t", &[]);
