@@ -4,18 +4,15 @@ const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "au
 
 /// Whether text would be taken for a formula, a number, a date or a truth value.
 pub fn needs_apostrophe(text: &str) -> bool {
-    // Most names start with a letter that no month, exponent or truth value does, or have a second that none has.
-    let start = text.as_bytes().first_chunk::<2>().filter(|start| start[0].is_ascii_alphabetic());
-    let may_begin = |[first, second]: &[u8; 2], word: &[u8]| {
-        first.eq_ignore_ascii_case(&word[0])
-            && (!second.is_ascii_alphabetic() || word[1..].starts_with(&[second | 0x20]))
-    };
-    if start
-        .is_some_and(|start| !MONTHS.iter().chain(&["e", "true", "false"]).any(|it| may_begin(start, it.as_bytes())))
-    {
+    // No month, exponent or truth value starts with one of these.
+    if matches!(
+        text.as_bytes().first().map(u8::to_ascii_lowercase),
+        Some(b'b' | b'c' | b'g'..=b'i' | b'k' | b'l' | b'p'..=b'r' | b'u'..=b'z')
+    ) {
         return false;
     }
-    let starts_a_formula = |c: char| c.is_whitespace() || c.is_control() || "=+-@＝＋－＠".contains(c);
+    let starts_a_formula =
+        |c: char| c.is_whitespace() || c.is_control() || ['=', '+', '-', '@', '＝', '＋', '－', '＠'].contains(&c);
     let letters = || text.chars().filter(|c| c.is_alphabetic()).map(|c| c.to_ascii_lowercase());
     let is_number_or_date = match letters().take(4).count() {
         // A small whole number comes back as it went in.
