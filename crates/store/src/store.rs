@@ -252,7 +252,9 @@ impl Store {
     /// Checks everything about a suffix but its causes, holding no lock. Fails with [`Error::Refused`], or with
     /// [`Error::Missing`] if a writer's enrolment is neither held nor earlier in the suffix.
     pub fn verify(&self, spool: impl Into<Arc<Spool>>, source: Source) -> Result<Verified> {
-        crate::suffix::verify(&self.snapshot(), spool.into(), source, None)
+        // A new plant's enrolment is in its first tick, which may not be durable yet.
+        let held = if source == Source::Own { self.last_appended() } else { self.snapshot() };
+        crate::suffix::verify(&held, spool.into(), source, None)
     }
 
     /// As [`Store::verify`] for each of these suffixes from peers, and quicker for ticks.

@@ -38,6 +38,16 @@ fn a_tick_builds_on_a_pending_one_and_no_read_shows_either() {
 }
 
 #[test]
+fn a_new_plants_second_tick_may_follow_its_first_before_that_is_durable() {
+    let site = Site::new();
+    let plant = site.plant();
+    let [_, (gist, appended)] = ["H", "I"].map(|name| append(&plant, site.order(&[hold("A", name)])));
+    plant.await_durable(&appended).unwrap();
+    assert_eq!(gist, "accepted");
+    assert_sound(&plant);
+}
+
+#[test]
 fn a_failed_sync_leaves_nothing_of_its_ticks_in_a_lane_or_in_the_chain() {
     let site = Site::new();
     for (plant, syncs) in plants(&site).into_iter().zip([0, 1]) {

@@ -65,7 +65,7 @@ impl Store {
         Ahead { snapshot: self.last_appended(), _no_undoing: no_undoing }
     }
 
-    pub(super) fn last_appended(&self) -> Snapshot {
+    pub(crate) fn last_appended(&self) -> Snapshot {
         let line = self.pipeline.line.lock();
         line.pending.back().cloned().unwrap_or_else(|| self.snapshot())
     }
