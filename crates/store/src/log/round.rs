@@ -10,8 +10,10 @@ use crate::disk::is_unreadable;
 use crate::{Error, Result};
 use std::sync::atomic::Ordering::SeqCst;
 
-/// The most zeros that are written ahead of a log's end. A short log gets a quarter of its length.
-pub(super) const ROOM_BYTES_MAX: u64 = 128 << 10;
+/// The most zeros that are written ahead of a log's end. It gets a quarter of its length up to the lesser of these, and
+/// past that a 64th.
+pub(super) const ROOM_BYTES_MAX: u64 = 1 << 20;
+const SHORT_LOG_ROOM_BYTES_MAX: u64 = 128 << 10;
 /// Room is made only for batches of which this many would fit in it.
 const ROOM_BATCHES_MIN: u64 = 4;
 /// Of the bytes that earlier commits had to leave without parity, a commit covers at most this many.
@@ -114,8 +116,12 @@ impl Appender {
     /// A large batch gains nothing from them, so there are no more than small batches have lately used between two large ones.
     fn make_room(&mut self, batch_bytes: u64) -> Result<()> {
         let (end, [since, before]) = (self.end.position, self.small_bytes);
-        self.small_bytes = if batch_bytes > ROOM_BYTES_MAX { [0, since] } else { [since + batch_bytes, before] };
-        let room_bytes = ROOM_BYTES_MAX.min((end - self.log.start()) / 4).min(since.max(before));
+        let log_bytes = end - self.log.start();
+        let long_bytes = if self.log.shares_syncs() { log_bytes / 64 } else { 0 };
+        let most_bytes = long_bytes.clamp(SHORT_LOG_ROOM_BYTES_MAX, ROOM_BYTES_MAX);
+        let is_large = batch_bytes > SHORT_LOG_ROOM_BYTES_MAX.max(most_bytes / ROOM_BATCHES_MIN);
+        self.small_bytes = if is_large { [0, since] } else { [since + batch_bytes, before] };
+        let room_bytes = most_bytes.min(log_bytes / 4).min(since.max(before));
         if end >= self.room_end && batch_bytes * ROOM_BATCHES_MIN <= room_bytes {
             let (start, file) = self.last_file()?;
             self.room_end = end + room_bytes;

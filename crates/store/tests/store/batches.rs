@@ -59,6 +59,23 @@ fn a_tick_with_any_bit_changed_is_refused_among_good_ones() {
 }
 
 #[test]
+fn in_a_long_log_a_busy_fleets_batches_mostly_overwrite_zeros_that_are_no_torn_tail() {
+    let (disk, store, _) = scene(0);
+    (0..60).for_each(|key| try_log_memo(&store, key, 1 << 20).unwrap());
+    let file_bytes = |key| {
+        try_log_memo(&store, key, 60_000).unwrap();
+        records_in(&disk, &names(&disk, "log.v")[0]).len() as u64
+    };
+    let sizes = std::collections::BTreeSet::from_iter((60..110).map(file_bytes));
+    assert!(sizes.len() < 12, "{} of 50 syncs lengthened the file", sizes.len());
+    assert!(sizes.last() > Some(&(store.snapshot().log_bytes() + (128 << 10))), "there are few zeros to mistake");
+    drop(store);
+    disk.power_loss();
+    let store = Store::open(Arc::new(disk), Options::plant(root().fleet(), 7)).unwrap();
+    assert!(store.recovery().torn_bytes == 0 && has_memo(&store, 109));
+}
+
+#[test]
 fn no_zeros_are_written_ahead_for_shifts_to_overwrite() {
     let (disk, store, ticks) = scene(9);
     for (tick, number) in verify_all(&store, ticks).into_iter().zip(0..) {
