@@ -116,6 +116,7 @@ impl<'a> Node<'a> {
         }
         while self.replica.store().needs_maintenance() {
             self.replica.store().maintain()?;
+            self.replica.store().snapshot().filter_order_keys()?;
         }
         Ok(shifts)
     }

@@ -25,6 +25,10 @@ use twinlaw_store::{Appended, LogPosition, RunPlace, Snapshot, Verified};
 const KEPT_APART_ENTRIES: u64 = 32_000;
 /// A lane with this many runs is costly to load again.
 const LONG_RUNS: usize = 32;
+/// A lane with this many entries has its patches folded once this many orders have asked about them. Each revision or void
+/// would otherwise have them all sifted again.
+const FOLDED_ENTRIES_MIN: u64 = 512;
+const FOLDED_AFTER_ASKS: u32 = 4;
 /// Past this many deferred suffixes on a lane, a plant is so far behind that folding them for each order would keep it so.
 pub(super) const DEFERRED_SUFFIXES_MAX: usize = 16;
 /// Finding an entry by its id means hashing those before it.
@@ -103,6 +107,8 @@ pub(crate) struct FoldedLane {
     /// What those runs name and the lane lacks, if that could fail one of their values.
     missing_grounds: BTreeSet<EffectId>,
     tablets_bytes: usize,
+    /// How often it has been [prepared](FoldedLane::prepare).
+    asks: u32,
     /// Settled runs of tablets that are in neither standing yet. Only a caller that looks at no patch finds any.
     unread: Vec<RunPlace>,
     /// The runs that this plant's last tick wrote here, with that tick's place in the log. They are not yet folded.
@@ -280,8 +286,14 @@ impl FoldedLane {
     }
 
     /// Works out now what judging an order on its patches would.
-    pub(super) fn prepare(&self, is_for_release: bool) {
-        [&self.settled].into_iter().chain(&self.whole).for_each(|standing| standing.state.prepare(is_for_release));
+    pub(super) fn prepare(&mut self, is_for_release: bool) {
+        self.asks = self.asks.saturating_add(1);
+        for Standing { state, .. } in [&self.settled].into_iter().chain(&self.whole) {
+            if self.asks > FOLDED_AFTER_ASKS && state.entries() >= FOLDED_ENTRIES_MIN {
+                state.fold_waiting_patches();
+            }
+            state.prepare(is_for_release);
+        }
     }
 
     /// Whether it is known that no order before this position has the key.
