@@ -60,7 +60,8 @@ def report(data: Path, seconds: float) -> int:
         f"ms at p50/p99/max: receipts {percentiles([it['delay_us'] for it in plain])},",
         f"at the largest {percentiles([it['delay_us'] for it in plain if it['plant'] == 0])},",
         f"releases {percentiles([it['delay_us'] for it in orders if not it['waited'] and it['kind'] == 'release'])},",
-        f"holds {percentiles([delay for part, delay in last.items() if is_hold(part)])},",
+        f"holds answered {percentiles([it['delay_us'] for it in orders if 'LOT' in it['key']])},",
+        f"everywhere {percentiles([delay for part, delay in last.items() if is_hold(part)])},",
         f"shifts {percentiles([delay for part, delay in last.items() if not is_hold(part)])};",
         f"{sum(it['refused'] for it in orders)} of {len(orders)} refused",
     )
@@ -89,7 +90,7 @@ def main() -> None:
         threading.Thread(target=fleet.stdout.read, daemon=True).start()
         helpers = []
         try:
-            pids = {"LARGEST": plant_pid(fleet.pid, "0"), "SMALL": plant_pid(fleet.pid, "3")}
+            pids = {"LARGEST": plant_pid(fleet.pid, "0"), "SMALL": plant_pid(fleet.pid, "2")}
             for core in args.cores.split(",") if args.ballast else []:
                 code = f"import time; SHARE, START = {args.ballast}, time.monotonic()\n{BALLAST}"
                 helpers.append(subprocess.Popen(["taskset", "-c", core, "nice", "-n-10", sys.executable, "-c", code]))

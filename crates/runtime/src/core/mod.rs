@@ -177,11 +177,11 @@ impl Core {
         let checked = self.check_ready_plant("orders").and_then(|()| self.replica.check_order(&order));
         match checked.and_then(|()| self.check_room(&order)) {
             Ok(()) => {
-                if order.needs_touch() {
-                    self.exchange.hear_plants_after(self.now.steady_ms);
-                }
                 self.eras.iter_mut().for_each(|eras| eras.on_order());
-                self.plant.queue.submit(order, Some(reply), self.now.steady_ms);
+                match order.needs_touch() {
+                    true => self.submit_release(order, reply),
+                    false => self.plant.queue.submit(order, Some(reply), self.now.steady_ms),
+                }
             }
             Err(error) => match error.unfetched() {
                 Some(cold) => self.fetch_then(cold.clone(), exchange::Patience::Long, |core, pins| match pins {

@@ -1,10 +1,10 @@
 //! Releases that wait until this plant has heard from enough others since they came.
 
-use super::Core;
-use super::queue::{Submitted, Ticket};
+use super::queue::{LARGE_ORDER_BYTES, Submitted, Ticket};
 use super::start::listed;
+use super::{Core, OrderAnswer, Reply};
 use crate::plant::Touch;
-use crate::{Code, Error};
+use crate::{Code, Error, WaitingOrder};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,6 +13,8 @@ use twinlaw_store::Verified;
 
 /// How long after it came a release is refused.
 const WAIT_MS_MAX: u64 = 30_000;
+/// A new release goes to a tick after this long even if the others have not been heard, since it may have a receipt already.
+const FIRST_WAIT_MS_MAX: u64 = 300;
 
 /// Reads the steady clock from inside a job, which may run long after the core has started it.
 #[derive(Clone)]
@@ -73,6 +75,18 @@ impl Core {
         if self.is_in_touch() { Vec::new() } else { self.exchange.unheard_plants() }
     }
 
+    /// A tick could only send a new release back to wait, so it waits at once. A large one loads its lanes meanwhile.
+    pub(super) fn submit_release(&mut self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
+        let now_ms = self.now.steady_ms;
+        self.exchange.hear_plants_after(now_ms);
+        let must_wait = self.exchange.touch_lease().is_some_and(|it| it.covers(now_ms) && !it.is_newer_than(now_ms));
+        if !must_wait || order.size_bytes() >= LARGE_ORDER_BYTES {
+            return self.plant.queue.submit(order, Some(reply), now_ms);
+        }
+        let submitted = self.plant.queue.number(order, Some(reply), now_ms);
+        self.park_release(submitted, now_ms + FIRST_WAIT_MS_MAX);
+    }
+
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
         let since_ms = submitted.since_ms;
         if self.now.steady_ms >= since_ms + WAIT_MS_MAX
@@ -91,6 +105,11 @@ impl Core {
         let due_ms = if self.now.steady_ms < limit_ms { limit_ms } else { came_ms + TOUCH_MS };
         self.exchange.hear_plants_after(came_ms);
         submitted.warmed = submitted.warmed.take().filter(|_| self.is_in_touch());
+        self.park_release(submitted, due_ms);
+    }
+
+    fn park_release(&mut self, submitted: Submitted, due_ms: u64) {
+        let came_ms = submitted.order.came_ms;
         let (ticket, releases) = (self.plant.queue.park(submitted), &mut self.plant.releases);
         releases.waiting.insert(ticket, (came_ms, due_ms));
         releases.asked.insert((came_ms, ticket));

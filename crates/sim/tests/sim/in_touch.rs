@@ -35,6 +35,17 @@ fn a_plant_that_is_cut_off_refuses_only_releases_and_those_only_unless_they_allo
 }
 
 #[test]
+fn a_retried_release_soon_has_its_receipt_at_a_plant_that_has_only_just_been_cut_off() {
+    let (mut world, plant, _) = fleet::<4>();
+    let release = releasable(&mut world, plant, "A").to_string();
+    let first = world.order(plant, &release).unwrap();
+    world.isolate(&[plant]);
+    let began_ms = world.now_ms();
+    assert_eq!(world.order(plant, &release).unwrap().decision, first.decision);
+    assert!(world.now_ms() < began_ms + 1_000);
+}
+
+#[test]
 fn a_release_that_came_before_or_during_a_pause_meets_the_hold_that_the_fleet_took_meanwhile() {
     for lead_ms in 0..12 {
         let (mut world, plant, [other, ..]) = fleet::<4>();

@@ -159,8 +159,15 @@ impl Queue {
     }
 
     pub fn submit(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) {
+        let submitted = self.number(order, reply, now_ms);
+        let stage = submitted.first_stage(self.warms_all(now_ms));
+        self.insert(submitted, stage);
+    }
+
+    /// Gives a new order its place, which it has yet to be put in.
+    pub fn number(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) -> Submitted {
         self.tickets += 1;
-        let submitted = Submitted {
+        Submitted {
             order: order.came_at(now_ms),
             reply,
             warmed: None,
@@ -171,9 +178,7 @@ impl Queue {
             hurried: Vec::new(),
             pins: Default::default(),
             ticket: self.tickets,
-        };
-        let stage = submitted.first_stage(self.warms_all(now_ms));
-        self.insert(submitted, stage);
+        }
     }
 
     /// For an order that must wait. It gets its old place, and no tick takes it before [`Queue::wake`].
