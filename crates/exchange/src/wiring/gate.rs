@@ -1,5 +1,6 @@
 //! Keeps tablets from taking a plant's word before it has caught up.
 
+use crate::level::Gate;
 use crate::message::Message;
 use crate::watch::message::{Ending, Question, Response};
 use crate::{Exchange, LinkId, Problem};
@@ -43,14 +44,17 @@ impl Exchange {
                     opening.problem = opening.problem.take().or(link.once.then(not_ready));
                     self.refuse_ask(id);
                     self.node.stir(id);
+                } else if !link.is_referred && opening.gate.as_ref().is_some_and(|gate| gate.may_be_referred) {
+                    // The tablet may have come before this plant had found any mate.
+                    self.refer(id);
                 }
-            } else if !opening.comparing {
-                let ask = opening.gate.take().and_then(|gate| gate.ask);
+            } else if let Some(Gate { ask, wants_neighbours, .. }) = opening.gate.take_if(|_| !opening.comparing) {
                 if link.peer_whole {
                     // The first comparison was with the old log.
                     opening.comparing = true;
                     self.fetch.compare_again(&mut self.node, id);
                 }
+                self.tell_neighbours(wants_neighbours.then_some(id));
                 ask.into_iter().for_each(|ask| self.handle(id, Message::Question(Question::Ask(ask))));
                 self.node.stir(id);
             }

@@ -68,7 +68,7 @@ impl Exchange {
         link.on_hello(&hello, self.node.role, self.node.now.steady_ms);
         link.opening.comparing = both_whole.is_some();
         let is_gated = self.node.role == Role::Plant && link.peer.role() == Role::Tablet && !self.node.host.is_ready();
-        link.opening.gate = is_gated.then(|| Gate::new(self.node.now.steady_ms));
+        link.opening.gate = is_gated.then(|| Gate::new(&hello, self.node.now.steady_ms));
         let (listener, mesh) = (!link.spoke, link.mesh);
         if link.peer.id() == self.node.me && hello.start == self.node.start {
             return self.close(id, crate::dial::OWN_ADDRESS);

@@ -92,7 +92,7 @@ impl Exchange {
         match message {
             Message::Hello { hello, .. } if !link.greeted => self.on_hello(id, hello),
             Message::Hello { .. } | Message::Bye(_) | Message::Receiving => return Err("one hello was expected"),
-            Message::Referral { mate, address } if !link.greeted => self.on_referral(id, mate, address)?,
+            Message::Referral { mate, address } => self.on_referral(id, mate, address)?,
             Message::Enclosed(enclosed) if enclosed.is_small() => link.enclosed = Some(enclosed),
             Message::Enclosed(_) => return Err("an enclosed suffix is too large"),
             _ if !link.greeted => return Err("a hello was expected"),
@@ -169,7 +169,6 @@ impl Exchange {
             | Message::Filler(_)
             | Message::Ready(_)
             | Message::Vouches
-            | Message::Referral { .. }
             | Message::Load(_)
             | Message::Introduced(_) => {
                 return Err("this message is not for this kind of link");

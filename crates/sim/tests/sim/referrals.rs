@@ -111,3 +111,39 @@ fn in_a_shift_change_a_full_plant_refers_tablets_that_come_one_by_one() {
     served.push(world.sync(tablets[8], plants[0]).unwrap().peer);
     assert_eq!(served, [0, 0, 0, 0, 0, 2, 2, 2, 0].map(|plant| name(&world, plants[plant])));
 }
+
+/// The first plant has just started, and cannot reach the others.
+fn site_with_a_starting_plant(sites: &[(Site, usize)]) -> (World, Vec<NodeId>, NodeId) {
+    let mut world = World::new(1);
+    let plants = world.add_sites(sites);
+    world.run_for(5_000);
+    world.order(plants[0], &crate::keepers::hold("A")).unwrap();
+    world.crash(plants[0]);
+    world.isolate(&plants[..1]);
+    world.start(plants[0]).unwrap();
+    let tablet = world.add_tablet("t", &[]);
+    world.follow(tablet, &["A"]).unwrap();
+    (world, plants, tablet)
+}
+
+#[test]
+fn a_starting_plant_refers_a_waiting_tablet_as_soon_as_it_finds_a_mate() {
+    let (mut world, plants, tablet) = site_with_a_starting_plant(&[(Site(0), 5)]);
+    let sync = world.begin_sync(tablet, plants[0]);
+    world.run_for(100);
+    world.heal_between(plants[0], plants[1]);
+    assert_eq!(world.wait(sync).unwrap().peer, world.identity(plants[1]).enrolment().name());
+}
+
+#[test]
+fn a_tablet_whose_first_sync_waited_for_a_starting_plant_learns_of_the_others() {
+    let (mut world, plants, tablet) = site_with_a_starting_plant(&[(Site(0), 1), (Site(20), 2)]);
+    let sync = world.begin_sync(tablet, plants[0]);
+    world.run_for(100);
+    world.heal();
+    world.wait(sync).unwrap();
+    world.crash(plants[0]);
+    let first = twinlaw_exchange::SyncWith::First(world.address(plants[0]));
+    let sync = world.begin(tablet, |core, reply| core.sync(first, reply));
+    world.wait(sync).unwrap();
+}
