@@ -14,8 +14,10 @@ use twinlaw_history::Role;
 /// something has just been sent to.
 const WATCHED_QUIET_MS: u64 = 500;
 const RELAY_QUIET_MS: u64 = 150;
-/// Any other link to a plant may be quiet this long for each plant in the fleet.
-const IDLE_QUIET_MS_PER_PLANT: u64 = 40;
+/// The nearest plants, which keep this one's ticks.
+const WATCHED_PLANTS: usize = 4;
+/// Any other link to a plant may be quiet this long for each plant past the first few.
+const IDLE_QUIET_MS_PER_PLANT: u64 = 100;
 /// A link this young is still being compared, which finds what a relay has lately sent.
 const OPENING_MS: u64 = 1_000;
 /// Links are warmed from this round trip on, once they are this old and the sites are known, and this far apart.
@@ -31,8 +33,8 @@ impl Spread {
     pub fn quiet_links(&self, node: &Node) -> Vec<LinkId> {
         let (now_ms, tree) = (node.now_ms(), self.sites.tree());
         let near = node.nearest_plants();
-        let near = &near[..near.len().min(FAN_OUT)];
-        let idle_ms = WATCHED_QUIET_MS.max(node.mesh().len() as u64 * IDLE_QUIET_MS_PER_PLANT);
+        let near = &near[..near.len().min(WATCHED_PLANTS)];
+        let idle_ms = WATCHED_QUIET_MS.max(node.mesh().len().saturating_sub(FAN_OUT) as u64 * IDLE_QUIET_MS_PER_PLANT);
         let is_timed = |id: &LinkId, pinged_ms: u64| {
             let is_due = now_ms >= pinged_ms + clog::PING_MS && self.relay.is_used_since(pinged_ms);
             is_due && !tree.children.is_empty() && tree.hubs.contains(id)

@@ -2,7 +2,8 @@
 
 use super::TOUCH_MS;
 use crate::roster::Quorum;
-use std::collections::{BTreeMap, BTreeSet};
+use foldhash::HashMap;
+use std::collections::BTreeSet;
 use twinlaw_history::WriterId;
 
 #[derive(Default)]
@@ -16,14 +17,14 @@ pub(super) struct Heard {
     me: WriterId,
     quorums: Vec<Quorum>,
     /// The other plants that count or are joining.
-    plants: BTreeMap<WriterId, Plant>,
+    plants: HashMap<WriterId, Plant>,
     /// None while it must be worked out again.
     until_ms: Option<u64>,
 }
 
 impl Heard {
     pub fn new(me: WriterId) -> Heard {
-        Heard { me, quorums: Vec::new(), plants: BTreeMap::new(), until_ms: None }
+        Heard { me, quorums: Vec::new(), plants: HashMap::default(), until_ms: None }
     }
 
     pub fn set_quorums(&mut self, quorums: Vec<Quorum>) {

@@ -30,11 +30,15 @@ use twinlaw_history::{WriterId, cbor_struct};
 
 /// How old the news may be on which a release is judged. Users are promised this.
 pub const TOUCH_MS: u64 = 5_000;
-/// With less than this left, a plant asks every other and not only as many as it needs.
-const WORRY_MS: u64 = 2_500;
+/// A large fleet's regular rounds are this far apart for each plant, up to a limit.
+const ROUND_MS_PER_PLANT: u64 = 80;
+const ROUND_MS_MAX: u64 = 3_000;
+/// A plant is *worried* this long after a regular round has been due in vain. It then asks every other.
+const WORRY_MS: u64 = 1_000;
 /// How often echoes are looked at again while this plant lacks some of their ticks.
 const LOOK_MS: u64 = 50;
-/// The same while a release waits. They are then looked at after each commit too, so this finds only deferred ticks.
+/// The same while a release waits. They are then looked at after each commit too. So this finds only deferred ticks, for
+/// which the plant wakes anyway.
 const HURRIED_LOOK_MS: u64 = 10;
 /// The gap between rounds for releases is this share of the time that one takes, within these bounds.
 const ROUNDS_UNDER_WAY: u64 = 8;
@@ -119,6 +123,8 @@ pub(crate) struct Touch {
     trusted_from_ms: u64,
     /// Shared by the leases that have been given out since then.
     is_withdrawn: Arc<AtomicBool>,
+    /// When the last round of any kind began.
+    asked_ms: Option<u64>,
     next_round_ms: u64,
     /// A release waits for the answers to questions that were sent after this time.
     wanted_after_ms: Option<u64>,
@@ -152,6 +158,7 @@ impl Touch {
             heard: Heard::new(me),
             trusted_from_ms: 0,
             is_withdrawn: Arc::default(),
+            asked_ms: None,
             next_round_ms: 0,
             wanted_after_ms: None,
             hurried_ms: None,
@@ -322,8 +329,23 @@ impl Touch {
         self.heard.unheard(now_ms)
     }
 
+    fn round_gap_ms(&self) -> u64 {
+        self.round_ms.max(ROUND_MS_MAX.min(ROUND_MS_PER_PLANT * self.peers.len() as u64))
+    }
+
+    /// From when the plant is worried.
+    fn worried_ms(&mut self) -> u64 {
+        self.until_ms().saturating_sub(TOUCH_MS - self.round_gap_ms() - WORRY_MS)
+    }
+
+    fn regular_round_ms(&mut self) -> u64 {
+        let (worried_ms, gap_ms) = (self.worried_ms(), self.round_gap_ms());
+        self.asked_ms
+            .map_or(0, |last_ms| (last_ms + gap_ms).min(if last_ms < worried_ms { worried_ms } else { u64::MAX }))
+    }
+
     pub fn wake_ms(&self) -> Option<u64> {
-        let look_ms = (!self.awaiting.is_empty()).then_some(self.next_look_ms);
+        let look_ms = (!self.awaiting.is_empty()).then_some(self.next_look_ms.max(self.looked_ms + LOOK_MS));
         look_ms.into_iter().chain((!self.peers.is_empty()).then_some(self.next_round_ms)).chain(self.hurry_ms).min()
     }
 
@@ -338,10 +360,11 @@ impl Touch {
             let longest = self.peers.iter().min_by_key(|(_, peer)| peer.asked_ms);
             self.urgent.extend(longest.filter(|it| it.1.asked_ms < now_ms.checked_sub(TOUCH_MS)).map(|it| *it.0));
             (self.hurried_ms, self.is_widened) = (Some(now_ms), has_failed);
-        } else if now_ms >= self.next_round_ms {
+        } else if now_ms >= self.regular_round_ms() {
             self.choose_whom_to_ask(now_ms, false, self.round_ms / 2);
         }
         self.hurry_ms = self.hurried_round().map(|(due_ms, _)| due_ms);
+        self.next_round_ms = self.regular_round_ms();
         let is_widened_now = self.is_widened && self.hurried_ms == Some(now_ms);
         let (mut named, has_beat) = (None, self.next_beat_ms.is_some() && !is_widened_now);
         let ask = |link| {
@@ -374,7 +397,7 @@ impl Touch {
             !peer.awaited.is_empty()
         });
         // With time in hand there is no need to wake often.
-        let is_worried = self.until_ms() < now_ms + WORRY_MS;
+        let is_worried = now_ms > self.worried_ms();
         self.looked_ms = now_ms;
         let rest_ms = if is_worried { LOOK_MS } else { 5 * LOOK_MS };
         self.is_hurried = self.wanted_after_ms.is_some() && !is_worried;
@@ -384,8 +407,8 @@ impl Touch {
     /// Asks as many as are needed and a few more, the quickest first. It asks all if that has not been enough. None is asked
     /// twice within `gap_ms`.
     fn choose_whom_to_ask(&mut self, now_ms: u64, has_failed: bool, gap_ms: u64) {
-        let (needed, until_ms) = (self.heard.needed(), self.until_ms());
-        let wanted = if has_failed || until_ms <= now_ms + WORRY_MS { usize::MAX } else { needed + 1 + needed / 8 };
+        let needed = self.heard.needed();
+        let wanted = if has_failed || now_ms >= self.worried_ms() { usize::MAX } else { needed + 1 + needed / 8 };
         let mut peers = Vec::from_iter(&self.peers);
         peers.sort_by_cached_key(|(_, peer)| (!self.heard.matters(peer.id), peer.cost_ms(now_ms)));
         self.majority_ms = peers.get(needed.saturating_sub(1)).map_or(0, |(_, peer)| peer.cost_ms(now_ms));
@@ -394,6 +417,6 @@ impl Touch {
             peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + gap_ms)
         };
         self.urgent.extend(peers.into_iter().take(wanted).filter(|(_, peer)| is_due(peer)).map(|(link, _)| *link));
-        self.next_round_ms = now_ms + self.round_ms;
+        self.asked_ms = Some(now_ms);
     }
 }

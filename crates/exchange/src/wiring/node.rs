@@ -194,7 +194,8 @@ impl Node {
             _ => link.hops + 1,
         };
         let is_answer = matches!(message, Message::Pong { .. })
-            || (matches!(message, Message::Echo { .. }) && !link.pulse.is_used());
+            || (matches!(message, Message::Echo { .. } | Message::Tally(_) | Message::Confirm(_))
+                && !link.pulse.is_used());
         if !message.is_heartbeat() {
             self.end_rest();
         }
