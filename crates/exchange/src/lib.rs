@@ -69,6 +69,8 @@ pub struct Config {
     pub peers: Vec<String>,
     /// Where other plants can reach this one.
     pub advertise: Option<String>,
+    /// The name of this plant's site, if it was given one.
+    pub site: Option<String>,
     pub provenance: Provenance,
     pub tuning: Tuning,
     /// The filler that opens a long link's windows. A network that has no windows needs none.

@@ -2,6 +2,7 @@
 
 mod codec;
 mod pulse;
+mod rise;
 #[cfg(test)]
 mod tests;
 

@@ -68,6 +68,9 @@ pub(crate) struct Pulse {
     is_used: bool,
     round_trip_ms: Option<u64>,
     least_round_trip_ms: Option<u64>,
+    rise: super::rise::Rise,
+    /// The least does not go back beyond the last change of route, and this does.
+    least_ever_ms: u64,
     latest_round_trip_ms: u64,
     /// What the least was when the tree last took note of it, and when.
     placed: (Option<u64>, u64),
@@ -91,6 +94,8 @@ impl Pulse {
             is_used: false,
             round_trip_ms,
             least_round_trip_ms,
+            rise: Default::default(),
+            least_ever_ms: u64::MAX,
             latest_round_trip_ms: 0,
             placed: (None, now_ms),
         }
@@ -162,7 +167,7 @@ impl Pulse {
 
     /// Queues only ever add to a round trip, so a lower sample is believed at once and a higher one slowly.
     pub fn on_pong(&mut self, sample_ms: u64) {
-        self.latest_round_trip_ms = sample_ms;
+        (self.latest_round_trip_ms, self.least_ever_ms) = (sample_ms, sample_ms.min(self.least_ever_ms));
         let smoothed = |old_ms: u64| sample_ms.min((old_ms * 15 + sample_ms) / 16);
         self.round_trip_ms = Some(self.round_trip_ms.map_or(sample_ms, smoothed));
         self.least_round_trip_ms = Some(self.least_round_trip_ms.map_or(sample_ms, |ms| ms.min(sample_ms)));
@@ -170,13 +175,23 @@ impl Pulse {
 
     /// Follows [`Pulse::on_pong`]. Pings that waited together behind one stall count once.
     pub fn on_sample(&mut self, sent_ms: u64, worth: Worth, now_ms: u64) {
-        if sent_ms == self.pinged_ms && !std::mem::replace(&mut self.is_answered, true) && worth != Worth::Nothing {
+        if sent_ms != self.pinged_ms || std::mem::replace(&mut self.is_answered, true) || worth == Worth::Nothing {
+            return;
+        }
+        let sample_ms = now_ms.saturating_sub(sent_ms);
+        // Among the many pings that a rise asks for, even a starved mate would have a few that are alike.
+        if !self.rise.is_open() {
             let [.., slowest_ms] = &mut self.quickest_ms;
-            *slowest_ms = now_ms.saturating_sub(sent_ms).min(*slowest_ms);
+            *slowest_ms = sample_ms.min(*slowest_ms);
             self.quickest_ms.sort_unstable();
             self.sampled_ms = (if self.samples == 0 { sent_ms } else { self.sampled_ms.0 }, sent_ms);
             self.samples = self.samples.saturating_add(1);
             self.vouched_samples = self.vouched_samples.saturating_add(u32::from(worth == Worth::Vouched));
+        }
+        if let Some(least_ms) = self.least_round_trip_ms.filter(|_| self.distance().is_some() || self.is_long_sampled())
+            && let risen_ms @ Some(_) = self.rise.on_sample(sample_ms, least_ms, worth == Worth::Vouched, now_ms)
+        {
+            (self.least_round_trip_ms, self.round_trip_ms) = (risen_ms, risen_ms);
         }
     }
 
@@ -187,7 +202,7 @@ impl Pulse {
 
     /// None while a slow plant could still pass for a far one.
     pub fn distance(&self) -> Option<Distance> {
-        let (least_ms, [.., slowest_ms]) = (self.least_round_trip_ms?, self.quickest_ms);
+        let (least_ms, [.., slowest_ms]) = (self.least_round_trip_ms?.min(self.least_ever_ms), self.quickest_ms);
         let are_enough = self.is_long_sampled() || self.vouched_samples >= VOUCHED_SAMPLES;
         let is_far = are_enough && slowest_ms <= least_ms + 2 + least_ms / 8;
         let (near, far) = match self.samples <= QUICK_SAMPLES {
@@ -204,7 +219,8 @@ impl Pulse {
     /// Round trips that stay uneven are left to the usual pings.
     pub fn is_sample_due(&self, now_ms: u64) -> bool {
         let gap_ms = SAMPLE_MS[usize::from(self.samples >= QUICK_SAMPLES)];
-        self.distance().is_none() && !self.is_long_sampled() && self.is_answered && now_ms >= self.pinged_ms + gap_ms
+        let is_unknown = self.distance().is_none() && !self.is_long_sampled() && now_ms >= self.pinged_ms + gap_ms;
+        self.is_answered && (is_unknown || (self.rise.is_open() && now_ms >= self.pinged_ms + SAMPLE_MS[0]))
     }
 
     /// This process stood still for `gap_ms`, so the peer was not silent then.

@@ -2,6 +2,7 @@
 
 use super::{Spread, unasked_bytes};
 
+use super::letters::Word;
 use super::relay::{Cargo, Parcel};
 use crate::intake::Pushed;
 use crate::link::encode;
@@ -30,17 +31,29 @@ impl Spread {
     }
 
     pub fn publish(&mut self, node: &mut Node, tick: &Verified, keepers: &[WriterId]) {
-        let now_ms = node.now_ms();
-        self.beat.on_tick(now_ms);
-        // The receipt waits for another site too. A tick that has just missed a beat would take longer than that.
-        let is_soon = self
-            .beat
-            .next_ms(now_ms)
-            .zip(self.sites.next_site_ms())
-            .is_some_and(|(beat_ms, site_ms)| beat_ms <= now_ms + site_ms);
-        let (asked, direct): (Vec<_>, Vec<_>) =
-            self.links_to(node, keepers).into_iter().partition(|link| is_soon && self.sites.is_mate_among_sites(*link));
+        let has_beat = self.next_beat_ms(node).is_some();
+        let (asked, direct): (Vec<_>, Vec<_>) = self
+            .links_to(node, keepers)
+            .into_iter()
+            .partition(|link| has_beat && self.sites.is_mate_among_sites(*link));
+        let is_missed = self.is_beat_missed(node);
+        self.beat.on_own_tick();
         self.flood(node, tick, &direct, &asked);
+        if is_missed {
+            self.beat.on_missed();
+            self.make_up_for_beat(node);
+        }
+    }
+
+    fn is_beat_missed(&self, node: &Node) -> bool {
+        self.sites.tree().parent.is_none() && self.beat.is_missed(node.now_ms())
+    }
+
+    /// A tick of this hub's site has missed a beat. Its keepers get it now, unless the other site will take longer anyway.
+    fn make_up_for_beat(&mut self, node: &mut Node) {
+        if self.sites.next_site_ms().is_some_and(|site_ms| self.next_beat_ms(node) > Some(node.now_ms() + site_ms)) {
+            send(node, self.relay.take_for(&self.sites.tree().children));
+        }
     }
 
     pub fn ask_keeper(&mut self, node: &mut Node, keeper: WriterId, (writer, tip): ChainTip) {
@@ -60,6 +73,7 @@ impl Spread {
             }
             return;
         };
+        // The suffix may build on what waits for them.
         send(node, self.relay.take_for(keepers));
         let keep = encode(0, &Message::Keep(bytes.clone()));
         keepers.iter().for_each(|id| node.send_bytes(*id, Channel::Urgent, keep.clone()));
@@ -108,13 +122,15 @@ impl Spread {
 
     pub fn on_relayed(
         &mut self,
-        node: &Node,
+        node: &mut Node,
         link: LinkId,
         up: bool,
         parcels: Vec<Parcel>,
         mut deliver: impl FnMut(Relayed),
     ) {
         let is_gathered = self.sites.tree().parent == Some(link);
+        // More than one parcel is a branch's or an old neighbour's, and says little of any plant's timing.
+        let late = parcels.first().filter(|_| up && parcels.len() == 1 && self.is_beat_missed(node)).map(|it| it.from);
         for parcel in parcels {
             if !self.relay.forward(self.sites.tree(), link, up, &parcel, node.now_ms()) {
                 continue;
@@ -136,6 +152,10 @@ impl Spread {
                     deliver(Relayed::Hurry(tip));
                 }
             }
+        }
+        if let Some(writer) = late.and_then(|member| self.sites.link_to(member)) {
+            self.post(node, writer, Word::Missed);
+            self.make_up_for_beat(node);
         }
     }
 

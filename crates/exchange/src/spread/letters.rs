@@ -21,18 +21,26 @@ pub(crate) enum Word {
         tick: ChainTip,
         of: u32,
     },
+    /// From a hub: the receiver's tick has just missed a [beat](super::beat).
+    Missed,
 }
-cbor_enum!(Word, "a kind of letter" { 0 => Ask(ask), 1 => Echo(echo), 2 => Kept { tick, of } });
+cbor_enum!(Word, "a kind of letter" { 0 => Ask(ask), 1 => Echo(echo), 2 => Kept { tick, of }, 3 => Missed });
 
-impl From<Word> for Message {
-    fn from(word: Word) -> Message {
-        match word {
+impl Word {
+    /// The message that says the same.
+    fn message(self) -> Option<Message> {
+        Some(match self {
+            Word::Missed => return None,
             Word::Ask(ask) => Message::Ask(ask),
             Word::Echo(echo) => Message::Echo(echo),
             Word::Kept { tick: (writer, tip), .. } => {
                 Message::Outcome { writer, tip, outcome: Outcome::Held { safe: None } }
             }
-        }
+        })
+    }
+
+    pub fn send_directly(self, node: &mut Node, link: LinkId) {
+        self.message().iter().for_each(|message| node.send(link, message));
     }
 }
 
@@ -53,14 +61,17 @@ impl Spread {
             Some((to, way)) => {
                 self.relay.post(self.sites.tree(), way, Letter { from: node.start(), to, hops: 1, word })
             }
-            None => node.send(link, &word.into()),
+            None => word.send_directly(node, link),
         }
     }
 
     /// Passes a letter on. One for this plant comes back as the message that its sender's own link would have brought.
     pub fn on_letter(&mut self, node: &Node, letter: Letter) -> Option<(LinkId, Message)> {
         if letter.to == node.start() {
-            return Some((self.sites.link_to(letter.from)?, letter.word.into()));
+            if matches!(letter.word, Word::Missed) {
+                self.beat.on_missed();
+            }
+            return self.sites.link_to(letter.from).zip(letter.word.message());
         }
         let way = self.sites.way_to(letter.to).filter(|_| letter.hops < HOPS_MAX)?;
         self.relay.post(self.sites.tree(), way, Letter { hops: letter.hops + 1, ..letter });
@@ -71,7 +82,7 @@ impl Spread {
     pub fn answer_kept(&mut self, node: &mut Node, link: LinkId, tick: ChainTip) {
         match self.asked_by_tree.get(&link) {
             Some(&of) => self.post(node, link, Word::Kept { tick, of }),
-            None => node.send(link, &Word::Kept { tick, of: 1 }.into()),
+            None => Word::Kept { tick, of: 1 }.send_directly(node, link),
         }
     }
 

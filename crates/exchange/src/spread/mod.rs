@@ -80,7 +80,7 @@ fn unasked_bytes(suffix: &Verified) -> Option<bytes::Bytes> {
 impl Spread {
     pub fn new(node: &Node) -> Spread {
         Spread {
-            sites: Sites::new(node.me(), node.start()),
+            sites: Sites::new(node.me(), node.start(), node.config().site.as_deref()),
             spared: Default::default(),
             clog: Default::default(),
             is_place_stale: false,

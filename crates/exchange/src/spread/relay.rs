@@ -170,7 +170,7 @@ impl Relay {
     /// Puts a letter on its way. Keepers' answers go down to their writer together, as soon as there are enough.
     pub fn post(&mut self, tree: &Tree, link: LinkId, letter: Letter) {
         let is_pressing = match letter.word {
-            Word::Echo(_) => false,
+            Word::Echo(_) | Word::Missed => false,
             _ if tree.parent == Some(link) => true,
             Word::Ask(_) => false,
             Word::Kept { tick: (_, tip), of } => {
@@ -222,7 +222,7 @@ impl Relay {
         due
     }
 
-    /// All that waits for these neighbours, which are about to get a tick that may build on it.
+    /// All that waits for these neighbours.
     pub fn take_for(&mut self, links: &[LinkId]) -> Vec<(LinkId, Message)> {
         self.take(|link, _| links.contains(&link), None)
     }

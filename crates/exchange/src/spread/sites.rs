@@ -1,6 +1,6 @@
 //! Which plants share a site, and the tree along which small history travels.
 //!
-//! Nobody configures sites. Plants within a few milliseconds of each other rank themselves the same way. The first is
+//! Plants within a few milliseconds of each other are mates, unless their sites have other names. They rank themselves alike. The first is
 //! the site's *hub*, and each of the others hangs under one of better rank. Hubs talk to each other directly. Each
 //! plant tells the rest of its own [`Place`], so the two ends of an edge agree on it even if their rankings differ.
 
@@ -23,6 +23,8 @@ pub(crate) struct Place {
     pub number: u64,
     /// The same for all plants of a site.
     pub site: u64,
+    /// Stands for the name that its site was given.
+    name: Option<u64>,
     /// None at a hub.
     pub parent: Option<Member>,
     pub ready: bool,
@@ -33,7 +35,7 @@ pub(crate) struct Place {
     /// Its [line was too slow](crate::spread::clog) when it was the hub.
     pub clogged: bool,
 }
-cbor_struct!(Place { number, site, parent, ready, busy, lagging, clogged });
+cbor_struct!(Place { number, site, name, parent, ready, busy, lagging, clogged });
 
 /// A plant as this one sees it.
 #[derive(Debug, Clone, Copy)]
@@ -103,8 +105,9 @@ fn label(writer: WriterId) -> u64 {
 }
 
 impl Sites {
-    pub fn new(writer: WriterId, member: Member) -> Sites {
-        let place = Place { site: label(writer), ..Place::default() };
+    pub fn new(writer: WriterId, member: Member, name: Option<&str>) -> Sites {
+        let name = name.map(|name| xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
+        let place = Place { site: label(writer), name, ..Place::default() };
         let me = Plant { member, writer, place, least_round_trip_ms: 0, prompt: true };
         Sites { me, others: BTreeMap::new(), tree: Tree::default(), upstream: None, next_site_ms: None }
     }
@@ -175,7 +178,7 @@ impl Sites {
     }
 
     fn is_near(&self, plant: &Plant) -> bool {
-        plant.least_round_trip_ms <= NEAR_MS
+        plant.least_round_trip_ms <= NEAR_MS && plant.place.name.zip(self.me.place.name).is_none_or(|(a, b)| a == b)
     }
 
     pub fn update(&mut self, ready: bool, busy: bool, others: impl Iterator<Item = (LinkId, Plant)>) {
@@ -200,8 +203,8 @@ impl Sites {
         self.upstream = upstream;
         self.next_site_ms = self
             .in_reach()
+            .filter(|(_, plant)| !self.is_near(plant) && plant.least_round_trip_ms < u64::MAX)
             .map(|(_, plant)| plant.least_round_trip_ms)
-            .filter(|ms| (NEAR_MS + 1..u64::MAX).contains(ms))
             .min();
         (self.me.place.site, self.me.place.parent, self.tree) = (label(site), parent, tree);
     }
@@ -260,7 +263,7 @@ pub(crate) mod tests {
     /// Plants that have agreed on their places. Plant `n` is member `n`, at the end of link `n`, and plant 0 is busy.
     pub(crate) fn fleet(sizes: &[usize], silent: &[usize]) -> (Vec<Sites>, Vec<usize>) {
         let site_of: Vec<_> = sizes.iter().enumerate().flat_map(|(site, size)| vec![site; *size]).collect();
-        let new = |n| Sites::new(WriterId([n as u8; 32]), n as u64);
+        let new = |n| Sites::new(WriterId([n as u8; 32]), n as u64, None);
         let mut plants: Vec<_> = (0..site_of.len()).map(new).collect();
         for n in (0..3).flat_map(|_| 0..site_of.len()) {
             let seen = |other: usize| Plant {

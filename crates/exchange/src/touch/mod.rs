@@ -50,7 +50,7 @@ const OWED_MAX: usize = 32;
 /// A round that takes this much longer than expected is widened to every plant.
 const LATE_MS: u64 = 50;
 /// A round that begins this long before the site's beat is in time for it.
-const LAST_CALL_MS: u64 = 3;
+const LAST_CALL_MS: u64 = 6;
 /// A plant whose answer is this late is asked on its own link, since the tree may be broken.
 const LETTER_LATE_MS: u64 = 200;
 /// Echoes of one link that wait for their ticks.

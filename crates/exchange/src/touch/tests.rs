@@ -186,9 +186,9 @@ fn two_hundred_plants_ask_little_more_than_half_with_small_echoes_and_all_once_t
     (0..200)
         .for_each(|index| [&mut plant, &mut other].into_iter().for_each(|it| it.admit(index, tip(index, 60_000, 0))));
     assert!(other.echo(Ask { sent_ms: 0, in_full: false, named: 0, by_letter: false }).to_cbor().len() < 650);
-    let asked = [(0, 199), (1, 199), (2, 199), (3, 0), (4, 0)].map(|(round, answering)| {
-        let asked = plant.round(&mut other, answering, round * ROUND_MS);
-        assert!(plant.is_in_touch(round * ROUND_MS + 1));
+    let asked = [(0, 199), (3_000, 199), (6_000, 199), (9_000, 0), (10_000, 0)].map(|(now_ms, answering)| {
+        let asked = plant.round(&mut other, answering, now_ms);
+        assert!(plant.is_in_touch(now_ms + 1));
         asked
     });
     assert_eq!(asked, [199, 113, 113, 113, 199]);

@@ -96,7 +96,7 @@ impl Exchange {
     pub(super) fn on_relayed(&mut self, link: LinkId, up: bool, Bundle { parcels, offers, letters, beat_ms }: Bundle) {
         self.update_stale_place();
         let now_ms = self.node.now_ms();
-        self.spread.on_relayed(&self.node, link, up, parcels, |relayed| match relayed {
+        self.spread.on_relayed(&mut self.node, link, up, parcels, |relayed| match relayed {
             Relayed::Suffix { pushed, is_gathered } => {
                 self.intake.push_unasked(pushed, if is_gathered { Turn::Now } else { Turn::NextCommit }, now_ms)
             }

@@ -47,7 +47,7 @@ impl Exchange {
                 if by_letter {
                     self.spread.post(&mut self.node, link, word)
                 } else {
-                    self.node.send(link, &word.into())
+                    word.send_directly(&mut self.node, link)
                 }
             }
         }

@@ -127,6 +127,7 @@ impl Core {
             warming_bytes: config.warming_bytes,
             peers: config.peers.clone(),
             advertise: config.advertise.clone(),
+            site: config.site.clone(),
             tuning: config.tuning,
             provenance: replica.provenance(),
         };

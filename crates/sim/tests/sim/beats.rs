@@ -71,3 +71,15 @@ fn a_hub_that_falls_silent_holds_up_no_order_for_long() {
     let (first, later) = (load(&mut world, &plants, 15, 2_000), load(&mut world, &plants, 15, 1_000));
     assert!(first[0] < 500 && first[1] < 1_500 && later[0] < 60 && later[1] < 300, "{first:?} {later:?}");
 }
+
+#[test]
+fn ticks_are_in_time_for_the_beat_though_the_site_and_its_disks_are_slow() {
+    let (mut world, plants) = fleet();
+    for (index, plant) in plants.iter().enumerate() {
+        world.slow_syncs(*plant, 3);
+        plants[index / 5 * 5..index].iter().for_each(|mate| world.set_distance(*plant, *mate, 2));
+    }
+    load(&mut world, &plants, 15, 500);
+    let [hold_ms, _] = load(&mut world, &plants, 15, 1_000);
+    assert!(hold_ms < 56, "{hold_ms}");
+}

@@ -137,3 +137,35 @@ fn a_slow_hub_hands_its_work_to_a_mate_and_is_asked_to_keep_no_ticks() {
     let to_hub = Vec::from_iter(between(&world).into_iter().zip(to_hub).map(|(now, then)| now - then));
     assert_eq!(to_hub[..5].iter().filter(|bytes| **bytes > 4_000).count(), 1, "{to_hub:?}");
 }
+
+/// How many copies of a shift leave the first three plants for the others.
+fn crossings(world: &mut World, plants: &[NodeId]) -> u64 {
+    let pairs = || plants[..3].iter().flat_map(|from| plants[3..].iter().map(|to| (*from, *to)));
+    let crossed = |world: &World| pairs().map(|(from, to)| world.bytes_sent_between(from, to)).sum::<u64>();
+    let (before, tablet) = (crossed(world), with_shift(world, 200));
+    world.sync(tablet, plants[0]).unwrap();
+    assert!(world.run_until(5_000, |world| all_read(world, plants, "A")));
+    (crossed(world) - before) / 140_000
+}
+
+#[test]
+fn plants_whose_route_has_become_long_are_no_longer_mates() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 6)]);
+    world.run_for(5_000);
+    world.place(&plants[3..], Site(40));
+    world.run_for(20_000);
+    assert_eq!(crossings(&mut world, &plants), 1);
+}
+
+#[test]
+fn plants_whose_sites_have_other_names_are_no_mates_however_near() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 6)]);
+    for (index, plant) in plants.iter().enumerate() {
+        world.config(*plant).site = Some(format!("site-{}", index / 3));
+        world.restart(*plant);
+    }
+    world.run_for(10_000);
+    assert_eq!(crossings(&mut world, &plants), 1);
+}
