@@ -3,6 +3,7 @@
 import datetime
 import enum
 import json
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -134,6 +135,17 @@ def test_each_mistake_has_an_error_of_its_own(shop: Shop) -> None:
         assert (len(loaded.recorded.ids), loaded.left_out, len(loaded.withdrawn)) == (1, 1, 1)
     with pytest.raises(TabletError.Stopping):
         tablet.status()
+
+
+def test_a_tablet_over_its_disk_budget_says_so(shop: Shop) -> None:
+    folder, budget_bytes = shop.enrol("bay"), 4 << 20
+    with pytest.raises(TabletError.BadInput, match="at least"):
+        Tablet(folder, Settings(disk_budget_bytes=budget_bytes - 1))
+    with Tablet(folder, Settings(disk_budget_bytes=budget_bytes)) as tablet:
+        photo = lib.Attachment(name="p", media_type="image/png", content=random.Random(1).randbytes(budget_bytes))
+        tablet.record([Note("A", "burr", photo)])
+        eventually(lambda: tablet.status().problems)
+        assert tablet.status().disk_used_bytes > tablet.status().disk_budget_bytes == budget_bytes
 
 
 class Heard(lib.Listener):

@@ -29,6 +29,8 @@ pub struct Status {
     pub unsent: u64,
     pub peers: Vec<Peer>,
     pub listening_at: Option<String>,
+    pub disk_budget_bytes: u64,
+    pub disk_used_bytes: u64,
     /// What a person should know of, such as damage, a full disk or a shift that was refused.
     pub problems: Vec<String>,
 }
@@ -54,6 +56,7 @@ impl Status {
             level: peer.level,
             problem: peer.problem,
         }));
+        let budget = status.budget.expect("a tablet has one");
         let lasting = [status.damage, status.recovery.journal, status.recovery.losses].into_iter().flatten();
         Ok(Status {
             name: status.name,
@@ -62,7 +65,13 @@ impl Status {
             unsent: status.unsent,
             peers,
             listening_at: open.listening_at.map(|address| address.to_string()),
-            problems: [status.exchange.problem, status.disk_problem].into_iter().flatten().chain(lasting).collect(),
+            disk_budget_bytes: budget.budget_bytes,
+            disk_used_bytes: budget.used_bytes,
+            problems: [status.exchange.problem, status.disk_problem, budget.over]
+                .into_iter()
+                .flatten()
+                .chain(lasting)
+                .collect(),
         })
     }
 }

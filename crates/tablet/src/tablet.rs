@@ -6,8 +6,8 @@ use crate::listener::Herald;
 use crate::{Result, TabletError};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use twinlaw_runtime::Config;
 use twinlaw_runtime::folder::DataFolder;
+use twinlaw_runtime::{Config, TABLET_BUDGET_BYTES_MIN};
 
 /// A device that is out of reach for a whole shift must not keep its radio awake. The wait doubles up to this.
 const REDIAL_MS_MAX: u64 = 30_000;
@@ -22,6 +22,9 @@ pub struct Settings {
     /// Where other tablets can reach this one, such as `0.0.0.0:7420`. Port 0 takes a free one, which the status gives.
     #[uniffi(default)]
     pub listen: Option<String>,
+    /// The tablet stays within this by letting go of delivered history that it no longer follows. By default it is 256 MiB.
+    #[uniffi(default)]
+    pub disk_budget_bytes: Option<u64>,
 }
 
 /// A running tablet. Every call blocks, and any thread may make one.
@@ -41,7 +44,10 @@ impl Tablet {
     #[uniffi::constructor(default(settings))]
     pub fn new(folder: &str, settings: Settings) -> Result<Tablet, TabletError> {
         let peers = settings.peers.iter().map(|peer| address(peer)).collect::<Result<_>>()?;
-        let mut config = Config { peers, ..Config::default() };
+        if settings.disk_budget_bytes.is_some_and(|bytes| bytes < TABLET_BUDGET_BYTES_MIN) {
+            return Err(TabletError::BadInput(format!("a disk budget is at least {TABLET_BUDGET_BYTES_MIN} bytes")));
+        }
+        let mut config = Config { peers, disk_budget_bytes: settings.disk_budget_bytes, ..Config::default() };
         (config.tuning.redial_max_ms, config.tuning.offer_again_ms) = (REDIAL_MS_MAX, OFFER_AGAIN_MS);
         // The app may change its working folder before the data is opened again.
         let folder = DataFolder::open(&std::path::absolute(folder).map_err(bad("the folder"))?)?;

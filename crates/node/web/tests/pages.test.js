@@ -132,7 +132,7 @@ test("parts are listed by status and field, in pages that stay current, and Ente
   const { counts } = await lyon.call("GET", "counts?prefix=LOT/&status=held,in-work&limit=10");
   assert.deepEqual(counts, [
     { status: "held", parts: 4, exact: true },
-    { status: "in-work", parts: 19, exact: false },
+    { status: "in-work", parts: 10, exact: false },
   ]);
 });
 

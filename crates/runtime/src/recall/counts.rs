@@ -6,6 +6,9 @@ use serde::Serialize;
 use twinlaw_history::Hash;
 use twinlaw_laws::Status;
 
+/// Counting ends after this many pages that ended early, each after about a second of folding or fetching.
+const COSTLY_PAGES_MAX: usize = 2;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Counts {
     /// The worst status first.
@@ -22,7 +25,7 @@ pub struct Count {
 }
 
 impl Replica {
-    /// Counts the parts that match. That costs no more than a listing's page of `limit` for each status, and one more.
+    /// Counts the parts that match. A count may stop once it has reached `limit`.
     pub fn counts(&self, filter: &Filter, limit: usize) -> Result<Counts> {
         let (moment, frontier, _) = self.moment()?;
         let shows_all = moment.withheld.left_out(&filter.prefix)?.is_empty();
@@ -33,17 +36,23 @@ impl Replica {
 }
 
 impl Moment<'_> {
-    /// One page often has all. Past that each status is sought by itself, so a rare one is exact beside a common one.
+    /// A status that has reached the limit is no longer sought, so a rare one is exact beside a common one.
     fn counts(&self, filter: &Filter, limit: usize) -> Result<Vec<Count>> {
-        let (first, rest) = self.page(filter, filter.start(), limit)?;
-        let count = |status: Status| {
-            let alone = Filter { statuses: vec![status], ..filter.clone() };
-            let (later, next) =
-                rest.as_ref().map(|from| self.page(&alone, from, limit)).transpose()?.unwrap_or_default();
-            let parts = first.iter().filter(|it| it.status == status).count() + later.len();
-            Ok(Count { status, parts, exact: next.is_none() })
-        };
-        let is_wanted = |status: &Status| filter.statuses.is_empty() || filter.statuses.contains(status);
-        twinlaw_archive::gather(Status::ALL.into_iter().filter(is_wanted).map(count))
+        let wanted = Status::ALL.into_iter().filter(|it| filter.statuses.is_empty() || filter.statuses.contains(it));
+        let mut counts = Vec::from_iter(wanted.map(|status| Count { status, parts: 0, exact: false }));
+        let (mut sought, mut costly_pages) = (filter.clone(), 0);
+        while costly_pages < COSTLY_PAGES_MAX && counts.iter().any(|count| count.parts < limit) {
+            let (parts, next) = self.page(&sought, sought.start(), limit)?;
+            for count in counts.iter_mut().filter(|count| count.parts < limit) {
+                count.parts += parts.iter().filter(|it| it.status == count.status).count();
+                count.exact = next.is_none();
+            }
+            let Some(next) = next else { break };
+            counts.iter_mut().for_each(|count| count.parts = count.parts.min(limit));
+            sought.statuses = counts.iter().filter(|count| count.parts < limit).map(|count| count.status).collect();
+            sought.from = next;
+            costly_pages += usize::from(parts.len() < limit);
+        }
+        Ok(counts)
     }
 }
