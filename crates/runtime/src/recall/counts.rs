@@ -6,8 +6,9 @@ use serde::Serialize;
 use twinlaw_history::Hash;
 use twinlaw_laws::Status;
 
-/// Counting ends after this many pages that ended early, each after about a second of folding or fetching.
-const COSTLY_PAGES_MAX: usize = 2;
+/// Counting ends after this many pages that were cut short by their folds, or by their fetches from the archive.
+const COSTLY_PAGES_MAX: usize = 8;
+const ARCHIVED_PAGES_MAX: usize = 2;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Counts {
@@ -41,7 +42,8 @@ impl Moment<'_> {
         let wanted = Status::ALL.into_iter().filter(|it| filter.statuses.is_empty() || filter.statuses.contains(it));
         let mut counts = Vec::from_iter(wanted.map(|status| Count { status, parts: 0, exact: false }));
         let (mut sought, mut costly_pages) = (filter.clone(), 0);
-        while costly_pages < COSTLY_PAGES_MAX && counts.iter().any(|count| count.parts < limit) {
+        let pages_max = if self.snapshot.floor().is_some() { ARCHIVED_PAGES_MAX } else { COSTLY_PAGES_MAX };
+        while costly_pages < pages_max && counts.iter().any(|count| count.parts < limit) {
             let (parts, next) = self.page(&sought, sought.start(), limit)?;
             for count in counts.iter_mut().filter(|count| count.parts < limit) {
                 count.parts += parts.iter().filter(|it| it.status == count.status).count();
