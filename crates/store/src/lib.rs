@@ -8,6 +8,7 @@
 //! `README.md` gives the files to the byte.
 
 mod admit;
+mod by_writer;
 mod checksum;
 mod disk;
 mod error;

@@ -1,3 +1,4 @@
+use crate::by_writer::ByWriter;
 use crate::index::Index;
 use crate::log::End;
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
@@ -16,8 +17,8 @@ pub(crate) struct State {
     pub index: Index,
     /// The position and the number of entries that the index's segments cover.
     pub flushed: (u64, u64),
-    pub chains: Map<WriterId, Chain>,
-    pub enrolments: Map<WriterId, Enrolment>,
+    pub chains: ByWriter<Chain>,
+    pub enrolments: ByWriter<Enrolment>,
     pub decrees: Arc<Vec<Decree>>,
     /// The lists in each declaration that no other follows in its plant's chain, by the seal that made it.
     pub keepers: Map<(WriterId, Tip), Vec<Keepers>>,

@@ -27,7 +27,7 @@ pub(super) struct Ledger {
     chains: ChainFrontier,
     /// The highest seal number of each root.
     roots: BTreeMap<WriterId, u64>,
-    /// The writers for whom those two are behind. A plant's chain moves many times between two looks at them.
+    /// The writers for whom `chains` is behind. A plant's chain moves many times between two looks at it.
     moved: HashSet<WriterId>,
     /// Those since the last [`Replica::take_commits`], if anyone wants them.
     commits: Option<Vec<Commit>>,
@@ -39,7 +39,9 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(snapshot: Snapshot) -> Ledger {
         let moved = snapshot.all_tips().map(|(writer, _)| writer).collect();
-        let (pending, chains, roots, hearing, revoking) = Default::default();
+        let roots = snapshot.enrolments().filter(|enrolment| enrolment.role() == Role::Root);
+        let roots = roots.filter_map(|root| Some((root.id(), snapshot.tips(root.id()).last()?.number.0))).collect();
+        let (pending, chains, hearing, revoking) = Default::default();
         Ledger { pending, own_tip: None, chains, roots, moved, commits: None, snapshot, hearing, revoking }
     }
 
@@ -58,6 +60,10 @@ impl Ledger {
     fn take_in(&mut self, Entry { commits, moved, own_tip, snapshot }: Entry) {
         commits.iter().for_each(|commit| self.revoking.on_commit(commit, &snapshot));
         (self.snapshot, self.own_tip) = (snapshot, own_tip.or(self.own_tip));
+        let is_root = |id: &&WriterId| self.snapshot.enrolment(**id).is_some_and(|it| it.role() == Role::Root);
+        for root in moved.iter().filter(is_root) {
+            self.roots.extend(self.snapshot.tips(*root).last().map(|tip| (*root, tip.number.0)));
+        }
         self.moved.extend(moved);
         if let Some(kept) = &mut self.commits {
             kept.extend(commits);
@@ -66,11 +72,7 @@ impl Ledger {
 
     fn caught_up(&mut self) -> &mut Ledger {
         for writer in &std::mem::take(&mut self.moved) {
-            let tips = self.snapshot.tips(*writer);
-            if self.snapshot.enrolment(*writer).is_some_and(|enrolment| enrolment.role() == Role::Root) {
-                self.roots.extend(tips.last().map(|tip| (*writer, tip.number.0)));
-            }
-            self.chains.set(writer.0, tips);
+            self.chains.set(writer.0, self.snapshot.tips(*writer));
         }
         self
     }
@@ -111,7 +113,7 @@ impl Replica {
     }
 
     pub(crate) fn root_seal(&self) -> Option<SealNumber> {
-        Some(self.ledger().caught_up().roots.values().sum()).filter(|sum| *sum > 0).map(SealNumber)
+        Some(self.ledger().roots.values().sum()).filter(|sum| *sum > 0).map(SealNumber)
     }
 
     /// Calls `work` on the tips of all chains. They are never behind a commit that has returned. Commits wait for it.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_archive::{Branch, Chain};
-use twinlaw_history::WriterId;
+use twinlaw_history::{Role, WriterId};
 
 impl Plan {
     /// Adds the packs, whose records take these bytes of the log, and returns the writers whose tips moved. After an error the
@@ -47,7 +47,13 @@ impl Plan {
         state.index.push_both(self.rows, seal_rows, end);
         (state.position, state.entries) = (end, state.entries + new_entries);
         let moved = chains.keys().copied().collect();
-        chains.into_iter().for_each(|(writer, chain)| state.chains.insert_mut(writer, chain));
+        for (writer, chain) in chains {
+            state.chains.insert(writer, chain);
+            if state.enrolments.get(&writer).is_some_and(|enrolment| enrolment.role() == Role::Plant) {
+                state.chains.mark_busy(writer);
+                state.enrolments.mark_busy(writer);
+            }
+        }
         for pack in self.packs.iter().map(|&pack| &facts.packs[pack]) {
             pack.mentions.iter().try_for_each(|(_, mention)| register(held, pack.seal, mention))?;
         }
@@ -87,7 +93,7 @@ fn extend(chain: &mut Chain, seal: Link, held: &Snapshot, unindexed: &[Row]) -> 
 fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Result<()> {
     match (mention, seal) {
         (Mention::Enrolment(enrolment), _) if held.enrolment(enrolment.id()).is_none() => {
-            held.state_mut().enrolments.insert_mut(enrolment.id(), (**enrolment).clone());
+            held.state_mut().enrolments.insert(enrolment.id(), (**enrolment).clone());
         }
         (Mention::Decree(decree), _) => Arc::make_mut(&mut held.state_mut().decrees).push((**decree).clone()),
         (Mention::Keepers(keepers), Some(Link { writer, tip, .. })) => {

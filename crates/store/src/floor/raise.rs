@@ -55,7 +55,7 @@ impl Snapshot {
         let mut homes = gather(chains.map(|(writer, chain)| Ok::<_, Error>((*writer, self.homes(*writer, chain)?))))?;
         homes.retain(|(writer, _)| self.chain(*writer).is_some_and(|chain| chain.branches.len() > 1));
         let mut base = Standing { enrolments: self.enrolments().cloned().collect(), ..Standing::default() };
-        for (writer, chain) in &self.state().chains {
+        for (writer, chain) in self.state().chains.iter() {
             let before = self.chain_before(*writer, chain, LogPosition(end.position))?;
             base.chains.extend((!before.branches.is_empty()).then_some((*writer, before)));
         }

@@ -56,7 +56,7 @@ impl Snapshot {
     /// The same, given its row.
     pub(super) fn name_seal(&self, writer: WriterId, row: &Row) -> Result<Damage> {
         let (branch, mut position) = (usize::from(row.count()), row.position());
-        let last = self.state.chains[&writer].branches[branch].tip;
+        let last = self.chain(writer).expect("its seal is held").branches[branch].tip;
         for number in row.number()..last.number.0 {
             let next = self.branch_positions(writer, branch, number + 1, number + 1)?[0];
             if let Some(id) = self.shared.packs.open(next)?.and_then(|next| next.head.seal()?.previous) {

@@ -27,9 +27,9 @@ impl Stump {
     pub fn state(&self, floor: End) -> State {
         let mut state = State { flushed: (floor.position, 0), ..State::default() };
         state.committed(floor);
-        self.enrolment.iter().for_each(|own| state.enrolments.insert_mut(self.writer, own.clone()));
+        self.enrolment.iter().for_each(|own| state.enrolments.insert(self.writer, own.clone()));
         if !self.chain.branches.is_empty() {
-            state.chains.insert_mut(self.writer, self.chain.clone());
+            state.chains.insert(self.writer, self.chain.clone());
         }
         state
     }

@@ -3,9 +3,9 @@
 //! With thousands of tablets they take megabytes, and few of them change from one checkpoint to the next. So a checkpoint
 //! names such a file and has only what differs from it. A new file is written once those differences have cost as much.
 
+use crate::by_writer::ByWriter;
 use crate::state::State;
 use crate::{Disk, Error, Result, read_file, replace_file};
-use rpds::RedBlackTreeMapSync as Map;
 use twinlaw_archive::Chain;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, WriterId};
@@ -19,14 +19,14 @@ pub(super) type Listed = (Vec<(WriterId, Chain)>, Vec<Enrolment>);
 pub(crate) struct Writers {
     /// None if there is no file, and so nothing in these.
     pub number: Option<u64>,
-    pub chains: Map<WriterId, Chain>,
-    pub enrolments: Map<WriterId, Enrolment>,
+    pub chains: ByWriter<Chain>,
+    pub enrolments: ByWriter<Enrolment>,
 }
 
 /// Those of `new` that `old` lacks, or has with a value that is not `same`. No writer is ever removed.
-fn changed<'a, V>(
-    old: &'a Map<WriterId, V>,
-    new: &'a Map<WriterId, V>,
+fn changed<'a, V: Clone>(
+    old: &'a ByWriter<V>,
+    new: &'a ByWriter<V>,
     same: impl Fn(&V, &V) -> bool,
 ) -> impl Iterator<Item = (&'a WriterId, &'a V)> {
     let mut old = old.iter().peekable();
@@ -58,8 +58,8 @@ impl Writers {
     }
 
     pub(super) fn with(mut self, (chains, enrolments): Listed) -> Writers {
-        chains.into_iter().for_each(|(writer, chain)| self.chains.insert_mut(writer, chain));
-        enrolments.into_iter().for_each(|enrolment| self.enrolments.insert_mut(enrolment.id(), enrolment));
+        chains.into_iter().for_each(|(writer, chain)| self.chains.insert(writer, chain));
+        enrolments.into_iter().for_each(|enrolment| self.enrolments.insert(enrolment.id(), enrolment));
         self
     }
 
