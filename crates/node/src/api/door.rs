@@ -4,9 +4,13 @@
 //! can keep every client waiting until it gives up and connects again. Taken in turn, each new connection is then about
 //! to be given up, and none is ever served. So in a flood new connections wait here unread. The newest go in whenever
 //! the plant has room, and the oldest go in slowly all the time, so that a patient client always gets through.
+//!
+//! A hold or a read must not wait behind orders that will only be refused. So a connection goes in at once if its first bytes show
+//! one, for as long as those are no flood themselves.
 
 use crate::listener;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -21,17 +25,48 @@ const BATCH: u32 = 32;
 const BEHIND: Duration = Duration::from_millis(20);
 /// The time between two of the oldest.
 const TRICKLE: Duration = Duration::from_millis(5);
+/// The same for holds and reads.
+const PRESSING_GAP: Duration = Duration::from_millis(1);
+/// Turns that were missed in this time are made up for, since a thread that is behind comes round too seldom to take each.
+const CREDIT: Duration = Duration::from_millis(100);
+/// How many of the newest are looked at in one go, and how much of each.
+const PEEKED_MAX: usize = 512;
+const PEEKED_BYTES: usize = 2 << 10;
 
 type Connection<S> = (S, SocketAddr, OwnedSemaphorePermit);
+
+struct Waiting {
+    connection: Connection<std::net::TcpStream>,
+    /// Enough has come to tell that it is no hold or read.
+    is_ordinary: bool,
+}
+
+/// Gives a turn after each gap.
+struct Turns {
+    next: Instant,
+}
+
+impl Turns {
+    fn has_one(&self) -> bool {
+        self.next <= Instant::now()
+    }
+
+    fn take(&mut self, gap: Duration) {
+        self.next += self.next.elapsed().saturating_sub(CREDIT) + gap;
+    }
+}
 
 pub(crate) struct Door<'a> {
     listener: &'a TcpListener,
     slots: &'a Arc<Semaphore>,
     /// The oldest first.
-    waiting: VecDeque<Connection<std::net::TcpStream>>,
+    waiting: VecDeque<Waiting>,
+    /// Those whose turn has come.
+    called: VecDeque<Waiting>,
     admitted: u32,
     is_behind: bool,
-    trickled: Instant,
+    oldest: Turns,
+    pressing: Turns,
 }
 
 fn has_hung_up(socket: &std::net::TcpStream) -> bool {
@@ -42,37 +77,77 @@ fn has_hung_up(socket: &std::net::TcpStream) -> bool {
     poll(&mut [PollFd::new(socket, closed)], Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
+/// Whether a request that begins so looks like a read or a hold, or none if it is too soon to tell. Nothing shows through TLS.
+fn is_pressing(start: &[u8]) -> Option<bool> {
+    // A lift has this word as a key.
+    let has_hold = || start.windows(7).any(|word| word.starts_with(b"\"hold\"") && !word.ends_with(b":"));
+    let is_pressing = start.starts_with(b"GET ") || (start.starts_with(b"POST /v1/orders ") && has_hold());
+    (is_pressing || !(start.is_empty() || start.ends_with(b"\r\n"))).then_some(is_pressing)
+}
+
+impl Waiting {
+    fn is_pressing(&mut self) -> bool {
+        if self.is_ordinary {
+            return false;
+        }
+        let mut start = [0; PEEKED_BYTES];
+        let peeked = recv(&self.connection.0, &mut start, RecvFlags::PEEK | RecvFlags::DONTWAIT);
+        let found = is_pressing(&start[..peeked.map_or(0, |(size_bytes, _)| size_bytes)]);
+        self.is_ordinary = found == Some(false);
+        found == Some(true)
+    }
+}
+
 impl<'a> Door<'a> {
     pub fn new(listener: &'a TcpListener, slots: &'a Arc<Semaphore>) -> Self {
-        Door { listener, slots, waiting: VecDeque::new(), admitted: 0, is_behind: false, trickled: Instant::now() }
+        let (waiting, called, [oldest, pressing]) =
+            (VecDeque::new(), VecDeque::new(), [(); 2].map(|()| Turns { next: Instant::now() }));
+        Door { listener, slots, waiting, called, admitted: 0, is_behind: false, oldest, pressing }
     }
 
     /// `is_swamped` says whether the plant has more orders than it can serve.
     pub async fn next(&mut self, is_swamped: impl Fn() -> bool) -> Connection<TcpStream> {
         loop {
+            while let Some(Waiting { connection: (socket, remote, slot), .. }) = self.called.pop_front() {
+                if socket.set_nodelay(true).and(socket.set_nonblocking(true)).is_ok()
+                    && let Ok(socket) = TcpStream::from_std(socket)
+                {
+                    return (socket, remote, slot);
+                }
+            }
             self.admitted = (self.admitted + 1) % BATCH;
             if self.admitted == 0 || self.is_behind {
                 let began = Instant::now();
                 let _ = tokio::spawn(tokio::task::yield_now()).await;
                 self.is_behind = began.elapsed() > BEHIND;
             }
-            if self.is_behind || is_swamped() {
-                tokio::time::sleep_until((self.trickled + TRICKLE).into()).await;
+            let has_room = !self.is_behind && !is_swamped();
+            if !has_room {
+                tokio::time::sleep(TRICKLE).await;
             } else if self.waiting.is_empty() {
                 return listener::accept(self.listener, self.slots).await;
             }
             self.take_from_kernel();
-            let is_oldest = self.trickled.elapsed() >= TRICKLE;
-            if is_oldest {
-                self.trickled = Instant::now();
+            self.call(has_room);
+        }
+    }
+
+    fn call(&mut self, has_room: bool) {
+        let is_there = |waiting: &Waiting| !has_hung_up(&waiting.connection.0);
+        for place in (0..self.waiting.len()).rev().take(if has_room { 0 } else { PEEKED_MAX }) {
+            if self.pressing.has_one() && self.waiting[place].is_pressing() {
+                self.pressing.take(PRESSING_GAP);
+                self.called.extend(self.waiting.remove(place));
             }
-            let take = || if is_oldest { self.waiting.pop_front() } else { self.waiting.pop_back() };
-            if let Some((socket, remote, slot)) = std::iter::from_fn(take).find(|(socket, ..)| !has_hung_up(socket))
-                && socket.set_nodelay(true).and(socket.set_nonblocking(true)).is_ok()
-                && let Ok(socket) = TcpStream::from_std(socket)
-            {
-                return (socket, remote, slot);
-            }
+        }
+        while self.oldest.has_one()
+            && let Some(oldest) = std::iter::from_fn(|| self.waiting.pop_front()).find(is_there)
+        {
+            self.oldest.take(TRICKLE);
+            self.called.push_back(oldest);
+        }
+        if has_room {
+            self.called.extend(std::iter::from_fn(|| self.waiting.pop_back()).find(is_there));
         }
     }
 
@@ -82,7 +157,7 @@ impl<'a> Door<'a> {
         while let Ok(slot) = self.slots.clone().try_acquire_owned()
             && let Ok((socket, remote)) = listener.accept()
         {
-            self.waiting.push_back((socket, remote, slot));
+            self.waiting.push_back(Waiting { connection: (socket, remote, slot), is_ordinary: false });
         }
     }
 }
@@ -90,6 +165,9 @@ impl<'a> Door<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::Write;
+
+    const HOUR: Duration = Duration::from_secs(3_600);
 
     #[tokio::test]
     async fn a_swamped_plant_lets_in_the_oldest_that_still_waits_and_one_with_room_the_newest() {
@@ -99,11 +177,34 @@ mod tests {
         let addresses: Vec<_> = clients.iter().map(|client| client.local_addr().unwrap()).collect();
         clients.pop_front();
         let mut door = Door::new(&listener, &slots);
-        assert_eq!(door.next(|| true).await.1, addresses[1]);
-        door.trickled += Duration::from_secs(3_600);
-        for expected in addresses[2..].iter().rev() {
-            assert_eq!(door.next(|| false).await.1, *expected);
+        for expected in &addresses[1..] {
+            assert_eq!(door.next(|| true).await.1, *expected);
+        }
+        door.oldest.next += HOUR;
+        let later = Vec::from_iter((0..3).map(connect));
+        door.take_from_kernel();
+        for client in later.iter().rev() {
+            assert_eq!(door.next(|| false).await.1, client.local_addr().unwrap());
         }
         assert_eq!(slots.available_permits(), 100);
+    }
+
+    #[tokio::test]
+    async fn a_hold_and_a_read_pass_other_orders_at_a_swamped_plant() {
+        let (listener, slots) = (listener::bind(([127, 0, 0, 1], 0).into()).unwrap(), Arc::new(Semaphore::new(100)));
+        let order = |body| format!("POST /v1/orders HTTP/1.1\r\n\r\n{body}");
+        let lift = order(r#"{"steps":[{"kind":"lift","hold":"H"}]}"#);
+        let mut clients = [&lift, &order(""), "GET /v1/reading HTTP/1.1\r\n\r\n", "\x16\x03", &lift].map(|request| {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(request.as_bytes()).unwrap();
+            client
+        });
+        let mut door = Door::new(&listener, &slots);
+        door.oldest.next += HOUR;
+        let mut next = async || tokio::time::timeout(HOUR / 60, door.next(|| true)).await.unwrap().1;
+        assert_eq!(next().await, clients[2].local_addr().unwrap());
+        clients[1].write_all(br#"{"steps":[{"kind":"hold"}]}"#).unwrap();
+        assert_eq!(next().await, clients[1].local_addr().unwrap());
+        assert_eq!(door.waiting.len(), 3);
     }
 }

@@ -1,0 +1,12 @@
+# Holds waited at the door
+
+At twice a plant's capacity, holds' p99 was 0.1 s in one run and 6 s in the next. In a storm, single holds took 4 to 5 s while those beside them took 0.2. The slow ones all ended at one moment, as a queue's do.
+
+**Cause.** A plant that is behind keeps new connections unread, and clients whose orders are late open thousands. A hold or a read that needed a new connection stood among those.
+The oldest was meant to go in every 5 ms. But it went in once each time that the network's thread came round, which then takes 20 ms or more. So ordinary orders waited there for seconds too, and were not refused.
+
+**Fix.** The door peeks at each waiting connection, and lets a hold or a read in at once, up to 1,000 a second. Turns that the oldest missed are made up for.
+
+**Test.** `a_hold_and_a_read_pass_other_orders_at_a_swamped_plant`.
+
+**What is left.** Nothing shows through TLS. A remote client that must place holds in an overload should keep its connection open.
