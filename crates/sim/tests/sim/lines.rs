@@ -32,6 +32,21 @@ fn spread_slowly(world: &mut World, plant: NodeId, patch: Value) {
 }
 
 #[test]
+fn releases_of_one_part_that_come_together_share_a_round_trip() {
+    let (mut world, plant, others) = fleet::<4>();
+    others.into_iter().for_each(|other| world.set_distance(plant, other, 100));
+    world.run_for(10_000);
+    world.order(plant, &revise("1")).unwrap();
+    let began_ms = world.now_ms();
+    let begin =
+        |number: u32| world.begin_order(plant, &order(&format!("r{number}"), json!({"kind": "release", "part": "A"})));
+    for pending in Vec::from_iter((0..20).map(begin)) {
+        assert!(world.wait(pending).unwrap().decision.answer.is_accepted());
+    }
+    assert!(world.now_ms() < began_ms + 1_000, "{} ms", world.now_ms() - began_ms);
+}
+
+#[test]
 fn no_order_passes_a_release_that_waits_to_be_in_touch() {
     let (mut world, plant, _) = fleet::<4>();
     world.order(plant, &revise("1")).unwrap();

@@ -52,7 +52,7 @@ pub(super) struct Submitted {
     pub since_ms: u64,
     /// It is a release, and the plant was out of touch while it waited.
     pub was_out_of_touch: bool,
-    /// It has waited for history or for its turn, and the machine may have been paused meanwhile.
+    /// It has waited for history, or behind an order that did or was warmed, and the machine may have been paused meanwhile.
     pub must_ask_again: bool,
     /// The spreading suffixes that were last hurried for it.
     pub hurried: Vec<LogPosition>,
@@ -102,7 +102,6 @@ impl Entry {
     /// A large order is warm only at the front. Behind another, it could take up the room that the other needs.
     fn settle(&mut self) {
         self.is_stuck &= self.behind > 0;
-        self.submitted.must_ask_again |= self.behind > 0;
         if self.stage == Stage::Ready && self.behind > 0 && self.submitted.is_large() {
             (self.stage, self.submitted.warmed) = (Stage::Cold, None);
         }
@@ -294,11 +293,17 @@ impl Queue {
     fn remove(&mut self, ticket: Ticket) -> Submitted {
         let entry = self.entries.remove(&ticket).expect("the sets follow the map");
         self.list(ticket, &entry, false);
+        // A wait behind a release needs no new question, since it ends with answers that have only just come.
+        let was_long =
+            entry.stage == Stage::Parked || entry.submitted.must_ask_again || entry.submitted.warmed.is_some();
         for part in entry.submitted.order.lines().iter().copied() {
             let was_first = self.first_in_line(part) == Some(ticket);
             self.lines.remove(&(part, ticket));
             if let Some(next) = self.first_in_line(part).filter(|_| was_first) {
-                self.change(next, |entry| entry.behind -= 1);
+                self.change(next, |entry| {
+                    entry.behind -= 1;
+                    entry.submitted.must_ask_again |= was_long;
+                });
             }
         }
         self.size_bytes -= entry.submitted.order.size_bytes();
