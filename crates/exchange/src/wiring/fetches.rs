@@ -19,7 +19,7 @@ impl Exchange {
         self.fetch.spacing.ms_per_mib = ms_per_mib;
     }
 
-    pub(super) fn is_flooded(&self) -> bool {
+    pub fn is_flooded(&self) -> bool {
         self.fetch.is_flooded(&self.node, self.spread.holders())
     }
 

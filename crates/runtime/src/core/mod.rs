@@ -38,6 +38,9 @@ use twinlaw_exchange::{
 use twinlaw_history::{PhotoId, Role};
 use twinlaw_store::{Spool, Verified};
 
+/// In a flood of shifts, a long merge of the index rests this long after each step. It would otherwise get as much time as verifying does.
+const FLOODED_MERGE_REST_MS: u64 = 15_000;
+
 /// Answers one call, once.
 pub type Reply<T> = Box<dyn FnOnce(Result<T>) + Send>;
 
@@ -315,7 +318,7 @@ impl Core {
                         tracing::warn!(%error, "the store's upkeep failed");
                         core.config.tuning.upkeep_retry_ms
                     },
-                    |()| 0,
+                    |()| if is_long && core.exchange.is_flooded() { FLOODED_MERGE_REST_MS } else { 0 },
                 );
                 core.upkeep_due_ms[usize::from(is_long)] = Some(core.now.steady_ms + rest_ms);
             },
