@@ -241,8 +241,8 @@ pub(crate) struct Hello {
     pub loose: u64,
     /// The link is for one exchange only.
     pub once: bool,
-    /// The sender is a tablet that would follow a [`Message::Referral`].
-    pub may_be_referred: bool,
+    /// To follow a [`Message::Referral`]. Only a tablet is.
+    pub willing: crate::referral::Willing,
     /// It has a whole list to fetch from the receiver.
     pub is_new: bool,
     pub standing: Standing,
@@ -251,7 +251,7 @@ pub(crate) struct Hello {
     pub neighbours: Option<u32>,
     pub offers: Vec<Offer>,
 }
-cbor_struct!(Hello { start, whole, loose, once, may_be_referred, is_new, standing, listen, neighbours, offers });
+cbor_struct!(Hello { start, whole, loose, once, willing, is_new, standing, listen, neighbours, offers });
 
 /// One node of the trie of tips.
 #[derive(Debug, Clone, PartialEq, Eq)]

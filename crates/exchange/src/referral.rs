@@ -9,6 +9,7 @@
 
 use crate::LinkId;
 use std::collections::{BTreeMap, VecDeque};
+use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
 use twinlaw_history::{WriterId, cbor_struct};
 
 /// A busy plant has less time for tablets, so each of its syncs counts this many times.
@@ -23,9 +24,12 @@ const DISTRUST_MS: u64 = 3_600_000;
 const SHIFTS_MIN: usize = 5;
 const SHIFT_PATCHES_MIN: u64 = 1_000;
 const SHIFT_CHANGE_MS: u64 = 5_000;
-/// A plant that uses less of its cores than this serves a list sooner than a tablet could get to a mate.
-const FULL_PERCENT: u64 = 15;
-/// A mate is much emptier if it uses at most this much for each 100 here. A tablet that is on its way there adds a little.
+/// A plant whose cores are less full than this serves a list sooner than a tablet could get to a mate. So does any plant, if
+/// the tablet's link took longer than this to open, or the round trip to the mate is longer than that.
+const FULL_PERCENT: u64 = 40;
+const NEAR_DIAL_MS: u64 = 80;
+const NEAR_MATE_MS: u64 = 20;
+/// A mate is much emptier if it has at most this much for each 100 here. A tablet that is on its way there adds a little.
 const EMPTIER_PERCENT: u64 = 80;
 const TABLET_PERCENT: u64 = 5;
 /// A smaller change is not reported.
@@ -35,10 +39,44 @@ const REPORTED_STEP_PERCENT: u64 = 2;
 pub(crate) struct Load {
     /// The syncs that wait for the plant.
     queue: u64,
-    /// How much of its cores it uses. None outside a shift change, and while it is behind.
+    /// How full its cores are. None outside a shift change, and while it is behind.
     percent: Option<u64>,
 }
 cbor_struct!(Load { queue, percent });
+
+/// Whether a tablet would follow a referral.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Willing {
+    No,
+    /// Only one that spares it a queue, since its links are slow to open.
+    Barely,
+    Yes,
+}
+
+/// In one byte, since every hello has it.
+impl Codec for Willing {
+    fn encode(&self, w: &mut Writer<'_>) {
+        w.put(&(*self != Willing::Barely).then_some(*self == Willing::Yes));
+    }
+
+    fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Option::<bool>::decode(r)?.map_or(Willing::Barely, |yes| if yes { Willing::Yes } else { Willing::No }))
+    }
+}
+
+impl Willing {
+    pub fn after(dial_ms: u64) -> Willing {
+        if dial_ms <= NEAR_DIAL_MS { Willing::Yes } else { Willing::Barely }
+    }
+}
+
+/// A mate that a tablet could be sent to.
+pub(crate) struct Candidate {
+    pub link: LinkId,
+    /// With orders.
+    pub is_busy: bool,
+    pub round_trip_ms: u64,
+}
 
 #[derive(Default)]
 struct Mate {
@@ -99,21 +137,24 @@ impl Loads {
         (std::mem::replace(&mut self.reported, load) != load).then_some(load)
     }
 
-    /// The mate to send the next tablet to, if any would serve it sooner. Each comes with whether it is busy with orders.
+    /// The mate to send the next tablet to, if any would serve it sooner.
     pub fn choose(
         &mut self,
         queue: u64,
         is_busy: bool,
-        mates: impl Iterator<Item = (LinkId, bool)>,
+        mates: impl Iterator<Item = Candidate>,
+        tablet: Willing,
         now_ms: u64,
     ) -> Option<LinkId> {
-        let own_percent = self.percent_in_shift_change(now_ms).filter(|percent| *percent >= FULL_PERCENT);
+        let own_percent =
+            self.percent_in_shift_change(now_ms).filter(|percent| *percent >= FULL_PERCENT && tablet == Willing::Yes);
         let (mut emptiest, short_queue) = (None::<(u64, LinkId)>, self.queue_min / 2);
-        let weigh = |(link, is_busy)| {
+        let weigh = |Candidate { link, is_busy, round_trip_ms }| {
             let mate = self.mates.entry(link).or_default();
             while mate.referred_ms.pop_front_if(|at_ms| now_ms >= *at_ms + UNDER_WAY_MS).is_some() {}
             let (Load { queue, percent }, coming) = (mate.load, mate.referred_ms.len() as u64);
-            let percent = percent.filter(|_| queue == 0).map(|it| (it.saturating_add(coming * TABLET_PERCENT), link));
+            let percent = percent.filter(|_| queue == 0 && round_trip_ms <= NEAR_MATE_MS);
+            let percent = percent.map(|it| (it.saturating_add(coming * TABLET_PERCENT), link));
             emptiest = emptiest.into_iter().chain(percent).min();
             (weighed(queue.saturating_add(coming), is_busy), link)
         };
@@ -181,6 +222,10 @@ impl Detours {
 mod tests {
     use super::*;
 
+    fn mate(link: u64) -> Candidate {
+        Candidate { link: LinkId(link), is_busy: false, round_trip_ms: 0 }
+    }
+
     /// Where 600 tablets go that come in one second, when none is served meanwhile. The plant itself is first.
     fn shared_out(is_busy: bool, mut queues: [u64; 4]) -> [u64; 4] {
         let mut loads = Loads::new(8);
@@ -190,8 +235,8 @@ mod tests {
                     loads.on_report(LinkId(mate), Load { queue: queues[mate as usize], percent: None })
                 });
             }
-            let mate = loads.choose(queues[0], is_busy, (1..4).map(|mate| (LinkId(mate), false)), tablet * 1_000 / 600);
-            queues[mate.map_or(0, |link| link.0 as usize)] += 1;
+            let chosen = loads.choose(queues[0], is_busy, (1..4).map(mate), Willing::Yes, tablet * 1_000 / 600);
+            queues[chosen.map_or(0, |link| link.0 as usize)] += 1;
         }
         queues
     }
@@ -207,8 +252,8 @@ mod tests {
     #[test]
     fn a_plant_that_keeps_up_refers_nobody_and_says_nothing() {
         let mut loads = Loads::new(8);
-        assert_eq!(loads.choose(7, false, [(LinkId(1), false)].into_iter(), 0), None);
-        let busy = [1, 2].map(|queue| loads.choose(queue, true, [(LinkId(1), false)].into_iter(), 0));
+        assert_eq!(loads.choose(7, false, [mate(1)].into_iter(), Willing::Yes, 0), None);
+        let busy = [1, 2].map(|queue| loads.choose(queue, true, [mate(1)].into_iter(), Willing::Yes, 0));
         assert_eq!(busy, [None, Some(LinkId(1))]);
         assert_eq!(
             [1, 3, 20, 20, 2, 0].map(|queue| Some(loads.report(queue, true, 0)?.queue)),

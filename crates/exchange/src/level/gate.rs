@@ -22,7 +22,7 @@ impl Gate {
         Gate {
             until_ms: now_ms + WAIT_MS_MAX,
             ask: None,
-            may_be_referred: hello.may_be_referred,
+            may_be_referred: hello.willing != crate::referral::Willing::No,
             wants_neighbours: hello.neighbours.is_some(),
         }
     }

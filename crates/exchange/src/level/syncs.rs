@@ -68,7 +68,7 @@ pub(crate) struct Sync {
     pub reply: Reply<Synced>,
     pub called_ms: u64,
     /// How long its last link took to open.
-    dial_ms: u64,
+    pub dial_ms: u64,
     /// How many of its links have fallen silent.
     silences: u32,
     pub saved_ms: Option<u64>,

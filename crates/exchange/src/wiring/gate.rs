@@ -46,7 +46,7 @@ impl Exchange {
                     self.node.stir(id);
                 } else if !link.is_referred && opening.gate.as_ref().is_some_and(|gate| gate.may_be_referred) {
                     // The tablet may have come before this plant had found any mate.
-                    self.refer(id);
+                    self.refer(id, crate::referral::Willing::Barely);
                 }
             } else if let Some(Gate { ask, wants_neighbours, .. }) = opening.gate.take_if(|_| !opening.comparing) {
                 if link.peer_whole {

@@ -3,6 +3,7 @@
 use crate::level::Gate;
 use crate::link::Link;
 use crate::message::{Hello, Message, Offer, PROTOCOL_VERSION};
+use crate::referral::Willing;
 use crate::{Exchange, LinkId};
 use twinlaw_history::{Role, WriterId};
 
@@ -28,7 +29,7 @@ impl Exchange {
         let (offers, standing) = (self.opening_offers(id, theirs), self.vouching.standing_for(&self.node, id));
         let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
         let loose = if self.node.role == Role::Tablet { self.held.loose_digest() } else { 0 };
-        let may_be_referred = self.may_be_referred(id);
+        let willing = self.willing_to_be_referred(id);
         let is_new = self.follower.is_new_to(self.node.links[&id].peer.id(), &self.node.list);
         // A sync that brings nothing must stay small, and a list that is a little old does as well.
         let is_worth_it = |digest: &u32| {
@@ -36,7 +37,7 @@ impl Exchange {
         };
         let neighbours = (self.node.role == Role::Tablet).then(|| self.fallback.digest()).filter(is_worth_it);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
-        (link.spoke, link.may_be_referred, link.vouch.ours) = (true, may_be_referred, standing);
+        (link.spoke, link.may_be_referred, link.vouch.ours) = (true, willing != Willing::No, standing);
         let listen = link.ends.listen.clone().or_else(|| self.node.config.advertise.clone());
         let listen = listen.filter(|_| link.peer.role() == Role::Plant && !link.once);
         let hello = Hello {
@@ -44,7 +45,7 @@ impl Exchange {
             whole,
             loose,
             once: link.once,
-            may_be_referred,
+            willing,
             is_new,
             standing,
             listen,
@@ -60,7 +61,8 @@ impl Exchange {
 
     pub(super) fn on_hello(&mut self, id: LinkId, hello: Hello) {
         // Any other sync is small, or has its token here. But a plant that is catching up can serve none.
-        if hello.may_be_referred && (hello.is_new || !self.node.host.is_ready()) && self.refer(id) {
+        if hello.willing != Willing::No && (hello.is_new || !self.node.host.is_ready()) && self.refer(id, hello.willing)
+        {
             return;
         }
         let both_whole = hello.whole.filter(|_| self.node.is_whole());

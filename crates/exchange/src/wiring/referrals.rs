@@ -2,12 +2,12 @@
 
 use crate::level::Sync;
 use crate::message::Message;
-use crate::referral::Detour;
+use crate::referral::{Candidate, Detour, Willing};
 use crate::{Exchange, LinkId, Problem, Synced};
 use twinlaw_history::{Role, WriterId};
 
 impl Exchange {
-    /// How much of its cores this node has lately used.
+    /// How full this node's cores have lately been.
     pub fn set_load_percent(&mut self, percent: u64) {
         self.loads.set_percent(percent);
     }
@@ -20,14 +20,17 @@ impl Exchange {
     }
 
     /// Answers a tablet's hello with a referral, if a mate would serve it sooner. The tablet then ends the link.
-    pub(super) fn refer(&mut self, id: LinkId) -> bool {
+    pub(super) fn refer(&mut self, id: LinkId, tablet: Willing) -> bool {
         let address = |writer: WriterId| self.dialler.address_of(writer).filter(|_| !self.is_gone(writer));
         let mates = self.spread.sites().mates().filter(|(_, mate)| address(mate.writer).is_some());
-        let mates: Vec<_> = mates.map(|(link, mate)| (link, mate.place.busy)).collect();
+        let round_trip_ms = |id| self.node.link(id).and_then(|link| link.pulse.round_trip_ms()).unwrap_or(u64::MAX);
+        let mates =
+            mates.map(|(link, mate)| Candidate { link, is_busy: mate.place.busy, round_trip_ms: round_trip_ms(link) });
+        let mates = Vec::from_iter(mates);
         // A plant that is still catching up could serve no list until it has.
         let queue = if self.node.host.is_ready() { self.waiting_syncs() } else { u64::MAX };
         let is_busy = self.spread.sites().place().busy;
-        let Some(mate) = self.loads.choose(queue, is_busy, mates.into_iter(), self.node.now.steady_ms) else {
+        let Some(mate) = self.loads.choose(queue, is_busy, mates.into_iter(), tablet, self.node.now.steady_ms) else {
             return false;
         };
         let Some(mate) = self.node.links.get(&mate).map(|link| link.peer.id()) else { return false };
@@ -37,15 +40,11 @@ impl Exchange {
         true
     }
 
-    pub(super) fn may_be_referred(&self, id: LinkId) -> bool {
-        self.node
-            .links
-            .get(&id)
-            .filter(|link| link.opening.sync.is_some() && link.peer.role() == Role::Plant)
-            .is_some_and(|link| {
-                self.node.role == Role::Tablet
-                    && self.detours.may_be_referred(id, link.peer.id(), self.node.now.steady_ms)
-            })
+    pub(super) fn willing_to_be_referred(&self, id: LinkId) -> Willing {
+        let link = &self.node.links[&id];
+        let may_be = (self.node.role, link.peer.role()) == (Role::Tablet, Role::Plant)
+            && self.detours.may_be_referred(id, link.peer.id(), self.node.now.steady_ms);
+        link.opening.sync.as_ref().filter(|_| may_be).map_or(Willing::No, |sync| Willing::after(sync.dial_ms))
     }
 
     pub(super) fn on_referral(&mut self, id: LinkId, mate: WriterId, address: String) -> Result<(), &'static str> {

@@ -363,7 +363,7 @@ impl Driver {
     fn run(mut self, receiver: &Receiver<Input>, inputs: &Inputs) {
         let mut workers = Workers::new(self.core.replica().role() == Role::Plant);
         let (mut first, mut observers) = (None, observers::Observers::default());
-        let mut load = load::Load::new();
+        let mut load = (self.core.replica().role() == Role::Plant).then(load::Load::new);
         loop {
             *self.turn.lock() = Some(Instant::now());
             // Taken before the clock is read, so that no call from after a suspension is handled at a time before it.
@@ -382,7 +382,8 @@ impl Driver {
             }
             self.orders.inbox.take().into_iter().for_each(|(order, reply)| self.core.order(order, reply));
             self.core.exchange().set_strained(workers.is_strained());
-            load.percent_if_due().inspect(|percent| self.core.exchange().set_load_percent(*percent));
+            let percent = load.as_mut().and_then(load::Load::percent_if_due);
+            percent.inspect(|percent| self.core.exchange().set_load_percent(*percent));
             self.core.advance();
             self.orders.is_swamped.store(self.core.is_swamped(), Relaxed);
             while let Some(output) = self.core.poll() {

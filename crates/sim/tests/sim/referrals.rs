@@ -94,9 +94,8 @@ fn a_plant_that_is_still_catching_up_refers_the_tablets_that_knew_it() {
     assert_eq!(world.sync(tablets[0], plants[0]).unwrap().peer, world.identity(plants[1]).enrolment().name());
 }
 
-#[test]
-fn in_a_shift_change_a_full_plant_refers_tablets_that_come_one_by_one() {
-    let (mut world, plants, tablets) = fleet();
+/// The first two plants are full. Eight shifts come one by one, and then a sync after a pause. Says which plant served each.
+fn served_in_shift_change(world: &mut World, plants: &[NodeId], tablets: &[NodeId]) -> Vec<usize> {
     let name = |world: &World, plant: NodeId| world.identity(plant).enrolment().name().to_owned();
     let shift = String::from_iter([r#"{"kind":"count","part":"C","counter":"n","delta":1}"#, "\n"].repeat(1_000));
     [plants[0], plants[1]].into_iter().for_each(|plant| world.slow_down(plant, 1));
@@ -109,7 +108,20 @@ fn in_a_shift_change_a_full_plant_refers_tablets_that_come_one_by_one() {
     }
     world.run_for(6_000);
     served.push(world.sync(tablets[8], plants[0]).unwrap().peer);
-    assert_eq!(served, [0, 0, 0, 0, 0, 2, 2, 2, 0].map(|plant| name(&world, plants[plant])));
+    served.iter().map(|peer| plants.iter().position(|plant| name(world, *plant) == *peer).unwrap()).collect()
+}
+
+#[test]
+fn in_a_shift_change_a_full_plant_refers_tablets_that_come_one_by_one() {
+    let (mut world, plants, tablets) = fleet();
+    assert_eq!(served_in_shift_change(&mut world, &plants, &tablets), [0, 0, 0, 0, 0, 2, 2, 2, 0]);
+}
+
+#[test]
+fn a_full_plant_keeps_a_tablet_for_which_another_handshake_would_take_long() {
+    let (mut world, plants, tablets) = fleet();
+    world.place(&tablets[5..], Site(50));
+    assert_eq!(served_in_shift_change(&mut world, &plants, &tablets), [0; 9]);
 }
 
 /// The first plant has just started, and cannot reach the others.
