@@ -33,6 +33,10 @@ struct Postponed {
 }
 
 impl Owed {
+    pub fn is_empty(&self) -> bool {
+        self.tips.is_empty()
+    }
+
     pub fn forget_link(&mut self, link: LinkId) {
         self.tips.retain(|(_, _, owner), _| *owner != link);
         self.floors.retain(|(owner, _), _| *owner != link);

@@ -22,11 +22,16 @@ impl Exchange {
 
     /// The suffixes that this node has admitted from tablets since the last call, to be sealed by a plant's next tick.
     pub fn take_witnesses(&mut self) -> Vec<Witness> {
-        self.witnesses.take()
+        self.witnesses.take(self.node.now_ms())
     }
 
     pub fn has_witnesses(&self) -> bool {
         !self.witnesses.is_empty()
+    }
+
+    /// Whether they are worth a tick by themselves.
+    pub fn has_due_witnesses(&self) -> bool {
+        self.has_witnesses() && (self.owed.is_empty() || !self.witnesses.may_wait(self.node.now_ms()))
     }
 
     /// The witnesses from [`Exchange::take_witnesses`] have been sealed, or could not be.

@@ -67,7 +67,7 @@ pub(super) fn scan_any(schema: u64, entries: &[u8]) -> Result<Summary, Malformed
     };
     let mut r = Reader::new(entries);
     if Record::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
-        scan_patches(schema, entries, &mut summary)?;
+        Shapes::for_run(|shapes| scan_patches(schema, entries, shapes, &mut summary))?;
         return Ok(summary);
     }
     match Entry::decode(&mut r)? {
@@ -79,8 +79,8 @@ pub(super) fn scan_any(schema: u64, entries: &[u8]) -> Result<Summary, Malformed
     Ok(summary)
 }
 
-fn scan_patches(schema: u64, entries: &[u8], summary: &mut Summary) -> Result<(), Malformed> {
-    let (mut rest, mut count, mut shapes) = (entries, 0_u32, Shapes::default());
+fn scan_patches(schema: u64, entries: &[u8], shapes: &mut Shapes, summary: &mut Summary) -> Result<(), Malformed> {
+    let (mut rest, mut count) = (entries, 0_u32);
     let mut fields = &[][..];
     while !rest.is_empty() {
         rest = match skim::measurement(rest) {

@@ -4,6 +4,7 @@
 //! [`skim`](super::skim) has passed, the values that this byte may take whatever the others do.
 
 use super::Time;
+use std::cell::RefCell;
 
 /// No longer measurement has a shape.
 const SHAPE_BYTES: usize = 64;
@@ -71,14 +72,29 @@ impl Shape {
     }
 }
 
-/// The shapes that one run has shown.
-#[derive(Default)]
+thread_local! {
+    /// A shape holds for any run, and the next will most likely have the same ones.
+    static LATEST: RefCell<Shapes> = const { RefCell::new(Shapes { shapes: Vec::new(), tries: 0 }) };
+}
+
+/// The latest shapes, and how many of them the present run has added.
 pub(super) struct Shapes {
     shapes: Vec<Shape>,
     tries: usize,
 }
 
 impl Shapes {
+    /// Lends them to the scan of one run.
+    #[inline]
+    pub fn for_run<T>(scan: impl FnOnce(&mut Shapes) -> T) -> T {
+        LATEST.with_borrow_mut(|latest| {
+            if std::mem::take(&mut latest.tries) > SHAPES_MAX {
+                latest.shapes.clear();
+            }
+            scan(latest)
+        })
+    }
+
     /// Steps over the measurements at the start of `bytes` that have a known shape, and says how many they were.
     #[inline]
     pub fn pass(&self, bytes: &mut &[u8]) -> u32 {
@@ -101,6 +117,7 @@ impl Shapes {
         if self.tries <= SHAPES_MAX && following_bytes >= MEASUREMENTS_MIN * measurement.len() {
             self.tries += 1;
             self.shapes.extend(Shape::of(measurement));
+            self.shapes.drain(..self.shapes.len().saturating_sub(SHAPES_MAX));
         }
     }
 }

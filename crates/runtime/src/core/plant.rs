@@ -211,7 +211,7 @@ impl Core {
         self.exchange.space_shifts(plant.easing.ms_per_mib(now_ms, plant.pressure.is_rising()));
         let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
         let own_work =
-            witness_due || plant.joins.has_due() || plant.strangers.is_due() || self.exchange.has_witnesses();
+            witness_due || plant.joins.has_due() || plant.strangers.is_due() || self.exchange.has_due_witnesses();
         let has_orders = plant.queue.has_due() || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
         let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
         if wanted {
