@@ -35,13 +35,13 @@ impl Run {
         self.awake([tablet]).map(drop)
     }
 
-    /// Some tablet then follows them all.
+    /// Some tablet then follows them all, or all but the first, so that its slice begins inside the pack.
     fn record_on_many_parts(&mut self, tablet: NodeId, amount: usize) -> Option<()> {
         let parts = Vec::from_iter((0..amount).map(|index| format!("M{index}")));
         let patches = parts.iter().map(|part| self.failure(part)).collect();
         self.record_new(tablet, patches, Vec::new());
         let reader = self.awake(self.tablets.clone())?;
-        self.follow_too(reader, parts)
+        self.follow_too(reader, parts.into_iter().skip(self.progress % 2))
     }
 
     fn record_photos(&mut self, tablet: NodeId, amount: usize) {
