@@ -30,8 +30,9 @@ enum Speed {
     Long,
 }
 
-/// For each speed, how many steps may run at once, and as what.
-const TURNS: [(Speed, usize, Class); 2] = [(Speed::Quick, 4, Class::Hurried), (Speed::Long, 2, Class::Heavy)];
+/// For each speed, how many steps may be out at once, and as what. With fewer, cores would idle while a busy state machine
+/// gets round to each result.
+const TURNS: [(Speed, usize, Class); 2] = [(Speed::Quick, 4, Class::Hurried), (Speed::Long, 6, Class::Heavy)];
 /// So few long answers are a small part of a plant's work, and need not give way to other bulk work.
 const HURRIED_ANSWERS_MAX: usize = 3;
 
@@ -329,8 +330,8 @@ mod tests {
     #[test]
     fn a_few_lanes_pass_long_answers_and_an_endless_answer_lets_others_in() {
         let mut answers = Answers::default();
-        (0..3).for_each(|link| ask(&mut answers, link, 400));
-        let [mut first, _second] = [(); 2].map(|()| answers.next_task().unwrap().1);
+        (0..7).for_each(|link| ask(&mut answers, link, 400));
+        let [mut first, ..] = [(); 6].map(|()| answers.next_task().unwrap().1);
         assert!(answers.next_task().is_none());
         ask(&mut answers, 9, 1);
         assert!(matches!(answers.next_task(), Some((Class::Hurried, Task { link: LinkId(9), .. }))));
@@ -339,7 +340,7 @@ mod tests {
             make(&mut answers, first, Bytes::from_static(b"x"), false);
             first = answers.next_task().unwrap().1;
         }
-        assert_eq!(first.link, LinkId(2));
+        assert_eq!(first.link, LinkId(6));
     }
 
     #[test]

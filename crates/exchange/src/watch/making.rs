@@ -12,7 +12,7 @@ use twinlaw_history::compact::Proven;
 use twinlaw_store::Snapshot;
 
 /// The stated lanes that one step looks up.
-pub(super) const SURVEY_LANES: usize = 8 * GROUP_LANES;
+pub(super) const SURVEY_LANES: usize = 32 * GROUP_LANES;
 /// The groups in one [`Response::Differ`], which then has about 8 KiB.
 const DIFFER_GROUPS: usize = 32;
 /// The lanes in one [`Response::Behind`], and the positions that it gives for each.

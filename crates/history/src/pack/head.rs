@@ -123,6 +123,11 @@ impl PackHead {
         self.whole.as_ref().map_or(self, |whole| &whole.head)
     }
 
+    /// The seal of the pack that a slice was cut from.
+    pub fn seal_of_slice(&self) -> Option<&Seal> {
+        self.whole.as_ref()?.head.seal()
+    }
+
     /// Who wrote the runs whose items name no writer.
     pub(super) fn writer_of_runs(&self) -> Option<WriterId> {
         self.original().seal.as_ref().map(|seal| seal.writer)

@@ -116,6 +116,14 @@ impl Pack {
         }
     }
 
+    /// The same for a pack that was verified earlier, which may spare it some checks.
+    pub fn revisit<E: From<Refusal>>(&self, visit: impl FnMut(u32, Item) -> Result<(), E>) -> Result<(), E> {
+        match self.as_sent() {
+            Some(stored) => self.head.visit_as_sent(stored, Care::Trusting, visit),
+            None => self.visit(visit),
+        }
+    }
+
     /// The writer, part and entries' bytes of each run in a pack that was verified earlier. It checks no hash.
     pub fn skim(&self, mut visit: impl FnMut(WriterId, &str, &[u8])) -> Result<(), Refusal> {
         self.skim_with_headers(|writer, header, entries| visit(writer, &header.part, entries))

@@ -57,8 +57,7 @@ impl Pack {
         author: &Enrolment,
         mut visit: impl FnMut(u32, &Run) -> Result<(), E>,
     ) -> Result<(), E> {
-        let seal = self.head.whole.as_ref().and_then(|whole| whole.head.seal());
-        let seal = seal.filter(|seal| seal.writer == author.id()).ok_or(NOT_OWN_RUNS);
+        let seal = self.head.seal_of_slice().filter(|seal| seal.writer == author.id()).ok_or(NOT_OWN_RUNS);
         seal.and_then(|seal| seal.check(author)).map_err(Refusal::from)?;
         decode::visit(self, &mut |index, item| {
             let refuse = |reason| self.head.refuse(Some(index), reason);

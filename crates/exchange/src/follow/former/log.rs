@@ -130,11 +130,17 @@ impl Fetched {
                 }
                 continue;
             }
-            pack.visit(|_, item| {
+            if let Some(seal) = pack.head().seal_of_slice() {
+                let mut is_all_followed = true;
+                pack.skim(|_, part, _| is_all_followed = is_all_followed && list.follows(part))?;
+                if is_all_followed { &mut followed } else { &mut former }.add(seal, None, position);
+                continue;
+            }
+            pack.revisit(|_, item| {
                 // A run with no proof is a cause of one that has.
                 if let Item::Foreign { run, proof: Some(proof) } = item {
                     let found = if list.follows(run.part()) { &mut followed } else { &mut former };
-                    let life = (run.summary().law != Law::Merge).then_some(run.header().nonce);
+                    let life = (run.law() != Law::Merge).then_some(run.header().nonce);
                     found.add(&proof.seal, life, position);
                 }
                 Ok::<_, Error>(())
