@@ -306,7 +306,16 @@ mod tests {
         let directory = TableWriter::new(&archive, shape, Vec::new()).finish().unwrap();
         let (spans, (fleet, standing)) = (vec![Span { first_era: 1, last_era: 1, directory, names }], <_>::default());
         let objects = Default::default();
-        let manifest = Manifest::new(Content { fleet, era: 1, previous: None, shape, spans, standing, objects });
+        let manifest = Manifest::new(Content {
+            fleet,
+            era: 1,
+            previous: None,
+            shape,
+            spans,
+            merging: Vec::new(),
+            standing,
+            objects,
+        });
         let blocks = Arc::new(Blocks::new(fleet, 32 << 20, 0));
         let eras = Eras::new(manifest, blocks.clone());
 

@@ -64,11 +64,13 @@ pub(crate) struct Content {
     pub shape: Shape,
     /// Oldest first.
     pub spans: Vec<Span>,
+    /// Each has the first rows of some of those, and will take their place. No read uses it.
+    pub merging: Vec<Span>,
     pub standing: Standing,
     /// Those that this era added.
     pub objects: Objects,
 }
-cbor_struct!(Content { fleet, era, previous, shape, spans, standing, objects });
+cbor_struct!(Content { fleet, era, previous, shape, spans, merging, standing, objects });
 
 /// It is cheap to clone.
 #[derive(Clone)]

@@ -106,7 +106,8 @@ impl Manifest {
         let (archive, mut content) = (&archive.noting(), (*self.content).clone());
         let writer = || TableWriter::new(archive, self.shape(), Vec::new());
         let claimed = writer().write(rows_from(names.map(|(first, count)| (Name::of(&first), count))))?;
-        content.spans[0].names = table::merge(writer(), [content.spans[0].names, claimed].into_iter(), union)?;
+        content.spans[0].names =
+            table::merge(writer(), [content.spans[0].names, claimed].into_iter(), union, u64::MAX)?.0;
         content.objects.extend(archive.written());
         let manifest = Manifest::new(content);
         archive.put(manifest.bytes().clone()).map(|_| manifest)

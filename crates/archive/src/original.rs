@@ -31,6 +31,8 @@ pub(crate) struct Pattern {
     original: Option<Original>,
     /// Each with how many levels of index lie between it and the blocks that are meant.
     ahead: VecDeque<(BlockRef, usize)>,
+    /// The nodes of a table that end below this key were written by an earlier era.
+    pub from: Vec<u8>,
 }
 
 impl Original {
@@ -44,15 +46,19 @@ impl Original {
     }
 
     fn pattern(&self, blocks: Vec<BlockRef>, depth: usize) -> Pattern {
-        Pattern { original: Some(self.clone()), ahead: blocks.into_iter().map(|block| (block, depth)).collect() }
+        let ahead = blocks.into_iter().map(|block| (block, depth)).collect();
+        Pattern { original: Some(self.clone()), ahead, from: Vec::new() }
     }
 
-    fn children(&self, node: &BlockRef) -> Result<Vec<BlockRef>> {
-        self.warm(|| Ok(self.blocks.get(node, Use::Other)?.node()?.children.clone()))
+    fn children(&self, node: &BlockRef, from: &[u8]) -> Result<Vec<BlockRef>> {
+        let block = self.warm(|| self.blocks.get(node, Use::Other))?;
+        Ok(block.node()?.children.iter().skip(block.node()?.seek(from)).copied().collect())
     }
 
-    pub fn span_ending(&self, era: u32) -> Option<Span> {
-        self.eras.spans().iter().find(|span| span.last_era == era).copied()
+    /// It may be one that is still being merged.
+    pub fn span(&self, eras: [u32; 2]) -> Option<Span> {
+        let mut spans = self.eras.spans().iter().chain(&self.eras.manifest().content.merging);
+        spans.find(|span| [span.first_era, span.last_era] == eras).copied()
     }
 
     pub fn side_table(&self) -> Result<BlockRef> {
@@ -79,7 +85,7 @@ impl Original {
         let (mut levels, mut first) = (Vec::new(), Some(root));
         while let Some(node) = first {
             levels.push(self.pattern(vec![root], levels.len()));
-            first = self.children(&node)?.first().copied();
+            first = self.children(&node, &[])?.first().copied();
         }
         Ok(levels)
     }
@@ -98,9 +104,9 @@ impl Original {
 impl Pattern {
     /// The original's next block if that decodes as `own` does, and otherwise `own`.
     pub fn follow(&mut self, own: Vec<u8>) -> Result<Vec<u8>> {
-        let Pattern { original: Some(original), ahead } = self else { return Ok(own) };
+        let Pattern { original: Some(original), ahead, from } = self else { return Ok(own) };
         while let Some((node, depth)) = ahead.pop_front_if(|(_, depth)| *depth > 0) {
-            original.children(&node)?.into_iter().rev().for_each(|child| ahead.push_front((child, depth - 1)));
+            original.children(&node, from)?.into_iter().rev().for_each(|child| ahead.push_front((child, depth - 1)));
         }
         let Some((next, _)) = ahead.pop_front().filter(|(next, _)| next.hash != hash(&own)) else { return Ok(own) };
         let read = |block: &BlockRef| original.blocks.bytes(ColdBlock(*block, Use::Other));

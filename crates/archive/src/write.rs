@@ -14,6 +14,8 @@ use twinlaw_history::{Domain, FleetId, Item, Pack, Witness, WriterId, compact};
 
 /// This many spans of one size become one.
 const FAN_IN: usize = 8;
+/// Each merge goes this many times as fast as rows come, so it ends within about two further spans.
+const MERGE_PACE: u64 = 4;
 /// A page is kept this far within what the compact form takes, which leaves room for the largest run behind it.
 const PAGE_BYTES_MAX: u32 = 4 << 20;
 
@@ -78,8 +80,8 @@ impl<'a> EraWriter<'a> {
     }
 
     /// One of the two tables of the span that ends with this era.
-    fn table_of_span(&self, era: u32, root: fn(Span) -> BlockRef) -> Result<TableWriter<'_>> {
-        self.table(self.original.as_ref().and_then(|original| original.span_ending(era)).map(root))
+    fn table_of_span(&self, eras: [u32; 2], root: fn(Span) -> BlockRef) -> Result<TableWriter<'_>> {
+        self.table(self.original.as_ref().and_then(|original| original.span(eras)).map(root))
     }
 
     /// Adds a verified pack whose causes have been added or are in earlier eras. If it is sealed, `branch` is the one that
@@ -177,7 +179,7 @@ impl<'a> EraWriter<'a> {
             self.directory.insert(lane_key(lane[0].run.part()), heads.to_cbor());
         }
         let names = names::rows(lanes(&runs).map(|lane| lane[0].run.part()));
-        Ok((self.table_of_span(self.next.era, |span| span.names)?.write(names)?, Terms::of(lanes(&runs))))
+        Ok((self.table_of_span([self.next.era; 2], |span| span.names)?.write(names)?, Terms::of(lanes(&runs))))
     }
 
     fn note_page(&mut self, runs: &[BookRun], page: BlockRef) {
@@ -206,32 +208,47 @@ impl<'a> EraWriter<'a> {
         for (prefix, number) in &self.highest {
             self.directory.insert([&prefix[..], &number.to_be_bytes(), &era.to_be_bytes()].concat(), Vec::new());
         }
-        let rows = std::mem::take(&mut self.directory).into_iter().chain(terms.rows());
-        let directory = self.table_of_span(era, |span| span.directory)?.write(rows)?;
+        let (rows, mut added_bytes) = (std::mem::take(&mut self.directory).into_iter().chain(terms.rows()), 0);
+        let rows = rows.inspect(|(key, value)| added_bytes += (key.len() + value.len()) as u64);
+        let directory = self.table_of_span([era; 2], |span| span.directory)?.write(rows)?;
         let mut spans = self.previous.map_or(Vec::new(), |previous| previous.content.spans.clone());
         spans.push(Span { first_era: era, last_era: era, directory, names });
-        self.merge_spans(&mut spans)?;
+        let merging = self.merge_spans(&mut spans, (MERGE_PACE * added_bytes).max(shape.object_bytes.into()))?;
         let (fleet, objects) = (self.fleet, archive.written());
-        let manifest = Manifest::new(Content { fleet, era, previous, shape, spans, standing, objects });
+        let manifest = Manifest::new(Content { fleet, era, previous, shape, spans, merging, standing, objects });
         let manifest = self.original.iter().fold(manifest, |own, original| original.manifest(own));
         archive.put(manifest.bytes().clone())?;
         Ok(manifest)
     }
 
-    /// Eight spans of one size are merged when a ninth comes. So their merge is known long before a manifest needs it, and
-    /// the newest eras, which most look-ups need, stay in small tables.
-    fn merge_spans(&self, spans: &mut Vec<Span>) -> Result<()> {
-        let eras = |span: &Span| span.last_era - span.first_era;
-        while let Some(first) = spans.windows(FAN_IN + 1).position(|row| eras(&row[0]) == eras(&row[FAN_IN])) {
+    /// Eight spans of one size are merged once a ninth comes, so the newest eras, which most look-ups need, stay in small
+    /// tables. Each era takes each merge `step_bytes` further, so none takes long at any age. It gives those that are unfinished.
+    fn merge_spans(&self, spans: &mut Vec<Span>, step_bytes: u64) -> Result<Vec<Span>> {
+        let (eras, mut merging, mut least) = (|span: &Span| span.last_era - span.first_era, Vec::new(), 0);
+        let begun = self.previous.map_or(&[][..], |previous| &previous.content.merging);
+        while let Some(size) = spans.iter().map(eras).filter(|size| *size >= least).min() {
+            least = size + 1;
+            let first = spans.partition_point(|span| eras(span) > size);
+            if spans.get(first + FAN_IN).is_none_or(|ninth| eras(ninth) != size) {
+                continue;
+            }
             let inputs = &spans[first..first + FAN_IN];
             let (first_era, last_era) = (inputs[0].first_era, inputs[FAN_IN - 1].last_era);
-            let merge = |root: fn(Span) -> BlockRef, combine: table::Combine| {
-                table::merge(self.table_of_span(last_era, root)?, inputs.iter().copied().map(root), combine)
+            let so_far = begun.iter().find(|span| (span.first_era, span.last_era) == (first_era, last_era));
+            let step = |root: fn(Span) -> BlockRef, combine: table::Combine| {
+                let writer = self.table_of_span([first_era, last_era], root)?;
+                let writer = so_far.iter().try_fold(writer, |writer, span| writer.resume(root(**span)))?;
+                table::merge(writer, inputs.iter().copied().map(root), combine, step_bytes)
             };
-            let (directory, names) = (merge(|it| it.directory, rows::combine)?, merge(|it| it.names, names::union)?);
-            spans.splice(first..first + FAN_IN, [Span { first_era, last_era, directory, names }]);
+            let (directory, has_all_rows) = step(|it| it.directory, rows::combine)?;
+            let (names, has_all_names) = step(|it| it.names, names::union)?;
+            let merged = Span { first_era, last_era, directory, names };
+            match has_all_rows && has_all_names {
+                true => drop(spans.splice(first..first + FAN_IN, [merged])),
+                false => merging.insert(0, merged),
+            }
         }
-        Ok(())
+        Ok(merging)
     }
 }
 

@@ -23,7 +23,8 @@ fn another_builds_era_is_written_again_to_the_byte_and_only_from_its_own_packs()
     let (place, mut tablet) = (Arc::new(MemoryPlace::new(1)), Author::new(Role::Tablet, 1));
     let shape = Shape { node_bytes: 600, page_bytes: 9_000, volume_block_bytes: 500, object_bytes: 2_000 };
     let (archive, mut previous) = (Archive::new(vec![place.clone()]), None);
-    for era in 0..10 {
+    let mut unfinished = 0;
+    for era in 0..20 {
         let packs = [0, 40, 80].map(|first| {
             let serials = 100 * era + first..100 * era + first + 40;
             let runs = Vec::from_iter(serials.map(|serial| tablet.patches(&format!("SN-{serial:04}-7"), &[], 2)));
@@ -39,6 +40,8 @@ fn another_builds_era_is_written_again_to_the_byte_and_only_from_its_own_packs()
         assert_ne!(write().id(), theirs.id());
         let swapped = [1, 0, 2].map(|index| packs[index].clone());
         assert_ne!(again(&swapped).id(), theirs.id());
+        unfinished += theirs.content.merging.len();
         previous = Some(theirs);
     }
+    assert!(unfinished >= 2 && previous.unwrap().content.spans.len() == 6, "merges take several eras, and end");
 }

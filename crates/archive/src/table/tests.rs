@@ -22,8 +22,14 @@ fn merged_tables_of_any_depth_read_as_a_map_does() {
             rows.iter().for_each(|(key, value)| all.entry(key.clone()).or_default().extend(value));
             roots.push(writer().write(rows).unwrap());
         }
-        let root = &merge(writer(), roots.into_iter(), |_, a, b| Ok([a, b].concat())).unwrap();
-        assert_eq!(*root, writer().write(all.clone()).unwrap());
+        let step = |writer, size| merge(writer, roots.iter().copied(), |_, a, b| Ok([a, b].concat()), size).unwrap();
+        assert_eq!(step(writer(), u64::MAX), (writer().write(all.clone()).unwrap(), true));
+        let mut merged = step(writer(), rng.u64(..500));
+        while !merged.1 {
+            merged = step(writer().resume(merged.0).unwrap(), rng.u64(..500));
+        }
+        let root = &merged.0;
+        assert_eq!(step(writer().resume(*root).unwrap(), 0), merged);
 
         let blocks = &Blocks::new(Default::default(), 0, rng.usize(..5000));
         let (table, own) =

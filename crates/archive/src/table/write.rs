@@ -1,5 +1,5 @@
 use super::node::NodeWriter;
-use crate::block::{BlockRef, ObjectWriter};
+use crate::block::{Block, BlockRef, ObjectWriter};
 use crate::original::Pattern;
 use crate::{Archive, Result, Shape};
 use twinlaw_history::cbor::Codec;
@@ -17,11 +17,39 @@ pub(crate) struct TableWriter<'a> {
     levels: Vec<Level>,
     /// For the levels that have yet to begin, the next one last.
     patterns: Vec<Pattern>,
+    /// The root and the last key of the table that it goes on with.
+    pub(super) resumed: Option<(BlockRef, Vec<u8>)>,
 }
 
 impl<'a> TableWriter<'a> {
     pub fn new(archive: &'a Archive, shape: Shape, patterns: Vec<Pattern>) -> Self {
-        TableWriter { archive, shape, levels: Vec::new(), patterns }
+        TableWriter { archive, shape, levels: Vec::new(), patterns, resumed: None }
+    }
+
+    /// Goes on with a table, by opening the last node of each level again.
+    pub fn resume(mut self, root: BlockRef) -> Result<Self> {
+        let (mut edge, mut next) = (Vec::new(), Some(root));
+        while let Some(named) = next {
+            let (found, outcome) = self.archive.read(&[named]);
+            let block = outcome.and_then(|()| Block::parse(&found[&named], Default::default()))?;
+            next = block.node()?.children.last().copied();
+            edge.push(block);
+        }
+        for (level, block) in edge.iter().rev().enumerate() {
+            let node = block.node()?;
+            let rows = Vec::from_iter((0..).map_while(|index| node.row(index)));
+            let Some((last_key, _)) = rows.last() else { break };
+            self.patterns.iter_mut().for_each(|pattern| pattern.from = last_key.to_vec());
+            self.resumed = Some((root, last_key.to_vec()));
+            let open = &mut self.level(level).node;
+            match node.children.split_last() {
+                Some((_, closed)) => {
+                    rows.iter().zip(closed).for_each(|(row, child)| open.push(row.0, &child.to_cbor()))
+                }
+                None => rows.iter().for_each(|(key, value)| open.push(key, value)),
+            }
+        }
+        Ok(self)
     }
 
     fn level(&mut self, level: usize) -> &mut Level {
