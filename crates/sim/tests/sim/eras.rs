@@ -7,7 +7,7 @@ use twinlaw_history::cbor::Writer;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
 use twinlaw_runtime::{ArchiveStatus, Archiving, WorkList};
 use twinlaw_sim::{NodeId, Site, World};
-use twinlaw_store::{MemoryDisk, NewEra, Source};
+use twinlaw_store::{Disk, MemoryDisk, NewEra, Source};
 
 fn fleet_with<const N: usize>(places: &[usize], budget_bytes: u64) -> (World, [NodeId; N]) {
     let mut world = World::new(1);
@@ -255,5 +255,19 @@ fn a_busy_plant_leaves_eras_to_the_others() {
         let latest = places.latest(world.root().fleet()).unwrap().unwrap();
         assert!(latest.attestations.iter().all(|it| it.plant.id() != world.identity(plants[busy]).id()));
         assert!(archive(&mut world, plants[busy]).unarchived_bytes < 200 << 10);
+    }
+}
+
+#[test]
+fn a_plant_starts_without_either_file_of_its_floor() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 30);
+    for prefix in ["floor.", "spare-floor.", "floor."] {
+        world.kill(plant);
+        let name = world.disk(plant).list().unwrap().into_iter().find(|name| name.starts_with(prefix)).unwrap();
+        world.disk(plant).remove(&name).unwrap();
+        world.start(plant).unwrap();
+        world.run_for(5_000);
+        assert_level(&mut world, &[plant], &["A-0", "A-29"]);
     }
 }

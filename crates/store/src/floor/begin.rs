@@ -24,7 +24,7 @@ fn stand_on(manifest: &EraManifest, end: End, appender: &mut Appender, log: &Log
     let disk = &*log.disk;
     Checkpoint::remove(disk)?;
     appender.drop_below(end, footing_on(manifest, end).save(manifest, disk)?)?;
-    Floor::remove_others(log)
+    Floor::tidy_files(log)
 }
 
 /// For a log that has been cut back to its floor. The era may have more than was dropped, and all of that is held again.

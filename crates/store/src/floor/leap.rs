@@ -5,7 +5,7 @@
 //! at any moment, and keeps its shelf and its notes.
 
 use super::groups::{GROUP_BYTES, admit, in_groups};
-use super::{FILE_PREFIX, file_name};
+use super::{file_name, is_of_another_floor};
 use crate::disk::Prefixed;
 use crate::store::LOG_NAME;
 use crate::upkeep::Checkpoint;
@@ -39,7 +39,7 @@ pub(crate) fn finish_leap(disk: &dyn Disk, manifest: &Manifest) -> Result<()> {
         disk.sync_folder()?;
         next.extract_if(.., |name| **name == floor).try_for_each(put_in_place)?;
         disk.sync_folder()?;
-        let mut earlier = files.iter().filter(|name| name.starts_with(FILE_PREFIX) && **name != floor);
+        let mut earlier = files.iter().filter(|name| is_of_another_floor(name, &floor));
         earlier.try_for_each(|name| disk.remove(name))?;
     } else if !next.is_empty() {
         // A manifest that names them may have failed, and must not come back once they are gone.

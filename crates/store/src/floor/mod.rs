@@ -49,6 +49,8 @@ use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
 
 /// Before a floor's hash, it names that floor's file. The log has the hash, so a floor rises in one atomic step.
 const FILE_PREFIX: &str = "floor.";
+/// The same for a copy of that file. Nothing else says what the log's first packs follow.
+const SPARE_PREFIX: &str = "spare-floor.";
 
 /// What a floor's file has besides the era's manifest.
 #[derive(Clone)]
@@ -74,6 +76,31 @@ fn file_name(id: Hash) -> String {
     format!("{FILE_PREFIX}{id:.16}")
 }
 
+/// Whether a file is of a floor other than the one that has this file.
+fn is_of_another_floor(name: &str, own: &str) -> bool {
+    let id = name.strip_prefix(FILE_PREFIX).or(name.strip_prefix(SPARE_PREFIX));
+    id.is_some() && id != own.strip_prefix(FILE_PREFIX)
+}
+
+/// Reads a floor's file or else its spare, and writes whichever of the two is lacking.
+fn read_and_mend(disk: &dyn Disk, id: Hash) -> Result<Vec<u8>> {
+    let names = [file_name(id), format!("{SPARE_PREFIX}{id:.16}")];
+    let read = |name: &String| -> Result<_> {
+        read_file(disk, name)?.filter(|bytes| id_of(bytes) == id).ok_or_else(|| Error::DamagedFile(name.clone()))
+    };
+    let (bytes, lacking) = match names.each_ref().map(read) {
+        [Ok(bytes), Err(_)] => (bytes, &names[1]),
+        [Err(_), Ok(bytes)] => {
+            disk.note_mended(&names[0]);
+            (bytes, &names[0])
+        }
+        [first, _] => return first,
+    };
+    // A full disk must keep a plant neither from starting nor from dropping. The next start tries again.
+    let _ = replace_file(disk, lacking, &bytes);
+    Ok(bytes)
+}
+
 fn id_of(bytes: &[u8]) -> Hash {
     Hash(Domain::Key.hash(bytes))
 }
@@ -95,22 +122,19 @@ impl Floor {
     /// The floor that the log names, if any. It needs no archive.
     pub fn load(log: &Log, blocks: &Arc<Blocks>) -> Result<Option<Arc<Floor>>> {
         let Ok(id) = log.extent().floor_value[..].try_into().map(Hash) else { return Ok(None) };
-        let bytes = read_file(&*log.disk, &file_name(id))?.filter(|bytes| id_of(bytes) == id);
-        let bytes = bytes.ok_or_else(|| Error::DamagedFile(file_name(id)))?;
+        let bytes = read_and_mend(&*log.disk, id)?;
         let (mut r, unknown) = (twinlaw_history::cbor::Reader::new(&bytes), |_| Error::Format(file_name(id)));
         let manifest = EraManifest::parse(Bytes::decode(&mut r).map_err(unknown)?)?;
         let footing = Footing::from_cbor(r.rest()).map_err(unknown)?;
         Ok(Some(Arc::new(Floor { end: log.floor(), eras: Eras::new(manifest, blocks.clone()), footing })))
     }
 
-    /// Removes the files of floors other than the log's.
-    fn remove_others(log: &Log) -> Result<()> {
-        let own = log.extent().floor_value[..].try_into().map(|id| file_name(Hash(id))).unwrap_or_default();
-        let (disk, names) = (&log.disk, log.disk.list()?);
-        Ok(names
-            .iter()
-            .filter(|name| name.starts_with(FILE_PREFIX) && **name != own)
-            .try_for_each(|it| disk.remove(it))?)
+    /// Removes the files of floors other than the log's, and gives that one its spare.
+    fn tidy_files(log: &Log) -> Result<()> {
+        let Ok(id) = log.extent().floor_value[..].try_into().map(Hash) else { return Ok(()) };
+        let (disk, own) = (&*log.disk, file_name(id));
+        disk.list()?.iter().filter(|name| is_of_another_floor(name, &own)).try_for_each(|name| disk.remove(name))?;
+        read_and_mend(disk, id).map(drop)
     }
 
     /// Copies the log up to `end`, with the floor that it names. That is not a snapshot's own while a floor is rising.

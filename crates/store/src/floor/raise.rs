@@ -198,10 +198,11 @@ impl Store {
         if !self.drop_below(position, floor.footing.save(manifest, &*log.disk)?)? {
             return Ok(false);
         }
-        let (_no_upkeep, _between_commits) = (self.maintainer.lock(), self.between_commits());
+        let locks = (self.maintainer.lock(), self.between_commits());
         let mut held = self.snapshot();
         held.state_mut().index.floor = position.0;
         self.publish(held);
-        Floor::remove_others(log).map(|()| true)
+        drop(locks);
+        Floor::tidy_files(log).map(|()| true)
     }
 }

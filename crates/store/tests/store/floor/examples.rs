@@ -130,10 +130,10 @@ fn the_log_and_the_index_do_not_grow_with_the_eras() {
 }
 
 #[test]
-fn a_store_that_has_lost_its_floor_does_not_open() {
+fn a_store_that_has_lost_both_files_of_its_floor_does_not_open() {
     let (aging, _) = aged();
     let name = names(&aging.disk, "floor.").remove(0);
-    aging.disk.remove(&name).unwrap();
+    [name.clone(), format!("spare-{name}")].iter().for_each(|name| aging.disk.remove(name).unwrap());
     let opened = Store::open(Arc::new(aging.disk.snapshot()), options());
     assert!(matches!(opened, Err(Error::DamagedFile(file)) if file == name));
 }
