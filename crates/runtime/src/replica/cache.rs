@@ -2,8 +2,9 @@
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use twinlaw_store::LogPosition;
 
 /// How many giants are kept. A giant is a lane of more than half the cache's bound. It is not counted against the
 /// bound, or one busy assembly and a few small parts would push each other out at every turn.
@@ -12,6 +13,8 @@ const GIANTS_MAX: usize = 4;
 const GIANT_IDLE_USES_MAX: u64 = 1 << 20;
 /// What the cache itself spends on a lane, apart from its name.
 const SLOT_BYTES: usize = 160;
+/// So many lanes go under one taking of the lock, for which a tick may be waiting.
+const RETIRED_AT_ONCE: usize = 128;
 
 /// One form in which lanes are kept.
 pub(crate) trait Cached: Default {
@@ -64,6 +67,8 @@ struct Slots<T> {
     uses: u64,
     /// `uses` at the last rest.
     rested: u64,
+    /// The log's end and `uses`, at each rise that the floor has yet to pass.
+    rises: VecDeque<(LogPosition, u64)>,
 }
 
 impl<T> Slots<T> {
@@ -126,9 +131,12 @@ impl<T> Slots<T> {
 
     /// The lane to let go at a rest: one that has not been used since the last, while more than the bound is held.
     fn next_idle(&mut self, bound_bytes: usize) -> Option<Arc<str>> {
-        let (rested, is_over) = (self.rested, self.size_bytes() > bound_bytes);
+        (self.size_bytes() > bound_bytes).then(|| self.unused_since(self.rested))?
+    }
+
+    fn unused_since(&mut self, uses: u64) -> Option<Arc<str>> {
         let mut oldest = [Kind::Giant, Kind::Long, Kind::Short].into_iter().filter_map(|kind| self.oldest(kind));
-        oldest.find(|(used, _)| is_over && *used <= rested).map(|(_, part)| part)
+        oldest.find(|(used, _)| *used <= uses).map(|(_, part)| part)
     }
 }
 
@@ -155,6 +163,23 @@ impl<T: Cached> LaneCache<T> {
         slots.rested = slots.uses;
         slots.by_part.shrink_to_fit();
         drop(slots);
+    }
+
+    /// Call it at each rise of the floor. It lets go of the lanes that have not been used while this log was written, since
+    /// parts that have retired would otherwise fill the cache in the end.
+    pub fn retire(&self, log: std::ops::Range<LogPosition>) {
+        let mut slots = self.slots.lock();
+        let (uses, rises) = (slots.uses, &mut slots.rises);
+        let passed = std::iter::from_fn(|| rises.pop_front_if(|(end, _)| *end <= log.start)).last();
+        rises.push_back((log.end, uses));
+        drop(slots);
+        let Some((_, uses)) = passed else { return };
+        let take_some = || {
+            let mut slots = self.slots.lock();
+            let retired = std::iter::from_fn(|| slots.unused_since(uses).and_then(|part| slots.remove(&part)));
+            Vec::from_iter(retired.take(RETIRED_AT_ONCE))
+        };
+        while !take_some().is_empty() {}
     }
 
     /// The lane if it is here. That alone does not count as a use.
@@ -258,6 +283,16 @@ mod tests {
         assert_eq!(cache.load().0, 3);
         cache.rest();
         assert!(cache.peek("small").is_some() && !cache.can_rest());
+    }
+
+    #[test]
+    fn a_lane_goes_once_the_floor_has_passed_its_last_use() {
+        let cache = LaneCache::new(BOUND_BYTES);
+        for rise in 0..50 {
+            [&format!("part {rise}"), "busy"].into_iter().for_each(|part| use_lane(&cache, part, 10_000));
+            cache.retire(LogPosition(rise)..LogPosition(rise + 5));
+        }
+        assert!(cache.load().0 == 6 && cache.peek("busy").is_some() && cache.peek("part 45").is_some());
     }
 
     #[test]

@@ -82,4 +82,12 @@ impl Replica {
         self.set_memos(None::<(&[u8], &[u8])>)?;
         has_risen
     }
+
+    /// For a rise to this position. Freeing the lanes takes a while, so it is done before, at a low priority.
+    pub(crate) fn retire_lanes(&self, floor: LogPosition) {
+        let log = floor..self.store.snapshot().position();
+        self.lanes.retire(log.clone());
+        self.folded.retire(log.clone());
+        self.blocks.retire(log);
+    }
 }
