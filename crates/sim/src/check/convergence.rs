@@ -65,8 +65,8 @@ impl Checker {
                 return Some(format!("{node} lacks {:?} of {}", run.ids[0], run.part));
             }
         }
-        if let Some(plant) = self.plant_on_a_lost_line(world) {
-            return Some(format!("{plant} has yet to leap from a line of eras that has lost"));
+        if let Some(plant) = self.plant_that_must_leap(world) {
+            return Some(format!("{plant} has yet to go on from the latest era"));
         }
         let mut others = self.unadmitted();
         if let Some(id) = others.keys().next().filter(|_| self.ledger.destroyed_packs.is_empty()) {

@@ -116,14 +116,22 @@ impl Checker {
         self.tally.add("eras: drops", 1);
     }
 
-    pub(super) fn plant_on_a_lost_line(&self, world: &World) -> Option<NodeId> {
+    /// Its line of eras has lost, or its attested era has history that every plant has lost.
+    pub(super) fn plant_that_must_leap(&self, world: &World) -> Option<NodeId> {
         let has_lost = |plant: NodeId, floor: EraId| {
             let heard = self.remaining_plants().filter(|(it, _)| *it == plant || !self.has_clone(*it));
             let latest = heard.filter_map(|(_, it)| it.floor.certificates.last()).map(|it| it.era).max();
             let line = line_of(world, latest.filter(|it| *it > floor).map(|it| it.manifest));
             !line.is_empty() && line.iter().all(|it| it.id() != floor.manifest)
         };
-        self.remaining_plants().find_map(|(plant, it)| has_lost(plant, it.floor.era?).then_some(plant))
+        let lacks_era = |it: &super::Machine| {
+            let era =
+                it.floor.certificates.last().and_then(|it| world.perfect_archive().manifest(it.era.manifest).ok());
+            let mut tips = era.iter().flat_map(|era| &era.standing().chains).flat_map(|(_, chain)| chain.tips());
+            tips.any(|tip| !it.holdings.seals.contains(&tip.id))
+        };
+        let mut plants = self.remaining_plants();
+        plants.find(|(plant, it)| lacks_era(it) || it.floor.era.is_some_and(|era| has_lost(*plant, era))).map(|it| it.0)
     }
 
     /// Of two ready plants that are in reach, the second waits some turns for the first to be back.
