@@ -97,6 +97,10 @@ class Ending:
         replies = [plant.call("recalls") for plant in self._host.plants]
         return all(reply.ok and all(recall["applied"] for recall in reply.json["recalls"]) for reply in replies)
 
+    def _all_have_dropped(self) -> bool:
+        replies = [plant.call("status") for plant in self._host.plants]
+        return all(it.ok and it.json["archive"]["floor_era"] and not it.json["archive"]["stalled"] for it in replies)
+
     def _lanes(self, tablet: Node) -> list[str]:
         return self._host.shape.shared_parts if tablet.member.follows is None else self._parts(tablet)
 
@@ -181,6 +185,7 @@ class Ending:
             and self._wait("the plants have all that the tablets read", self._plants_have_all)
             and self._meet("FETCHED")
             and self._wait("every recall is applied", self._recalls_are_applied)
+            and (not host.archives or self._wait("every plant has dropped history", self._all_have_dropped))
             and self._wait("the plants keep one history hash", self._quiet)
             and self._wait("every tablet syncs a last time", self._sync_with_nothing_missing)
         )

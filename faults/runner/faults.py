@@ -14,6 +14,7 @@ from .proxies import Cut
 BACKUP_TRIES = 20
 CUTS = ("reset", "silent", "one-way", "slow")
 KINDS = ("kill", "pause", "wipe", "restore", "unindex", "flip", "blackout", "neighbour", *CUTS)
+DELETED = {"unindex": "store/index.*", "unfloor": "store/floor.*"}
 STOP_SHARE = 0.2
 """Of the kills, those that are a SIGTERM."""
 LENGTHS_S = (0.05, 0.3, 1.0, 2.0, 4.0, 8.0)
@@ -86,6 +87,9 @@ class Injector:
             host.record.write("healed", id=number)
             host.network.heal(cut)
             return
+        if fault.kind == "unmount":
+            self._unmount(number, fault)
+            return
         # A node suffers one of these at a time. A fault that finds it taken passes it by.
         nodes = [host.nodes[name] for name in fault.nodes if self._busy[name].acquire(blocking=False)]
         if nodes:
@@ -94,6 +98,14 @@ class Injector:
             host.record.write("healed", id=number)
         for node in nodes:
             self._busy[node.name].release()
+
+    def _unmount(self, number: str, fault: Fault) -> None:
+        archive = self._host.shape.random(f"fault/{number}").choice(self._host.archives)
+        self._host.record.write("fault", id=number, **asdict(fault))
+        away = archive.rename(archive.with_suffix(".away"))
+        time.sleep(fault.seconds)
+        away.rename(archive)
+        self._host.record.write("healed", id=number)
 
     def _harm(self, nodes: list[Node], fault: Fault, draw: random.Random) -> None:
         first = nodes[0]
@@ -112,8 +124,8 @@ class Injector:
         if fault.kind == "wipe":
             first.next_life()
             first.make_empty_folder()
-        elif fault.kind == "unindex":
-            for file in first.folder.glob("store/index.*"):
+        elif fault.kind in DELETED:
+            for file in first.folder.glob(DELETED[fault.kind]):
                 file.unlink()
         elif fault.kind == "flip":
             flip_a_bit(first, draw)

@@ -17,6 +17,7 @@ from .record import Record
 
 Arguments = ParamSpec("Arguments")
 STALL_S = 5
+BUDGET_MIB = 32
 WATCHED_TABLETS_MAX = 16
 """Tablets that have readers and auditors. A host with more has a *crowd*."""
 
@@ -74,6 +75,11 @@ class Host:
             listen = self._direct(node.name) or "127.0.0.1:0" if self.network else f"0.0.0.0:{address.split(':')[1]}"
             node.flags = ["--listen", listen, *(["--advertise", address] if node in self.plants else [])]
             node.flags += [f"--peer={self.address(peer, node)}" for peer in node.member.peers]
+        self.archives = [places.data / f"archive-{name}" for name in "ab" if self.shape.has_archives]
+        for archive in self.archives:
+            archive.mkdir(parents=True, exist_ok=True)
+        for plant in self.plants if self.archives else ():
+            plant.flags += [f"--disk-budget={BUDGET_MIB}MiB", *(f"--archive={archive}" for archive in self.archives)]
         self._threads: list[threading.Thread] = []
         threading.Thread(target=self.watch_for_stalls, daemon=True).start()
         members = [asdict(member) | {"writer": self.writers[member.identity]} for member in self.members]

@@ -38,6 +38,8 @@ class Shape:
     """The plants stand at so many sites in turn, with a delay between any two."""
     failure_share: float = 0.02
     """Of the measurements on shared parts."""
+    has_archives: bool = False
+    """The plants share two, and drop nearly all that is in them."""
 
     @property
     def shared_parts(self) -> list[str]:

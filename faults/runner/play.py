@@ -7,7 +7,7 @@ from .auditors import audit, read_at_frontiers
 from .courier import deliver
 from .ending import Ending
 from .faults import Fault, Injector
-from .host import WATCHED_TABLETS_MAX, Host
+from .host import BUDGET_MIB, WATCHED_TABLETS_MAX, Host
 from .node import Node
 from .plan import Json
 from .plants import Clerks, Feed, watch_shift
@@ -41,6 +41,12 @@ def repeat_last_calls(host: Host, clerks: Clerks, earlier: list[Json]) -> None:
             host.spawn(record, node, call["key"], call["body"], False)
 
 
+def crowd_out_the_log(plant: Node) -> None:
+    """A file of zeros takes the log's half of the budget, so a short run drops all that it can."""
+    with (plant.folder / "store" / "ballast").open("wb") as ballast:
+        ballast.truncate(BUDGET_MIB << 19)
+
+
 def play(host: Host, start: float | None, faults: list[Fault], patience_s: float) -> None:
     earlier = host.record.earlier_events()
     clerks = Clerks(host)
@@ -48,6 +54,8 @@ def play(host: Host, start: float | None, faults: list[Fault], patience_s: float
 
     def on_start(node: Node) -> None:
         if node in host.plants:
+            if host.archives:
+                crowd_out_the_log(node)
             host.spawn(clerks.greet, node)
         else:
             follow(node, [])

@@ -145,7 +145,31 @@ def relays(cast: Cast, draw: random.Random) -> Iterator[Fault]:
             yield Fault(STORM_S + draw.uniform(0, 3), kind, (relay,), draw.choice([1, 4]))
 
 
+def eras(cast: Cast, draw: random.Random) -> Iterator[Fault]:
+    """An archive is away for a while. Later one plant loses its floor's file, and two fall far enough behind to leap."""
+    first, second, third = ([plant] for plant in cast.plants[:3])
+    yield Fault(draw.uniform(4, 20), "unmount", (), draw.choice([1, 4, 8]))
+    yield at_plant(draw.uniform(20, 30), "unfloor", first, 0.3)
+    yield at_plant(3, draw.choice(["kill", "restore"]), second, BEHIND_S)
+    yield at_plant(draw.uniform(40, 43), "wipe", third, 0.3)
+
+
 THEMES = {
+    "eras": Theme(
+        lambda shape, draw: replace(
+            shape,
+            seconds=48,
+            plants_a_host=draw.choice([4, 4, 5]),
+            tablets_a_host=5,
+            orders_a_second=20,
+            big_shift=1000,
+            notes=200,
+            has_archives=True,
+        ),
+        eras,
+        ("kill", "pause", "unindex", "flip", "blackout", *CUTS),
+        4,
+    ),
     "backlog": Theme(
         lambda shape, draw: replace(
             shape, seconds=50, plants_a_host=draw.choice([4, 5]), orders_a_second=350, big_shift=3000, busy_parts=300
