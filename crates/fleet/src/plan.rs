@@ -188,7 +188,16 @@ impl Plan {
         shape.shift_patches() * u64::from(shape.shifts) * u64::from(shape.plants) <= THOROUGH_PATCHES_MAX
     }
 
-    /// The slices of parts whose trails and readings a plant checks. Every slice is checked at two plants or more.
+    /// One part in so many is checked. To read all of a long run's parts back would take longer than the run did.
+    pub fn checked_one_in(&self) -> u32 {
+        if self.shape.is_long() && !self.is_small() { self.shape.shifts } else { 1 }
+    }
+
+    pub fn slice_count(&self) -> u32 {
+        self.shape.plants * self.checked_one_in()
+    }
+
+    /// The slices of parts whose trails and readings a plant checks. Each of the first is checked at two plants or more.
     pub fn slices(&self, plant: u32) -> BTreeSet<u32> {
         let plants = self.shape.plants;
         let thorough = self.checking.thorough_plants.unwrap_or(if self.is_small() { plants } else { 1 });

@@ -138,17 +138,17 @@ pub async fn inspect_tablets(share: &Arc<Share>) -> Result<()> {
 }
 
 async fn inspect_plant(share: &Arc<Share>, plant: u32, touched: &[Part]) -> Result<()> {
-    let (api, plants, slices) = (share.api(Node::Plant(plant)), share.plan.shape.plants, share.plan.slices(plant));
+    let (api, count, slices) = (share.api(Node::Plant(plant)), share.plan.slice_count(), share.plan.slices(plant));
     for tablet in (0..share.plan.shape.tablets).filter(|&tablet| share.workload.final_home(tablet) == plant) {
         read_worklist(share, &api, tablet).await?;
     }
     let mut readings: BTreeMap<u32, Tally> = slices.iter().map(|&slice| (slice, Tally::default())).collect();
     let (mut writers, mut last_orders) = (BTreeMap::<Node, Tally>::new(), BTreeMap::<String, Tally>::new());
-    let parts: Vec<Part> = touched.iter().copied().filter(|part| slices.contains(&part.slice(plants))).collect();
+    let parts: Vec<Part> = touched.iter().copied().filter(|part| slices.contains(&part.slice(count))).collect();
     let mut parts =
         stream::iter(parts).map(|part| inspect_part(share, &api, part)).buffer_unordered(READS_IN_FLIGHT_MAX);
     while let Some((part, reading, trail)) = parts.try_next().await? {
-        *readings.entry(part.slice(plants)).or_default() += reading;
+        *readings.entry(part.slice(count)).or_default() += reading;
         trail.writers.into_iter().for_each(|(writer, tally)| *writers.entry(writer).or_default() += tally);
         trail.last_orders.into_iter().for_each(|(key, tally)| *last_orders.entry(key).or_default() += tally);
     }

@@ -136,7 +136,7 @@ impl Plant<'_> {
         }
         let tally = |part: Part| {
             let tally = Tally::order(&part.to_string(), &order.key, &receipt.order, &receipt.verdict);
-            (part.slice(self.share.plan.shape.plants), tally)
+            (part.slice(self.share.plan.slice_count()), tally)
         };
         let mut lanes = order.lanes().into_iter().map(tally).collect();
         if self.share.plan.shape.is_last(self.number, order.due_us) {

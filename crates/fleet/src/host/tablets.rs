@@ -38,7 +38,7 @@ impl Batch {
             let (characteristic, value) = (characteristic.as_deref(), value.as_deref());
             let optional = [Some(by.as_str()), characteristic, value, *unit, *gauge, text.as_deref()];
             let fields = PatchFields { part: &patch.part, id, kind, at_ms: *at_ms, optional };
-            *slices.entry(part.slice(share.plan.shape.plants)).or_default() += Tally::patch(&fields);
+            *slices.entry(part.slice(share.plan.slice_count())).or_default() += Tally::patch(&fields);
         }
         Ok(())
     }

@@ -141,6 +141,9 @@ fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) ->
     } else {
         format!("Trails and readings were checked on every part at {thorough} plants, and on 2/{plants} at each other.")
     }];
+    if let odds @ 2.. = plan.checked_one_in() {
+        notes = vec![format!("Trails and readings of one part in {odds} were checked, each at two plants or more.")];
+    }
     notes.push(match plan.tablet_sample_parts() {
         None => "Each tablet's readings were compared with its plant's on its whole work list.".to_owned(),
         Some(parts) => format!("Each tablet's readings were compared with its plant's on up to {parts} parts."),
