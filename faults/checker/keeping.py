@@ -156,17 +156,22 @@ def synced(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def changes(evidence: Evidence, verdict: Verdict) -> None:
-    """A follower of a plant's feed learns each part's last basis. A cursor from before a wipe is refused."""
+    """A follower of a plant's feed learns each part's last basis. A cursor from before a wipe is refused.
+
+    A plant that has gone on from an era may honour it, by giving each part of the eras that the cursor may lack.
+    """
     record = evidence.record
     learnt: dict[tuple[str, str], str] = {}
     previous: dict[str, Call] = {}
+    statuses = record.answered("status")
+    on_an_era = {(it.node, it.life) for it in statuses if (it.json.get("archive") or {}).get("floor_era")}
     for call in record.answered("changes"):
         if call.event.get("listing"):
             continue
         learnt |= {(call.node, change["part"]): change["basis"] for change in call.json["changes"]}
         if "after" in call.query and (source := previous.get(call.node)) and source.life != call.life:
-            held = evidence.shows(source).items()
-            if not verdict.holds(not held or record.rebirths[call.node][call.life]["backup_began"] is not None):
+            is_restored = record.rebirths[call.node][call.life]["backup_began"] is not None
+            if not verdict.holds(not evidence.shows(source) or is_restored or (call.node, call.life) in on_an_era):
                 verdict.broken(f"{call} took a cursor from before a wipe, from {source}")
         previous[call.node] = call
     for call in record.answered("reading"):

@@ -119,7 +119,9 @@ impl Checker {
     /// Its line of eras has lost, or its attested era has history that every plant has lost.
     pub(super) fn plant_that_must_leap(&self, world: &World) -> Option<NodeId> {
         let has_lost = |plant: NodeId, floor: EraId| {
-            let heard = self.remaining_plants().filter(|(it, _)| *it == plant || !self.has_clone(*it));
+            let heard = self
+                .remaining_plants()
+                .filter(|(it, _)| *it == plant || !(self.has_clone(*it) && self.has_clone(plant)));
             let latest = heard.filter_map(|(_, it)| it.floor.certificates.last()).map(|it| it.era).max();
             let line = line_of(world, latest.filter(|it| *it > floor).map(|it| it.manifest));
             !line.is_empty() && line.iter().all(|it| it.id() != floor.manifest)

@@ -3,7 +3,7 @@
 use super::Run;
 use crate::NodeId;
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::WriterId;
 use twinlaw_history::entry::key_id;
 use twinlaw_runtime::core::Core;
@@ -23,6 +23,12 @@ pub(super) struct Unanswered {
     long_since_ms: Option<u64>,
     /// The lists of keepers that the plant has had since it last had none to answer.
     lists: BTreeSet<Vec<WriterId>>,
+    /// When it was last sent a hold on each part.
+    holds_ms: BTreeMap<String, u64>,
+}
+
+fn steps_of(order: &Value) -> impl Iterator<Item = &Value> {
+    order["steps"].as_array().into_iter().flatten()
 }
 
 impl Unanswered {
@@ -164,6 +170,11 @@ impl Run {
             && (self.world.is_slowed(plant) || self.work.unanswered[&plant].lists.iter().any(lacks_quorum))
     }
 
+    fn has_hold_behind(&self, plant: NodeId, index: usize, sent_ms: u64) -> bool {
+        let parts = steps_of(&self.work.orders[index]).flat_map(|step| [&step["part"], &step["assembly"]]);
+        parts.filter_map(|part| self.work.unanswered[&plant].holds_ms.get(part.as_str()?)).any(|ms| *ms >= sent_ms)
+    }
+
     fn send_order(&mut self, plant: NodeId, index: usize) {
         tracing::info!(ms = self.world.now_ms(), "{plant} gets {}", self.work.orders[index]);
         let (key, sent_ms) = (key_id(&index.to_string()), self.world.now_ms());
@@ -174,6 +185,8 @@ impl Run {
         let may_be_busy = !is_hold && self.is_held_up(plant);
         let unanswered = self.work.unanswered.entry(plant).or_default();
         unanswered.add(1, sent_ms);
+        let holds = steps_of(&self.work.orders[index]).filter(|step| step["kind"] == "hold");
+        unanswered.holds_ms.extend(holds.filter_map(|step| Some((step["part"].as_str()?.to_owned(), sent_ms))));
         if self.world.is_running(plant) {
             let log = self.world.replica(plant).store().snapshot();
             unanswered.lists.extend(log.keepers(self.world.identity(plant).id()).map(<[_]>::to_vec));
@@ -190,7 +203,10 @@ impl Run {
                     run.check.check_out_of_touch(plant, key, sent_ms, run.world.now_ms());
                 }
                 Err(error) if error.kind() == Code::Busy && may_be_busy => {}
-                Err(error) if !is_hold && run.has_made_way_for_a_hold(plant, sent_ms, &error) => {}
+                Err(error)
+                    if !is_hold
+                        && run.has_made_way_for_a_hold(plant, sent_ms, &error)
+                        && run.has_hold_behind(plant, index, sent_ms) => {}
                 Err(error) => run.check.check_error(plant, &error, USUAL_ERRORS),
             }
         });
