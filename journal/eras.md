@@ -101,22 +101,10 @@ Three figures are worse than planned:
 - **Writing an era takes about twelve times its size in memory,** since its runs are sorted there: 400 MB for 32 MiB of ticks. Eras of 256 MiB need that sort on disk.
 - **Import with a floor is up to 1.7 times slower** when most lanes are old. Each lane asks each name set, and then a directory.
 
-## What still grows
-
-These are worked out, and not measured.
-
-| | grows with | in 40 years |
-| --- | --- | --- |
-| Directories in a manifest | The logarithm of the eras | At most 8 for each eightfold: 64 for 15 million eras of 32 MiB |
-| A manifest, a floor's file and an amendment | Writers ever enrolled, their forks, and photos that were lost | About 170 bytes a writer in a manifest |
-| Name sets in memory | Gaps between serials, and names that have none | For 10^9 names, about 6 MB with no gaps and 40 MB with 1% unused. Past the cache, some new parts cost a fetch. |
-| The archive | History, and each directory row once for each eightfold | About twice 33 GB a day: 1 PB |
-| A busy part that never retires | A row and a page for each era | To admit a run reads one row of each directory. To read the part, or to judge an order there, loads all of it. |
+[The manual](../docs/archive.md#what-still-grows) says what still grows.
 
 ## What remains
 
-- **Merge in the background.** `merge_spans` runs inside an era's writing, so at a great age one merge holds up all eras. Its inputs are known as soon as the eighth span exists.
-- **A lost `floor.*` file** keeps a store from opening. Treat it as a cut, with the manifest from a peer.
 - **A place that hangs** holds up a plant's round, and a leap.
 - **Serving below the floor** fetches one block for each round trip. A restored writer that forks there sends its whole chain again.
 - **Plants of different builds must get the same bytes** for an era, or they cannot attest it. Pin zstd, or compare what the blocks decode to.
