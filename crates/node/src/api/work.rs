@@ -30,11 +30,15 @@ impl Pool {
         &self,
         mut work: impl FnMut(&Runtime) -> Answer<T> + Send + 'static,
     ) -> Answer<T> {
-        let mut pins = Pins::default();
+        // A read may begin in the middle of a rise.
+        let (mut pins, mut may_be_rising) = (Pins::default(), true);
         loop {
             let attempt = move |runtime: &Runtime| {
                 let floor = || runtime.replica().store().snapshot().floor_position();
                 let (before, tried) = (floor(), noting(|| work(runtime)));
+                if tried.0.as_ref().is_err_and(|Problem(error)| error.is_below_floor()) {
+                    runtime.replica().await_rise();
+                }
                 Ok((tried.0.is_err() && floor() != before, tried, work))
             };
             let (has_risen, (outcome, missed), same) = self.run(attempt).await?;
@@ -42,7 +46,9 @@ impl Pool {
             let cold = match &outcome {
                 // An answer may say that it is incomplete.
                 Ok(_) => missed,
-                Err(Problem(error)) if has_risen && error.is_below_floor() => continue,
+                Err(Problem(error)) if error.is_below_floor() && (has_risen || std::mem::take(&mut may_be_rising)) => {
+                    continue;
+                }
                 Err(Problem(error)) => error.unfetched().map(|cold| cold.clone().and(missed)),
             };
             let Some(cold) = cold else { return outcome };

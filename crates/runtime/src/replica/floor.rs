@@ -83,6 +83,11 @@ impl Replica {
         has_risen
     }
 
+    /// Waits for any rise that is under way. Until its end, a read may get a snapshot of the old floor.
+    pub fn await_rise(&self) {
+        drop(self.floor_lock.read());
+    }
+
     /// For a rise to this position. Freeing the lanes takes a while, so it is done before, at a low priority.
     pub(crate) fn retire_lanes(&self, floor: LogPosition) {
         let log = floor..self.store.snapshot().position();
