@@ -54,8 +54,9 @@ impl Plant {
         (!self.place.ready, self.place.clogged, self.place.busy, self.place.parent.is_some(), self.writer, self.member)
     }
 
-    fn claim_to(&self, site: u64, salt: u64) -> (u64, Member) {
-        (mix([label(self.writer), site, salt]), self.member)
+    /// A hub has the least, since every tick of its site waits while it sends a shift.
+    fn claim_to(&self, site: u64, salt: u64) -> (bool, u64, Member) {
+        (self.place.parent.is_some(), mix([label(self.writer), site, salt]), self.member)
     }
 
     fn can_relay(&self) -> bool {
