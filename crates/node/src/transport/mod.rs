@@ -18,6 +18,7 @@ mod share;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod writer;
 
 use crate::listener;
 use crate::tasks::Tasks;
@@ -177,9 +178,13 @@ impl Network for Transport {
     }
 
     fn send(&self, link: LinkId, channel: Channel, message: Bytes) {
-        if let Some(outbox) = self.outbox(link) {
-            outbox.push(channel, message);
-        }
+        self.send_all(vec![(link, channel, message)]);
+    }
+
+    fn send_all(&self, messages: Vec<(LinkId, Channel, Bytes)>) {
+        let push =
+            |(link, channel, message)| Some((self.outbox(link).inspect(|it| it.push(channel, message))?, channel));
+        Vec::from_iter(messages.into_iter().filter_map(push)).into_iter().for_each(|(it, channel)| it.stir(channel));
     }
 
     fn close(&self, link: LinkId) {

@@ -8,12 +8,13 @@ use super::outbox::{Carries, Ending, Outbox};
 use super::progress::Arrival;
 use super::share::Share;
 use super::tls::{Stream, explain};
+use super::writer::Writer;
 use super::{Context, Socket};
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadHalf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use twinlaw_runtime::{LinkId, MESSAGE_BYTES_MAX};
@@ -66,6 +67,7 @@ pub(super) async fn run(
     };
     let ended = tokio::select! { ended = pumping => ended, ended = overdue => ended };
     pumps.shutdown().await;
+    outbox.drop_writer();
     match ended {
         Err(error) => explain(&error),
         Ok(()) => match outbox.ending().await {
@@ -77,18 +79,22 @@ pub(super) async fn run(
     }
 }
 
-async fn send(context: &Context, outbox: &Outbox, carries: Carries, mut writer: WriteHalf<Stream>) -> io::Result<()> {
+async fn send(context: &Context, outbox: &Outbox, carries: Carries, half: WriteHalf<Stream>) -> io::Result<()> {
+    let (mut writer, mut is_beat_due) = (Writer::new(half, context.traffic.sent_bytes.clone()), false);
     loop {
-        tokio::select! {
-            biased;
-            batch = outbox.next(carries) => {
-                let Some(mut batch) = batch else { return writer.shutdown().await };
-                context.traffic.sent_bytes.inc_by(batch.remaining() as u64);
-                writer.write_all_buf(&mut batch).await?;
-            }
-            () = tokio::time::sleep(time_to_beat()), if carries != Carries::Both => writer.write_u32(0).await?,
+        writer.finish().await?;
+        let is_ending = outbox.is_ending();
+        if let Some(batch) = outbox.take(carries) {
+            writer.give(batch);
+        } else if is_ending {
+            return writer.shutdown().await;
+        } else if std::mem::take(&mut is_beat_due) && writer.given_at.elapsed() >= BEAT_TIME {
+            writer.give_beat();
+        } else if carries == Carries::Both {
+            (writer, _) = outbox.wait(carries, writer, std::future::pending()).await;
+        } else {
+            (writer, is_beat_due) = outbox.wait(carries, writer, tokio::time::sleep(time_to_beat())).await;
         }
-        writer.flush().await?;
     }
 }
 

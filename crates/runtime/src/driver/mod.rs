@@ -43,6 +43,10 @@ pub trait Network: Send + Sync {
     fn dial(&self, link: LinkId, address: &str);
     /// Messages arrive whole, and in order within a channel.
     fn send(&self, link: LinkId, channel: Channel, message: Bytes);
+    /// The same for several, which may then share packets.
+    fn send_all(&self, messages: Vec<(LinkId, Channel, Bytes)>) {
+        messages.into_iter().for_each(|(link, channel, message)| self.send(link, channel, message));
+    }
     /// Sends what is queued first, if it soon can.
     fn close(&self, link: LinkId);
 }
@@ -386,13 +390,17 @@ impl Driver {
             percent.inspect(|percent| self.core.exchange().set_load_percent(*percent));
             self.core.advance();
             self.orders.is_swamped.store(self.core.is_swamped(), Relaxed);
+            let mut messages = Vec::new();
             while let Some(output) = self.core.poll() {
                 match output {
                     Output::Network(Command::Dial { link, address }) => self.network.dial(link, &address),
                     Output::Network(Command::Send { link, channel, message }) => {
-                        self.network.send(link, channel, message)
+                        messages.push((link, channel, message))
                     }
-                    Output::Network(Command::Close(link)) => self.network.close(link),
+                    Output::Network(Command::Close(link)) => {
+                        self.network.send_all(std::mem::take(&mut messages));
+                        self.network.close(link);
+                    }
                     Output::Committed(readable) => {
                         self.listeners.read().iter().for_each(|listener| listener(&readable))
                     }
@@ -402,6 +410,7 @@ impl Driver {
                     }
                 }
             }
+            self.network.send_all(messages);
             let sleep = Duration::from_millis(self.core.wake_ms()).saturating_sub(self.started.elapsed());
             let sleep = sleep.min(observers.look(&mut self.core));
             let may_sleep = self.orders.inbox.may_sleep(self.core.orders_that_can_wait());
