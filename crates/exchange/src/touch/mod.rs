@@ -37,6 +37,7 @@ const ROUND_MS_MAX: u64 = 3_000;
 const WORRY_MS: u64 = 1_000;
 /// How often echoes are looked at again while this plant lacks some of their ticks.
 const LOOK_MS: u64 = 50;
+const SELDOM_LOOK_MS: u64 = 250;
 /// The same while a release waits. They are then looked at after each commit too. So this finds only deferred ticks, for
 /// which the plant wakes anyway.
 const HURRIED_LOOK_MS: u64 = 10;
@@ -136,6 +137,7 @@ pub(crate) struct Touch {
     /// When the next is due.
     hurry_ms: Option<u64>,
     next_beat_ms: Option<u64>,
+    is_lagging: bool,
     looked_ms: u64,
     next_look_ms: u64,
     /// At that look, a release waited and the plant was well in touch.
@@ -166,6 +168,7 @@ impl Touch {
             majority_ms: 0,
             hurry_ms: None,
             next_beat_ms: None,
+            is_lagging: false,
             looked_ms: 0,
             next_look_ms: 0,
             is_hurried: false,
@@ -209,6 +212,11 @@ impl Touch {
     /// While the site keeps a beat, questions go by letter.
     pub fn set_next_beat(&mut self, next_beat_ms: Option<u64>) {
         self.next_beat_ms = next_beat_ms;
+    }
+
+    /// A plant that is working off a backlog seldom looks at echoes, since it will not meet them soon.
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        self.is_lagging = is_lagging;
     }
 
     pub fn on_ask(&mut self, link: LinkId, ask: Ask) {
@@ -344,14 +352,18 @@ impl Touch {
             .map_or(0, |last_ms| (last_ms + gap_ms).min(if last_ms < worried_ms { worried_ms } else { u64::MAX }))
     }
 
+    fn look_ms(&self) -> u64 {
+        if self.is_lagging { self.looked_ms + SELDOM_LOOK_MS } else { self.next_look_ms }
+    }
+
     pub fn wake_ms(&self) -> Option<u64> {
-        let look_ms = (!self.awaiting.is_empty()).then_some(self.next_look_ms.max(self.looked_ms + LOOK_MS));
+        let look_ms = (!self.awaiting.is_empty()).then_some(self.look_ms().max(self.looked_ms + LOOK_MS));
         look_ms.into_iter().chain((!self.peers.is_empty()).then_some(self.next_round_ms)).chain(self.hurry_ms).min()
     }
 
     /// Returns the questions to send.
     fn advance(&mut self, holdings: &impl Holdings, now_ms: u64) -> Vec<(LinkId, Ask)> {
-        if !self.awaiting.is_empty() && now_ms >= self.next_look_ms {
+        if !self.awaiting.is_empty() && now_ms >= self.look_ms() {
             self.look_at_echoes(holdings, now_ms);
         }
         if let Some((_, has_failed)) = self.hurried_round().filter(|(due_ms, _)| *due_ms <= now_ms) {
@@ -399,7 +411,7 @@ impl Touch {
         // With time in hand there is no need to wake often.
         let is_worried = now_ms > self.worried_ms();
         self.looked_ms = now_ms;
-        let rest_ms = if is_worried { LOOK_MS } else { 5 * LOOK_MS };
+        let rest_ms = if is_worried { LOOK_MS } else { SELDOM_LOOK_MS };
         self.is_hurried = self.wanted_after_ms.is_some() && !is_worried;
         self.next_look_ms = now_ms + if self.is_hurried { HURRIED_LOOK_MS } else { rest_ms };
     }

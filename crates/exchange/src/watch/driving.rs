@@ -58,12 +58,12 @@ impl Watches {
         )
     }
 
-    /// A plant that `is_flooded` has no time to spare for lanes that nobody has asked for.
-    pub fn sweep(&mut self, node: &mut Node, is_flooded: bool) {
+    /// A plant that `is_pressed` has no time to spare for lanes that nobody has asked for.
+    pub fn sweep(&mut self, node: &mut Node, is_pressed: bool) {
         self.fragments.expire(node.now_ms());
         let listeners = self.lists.trim();
         self.tell_changed(listeners);
-        if let Some(parts) = (!is_flooded).then(|| self.preparing.begin()).flatten() {
+        if let Some(parts) = (!is_pressed).then(|| self.preparing.begin()).flatten() {
             let with_end = self.preparing.wants_ends(node.now_ms());
             node.job(
                 Class::Heavy,

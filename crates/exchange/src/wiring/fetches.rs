@@ -19,7 +19,12 @@ impl Exchange {
         self.fetch.spacing.ms_per_mib = ms_per_mib;
     }
 
-    pub fn is_flooded(&self) -> bool {
+    /// Whether a flood or a backlog needs all the time that this plant can spare.
+    pub fn is_pressed(&self) -> bool {
+        self.is_flooded() || self.is_lagging()
+    }
+
+    pub(super) fn is_flooded(&self) -> bool {
         self.fetch.is_flooded(&self.node, self.spread.holders())
     }
 

@@ -79,8 +79,8 @@ impl Exchange {
         self.sweep_held();
         self.sweep_streams();
         self.lone.sweep(&mut self.node, self.spread.holders(), self.arrears.as_deref());
-        let is_flooded = self.is_flooded();
-        self.watches.sweep(&mut self.node, is_flooded);
+        let is_pressed = self.is_pressed();
+        self.watches.sweep(&mut self.node, is_pressed);
         self.follower.sweep_links(&mut self.node);
         self.act_on_follower();
         self.sweep_gates();

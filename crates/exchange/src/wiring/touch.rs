@@ -34,8 +34,9 @@ impl Exchange {
         self.count_for_touch();
         // Until it has caught up, any disk may have lost what it held.
         let is_ready = self.node.host().is_ready() && !self.roster.is_in_doubt();
-        let is_established = self.is_established();
+        let (is_established, is_lagging) = (self.is_established(), self.is_lagging());
         if let Some(touch) = &mut self.touch {
+            touch.set_lagging(is_lagging);
             touch.set_next_beat(self.spread.next_beat_ms(&self.node));
             let words = touch.speak(
                 &Stock { log: self.node.view(), held: &self.held },

@@ -318,7 +318,7 @@ impl Core {
                         tracing::warn!(%error, "the store's upkeep failed");
                         core.config.tuning.upkeep_retry_ms
                     },
-                    |()| if is_long && core.exchange.is_flooded() { FLOODED_MERGE_REST_MS } else { 0 },
+                    |()| if is_long && core.exchange.is_pressed() { FLOODED_MERGE_REST_MS } else { 0 },
                 );
                 core.upkeep_due_ms[usize::from(is_long)] = Some(core.now.steady_ms + rest_ms);
             },

@@ -160,7 +160,8 @@ impl Core {
         let mut able = Vec::from_iter(keepers.reach.all().filter(|_| are_several).filter(is_able));
         let nearest_ms = able.iter().filter_map(|it| it.round_trip_ms).min().unwrap_or(0);
         let is_on_a_beat = self.exchange.is_on_a_beat();
-        let is_spared = |it: &Neighbour| it.busy || (it.is_hub && is_on_a_beat);
+        // A backlog comes to a site through its hub, which is then the first to have a tick's causes.
+        let is_spared = |it: &Neighbour| if it.lagging { !it.is_hub } else { it.busy || (it.is_hub && is_on_a_beat) };
         let cost = |it: &&Neighbour| {
             let distance = it.round_trip_ms.map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
             (it.lagging || keepers.late.contains(&it.id), distance, is_spared(it))
