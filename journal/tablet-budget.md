@@ -37,11 +37,17 @@ demand that a tablet does let go caught it in 6 of 120 seeds. A second fault cou
 | A loaded file | Its memos, and for each part whether it had loaded rows | Refusing every file for such a part would refuse patches for the budget. |
 | The seals of the stump | Only its tips. An older pack that comes back is carried like another tablet's. | Four bytes a seal is 115 KB a shift at a tablet that seals each second. |
 
-A part is shown again once a node with the whole history has served it. A hash of its old heads would prove that nothing is missing, also at a plant that lags, but would cost 8 bytes a part for ever.
+At first a part was shown again as soon as a node with the whole history had served it. A plant that had been cut off then served it without the tablet's own flag, and it read `in-work`. So each name has
+4 bytes of each old head's id, and the part is shown once its lane has those. If the plants have lost such a run for good, this tablet never shows the part again.
+
+| another proof that a part is whole | why not |
+| --- | --- |
+| Its number of entries | A plant that lacks an old entry may have a new one. |
+| The last seal of each writer that went | It is bounded, but each returning part would need a question about 6,000 seals. |
 
 A whole-history tablet lets go of nothing, since its frontier is its chains. For the same reason a tablet with a stump cannot become one.
 
-A carrier lets go of a shift once its plant has heard that another site has it. That rule still takes a fleet whose sites are not yet known for one site. The shift's writer does not.
+A carrier lets go of a shift once its plant has heard that another site has it. Until some plant is known to stand apart, every plant of unknown distance must have it.
 
 ## What it costs
 
@@ -60,4 +66,4 @@ This workload logs 0.3 MiB a shift. Each cell has the median and then the most, 
 Memory was read just after each call of 50,000 patches. The slowest call was not compared with one while nothing is freed, so the load's share in it is not known.
 
 What still grows is worked out here, and not measured. A key takes about 130 bytes and a file about 600, and each new log copies them. In 40 years of three shifts a day that is 6 MB with one keyed call a shift,
-570 MB with a hundred, and 260 MB with ten files. Consecutive serial numbers take under a byte each, and random names of 128 bits about 300 MB at 400 a shift.
+570 MB with a hundred, and 260 MB with ten files. At 400 new parts a shift, their heads take about 100 MB. Consecutive serial numbers add under a byte each, and random names of 128 bits about 300 MB.

@@ -5,6 +5,7 @@ use crate::held::Held;
 use crate::message::{ChainTip, Message, Outcome};
 use crate::safe::Safe;
 use crate::{Commit, LinkId, Node};
+use std::collections::BTreeSet;
 use twinlaw_history::{PhotoId, Role, Tip, WriterId};
 
 /// A plant that lacks more of one writer's photos than this does not count as their second copy.
@@ -70,23 +71,27 @@ impl Photos {
         if snapshot.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Root) {
             return safe;
         }
-        let elsewhere = self.elsewhere.as_ref().filter(|_| node.tablet_at(link) != Some(writer));
-        let copied =
-            if elsewhere.is_some() { &self.copies_elsewhere } else { &self.copies }.through(writer, tip, &snapshot);
+        let elsewhere = Some(&self.elsewhere).filter(|it| it.may_exist() && node.tablet_at(link) != Some(writer));
+        let copied = match elsewhere {
+            Some(elsewhere) => elsewhere.through(writer, tip, &snapshot),
+            None => self.copies.through(writer, tip, &snapshot),
+        };
         if copied != Some(tip) {
-            // The plants take turns, so that one with a full disk holds up nobody for long.
-            let mut plants = node.nearest_plants();
-            plants.retain(|id| elsewhere.is_none_or(|it| it.contains(&node.links()[id].peer.id())));
+            let (mut plants, plant_at) = (node.nearest_plants(), |id: &LinkId| node.links()[id].peer.id());
+            let is_awaited =
+                |id: &LinkId| elsewhere.is_some_and(|it| it.awaits(plant_at(id), (writer, tip), &snapshot));
+            let mut asked = Vec::from_iter(plants.iter().copied().filter(is_awaited));
+            // The others take turns, so that one with a full disk holds up nobody for long.
+            plants.retain(|id| elsewhere.is_none_or(|it| it.is_apart(plant_at(id))));
             self.questions_sent += 1;
-            if let Some(plant) = plants.get(self.questions_sent % plants.len().max(1)) {
-                node.send(*plant, &Message::CopyPhotos { writer, tip });
-            }
+            asked.extend(plants.get(self.questions_sent % plants.len().max(1)));
+            asked.into_iter().for_each(|plant| node.send(plant, &Message::CopyPhotos { writer, tip }));
         }
         safe.min(copied)
     }
 
-    pub fn set_elsewhere(&mut self, plants: Option<std::collections::BTreeSet<WriterId>>) {
-        self.elsewhere = plants;
+    pub fn set_elsewhere(&mut self, apart: BTreeSet<WriterId>, unplaced: BTreeSet<WriterId>) {
+        self.elsewhere.set(apart, unplaced);
     }
 
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
@@ -123,10 +128,8 @@ impl Photos {
     /// Another plant holds this chain through `tip`. False if its word counts for nothing.
     pub fn on_copied(&mut self, node: &Node, link: LinkId, (writer, tip): ChainTip, lacked: Vec<PhotoId>) -> bool {
         let counts = lacked.len() <= LACKED_MAX && node.holds(writer, tip).is_yes();
-        let is_elsewhere =
-            node.link(link).zip(self.elsewhere.as_ref()).is_some_and(|(link, it)| it.contains(&link.peer.id()));
-        if counts && is_elsewhere {
-            self.copies_elsewhere.on_answer(writer, tip, lacked.clone(), &node.snapshot());
+        if let Some(link) = node.link(link).filter(|_| counts) {
+            self.elsewhere.on_answer(link.peer.id(), (writer, tip), lacked.clone(), &node.snapshot());
         }
         if counts {
             self.copies.on_answer(writer, tip, lacked, &node.snapshot());

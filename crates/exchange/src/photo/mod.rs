@@ -3,6 +3,7 @@
 mod answers;
 mod archived;
 mod copies;
+mod elsewhere;
 mod mend;
 #[cfg(test)]
 mod tests;
@@ -65,9 +66,7 @@ pub(crate) struct Photos {
     /// on the shelf has its outcome.
     withheld: BTreeMap<LinkId, BTreeMap<ChainTip, Option<Outcome>>>,
     copies: copies::Copies,
-    /// The plants at other sites, if the fleet has several, and what those have said.
-    elsewhere: Option<std::collections::BTreeSet<WriterId>>,
-    copies_elsewhere: copies::Copies,
+    elsewhere: elsewhere::Elsewhere,
     /// When other plants asked for a copy of the photos of packs that are not here yet.
     questions: BTreeMap<(ChainTip, LinkId), u64>,
     questions_sent: usize,

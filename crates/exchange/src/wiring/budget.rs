@@ -2,6 +2,7 @@
 
 use super::Exchange;
 use crate::Thing;
+use std::collections::BTreeSet;
 use twinlaw_history::WriterId;
 
 impl Exchange {
@@ -20,9 +21,9 @@ impl Exchange {
         self.assuring.ask(&mut self.node, &sureties.unwrap_or_default());
     }
 
-    /// Names the plants at other sites than this one's. None if the fleet has one site.
-    pub fn set_plants_elsewhere(&mut self, plants: Option<std::collections::BTreeSet<WriterId>>) {
-        self.photos.set_elsewhere(plants);
+    /// Names the plants at other sites than this one's, and those of which that is not known.
+    pub fn set_plants_elsewhere(&mut self, apart: BTreeSet<WriterId>, unplaced: BTreeSet<WriterId>) {
+        self.photos.set_elsewhere(apart, unplaced);
     }
 
     /// Ends a tablet's standing links and holds its hellos back, so that no peer goes by what it has said of its lanes.

@@ -26,7 +26,7 @@ impl Checker {
                 "{node} let go of what {plants} plants at {sites} sites had"
             );
         }
-        let mut parts = BTreeSet::new();
+        let (mut parts, mut ends) = (BTreeSet::new(), Vec::new());
         for run in earlier.runs().filter(|run| run.ids.iter().any(|id| gone.contains(&id.0))) {
             demand!(
                 "budget",
@@ -35,6 +35,7 @@ impl Checker {
                 run.part
             );
             parts.insert(run.part.clone());
+            ends.push((run.part.clone(), run.last.id.0));
         }
         for run in held.runs() {
             demand!("budget", !parts.contains(&run.part), "{node} let go of only some of {}", run.part);
@@ -52,6 +53,7 @@ impl Checker {
         let let_go = &mut self.machine(node).holdings.let_go;
         let_go.things.extend(&gone);
         let_go.parts.extend(parts.clone());
+        let_go.ends.extend(ends);
         let_go.unlisted.extend(parts);
         // The plants may all have lost their disks since the tablet was told.
         if self.plants().filter(|(_, it)| it.losses > 0).count() >= 2 {
@@ -65,6 +67,12 @@ impl Checker {
 
     pub fn parts_let_go_of(&self, node: NodeId) -> Vec<String> {
         Vec::from_iter(self.machines[&node].holdings.let_go.parts.clone())
+    }
+
+    /// Whether `holder` lacks a run of the part that the tablet has let go of.
+    pub fn lacks_what_went(&self, holder: NodeId, tablet: NodeId, part: &str) -> bool {
+        let mut ends = self.machines[&tablet].holdings.let_go.ends.iter();
+        ends.any(|(of, end)| of == part && !self.machines[&holder].holdings.things.contains(end))
     }
 
     /// Whether the part has not been on the tablet's list since the tablet let go of it.

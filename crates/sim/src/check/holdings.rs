@@ -20,6 +20,8 @@ pub(super) struct LetGo {
     pub parts: BTreeSet<String>,
     /// Those of the parts that it has not followed since.
     pub unlisted: BTreeSet<String>,
+    /// The part and the last entry of each run that went.
+    pub ends: Vec<(String, Thing)>,
 }
 
 #[derive(Clone, Default)]

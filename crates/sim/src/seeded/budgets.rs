@@ -2,7 +2,9 @@
 
 use super::Run;
 use super::shape::{Action, among};
+use crate::NodeId;
 use crate::check::demand;
+use serde_json::json;
 use twinlaw_runtime::{At, WorkList};
 
 pub(super) const WORK: &[Action] = &[
@@ -14,6 +16,8 @@ pub(super) const WORK: &[Action] = &[
 
 /// Far more shifts than it takes to outweigh all that a tablet cannot let go of.
 const SHIFTS_MAX: usize = 200;
+/// With a plant cut off, a tablet may rightly never let go.
+const LAGGING_SHIFTS_MAX: usize = 20;
 
 impl Run {
     pub(super) fn draw_budgets(&mut self) {
@@ -43,21 +47,59 @@ impl Run {
         Some(())
     }
 
+    /// A plant is cut off before a part's last patch, and serves the part after the tablet has let go of it.
+    fn return_from_a_lagging_plant(&mut self, tablet: NodeId, plant: NodeId) -> Option<()> {
+        let lagging = self.pick(&self.plants.clone()).filter(|it| *it != plant && self.plants.len() > 2)?;
+        let note = || vec![json!({"kind": "note", "part": "lagged", "text": "seen"})];
+        self.record_new(tablet, note(), Vec::new());
+        self.converge();
+        self.nodes().into_iter().filter(|node| *node != lagging).for_each(|node| self.world.cut(lagging, node));
+        self.record_new(tablet, note(), Vec::new());
+        (0..LAGGING_SHIFTS_MAX).find(|shift| {
+            self.deliver_a_shift(&format!("L{shift}"), tablet, plant);
+            self.check.has_let_go_of(tablet, "lagged")
+        })?;
+        self.world.heal();
+        for node in self.nodes().into_iter().filter(|node| ![lagging, tablet].contains(node)) {
+            [lagging, tablet].into_iter().for_each(|apart| self.world.cut(apart, node));
+        }
+        self.follow_too(tablet, vec!["lagged".to_owned()])?;
+        let pending = self.world.begin_sync(tablet, lagging);
+        let _ = self.wait(tablet, pending);
+        let is_shown = self.world.replica(tablet).reading("lagged", &At::Latest).is_ok();
+        demand!(
+            "budget",
+            !is_shown || !self.check.lacks_what_went(tablet, tablet, "lagged"),
+            "{tablet} shows less than it had"
+        );
+        self.check.tally.add("budgets: parts that a lagging plant was asked for", 1);
+        Some(())
+    }
+
+    fn deliver_a_shift(&mut self, part: &str, tablet: NodeId, plant: NodeId) {
+        let patches = self.bulk(part);
+        self.record_new(tablet, patches, Vec::new());
+        self.sync(tablet, plant);
+        self.run_for(5_000);
+    }
+
     /// In a healthy fleet a tablet lets go of an old part in the end. Each part that it follows again reads as at a plant.
     pub(super) fn check_budgets(&mut self) -> Option<()> {
         self.shape.has_budgets.then_some(())?;
         let (tablet, plant) = (self.pick(&self.tablets.clone())?, self.pick(&self.plants.clone())?);
         (*self.world.replica(tablet).work_list() != WorkList::All).then_some(())?;
         let is_whole_fleet = self.world.nodes().all(|node| !self.check.has_other_lives(node) && !self.has_left(node));
+        if is_whole_fleet && self.rng.bool() {
+            self.return_from_a_lagging_plant(tablet, plant);
+            self.world.heal();
+            self.converge();
+        }
         for shift in (0..).take_while(|_| is_whole_fleet) {
             if self.plants.len() < 2 || self.check.has_let_go_of(tablet, "S0") {
                 break;
             }
             demand!("budget", shift < SHIFTS_MAX, "{tablet} never lets go: {:?}", self.status(tablet).budget);
-            let patches = self.bulk(&format!("S{shift}"));
-            self.record_new(tablet, patches, Vec::new());
-            self.sync(tablet, plant);
-            self.run_for(5_000);
+            self.deliver_a_shift(&format!("S{shift}"), tablet, plant);
         }
         let parts = self.check.parts_let_go_of(tablet);
         self.follow_too(tablet, parts.clone())?;
@@ -65,6 +107,10 @@ impl Run {
         let pending = self.world.begin_sync(tablet, plant);
         self.wait(tablet, pending).ok().filter(|_| !self.check.has_orphans())?;
         for part in parts.iter().filter(|part| self.world.replica(tablet).work_list().follows(part)) {
+            if self.check.lacks_what_went(plant, tablet, part) {
+                self.check.tally.add("excused: parts that cannot come back, since the plants lost some of them", 1);
+                continue;
+            }
             let [ours, theirs] = [tablet, plant].map(|node| self.world.replica(node).reading(part, &At::Latest).ok());
             demand!("budget", ours == theirs, "{tablet} follows {part} again, and does not read it as {plant} does");
             self.check.tally.add("budgets: parts that came back", 1);

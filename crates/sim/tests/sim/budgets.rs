@@ -12,8 +12,12 @@ const SHEET: &str = "part,characteristic,value,lower,upper\nold,C1,1.0,0,2\nold,
 
 /// Two plants at one site and a third at another, and a tablet.
 fn fleet(seed: u64) -> (World, Vec<NodeId>, NodeId) {
+    fleet_at(seed, &[(Site(0), 2), (Site(40), 1)])
+}
+
+fn fleet_at(seed: u64, sites: &[(Site, usize)]) -> (World, Vec<NodeId>, NodeId) {
     let mut world = World::new(seed);
-    let plants = world.add_sites(&[(Site(0), 2), (Site(40), 1)]);
+    let plants = world.add_sites(sites);
     world.run_for(60_000);
     let tablet = world.add_tablet("tablet", &[]);
     world.config(tablet).disk_budget_bytes = Some(BUDGET_BYTES);
@@ -120,6 +124,25 @@ fn a_held_part_that_was_let_go_is_not_shown_until_a_plant_has_served_it_again() 
 }
 
 #[test]
+fn a_part_does_not_come_back_without_its_failure_from_a_plant_that_was_cut_off() {
+    let (mut world, plants, tablet) = fleet_at(10, &[(Site(0), 2), (Site(40), 2)]);
+    let lagging = plants[1];
+    world.record(tablet, COUNT).unwrap();
+    world.sync(tablet, lagging).unwrap();
+    world.run_for(3_000);
+    plants.iter().filter(|plant| **plant != lagging).for_each(|plant| world.cut(lagging, *plant));
+    world.record(tablet, r#"{"kind":"flag","part":"old","code":"crack","text":"seen"}"#).unwrap();
+    world.run_for(60_000);
+    let_go_of_old(&mut world, tablet, plants[0]);
+    world.follow(tablet, &["old"]).unwrap();
+    // The plant cannot take the tablet's shifts, which follow what it lacks. It serves the part all the same.
+    world.sync(tablet, lagging).unwrap_err();
+    assert_eq!(world.read(tablet, "old").map_err(|error| error.kind()), Err(Code::Deferred));
+    bring_back_old(&mut world, tablet, plants[0]);
+    assert_eq!(world.read(tablet, "old").unwrap()["status"], "nonconforming");
+}
+
+#[test]
 fn a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup() {
     let (mut world, plants, tablet) = fleet(5);
     let first = world.record_with_key(tablet, COUNT, Some("key")).unwrap();
@@ -154,10 +177,15 @@ fn a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup()
 
 #[test]
 fn a_carrier_keeps_a_shift_until_a_second_site_has_it() {
+    // With no names, an idle fleet puts off finding the distance to a plant that has no mate.
+    carry_to_a_second_site(&[]);
+    carry_to_a_second_site(&["north", "north", "south"]);
+}
+
+fn carry_to_a_second_site(names: &[&str]) {
     let (mut world, plants, carrier) = fleet(9);
-    // An idle fleet puts off finding the distance to a plant that has no mate.
-    for (plant, site) in plants.iter().zip(["north", "north", "south"]) {
-        world.config(*plant).site = Some(site.to_owned());
+    for (plant, site) in plants.iter().zip(names) {
+        world.config(*plant).site = Some(site.to_string());
         world.restart(*plant);
         world.run_for(20_000);
     }

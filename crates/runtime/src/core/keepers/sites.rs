@@ -72,10 +72,15 @@ impl Core {
         self.plant.keepers.sites.map.are_apart(a, b)
     }
 
+    /// A plant and its replacement are one plant.
+    fn plants_of_other_names(&self) -> Vec<WriterId> {
+        let own = self.replica.identity().enrolment().name();
+        self.exchange.other_plants().iter().filter(|(_, name)| *name != own).map(|(id, _)| *id).collect()
+    }
+
     /// Puts tablets' questions to the plants that must have some history too, before a tablet lets go of it.
     pub(in crate::core) fn ask_sureties(&mut self) {
-        let (me, others) = (self.replica.identity().enrolment(), self.exchange.other_plants());
-        let others = Vec::from_iter(others.iter().filter(|(_, name)| *name != me.name()).map(|(id, _)| *id));
+        let (me, others) = (self.replica.identity().enrolment(), self.plants_of_other_names());
         // A plant that is starting or joining may not know the whole fleet.
         let (map, knows_fleet) = (&self.plant.keepers.sites.map, self.replica.is_ready() && self.exchange.counts());
         self.exchange
@@ -97,15 +102,16 @@ impl Core {
         let latest = Vec::from_iter(others.map(|id| (*id, snapshot.declarations(*id).last().map(|(tip, _)| tip))));
         if has_measured || latest != self.plant.keepers.sites.mapped {
             let declared = Vec::from_iter(latest.iter().map(|(id, _)| (*id, self.declared_site(*id))));
-            let sites = &mut self.plant.keepers.sites;
+            let (peers, sites) = (self.plants_of_other_names(), &mut self.plant.keepers.sites);
             let plants = declared
                 .iter()
                 .map(|(id, site)| (*id, site.as_ref()))
                 .chain(sites.own.iter().map(|own| (me, Some(own))));
             sites.map = SiteMap::new(&BTreeMap::from_iter(plants));
             sites.are_several = sites.map.has_several();
-            let elsewhere = latest.iter().map(|(id, _)| *id).filter(|id| sites.map.are_apart(me, *id));
-            self.exchange.set_plants_elsewhere(sites.are_several.then(|| elsewhere.collect()));
+            let no_mates = peers.into_iter().filter(|id| !sites.map.are_together(me, *id));
+            let (apart, unplaced) = no_mates.partition(|id| sites.map.are_apart(me, *id));
+            self.exchange.set_plants_elsewhere(apart, unplaced);
             sites.mapped = latest;
         }
     }

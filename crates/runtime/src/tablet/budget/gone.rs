@@ -1,5 +1,5 @@
 //! A part that a tablet has let go of is neither new nor absent. It is *gone* until it is followed, and a node with the whole
-//! history has served it again. Meanwhile it takes patches, and is not shown.
+//! history has served all of it again. Meanwhile it takes patches, and is not shown.
 
 use super::SERVED_KEY;
 use super::names::{Loads, Names};
@@ -19,17 +19,16 @@ pub(crate) struct Gone(Option<(Arc<Names>, Snapshot, Arc<WorkList>, Joined)>);
 impl Gone {
     /// None unless the part is gone.
     pub fn loads(&self, part: &str) -> twinlaw_store::Result<Option<Loads>> {
-        let Some((_, log, list, joined)) = &self.0 else { return Ok(None) };
+        let Some((names, log, list, joined)) = &self.0 else { return Ok(None) };
         let is_served = list.follows(part) && joined.as_ref().is_none_or(|growth| growth.settled.contains(part));
-        // A plant that is far behind may have served nothing of it.
-        if is_served && log.holds_lane(part).known()? { Ok(None) } else { self.by_the_log(part) }
+        if is_served && names.is_whole(log, part)? { Ok(None) } else { self.by_the_log(part) }
     }
 
     /// The same, whatever the work list says.
     fn by_the_log(&self, part: &str) -> twinlaw_store::Result<Option<Loads>> {
         let Some((names, log, ..)) = &self.0 else { return Ok(None) };
-        let Some(loads) = names.get(log, part)? else { return Ok(None) };
-        Ok(log.memo(&served_key(part))?.is_none().then_some(loads))
+        let Some(trace) = names.get(log, part)? else { return Ok(None) };
+        Ok(log.memo(&served_key(part))?.is_none().then_some(trace.loads))
     }
 
     /// Fails if the part is gone. `what` is what the tablet then cannot do.
@@ -37,7 +36,7 @@ impl Gone {
         let detail = || {
             format!(
                 "this tablet has let go of the history of part {part:?} to stay within its disk budget, so it cannot {what}. \
-                 Plants have that history: follow the part, and sync with one"
+                 Plants have that history: follow the part, and sync with one that is not cut off from the others"
             )
         };
         self.loads(part)?.map_or(Ok(()), |_| Err(Error::new(Code::Deferred, detail())))

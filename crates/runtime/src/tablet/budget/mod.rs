@@ -7,6 +7,7 @@
 //! | `choice` | what stays |
 //! | `carry` | copying that to the log's successor |
 //! | `names` | the parts that have gone |
+//! | `prints` | how one of those is known to be back |
 //! | `gone` | what follows for reads and calls on such a part |
 
 mod carry;
@@ -14,6 +15,7 @@ mod choice;
 mod claims;
 mod gone;
 mod names;
+mod prints;
 
 pub(crate) use gone::Gone;
 pub(crate) use names::Loads;

@@ -1,8 +1,9 @@
 //! The names of all parts that a tablet has ever let go of. The set is exact, and lies in the log as memos.
 //!
 //! It is cut into sorted *pages*. A name is stored as what it adds to the one before, and each page is compressed. So
-//! consecutive serial numbers take a fraction of a byte each.
+//! consecutive serial numbers take a fraction of a byte each, besides their [prints].
 
+use super::prints::{self, Print};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -16,6 +17,8 @@ const FIRSTS_KEY: &[u8] = b"the parts that were let go of, from \xff";
 const PAGE_NAMES: usize = 2_048;
 /// So many names are gathered before they are put into their pages.
 const WAITING_NAMES_MAX: usize = 32_768;
+/// So many followed parts are remembered to be whole.
+const WHOLE_NAMES_MAX: usize = 16_384;
 
 /// Whether a part had rows that this tablet loaded from files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,17 +30,25 @@ pub(crate) enum Loads {
     Unmarked,
 }
 
-type Page = Vec<(String, Loads)>;
+/// What is kept of one part.
+#[derive(Clone)]
+pub(super) struct Trace {
+    pub loads: Loads,
+    prints: Vec<Print>,
+}
+
+type Page = Vec<(String, Trace)>;
 
 fn damaged() -> Error {
     Error::DamagedFile("the log's list of the parts that were let go of".to_owned())
 }
 
-fn encode(page: &[(String, Loads)]) -> Result<Bytes> {
+fn encode(page: &[(String, Trace)]) -> Result<Bytes> {
     let (mut raw, mut before) = (Vec::new(), &b""[..]);
-    for (name, loads) in page {
+    for (name, Trace { loads, prints }) in page {
         let shared = before.iter().zip(name.as_bytes()).take_while(|(a, b)| a == b).count();
         raw.extend((shared as u64 * 3 + *loads as u64, Bytes::copy_from_slice(&name.as_bytes()[shared..])).to_cbor());
+        raw.extend(Bytes::copy_from_slice(prints.as_flattened()).to_cbor());
         before = name.as_bytes();
     }
     Ok(Bytes::copy_from_slice(&zstd::bulk::compress(&raw, 0)?))
@@ -50,9 +61,10 @@ fn decode(bytes: &[u8]) -> Option<Page> {
         let (head, rest) = <(u64, Bytes)>::decode(&mut r).ok()?;
         name.truncate(head as usize / 3);
         name.extend(rest);
+        let loads = [Loads::None, Loads::Marked, Loads::Unmarked][head as usize % 3];
         page.push((
             str::from_utf8(&name).ok()?.to_owned(),
-            [Loads::None, Loads::Marked, Loads::Unmarked][head as usize % 3],
+            Trace { loads, prints: r.bytes().ok()?.as_chunks().0.into() },
         ));
     }
     Some(page)
@@ -79,6 +91,8 @@ struct Read {
     floor: LogPosition,
     firsts: Vec<String>,
     page: Option<(usize, Page)>,
+    /// Some followed parts, each with a position from which the log has all that it ever had of that.
+    whole: foldhash::HashMap<String, LogPosition>,
 }
 
 impl Names {
@@ -87,11 +101,11 @@ impl Names {
         self.0.lock().as_ref().is_some_and(|read| read.floor == log.floor_position() && read.firsts.is_empty())
     }
 
-    pub fn get(&self, log: &Snapshot, part: &str) -> Result<Option<Loads>> {
+    pub fn get(&self, log: &Snapshot, part: &str) -> Result<Option<Trace>> {
         let (mut known, floor) = (self.0.lock(), log.floor_position());
         let Read { firsts, page, .. } = match &mut *known {
             Some(read) if read.floor == floor => read,
-            other => other.insert(Read { floor, firsts: firsts(log)?, page: None }),
+            other => other.insert(Read { floor, firsts: firsts(log)?, page: None, whole: Default::default() }),
         };
         let Some(index) = firsts.partition_point(|first| **first <= *part).checked_sub(1) else { return Ok(None) };
         let (_, page) = match page {
@@ -99,10 +113,31 @@ impl Names {
             other => match stored_page(log, &firsts[index])?.and_then(|bytes| decode(&bytes)) {
                 Some(page) => other.insert((index, page)),
                 // Damage has taken the page, so the part may have been on it.
-                None => return Ok(Some(Loads::Marked)),
+                None => return Ok(Some(Trace { loads: Loads::Marked, prints: Vec::new() })),
             },
         };
-        Ok(page.binary_search_by(|(name, _)| (**name).cmp(part)).ok().map(|index| page[index].1))
+        Ok(page.binary_search_by(|(name, _)| (**name).cmp(part)).ok().map(|index| page[index].1.clone()))
+    }
+
+    /// Whether the log has all that the tablet ever had of a part. Each read of a followed part asks, so a yes is remembered.
+    pub fn is_whole(&self, log: &Snapshot, part: &str) -> Result<bool> {
+        let is_of_log = |read: &Read| read.floor == log.floor_position();
+        let since =
+            self.0.lock().as_ref().filter(|read| is_of_log(read)).and_then(|read| read.whole.get(part).copied());
+        if since.is_some_and(|since| since <= log.position()) {
+            return Ok(true);
+        }
+        if let Some(trace) = self.get(log, part)? {
+            let lane = prints::lane(log, part)?;
+            if lane.runs().is_empty() || !prints::lacked(&lane, &trace.prints).is_empty() {
+                return Ok(false);
+            }
+        }
+        if let Some(Read { whole, .. }) = self.0.lock().as_mut().filter(|read| is_of_log(read)) {
+            (whole.len() >= WHOLE_NAMES_MAX).then(|| whole.clear());
+            whole.insert(part.to_owned(), log.position());
+        }
+        Ok(true)
     }
 }
 
@@ -139,11 +174,14 @@ impl<'a> Growing<'a> {
     fn sort_in(&mut self) -> Result<()> {
         while let Some((last, _)) = self.waiting.last_key_value() {
             let first = self.pages.range(..=last.clone()).next_back().expect("one page begins with no name").0.clone();
-            let mut names = self.waiting.split_off(&first);
+            let new = self.waiting.split_off(&first);
             // A page that is lost stands for every name.
             let Some(page) = self.page(&first)?.and_then(|bytes| decode(&bytes)) else { continue };
-            for (name, loads) in page {
-                names.entry(name).and_modify(|known| *known = loads.max(*known)).or_insert(loads);
+            let mut names = BTreeMap::from_iter(page);
+            for (name, loads) in new {
+                let lane = prints::lane(self.old, &name)?;
+                let known = names.entry(name).or_insert(Trace { loads, prints: Vec::new() });
+                *known = Trace { loads: loads.max(known.loads), prints: prints::of(&lane, &known.prints) };
             }
             let names = Vec::from_iter(names);
             let size = names.len().div_ceil(names.len().div_ceil(PAGE_NAMES));
@@ -196,7 +234,7 @@ mod tests {
         let (names, log) = (Names::default(), store.snapshot());
         assert!(firsts(&log).unwrap().len() > 2);
         for part in std::collections::BTreeSet::from_iter((0..20_011).map(name)) {
-            assert_eq!(names.get(&log, &part).unwrap(), model.get(&part).copied(), "{part}");
+            assert_eq!(names.get(&log, &part).unwrap().map(|it| it.loads), model.get(&part).copied(), "{part}");
         }
     }
 }
