@@ -87,7 +87,8 @@ impl Run {
     /// In a calm fleet, an order does what its dry run said.
     pub(super) fn order_after_a_dry_run(&mut self) -> Option<()> {
         self.go_quiet();
-        let plant = self.awake(self.plants.clone())?;
+        // A plant may adopt orphans at any moment, which changes statuses too.
+        let plant = self.awake(self.plants.clone()).filter(|_| !self.check.has_orphans())?;
         let recalled =
             Vec::from_iter(self.work.orders.iter().filter_map(|it| it["steps"][0]["having"]["heat"].as_str()));
         let kind = if self.rng.bool() { "recall" } else { "end-recall" };
