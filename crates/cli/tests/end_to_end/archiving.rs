@@ -104,8 +104,10 @@ fn options_that_cannot_work_are_refused() {
     let site = Site::new();
     site.run("enrol fleet --role tablet --name bay --data bay").ok();
     site.run("serve --data bay --archive east").fails(&["a tablet takes no --archive"]);
+    site.run("enrol fleet --role plant --name north --data north").ok();
+    site.run("serve --data north --disk-budget 31MiB").fails(&["at least 32MiB"]);
     for (option, why) in
-        [("--archive gs://bucket", "gs://"), ("--disk-budget 31MiB", "32MiB"), ("--min-archives 0", "zero")]
+        [("--archive gs://bucket", "gs://"), ("--disk-budget 100KiB", "32MiB"), ("--min-archives 0", "zero")]
     {
         let ran = site.run(&format!("serve --data bay {option}"));
         assert!(ran.code != Some(0) && ran.stderr.contains(why), "{ran:?}");
