@@ -245,3 +245,29 @@ fn readings_listings_recalls_exports_and_receipts_do_not_depend_on_what_was_drop
     let last = std::env::var("TWINLAW_LAST_SEED").map_or(15, |seed| seed.parse().unwrap());
     assert!((0..=last).map(run).sum::<usize>() > 50);
 }
+
+#[test]
+fn a_tablet_that_has_most_of_a_long_forked_lane_gets_the_archived_runs_that_it_lacks() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let plant = site
+        .node(Role::Plant, |options| (options.archive, options.store.checkpoint_bytes) = (Some(archive.clone()), 256));
+    let (writer, reader) = (site.tablet(), site.tablet());
+    // The index alone cannot tell what a tablet has above a fork.
+    record(&writer, &[count("A")]);
+    for _ in 0..6 {
+        tick(&plant, (0..100).map(|_| site.order(&[release("A")])).collect());
+    }
+    send(&writer, &plant);
+    fetch(&reader, &plant, &["A"]);
+    site.accept(&plant, &[hold("A", "H")]);
+
+    let (held, options, scratch) =
+        (plant.store().snapshot(), plant.options.store.clone(), Arc::new(MemoryDisk::new(1)));
+    let new =
+        NewEra { archive: &archive, previous: None, shape: Shape::default(), source: Source::Own, scratch, options };
+    let era = new.write(held.packs_between(LogPosition(0)..held.position()).map(|pack| Ok(pack?.1))).unwrap();
+    assert!(drop_all(&plant, &archive, &era));
+    let expected = warm(&plant, &archive, || plant.reading("A", &At::Latest));
+    assert_eq!(fetch(&reader, &plant, &["A"]), 2);
+    assert_eq!(reader.reading("A", &At::Latest).unwrap(), expected);
+}

@@ -26,9 +26,11 @@ impl Wanted {
         let may_be_held = places.iter().filter(|place| Some(place.last_height) <= top).count();
         if places.len() >= LONG_RUNS && may_be_held > places.len() / 4 {
             places = replica.with_lane(part, snapshot, |lane| {
-                // The cached lane may be further than the snapshot.
                 let beyond = lane.all.lane().beyond(theirs).into_iter().map(|index| lane.places[index]);
-                Ok(beyond.filter(|place| (*after..snapshot.position()).contains(&place.position)).collect())
+                // Position 0 stands for the start of history, though the archive's positions come before it.
+                let beyond = beyond.filter(|place| *after == LogPosition::default() || place.position >= *after);
+                // The cached lane may be further than the snapshot.
+                Ok(beyond.filter(|place| place.position < snapshot.position()).collect())
             })?;
         }
         Ok(Wanted { request, places })
