@@ -31,10 +31,12 @@ pub struct Uses {
 
 impl Replica {
     /// Fails for the first of these parts that has no history here. Rejected orders are none, since they may have had the same
-    /// mistake in the name. It folds no lane.
+    /// mistake in the name. A part that a tablet has let go of passes. It folds no lane.
     pub fn require_parts(&self, parts: &BTreeSet<String>) -> Result<()> {
         self.require_ready()?;
-        let require = |part: &String| if self.has_effects(part)? { Ok(()) } else { Err(no_such_part(part)) };
+        let require = |part: &String| {
+            if self.has_effects(part)? || self.has_let_go_of(part)? { Ok(()) } else { Err(no_such_part(part)) }
+        };
         twinlaw_archive::gather(parts.iter().map(require)).map(drop)
     }
 

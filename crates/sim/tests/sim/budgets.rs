@@ -110,6 +110,8 @@ fn a_held_part_that_was_let_go_is_not_shown_until_a_plant_has_served_it_again() 
     let_go_of_old(&mut world, tablet, plants[0]);
     let refusal = |world: &World| world.read(tablet, "old").unwrap_err().kind();
     assert_eq!((refusal(&world), world.read(tablet, "new").unwrap_err().kind()), (Code::Deferred, Code::NoSuchPart));
+    let is_known = |part: &str| world.replica(tablet).require_parts(&[part.to_owned()].into()).is_ok();
+    assert!(is_known("old") && !is_known("new"));
     world.record(tablet, COUNT).unwrap();
     world.follow(tablet, &["old"]).unwrap();
     world.sync(tablet, stale).unwrap();
