@@ -1,6 +1,6 @@
 # The wait for a tick follows the fleet's rate of ticks
 
-This replaces the rule of [tick-spacing.md](tick-spacing.md). The wait has since been [shortened at remote sites](waits-of-an-order.md).
+This replaces the rule of [tick-spacing.md](tick-spacing.md). The wait has since been [shortened at remote sites](waits-of-an-order.md), and has become the period of [a beat](beats.md).
 
 ## The problem
 
