@@ -147,6 +147,42 @@ def doubts(nemesis: Nemesis) -> None:
     clients.record(fleet, tablet, rng, f"{name}.again", 0, values)
 
 
+def age(nemesis: Nemesis) -> None:
+    """Nodes get time to drop history, and some are killed meanwhile."""
+    for _ in range(8):
+        time.sleep(nemesis.rng.uniform(1, 4))
+        for node in [nemesis.rng.choice(nemesis.fleet.plants), *nemesis.rng.sample(nemesis.fleet.tablets, 2)]:
+            node.kill()
+            nemesis.note("kill", node=node.name)
+            node.start()
+
+
+def dead_archives(nemesis: Nemesis) -> None:
+    """Both archives are gone or lie for longer than any call waits, and a plant starts again with nothing in memory."""
+    nemesis.archives.harm(both=True)
+    time.sleep(4)
+    plant = nemesis.rng.choice(nemesis.fleet.plants)
+    plant.kill()
+    nemesis.note("kill", node=plant.name)
+    plant.start()
+    time.sleep(10)
+
+
+def long_absence(nemesis: Nemesis) -> None:
+    """A plant works on by itself while it misses over half of its budget. It may be killed as it leaps."""
+    fleet, rng = nemesis.fleet, nemesis.rng
+    plant = rng.choice(fleet.plants)
+    nemesis.archives.rot()
+    nemesis.split([plant, *rng.sample(fleet.tablets, 2)], "reset")
+    time.sleep(28)
+    nemesis.heal()
+    for _ in range(rng.choice([0, 1, 3])):
+        time.sleep(rng.uniform(0.3, 2))
+        plant.kill()
+        nemesis.note("kill", node=plant.name)
+        plant.start()
+
+
 def roll_back_all(nemesis: Nemesis) -> None:
     """Every plant goes back to a copy, after tablets have fetched what is lost."""
     for plant in nemesis.fleet.plants:

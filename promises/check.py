@@ -7,8 +7,10 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+import check_aged
 import check_end
 import check_fresh
+import check_lots
 import check_members
 import check_orders
 import check_reads
@@ -34,6 +36,13 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_orders.turns,
     check_orders.recalls,
     check_orders.revocations,
+    check_lots.releases,
+    check_lots.holds,
+    check_lots.dry_runs,
+    check_aged.glances,
+    check_aged.retries,
+    check_aged.archives,
+    check_aged.budgets,
     check_members.counting,
     check_members.sites,
     check_end.agreement,

@@ -57,6 +57,29 @@ def must_build_on(lane: Lane, call: Json) -> int:
     return -1
 
 
+def is_blind_hold(judge: Judge, call: Json, entries: int) -> bool:
+    """docs/archive.md: a hold builds on nothing if its part cannot be fetched, or not within a second."""
+    if call["is"] != "order" or not judge.has_archives or entries.bit_count() != 2:
+        return False
+    is_stalled = judge.losses.archives_failed(call) or call["t1"] - call["t0"] > 1
+    return is_stalled and all(step["kind"] == "hold" for step in call["steps"])
+
+
+def may_let_go(judge: Judge, part: str, call: Json) -> bool:
+    """The tablet has let go of some history, and the part is not always on its list."""
+    has_let_go = any(it["node"] == call["node"] and it["t"] < call["t1"] + 1 for it in judge.record.of("let-go"))
+    return has_let_go and (part not in FOLLOWED or call["node"] in CHANGING_LISTS)
+
+
+def is_on_a_spent_part(judge: Judge, lane: Lane, call: Json, entries: int) -> bool:
+    """Such a patch builds only on the tablet's own later patches, or on what other tablets have handed it since."""
+    if call["is"] != "record" or not may_let_go(judge, lane.part, call):
+        return False
+    refusals = judge.let_go_reads[call["node"], lane.part]
+    is_own = all(judge.names[line["writer"]] == call["node"] for line in lane.among(entries))
+    return is_own or any(call["t0"] <= read["t0"] < call["t1"] for read in refusals)
+
+
 def siblings(judge: Judge) -> dict[str, dict[int, list[tuple[Lane, int]]]]:
     """For each receipt that is not a piece, the same order's receipts in other lanes."""
     orders, found = defaultdict(list), defaultdict[str, dict[int, list[tuple[Lane, int]]]](dict)
@@ -73,7 +96,11 @@ def of_answers(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
     losses, others, shown = judge.losses, siblings(judge), defaultdict[tuple[str, int, str], int](int)
     for lane, call, entries in sights(judge):
         node, life, timeline = call["node"], call["life"], timelines[lane.part]
-        if not call.get("retry"):  # A retry may be answered with the first receipt's basis.
+        if is_blind_hold(judge, call, entries):
+            judge.notes["holds that saw none of an old part"] += 1
+        elif is_on_a_spent_part(judge, lane, call, entries):
+            judge.notes["patches on a part that their tablet had let go of"] += 1
+        elif not call.get("retry"):  # A retry may be answered with the first receipt's basis.
             timeline.append(Moment(call["t0"], None, entries, call))
         timeline.append(Moment(call["t1"], ("P1 durable", node, life), entries, call))
         copied = call["is"] == "order" and call["answer"]["copies"] > 1 and not losses.order(call)
@@ -147,6 +174,8 @@ def freshness(judge: Judge) -> None:
                 unshown = entries & ~owed["P1 durable", call["node"], call["life"]]
                 if not unshown and any(c["t"] < call["t0"] < c["ready"] for c in judge.losses.cuts(call["node"])):
                     judge.notes["bases denied by a plant that had cut its damaged log, and was not ready"] += 1
+                elif not unshown and may_let_go(judge, part, call):
+                    judge.notes["bases denied by a tablet that had let go of history"] += 1
                 else:
                     judge.demand("P1 durable", unshown, f"{place(call)} denies a basis that it has shown")
             else:

@@ -145,10 +145,10 @@ def recalls(judge: Judge) -> None:
     lane, first_end = judge.lanes[RECALLS], defaultdict[str, float](lambda: math.inf)
     heard: dict[tuple[str, int], dict[str, float]] = defaultdict(dict)
     for order in judge.record.of("order"):
-        if (step := order["steps"][0])["kind"] == "end-recall":
+        if (step := order["steps"][0])["kind"] == "end-recall" and "gauge" in step:
             first_end[step["gauge"]] = min(first_end[step["gauge"]], order["t0"] - 0.2)
     for _, call, entries in (sight for sight in sights(judge) if sight[0] is lane):
-        for step in (step for step in lane.effects(entries) if step["kind"] == "recall"):
+        for step in (step for step in lane.effects(entries) if step["kind"] == "recall" and "gauge" in step):
             heard[call["node"], call["life"]].setdefault(step["gauge"], call["t1"])
     for order, own, n in judge.decided():
         if is_release(order) and own.part == order["steps"][-1]["part"] and own.part.startswith("SHOP"):
@@ -162,7 +162,7 @@ def recalls(judge: Judge) -> None:
             early, late = (relying(judge.state(part, basis), applied["gauge"], math.inf) for basis in (before, after))
             kept = {m["source"] for m in early} & {m["source"] for m in late}
             judge.demand("recall applied", not kept, f"{part} at {applied['node']}: {kept} still count")
-    effects = lane.effects(lane.all)
+    effects = [step for step in lane.effects(lane.all) if "having" not in step]
     begun = [step for step in effects if step["kind"] == "recall"] + renewals(effects)
     begun += [step | {"id": step["recall"]} for step in effects if step["kind"] == "void" and "recall" in step]
     for recall in {step["id"]: step for step in begun}.values():

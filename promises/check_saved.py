@@ -29,7 +29,7 @@ def photo(judge: Judge, shift: Json, patch: Json) -> None:
 
 
 def patches(judge: Judge) -> None:
-    times = Counter(line["source"] for lines in judge.record.trails.values() for line in lines if "source" in line)
+    times = Counter(line["source"] for line in judge.sourced())
     lives, sent = defaultdict(set), set()
     for shift in judge.record.of("record"):
         lives[shift["name"]].add(shift["life"])
@@ -45,7 +45,7 @@ def patches(judge: Judge) -> None:
         told = f"{shift['name']} of {shift['node']}: {len(found)} of {len(lines)} patches are at the plants"
         is_whole = len(found) == len(lines)
         judge.demand("P3 whole", is_whole or all(judge.lanes[it["part"]].is_piece(it["id"]) for it in found), told)
-        if shift["ids"] is None:
+        if shift["ids"] is None and not shift.get("is_let_go"):
             continue
         if is_whole or not judge.losses.shift(shift):
             judge.demand("P1 patches", is_whole, told)
@@ -55,7 +55,7 @@ def patches(judge: Judge) -> None:
             judge.notes["carried shifts with a cause on no disk"] += 1
         elif carriers:
             judge.demand("P1 carried", is_whole, f"{told}, though {carriers} took it")
-        for patch, id_, line in zip(shift["patches"], shift["ids"], lines, strict=True):
+        for patch, id_, line in zip(shift["patches"], shift["ids"], lines, strict=True) if shift["ids"] else []:
             if line:
                 shown = line | line.get("attachment", {})
                 judge.demand("P6 ids", line["id"] == id_ and patch.items() <= shown.items(), patch["source"])
@@ -120,7 +120,10 @@ def orders(judge: Judge) -> None:
         partial = [r for lane in lanes for r in lane if copies[r["writer"], r["at"]] != len(parts)]
         judge.demand("P3 whole", all(judge.lanes[r["part"]].is_piece(r["id"]) for r in partial), told)
         judge.demand("P8 once", len(copies) <= len({(call["node"], call["life"]) for call in tries}), told)
-        if all(call.get("problem") in ("out-of-touch", "deferred", "busy", "catching-up") for call in tries):
+        if all(
+            call.get("problem") in ("out-of-touch", "deferred", "busy", "catching-up", "archive-stalled")
+            for call in tries
+        ):
             judge.demand("nothing written", not copies, f"{told}, but got only {tries[0]['problem']}")
         for call in (call for call in tries if call["answer"]):
             answer = call["answer"]

@@ -8,7 +8,7 @@ CODES = {
     400: "bad-input wrong-role",
     401: "unauthorized",
     404: "no-such-part no-such-photo",
-    409: "basis-not-held key-reused stale-cursor",
+    409: "basis-not-held key-reused may-be-recorded stale-cursor",
     422: "refused",
     502: "unreachable",
     503: "catching-up busy deferred out-of-touch too-few-copies releases-stopped archive-stalled "
@@ -29,6 +29,8 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
             return befell("full-disk")
         case "damaged":
             return befell("flip") or any(f["node"] == error["node"] for f in judge.losses.of("wide"))
+        case "archive-stalled":
+            return judge.losses.archives_failed(error)
         case "releases-stopped":
             return False
         case "catching-up":

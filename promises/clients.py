@@ -100,9 +100,17 @@ def send(tablet: Node, name: str, body: bytes) -> tuple[Json, Json | None]:
     return stamp, json.loads(answer) if stamp["code"] == 200 else None
 
 
-def record(fleet: Fleet, tablet: Node, rng: random.Random, name: str, size: int, more: Iterable[Json] = ()) -> Json:
+def record(
+    fleet: Fleet,
+    tablet: Node,
+    rng: random.Random,
+    name: str,
+    size: int,
+    more: Iterable[Json] = (),
+    is_plain: bool = False,
+) -> Json:
     """Records one shift in one call. With no answer it is sent again under its key, but never to another disk."""
-    shared = [rng.choice(BUSY), *rng.sample(SHARED, 3)] if tablet is not fleet.bulk else []
+    shared = [] if is_plain or tablet is fleet.bulk else [rng.choice(BUSY), *rng.sample(SHARED, 3)]
     life, began = tablet.life, now()
     for part in shared:
         tablet.read(part)
@@ -118,7 +126,9 @@ def record(fleet: Fleet, tablet: Node, rng: random.Random, name: str, size: int,
         stamp, answer = send(tablet, name, body)
         if answer or fleet.stopping.wait(0.5) or tablet.life != life:
             break
-    ids = answer and answer["ids"]
+    ids = answer and answer["ids"] or None
+    if answer and not ids:  # An earlier try was saved, and the tablet has let go of it since.
+        stamp |= {"code": 0, "is_let_go": True}
     event = stamp | {"is": "record", "name": name, "t0": began, "patches": patches, "ids": ids}
     fleet.events.append(event)
     marks = [patches[n]["part"] for n in (0, size // 2, size - 1)] if size > 400 else []
@@ -161,18 +171,24 @@ def repeat(tablet: Node, shift: Json) -> None:
     stamp, trail = tablet.get("trail", part=shift["patches"][-1]["part"])
     if f'"id":"{shift["ids"][-1]}"'.encode() in trail:
         again, answer = send(tablet, shift["name"], shift["body"])
-        told = {"name": shift["name"], "shown": again["life"] == stamp["life"], "first_life": shift["life"]}
-        same = answer and is_right_repeat(shift, again["life"], answer)
-        if answer:
-            new = new_parts(shift, answer["ids"])
-            if new or not answer["repeated"]:
-                saved = {"is": "record", "name": shift["name"], "patches": shift["patches"], "again": True}
-                tablet.events.append(again | saved | {"ids": answer["ids"]})
-            shift["untold"] -= Counter(new if answer["repeated"] else ())
-            shift["savings"].setdefault(again["life"], answer["ids"])
-        elif again["life"] not in shift["savings"] and not 400 <= again["code"] < 500:
-            shift["untold"].update({patch["part"] for patch in shift["patches"]})
-        tablet.events.append(again | told | {"is": "repeat", "same": same})
+        note_repeat(tablet, shift, again, answer, again["life"] == stamp["life"])
+
+
+def note_repeat(tablet: Node, shift: Json, again: Json, answer: Json | None, is_shown: bool) -> None:
+    told = {"name": shift["name"], "shown": is_shown, "first_life": shift["life"]}
+    if answer and not answer["ids"]:  # The tablet has let go of one of its parts.
+        told["same"] = answer["repeated"] and tablet.fleet.theme.budgets
+    elif answer:
+        told["same"] = is_right_repeat(shift, again["life"], answer)
+        new = new_parts(shift, answer["ids"])
+        if new or not answer["repeated"]:
+            saved = {"is": "record", "name": shift["name"], "patches": shift["patches"], "again": True}
+            tablet.events.append(again | saved | {"ids": answer["ids"]})
+        shift["untold"] -= Counter(new if answer["repeated"] else ())
+        shift["savings"].setdefault(again["life"], answer["ids"])
+    elif again["life"] not in shift["savings"] and not 400 <= again["code"] < 500:
+        shift["untold"].update({patch["part"] for patch in shift["patches"]})
+    tablet.events.append(again | told | {"is": "repeat"})
 
 
 def repeat_blind(tablet: Node, shift: Json) -> None:

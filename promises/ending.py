@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+import archives
 import clients
 from calls import order
 from laws import WORST_FIRST
@@ -92,6 +93,7 @@ class Asker:
 def searches(fleet: Fleet, asker: Asker) -> None:
     queries = [{"status": status} for status in WORST_FIRST] + [{"tag": "red"}, {"writer": fleet.tablets[1].writer}]
     queries += [{"gauge": f"G-{n}"} for n in range(3)] + [{"gauge": "G-1", "status": "escape"}]
+    queries += [{"field": field} for field in ("lot=L-7", "heat=H-0-1", "heat=H-1-2")]
     plant = asker.node
     for query in queries:
         fleet.events.append({"is": "search", "node": plant.name, "query": query, "rows": asker.rows(**query)})
@@ -158,6 +160,7 @@ def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
     within(min(15, began + SETTLE_S - now()), lambda: not any(p.status().get("photos_missing") for p in fleet.plants))
     costs(fleet)
     rested = within(15, lambda: stays_at_rest(fleet), 0.3) and rested
+    within(SETTLE_S, lambda: all(map(archives.has_settled, fleet.plants)), 0.5)
     statuses = [node.status() | {"node": node.name} for node in fleet.plants + trusted(fleet)]
     fleet.events.append({"is": "rest", "held": rested, "seconds": now() - began, "statuses": statuses})
     ended.set()
@@ -181,4 +184,6 @@ def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
         jobs += [pool.submit(searches, fleet, askers[plant]) for plant in fleet.plants]
     for job in jobs:
         job.result()
+    if fleet.archives:
+        archives.mend(fleet)
     replays(fleet, askers, rng)

@@ -13,7 +13,7 @@ from functools import cache, reduce
 from typing import NamedTuple
 
 from lane import Lane
-from parts import DEMANDS, PLANS
+from parts import DEMANDS, PLANS, RECALLS
 from record import Json
 
 WORST_FIRST = ["escape", "scrapped", "contested", "held", "nonconforming", "in-work", "released"]
@@ -128,8 +128,12 @@ def renewals(effects: list[Json]) -> list[Json]:
         lists = [set(end["out"]["recalls"]) for end in ends]
         for recall in set.union(*lists) - set.intersection(*lists):
             renewal = hashlib.sha256(b"tl1x" + bytes.fromhex(id_ + recall)).hexdigest()
-            begun.append({"id": renewal, "gauge": min(end["gauge"] for end in ends)})
+            begun.append({key: ends[0][key] for key in ("gauge", "having") if key in ends[0]} | {"id": renewal})
     return begun
+
+
+def label(having: Json) -> str:
+    return ", ".join(f"{name}={text}" for name, text in sorted(having.items()))
 
 
 def holding(ends: list[tuple[float, bool]]) -> float:
@@ -396,7 +400,11 @@ class State:
         torn = split(self.of["lift"], "hold")
         lifted = {copy["out"]["hold"] for copy in self.of["lift"] if copy["id"] not in torn}
         self.holds: dict[str, Json] = {}
-        for copy in (copy for copy in self.of["hold"] if copy["id"] not in lifted):
+        copies = [copy for copy in self.of["hold"] if "recall" not in copy]
+        for copy in (copy for copy in self.of["hold"] if "recall" in copy and self.lane.part != RECALLS):
+            copies.append(copy | {"id": copy["recall"], "ref": label(copy["having"])})
+            lifted |= {copy["recall"]} if "ended" in copy else set()
+        for copy in (copy for copy in copies if copy["id"] not in lifted):
             saw = set(copy["out"]["ended"])
             self.holds[copy["id"]] = copy | {"saw": saw & self.holds.get(copy["id"], {"saw": saw})["saw"]}
 
@@ -505,11 +513,15 @@ class State:
         removed = {tag.get("source") for tag in self.patches["tag"] if (tag["tag"], tag["id"]) in listed}
         return sorted({tag["tag"] for tag in self.patches["tag"] if tag.get("source") not in removed})
 
-    def summary(self) -> Json:
-        counters, measured, fields = Counter[str](), Json(), defaultdict(set)
-        for line in self.patches["measure"]:
+    def fields(self) -> dict[str, list[str]]:
+        fields = defaultdict(set)
+        for line in self.patches["measure"] + self.of["revise"]:
             for name, text in line.get("fields", {}).items():
                 fields[name].add(text)
+        return {name: sorted(texts) for name, texts in fields.items()}
+
+    def summary(self) -> Json:
+        counters, measured = Counter[str](), Json()
         for line in {line["source"]: line for line in self.patches["count"]}.values():
             counters[line["counter"]] += line["delta"]
         for m in self.counting:
@@ -526,7 +538,7 @@ class State:
             "voided": dict(Counter(m["characteristic"] for m in self.voided)),
             "unjudged": sorted({m["characteristic"] for m in self.unjudged}),
             "mismatched": self.mismatched(),
-            "fields": {name: sorted(texts) for name, texts in fields.items()},
+            "fields": self.fields(),
             "contests": self.contests,
             "scrapped": short(self.scrapped),
             "pieces": short(sorted({run for copy in self.of["piece"] for run in copy["runs"]})),

@@ -29,6 +29,11 @@ class Losses:
     def of(self, kind: str) -> list[Json]:
         return [fault for fault in self.faults if fault["fault"] == kind]
 
+    def archives_failed(self, call: Json) -> bool:
+        """An archive was gone or lied during the call, or just before. The other may have rotted."""
+        faults = self.of("archive-gone") + self.of("archive-lies")
+        return any(fault["t"] < call["t1"] and call["t0"] < fault["until"] + 3 for fault in faults)
+
     def spread_by(self, time: float) -> float:
         return float(next((barrier["t1"] for barrier in self.barriers if barrier["t0"] > time), math.inf))
 

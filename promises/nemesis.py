@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import power
+from archives import Archives
 from nodes import Fleet, Node, cli, now, within
 from parts import SHARED
 from record import Json
@@ -26,6 +27,7 @@ class Nemesis:
         self.full: list[tuple[Node, Json]] = []
         self.away: list[Node] = []
         self.cut: Json = {}
+        self.archives = Archives(fleet, rng)
         self.holed: set[str] = set()  # Each may have lost sectors that it has not yet read.
 
     def note(self, fault: str, **more: object) -> Json:
@@ -224,6 +226,7 @@ class Nemesis:
     def heal(self) -> None:
         self.cut["until"], self.cut = now(), {}
         self.fleet.net.heal()
+        self.archives.heal()
         for file in self.fleet.root.glob("*.trouble"):
             file.unlink()
         while self.paused:
@@ -274,6 +277,8 @@ class Nemesis:
         plant_losses = min(rng.choice(fleet.theme.plant_losses), len(fleet.plants) - len(self.away) - 1)
         losses = {"plant": plant_losses, "tablet": rng.choice([0, 1, 2]) if any(fleet.theme.plant_losses) else 0}
         cut_off = []
+        if fleet.archives and rng.random() < 0.7:
+            self.archives.harm()
         if rng.random() < fleet.theme.frayed:
             self.fray()
             time.sleep(rng.uniform(1, 4))

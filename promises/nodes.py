@@ -93,6 +93,10 @@ class Node:
         if self.fleet.theme.named_keepers and self.role == "plant":
             others, rng = [plant.name for plant in self.fleet.plants if plant is not self], random.Random(self.name)
             command += [word for name in rng.sample(others, rng.randint(1, 3)) for word in ("--keeper", name)]
+        if self.fleet.archives and self.role == "plant":
+            command += ["--disk-budget", "32MiB", *self.fleet.archive_options()]
+        if self.fleet.theme.budgets and self.role == "tablet":
+            command += ["--disk-budget", "4MiB"]
         self.token = (self.data / "api-token").read_text().strip()
         self.boot = (self.life, self.boot[1] + 1)
         shim = {"LD_PRELOAD": str(self.fleet.root / "trouble.so"), "TROUBLE": f"{self.data}.trouble"}
@@ -214,6 +218,9 @@ class Fleet:
         self.nodes: list[Node] = []
         self.revoked: list[Node] = []
         self.hire: Callable[[Node], None] = lambda _: None  # Starts the clients of a node that joins.
+        self.archives = [root / f"archive-{n}" for n in range(2 * theme.archives)]
+        for archive in self.archives:
+            archive.mkdir()
         cli("init", self.keys).check_returncode()
         if shim := "trouble" if theme.troubles else "machine" if theme.power or theme.clocks else "":
             source = Path(__file__).with_name(f"{shim}.c")
@@ -239,6 +246,9 @@ class Fleet:
         node.enrol()
         self.nodes.append(node)
         return node
+
+    def archive_options(self) -> list[str]:
+        return [word for archive in self.archives for word in ("--archive", str(archive))]
 
     def inspect(self, method: str, path: str, stamp: Json, response: http.client.HTTPResponse, answer: bytes) -> None:
         """Records each error, and holds one answer in twenty to the API's description."""

@@ -228,6 +228,41 @@ def is_patient(order: Json) -> bool:
     return bool(order["key"].startswith("patient-"))
 
 
+def every(kind: str, test: Callable[[Json], object], **fields: object) -> Plant:
+    return lambda record: [it.update(fields) for it in [first(record, kind, test), *filter(test, record.of(kind))]]
+
+
+def old_retries_act(record: Record) -> None:
+    first(record, "archive-command")
+    for order in (it for it in record.answered("order") if it["retry"]):
+        order["answer"]["tick"] = "0"
+
+
+def load_twice(record: Record) -> None:
+    trail = record.trails[first(record, "load", lambda load: load["part"] in record.trails)["part"]]
+    trail.append(trail[0] | {"id": "f"})
+
+
+def lot_holds(record: Record) -> list[Json]:
+    first(record, "dry")
+    return [it for line in lines(record) for it in line.get("steps", []) if it["kind"] == "hold" and "having" in it]
+
+
+def forget_lot_holds(record: Record) -> None:
+    for hold in lot_holds(record):
+        del hold["having"], hold["recall"]
+
+
+def release_lots(record: Record) -> None:
+    first(record, "dry")
+    for order in (it for it in record.answered("order") if it["key"].startswith("recall-H-")):
+        order["answer"]["verdict"] = "accepted"
+
+
+def has_part(prefix: str) -> Callable[[Json], bool]:
+    return lambda call: (call.get("part") or call["key"]).startswith(prefix)
+
+
 RELEASED = {"replaces": [], "revisions": [], "covers": [], "changes": 0}
 PLANTED: dict[str, Plant] = {
     "P1 patches": lose_shift,
@@ -310,6 +345,21 @@ PLANTED: dict[str, Plant] = {
     "P3 deep reads": stale_components,
     "P2 one hash": lambda r: [it.update(hash="0") for it in r.of("hash")],
     "dead neighbour": change("neighbour", ready=False),
+    "an old part is not new": every("glance", has_part("OLD/"), shown="absent"),
+    "an old retry counts once": old_retries_act,
+    "needs no archive": change("order", has_part("OLD/"), problem="archive-stalled"),
+    "archives are whole": change("archive-command", exit=3),
+    "plants drop": lambda r: first(r, "archive-command") and status(r)["archive"].update(floor_era=0),
+    "let go is not good": every("glance", has_part("SPENT/"), shown="in-work"),
+    "let go comes back": every("glance", has_part("SPENT/"), problem="deferred"),
+    "tablets let go": every("glance", has_part("SPENT/"), problem=None),
+    "files count once": load_twice,
+    "lot stops releases": release_lots,
+    "lot applied": forget_lot_holds,
+    "lot held": forget_lot_holds,
+    "lot spares the rest": lambda r: lot_holds(r)[0].update(having={"heat": "another"}),
+    "a dry run writes nothing": lambda r: first(r, "dry") and r.trails[RECALLS][0].update(by="dry"),
+    "a dry run is true": every("dry", bool, changes=[]),
 }
 
 

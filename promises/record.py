@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+LOGGED = {"cut": "what is lost must come from peers", "serving": "INFO serving", "let-go": "let go of old history"}
 
 
 @dataclass
@@ -45,18 +46,10 @@ def reopenings(log: Path) -> Iterator[Json]:
             starts, is_opening = [], False
 
 
-def cuts(log: Path) -> Iterator[Json]:
-    """Each time that a plant cut its log, at any start."""
+def logged(log: Path, kind: str) -> Iterator[Json]:
     for line in log.read_text(errors="replace").splitlines():
-        if "what is lost must come from peers" in line:
-            yield {"is": "cut", "node": log.stem, "t": datetime.fromisoformat(line.split()[0]).timestamp()}
-
-
-def servings(log: Path) -> Iterator[Json]:
-    """Each start that got as far as serving."""
-    for line in log.read_text(errors="replace").splitlines():
-        if "INFO serving" in line:
-            yield {"is": "serving", "node": log.stem, "t": datetime.fromisoformat(line.split()[0]).timestamp()}
+        if LOGGED[kind] in line:
+            yield {"is": kind, "node": log.stem, "t": datetime.fromisoformat(line.split()[0]).timestamp()}
 
 
 def load(folder: Path) -> Record:
@@ -66,6 +59,6 @@ def load(folder: Path) -> Record:
             for line in map(json.loads, file):
                 groups[line[key]].append(line)
     record.events["reopened"] = [event for log in sorted(folder.glob("plant-*.log")) for event in reopenings(log)]
-    record.events["cut"] = [event for log in sorted(folder.glob("plant-*.log")) for event in cuts(log)]
-    record.events["serving"] = [event for log in sorted(folder.glob("*.log")) for event in servings(log)]
+    for kind in LOGGED:
+        record.events[kind] = [event for log in sorted(folder.glob("*.log")) for event in logged(log, kind)]
     return Record(dict(record.events), dict(record.trails))

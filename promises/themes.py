@@ -18,11 +18,16 @@ class Theme:
     named_keepers: bool = False  # Each plant names one to three with --keeper.
     power: bool = False  # Most kills are power losses.
     clocks: bool = False  # Wall clocks jump by whole hours, both ways.
+    archives: bool = False  # Plants drop history into two folders, to stay within 32 MiB.
+    budgets: bool = False  # Tablets let go of history, to stay within 4 MiB.
+    lots: bool = False  # Lots are made and recalled.
+    seconds: float = 40  # Of load and faults.
     frayed: float = 0.25
     aimed: dict[str, float] = field(default_factory=dict)
     once: tuple[str, ...] = ()
 
 
+ERAS = ("age", "dead_archives", "long_absence")
 THEMES = {
     "mixed": Theme(aimed={"kill_during_import": 0.3}, once=("dead_neighbour",)),
     "lost-cause": Theme(aimed={"lost_cause": 0.7, "carried_away": 0.4}),
@@ -71,5 +76,13 @@ THEMES = {
     "webbed-no-loss": Theme(webbed=True, plant_losses=(0,), disk_trouble=0.2, troubles=("slow_disk",)),
     "power": Theme(power=True, plant_losses=(0,), aimed={"kill_during_import": 0.3, "flicker": 0.8, "join": 0.15}),
     "power-and-loss": Theme(power=True, aimed={"flicker": 0.6, "lost_cause": 0.4, "carried_away": 0.4, "retire": 0.2}),
+    "eras": Theme(archives=True, seconds=90, aimed={"lost_cause": 0.2, "join": 0.1}, once=ERAS),
+    "eras-power": Theme(archives=True, seconds=90, power=True, plant_losses=(0, 1), aimed={"flicker": 0.5}, once=ERAS),
+    "budgets": Theme(budgets=True, seconds=60, aimed={"carried_away": 0.3, "restore_tablets": 0.2}, once=("age",)),
+    "budgets-power": Theme(budgets=True, seconds=60, power=True, aimed={"flicker": 0.6}, once=("age",)),
+    "lots": Theme(lots=True, aimed={"lost_cause": 0.2, "restores_across_a_split": 0.2}),
+    "years": Theme(
+        archives=True, budgets=True, lots=True, seconds=90, sites=2, named_sites=True, once=(*ERAS, "destroy_site")
+    ),
     "clocks": Theme(clocks=True, aimed={"lost_cause": 0.3, "join": 0.15, "retire": 0.15}),
 }

@@ -1,0 +1,80 @@
+"""docs/archive.md and a tablet's disk budget: what a node has dropped is never taken for new, absent or good."""
+
+from collections import Counter, defaultdict
+
+from checking import Judge, place, true_time
+from record import Json
+
+GOOD = ("in-work", "released")
+
+
+def glances(judge: Judge) -> None:
+    losses = judge.losses
+    for call in judge.record.of("glance"):
+        first, shown = call["first"], call["shown"]
+        told = f"the {call['view']} of {place(call)} gives {shown or call.get('error')}"
+        is_own = (call["node"], call["life"]) == (first["node"], first["life"])
+        is_synced = call.get("synced_life") == call["life"]
+        is_wrong = shown == "absent" or call["is_bad"] and shown in GOOD
+        if first["node"].startswith("plant"):
+            has_spread = not losses.shown(first) and losses.spread_by(first["t1"]) < (call.get("synced") or call["t0"])
+            if shown and (is_own or has_spread and (is_synced or call["node"].startswith("plant"))):
+                judge.demand("an old part is not new", not is_wrong, told)
+        elif is_own and call["code"]:
+            judge.demand("let go is not good", not is_wrong or (call["view"], shown) == ("listing", "absent"), told)
+            if is_synced:
+                judge.demand("let go comes back", call.get("problem") != "deferred", told)
+
+
+def retries(judge: Judge) -> None:
+    """Once an order has spread, its retry gets the first answer at any plant, and nothing is written."""
+    firsts = {it["key"]: it for it in judge.record.answered("order") if not it["retry"]}
+    for retry in (it for it in judge.record.of("order") if it["retry"] and it["key"].startswith("OLD/")):
+        first, lane = firsts[retry["key"]], judge.lanes[retry["key"]]
+        if not judge.losses.shown(first) and (spread := judge.losses.spread_by(first["t1"])) < retry["t0"]:
+            receipts = [it for it in lane.among(lane.kinds["receipt"]) if it["key"] == retry["key"]]
+            is_once = all(true_time(judge, receipt["at"]) < spread for receipt in receipts)
+            answers = [{key: it[key] for key in ("verdict", "tick", "bases")} for it in answered(first, retry)]
+            is_same = len(receipts) > 1 or answers[0] == answers[-1]
+            judge.demand("an old retry counts once", is_once and is_same, f"{place(retry)}: {answers}")
+
+
+def answered(*calls: Json) -> list[Json]:
+    return [call["answer"] for call in calls if call["answer"]]
+
+
+def archives(judge: Judge) -> None:
+    for command in judge.record.of("archive-command"):
+        judge.demand("archives are whole", command["exit"] == 0, str(command))
+    for status in (status for status in judge.rest["statuses"] if status.get("archive")):
+        archive = status["archive"]
+        has_dropped = archive["floor_era"] and archive["store_bytes"] <= archive["budget_bytes"]
+        judge.demand("plants drop", has_dropped and not archive["stalled"], f"{status['node']} ends with {archive}")
+    for order in judge.record.of("order") if judge.has_archives else []:
+        is_new = order["key"].startswith("OLD/") and not order["retry"]
+        if is_new or all(step["kind"] == "hold" and "expect" not in step for step in order["steps"]):
+            told = f"{place(order)}: {order.get('error')}"
+            judge.demand("needs no archive", order.get("problem") != "archive-stalled", told)
+
+
+def budgets(judge: Judge) -> None:
+    loads = defaultdict(list)
+    for load in judge.record.of("load"):
+        loads[load["part"]].append(load)
+    for part, calls in loads.items():
+        rows = Counter(line["characteristic"] for line in judge.lanes[part].lines)
+        due = max((it["rows"] for it in calls if it["code"] == 200 and not judge.losses.shift(it)), default=0)
+        is_once = max(rows.values(), default=0) <= len({call["life"] for call in calls})
+        is_whole = all(rows[f"R{n}"] for n in range(due))
+        judge.demand("files count once", is_once and is_whole, f"{part} has {dict(rows)}, of {due} rows")
+    if loads:
+        refused = {
+            it["node"]
+            for it in judge.record.of("glance")
+            if it.get("problem") == "deferred" and it["node"] == it["first"]["node"]
+        }
+        judge.demand("tablets let go", refused, "no tablet was seen to let go of a part")
+        for status in (status for status in judge.rest["statuses"] if status.get("budget")):
+            budget = status["budget"]
+            is_within = budget["used_bytes"] <= budget["budget_bytes"] or budget["over"]
+            judge.demand("tablets let go", is_within, f"{status['node']} ends with {budget}")
