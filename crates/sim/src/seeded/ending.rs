@@ -63,6 +63,7 @@ impl Run {
         // A running node does not see a flip in a file that it has mapped, and that step may have restarted one.
         self.find_flipped_bits();
         self.check_promptness();
+        self.fetch_long_lists();
         self.check.check_recalls(&self.world);
         self.check.check_lots(&self.world);
         self.check.check_stated(&self.world);

@@ -11,6 +11,7 @@ mod filling;
 mod forgery;
 mod leaving;
 mod loads;
+mod long_lists;
 mod lost_cause;
 mod lots;
 mod mending;
