@@ -223,6 +223,24 @@ def beside(call: Json, split: Json) -> set[str]:
     return {name.removesuffix("-clone") for name in split["side" if call["node"] in split["side"] else "rest"]}
 
 
+def needs_touch(order: Json) -> bool:
+    return releases(order) and not order.get("allow_stale")
+
+
+def is_in_the_way(judge: Judge, release: Json) -> bool:
+    """Whether an order that needs no touch may have waited a second behind this one, at any remove."""
+
+    def parts(order: Json) -> set[str]:
+        return {step[field] for step in order["steps"] for field in ("part", "assembly") if field in step}
+
+    there = (order for order in judge.record.of("order") if order["node"] == release["node"])
+    others = [order for order in there if release["t0"] < order["t1"] and order["t0"] < release["t1"] - 0.9]
+    blocked = parts(release)
+    while more := {part for order in others if parts(order) & blocked for part in parts(order)} - blocked:
+        blocked |= more
+    return release in others and any(parts(order) & blocked and not needs_touch(order) for order in others)
+
+
 def blind(judge: Judge) -> None:
     seen = defaultdict(list)
     for lane, call, entries in sights(judge):
@@ -253,7 +271,8 @@ def blind(judge: Judge) -> None:
             judge.demand("P9 over half", 2 * len(heard) > len(plants), f"{place(order)} heard {heard} of {plants}")
     for order in judge.record.of("order"):
         if order.get("problem") == "out-of-touch":
-            right = releases(order) and not order.get("allow_stale") and 29.5 < order["t1"] - order["t0"] < 40
+            waited = order["t1"] - order["t0"]
+            right = needs_touch(order) and waited < 40 and (waited > 29.5 or is_in_the_way(judge, order))
             judge.demand(
                 "P9 out-of-touch", right, f"{place(order)} was refused after {order['t1'] - order['t0']:.1f} s"
             )

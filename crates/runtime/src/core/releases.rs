@@ -15,6 +15,9 @@ use twinlaw_store::Verified;
 const WAIT_MS_MAX: u64 = 30_000;
 /// A new release goes to a tick after this long even if the others have not been heard, since it may have a receipt already.
 const FIRST_WAIT_MS_MAX: u64 = 300;
+/// While the plant is out of touch, a release is refused early once another kind of order has waited so long behind it.
+const IN_THE_WAY_MS_MAX: u64 = 1_000;
+const IN_THE_WAY_LOOK_MS: u64 = 250;
 
 /// Reads the steady clock from inside a job, which may run long after the core has started it.
 #[derive(Clone)]
@@ -47,11 +50,13 @@ pub(super) struct Releases {
     due: BTreeSet<(u64, Ticket)>,
     /// When the plant was last out of touch while one waited.
     out_of_touch_ms: Option<u64>,
+    /// When to look again for those that are in the way.
+    look_ms: Option<u64>,
 }
 
 impl Releases {
     pub fn wake_ms(&self) -> Option<u64> {
-        self.due.first().map(|(due_ms, _)| *due_ms)
+        self.due.first().map(|(due_ms, _)| self.look_ms.map_or(*due_ms, |look_ms| look_ms.min(*due_ms)))
     }
 }
 
@@ -89,7 +94,7 @@ impl Core {
 
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
         let since_ms = submitted.since_ms;
-        if self.now.steady_ms >= since_ms + WAIT_MS_MAX
+        if (submitted.is_in_the_way || self.now.steady_ms >= since_ms + WAIT_MS_MAX)
             && let unheard @ [_, ..] = &self.out_of_touch_with()[..]
         {
             let detail = format!(
@@ -124,14 +129,21 @@ impl Core {
         let (now_ms, is_in_touch, lease) = (self.now.steady_ms, self.is_in_touch(), self.exchange.touch_lease());
         let (releases, queue) = (&mut self.plant.releases, &mut self.plant.queue);
         releases.out_of_touch_ms = releases.out_of_touch_ms.max((!is_in_touch).then_some(now_ms));
+        let mut in_the_way = Vec::new();
+        if is_in_touch {
+            releases.look_ms = None;
+        } else if releases.look_ms <= Some(now_ms) {
+            releases.look_ms = Some(now_ms + IN_THE_WAY_LOOK_MS);
+            in_the_way = queue.mark_in_the_way(now_ms.saturating_sub(IN_THE_WAY_MS_MAX));
+        }
         let is_heard = |(came_ms, _): &&(u64, Ticket)| {
             is_in_touch && lease.as_ref().is_none_or(|lease| lease.is_newer_than(*came_ms))
         };
         loop {
             let is_due = |(due_ms, _): &&(u64, Ticket)| *due_ms <= now_ms;
             let next = releases.asked.first().filter(is_heard).or(releases.due.first().filter(is_due));
-            let Some(ticket) = next.map(|(_, ticket)| *ticket) else { return };
-            let (came_ms, due_ms) = releases.waiting.remove(&ticket).expect("the sets follow the map");
+            let Some(ticket) = next.map(|(_, ticket)| *ticket).or_else(|| in_the_way.pop()) else { return };
+            let Some((came_ms, due_ms)) = releases.waiting.remove(&ticket) else { continue };
             releases.asked.remove(&(came_ms, ticket));
             releases.due.remove(&(due_ms, ticket));
             if let Some(submitted) = queue.wake(ticket, now_ms) {

@@ -25,6 +25,8 @@ pub(super) struct Unanswered {
     lists: BTreeSet<Vec<WriterId>>,
     /// When it was last sent a hold on each part.
     holds_ms: BTreeMap<String, u64>,
+    /// When it was sent which order.
+    sent: Vec<(u64, usize)>,
 }
 
 fn steps_of(order: &Value) -> impl Iterator<Item = &Value> {
@@ -175,6 +177,20 @@ impl Run {
         parts.filter_map(|part| self.work.unanswered[&plant].holds_ms.get(part.as_str()?)).any(|ms| *ms >= sent_ms)
     }
 
+    /// Whether an order that needs no touch came behind this one a second ago or more, at any remove.
+    fn is_in_the_way(&self, plant: NodeId, turn: usize) -> bool {
+        let mut blocked = BTreeSet::new();
+        self.work.unanswered[&plant].sent[turn..].iter().any(|(sent_ms, index)| {
+            let order = &self.work.orders[*index];
+            let parts =
+                || steps_of(order).flat_map(|step| [&step["part"], &step["assembly"]]).filter_map(Value::as_str);
+            let is_behind = blocked.is_empty() || parts().any(|part| blocked.contains(part));
+            blocked.extend(parts().filter(|_| is_behind));
+            let needs_touch = steps_of(order).any(|step| step["kind"] == "release") && order["allow_stale"] != true;
+            is_behind && !needs_touch && sent_ms + 990 <= self.world.now_ms()
+        })
+    }
+
     fn send_order(&mut self, plant: NodeId, index: usize) {
         tracing::info!(ms = self.world.now_ms(), "{plant} gets {}", self.work.orders[index]);
         let (key, sent_ms) = (key_id(&index.to_string()), self.world.now_ms());
@@ -185,6 +201,8 @@ impl Run {
         let may_be_busy = !is_hold && self.is_held_up(plant);
         let unanswered = self.work.unanswered.entry(plant).or_default();
         unanswered.add(1, sent_ms);
+        let turn = unanswered.sent.len();
+        unanswered.sent.push((sent_ms, index));
         let holds = steps_of(&self.work.orders[index]).filter(|step| step["kind"] == "hold");
         unanswered.holds_ms.extend(holds.filter_map(|step| Some((step["part"].as_str()?.to_owned(), sent_ms))));
         if self.world.is_running(plant) {
@@ -200,7 +218,8 @@ impl Run {
                     run.maybe_strike(plant);
                 }
                 Err(error) if error.kind() == Code::OutOfTouch => {
-                    run.check.check_out_of_touch(plant, key, sent_ms, run.world.now_ms());
+                    let is_in_the_way = run.is_in_the_way(plant, turn);
+                    run.check.check_out_of_touch(plant, key, sent_ms, run.world.now_ms(), is_in_the_way);
                 }
                 Err(error) if error.kind() == Code::Busy && may_be_busy => {}
                 Err(error)

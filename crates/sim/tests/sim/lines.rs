@@ -62,14 +62,27 @@ fn no_order_passes_a_release_that_waits_to_be_in_touch() {
 }
 
 #[test]
-fn a_hold_behind_releases_that_are_refused_waits_no_longer_than_the_last_of_them() {
-    let (mut world, plant, _) = fleet::<4>();
-    world.isolate(&[plant]);
-    let began_ms = world.now_ms();
-    let releases = [(); 3].map(|()| world.begin_order(plant, &release()));
-    world.order(plant, &hold("A")).unwrap();
-    assert_eq!((world.now_ms() - began_ms) / 1_000, 30);
-    releases.into_iter().for_each(|it| assert_eq!(world.wait(it).unwrap_err().kind(), Code::OutOfTouch));
+fn a_plant_that_is_out_of_touch_refuses_the_releases_that_hold_up_another_order() {
+    for follower in
+        [hold("B"), order("next", json!({"kind": "revise", "part": "B", "revision": "1", "characteristics": []}))]
+    {
+        let (mut world, plant, _) = fleet::<4>();
+        world.isolate(&[plant]);
+        world.run_for(10_000);
+        let began_ms = world.now_ms();
+        let [apart, releases @ ..] = [&["C"][..], &["A"], &["A", "B"], &["B"]].map(|parts| {
+            let steps = Vec::from_iter(parts.iter().map(|part| json!({"kind": "release", "part": part})));
+            world.begin_order(
+                plant,
+                &json!({"key": format!("r{}", parts.concat()), "by": "quality", "steps": steps}).to_string(),
+            )
+        });
+        world.order(plant, &follower).unwrap();
+        releases.into_iter().for_each(|it| assert_eq!(world.wait(it).unwrap_err().kind(), Code::OutOfTouch));
+        assert_eq!((world.now_ms() - began_ms) / 1_000, 1);
+        world.heal();
+        world.wait(apart).unwrap();
+    }
 }
 
 #[test]

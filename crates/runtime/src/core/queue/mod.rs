@@ -54,6 +54,8 @@ pub(super) struct Submitted {
     pub was_out_of_touch: bool,
     /// It has waited for history, or behind an order that did or was warmed, and the machine may have been paused meanwhile.
     pub must_ask_again: bool,
+    /// Another order, which needs no touch, has waited too long behind it.
+    pub is_in_the_way: bool,
     /// The spreading suffixes that were last hurried for it.
     pub hurried: Vec<LogPosition>,
     /// What has been fetched for it from the archive.
@@ -174,6 +176,7 @@ impl Queue {
             since_ms: now_ms,
             was_out_of_touch: false,
             must_ask_again: false,
+            is_in_the_way: false,
             hurried: Vec::new(),
             pins: Default::default(),
             ticket: self.tickets,
@@ -206,6 +209,19 @@ impl Queue {
         let parts = order.into_iter().flat_map(WaitingOrder::lines);
         let mut behind = parts.flat_map(|part| self.lines.range((*part, ticket)..=(*part, Ticket::MAX)));
         behind.any(|(_, other)| self.entries[other].submitted.order.is_hold())
+    }
+
+    /// Marks and lists the orders that hold up, at any remove, one that needs no touch and came by `came_ms`.
+    pub fn mark_in_the_way(&mut self, came_ms: u64) -> Vec<Ticket> {
+        let (mut wanted, mut marked) = (BTreeSet::<u64>::new(), Vec::new());
+        for (ticket, Entry { submitted, .. }) in self.entries.iter_mut().rev() {
+            submitted.is_in_the_way = submitted.order.lines().iter().any(|part| wanted.contains(part));
+            marked.extend(submitted.is_in_the_way.then_some(*ticket));
+            if submitted.is_in_the_way || (!submitted.order.needs_touch() && submitted.since_ms <= came_ms) {
+                wanted.extend(submitted.order.lines());
+            }
+        }
+        marked
     }
 
     /// Makes room for others, and lets those behind them go on. A hold is kept, unless its token has been removed.
