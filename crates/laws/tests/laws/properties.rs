@@ -11,7 +11,8 @@ use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Receipt, Share, 
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
 use twinlaw_laws::testing::{History, doubting};
 use twinlaw_laws::{
-    Archive, Lanes, Laws, Order, Past, Since, Stamp, State, judge_by, reading, replay, replay_at, since, trail,
+    Archive, Lack, Lanes, Laws, Order, Past, Since, Stamp, State, ToDo, judge_by, parse_patches, reading, replay,
+    replay_at, since, trail,
 };
 
 /// `LAWS_SEEDS=20000 cargo test --release` tries more.
@@ -454,4 +455,36 @@ fn rows_with_marks_are_sifted_only_while_none_has_a_copy() {
             assert_eq!(sifted.status(), plant.status(P), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_value_that_passes_ends_its_to_do_and_each_verdict_is_the_readings() {
+    let mut done = BTreeSet::new();
+    for seed in seeds(150) {
+        let mut whole = history(seed, 60).whole;
+        for part in Vec::from_iter(whole.parts().map(str::to_owned)) {
+            let wanted = |site: &Site| site.state(&part).to_do().into_iter().filter(|it| it.why != Lack::Unjudged);
+            for ToDo { characteristic, sample, why } in wanted(&whole) {
+                let reading = whole.reading(&part);
+                let mut lines = reading["revisions"][0]["characteristics"].as_array().into_iter().flatten();
+                let lower =
+                    lines.find(|it| it["characteristic"] == *characteristic).and_then(|it| it["lower"].as_str());
+                let line = serde_json::json!({
+                    "kind": "measure", "part": part, "characteristic": characteristic, "sample": sample,
+                    "value": lower.unwrap_or("1"), "verdict": "pass",
+                });
+                let (state, drafts) = (whole.state(&part), parse_patches(line.to_string().as_bytes()).unwrap());
+                let verdict = drafts[0].verdict(&state, drafts[0].check(&state).unwrap().as_ref());
+                whole.record(&line.to_string());
+                let result = &whole.reading(&part)["measurements"][&characteristic]["result"];
+                assert_eq!(*result, serde_json::json!(verdict), "seed {seed}: {line}");
+                if result == "pass" {
+                    let left = wanted(&whole).find(|it| it.characteristic == characteristic && it.sample == sample);
+                    assert_eq!(left, None, "seed {seed}: {line}");
+                    done.insert(why);
+                }
+            }
+        }
+    }
+    assert_eq!(done.len(), 4, "{done:?}");
 }
