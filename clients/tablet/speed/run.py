@@ -35,7 +35,7 @@ def prepare(shop: Shop) -> None:
         shop.plan(*parts, lines=lines)
     files = [values(FEW[:1], 20)] * REPEATS + [values(MANY, 125)]
     for number, rows in enumerate(files):
-        text = "".join(f"{','.join(row)},2026-03-02T07:{number:02}:09Z\n" for row in rows)
+        text = "".join(f"{','.join(row)},{1990 + number}-03-02T07:05:09Z\n" for row in rows)
         (shop.folder / f"{number}.csv").write_text(f"Serial,Characteristic,Value,Time\n{text}")
 
 
@@ -108,7 +108,7 @@ def main() -> None:
                 assert shop.plant.reading(MANY[-1])["measurements"]["C124"]["count"] == 2
     print("| call", *times, sep=" | ", end=" |\n")
     for name in times["Python"]:
-        print(f"| {name}", *(f"{statistics.median(it[name]):.3g}" for it in times.values()), sep=" | ", end=" |\n")
+        print(f"| {name}", *(f"{statistics.median(it[name]):.2f}" for it in times.values()), sep=" | ", end=" |\n")
 
 
 if __name__ == "__main__":
