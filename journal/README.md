@@ -62,6 +62,7 @@ For a first look, read these in order:
 - [Ticks are spaced, and bundled for far plants](tick-spacing.md)
 - [The wait for a tick follows the fleet's rate of ticks](tempo.md)
 - [What an order costs at the largest plant](order-cost.md)
+- [A second try at a cheaper order](cheaper-orders.md)
 - [The waits on an order's way](waits-of-an-order.md)
 - [An idle node rests](resting.md)
 
@@ -99,6 +100,7 @@ For a first look, read these in order:
 - [The slowest plant sets every p99](the-slowest-plant.md)
 - [Pulls count bytes, and all plants pull in one order](bytes-in-flight.md)
 - [No scheduler: a pool for each class, and the kernel's idle class](idle-class.md)
+- [Why a storm refused orders](storm-refusals.md)
 - [A hub on a slow line](slow-hub.md)
 
 ## Tablets and work lists

@@ -61,7 +61,7 @@ One checked storm on the reference fleet, at `497ea600`, took 42.9 s. Saving had
 and 4.6% of all orders were refused. Their retries took receipts' p99 to 13.9 s, which is far worse than under the scheduler.
 
 We had dropped the scheduler's feedback along with its allowance, though [an earlier trial](shift-change-speed.md#8-the-whole-storm) had shown that a shift's packets and commit have no priority.
-A plant that is about half way to refusing orders now pulls only two shifts at a time, besides those that orders wait for. That should trade some of the storm's length for the refusals. It was not timed when it went in.
+A plant that is about half way to refusing orders then pulled only two shifts at a time. That was not enough, and [has been replaced](storm-refusals.md).
 
 ## Strain
 

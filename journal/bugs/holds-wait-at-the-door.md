@@ -9,4 +9,8 @@ The oldest was meant to go in every 5 ms. But it went in once each time that the
 
 **Test.** `a_hold_and_a_read_pass_other_orders_at_a_swamped_plant`.
 
+**Measured.** In a storm on a loaded machine, holds' p99 was 1.2, 1.8 and 1.8 s, against 4.0 s in one run before.
+In a plain overload it has a cost. With one core at two to four times its capacity, holds' p99 rose from 0.25 to 0.40 s to about 0.9 s, in three runs each. None of those runs met the fault.
+`overload_goodput` fell from 1.5 and 1.6 of the peak to 1.0, in two runs each.
+
 **What is left.** Nothing shows through TLS. A remote client that must place holds in an overload should keep its connection open.
