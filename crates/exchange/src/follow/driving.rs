@@ -374,12 +374,14 @@ impl Follower {
         let answered = answered.map(|it| (it.list.clone(), it.carried.clone()));
         let Some(sequel) = self.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
         let first_ms = node.tuning().list_retry_ms;
+        let mut is_overtaken = false;
         if let Some((list, carried)) = answered {
             node.link_ids(|_| true).into_iter().for_each(|link| self.end_back_off(link, first_ms));
             if node.link(id).is_some_and(|link| link.peer_whole || link.peer.role() == Role::Plant) {
                 self.note_closed(&list);
                 self.on_level_with_whole(node, &list);
                 self.on_earlier_list_served(node, &list);
+                is_overtaken = !self.is_last_asked(&list) || !Arc::ptr_eq(node.list(), &node.host().work_list());
             }
             let may_have_loose = |link: &Link| link.peer_whole || link.peer_loose != 0;
             if !carried.is_empty() && node.tablet_at(id).is_some() && may_have_loose(&node.links()[&id]) {
@@ -419,6 +421,8 @@ impl Follower {
         match sequel {
             Sequel::AskAgain if !is_hopeless => self.ask_at(id, 0),
             Sequel::Restate => {}
+            // The answer has settled no part that had joined, so the exchange needs another.
+            Sequel::Nothing if is_overtaken => {}
             _ => opening.followed = true,
         }
         if is_hopeless {

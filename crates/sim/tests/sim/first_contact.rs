@@ -48,3 +48,30 @@ fn each_lane_that_differs_is_found_and_costs_only_its_group() {
     assert_eq!((synced.sent, synced.received), (1, 3));
     names.iter().for_each(|part| assert_eq!(world.read(tablet, part), world.read(plant, part)));
 }
+
+#[test]
+fn a_sync_settles_the_parts_that_joined_before_it_though_another_link_asks_for_a_later_list() {
+    for gap_ms in (80..360).step_by(4) {
+        let mut world = World::new(gap_ms);
+        let north = world.add_plant("north", &[]);
+        let south = world.add_plant("south", &[north]);
+        world.run_until_quiet();
+        let [tablet, writer] = ["tablet", "writer"].map(|name| world.add_tablet(name, &[]));
+        for list in [&["A", "B"][..], &["A"]] {
+            world.record(writer, &count("B")).unwrap();
+            world.follow(tablet, list).unwrap();
+            [writer, tablet].into_iter().for_each(|node| _ = world.sync(node, north).unwrap());
+        }
+        world.set_distance(tablet, north, 20);
+        world.slow_down(tablet, 60);
+        world.slow_down(south, 500);
+        world.follow(tablet, &["A", "B"]).unwrap();
+        assert_eq!(world.replica(tablet).unsynced_parts(), ["B"]);
+        let sync = world.begin_sync(tablet, north);
+        world.run_for(gap_ms);
+        world.follow(tablet, &["A", "B", "C"]).unwrap();
+        let _later = world.begin_sync(tablet, south);
+        world.wait(sync).unwrap();
+        assert_eq!(world.replica(tablet).unsynced_parts(), [""; 0], "after {gap_ms} ms");
+    }
+}
