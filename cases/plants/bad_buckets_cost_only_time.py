@@ -4,8 +4,6 @@ Two plants drop their oldest parts into two buckets. While one bucket is bad, ol
 trouble. While both are, an old part is refused, and holds and new parts still reach a tablet.
 """
 
-# run: by hand
-
 import json
 
 import twin

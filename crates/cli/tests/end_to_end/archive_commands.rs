@@ -1,8 +1,8 @@
 //! `twinlaw archive`, on what a real plant has archived.
 
-use crate::harness::{PATIENCE, Site, eventually, hold, measure, revise};
+use crate::harness::{Node, PATIENCE, Site, converge, eventually, hold, measure, revise};
 use base64::Engine;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Place};
 
@@ -29,6 +29,16 @@ fn open(site: &Site, name: &str) -> Arc<dyn Place> {
     twinlaw_places::open(name, &site.environment.iter().cloned().collect(), PATIENCE).unwrap()
 }
 
+/// It is more than an era's worth.
+fn add_photo(tablet: &Node, plant: &Node, seed: u64) {
+    let mut photo = vec![0; 1 << 20];
+    fastrand::Rng::with_seed(seed).fill(&mut photo);
+    let base64 = base64::engine::general_purpose::STANDARD.encode(photo);
+    let attachment = json!({"name": "a.png", "type": "image/png", "base64": base64});
+    tablet.record(&[json!({"kind": "note", "part": "SN-2", "text": "", "attachment": attachment})]);
+    tablet.sync(plant).json();
+}
+
 /// Makes two tests of each function: one in folders, and one in buckets.
 macro_rules! in_each_kind_of_place {
     ($($test:ident),*) => {
@@ -43,6 +53,7 @@ macro_rules! in_each_kind_of_place {
 
 in_each_kind_of_place!(
     a_race_for_a_name_has_one_winner,
+    a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other,
     an_archive_is_listed_verified_mended_and_exported_from_with_no_node
 );
 
@@ -87,12 +98,7 @@ fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node(new_place
     lyon.accept("hold", hold("SN-1", "H-1"));
     bay.record(&[measure("SN-1", "bore", "10.2")]);
     for era in 1..=3 {
-        let mut photo = vec![0; 700_000];
-        fastrand::Rng::with_seed(era).fill(&mut photo);
-        let base64 = base64::engine::general_purpose::STANDARD.encode(photo);
-        let attachment = json!({"name": "a.png", "type": "image/png", "base64": base64});
-        bay.record(&[json!({"kind": "note", "part": "SN-2", "text": "", "attachment": attachment})]);
-        bay.sync(&lyon).json();
+        add_photo(&bay, &lyon, era);
         eventually("the era is attested", || (lyon.status()["archive"]["era"].as_u64() >= Some(era)).then_some(()));
     }
     let reading = site.run("read --data lyon SN-1 --json").ok();
@@ -127,4 +133,48 @@ fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node(new_place
     site.run(&format!("archive export {new} --data auditor SN-1 --output part")).ok();
     assert_eq!(site.run(&format!("replay part --fleet {}", site.fleet_id)).ok(), reading);
     site.run(&format!("archive export {new} --data auditor SN-9 --output none")).fails(&["SN-9"]);
+}
+
+fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(new_places: NewPlaces) {
+    let mut site = Site::new();
+    let [lost, kept, new] = new_places(&mut site).map(|name| format!("--archive {name}"));
+    for name in ["lyon", "graz", "brno", "turin"] {
+        site.run(&format!("enrol fleet --role plant --name {name} --data {name}")).ok();
+    }
+    let (lyon, bay) = (site.serve("lyon", &format!("{lost} {kept} --disk-budget 32MiB")), site.tablet("bay", &[]));
+    let (receipt, reading) = (lyon.accept("hold", hold("SN-1", "H-1")), lyon.reading("SN-1"));
+    let archived = |plant: &Node| {
+        eventually("eras had nearly all of the log", || {
+            let archive = plant.status()["archive"].take();
+            (archive["unarchived_bytes"].as_u64() < Some(1 << 20)).then(|| archive["era"].as_u64())
+        })
+    };
+    (0..20).for_each(|seed| add_photo(&bay, &lyon, seed));
+    let (era, run) = (archived(&lyon), |words: String| site.run(&format!("archive {words} --fleet {}", site.fleet_id)));
+    let listed = || serde_json::from_str::<Value>(&run(format!("list {kept} --json")).stdout).ok();
+    eventually("the last era had a certificate", || (listed()?["latest"].as_u64() >= era).then_some(()));
+    drop((lyon, bay));
+
+    run(format!("mend {kept} {new}")).ok();
+    let options = format!("{kept} {new} --disk-budget 32MiB");
+    // A plant's API is away for a moment as it leaps.
+    let await_leap = |name: &str| {
+        eventually("the plant was ready on the last era", || {
+            let status: Value = serde_json::from_str(&site.run(&format!("status --data {name} --json")).stdout).ok()?;
+            (status["ready"] == true && status["archive"]["floor_era"].as_u64() >= era).then_some(())
+        })
+    };
+    let graz = site.launch("graz", &format!("{options} --start-alone"), &[]);
+    await_leap("graz");
+    site.run("retire --data graz lyon --force").ok();
+    let [brno, turin] = ["brno", "turin"].map(|it| site.launch(it, &format!("{options} --peer {}", graz.address), &[]));
+    ["brno", "turin"].into_iter().for_each(await_leap);
+    add_photo(&site.tablet("dock", &[]), &turin, 20);
+    converge(&[&graz, &brno, &turin]);
+    for plant in [&graz, &brno, &turin] {
+        assert_eq!(plant.reading("SN-1"), reading);
+        assert_eq!(plant.accept("hold", hold("SN-1", "H-1"))["tick"], receipt["tick"]);
+        assert!(archived(plant) > era);
+    }
+    assert!(run(format!("verify {new} --from 2 --to 3")).ok().contains("eras 2 to 3 are whole"));
 }
