@@ -19,9 +19,15 @@ fn folders(site: &mut Site) -> [String; 3] {
 }
 
 fn buckets(site: &mut Site) -> [String; 3] {
-    let server = std::env::var("TWINLAW_TEST_S3").expect(NEEDS_S3);
-    let settings = [("ENDPOINT_URL", &server[..]), ("ACCESS_KEY_ID", "twinlaw"), ("SECRET_ACCESS_KEY", "twinlaw")];
+    let [server, roots] = ["TWINLAW_TEST_S3", "TWINLAW_TEST_S3_CA"].map(|name| std::env::var(name).expect(NEEDS_S3));
+    let settings = [
+        ("ENDPOINT_URL", &server[..]),
+        ("CA_BUNDLE", &roots),
+        ("ACCESS_KEY_ID", "twinlaw"),
+        ("SECRET_ACCESS_KEY", "twinlaw"),
+    ];
     site.environment = settings.map(|(name, value)| (format!("AWS_{name}"), value.to_owned())).into();
+    site.environment.push(("NO_PROXY".to_owned(), "127.0.0.1".to_owned()));
     ["a", "b", "new"].map(|name| format!("s3://twinlaw/{}/{name}", site.fleet_id))
 }
 
