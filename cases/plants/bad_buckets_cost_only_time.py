@@ -4,6 +4,7 @@ Two plants drop their oldest parts into two buckets. While one bucket is bad, ol
 trouble. While both are, an old part is refused, and holds and new parts still reach a tablet.
 """
 
+import itertools
 import json
 
 import twin
@@ -15,12 +16,15 @@ from twin import Json, Node, need, until
 TROUBLES: tuple[Trouble, ...] = ("hanging", "failing", "lying", "forgetting")
 
 with twin.fleet() as fleet:
-    buckets = Buckets(fleet.root)
+    buckets, photos = Buckets(fleet.root), itertools.count()
     options = ["--archive", "s3://near", "--archive", "s3://far", "--disk-budget", "32MiB"]
     plants = a, b = [fleet.enrol("plant") for _ in range(2)]
 
     def archive(plant: Node) -> Json:
         return plant.status()["archive"]
+
+    def ids(part: str) -> set[str]:
+        return {entry["id"] for entry in a.trail(part)}
 
     def restart_with_no_cache() -> None:
         for plant in plants:
@@ -37,30 +41,24 @@ with twin.fleet() as fleet:
 
     def add_photos(count: int) -> None:
         for _ in range(count):
-            tablet.record([photo("photos", 1 << 20)[0]])
+            tablet.record([photo(f"photo-{next(photos)}", 1 << 20)[0]])
             tablet.sync(a)
 
     restart_with_no_cache()
     tablet = fleet.tablet()
     for part in TROUBLES:
         a.order(revise(part), release(part))
-    readings, end = {part: a.reading(part) for part in TROUBLES}, a.status()["log_bytes"]
-    add_photos(24)
-    until(lambda: all(archive(it)["floor_bytes"] > 2 * end for it in plants), "the old parts are dropped", 180)
+        # So that no two share a page.
+        add_photos(1)
+        until(lambda: archive(a)["unarchived_bytes"] < 1 << 19, "an era is made", 120)
+    before, end = {part: ids(part) for part in TROUBLES}, a.status()["log_bytes"]
+    add_photos(20)
+    until(lambda: all(archive(it)["floor_bytes"] >= end for it in plants), "the old parts are dropped", 180)
     until(lambda: all(archive(it)["store_bytes"] <= 16 << 20 for it in plants), "the plants end dropping", 180)
     buckets.round_trip_s["far"] = 0.05
 
     for trouble in TROUBLES:
         old, new = trouble, f"new-{trouble}"
-        restart_with_no_cache()
-        buckets.trouble = {"near": trouble}
-        until(lambda: a.reading(old), f"an old part is read beside a {trouble} bucket")
-        need(a.reading(old) == readings[old], f"a {trouble} bucket changes a reading")
-        if trouble in ("hanging", "failing"):
-            is_named = lambda: [bool(it["problem"]) for it in archive(a)["places"]] == [True, False]
-            until(is_named, f"the status names the {trouble} bucket")
-        buckets.trouble = {}
-
         restart_with_no_cache()
         buckets.trouble = {"near": trouble, "far": trouble}
         need(attempt(lambda: a.reading(old)).get("code") == "archive-stalled", f"{trouble}: an old part is not refused")
@@ -71,10 +69,13 @@ with twin.fleet() as fleet:
         tablet.follow(old, new)
         until(lambda: attempt(lambda: tablet.sync(a)) and tablet.reading(new)["status"] == "held", "the tablet hears")
         need(attempt(lambda: tablet.sync(a)).get("http") == 503, f"{trouble}: a sync that lacks a part succeeds")
-        buckets.trouble = {}
+        buckets.trouble = {"near": trouble}
         until(lambda: tablet.sync(a), "the tablet gets the old part")
         need(len({json.dumps(node.reading(old)) for node in (a, b, tablet)}) == 1, f"{trouble}: readings differ")
-        need(a.reading(old)["holds"] and len(a.trail(old)) >= 4, f"{trouble}: the hold or the old history is lost")
+        need(a.reading(old)["holds"] and ids(old) > before[old], f"{trouble}: the hold or the old history is lost")
+        if trouble in ("hanging", "failing"):
+            until(lambda: [bool(it["problem"]) for it in archive(a)["places"]] == [True, False], "the status names it")
+        buckets.trouble = {}
 
     buckets.trouble, era = {"near": "hanging"}, archive(a)["era"]
     for more in (1, 2):

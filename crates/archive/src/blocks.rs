@@ -100,6 +100,10 @@ pub struct Blocks {
     strays: Mutex<BTreeSet<ColdBlock>>,
 }
 
+fn lane_key(page: &BlockRef, part: &str) -> Hash {
+    hash(&[&page.hash.0, part.as_bytes()].concat())
+}
+
 impl Blocks {
     pub fn new(fleet: FleetId, name_bytes: usize, other_bytes: usize) -> Blocks {
         let decoded = [name_bytes, other_bytes / 2].map(Cache::new);
@@ -141,7 +145,7 @@ impl Blocks {
     /// A page with at least this part's runs. A lane that `is_long` takes only its own runs from a page. All its pages together
     /// would fit in no cache, so each pass over the lane would decode them again.
     pub(crate) fn page(&self, named: &BlockRef, part: &str, is_long: bool) -> Result<Page> {
-        let key = hash(&[&named.hash.0, part.as_bytes()].concat());
+        let key = lane_key(named, part);
         if let Some(page) = self.lanes.get(key) {
             return Ok(Page::clone(&page));
         }
@@ -153,6 +157,10 @@ impl Blocks {
         let page = Page::parse_lane(body, self.fleet, part)?;
         self.lanes.put(key, Arc::new(page.clone()), ENTRY_BYTES + page.size_bytes());
         Ok(page)
+    }
+
+    pub(crate) fn touch_lane(&self, page: &BlockRef, part: &str) -> Result<()> {
+        self.lanes.get(lane_key(page, part)).map_or_else(|| self.touch(ColdBlock(*page, Use::Other)), |_| Ok(()))
     }
 
     /// Cold unless the block is at hand.

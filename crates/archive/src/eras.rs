@@ -137,7 +137,10 @@ impl Eras {
             Ok(rows)
         };
         let rows = self.in_lane(part, read)?;
-        let pages = rows.iter().map(|row| self.blocks.page(&row.page, part, rows.len() > SHORT_LANE_PAGES));
+        let is_long = rows.len() > SHORT_LANE_PAGES;
+        // A hold must learn at once that such a lane is cold, and not after the pages at hand have been decoded.
+        gather(rows.iter().filter(|_| is_long).map(|row| self.blocks.touch_lane(&row.page, part)))?;
+        let pages = rows.iter().map(|row| self.blocks.page(&row.page, part, is_long));
         Ok(OldLane { part, pages: gather(pages)? })
     }
 

@@ -89,6 +89,23 @@ fn a_wiped_plant_fetches_no_more_from_an_old_fleet_than_from_a_young_one() {
 }
 
 #[test]
+fn plants_that_join_a_lone_one_together_do_not_wait_for_each_others_signatures() {
+    let (mut world, [first]) = fleet();
+    work(&mut world, first, "A", 100);
+    let new = ["b", "c", "d"].map(|name| world.enrol(name, Role::Plant));
+    world.place(&new, Site(0));
+    for plant in new {
+        world.give_archive(plant, &[0, 1], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
+        world.set_peers(plant, &[first]);
+        world.start(plant).unwrap();
+        world.slow_archive(plant, 1_000);
+    }
+    world.slow_archive(first, 1_000);
+    assert_eq!(run_for(&mut world, 30_000), 3);
+    assert_level(&mut world, &new, &["A-0", "A-99"]);
+}
+
+#[test]
 fn nothing_is_dropped_until_two_different_places_have_it() {
     let (mut world, [plant, _]) = fleet_with(&[0, 0], 64 << 10);
     work(&mut world, plant, "A", 30);
