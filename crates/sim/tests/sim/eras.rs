@@ -98,9 +98,12 @@ fn plants_that_join_a_lone_one_together_do_not_wait_for_each_others_signatures()
         world.give_archive(plant, &[0, 1], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
         world.set_peers(plant, &[first]);
         world.start(plant).unwrap();
-        world.slow_archive(plant, 1_000);
+        world.cut_off_from_archive(plant, true);
     }
-    world.slow_archive(first, 1_000);
+    world.cut_off_from_archive(first, true);
+    // Meanwhile they come to count.
+    world.run_for(10_000);
+    world.nodes().into_iter().for_each(|plant| world.cut_off_from_archive(plant, false));
     assert_eq!(run_for(&mut world, 30_000), 3);
     assert_level(&mut world, &new, &["A-0", "A-99"]);
 }
