@@ -16,6 +16,8 @@ use twinlaw_history::{FleetId, Hash};
 /// A stray past this many is forgotten. Whoever needs it asks again.
 const STRAYS_MAX: usize = 4_096;
 const STASHED_AT_ONCE: usize = 1_024;
+/// About sixteen decoded pages, so that no one lane fills the cache.
+const CACHE_BYTES_PER_PAGE: usize = 2 << 20;
 /// What the maps spend on a block.
 const ENTRY_BYTES: usize = 192;
 
@@ -89,6 +91,8 @@ pub struct Blocks {
     pub(crate) kept_name_bytes: usize,
     /// So much of them is kept on disk.
     pub(crate) stashed_name_bytes: u64,
+    /// A lane with no more pages keeps them in the cache whole, where they serve the neighbouring parts too.
+    pub(crate) short_lane_pages: usize,
     /// By [`Use`].
     decoded: [Cache<Hash, Held>; 2],
     /// Single lanes of pages.
@@ -113,6 +117,7 @@ impl Blocks {
             fleet,
             kept_name_bytes: name_bytes / 2,
             stashed_name_bytes: 0,
+            short_lane_pages: other_bytes / CACHE_BYTES_PER_PAGE,
             decoded,
             lanes,
             encoded,

@@ -16,9 +16,6 @@ use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, Height, KeyId, PhotoId, PlanId, SealId, SealNumber, Tip, WriterId};
 
-/// So many pages stay in the cache whole, where they serve the neighbouring parts too.
-const SHORT_LANE_PAGES: usize = 128;
-
 #[derive(Clone)]
 pub struct Eras {
     manifest: Manifest,
@@ -137,7 +134,7 @@ impl Eras {
             Ok(rows)
         };
         let rows = self.in_lane(part, read)?;
-        let is_long = rows.len() > SHORT_LANE_PAGES;
+        let is_long = rows.len() > self.blocks.short_lane_pages;
         // A hold must learn at once that such a lane is cold, and not after the pages at hand have been decoded.
         gather(rows.iter().filter(|_| is_long).map(|row| self.blocks.touch_lane(&row.page, part)))?;
         let pages = rows.iter().map(|row| self.blocks.page(&row.page, part, is_long));

@@ -39,7 +39,8 @@ pub(crate) fn leap_if_asked(
 }
 
 impl Replica {
-    /// For an era that is not held. A merge of directories counts as no more than `era_bytes_max`.
+    /// For an era that is not held. A merge of directories counts as no more than `era_bytes_max`. A tiny era counts as a
+    /// sixteenth of that, since each costs a round trip here, and several to the plant that would serve it.
     pub(super) fn is_far_behind(
         &self,
         archive: &Archive,
@@ -53,7 +54,8 @@ impl Replica {
                 break;
             }
             // An era takes about twice the room of its log.
-            lacked_bytes += era_bytes_max.min(era.objects().map(|(_, size_bytes)| size_bytes).sum::<u64>() / 2);
+            let log_bytes = era.objects().map(|(_, size_bytes)| size_bytes).sum::<u64>() / 2;
+            lacked_bytes += log_bytes.clamp(era_bytes_max / 16, era_bytes_max);
             next = era.previous();
         }
         Ok(lacked_bytes > lag_bytes)

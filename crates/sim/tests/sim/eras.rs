@@ -89,23 +89,40 @@ fn a_wiped_plant_fetches_no_more_from_an_old_fleet_than_from_a_young_one() {
 }
 
 #[test]
-fn plants_that_join_a_lone_one_together_do_not_wait_for_each_others_signatures() {
-    let (mut world, [first]) = fleet();
-    work(&mut world, first, "A", 100);
-    let new = ["b", "c", "d"].map(|name| world.enrol(name, Role::Plant));
-    world.place(&new, Site(0));
-    for plant in new {
-        world.give_archive(plant, &[0, 1], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
-        world.set_peers(plant, &[first]);
-        world.start(plant).unwrap();
-        world.cut_off_from_archive(plant, true);
+fn a_fleet_is_rebuilt_with_new_plants_though_no_signer_of_its_last_era_is_left() {
+    for count in 1..=3 {
+        let (mut world, lost) = fleet::<3>();
+        work(&mut world, lost[0], "A", 100);
+        lost.iter().for_each(|plant| world.wipe(*plant));
+        let new = Vec::from_iter((0..=count).map(|index| world.enrol(&format!("new-{index}"), Role::Plant)));
+        world.place(&new, Site(0));
+        for plant in &new {
+            world.give_archive(*plant, &[0, 1], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
+            world.set_peers(*plant, &new);
+        }
+        world.config(new[0]).start_alone = true;
+        world.start(new[0]).unwrap();
+        assert!((0..300).any(|_| run_for(&mut world, 100) == 1));
+        // So the others count before the first has signed anything, and cannot just fetch all of history through it.
+        world.slow_archive(new[0], 3_000);
+        assert!(world.run_until(30_000, |world| is_ready(world, new[0])));
+        world.cut_off_from_archive(new[0], true);
+        let names = lost.map(|plant| world.identity(plant).enrolment().name().to_owned());
+        let retiring = world.begin(new[0], move |core, reply| core.retire(&names, true, reply));
+        world.wait(retiring).unwrap();
+        new[1..].iter().for_each(|plant| world.start(*plant).unwrap());
+        world.run_for(10_000);
+        world.cut_off_from_archive(new[0], false);
+        assert!(
+            world.run_until(30_000, |world| new[1..].iter().all(|it| world.replica(*it).store().is_to_leap())),
+            "{count}: {:?}",
+            archive(&mut world, new[1])
+        );
+        world.slow_archive(new[0], 0);
+        run_for(&mut world, 30_000);
+        work(&mut world, new[1], "B", 10);
+        assert_level(&mut world, &new, &["A-0", "B-0"]);
     }
-    world.cut_off_from_archive(first, true);
-    // Meanwhile they come to count.
-    world.run_for(10_000);
-    world.nodes().into_iter().for_each(|plant| world.cut_off_from_archive(plant, false));
-    assert_eq!(run_for(&mut world, 30_000), 3);
-    assert_level(&mut world, &new, &["A-0", "A-99"]);
 }
 
 #[test]

@@ -131,7 +131,10 @@ impl Core {
     fn with_era_facts<T>(&self, judge: impl FnOnce(&Facts<'_>) -> T) -> T {
         let (me, snapshot) = (self.replica.identity().enrolment(), self.replica.store().snapshot());
         let counted = self.exchange.counted_plants();
-        let in_reach = self.exchange.plants().filter(|it| it.responsive && it.ready);
+        let answering = |is_ready| {
+            let plants = self.exchange.plants().filter(|it| it.responsive && it.ready == is_ready);
+            plants.map(|it| ((it.enrolment.id(), it.start), it.enrolment.name())).collect()
+        };
         judge(&Facts {
             me: (me.id(), me.name()),
             fleet: Fleet {
@@ -139,7 +142,8 @@ impl Core {
                 has_several_sites: self.has_several_sites(),
                 are_apart: &|a, b| self.are_at_different_sites(a, b),
             },
-            in_reach: in_reach.map(|it| ((it.enrolment.id(), it.start), it.enrolment.name())).collect(),
+            in_reach: answering(true),
+            starting: answering(false),
             is_gone: &|plant| self.exchange.is_gone(plant) || snapshot.is_revoked(plant),
             floor: snapshot.floor().map(|(_, era)| era.into()),
             position: snapshot.position(),

@@ -23,11 +23,11 @@ impl Fleet<'_> {
         names.is_superset(&self.counted) || (names.len() >= ATTESTERS && (spans_sites || !self.has_several_sites))
     }
 
-    /// The same for a plant that lacks the era. It cannot have signed, and may know nothing of sites.
-    pub fn are_enough_without(&self, own: &str, signers: &[Named<'_>]) -> bool {
+    /// The same for a plant that lacks the era. It may know nothing of sites, and no plant that is `lacking` can sign.
+    pub fn are_enough_without(&self, lacking: &[&str], signers: &[Named<'_>]) -> bool {
         let names = BTreeSet::from_iter(signers.iter().map(|(_, name)| *name));
         names.len() >= ATTESTERS
-            || (!names.is_empty() && self.counted.iter().all(|it| *it == own || names.contains(it)))
+            || (!names.is_empty() && self.counted.iter().all(|it| lacking.contains(it) || names.contains(it)))
     }
 
     /// How many turns `me` waits before it attests. The plants that are `able` stand in the order in which they are asked,
@@ -73,9 +73,13 @@ mod tests {
 
     #[test]
     fn a_plant_that_lacks_an_era_needs_three_others_or_all() {
-        assert!(fleet(2).are_enough_without("b", &plants([0])) && fleet(3).are_enough_without("c", &plants([0, 1])));
-        assert!(!fleet(3).are_enough_without("c", &plants([0, 2])) && !fleet(1).are_enough_without("a", &[]));
-        assert!(fleet(6).are_enough_without("f", &plants(0..3)) && !fleet(4).are_enough_without("d", &plants(0..2)));
+        assert!(
+            fleet(2).are_enough_without(&["b"], &plants([0])) && fleet(3).are_enough_without(&["c"], &plants([0, 1]))
+        );
+        assert!(!fleet(3).are_enough_without(&["c"], &plants([0, 2])) && !fleet(1).are_enough_without(&["a"], &[]));
+        assert!(
+            fleet(6).are_enough_without(&["f"], &plants(0..3)) && !fleet(4).are_enough_without(&["d"], &plants(0..2))
+        );
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub(super) struct Facts<'a> {
     pub fleet: Fleet<'a>,
     /// The other plants that are ready, and answer.
     pub in_reach: Vec<(twinlaw_exchange::PlantStart, &'a str)>,
+    /// Those that answer, and are not ready.
+    pub starting: Vec<(twinlaw_exchange::PlantStart, &'a str)>,
     pub is_gone: &'a dyn Fn(WriterId) -> bool,
     pub floor: Option<EraId>,
     pub position: LogPosition,
@@ -93,8 +95,11 @@ impl Turns {
 
     /// The latest era that a plant which lacks it may go on from.
     pub fn trusted(&self, facts: &Facts<'_>) -> Option<EraId> {
+        let has_no_era = |plant| self.words.others.get(plant).is_some_and(|word| word.held == 0);
+        let empty = facts.starting.iter().filter(|(plant, _)| has_no_era(plant)).map(|(_, name)| *name);
+        let lacking = Vec::from_iter(empty.chain([facts.me.1]));
         let is_trusted =
-            |era: &EraId| facts.fleet.are_enough_without(facts.me.1, &signers(&self.certificate(facts, *era)));
+            |era: &EraId| facts.fleet.are_enough_without(&lacking, &signers(&self.certificate(facts, *era)));
         let later = self.words.claimed().map(|it| it.era).filter(|era| Some(*era) > self.attested());
         BTreeSet::from_iter(later).into_iter().rfind(is_trusted).or(self.attested())
     }
@@ -197,7 +202,8 @@ impl Turns {
             let signers = signers(&certificate);
             facts.now_ms >= open.rests_until_ms
                 && !self.words.of(**era).any(|it| it.plant.id() == facts.me.0)
-                && facts.fleet.are_enough(&[&signers[..], &able].concat())
+                // Plants that lack the base cannot become able until some that have it have signed it.
+                && (Some(**era) == self.base(facts.floor) || facts.fleet.are_enough(&[&signers[..], &able].concat()))
                 && facts.has_waited(open.since_ms, facts.fleet.turns_to_attest(facts.me.0, &signers, &able))
         };
         self.open.iter().rev().find(is_due).map(|(era, _)| *era)
