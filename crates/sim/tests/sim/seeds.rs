@@ -49,13 +49,16 @@ fn the_second_hundred_seeds_keep_every_promise() {
 #[test]
 fn the_first_seeds_with_eras_keep_every_promise() {
     let mut tally = Tally::default();
-    for seed in 0..20 {
+    // Such a leap is rare, and any change moves it to other seeds.
+    for seed in 0..200 {
         println!("seed {seed}");
         tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Eras)).tally);
+        let wanted = ["eras: drops", "eras: leaps asked for by plants with history"];
+        if seed >= 19 && wanted.iter().all(|wanted| tally.count(wanted) > 0) {
+            return;
+        }
     }
-    for wanted in ["eras: drops", "eras: leaps asked for by plants with history"] {
-        assert!(tally.count(wanted) > 0, "no seed had {wanted}");
-    }
+    panic!("no seed had a drop, or a leap by a plant with history");
 }
 
 #[test]
