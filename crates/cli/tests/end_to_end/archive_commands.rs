@@ -81,17 +81,26 @@ fn a_race_for_a_name_has_one_winner(new_places: NewPlaces) {
     let mut site = Site::new();
     let [name, ..] = new_places(&mut site);
     let (place, start) = (open(&site, &name), std::sync::Barrier::new(4));
-    for name in (0..4).map(|round| format!("race{round}")) {
+    let (mut names, mut settled) = ((0..).map(|round| format!("race{round}")), 0);
+    // A busy server may fail a request, which then says nothing of who won. A plant tries again too.
+    eventually("four races ended with no failure", || {
+        let name = names.next()?;
         let race = |racer: u8| {
             start.wait();
-            place.put_if_absent(&name, vec![racer].into()).unwrap().then_some(racer)
+            place.put_if_absent(&name, vec![racer].into()).map(|has_won| has_won.then_some(racer))
         };
-        let winners = std::thread::scope(|scope| {
+        let answers = std::thread::scope(|scope| {
             let racers = Vec::from_iter((0..4).map(|racer| scope.spawn(move || race(racer))));
-            Vec::from_iter(racers.into_iter().filter_map(|racer| racer.join().unwrap()))
+            Vec::from_iter(racers.into_iter().map(|racer| racer.join().unwrap().inspect_err(|it| eprintln!("{it}"))))
         });
-        assert_eq!(place.get(&name).unwrap(), winners);
-    }
+        let winners = Vec::from_iter(answers.iter().flatten().flatten().copied());
+        assert!(winners.len() <= 1, "{answers:?}");
+        if answers.iter().all(Result::is_ok) {
+            assert_eq!(place.get(&name).ok()?, winners);
+            settled += 1;
+        }
+        (settled == 4).then_some(())
+    });
 }
 
 fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node(new_places: NewPlaces) {
@@ -180,7 +189,7 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
     for plant in [&graz, &brno, &turin] {
         assert_eq!(plant.reading("SN-1"), reading);
         assert_eq!(plant.accept("hold", hold("SN-1", "H-1"))["tick"], receipt["tick"]);
-        assert!(archived(plant) > era);
+        eventually("eras went on", || (plant.status()["archive"]["era"].as_u64() > era).then_some(()));
     }
     assert!(run(format!("verify {new} --from 2 --to 3")).ok().contains("eras 2 to 3 are whole"));
 }
