@@ -22,7 +22,8 @@ The environment has one set of `AWS_*` variables, and the two archives should be
 So `?settings=NAME` picks a whole second set.
 
 Only the file `id` needs put-if-absent. Some servers accept `If-None-Match` and ignore it, so the first plant writes a trial object twice. SeaweedFS 4.18 had one winner in each of 20 races among eight writers.
-Each race took about 6 s on a busy machine, so nothing frequent should rest on that call.
+Each race took about 6 s on a busy machine, so nothing frequent should rest on that call. A fresh server once answered 500 under load.
+The likely cause is that it takes requests before it has a volume, so the tests now wait for one.
 
 ## A place that hangs
 
@@ -42,4 +43,4 @@ Reads used to begin at the first place that was given, which for half of the fle
 
 ## Not tried
 
-No request has gone to Amazon's own S3, or over TLS. Credentials from ECS and EKS are the library's, and untested here. The metadata service was a stand-in on loopback.
+No request has gone to Amazon's own S3. Credentials from ECS and EKS are the library's, and untested here. The metadata service was a stand-in on loopback.

@@ -91,8 +91,7 @@ Half a second of that sync is the wait in which the plant learns that its archiv
 
 ## What remains
 
-- A part that never retires gains a page with each era, and a read or an order decodes them all. A page is decoded whole, even for one of its lanes.
+- A part that never retires gains a page with each era, and a read or an order decodes them all. [old-archives.md](old-archives.md) has the figures.
 - A listing by `in-work`, `nonconforming` or `contested` alone folds every archived part.
-- A work list is whole or nothing, so one part that cannot be fetched fails it.
 - To find a dropped seal by its id alone walks its writer's archived chain.
 - Lanes that are cached for reading, unlike folded ones, are loaded again after each rise.

@@ -105,9 +105,5 @@ Three figures are worse than planned:
 
 ## What remains
 
-- **A place that hangs** holds up a plant's round, and a leap.
 - **Serving below the floor** fetches one block for each round trip. A restored writer that forks there sends its whole chain again.
-- **Plants of different builds must get the same bytes** for an era, or they cannot attest it. Pin zstd, or compare what the blocks decode to.
-- **A rolling scrub.** A plant reads an era's copies only when it drops for it.
-- **S3.** `Place::get_ranges` is where `object_store` asks for ranges at once.
 - **A tablet's budget.** A tablet gets no floor. Past its budget it copies what it needs to a new store.

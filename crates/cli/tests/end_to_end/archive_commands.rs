@@ -5,6 +5,7 @@ use base64::Engine;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Place};
+use twinlaw_history::{Basis, Height, Position};
 
 const NEEDS_S3: &str = "this needs a server: run `.ci/run s3`";
 
@@ -184,6 +185,10 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
     site.run("retire --data graz lyon --force").ok();
     let [brno, turin] = ["brno", "turin"].map(|it| site.launch(it, &format!("{options} --peer {}", graz.address), &[]));
     ["brno", "turin"].into_iter().for_each(await_leap);
+    let (began, unheld) =
+        (std::time::Instant::now(), Basis::from_iter([Position { height: Height(99), id: Default::default() }]));
+    brno.get(&format!("/v1/reading?part=SN-1&basis={unheld}&wait_ms=1000")).is_problem(409, "basis-not-held", &[]);
+    assert!(began.elapsed().as_millis() >= 1_000, "a cold lane does not end a wait");
     add_photo(&site.tablet("dock", &[]), &turin, 20);
     converge(&[&graz, &brno, &turin]);
     for plant in [&graz, &brno, &turin] {

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use twinlaw_history::PhotoId;
 use twinlaw_runtime::{At, ChangesPage, Code, Error, FrontierFile, Laws, Replica};
 
@@ -105,6 +105,9 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
     }
 }
 
+/// Before a wait that has ended in vain begins again, so that a lane which stays cold keeps no thread busy.
+const REWAIT_PAUSE: Duration = Duration::from_millis(20);
+
 /// Calls `fetch` on a reading thread, after waiting as long as was asked for what it needs.
 async fn fetch_once_held<T: Send + 'static>(
     api: &Api,
@@ -125,21 +128,24 @@ async fn fetch_once_held<T: Send + 'static>(
             Ok(fetch(replica, part, held.as_ref().unwrap_or(at))?)
         })
     };
-    match attempt().await {
-        Err(Problem(error)) if matches!(error.kind(), Code::NoSuchPart | Code::BasisNotHeld) && wait_ms > 0 => {
-            let (part, asked) = (&*asked.0, asked.clone());
-            // An error ends the wait too, and the second attempt reports it.
-            let mut looked = Default::default();
-            let arrived = move |replica: &Replica| {
-                let (part, at) = &*asked;
-                let is_held = || if let At::Basis(basis) = at { replica.holds(part, basis) } else { Ok(true) };
-                replica.has_gained(part, &mut looked).and_then(|gained| Ok(gained && is_held()?)).unwrap_or(true)
-            };
-            api.waiting.until(deadline, Some(part), arrived).await?;
-            attempt().await
+    let is_unheld = |Problem(error): &Problem| matches!(error.kind(), Code::NoSuchPart | Code::BasisNotHeld);
+    let (mut outcome, mut pause) = (attempt().await, None);
+    while outcome.as_ref().is_err_and(is_unheld) && Instant::now() < deadline {
+        if let Some(pause) = pause.replace(REWAIT_PAUSE) {
+            tokio::time::sleep(pause).await;
         }
-        outcome => outcome,
+        let (part, asked) = (&*asked.0, asked.clone());
+        // An error ends the wait too. The next attempt reports it, or fetches what was cold.
+        let mut looked = Default::default();
+        let arrived = move |replica: &Replica| {
+            let (part, at) = &*asked;
+            let is_held = || if let At::Basis(basis) = at { replica.holds(part, basis) } else { Ok(true) };
+            replica.has_gained(part, &mut looked).and_then(|gained| Ok(gained && is_held()?)).unwrap_or(true)
+        };
+        api.waiting.until(deadline, Some(part), arrived).await?;
+        outcome = attempt().await;
     }
+    outcome
 }
 
 async fn frontier(State(api): State<Api>, _: NoQuery) -> Answer<Response> {
