@@ -8,4 +8,4 @@
 
 **Fix.** The read waits again, until its deadline.
 
-**Test.** The rebuilding of a fleet in `crates/cli/tests/end_to_end/archive_commands.rs`.
+**Test.** The rebuilding of a fleet in `crates/cli/tests/end_to_end/archive_commands.rs` waits on an old part. It passes without the fix too, so the cause comes from reading the code.
