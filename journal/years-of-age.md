@@ -40,7 +40,31 @@ Only the signatures could go whole, by comparing them with the log's. That was n
 
 It has the chains as they stood at the floor, which nothing else at the plant has. To rebuild it takes the archive at a start, and the whole log by way of the shelf. A second file costs one small write for each rise.
 
+## Measurements
+
+These are single runs at `e2fdefcc`, side by side on a quiet 32-core machine. Four plants have two cores each, and take the whole reference fleet's peak: 4,000 orders and 250,000 patches a second.
+
+```sh
+twinlaw fleet --plant-cores 2 --sites 2 --thorough-plants 0 --order-rate 4000 --tablets 100 --duration-s 20 --gap-s 5 --shifts 10 --new-parts --disk-budget 48MiB
+```
+
+| | 48 MiB | 8 GiB, so nothing is dropped | no archive, one shift change |
+| --- | --- | --- | --- |
+| Log written; eras | 316 MiB; 152 | 309 MiB; 22 | |
+| Disk at the end of a tenth | 39 to 42 MiB | Up to 392 MiB | |
+| Catch-up, p99: whole run; second and last tenth | 606 ms; 279 and 336 ms | 90 ms; 80 and 84 ms | 156 ms |
+| Receipts, likewise | 135 ms; 82 and 113 ms | 36 ms; 37 and 35 ms | 32 ms |
+| Memory in the second and last tenth | 833 and 806 MiB | 734 MiB and 1.02 GiB | 279 MiB at its peak |
+| Cores at the three busiest plants; at the fourth | 1.6; 1.2 | 1.2; 0.9 | 0.95, with no gaps |
+| A wiped plant is ready; a killed one has recovered | 0.54 s; 0.15 s | 2.75 s; 0.27 s | |
+
+So eras of the full size cost receipts about 4 ms. At 48 MiB a plant took eight times its budget, counting the index, with flat memory. Its times show no trend, but a tenth's receipts range from 70 to 303 ms,
+and the last tenth's are 1.4 times the second's. At that budget the floor rises every second, and the log holds less than one shift change. Ten times 4 GiB takes over seven hours at this rate, and has not been run.
+
+An earlier try gave no figure, since it was stopped while it read every part back. A long run now checks a sample.
+
 ## What remains
 
+- With an archive, a plant's caches are bounded at about 2 GiB together, and an era's writer needs up to 400 MiB more. No run has shown where memory levels off at 8 GiB.
 - A cached lane is loaded again after each rise, and an answer that reads a stretch as it is dropped goes on in a further round trip. A rise comes with each 64 MiB of log, or each thirty-second of a budget under 2 GiB.
 - Work lists of parts that never retire still grow without bound. [cold-reads.md](cold-reads.md#pages) has a run that they ended.

@@ -62,6 +62,8 @@ pub struct Report {
     /// For each kind of order, how many were accepted and how many rejected.
     orders: BTreeMap<String, [u64; 2]>,
     history_hash: Option<String>,
+    /// One part in so many was read back.
+    checked_one_in: u32,
     /// What the checks covered, and whatever else bears on the figures.
     notes: Vec<String>,
     pub wrong: Vec<String>,
@@ -101,6 +103,7 @@ impl Report {
             breakdown: Breakdown::new(&timings, records),
             orders: answers.kinds,
             history_hash: check::common_hash(plan, records),
+            checked_one_in: plan.checked_one_in(),
             notes: notes(plan, faults, &timings, records),
             wrong,
             timings,

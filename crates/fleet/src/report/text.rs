@@ -44,9 +44,10 @@ impl fmt::Display for Report {
         if let Some(hash) = self.history_hash.as_ref().filter(|_| self.wrong.is_empty()) {
             let patches = shape.shift_patches() * u64::from(shape.shifts);
             let orders: u64 = self.orders.values().flatten().sum();
+            let share = if self.checked_one_in == 1 { "All" } else { "Those sampled of" };
             writeln!(
                 f,
-                "All {patches} acknowledged patches and {orders} orders were read back as they were submitted."
+                "{share} {patches} acknowledged patches and {orders} orders were read back as they were submitted."
             )?;
             writeln!(f, "Every plant has the history hash {hash}.")?;
         }
