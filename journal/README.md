@@ -45,6 +45,7 @@ For a first look, read these in order:
 - [Eras: an archive, and a floor under the store](eras.md)
 - [Working above a floor](cold-reads.md)
 - [Buckets, and places that hang](buckets.md)
+- [Real plants on an archive of 10,000 eras](old-archives.md)
 - [Eras that another build wrote](eras-across-builds.md)
 - [Room for holds](room-for-holds.md)
 - [Making eras, dropping, and starting from an era](making-eras.md)
