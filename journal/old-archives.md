@@ -12,17 +12,17 @@ These are single runs on four cores, under a load of 60 to 160 from other work. 
 
 | at 10,000 eras | before | after | again |
 | --- | --- | --- | --- |
-| An old part is read | 237 | 184 | A1 |
-| An old part is ordered on | 282 | 218 | A2 |
-| An old part is exported | 371 | 148 | A3 |
-| A list of 400 | 1,665 | 1,020 | A4 |
-| A wiped plant is ready | over 120,000 | 1,979 | A5 |
-| The busy part is read | 17,300 | 5,012 | A6 |
-| The busy part is exported | 30,993 | 5,121 | A7 |
-| The busy part is held | 10,909 | 1,087 | A8 |
-| A recall of 20,000 parts | 42,833 | 18,223 | A9 |
+| An old part is read | 237 | 184 | 183 |
+| An old part is ordered on | 282 | 218 | 183 |
+| An old part is exported | 371 | 148 | 153 |
+| A list of 400 | 1,665 | 1,020 | 1,051 |
+| A wiped plant is ready | over 120,000 | 1,979 | 1,999 |
+| The busy part is read | 17,300 | 5,012 | 5,186 |
+| The busy part is exported | 30,993 | 5,121 | 5,352 |
+| The busy part is held | 10,909 | 1,087 | 1,187 |
+| A recall of 20,000 parts | 42,833 | 18,223 | 15,716 |
 
-No change aimed at the first four rows, so they show the noise.
+An earlier run at 10 eras had p99s of 203 to 234 for one part, and 405 for a list. No change aimed at the first four rows, so they show the noise.
 
 ## A part that is in every era
 
