@@ -54,3 +54,8 @@ It answers `would_be` at a call of its own, so that no client takes it for a rec
 
 The simulator's first check of `since` read the part once the fleet had converged, and failed in 1 seed of 500. `applied` covers only the parts that a plant held when it learnt of the recall. A later value gets its void at
 the sweep's next step, so the check now waits for quiet, as the other checks of recalls do.
+
+## What ordinary work pays
+
+The `shift` case of the `replica` benchmark ran before and after this change, as three pairs that each shared one core of a busy machine. The median tick differed by under 2%. The whole run, which also records and imports, took 3 to 5% more CPU.
+Three pairs that shared no core gave 11% more, 6% more and 13% less. A profile suggests the tablet's recording, but the cause is not established.
