@@ -168,6 +168,9 @@ impl Transport {
     /// Drops every socket that is left, also those that are joined for other plants.
     pub async fn end(&self) {
         self.tasks.end().await;
+        // An outbox may still have its socket, which reports to the node and so would keep its store open.
+        let outboxes = std::mem::take(&mut *self.outboxes.lock());
+        outboxes.values().for_each(|outbox| outbox.drop_writer());
     }
 }
 

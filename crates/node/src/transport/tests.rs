@@ -275,3 +275,14 @@ async fn a_broker_that_has_ended_holds_nothing() {
     let last = tokio::time::timeout(Duration::from_secs(30), broker.events.recv()).await;
     assert!(matches!(last, Ok(None)), "a task still has the runtime");
 }
+
+#[tokio::test]
+async fn an_end_lets_go_of_the_node_though_a_link_has_not_closed() {
+    let (mut a, mut b) = linked(Role::Plant, Role::Plant).await;
+    a.transport.send(DIALLED, Channel::Urgent, "tick".into());
+    b.message().await;
+    a.driver.abort();
+    a.transport.end().await;
+    let is_let_go = async { while a.events.recv().await.is_some() {} };
+    tokio::time::timeout(Duration::from_secs(30), is_let_go).await.expect("nothing keeps the node");
+}
