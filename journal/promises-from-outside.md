@@ -79,4 +79,4 @@ The checker excuses it only for a node that has not served since its wipe.
 
 ## Not checked
 
-The archive of eras, dated values, further values, files that are loaded again, and folders of earlier releases. The themes `brokers`, `frayed`, `no-loss`, `slow-disks`, `clocks`, `webbed-no-loss` and `shift-change` were not run.
+Dated values, further values, and folders of earlier releases. [A later check](promises-for-years.md) has eras, budgets and lots. The themes `brokers`, `frayed`, `no-loss`, `slow-disks`, `clocks`, `webbed-no-loss` and `shift-change` were not run.

@@ -228,17 +228,20 @@ def needs_touch(order: Json) -> bool:
 
 
 def is_in_the_way(judge: Judge, release: Json) -> bool:
-    """Whether an order that needs no touch may have waited a second behind this one, at any remove."""
+    """docs/api.md: another kind of order has waited 1 s behind it, or behind a release that waits behind it."""
 
     def parts(order: Json) -> set[str]:
         return {step[field] for step in order["steps"] for field in ("part", "assembly") if field in step}
 
-    there = (order for order in judge.record.of("order") if order["node"] == release["node"])
-    others = [order for order in there if release["t0"] < order["t1"] and order["t0"] < release["t1"] - 0.9]
+    # A call that hangs up leaves its order in the queue, and calls do not come in the very order of their stamps.
+    calls = (it for it in judge.record.of("order") if it["node"] == release["node"] and it["t0"] < release["t1"] - 1)
+    waiting = (it for it in calls if it["t1"] - it["t0"] > 1 and it["t1"] > release["t0"])
     blocked = parts(release)
-    while more := {part for order in others if parts(order) & blocked for part in parts(order)} - blocked:
-        blocked |= more
-    return release in others and any(parts(order) & blocked and not needs_touch(order) for order in others)
+    for order in (it for it in sorted(waiting, key=lambda it: it["t0"]) if parts(it) & blocked):
+        if not needs_touch(order):
+            return True
+        blocked |= parts(order)
+    return False
 
 
 def blind(judge: Judge) -> None:

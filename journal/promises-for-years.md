@@ -1,0 +1,46 @@
+# The promises of eras, budgets and lots, checked from outside
+
+A model that wrote none of the product extended [promises/](../promises) from the manual and `/openapi.json`. It read the product's source only to follow up a failure.
+[The check before this one](promises-from-outside.md) came before the new scheduler, the relay's beat, eras, tablets' budgets and recalls by lot.
+
+## The new promises
+
+| the manual's promise | how it is checked |
+| --- | --- |
+| [Every archived part](../docs/archive.md) can be read, ordered on and exported. A bad archive costs only time. | Photos turn a 32 MiB plant's log over in about 10 s. Parts rest for 25 s and are then asked for through six views. All the older checks apply too. |
+| An old order's retry gets its first answer | It is retried at any plant, and must leave no later receipt. |
+| Holds and new parts need no archive | Both archives vanish, or lie about half of their objects, for 14 s or more. |
+| `mend` makes each archive whole | Files rot for good, each in one archive. In the end each archive must verify by itself. |
+| A plant that leaps keeps what the era lacks | A plant works alone for 28 s, and may be killed as it leaps. |
+| [A tablet that lets go](../docs/operating.md#a-tablets-disk-budget) loses nothing, counts keys and files once, and shows no such part as new | Flagged parts are let go of, and then viewed, patched, repeated, loaded again and followed again. |
+| [No plant that holds a lot's recall](../docs/recalls.md#recalling-a-lot) releases its parts | Releases are tried at any plant, also of an assembly, just after a late patch, and in the very order that states the field. |
+| A dry run writes nothing | The real order then uses the same key with other content. |
+
+## What was broken
+
+No judged run lost anything that was promised, or gave a wrong reading or verdict.
+
+| seed | what clients saw | cause |
+| --- | --- | --- |
+| 82100, 82104 | After plants had dropped history, most tablets could never sync again: `a cause is missing`. A restart of every node did not help, and a wiped tablet synced. | A work list's answer left out archived runs that the tablet lacked. |
+| 82110 | A plant began a leap, hung for 120 s and exited. | A link that was slow to close kept the store open. 53 leaps of a small plant did not show that. |
+| 82101, 82103, 82104 | `/v1/known` said that a part which the tablet had let go of has no history. | That call did not ask what was let go of. |
+| 82104 | A sync succeeded, and a part that had joined the list before it was still refused as let go of. | The list changed during overlapping syncs. |
+| 82100, 82104 | A frontier and two dry runs got `archive-stalled` beside sound archives. | The read raced with a drop. |
+| 82100 | A read with `wait_ms` got 409 at once. | Probably, a cold look ended the wait. |
+
+**Tablets stall on a starved machine.** With a load average of 160 to 180 on 32 cores, some tablets answered no read for a minute or more, while plants on the same cores answered every one.
+So 82051 did not come to rest in time, a backup in 82112 took over 90 s, and some tablets' `verify` took over 40 s in 82100 and 82110.
+A tablet's pools run at a niceness of up to 17 with no warden. Nobody has confirmed that this is the cause.
+
+## The checker's own faults
+
+1. It demanded that a tablet's new patch builds on all that the tablet had shown of a part, also after letting go of it. It also took a 409 for a basis of such a part as a loss.
+2. It did not expect a lot's hold on a part whose field was stated only by a rejected release. The laws say so.
+3. Its files lacked `one_serial`, its list of errors lacked `may-be-recorded`, and its archive commands lacked `--fleet`.
+4. A release may now get `out-of-touch` early, if another order has waited 1 s behind it. The check demands such an order, which did wait, linked to the release by parts in the order of their sending.
+5. In 82110 a release seemed to pass a hold that was sent 2 s earlier. No call to any node had ended in those 2 s, so the checker itself had stopped. It no longer collects garbage while it plays.
+
+## Not checked
+
+S3, a slow archive, an archive that is replaced by an empty one, `--start-alone` from an archive, `archive export`, tables, and `since` in a gauge's recall.
