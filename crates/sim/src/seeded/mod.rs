@@ -1,5 +1,6 @@
 //! One seed's run: a fleet, a spell of work and faults, and then an ending in which everything must come right.
 
+mod beats;
 mod between_syncs;
 mod blind;
 mod budgets;

@@ -67,6 +67,9 @@ impl Shape {
         for action in super::budgets::WORK.iter().filter(|_| has_budgets) {
             deck.extend(std::iter::repeat_n(*action, deck.len() / among(rng, &[6, 16])));
         }
+        if theme == Some(Theme::Beats) {
+            deck.extend(std::iter::repeat_n(super::beats::FAULT, deck.len() / 16));
+        }
         Shape {
             has_eras,
             has_budgets,
@@ -105,11 +108,19 @@ impl Run {
             stall_odds: among(rng, &[10, 100]),
             stall_ms: among(rng, &[20, 100, 600]),
         };
+        // Long stalls and slow lines would break most beats.
+        if self.shape.theme == Some(Theme::Beats) && rng.u8(..4) > 0 {
+            self.world.timing =
+                Timing { jitter_ms: 1, bytes_per_ms: 100_000, job_ms: 1, stall_ms: 20, ..self.world.timing };
+        }
         tracing::info!("{:?}", self.world.timing);
-        let is_large = rng.u8(..LARGE_ODDS) == 0 || self.shape.theme == Some(Theme::Sites);
+        let is_large = rng.u8(..LARGE_ODDS) == 0 || matches!(self.shape.theme, Some(Theme::Sites | Theme::Beats));
         let plants = if is_large { rng.usize(6..=12) } else { among(rng, &[1, 2, 2, 3, 3, 3, 4, 5]) };
         let tablets = rng.usize(1..=5);
         self.world.tuning = draw_timers(rng);
+        if self.shape.theme == Some(Theme::Beats) {
+            self.world.tuning.relay_gather_ms = super::beats::PERIOD_MS;
+        }
         tracing::info!("{:?}", self.world.tuning);
         self.plants = (0..plants).map(|index| self.enrol(&format!("plant-{index}"), Role::Plant)).collect();
         self.tablets = (0..tablets).map(|index| self.enrol(&format!("tablet-{index}"), Role::Tablet)).collect();
@@ -137,6 +148,7 @@ impl Run {
         self.await_whole_fleet();
         // Most fleets are up before the work begins.
         let warm_up_ms = among(&mut self.rng, &[0, 2_000, 6_000, 6_000]);
+        let warm_up_ms = if self.shape.theme == Some(Theme::Beats) { 6_000 } else { warm_up_ms };
         for _ in 0..warm_up_ms / 500 {
             self.run_for(500);
             self.look_at_all();

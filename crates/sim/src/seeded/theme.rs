@@ -19,6 +19,8 @@ pub enum Theme {
     Eras,
     /// Tablets with tiny disk budgets, whose lists keep changing.
     Budgets,
+    /// Large fleets whose sites keep a beat through splits, so that questions and echoes go by letter.
+    Beats,
 }
 
 impl Theme {
@@ -43,6 +45,7 @@ impl Theme {
             Theme::Sites => &["site cut off", "site without power", "site destroyed", "rollback beside a keeper"],
             Theme::Eras => &["wipe", "restore", "partition", "power loss in a job"],
             Theme::Budgets => &["site cut off", "full disk", "failing writes", "power loss in a job"],
+            Theme::Beats => &["one-way cut", "dropped connections", "pause"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
         };
         action.strip_prefix("fault: ").is_some_and(|fault| faults.contains(&fault))

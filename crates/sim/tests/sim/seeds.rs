@@ -74,6 +74,16 @@ fn the_first_seeds_with_budgets_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_beats_keep_every_promise() {
+    let mut tally = Tally::default();
+    for seed in 0..10 {
+        println!("seed {seed}");
+        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Beats)).tally);
+    }
+    assert!(tally.count("fault: split on a beat") > 0);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
         // Another thread has other hashers and other compression contexts.
