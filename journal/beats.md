@@ -67,6 +67,13 @@ It costs a release 10 to 25 ms, and a site's receipts now pass through its hub. 
 - **That a fifth of the packets would be half of the processor time.** It was four fifths. Checking and storing other plants' ticks is now the largest cost.
 - The wait for a tick keeps [its feedback](tempo.md), and is now the period. We tried no other constants. The first few absent plants no longer lengthen it, where one dead plant in 40 had counted as 30% more ticks.
 
+## Checking P9 for letters
+
+An echo bears its question's time, and a letter counts only at the start that it names, for a sender whose start still has a link. So a late letter is only an old answer.
+
+The theme `beats` keeps a site busy through a split. With a hub that echoes for other plants, 13 of its first 60 seeds break P9. The release must come over 5 s after the hold, and before the silent links end at about 5.5 s.
+Two earlier drafts caught nothing in 40 seeds each: they also cut off sites that had a majority, or fleets whose plants had not all met.
+
 ## An idle plant
 
 A fleet of 40 now asks every 3 s in place of 1.5, and pings its far links half as often. The core also writes urgent messages to their sockets itself, which saves one wake-up in three.
