@@ -73,6 +73,18 @@ fn a_hub_that_falls_silent_holds_up_no_order_for_long() {
 }
 
 #[test]
+fn a_release_asks_on_its_own_links_when_its_hub_cannot_pass_letters_on() {
+    let (mut world, plants) = fleet();
+    let busiest = packets(&mut world, &plants, 15).into_iter().map(|(_, plant)| plant);
+    let (mut mates, others): (Vec<_>, Vec<_>) = busiest.partition(|plant| world.site(*plant) == Some(Site(0)));
+    let hub = mates.pop().unwrap();
+    world.run_for(20);
+    others.iter().for_each(|other| world.cut_one_way(hub, *other));
+    let [_, release_ms] = load(&mut world, &mates, 15, 500);
+    assert!(release_ms < 1_500, "{release_ms}");
+}
+
+#[test]
 fn ticks_are_in_time_for_the_beat_though_the_site_and_its_disks_are_slow() {
     let (mut world, plants) = fleet();
     for (index, plant) in plants.iter().enumerate() {
