@@ -16,6 +16,21 @@ A model that wrote none of the product extended [promises/](../promises) from th
 | [No plant that holds a lot's recall](../docs/recalls.md#recalling-a-lot) releases its parts | Releases are tried at any plant, also of an assembly, just after a late patch, and in the very order that states the field. |
 | A dry run writes nothing | The real order then uses the same key with other content. |
 
+Each of the 15 new checks catches the violation that `planted.py` plants for it.
+
+## The runs
+
+Two or three ran at once on four cores, which builds shared. The builds were release builds. No seed was played twice. Where the checker was at fault, it was mended.
+
+| build | seeds | outcome |
+| --- | --- | --- |
+| Before the mends below | 82000 `power`, 82002 `site-loss`, 82003 `failing-disks`, 82004 `shift-change`, 82005 `slow-disks`, 82006 `restores`, 82007 `lost-cause`, 82008 `site-power`, 82009 `everything`, 82010 `members`, 82050 `mixed` | Held |
+| | 82001 `power-and-loss` | A paused plant died of SIGHUP as the run's shell was ended. All else held. |
+| | 82102 `lots` | Held, but for checker fault 2 |
+| | 82051 `counting`, 82100 `eras`, 82101 `budgets`, 82103 `budgets-power`, 82104 `years` | **Broken** |
+| After the first mends | 82012 `wide`, 82013 `clones`, 82014 `rollback` | Held, after checker fault 4 |
+| | 82110 `eras-power`, 82112 `budgets` | **Broken**, and not judged |
+
 ## What was broken
 
 No judged run lost anything that was promised, or gave a wrong reading or verdict.
@@ -43,4 +58,5 @@ A tablet's pools run at a niceness of up to 17 with no warden. Nobody has confir
 
 ## Not checked
 
-S3, a slow archive, an archive that is replaced by an empty one, `--start-alone` from an archive, `archive export`, tables, and `since` in a gauge's recall.
+Caches gave nearly every old part while the archives were dead, so few calls were refused, and no hold had to build on nothing.
+Nor were these checked: S3, a slow archive, an archive that is replaced by an empty one, `--start-alone` from an archive, `archive export`, tables, and `since` in a gauge's recall.
