@@ -49,6 +49,8 @@ For a first look, read these in order:
 - [Eras that another build wrote](eras-across-builds.md)
 - [Room for holds](room-for-holds.md)
 - [Making eras, dropping, and starting from an era](making-eras.md)
+- [What it took to let plants drop history](earning-the-drop.md)
+- [Years of age at a plant](years-of-age.md)
 
 ## Orders
 
@@ -103,6 +105,7 @@ For a first look, read these in order:
 - [No scheduler: a pool for each class, and the kernel's idle class](idle-class.md)
 - [Why a storm refused orders](storm-refusals.md)
 - [A hub on a slow line](slow-hub.md)
+- [A busy site keeps a beat](beats.md)
 
 ## Tablets and work lists
 
@@ -118,15 +121,22 @@ For a first look, read these in order:
 - [Sending a busy plant's tablets to its neighbours](referrals.md)
 - [Work lists: the plant, the link and the tablet side by side](work-lists-side-by-side.md)
 - [Work lists: logged as they were sent, and served from kept ends](lists-as-sent.md)
+- [Work lists: stored frames, and the plant with time to spare](slices-and-full-plants.md)
+- [A tablet's disk budget](tablet-budget.md)
+- [The tablet as a library](tablet-library.md)
+- [A guest in an app's process](a-good-guest.md)
 
 ## What users see
 
 - [Reading inspection files](reading-inspection-files.md)
 - [Readers that fail closed](readers-fail-closed.md)
 - [Loading a file again](loading-a-file-again.md)
+- [Row marks that compress](row-marks.md)
 - [Which texts of a file become fields](fields-from-files.md)
 - [Files that real programs write](ordinary-files.md)
 - [Recalls: a catalogue that follows the log, not rows written at import](recall-catalogue.md)
+- [Recalling a lot, recalling since a time, and dry runs](lot-recalls.md)
+- [Tables for analysis](tables.md)
 - [The feed: read what the scheduler has folded, and stand back in a flood](feed.md)
 - [Reads that wait](waiting-reads.md)
 - [Showing a million entries in a browser](web-pages.md)
@@ -147,6 +157,7 @@ For a first look, read these in order:
 - [A fair race against Loro, Yrs and SQLite](other-systems.md)
 - [Earlier figures](earlier-figures.md)
 - [The reference fleet after the redesigns](full-size-after-the-redesigns.md)
+- [The reference fleet with fewer messages](full-size-with-fewer-messages.md)
 
 ## Commits that a clone lacks
 
