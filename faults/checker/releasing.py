@@ -11,6 +11,7 @@ from .record import Call, Json
 FRESH_S = 5
 """P9: a release is judged against every order that a majority of the plants held so long before."""
 RECALLS = "twinlaw/recalls"
+BEHIND_S = 0.9
 REFUSED_AFTER_S = 29
 STUCK_SPREADS_S = 5
 """By then every plant in reach has a copy of a suffix that one of them has deferred."""
@@ -131,6 +132,28 @@ def blind(evidence: Evidence, verdict: Verdict) -> None:
             verdict.broken(f"{calls[0]} was judged after {FRESH_S} s with only {sorted(reach)} in reach")
 
 
+def needs_touch(order: Call) -> bool:
+    return is_release(order.body) and not order.body.get("allow_stale")
+
+
+def is_in_the_way(evidence: Evidence, release: Call) -> bool:
+    """Whether an order that needs no touch may have waited a second behind this one, at any remove."""
+
+    def parts(order: Call) -> set[str]:
+        return {step[field] for step in order.body["steps"] for field in ("part", "assembly") if field in step}
+
+    others = [
+        order
+        for order in evidence.record.calls("orders")
+        if order.node == release.node and release.sent < order.answered and order.sent < release.answered - BEHIND_S
+    ]
+    blocked = parts(release)
+    while more := {part for order in others if parts(order) & blocked for part in parts(order)} - blocked:
+        blocked |= more
+    has_waited = release.answered - release.sent > BEHIND_S
+    return has_waited and any(parts(order) & blocked and not needs_touch(order) for order in others)
+
+
 def stale(evidence: Evidence, verdict: Verdict) -> None:
     """P9: a receipt records `allow_stale`. Only a release without it waits for touch, and a refusal writes nothing."""
     record = evidence.record
@@ -149,9 +172,9 @@ def stale(evidence: Evidence, verdict: Verdict) -> None:
     verdict.notes["releases that waited for touch"] = sum(call.ok for call in waits)
     verdict.notes["releases refused as out of touch"] = sum(not call.ok for call in waits)
     for call in waits:
-        if not verdict.holds(is_release(call.body) and not call.body.get("allow_stale") and len(record.plants) > 2):
+        if not verdict.holds(needs_touch(call) and len(record.plants) > 2):
             verdict.broken(f"{call} waited for touch, which it did not need")
-        elif not call.ok and call.answered - call.sent < REFUSED_AFTER_S:
+        elif not call.ok and call.answered - call.sent < REFUSED_AFTER_S and not is_in_the_way(evidence, call):
             verdict.broken(f"{call} was refused as out of touch without its wait")
         elif not call.ok and record.begin["proxied"]:
             troubled = evidence.trouble.around(call.node, call.sent, call.answered)
