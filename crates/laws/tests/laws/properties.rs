@@ -460,7 +460,7 @@ fn rows_with_marks_are_sifted_only_while_none_has_a_copy() {
 #[test]
 fn a_value_that_passes_ends_its_to_do_and_each_verdict_is_the_readings() {
     let mut done = BTreeSet::new();
-    for seed in seeds(150) {
+    for seed in seeds(600) {
         let mut whole = history(seed, 60).whole;
         for part in Vec::from_iter(whole.parts().map(str::to_owned)) {
             let wanted = |site: &Site| site.state(&part).to_do().into_iter().filter(|it| it.why != Lack::Unjudged);
