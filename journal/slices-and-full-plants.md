@@ -34,12 +34,15 @@ These are runs of the `work_lists` example in turn, on a loaded machine. The lat
 
 | processor time, ms; each run | before | after |
 | --- | --- | --- |
-| Plant, early list | 32, 26 | 12, 12 |
-| Plant, late list | 123, 107 | 78, 76 |
-| Plant, late list, every lane prepared | 74 | 32 |
-| Tablet, early list | 37, 34 | 28, 24 |
-| Tablet, late list | 166, 168 | 121, 116 |
+| Plant, early list | 32, 26, 31 | 12, 12, 14 |
+| Plant, late list | 123, 107, 110 | 78, 76, 68 |
+| Plant, late list, every lane prepared | 74, 58, 69 | 32, 35, 35 |
+| Tablet, early list | 37, 34, 34 | 28, 24, 27 |
+| Tablet, late list | 166, 168, 148 | 121, 116, 114 |
 | Tablet, eight first readings after an early list | 13 | 6 |
+
+[On a quiet machine](../docs/benchmarks.md#a-whole-work-list) the plant's times were much the same, but **the tablet's gain did not show**: 38 to 48 ms early, and 174 to 211 late.
+That kind of machine had given higher times for a tablet [before](lists-as-sent.md), and we still do not know why.
 
 **What it costs.** An early answer is a quarter longer and a late one 8%, since stored frames spell out every parent's id. That is 3 to 5 ms at 200 Mbit/s, and 30 to 50 ms at 20.
 A list whose parts are scattered over their packs gains nothing, and nor do archived parts. Each slice repeats its head, so frames that are shorter than two heads still go in compact form.
@@ -79,7 +82,8 @@ That run also had slices and far fewer packets, and its machines were half idle,
 `benchmark/small-syncs` ran three times for each build on a quiet machine. Beside 300 tablets that fetched one assembly, the slowest small sync took 3,533 to 3,768 ms at `7f7db13`, and 47 to 90 ms after.
 Beside 70 slow downloads both builds took 10 to 28 ms. So that row does not show the old fault, probably because the sockets' buffers took the 2 MB whole. Only [the simulator](bytes-in-flight.md) shows it.
 
-A few patches on each of many parts still has no sound figure. Its check takes minutes, so our runs were stopped in it. After two seconds `7f7db13` had synced 24 to 45 of the 200 tablets, and the build with slices 57 to 113.
+With 200 tablets of 2,500 parts each, catch-up's p99 was 3.97, 3.33 and 3.62 s at `7f7db13`, and 1.91, 1.98 and 1.76 s at `0d994054`. That is 1.9 times as quick, and **misses the 3.**
+Those runs lasted 7 s and were stopped in their checks, which take minutes. The profile is flat at both ends.
 
 **Connected tablets.** 900 of them sent 300 values a second to three plants, of which one had 600 links, as the reference fleet's largest would. The plants used 0.23 to 0.30 of a core on a loaded machine, and every answer was right.
 All walks over the links together took under a tenth of that. From the profile, we estimate that 3,000 tablets with a value every five seconds add 0.1 to 0.2 of a core at each of 40 plants. That was not run.
