@@ -142,16 +142,19 @@ def is_in_the_way(evidence: Evidence, release: Call) -> bool:
     def parts(order: Call) -> set[str]:
         return {step[field] for step in order.body["steps"] for field in ("part", "assembly") if field in step}
 
-    others = [
-        order
-        for order in evidence.record.calls("orders")
-        if order.node == release.node and release.sent < order.answered and order.sent < release.answered - BEHIND_S
-    ]
+    def has_waited(order: Call) -> bool:
+        # A call that gets no answer may leave its order in the queue.
+        until = order.answered if order.status else math.inf
+        return release.sent < until and order.sent + BEHIND_S < min(until, release.answered)
+
+    there = (it for it in evidence.record.calls("orders") if (it.node, it.life) == (release.node, release.life))
     blocked = parts(release)
-    while more := {part for order in others if parts(order) & blocked for part in parts(order)} - blocked:
-        blocked |= more
-    has_waited = release.answered - release.sent > BEHIND_S
-    return has_waited and any(parts(order) & blocked and not needs_touch(order) for order in others)
+    for order in sorted(filter(has_waited, there), key=lambda it: it.sent):
+        if parts(order) & blocked:
+            if not needs_touch(order):
+                return True
+            blocked |= parts(order)
+    return False
 
 
 def stale(evidence: Evidence, verdict: Verdict) -> None:
