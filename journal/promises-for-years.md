@@ -20,7 +20,7 @@ Each of the 15 new checks catches the violation that `planted.py` plants for it.
 
 ## The runs
 
-Two or three ran at once on four cores, which builds shared. The builds were release builds. No seed was played twice. Where the checker was at fault, it was mended.
+Two or three ran at once on four cores, which builds shared. The builds were release builds. Where the checker was at fault, it was mended.
 
 | build | seeds | outcome |
 | --- | --- | --- |
@@ -28,8 +28,12 @@ Two or three ran at once on four cores, which builds shared. The builds were rel
 | | 82001 `power-and-loss` | A paused plant died of SIGHUP as the run's shell was ended. All else held. |
 | | 82102 `lots` | Held, but for checker fault 2 |
 | | 82051 `counting`, 82100 `eras`, 82101 `budgets`, 82103 `budgets-power`, 82104 `years` | **Broken** |
-| After the first mends | 82012 `wide`, 82013 `clones`, 82014 `rollback` | Held, after checker fault 4 |
-| | 82110 `eras-power`, 82112 `budgets` | **Broken**, and not judged |
+| After the first mends | 82012 `wide`, 82013 `clones`, 82014 `rollback`, 82015 `webbed`, 82016 `stolen`, 82017 `sectors`, 82018 `long-split`, 82019 `counting`, 82113 `budgets-power` | Held, the first two after checker fault 4 |
+| | 82120, with eras and lots. In a round that is not kept, every cache was deleted before the archives vanished. | Held |
+| | 82110 `eras-power`, 82111 `years` | **Broken** |
+| | 82112 `budgets` | Not judged |
+
+No run of `eras`, `eras-power` or `years` in this table is clean.
 
 ## What was broken
 
@@ -40,7 +44,9 @@ No judged run lost anything that was promised, or gave a wrong reading or verdic
 | 82100, 82104 | After plants had dropped history, most tablets could never sync again: `a cause is missing`. A restart of every node did not help, and a wiped tablet synced. | A work list's answer left out archived runs that the tablet lacked. |
 | 82110 | A plant began a leap, hung for 120 s and exited. | A link that was slow to close kept the store open. 53 leaps of a small plant did not show that. |
 | 82101, 82103, 82104 | `/v1/known` said that a part which the tablet had let go of has no history. | That call did not ask what was let go of. |
-| 82104 | A sync succeeded, and a part that had joined the list before it was still refused as let go of. | The list changed during overlapping syncs. |
+| 82111 | Four plain holds got `archive-stalled` at a cut-off plant, 45 s after its wipe, while both archives were gone. | This check did not find it. Each hold wanted a page of a book. |
+| 82110, 82111 | A sync with nothing missing cost 1.8 to 2.4 kB. In 82111 the tablet kept 35 carried shifts, also after a restart and 15 syncs with sound plants. | Perhaps no plant vouches for carried packs that it has dropped. |
+| 82104, 82111 | A sync succeeded, and a part that had joined the list before it was still refused as let go of. | In 82104, the list changed during overlapping syncs. The cause in 82111 is not known. |
 | 82100, 82104 | A frontier and two dry runs got `archive-stalled` beside sound archives. | The read raced with a drop. |
 | 82100 | A read with `wait_ms` got 409 at once. | Probably, a cold look ended the wait. |
 
@@ -58,5 +64,5 @@ A tablet's pools run at a niceness of up to 17 with no warden. Nobody has confir
 
 ## Not checked
 
-Caches gave nearly every old part while the archives were dead, so few calls were refused, and no hold had to build on nothing.
+Caches gave nearly every old part while the archives were dead, so few calls were refused, and only two holds built on nothing.
 Nor were these checked: S3, a slow archive, an archive that is replaced by an empty one, `--start-alone` from an archive, `archive export`, tables, and `since` in a gauge's recall.
