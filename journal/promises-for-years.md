@@ -54,6 +54,14 @@ No judged run lost anything that was promised, or gave a wrong reading or verdic
 So 82051 did not come to rest in time, a backup in 82112 took over 90 s, and some tablets' `verify` took over 40 s in 82100 and 82110.
 A tablet's pools run at a niceness of up to 17 with no warden. Nobody has confirmed that this is the cause.
 
+## Played again after the mends
+
+Two seeds were played again, side by side on four cores under a load average of 145. Neither is clean, and 82110 was not played again.
+
+- **82100** lost nothing that was promised and gave no wrong answer. No read raced with a drop or failed to wait. But one recovery took over 25 s, two releases had no answer in 45 s, and an idle sync cost 1,226 bytes.
+  The fleet did not come to rest: tablets' syncs timed out, and a shift lay deferred for up to 270 s. In the end its status said that its causes were held and that it awaited nobody, and the final trail has patches of it.
+- **82104** was not judged, since a tablet's backup took over 90 s. Before that, two of eight recoveries had taken over 25 s.
+
 ## The checker's own faults
 
 1. It demanded that a tablet's new patch builds on all that the tablet had shown of a part, also after letting go of it. It also took a 409 for a basis of such a part as a loss.
