@@ -5,7 +5,7 @@ went as it did. An entry describes the code as it was then, and [the manual](../
 [experiments/](../experiments) has the code of some options that lost.
 
 [bugs/](bugs) has a file for each bug that was fixed since `e3b2326`: who found it, how it showed, its cause, its fix, its test and what the fix cost.
-The README lists [the open ones](../README.md#known-issues).
+The manual lists [the open ones](../docs/known-issues.md).
 
 For a first look, read these in order:
 
@@ -39,6 +39,7 @@ For a first look, read these in order:
 - [Writing zeros ahead of a log](zeros-ahead.md)
 - [Import through the socket](import-speed.md)
 - [Making each imported tick and shift cheaper](cheaper-imports.md)
+- [Imports and work lists: no second look at a row, and processors without AVX-512](without-avx-512.md)
 - [The log's second format: where a batch's proof lives](log-format-2.md)
 - [Refilling a hole in place](refilling-holes.md)
 - [Syncing off the commit lock](syncing-off-the-lock.md)
@@ -51,6 +52,7 @@ For a first look, read these in order:
 - [Making eras, dropping, and starting from an era](making-eras.md)
 - [What it took to let plants drop history](earning-the-drop.md)
 - [Years of age at a plant](years-of-age.md)
+- [Ten times the budget](ten-budgets.md)
 
 ## Orders
 
@@ -66,6 +68,7 @@ For a first look, read these in order:
 - [The wait for a tick follows the fleet's rate of ticks](tempo.md)
 - [What an order costs at the largest plant](order-cost.md)
 - [A second try at a cheaper order](cheaper-orders.md)
+- [Where a receipt waits](where-a-receipt-waits.md)
 - [The waits on an order's way](waits-of-an-order.md)
 - [An idle node rests](resting.md)
 
@@ -104,6 +107,8 @@ For a first look, read these in order:
 - [Pulls count bytes, and all plants pull in one order](bytes-in-flight.md)
 - [No scheduler: a pool for each class, and the kernel's idle class](idle-class.md)
 - [Why a storm refused orders](storm-refusals.md)
+- [A hub's mates fetched a backlog one and a half times](mates-after-a-split.md)
+- [Why ticks were late in a storm, though shifts were in the idle class](one-core-for-ticks.md)
 - [A hub on a slow line](slow-hub.md)
 - [A busy site keeps a beat](beats.md)
 
@@ -148,6 +153,7 @@ For a first look, read these in order:
 - [A quicker CI](quick-ci.md)
 - [Checking real processes from outside](fault-runs.md)
 - [The promises, checked from outside](promises-from-outside.md)
+- [The last check of the promises](promises-last-check.md)
 - [An independent check of loading files](independent-check-of-files.md)
 - [An independent check of laws 4](check-of-laws-4.md)
 - [An independent check of membership, sites and the log](independent-check-of-the-fleet.md)
@@ -158,6 +164,9 @@ For a first look, read these in order:
 - [Earlier figures](earlier-figures.md)
 - [The reference fleet after the redesigns](full-size-after-the-redesigns.md)
 - [The reference fleet with fewer messages](full-size-with-fewer-messages.md)
+- [The proof at full size](proof-at-full-size.md)
+- [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
+- [Why the promises end where they do](limits-of-the-promises.md)
 
 ## Commits that a clone lacks
 

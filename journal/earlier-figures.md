@@ -96,7 +96,7 @@ which changes 6,500 lanes a second. `pairs` ran `plant_import --cores A,B --held
 these three were in memory, so no disk hid the cost.
 
 **During a flat-out import, an escape takes longer than a second.** That import changes 110,000 lanes a second, and the feed can
-judge about 40,000. It [stands back](../docs/recalls.md#hearing-of-an-escape), and catches up afterwards.
+judge about 40,000. It [stands back](../docs/api.md#hearing-of-an-escape), and catches up afterwards.
 
 With busy lanes, in `twinlaw fleet --plants 1 --tablets 100 --idle-tablets 1 --parts 20000 --zipf 1.1 --order-rate 4000 --duration-s 60`,
 the longest of 90 escapes took 0.11 to 0.79 s (`feed DIR 90`, four runs, at load averages up to 500). Meanwhile 200 readings a second,
@@ -558,7 +558,7 @@ Then `run` and `report`, as in [fleet.md](../docs/fleet.md), which also defines 
 - All figures are from `34ff9bd`. A cell with three figures has one run on each of three sets of machines. No machine was chosen for any plant.
 - Unless a section says otherwise, each acknowledged patch and order was read back as submitted, and all plants ended with one history hash.
 - *0.1.0* is `aabd7c5`, and *first* is the first shift change that was measured, a few commits before it. Both were single runs on other machines of the same kind,
-  so a ratio to them is only a guide. Each ratio is of our middle run, and lower is better. [The comparison on one machine](../docs/benchmarks.md#against-version-010) is the fair one.
+  so a ratio to them is only a guide. Each ratio is of our middle run, and lower is better. [The comparison on one machine](#34ff9bd-against-the-first-release) is the fair one.
 
 ### Shift change, at 34ff9bd
 
@@ -641,3 +641,31 @@ One plant of that run was stopped before the last check, which restarts it.
 | [Replaying 500,000 orders, or a million runs](../docs/benchmarks.md#replaying-an-export) | The last stretch of receipts can be judged only after one thread has folded all that came before it. |
 
 Two runs are lacking. The fleet has not been spread over 1,000 machines, and 200 plants have not been run on `34ff9bd` or since. [An older one](earlier-figures.md#200-plants) was not sound.
+
+## 34ff9bd against the first release
+
+```sh
+target/release/twinlaw fleet --plants 8 --tablets 100 --patches 50000 --order-rate 1000 --duration-s 20 --thorough-plants 0
+target/release/examples/plant_import tablets 10 FOLDER --runs 1     # and again with scattered 30
+```
+
+Version 0.1.0 is `aabd7c5`. The two builds ran in turn, each with its own `twinlaw fleet` and `plant_import`. Each figure is the median of three runs, with their range.
+
+| figure | `aabd7c5` | `34ff9bd` | ratio |
+| --- | --- | --- | --- |
+| Catch-up, median, ms | 117 (109 to 123) | 76 (76 to 84) | 0.65 |
+| Catch-up, p99, ms | 152 (143 to 176) | 127 (121 to 139) | 0.84 |
+| Reconnect until saved, p99, ms | 70 (61 to 72) | 56 (53 to 78) | 0.81 |
+| Order to receipt, median, ms | 5.9 (5.4 to 6.8) | 4.4 (4.1 to 4.7) | 0.74 |
+| Order to receipt, p99, ms | 14.8 (14.1 to 16.9) | 13.8 (13.3 to 15.6) | 0.93 |
+| Hold readable at every plant, p99, ms | 26.6 (24.6 to 36.9) | 22.0 (21.5 to 22.5) | 0.83 |
+| Reading of an ordinary part, p99, ms | 5.3 (3.8 to 5.8) | 4.2 (3.8 to 4.7) | 0.80 |
+| Recovery after SIGKILL, ms | 151 (144 to 167) | 179 (175 to 219) | 1.19 |
+| A plant's peak memory, MiB | 132 (132 to 135) | 129 (126 to 133) | 0.98 |
+| The largest idle tablet, MiB | 13.2 (13.1 to 13.2) | 15.2 (13.5 to 15.6) | 1.15 |
+| `tablets 10`, million patches a second | 6.40 (5.94 to 6.41) | 6.73 (6.08 to 6.89) | 1.05 |
+| `scattered 30`, million patches a second | 0.561 (0.504 to 0.561) | 0.567 (0.535 to 0.573) | 1.01 |
+
+At `34ff9bd`, catch-up, the median receipt and holds were faster. Recovery was slower, and an idle tablet took more memory. In the other rows the ranges overlap.
+[Later fixes](cost-of-the-fixes.md) have a cost. From `e3b2326` to `71ad06a`, the p99 of receipts in this shift change went from 15 to 31 ms, and that of holds from 25 to 34 ms. Processor time rose by 13%.
+Version 0.1.0 leaves tablets with over 100,000 entries to fetch out of its catch-up times. Plants on one machine have no distance between them, so this says little about a large fleet.

@@ -51,8 +51,3 @@ A listing by `nonconforming`, `contested` or `in-work` alone still reads archive
 | --- | --- |
 | Directories mark the lanes that end with an accepted release | It needs exact heads across eras, and rests on every later set of laws. Any void or note reopens a lane for good, so the gain is a constant factor. |
 | Each plant remembers its dropped parts that are in trouble | That list grows inside the disk budget, and a plant that leaps has none. |
-
-## Recent parts in a small cache: not solved
-
-With a budget of 32 MiB, `cases/plants/slow_or_dead_archive.py` passed once and failed once. In the failure, after a restart with hung archives, a lot that had come back eleven shifts before got `archive-stalled`.
-No answer was wrong. The cause has not been traced. Three eighths of that cache are only 3 MiB, so the lot may not have fitted. The run that failed also had the changes above, and the other did not.

@@ -18,6 +18,5 @@ A hub does not step down in a flood, or if a mate has done so within two minutes
 
 With twenty real plants on a busy machine, in one run of the second row, releases elsewhere took 164, 278 and 743 ms at the 50th, 90th and 99th percentiles. Before the fault they took 157, 240 and 247.
 
-**What is left.** The slow plant's own ticks reach some plants long before others, and a release can wait for those. The third row mends that, and is [kept as a patch](../experiments/keepers-relay).
-It was left out because it took the bytes that a plant is sent after a long split from under 1.25 times the log to 1.27, past the limit of a test. The extra bytes were ticks from a hub to which that plant had no link yet, so they were not waste.
-It would also send late ticks twice in an overload, which was not measured.
+**The third row** was first left out, since keepers then also relayed ticks after a split, and would have done so in an overload. Without it the 90th percentile was 289, 352 and 491 ms in three later runs, where twice the usual is about 470.
+A keeper now relays only for a writer that has stepped down for its line, or whose pings are 100 ms late, and never in a flood or a backlog. Three runs then had 234, 237 and 234 ms, as before the fault, and p99s of 279 to 426 ms against 846 to 968.

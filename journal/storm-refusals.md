@@ -1,6 +1,6 @@
 # Why a storm refused orders
 
-This goes on from [the idle class](idle-class.md).
+This goes on from [the idle class](idle-class.md). Its rule for pacing [has since been replaced](one-core-for-ticks.md).
 
 ## The problem
 

@@ -6,31 +6,43 @@
 | --- | --- |
 | Rows come from the laws' own examiner | A second copy of "does this value count" would drift. A property test compares rows with readings. |
 | Parts are walked by name at one bookmark | That is how listings already name a frontier and reach archived parts. No index is added, so writing costs no more. |
-| The client pulls | Up to eight threads of low priority each take one step. A slow client holds a few pieces, and no thread. |
+| The client pulls | Up to 16 threads each take one step. A slow client holds a few pieces, and no thread. |
 | Each thread encodes whole groups of rows | Only appending them to the file takes turns. |
 | Values are text, with a double beside them | Parquet's decimals have one scale for a column, and values have their own. |
 | `--open` skips parts by their status | A part with no open finding is never replayed. |
 
 ## Figures
 
-These are single runs of a release build by `experiments/tables/measure.py`, on four cores that other work contended for. **So the CPU times mean more than the waits.** The plant has 10 million entries from the shifts of 200 tablets.
+`experiments/tables/run` makes a plant with 10 million measurements, each with the limits, source and four fields of an inspection file. One in a hundred fails, so most parts have an open finding.
+These are seconds on **two cores** of a quiet machine, with the least and the most of two runs before and three after. A third run before was cut off.
 
-| table | wait, s | plant's CPU, s | the same in the first build |
+| | at `ad7afc41` | at `7afeb500` | its CPU |
 | --- | --- | --- | --- |
-| Open findings | 2.6 and 2.9 | 4.2 and 4.6 | 5.3 to 8.7, and 5.1 to 5.7 |
-| Dispositions | 1.4 | | |
-| All measurements as Parquet, by command | 10.6 | 22 | 38.9 and 39 |
-| The same by curl, and by Python | 9.7 and 8.2 | | |
-| All measurements as CSV | 11.1 | 26 | 29.6 and 34 |
-| One characteristic | 4.7 | 9.7 | |
-| One part | 0.02 | | |
+| Open findings | 5.2, 5.3 | 5.8, 6.2 | 9.5, 10.2 |
+| The same at a named frontier | 8.9, 9.2 | 6.1, 6.7 | 9.2, 10.3 |
+| All measurements as Parquet, by command | 27.4, 30.2 | 26.3, 27.7 | 48, 50 |
+| The same by Python | 27.1, 29.7 | 28.2, 33.6 | 50, 60 |
+| All measurements as CSV, which is 4.4 GB | 25.8, 26.6 | 23.1, 26.3 | 40, 46 |
+| The same by curl | 28.5, 31.3 | 23.3, 26.1 | 40, 45 |
+| A dry run of a gauge's recall | 14.4, 15.1 | 14.8, 17.5 | 15, 18 |
 
-The aim of a million rows a second is about met. **The aim of 2 s for open findings is not shown.** The plant took 117 to 284 MiB. The gain over the first build came from writing decimals in 64 bits, looking up each writer's name once,
-and hashing nothing twice.
+**On two cores such rows miss both aims**, which are 2 s and a million rows a second. By the CPU times, each takes about six cores. The runs on eight cores were cut off, so that is not measured.
+The reference shift's plain rows cost half as much: an earlier build took 2.6 s and 10.6 s on four contended cores.
+
+| change | what it gained |
+| --- | --- |
+| A lane that has not changed since a named frontier is read as the latest | 16.6 s of CPU became 9.3. |
+| CSV copies a cell from the one above, and needs no record | About 10% |
+| A table runs at full priority until the plant commits something | Not measured by itself. Beside other programs, eight nice threads had got one core between them. |
+| A recall is tried on half of the threads | Nothing on two cores. On 18 busy ones, 2.1 and 2.6 s became 0.7 and 1.0. |
+| After the table above: fields that rows share are judged and kept once, and up to 16 threads are used | A profile gave those fields 13% of the work. Two noisy pairs of runs did not show that gain. |
+
+The profile is flat. For open findings, hashing takes a fifth and expanding frames a seventh. A clear margin on two cores would need findings to be kept in the catalogue, which was not tried.
 
 Another plant had 100,000 parts, and was not held to four cores. All findings took 1.2 s and one characteristic 1.5 s. Once it had dropped its history to archives in folders, they took 6.5 and 11.8 s, with the same bytes.
 
 ## Open
 
 - Memory does not grow with the number of parts, but it does with the largest: one part of a million values took 250 MB more, and 5.3 s.
+- With 16 threads, a plant took up to 680 MiB for all measurements, and with 8 up to 425.
 - The simulator does not check tables.

@@ -33,8 +33,9 @@ demand that a tablet does let go caught it in 6 of 120 seeds. A second fault cou
 | what | chosen | other options |
 | --- | --- | --- |
 | The parts that went | Their exact names, in compressed pages | With no names, each new part outside the list would have to be withheld. A filter takes 10 bits a name, and withholds some new parts. |
-| A call's key | Its memo, without the way to its ids | That way costs 40 bytes for each part of the call: 16 KB for a reference shift. |
-| A loaded file | Its memos, and for each part whether it had loaded rows | Refusing every file for such a part would refuse patches for the budget. |
+| A call's key | Its memo. That of a call of up to four patches has their ids and verdicts too. | An id takes 32 bytes and its patch about 3, so keeping all ids would free nothing. The latest 1/32 of the budget never goes, so a prompt retry always gets its ids. |
+| A loaded file | Its memos, and for each part how many loaded patches each characteristic had. Parts of one kind share that record. | At first it kept only whether the part had loaded rows. That refused each new undated file for the part, and a log that had only grown. |
+| The stump | In the manifest, with a copy in a file of its own | With the manifest alone, losing that began a new chain, which plants reported as a fork. |
 | The seals of the stump | Only its tips. An older pack that comes back is carried like another tablet's. | Four bytes a seal is 115 KB a shift at a tablet that seals each second. |
 
 At first a part was shown again as soon as a node with the whole history had served it. A plant that had been cut off then served it without the tablet's own flag, and it read `in-work`. So each name has
@@ -64,6 +65,9 @@ This workload logs 0.3 MiB a shift. Each cell has the median and then the most, 
 | | the worst tenth | 9, 38 | 66, 83 | 235, 912 | 16, 919 |
 
 Memory was read just after each call of 50,000 patches. The slowest call was not compared with one while nothing is freed, so the load's share in it is not known.
+
+A call could then also wait for a merge or a checkpoint on a thread with a niceness of 17. The change now waits for those before it holds up any call, and none of a tablet's threads is nice:
+it has no ticks to protect, and on a full machine its reads had stalled for a minute. Neither the pause nor that stall was measured again.
 
 What still grows is worked out here, and not measured. A key takes about 130 bytes and a file about 600, and each new log copies them. In 40 years of three shifts a day that is 6 MB with one keyed call a shift,
 570 MB with a hundred, and 260 MB with ten files. At 400 new parts a shift, their heads take about 100 MB. Consecutive serial numbers add under a byte each, and random names of 128 bits about 300 MB.

@@ -15,7 +15,8 @@ An inspector's app cannot run `twinlaw serve`. Embedding `Replica` gave it no li
 
 `verdicts` has only a word for each value, and `concerns` has the details of those that need a look. Details for all would about triple the answer to a shift of 50,000 values.
 
-A stored plan is sorted by name, so the order in which it was typed is gone. "The plan's order" is therefore Form 3's, with `C2` before `C10`. Keeping the typed order would change plans' ids.
+A stored plan is sorted by name, so the order in which it was typed is gone. So `twinlaw plan` gives each line a field `sequence`, by which the work list goes. Lines with none come by name, with `C2` before `C10`.
+The plant could add that field to every plan. But an order that is retried across an upgrade would then have other content than its first copy.
 
 ## Speed
 

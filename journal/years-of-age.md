@@ -65,6 +65,8 @@ An earlier try gave no figure, since it was stopped while it read every part bac
 
 ## What remains
 
+[ten-budgets.md](ten-budgets.md) has later changes and longer runs.
+
 - With an archive, a plant's caches are bounded at about 2 GiB together, and an era's writer needs up to 400 MiB more. No run has shown where memory levels off at 8 GiB.
 - A cached lane is loaded again after each rise, and an answer that reads a stretch as it is dropped goes on in a further round trip. A rise comes with each 64 MiB of log, or each thirty-second of a budget under 2 GiB.
 - Just before `1ff5ee14`, seed 400,711 of the theme `eras` failed a sync in a healthy fleet. Its answer found a block cold that had not been fetched ahead, more often than a tablet asks again. Which block is not known.

@@ -168,6 +168,25 @@ def dead_archives(nemesis: Nemesis) -> None:
     time.sleep(10)
 
 
+def slow_archive(nemesis: Nemesis) -> None:
+    """One archive hangs, or nearly so, through a storm."""
+    nemesis.archives.slow([nemesis.rng.choice(nemesis.fleet.archives)], nemesis.rng.choice([0.7, 60]))
+    time.sleep(6)
+    nemesis.storm()
+
+
+def slow_archives(nemesis: Nemesis) -> None:
+    """Both are slow, and a plant that has lost its disk and its cache must start from them."""
+    nemesis.archives.slow(nemesis.fleet.archives, nemesis.rng.choice([0.1, 0.3, 1.2]))
+    time.sleep(2)
+    nemesis.lose_disk(nemesis.rng.choice(nemesis.fleet.plants))
+    time.sleep(14)
+
+
+def replace_archive(nemesis: Nemesis) -> None:
+    nemesis.archives.replace()
+
+
 def long_absence(nemesis: Nemesis) -> None:
     """A plant works on by itself while it misses over half of its budget. It may be killed as it leaps."""
     fleet, rng = nemesis.fleet, nemesis.rng

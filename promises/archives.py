@@ -1,11 +1,15 @@
-"""Faults of the two folder archives, and what an operator does with the archives in the end."""
+"""Faults of the two archives, and what an operator does with the archives in the end."""
 
 import hashlib
+import json
+import os
 import random
 import shutil
+import time
 from pathlib import Path
 
-from nodes import Fleet, Node, cli, now
+from net import REFUSING, SILENT
+from nodes import Fleet, Node, cli, now, sha
 from record import Json
 
 
@@ -39,12 +43,31 @@ class Archives:
         self.faults.append(event)
 
     def vanish(self, places: list[Path]) -> None:
-        """Until the heal, each is gone, or is the empty folder that its share was mounted on."""
+        """Until the heal, each is gone, or is the empty folder that its share was mounted on. A bucket refuses, or is silent."""
         self.note("archive-gone", places)
+        if self.fleet.theme.buckets:
+            return self.fleet.net.tell("stall", {place.name: self.rng.choice([REFUSING, SILENT]) for place in places})
         for place in places:
             place.rename(place.with_suffix(".away"))
             if self.rng.random() < 0.5:
                 place.mkdir(exist_ok=True)
+
+    def slow(self, places: list[Path], seconds: float) -> None:
+        """Until the heal, each opening of a file, or each answer of a bucket, takes that long."""
+        self.note("archive-slow", places, seconds=seconds)
+        self.fleet.net.tell("stall", {place.name: seconds for place in places})
+        self.fleet.slow_paths.write_text(f"{seconds * 1000:.0f} {os.path.commonprefix(places)}")
+
+    def replace(self) -> None:
+        """One folder is lost for good, and an empty one takes its place. The operator fills it while the plants work."""
+        place = self.rng.choice(self.places)
+        command(self.fleet, "mend")  # Otherwise what has rotted in the other would have no copy.
+        self.note("archive-gone", [place], is_replaced=True)
+        lost = place.rename(place.with_suffix(".lost"))
+        place.mkdir(exist_ok=True)
+        time.sleep(8)
+        shutil.rmtree(lost)
+        command(self.fleet, "mend")
 
     def rot(self) -> None:
         """Files are spoiled for good. Each name can rot in only one of the archives, and only if the other has it."""
@@ -70,7 +93,7 @@ class Archives:
         draw = self.rng.random() * (0.4 if both else 1)
         if self.faults:
             return
-        if draw < 0.15:
+        if draw < 0.15 and not self.fleet.theme.buckets:
             self.lie()
         elif draw < 0.7:
             self.vanish(self.places if draw < 0.4 else [self.rng.choice(self.places)])
@@ -78,6 +101,8 @@ class Archives:
             self.rot()
 
     def heal(self) -> None:
+        self.fleet.net.tell("stall", {})
+        self.fleet.slow_paths.unlink(missing_ok=True)
         for place in self.places:
             while (away := place.with_suffix(".away")).exists():
                 try:
@@ -97,10 +122,28 @@ def has_settled(plant: Node) -> bool:
     return not archive or archive["store_bytes"] <= archive["budget_bytes"] and not archive["stalled"]
 
 
+def command(fleet: Fleet, verb: str, *only: Path) -> None:
+    done = cli("archive", verb, *fleet.archive_options(*only), "--fleet", fleet.id)
+    said = (done.stdout + done.stderr)[-600:].decode()
+    fleet.events.append({"is": "archive-command", "verb": verb, "t": now(), "exit": done.returncode, "said": said})
+
+
 def mend(fleet: Fleet) -> None:
     """After a `mend`, each archive must be whole by itself."""
-    runs = [["mend", *fleet.archive_options()], *(["verify", "--archive", str(place)] for place in fleet.archives)]
-    for words in runs:
-        done = cli("archive", *words, "--fleet", fleet.plants[0].status()["fleet"])
-        said = (done.stdout + done.stderr)[-600:].decode()
-        fleet.events.append({"is": "archive-command", "verb": words[0], "exit": done.returncode, "said": said})
+    command(fleet, "mend")
+    for place in fleet.archives:
+        command(fleet, "verify", place)
+
+
+def export(fleet: Fleet, place: Path, signer: Node, part: str) -> None:
+    """Exports a part from one archive, replays that, and reads the part at a plant at the same basis."""
+    stamp, file = {"node": place.name, "t0": now()}, fleet.root / "archived"
+    file.unlink(missing_ok=True)
+    made = cli("archive", "export", *fleet.archive_options(place), "--data", signer.data, "--output", file, part)
+    event: Json = stamp | {"is": "archived", "part": part, "basis": None, "said": made.stderr[-400:].decode()}
+    if not made.returncode:
+        done = cli("replay", file, "--fleet", fleet.id)
+        event |= {"basis": json.loads(done.stdout or "{}").get("basis"), "said": done.stderr[-400:].decode()}
+        fleet.events.append(event | {"is": "export", "exit": done.returncode, "sha": sha(done.stdout)})
+        event["is_read"] = event["basis"] and fleet.plants[0].read(part, basis=event["basis"])["code"] == 200
+    fleet.events.append(event)

@@ -16,6 +16,7 @@ import check_orders
 import check_reads
 import check_saved
 import check_service
+import check_tables
 from checking import Judge
 from record import Record, load
 
@@ -35,6 +36,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_orders.receipts,
     check_orders.turns,
     check_orders.recalls,
+    check_orders.sinces,
     check_orders.revocations,
     check_lots.releases,
     check_lots.holds,
@@ -42,7 +44,10 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_aged.glances,
     check_aged.retries,
     check_aged.archives,
+    check_aged.archived,
     check_aged.budgets,
+    check_tables.rows,
+    check_tables.wholes,
     check_members.counting,
     check_members.sites,
     check_end.agreement,

@@ -3,9 +3,11 @@
 from collections import Counter, defaultdict
 
 from checking import Judge, place, true_time
+from lane import heads
 from record import Json
 
 GOOD = ("in-work", "released")
+BALLASTS_IN_A_BUDGET = 42
 
 
 def glances(judge: Judge) -> None:
@@ -55,6 +57,20 @@ def archives(judge: Judge) -> None:
         if is_new or all(step["kind"] == "hold" and "expect" not in step for step in order["steps"]):
             told = f"{place(order)}: {order.get('error')}"
             judge.demand("needs no archive", order.get("problem") != "archive-stalled", told)
+
+
+def archived(judge: Judge) -> None:
+    """An export from an archive has all that had spread before more photos came than a plant's budget holds."""
+    ballast = [it for it in judge.record.answered("record") if it["name"].startswith("ballast.")]
+    dropped = max((it["t0"] for it in ballast[:-BALLASTS_IN_A_BUDGET]), default=0)
+    for export in judge.record.of("archived"):
+        lane, due = judge.lanes[export["part"]], 0
+        for order in (it for it in judge.record.answered("order") if lane.part in it["answer"]["bases"]):
+            if not judge.losses.shown(order) and judge.losses.spread_by(order["t1"]) < dropped:
+                due |= lane.under(heads(order["answer"]["bases"][lane.part])) or 0
+        has = lane.under(heads(export["basis"])) if export["basis"] else 0
+        is_whole = has is not None and not due & ~has and export.get("is_read", True)
+        judge.demand("an archive's export is whole", is_whole, f"{place(export)}: {export['said']}")
 
 
 def budgets(judge: Judge) -> None:

@@ -8,11 +8,14 @@ from typing import NamedTuple
 
 from checking import Judge, place, releases, true_time
 from lane import Lane, bits, heads
+from losses import STAMP_S
 from parts import CHANGING_LISTS, FOLLOWED
 from record import Json
 
 Promise = tuple[object, ...]  # The check's name, and whom it binds.
-TOUCH_S = 5
+TOUCH_S, BEHIND_S, FETCH_S, WARM_S = 5, 0.99, 0.49, 2
+LET_GO_S = 0.5  # How far the letting go may be from its line in the log, and from the stamps of the calls around it.
+LETS_GO = "lets go"
 
 
 class Moment(NamedTuple):
@@ -57,27 +60,41 @@ def must_build_on(lane: Lane, call: Json) -> int:
     return -1
 
 
-def is_blind_hold(judge: Judge, call: Json, entries: int) -> bool:
-    """docs/archive.md: a hold builds on nothing if its part cannot be fetched, or not within a second."""
+def is_blind_hold(judge: Judge, lane: Lane, call: Json, entries: int, last: Json | None) -> bool:
+    """docs/archive.md: a hold builds on nothing if its part is old, and cannot be fetched in time.
+
+    `last` is the plant's latest answer that showed the part's history. A part that has just been shown needs no fetch.
+    """
     if call["is"] != "order" or not judge.has_archives or entries.bit_count() != 2:
         return False
-    is_stalled = judge.losses.archives_failed(call) or call["t1"] - call["t0"] > 1
-    return is_stalled and all(step["kind"] == "hold" for step in call["steps"])
+    written = true_time(judge, lane.among(entries)[-1]["at"])
+    is_stalled = judge.losses.archives_failed(call) or written - call["t0"] > FETCH_S
+    starts = (it["t"] for it in judge.record.of("serving") if it["node"] == call["node"])
+    is_warm = last and written - WARM_S < last["t0"] and last["t1"] < call["t0"]
+    is_warm = last and is_warm and not any(last["t0"] < start < written for start in starts)
+    return is_stalled and not is_warm and all(step["kind"] == "hold" for step in call["steps"])
 
 
-def may_let_go(judge: Judge, part: str, call: Json) -> bool:
-    """The tablet has let go of some history, and the part is not always on its list."""
-    has_let_go = any(it["node"] == call["node"] and it["t"] < call["t1"] + 1 for it in judge.record.of("let-go"))
-    return has_let_go and (part not in FOLLOWED or call["node"] in CHANGING_LISTS)
+def is_followed(judge: Judge, node: str, part: str, since: float, until: float) -> bool:
+    """The part was surely on the tablet's list for all of that time."""
+    if part not in FOLLOWED or node not in CHANGING_LISTS:
+        return part in FOLLOWED
+    lists = [it for it in judge.record.of("follow") if it["node"] == node and it["t0"] < until]
+    lists = lists[max(0, sum(it["t1"] < since for it in lists) - 1) :]
+    is_lost = not lists or any(it["node"] == node and lists[0]["t0"] < it["t"] < until for it in judge.losses.lost)
+    return not is_lost and all(it["dropped"] is not None and part not in it["dropped"] for it in lists)
 
 
-def is_on_a_spent_part(judge: Judge, lane: Lane, call: Json, entries: int) -> bool:
-    """Such a patch builds only on the tablet's own later patches, or on what other tablets have handed it since."""
-    if call["is"] != "record" or not may_let_go(judge, lane.part, call):
-        return False
-    refusals = judge.let_go_reads[call["node"], lane.part]
-    is_own = all(judge.names[line["writer"]] == call["node"] for line in lane.among(entries))
-    return is_own or any(call["t0"] <= read["t0"] < call["t1"] for read in refusals)
+def of_budgets(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
+    """A tablet that lets go owes nothing more of the parts that it does not follow. A kill may keep that from its log."""
+    spenders = {it["node"] for it in judge.record.of("let-go")}
+    events = judge.record.of("let-go") + [it for it in judge.record.of("serving") if it["node"] in spenders]
+    for part, timeline in timelines.items():
+        nodes = {moment.call["node"] for moment in timeline if not moment.promise}
+        for event in (it for it in events if it["node"] in nodes):
+            since, until = event["t"] - LET_GO_S, event["t"] + LET_GO_S
+            if not is_followed(judge, event["node"], part, since, until):
+                timeline.append(Moment(since, (LETS_GO, event["node"]), 0, event | {"until": until}))
 
 
 def siblings(judge: Judge) -> dict[str, dict[int, list[tuple[Lane, int]]]]:
@@ -94,13 +111,13 @@ def siblings(judge: Judge) -> dict[str, dict[int, list[tuple[Lane, int]]]]:
 
 def of_answers(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
     losses, others, shown = judge.losses, siblings(judge), defaultdict[tuple[str, int, str], int](int)
+    last: dict[tuple[str, str], Json] = {}
     for lane, call, entries in sights(judge):
         node, life, timeline = call["node"], call["life"], timelines[lane.part]
-        if is_blind_hold(judge, call, entries):
+        if is_blind_hold(judge, lane, call, entries, last.get((node, lane.part))):
             judge.notes["holds that saw none of an old part"] += 1
-        elif is_on_a_spent_part(judge, lane, call, entries):
-            judge.notes["patches on a part that their tablet had let go of"] += 1
         elif not call.get("retry"):  # A retry may be answered with the first receipt's basis.
+            last[node, lane.part] = call
             timeline.append(Moment(call["t0"], None, entries, call))
         timeline.append(Moment(call["t1"], ("P1 durable", node, life), entries, call))
         copied = call["is"] == "order" and call["answer"]["copies"] > 1 and not losses.order(call)
@@ -165,17 +182,22 @@ def freshness(judge: Judge) -> None:
     of_answers(judge, timelines)
     of_syncs(judge, timelines)
     of_restores(judge, timelines)
+    of_budgets(judge, timelines)
     for part, timeline in timelines.items():
         lane, owed = judge.lanes[part], defaultdict[Promise | None, int](int)
-        for _, promise, entries, call, source in sorted(timeline, key=lambda moment: moment.time):
-            if promise:
+        letting_go: dict[str, float] = {}
+        for time, promise, entries, call, source in sorted(timeline, key=lambda moment: moment.time):
+            if letting_go:
+                owed.update({it: 0 for it in owed if it and it[1:] and it[1] in letting_go})
+                letting_go = {node: until for node, until in letting_go.items() if time < until}
+            if promise and promise[0] == LETS_GO:
+                letting_go[call["node"]] = call["until"]
+            elif promise:
                 owed[promise] |= entries | owed[source]
             elif call["code"] == 409:
                 unshown = entries & ~owed["P1 durable", call["node"], call["life"]]
                 if not unshown and any(c["t"] < call["t0"] < c["ready"] for c in judge.losses.cuts(call["node"])):
                     judge.notes["bases denied by a plant that had cut its damaged log, and was not ready"] += 1
-                elif not unshown and may_let_go(judge, part, call):
-                    judge.notes["bases denied by a tablet that had let go of history"] += 1
                 else:
                     judge.demand("P1 durable", unshown, f"{place(call)} denies a basis that it has shown")
             else:
@@ -233,9 +255,15 @@ def is_in_the_way(judge: Judge, release: Json) -> bool:
     def parts(order: Json) -> set[str]:
         return {step[field] for step in order["steps"] for field in ("part", "assembly") if field in step}
 
-    # A call that hangs up leaves its order in the queue, and calls do not come in the very order of their stamps.
-    calls = (it for it in judge.record.of("order") if it["node"] == release["node"] and it["t0"] < release["t1"] - 1)
-    waiting = (it for it in calls if it["t1"] - it["t0"] > 1 and it["t1"] > release["t0"])
+    def has_waited(order: Json) -> bool:
+        is_behind = judge.losses.arrived_by(order) > release["t0"]
+        # Only a hold stays in the queue after its call has hung up.
+        stays = not order["code"] and all(step["kind"] == "hold" for step in order["steps"])
+        is_there = stays or order["t1"] > release["t1"] - STAMP_S
+        return bool(is_behind and is_there and max(order["t0"], release["t0"]) + BEHIND_S < release["t1"])
+
+    there = (it for it in judge.record.of("order") if (it["node"], it["life"]) == (release["node"], release["life"]))
+    waiting = filter(has_waited, (it for it in there if it["t0"] < release["t1"]))
     blocked = parts(release)
     for order in (it for it in sorted(waiting, key=lambda it: it["t0"]) if parts(it) & blocked):
         if not needs_touch(order):

@@ -129,13 +129,17 @@ def turns(judge: Judge) -> None:
                     judge.demand("turns", lane.pasts[m] >> n & 1, f"{place(later)} passed {place(first)}")
 
 
-def relying(state: State | None, gauge: str, before: float) -> list[Json]:
-    return [m for m in state.counting if m.get("gauge") == gauge and state.taken(m) < before] if state else []
+def relying(judge: Judge, state: State | None, gauge: str, before: float) -> list[Json]:
+    """The gauge's values that count, but for those that its recall spares."""
+    if not state:
+        return []
+    values = (m for m in state.counting if m.get("gauge") == gauge and state.taken(m) < before)
+    return [m for m in values if not state.is_older(m, judge.sinces.get(gauge, 0))]
 
 
-def rests_on(state: State | None, gauge: str, before: float) -> list[str]:
+def rests_on(judge: Judge, state: State | None, gauge: str, before: float) -> list[str]:
     """The gauge's values, if the part would not read as released without them."""
-    values = relying(state, gauge, before)
+    values = relying(judge, state, gauge, before)
     void = {"kind": "void", "measurements": [m["id"] for m in values]}
     is_needed = state and values and State(state.lane, state.entries, [void]).status != "released"
     return [m["source"] for m in values] if is_needed else []
@@ -155,11 +159,13 @@ def recalls(judge: Judge) -> None:
             below = [it for it in own.lines[n]["named"] if not it["written"]]
             states = [State(own, own.pasts[n]), *(judge.state(it["part"], it["basis"]) for it in below)]
             for gauge in (gauge for gauge, time in heard[order["node"], order["life"]].items() if time < order["t0"]):
-                used = [source for state in states for source in rests_on(state, gauge, first_end[gauge])]
+                used = [source for state in states for source in rests_on(judge, state, gauge, first_end[gauge])]
                 judge.demand("recall stops releases", not used, f"{place(order)} rests on {used} of {gauge}")
     for applied in judge.record.of("applied"):
         for part, (before, after) in applied["bases"].items():
-            early, late = (relying(judge.state(part, basis), applied["gauge"], math.inf) for basis in (before, after))
+            early, late = (
+                relying(judge, judge.state(part, basis), applied["gauge"], math.inf) for basis in (before, after)
+            )
             kept = {m["source"] for m in early} & {m["source"] for m in late}
             judge.demand("recall applied", not kept, f"{part} at {applied['node']}: {kept} still count")
     effects = [step for step in lane.effects(lane.all) if "having" not in step]
@@ -171,7 +177,7 @@ def recalls(judge: Judge) -> None:
         for part, state in (item for item in judge.last.items() if item[0].startswith("SHOP")):
             left = [
                 m["source"]
-                for m in relying(state, recall["gauge"], math.inf)
+                for m in relying(judge, state, recall["gauge"], math.inf)
                 if state.taken(m) < min(ends, default=math.inf) or recall["id"] not in state.sight(m).seen
             ]
             judge.demand("recall voids", not left, f"{part}: {left} of {recall['gauge']} count in the end")
@@ -184,6 +190,17 @@ def recalls(judge: Judge) -> None:
             for void in (void for void in state.of["void"] if "recall" in void):
                 is_known = any(void["recall"] == step["id"] for step in begun)
                 judge.demand("recall ends", is_known, f"{part} has a recall of {void['gauge']} that {RECALLS} lacks")
+
+
+def sinces(judge: Judge) -> None:
+    """Each void of a client's recall has that recall's `since`. With an earlier one or none, it would spare too little."""
+    lane = judge.lanes[RECALLS]
+    receipts = (n for n in lane.steps if lane.lines[n]["key"].startswith("recall-G-"))
+    given = {step["id"] for n in receipts for step in lane.steps[n]}
+    for part, state in judge.last.items():
+        for void in (void for void in state.of["void"] if void.get("recall") in given):
+            since = instant(void["since"]) if "since" in void else None
+            judge.demand("recall since", since == judge.sinces.get(void["gauge"]), f"{part} has {void}")
 
 
 def is_taken_back(lane: Lane, receipt: Json, revoked: dict[str, Json]) -> bool:

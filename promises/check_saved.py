@@ -1,5 +1,6 @@
 """P1, P3 and P8: what was acknowledged is in the final history, whole, unchanged and once."""
 
+import math
 import re
 from collections import Counter, defaultdict
 
@@ -38,13 +39,17 @@ def patches(judge: Judge) -> None:
     judge.notes["patches that a later life saved again, and that the laws must count once"] += sum(
         count > 1 for count in times.values()
     )
+    given: set[str] = set()
     for shift in judge.record.of("record"):
         lines = judge.lines_of(shift)
         found = [line for line in lines if line]
         sent |= {line["source"] for line in found}
         told = f"{shift['name']} of {shift['node']}: {len(found)} of {len(lines)} patches are at the plants"
         is_whole = len(found) == len(lines)
-        judge.demand("P3 whole", is_whole or all(judge.lanes[it["part"]].is_piece(it["id"]) for it in found), told)
+        # A repeat's answer has an earlier saving's ids for the lanes in which it saved nothing.
+        own = [line for line in found if not (shift.get("again") and line["id"] in given)]
+        given.update(shift["ids"] or ())
+        judge.demand("P3 whole", is_whole or all(judge.lanes[it["part"]].is_piece(it["id"]) for it in own), told)
         if shift["ids"] is None and not shift.get("is_let_go"):
             continue
         if is_whole or not judge.losses.shift(shift):
@@ -161,6 +166,14 @@ def keys(judge: Judge) -> None:
             saved_only_where_lacking(judge, again)
 
 
+def came_too_late(judge: Judge, read: Json, writer: str, adopter: str, at: float) -> bool:
+    """After the writer's loss the plants were level without the pack. This plant then got it while cut off from the adopter."""
+    losses = judge.losses
+    lost = max((it["t"] for it in losses.lost if it["node"] == writer and it["t"] < at), default=math.inf)
+    splits = (it for it in losses.faults if "side" in it and (read["node"] in it["side"]) != (adopter in it["side"]))
+    return any(losses.spread_by(lost) < split["t"] < read["t0"] and at < split["until"] for split in splits)
+
+
 def pieces(judge: Judge) -> None:
     """A run is adopted only once its writer, and each plant that had shown it, has lost it."""
     shown = defaultdict(list)
@@ -169,7 +182,8 @@ def pieces(judge: Judge) -> None:
             shown[read["part"]].append(read)
     losses = judge.losses
     for part, lane in list(judge.lanes.items()):
-        for step in (step for step in lane.effects(lane.all) if step["kind"] == "piece"):
+        steps = ((n, step) for n in bits(lane.kinds["accepted"]) for step in lane.steps[n] if step["kind"] == "piece")
+        for n, step in steps:
             writer, at = judge.names[step["writer"]], true_time(judge, step["at"])
             faults = losses.lost + losses.of("clone") + losses.of("revoke") + losses.of("retire")
             told = f"a run of {writer} in {part} was adopted at t={at:.2f}"
@@ -180,4 +194,7 @@ def pieces(judge: Judge) -> None:
                 state = read["t1"] < at and not read["shows"]["pieces"] and judge.state(part, read["basis"])
                 if state and any(state.entries >> lane.index[run] & 1 for run in step["runs"] if run in lane.index):
                     gone = read["node"] in unasked or losses.own_copy_lost(read, at)
-                    judge.demand("pieces", gone, f"{told}, though whole in {place(read)}")
+                    if not gone and came_too_late(judge, read, writer, judge.names[lane.lines[n]["writer"]], at):
+                        judge.notes["packs that reached a cut-off plant after it had denied them"] += 1
+                    else:
+                        judge.demand("pieces", gone, f"{told}, though whole in {place(read)}")

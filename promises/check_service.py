@@ -37,6 +37,9 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
             return bool(error["node"].startswith("plant") or error["path"] == "/v1/sync")
         case "refused" if error["path"] == "/v1/sync":
             return "revoked" in error["error"] and bool(judge.losses.of("revoke"))
+        case "bad-input" if "has not come by this plant's clock" in error["error"]:
+            settings = [it for it in judge.losses.of("clock") if it["node"] == error["node"] and it["t"] < error["t1"]]
+            return any(it["hours"] < 0 for it in settings[max(0, sum(it["t"] < error["t0"] for it in settings) - 1) :])
         case "bad-input" | "wrong-role" | "unauthorized" | "key-reused" | "refused":
             return (error["node"], error["t0"]) in provoked or error["problem"] == "unauthorized" and befell("replace")
     return True

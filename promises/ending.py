@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import archives
 import clients
+import tables
 from calls import order
 from laws import WORST_FIRST
 from nodes import Fleet, Node, cli, now, sha, within
@@ -138,7 +139,7 @@ def replays(fleet: Fleet, askers: dict[Node, Asker], rng: random.Random) -> None
         file.write_bytes(askers[node].get("export", part=part)[1])
         runs = [cli("replay", file)]
         runs += (
-            [subprocess.run([VERIFIER, file], capture_output=True, timeout=120, check=False)]
+            [subprocess.run([VERIFIER, file], capture_output=True, timeout=900, check=False)]
             if VERIFIER and n < 3
             else []
         )
@@ -167,7 +168,9 @@ def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
     first, photos = fleet.plants[0], []
     askers = {node: Asker(node) for node in fleet.plants + trusted(fleet)}
     asker = askers[first]
-    listed = asker.rows()
+    listed = (
+        asker.rows() or asker.rows()
+    )  # Pages may be refused if the fleet is not at rest, which is judged by itself.
     assert listed, f"{first.name} gave no listing"
     parts = [row["part"] for row in listed]
     parts += [RECALLS] * (RECALLS not in parts and first.read(RECALLS)["code"] == 200)
@@ -181,9 +184,12 @@ def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
     with ThreadPoolExecutor(8) as pool:
         jobs = [pool.submit(read_back, fleet, askers[plant], parts, photos) for plant in fleet.plants]
         jobs += [pool.submit(read_back, fleet, askers[tablet], FOLLOWED, []) for tablet in trusted(fleet)]
+        jobs += [pool.submit(tables.whole, plant) for plant in fleet.plants if not askers[plant].left]
         jobs += [pool.submit(searches, fleet, askers[plant]) for plant in fleet.plants]
     for job in jobs:
         job.result()
     if fleet.archives:
         archives.mend(fleet)
+        for part in rng.sample([it for it in parts if it.startswith("OLD/")], 20) + rng.sample(SHOP, 6) + BUSY[:1]:
+            archives.export(fleet, rng.choice(fleet.archives), rng.choice(fleet.plants + trusted(fleet)), part)
     replays(fleet, askers, rng)

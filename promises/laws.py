@@ -17,7 +17,7 @@ from parts import DEMANDS, PLANS, RECALLS
 from record import Json
 
 WORST_FIRST = ["escape", "scrapped", "contested", "held", "nonconforming", "in-work", "released"]
-UNDATED, STAMPED = "ff" * 32, "fc" * 32
+UNDATED, STAMPED, BEHIND = "ff" * 32, "fc" * 32, "fb" * 32
 Fault = tuple[str | None, str, str]  # The release that it makes an escape, if any; its kind; and what it is about.
 
 
@@ -243,6 +243,10 @@ class State:
         sight, times = self.sight(m), [instant(copy["at"]) for copy in self.timely(m)]
         return max(times) if sight.seen & sight.doubted & self.demanded[m.get("gauge", "")] else min(times)
 
+    def is_older(self, m: Json, since: float) -> bool:
+        """A recall with this `since` spares it."""
+        return self.taken(m) < since and BEHIND not in self.sight(m).seen
+
     def read_shipped(self) -> None:
         """The standing releases, the plans that each names, and the releases that have ended."""
         self.releases = stands(self.of["release"])
@@ -295,24 +299,27 @@ class State:
         by_id = {id_ for void in self.of["void"] for id_ in void.get("measurements", [])}
         plain: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
         recalls: dict[str, dict[str, list[tuple[float, bool]]]] = defaultdict(lambda: defaultdict(list))
+        sinces: dict[str, list[float]] = defaultdict(list)
         for void in (void for void in self.of["void"] if "gauge" in void):
             if "recall" in void:
+                sinces[void["recall"]].append(instant(void["since"]) if "since" in void else 0)
                 end = [(instant(void["before"]), bool(void.get("must_be_seen")))] if "before" in void else []
                 recalls[void["gauge"]][void["recall"]] += end
             else:
                 plain[void["gauge"]][void["id"]].append(instant(void["at"]))
-        marks, cut_off = {gauge: mark(list(voids)) for gauge, voids in plain.items()}, defaultdict(float)
+        marks = {gauge: mark(list(voids)) for gauge, voids in plain.items()}
         self.demanded: dict[str, set[str]] = defaultdict(set)
         for gauge in plain.keys() | recalls.keys():
             self.demanded[gauge] = {id_ for id_, ends in recalls[gauge].items() if any(must for _, must in ends)}
             self.demanded[gauge] |= {marks[gauge]} if gauge in marks else set()
-            times = [*map(min, plain[gauge].values()), *map(holding, filter(None, recalls[gauge].values()))]
-            cut_off[gauge] = max(times, default=0)
 
         def is_struck(m: Json) -> bool:
             gauge, seen = m.get("gauge", ""), self.sight(m).seen
-            unseen = not self.demanded[gauge] <= seen or any(recalls[gauge].values()) and UNDATED in seen
-            return unseen or not all(recalls[gauge].values()) or self.taken(m) < cut_off[gauge]
+            spared = {id_ for id_ in recalls[gauge] if self.is_older(m, min(sinces[id_]))}
+            ends = [ends for id_, ends in recalls[gauge].items() if id_ not in spared]
+            cut_off = max([*map(min, plain[gauge].values()), *map(holding, filter(None, ends))], default=0)
+            unseen = not self.demanded[gauge] - spared <= seen or any(ends) and UNDATED in seen
+            return unseen or not all(ends) or self.taken(m) < cut_off
 
         self.counting, self.voided, self.by_gauge = list[Json](), list[Json](), list[Json]()
         for m in fixed.values():
@@ -375,6 +382,7 @@ class State:
             disposed[copy["out"]["finding"]].append(copy)
         self.scrapped = sorted({copy["out"]["finding"] for copy in self.of["dispose"] if copy["verdict"] == "scrap"})
         self.findings, self.open_findings, self.disputed = set[str](), list[str](), list[str]()
+        self.repeated_findings = set[str]()  # Another copy stands for each.
         lines = self.patches["measure"] + self.patches["correct"] + self.patches["flag"]
         for line in sorted(lines, key=position):
             id_, about = line["id"], self.own.get(line.get("target"), line)
@@ -387,6 +395,7 @@ class State:
             is_left |= any(copy["id"] in disposed for copy in self.copies[line["source"]])
             self.findings.add(id_)
             if is_left and id_ not in disposed:
+                self.repeated_findings.add(id_)
                 continue
             verdicts = stands(disposed.get(id_, []))
             disputed = len({copy["verdict"] for copy in verdicts}) > 1 or any(c["id"] in torn for c in verdicts)

@@ -4,6 +4,8 @@ import math
 
 from record import Json, Record
 
+STAMP_S = 1  # How far a call's stamps may be from its coming and its answer.
+
 
 class Losses:
     def __init__(self, record: Record) -> None:
@@ -15,6 +17,8 @@ class Losses:
         self.revoked = {fault["node"] for fault in self.of("revoke") if fault["node"].startswith("tablet")}
         self.sites = {member["node"]: member["site"] for member in record.of("member")}
         self.reopened = record.of("reopened")
+        heals = [barrier["healed"] for barrier in record.of("barrier")]
+        self.pauses = [it | {"until": next((t for t in heals if t > it["t"]), math.inf)} for it in self.of("pause")]
 
     def restarts(self, node: str) -> list[Json]:
         """The plant's own starts. Each needs an earlier wide damage of its own."""
@@ -30,9 +34,14 @@ class Losses:
         return [fault for fault in self.faults if fault["fault"] == kind]
 
     def archives_failed(self, call: Json) -> bool:
-        """An archive was gone or lied during the call, or just before. The other may have rotted."""
-        faults = self.of("archive-gone") + self.of("archive-lies")
+        """An archive was gone, slow or lied during the call, or just before. The other may have rotted."""
+        faults = self.of("archive-gone") + self.of("archive-lies") + self.of("archive-slow")
         return any(fault["t"] < call["t1"] and call["t0"] < fault["until"] + 3 for fault in faults)
+
+    def arrived_by(self, call: Json) -> float:
+        """A paused node takes its calls in any order once it is woken."""
+        pauses = (it for it in self.pauses if it["node"] == call["node"] and it["t"] < call["t0"] + STAMP_S)
+        return float(max([call["t0"], *(pause["until"] for pause in pauses)]) + STAMP_S)
 
     def spread_by(self, time: float) -> float:
         return float(next((barrier["t1"] for barrier in self.barriers if barrier["t0"] > time), math.inf))

@@ -28,6 +28,9 @@ def make(fleet: Fleet, rng: random.Random, heat: str) -> Json:
     steps += [{"kind": "release", "part": part} for part in parts[2:4]]
     steps.append({"kind": "install", "part": parts[2], "assembly": parts[1]})
     order(plant, f"lot-{heat}", steps, allow_stale=True)
+    # A rejected order with no release puts no part in the lot.
+    lift = {"kind": "lift", "part": parts[0], "hold": "none"}
+    order(plant, f"lot-{heat}-rejected", [revise(parts[0], "A") | {"fields": having}, lift], seconds=1)
     rng.shuffle(patches)
     if patches[2:]:
         clients.record(fleet, rng.choice(fleet.tablets), rng, f"lot.{heat}", 0, patches[2:], is_plain=True)

@@ -15,6 +15,7 @@ from multiprocessing.connection import Connection
 Pair = tuple[str, str]
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 BETWEEN_SITES_S = 0.025
+REFUSING, SILENT = -1.0, float("inf")
 
 
 def inode_of(source_port: int, port: int) -> int:
@@ -44,6 +45,7 @@ class Switch:
         self.sites: dict[str, int] = {}
         self.delays: dict[Pair, float] = {}
         self.hidden: set[str] = set()
+        self.stalls: dict[str, float] = {}  # Delays of all traffic of a bucket. With `REFUSING` it takes no link.
         self.changed = asyncio.Event()
         self.links: dict[asyncio.StreamWriter, Pair] = {}
 
@@ -57,11 +59,12 @@ class Switch:
         with contextlib.suppress(OSError):
             while True:
                 data = await reader.read(1 << 16)
-                while way in self.cut:
+                while (stall := self.stalls.get(way[0], 0)) == SILENT or way in self.cut:
                     await self.changed.wait()
                 if not data:
                     break
                 delay = self.delays.get(way) or BETWEEN_SITES_S * (self.sites[way[0]] != self.sites[way[1]])
+                delay = max(delay, stall)
                 if delay or due:  # Once a link has been delayed, all goes by the timers, which keep the order.
                     due = max(due + 1e-6, loop.time() + delay)
                     loop.call_at(due, deliver, data)
@@ -78,7 +81,10 @@ class Switch:
 
     def admits(self, caller: str, name: str) -> bool:
         behind_nat = name in self.hidden and caller.startswith("plant")
-        return not behind_nat and not (self.reset and (caller, name) in self.cut)
+        return not behind_nat and not self.breaks((caller, name))
+
+    def breaks(self, pair: Pair) -> bool:
+        return self.reset and pair in self.cut or self.stalls.get(pair[1]) == REFUSING
 
     async def serve(self, name: str, site: int, front: int, back: int) -> None:
         self.sites[name] = site
@@ -107,9 +113,12 @@ class Switch:
             elif verb == "hide":
                 self.hidden.add(words[0])
             else:
-                self.cut, self.reset, self.delays = words
+                if verb == "stall":
+                    self.stalls = words[0]
+                else:
+                    self.cut, self.reset, self.delays = words
                 for writer, pair in self.links.items():
-                    if self.reset and pair in self.cut:
+                    if self.breaks(pair):
                         writer.transport.abort()
                 self.changed.set()
                 self.changed = asyncio.Event()

@@ -100,7 +100,8 @@ class Node:
         self.token = (self.data / "api-token").read_text().strip()
         self.boot = (self.life, self.boot[1] + 1)
         shim = {"LD_PRELOAD": str(self.fleet.root / "trouble.so"), "TROUBLE": f"{self.data}.trouble"}
-        env = shim if self.fleet.theme.troubles else {}
+        env = shim | {"SLOW_PATHS": str(self.fleet.slow_paths)} if self.fleet.theme.troubles else {}
+        env |= self.fleet.bucket_proxies
         if self.fleet.theme.power or self.fleet.theme.clocks:
             env |= {"LD_PRELOAD": str(self.fleet.root / "machine.so"), "MACHINE": str(self.machine)}
             env |= {"STORE": str(self.data / "store")} if self.fleet.theme.power else {}
@@ -182,7 +183,7 @@ class Node:
     def follow(self, dropped: tuple[str, ...] = ()) -> None:
         listed: Json = {"parts": [part for part in FOLLOWED if part not in dropped]}
         with self.listing:
-            life, before, self.dropped = self.life, self.dropped, None
+            began, life, before, self.dropped = now(), self.life, self.dropped, None
             method, body = "PUT", {"all": True} if self.name == "tablet-4" else listed
             if self.fleet.theme.webbed and self.name in CHANGING_LISTS and random.random() < 0.25:
                 body = {"all": True}
@@ -190,6 +191,7 @@ class Node:
                 method, body = "PATCH", {"add": sorted(set(before) - set(dropped)), "drop": dropped}
             if within(10, lambda: self.call(method, "worklist", body)[0]["code"] == 200) and life == self.life:
                 self.dropped = dropped
+            self.events.append({"is": "follow", "node": self.name, "t0": began, "t1": now(), "dropped": self.dropped})
 
     def sync(self, peer: "Node", seconds: float = 8, why: str = "load") -> Json:
         dropped, lives = self.dropped, {node.name: node.life for node in self.fleet.nodes}
@@ -219,9 +221,11 @@ class Fleet:
         self.revoked: list[Node] = []
         self.hire: Callable[[Node], None] = lambda _: None  # Starts the clients of a node that joins.
         self.archives = [root / f"archive-{n}" for n in range(2 * theme.archives)]
-        for archive in self.archives:
-            archive.mkdir()
-        cli("init", self.keys).check_returncode()
+        self.slow_paths = root / "paths.trouble"
+        self.bucket_proxies: dict[str, str] = {}
+        for site, archive in enumerate(self.archives):
+            self.add_bucket(archive, site % theme.sites) if theme.buckets else archive.mkdir()
+        self.id = re.findall("[0-9a-f]{64}", cli("init", self.keys).stdout.decode())[0]
         if shim := "trouble" if theme.troubles else "machine" if theme.power or theme.clocks else "":
             source = Path(__file__).with_name(f"{shim}.c")
             subprocess.run(["cc", "-shared", "-fPIC", source, "-o", root / f"{shim}.so"], check=True)
@@ -247,8 +251,24 @@ class Fleet:
         self.nodes.append(node)
         return node
 
-    def archive_options(self) -> list[str]:
-        return [word for archive in self.archives for word in ("--archive", str(archive))]
+    def add_bucket(self, archive: Path, site: int) -> None:
+        """The server is that of .ci/with-s3. Commands reach it directly, and plants through a proxy for each archive."""
+        server, front, prefix = os.environ["TWINLAW_TEST_S3"], free_port(), f"PLACE{archive.name[-1]}_AWS"
+        settings = {"ACCESS_KEY_ID": "twinlaw", "SECRET_ACCESS_KEY": "twinlaw", "REGION": "us-east-1"}
+        settings |= {"ENDPOINT_URL": server, "CA_BUNDLE": os.environ["TWINLAW_TEST_S3_CA"]}
+        os.environ.update({f"{prefix}_{name}": value for name, value in settings.items()})
+        self.net.tell("serve", archive.name, site, front, int(server.rpartition(":")[2]))
+        self.bucket_proxies[f"{prefix}_ENDPOINT_URL"] = f"https://127.0.0.1:{front}"
+
+    def archive_options(self, *only: Path) -> list[str]:
+        def place(it: Path) -> str:
+            return (
+                f"s3://twinlaw/{self.root.name}/{it.name}?settings=PLACE{it.name[-1]}"
+                if self.theme.buckets
+                else str(it)
+            )
+
+        return [word for archive in only or self.archives for word in ("--archive", place(archive))]
 
     def inspect(self, method: str, path: str, stamp: Json, response: http.client.HTTPResponse, answer: bytes) -> None:
         """Records each error, and holds one answer in twenty to the API's description."""

@@ -196,12 +196,12 @@ def release_over_failure(record: Record) -> None:
 
 
 def forget_voids(record: Record, field: str) -> None:
-    """With `recall` they become voids of another gauge. With `before` the recall never ends in any lane."""
+    """With `recall` they become voids of another gauge. Any other field is left out of them."""
     for step in (step for line in lines(record) for step in line.get("steps", []) if "recall" in step):
         if field == "recall":
             step["gauge"] = "another"
         else:
-            step.pop("before", None)
+            step.pop(field, None)
 
 
 def forget_revocation(record: Record) -> None:
@@ -359,6 +359,10 @@ PLANTED: dict[str, Plant] = {
     "lot held": forget_lot_holds,
     "lot spares the rest": lambda r: lot_holds(r)[0].update(having={"heat": "another"}),
     "a dry run writes nothing": lambda r: first(r, "dry") and r.trails[RECALLS][0].update(by="dry"),
+    "an archive's export is whole": every("archived", bool, basis=None),
+    "tables": lambda r: first(r, "table", lambda it: it["rows"])["rows"].pop(),
+    "whole tables": lambda r: first(r, "whole-table", lambda it: it["rows"])["rows"].pop(),
+    "recall since": lambda r: forget_voids(r, "since"),
     "a dry run is true": every("dry", bool, changes=[]),
 }
 

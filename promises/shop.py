@@ -3,10 +3,11 @@
 import itertools
 import json
 import random
+from datetime import UTC, datetime
 from functools import partial
 
 from calls import order
-from nodes import Fleet, Node, within
+from nodes import Fleet, Node, now, within
 from parts import RECALLS, SHOP, revise
 from record import Json
 
@@ -115,6 +116,8 @@ def recalls(fleet: Fleet, rng: random.Random) -> None:
     while not fleet.stopping.wait(rng.uniform(1, 4)):
         gauge, plant = f"G-{fleet.gauge}", rng.choice(fleet.plants)
         step = {"kind": "recall", "part": RECALLS, "gauge": gauge, "text": "out of calibration"}
+        since = datetime.fromtimestamp(now() - 3, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+        end, step = step | {"kind": "end-recall"}, step | ({"since": since} if fleet.gauge % 2 else {})
         before = [plant.read(part) for part in SHOP] if plant.read(SHOP[0])["code"] == 200 else []
         if (event := order(plant, f"recall-{gauge}", [step]))["code"] != 200:
             insist(fleet, rng, f"recall-{gauge}", step, tried=1)
@@ -125,4 +128,4 @@ def recalls(fleet: Fleet, rng: random.Random) -> None:
             fleet.events.append({"is": "applied", "node": plant.name, "gauge": gauge, "bases": bases})
         fleet.gauge += 1
         if not fleet.stopping.wait(rng.uniform(0, 3)) and rng.random() < 0.7:
-            insist(fleet, rng, f"end-{gauge}", step | {"kind": "end-recall"})
+            insist(fleet, rng, f"end-{gauge}", end)

@@ -19,6 +19,7 @@ class Theme:
     power: bool = False  # Most kills are power losses.
     clocks: bool = False  # Wall clocks jump by whole hours, both ways.
     archives: bool = False  # Plants drop history into two folders, to stay within 32 MiB.
+    buckets: bool = False  # The two archives are in S3.
     budgets: bool = False  # Tablets let go of history, to stay within 4 MiB.
     lots: bool = False  # Lots are made and recalled.
     seconds: float = 40  # Of load and faults.
@@ -78,6 +79,14 @@ THEMES = {
     "power-and-loss": Theme(power=True, aimed={"flicker": 0.6, "lost_cause": 0.4, "carried_away": 0.4, "retire": 0.2}),
     "eras": Theme(archives=True, seconds=90, aimed={"lost_cause": 0.2, "join": 0.1}, once=ERAS),
     "eras-power": Theme(archives=True, seconds=90, power=True, plant_losses=(0, 1), aimed={"flicker": 0.5}, once=ERAS),
+    "slow-archives": Theme(
+        archives=True,
+        seconds=90,
+        disk_trouble=0.15,
+        troubles=("slow_disk",),
+        once=("age", "slow_archive", "replace_archive", "slow_archives"),
+    ),
+    "buckets": Theme(archives=True, buckets=True, seconds=90, once=(*ERAS, "slow_archives")),
     "budgets": Theme(budgets=True, seconds=60, aimed={"carried_away": 0.3, "restore_tablets": 0.2}, once=("age",)),
     "budgets-power": Theme(budgets=True, seconds=60, power=True, aimed={"flicker": 0.6}, once=("age",)),
     "lots": Theme(lots=True, aimed={"lost_cause": 0.2, "restores_across_a_split": 0.2}),

@@ -1,6 +1,6 @@
 """A file that an earlier release loaded is refused after the upgrade, and each option then reads it rightly.
 
-Promises K16 and L14. Those releases kept no text of a file, and read less of it: 0.1.0 kept only the verdict of a QIF
+Those releases kept no text of a file, and read less of it: 0.1.0 kept only the verdict of a QIF
 flatness that has just a least and a greatest value.
 
 Right: a withdrawn result stays so under any name, `--only-new` saves only a log's new row, and `--replace` leaves each

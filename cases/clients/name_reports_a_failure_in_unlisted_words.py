@@ -1,6 +1,6 @@
 """A description, lot or other name that reports a failure in words that are on no list passes unnoticed.
 
-Promises K12 and K15, rank 1. Only English tells such a text from an ordinary name. Each file has a value in tolerance,
+Only English tells such a text from an ordinary name. Each file has a value in tolerance,
 and a text such as `thread torn` as its description, lot or operation. Each loads, the text is only kept as a field, and
 the part is released.
 

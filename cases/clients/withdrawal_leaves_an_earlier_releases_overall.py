@@ -1,6 +1,6 @@
 """A part is released on the `overall` of a withdrawn QIF value, which an earlier release had loaded.
 
-Promise L14, rank 2. The flatness of S1 has a description that raises a flag. Release e3b2326 wrote that flag between the value and its
+The flatness of S1 has a description that raises a flag. Release e3b2326 wrote that flag between the value and its
 `overall`, so only their `source` ties the two.
 
 Right: S1 is not released. With CONTROL=1 the description is harmless.

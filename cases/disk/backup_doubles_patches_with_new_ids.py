@@ -1,4 +1,4 @@
-"""Nothing from either life of a restored tablet counts twice (C28, O12; rank 2).
+"""Nothing from either life of a restored tablet counts twice.
 
 A tablet saves three calls of counts on one part, and is backed up. Its journal loses a sector of the second call, with its parity. The
 start gives the third call's patches new ids, and the tablet delivers them. To get the lost call back, the operator restores the backup.

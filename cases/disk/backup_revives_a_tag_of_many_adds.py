@@ -1,4 +1,4 @@
-"""A tag that was removed stays so when a backup brings the old ids of its moved adds (C28, L20; rank 2).
+"""A tag that was removed stays so when a backup brings the old ids of its moved adds.
 
 A tablet adds one tag 40 times, is backed up, and adds it once more. An earlier batch loses a sector, with its parity, so the adds are moved.
 An `untag` then lists only the last. That speaks for the moved adds below it, and not for their old copies, which the backup then brings.

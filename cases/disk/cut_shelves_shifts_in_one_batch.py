@@ -1,4 +1,4 @@
-"""Wider damage to a shelf costs only the shift that it hits (B2, O11; rank 2).
+"""Wider damage to a shelf costs only the shift that it hits.
 
 A tablet delivers a shift, and then seals 40 more offline, by writing files that never arrive. The delivered shift loses a sector, with its parity, so
 the next start moves the 40 to the shelf, where they wait for it. Then the shelf loses a sector, with its parity, in the last of them.

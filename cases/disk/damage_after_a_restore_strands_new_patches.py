@@ -1,4 +1,4 @@
-"""Damage to a restored tablet's journal strands sound patches that were recorded after the restore (O12, C2; rank 2).
+"""Damage to a restored tablet's journal strands sound patches that were recorded after the restore.
 
 A tablet is restored from a backup with one unsent patch. Offline, it saves a note and then a failure for P. The note loses a sector, with
 its parity. The whole journal still counts as offered, so the failure keeps its id and waits for the note, which no plant ever had.

@@ -1,4 +1,4 @@
-"""O11. A running plant fetches a photo again that damage has taken, as it does a pack.
+"""A running plant fetches a photo again that damage has taken, as it does a pack.
 
 Two plants hold a photo. While both run, one loses 200 kB of it, which is more than parity restores. A read finds the damage.
 

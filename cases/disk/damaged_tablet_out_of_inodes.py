@@ -1,4 +1,4 @@
-"""A damaged tablet whose disk is out of inodes delivers, and records again once it is not (O10, O11, O22).
+"""A damaged tablet whose disk is out of inodes delivers, and records again once it is not.
 
 A tablet records a crack and a count, and loses a sector of an earlier shift with its parity. Another program's small files use up the
 inodes, and are later removed. It needs the right to mount a small tmpfs.

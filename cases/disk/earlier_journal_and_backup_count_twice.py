@@ -1,4 +1,4 @@
-"""Nothing from either life of a restored tablet counts twice (C28, O12; rank 2).
+"""Nothing from either life of a restored tablet counts twice.
 
 A tablet of version 0.1.0 saves three calls of counts on one part, and is backed up. Its journal loses a sector of the second call. The
 upgraded tablet cannot tell the third call's ids, and syncs. To get the lost call back, the operator restores the backup.

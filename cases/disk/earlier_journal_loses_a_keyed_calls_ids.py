@@ -1,4 +1,4 @@
-"""A keyed call that is repeated saves its patches once, also after damage has taken their ids (C28; rank 3).
+"""A keyed call that is repeated saves its patches once, also after damage has taken their ids.
 
 A tablet of release 0.1.0 saves a note and then a keyed call, and is killed. A sector of the note reads as zeros, so the call's patch is set aside.
 That release's journal does not have the old id, by which the key names the patch. The tablet is upgraded and syncs, and the call is repeated.

@@ -1,4 +1,4 @@
-"""A compaction of the shelf that runs out of room leaves the disk as free as it was (rank 2).
+"""A compaction of the shelf that runs out of room leaves the disk as free as it was.
 
 A tablet carries 40 shifts with a photo each, 8 MB in all, and has 4 MB free. Its shelf loses a sector, with its parity, so the next start compacts it.
 It needs the right to mount a small tmpfs.

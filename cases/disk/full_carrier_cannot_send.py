@@ -1,4 +1,4 @@
-"""A tablet with a full disk delivers all that it acknowledged, also by file (O10, O17; rank 2).
+"""A tablet with a full disk delivers all that it acknowledged, also by file.
 
 A tablet carries another's shift with a photo of 2 MB, and records a crack of its own. Its disk fills, and it writes a suffix file to
 another disk. To read a carried shift of over 1 MiB it first copies it on its own disk. It needs the right to mount a small tmpfs.

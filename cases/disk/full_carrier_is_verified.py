@@ -1,4 +1,4 @@
-"""`verify` finds no fault in a sound node, and `backup` saves it, though its disk is full (O10; rank 3).
+"""`verify` finds no fault in a sound node, and `backup` saves it, though its disk is full.
 
 A tablet carries another's shift with photos of 270 MB, and its disk fills. It has no room for a copy of that shift, on its disk or in
 memory. It needs the right to mount a small tmpfs.

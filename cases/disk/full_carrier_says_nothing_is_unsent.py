@@ -1,4 +1,4 @@
-"""`unsent` counts what no plant has, and a sync that leaves a carried shift behind fails (O20, C24, K8; rank 1).
+"""`unsent` counts what no plant has, and a sync that leaves a carried shift behind fails.
 
 A tablet carries another's crack with a photo of 2 MB. Its disk fills, it is restarted, and it syncs with a plant. It has no room for
 a copy of that shift, so it passes over it. It needs the right to mount a small tmpfs.

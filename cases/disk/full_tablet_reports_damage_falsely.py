@@ -1,4 +1,4 @@
-"""The status reports damage only where there is some (O19; rank 3).
+"""The status reports damage only where there is some.
 
 A restored tablet is given back a shift of its own with a large photo, and shelves it. Its disk fills, and it is restarted. The start has no
 room to move that shift to the log. It needs the right to mount a small tmpfs.

@@ -1,4 +1,4 @@
-"""A tablet with a full disk delivers all that it acknowledged and can still read (O10, O11, O22; rank 2).
+"""A tablet with a full disk delivers all that it acknowledged and can still read.
 
 A tablet delivers shifts with 600 MB of photos, and then records a crack. Its disk fills, and one sector of its first shift is lost with its parity
 and its index. The cut at the next start writes over 1 GiB. It needs the right to mount a tmpfs, and a machine with 8 GB of memory.

@@ -1,4 +1,4 @@
-"""A tablet with a full disk delivers all that it acknowledged and can still read (O10, O11, O22; rank 2).
+"""A tablet with a full disk delivers all that it acknowledged and can still read.
 
 A tablet delivers some shifts, and then records a crack. Its disk fills, and one sector of its first shift is lost with its parity.
 The cut at the next start needs more room than the tablet keeps. It needs the right to mount a small tmpfs.

@@ -1,4 +1,4 @@
-"""L17, L18, O12, rank 2. Damage to one batch of a journal must not make a later batch's void value count.
+"""Damage to one batch of a journal must not make a later batch's void value count.
 
 A gauge is recalled, and the recall ends. A tablet hears of that, and measures C2 of part P with the gauge. Two calls then bring old
 values with no date, which are void: the first with a long note, and the second for C1. Wide damage takes the first of the two, which has

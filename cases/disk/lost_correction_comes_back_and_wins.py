@@ -1,4 +1,4 @@
-"""A later correction wins over an earlier one, whichever life of a tablet delivers them (C28, B8; rank 2).
+"""A later correction wins over an earlier one, whichever life of a tablet delivers them.
 
 A tablet measures, corrects the value to 10.00 at the end of a batch, and is backed up. It then corrects the value to 10.04. That batch loses a sector,
 with its parity, so the second correction is moved to a lower height. It is delivered, and the backup is restored to get the batch back.

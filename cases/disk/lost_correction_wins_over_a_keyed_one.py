@@ -1,4 +1,4 @@
-"""A later correction wins over an earlier one, also if a keyed call saved it (C28, B8; rank 2).
+"""A later correction wins over an earlier one, also if a keyed call saved it.
 
 A tablet measures, corrects the value to 10.00 at the end of a batch, and is backed up. A keyed call then corrects the value to 11. The first batch loses a
 sector, with its parity, so the keyed correction is moved to a lower height. It is delivered, and the backup is restored to get the batch back.

@@ -1,4 +1,4 @@
-"""A later correction wins over an earlier one, though damage took a correction between them (B8, O12; rank 2).
+"""A later correction wins over an earlier one, though damage took a correction between them.
 
 A tablet saves 20 notes in one batch, and corrects a value to 10.00. The notes lose a sector, with its parity, so the correction is moved, and keeps its
 first height. The tablet corrects the value twice more, last to 11. The batch of the correction in the middle loses a sector too.

@@ -1,4 +1,4 @@
-"""A tablet with a full disk delivers what it can still read, also if it has little memory (O10, O11; rank 3).
+"""A tablet with a full disk delivers what it can still read, also if it has little memory.
 
 A tablet delivers 12 MB of shifts, and then records a crack. Its disk fills, and its first shift loses a sector, with its parity. The next start
 must cut the log, and is told that the machine has 4 MB of memory. It needs `cc`, and the right to mount a small tmpfs.

@@ -1,4 +1,4 @@
-"""A disk that stops reading for a while, and loses no byte, costs no acknowledged patch (B2, O12; rank 2).
+"""A disk that stops reading for a while, and loses no byte, costs no acknowledged patch.
 
 An offline tablet records 200 flags, each in a call of its own. During one start its disk stops reading, after it has given the journal's first page.
 Pages that were read before still answer, as they do from the system's cache, unless the read passes by it.

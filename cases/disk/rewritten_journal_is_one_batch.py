@@ -1,4 +1,4 @@
-"""Wider damage to a journal costs only the batch that it hits (O12, B2; rank 2).
+"""Wider damage to a journal costs only the batch that it hits.
 
 An offline tablet saves 300 calls. One loses a sector, with its parity, and the next start writes the journal again. Then another sector is lost.
 

@@ -1,4 +1,4 @@
-"""A patch that a plant has counts once, whatever the tablet loses later (P8, L20, O12; rank 2).
+"""A patch that a plant has counts once, whatever the tablet loses later (P8).
 
 A tablet fetches a lane, counts 1 there, and delivers that. Its store is put back to a copy from before the delivery, which leaves no
 trace. The sector of the log with the fetched lane is lost, with its parity.

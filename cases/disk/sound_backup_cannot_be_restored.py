@@ -1,4 +1,4 @@
-"""A backup that succeeded can be restored (O4, O5, B2; rank 1).
+"""A backup that succeeded can be restored.
 
 A tablet hands a shift to a carrier, and is restored from an older backup. The carrier gives that shift back. The tablet shelves it, and
 rightly takes no lanes, since the carrier follows only one of its parts. It records a crack, and is backed up. To check the backup, `restore`

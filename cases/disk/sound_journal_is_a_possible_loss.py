@@ -1,4 +1,4 @@
-"""A sound folder of an earlier release reports no loss after its upgrade (rank 4).
+"""A sound folder of an earlier release reports no loss after its upgrade.
 
 A tablet of release 0.2.0-dev saves notes until its journal ends with a sector, with zeros after that. It stops in order, and is upgraded.
 A last write that was lost leaves the same bytes, and that release kept no note of where its journal ends.

@@ -1,4 +1,4 @@
-"""Patches that a tablet delivered after a start in memory count once, whatever later starts do (O10, O11).
+"""Patches that a tablet delivered after a start in memory count once, whatever later starts do.
 
 A tablet loses its journal's parity, a sector of its first call, and the end of its last. Its disk is out of inodes, and gets
 them back one at a time. After each the tablet is started, and syncs. It needs the right to mount a small tmpfs.

@@ -1,4 +1,4 @@
-"""C2, rank 2. After a successful sync a tablet can read its whole work list, so also what it has just delivered.
+"""After a successful sync a tablet can read its whole work list, so also what it has just delivered.
 
 A tablet that follows the released part P delivers a long note about another part. It then seals a crack on P, and wide damage
 takes the note's pack. The crack's shift goes to the shelf, since it follows that pack. The tablet syncs once, which delivers the crack.

@@ -1,4 +1,4 @@
-"""A backup that succeeded can be restored (O4, O5, B2; rank 1).
+"""A backup that succeeded can be restored.
 
 A tablet that follows everything delivers one shift to the plants, and hands its next to a carrier. It is restored from a backup that
 is older than both. The carrier gives the second shift back, and the tablet shelves it, since it lacks the first. It records a crack,

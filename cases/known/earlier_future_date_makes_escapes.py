@@ -1,4 +1,4 @@
-"""An upgrade must make no escape of a sound part because a value on another part is dated in the future (P8, L18).
+"""An upgrade must make no escape of a sound part because a value on another part is dated in the future (P8).
 
 Under e3b2326 a tablet whose clock is a day fast measures Q. The gauge is recalled, and that is ended. Another tablet measures P and R, and
 P is released. Then the plant is upgraded. It needs `cc` and TWINLAW_PREVIOUS.

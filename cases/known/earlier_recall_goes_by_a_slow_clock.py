@@ -1,4 +1,4 @@
-"""L18. A value that was taken before a recall stays void after its end, also if e3b2326 wrote all three.
+"""A value that was taken before a recall stays void after its end, also if e3b2326 wrote all three.
 
 Under e3b2326 a value is delivered, its gauge is recalled, and the recall is ended at a plant whose clock is an hour slow. The
 plant is upgraded. Nothing is measured again. It needs `cc` and TWINLAW_PREVIOUS.

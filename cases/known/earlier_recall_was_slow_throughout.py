@@ -1,4 +1,4 @@
-"""L18. A value that was taken before a recall stays void after its end, also if e3b2326 wrote all three.
+"""A value that was taken before a recall stays void after its end, also if e3b2326 wrote all three.
 
 Under e3b2326 a value is delivered, its gauge is recalled, and the recall is ended, both at a plant whose clock is an hour slow. Another
 tablet delivers an old value only after that. The plant is upgraded. Nothing is measured again. This is done with a void between the two

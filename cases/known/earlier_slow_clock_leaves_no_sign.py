@@ -1,4 +1,4 @@
-"""L18. A value from before a recall must support no release, even if e3b2326 ended that by a slow clock and no plant held a value that shows it.
+"""A value from before a recall must support no release, even if e3b2326 ended that by a slow clock and no plant held a value that shows it.
 
 Under e3b2326 a tablet measures P and stays offline. A plant whose clock is an hour slow recalls the gauge and ends that. The tablet then
 delivers, and the plant is upgraded. It needs `cc` and TWINLAW_PREVIOUS.

@@ -1,4 +1,4 @@
-"""O13. A plant that `twinlaw serve` does not run gets over an unreadable sector of its index. It needs `cc`.
+"""A plant that `twinlaw serve` does not run gets over an unreadable sector of its index. It needs `cc`.
 
 Only `serve` catches the SIGBUS that such a sector raises. A library keeps it from doing so, which stands in for a program that
 embeds a plant. It also makes one index segment unreadable, by `pread` and by `mmap`, for as long as that file is there.

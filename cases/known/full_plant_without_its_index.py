@@ -1,4 +1,4 @@
-"""O13. A plant on a full disk starts, also if its log is damaged and it has lost its index. It needs the right to mount a small tmpfs.
+"""A plant on a full disk starts, also if its log is damaged and it has lost its index. It needs the right to mount a small tmpfs.
 
 A plant acknowledges a hold, and takes in two shifts. It is stopped. It loses 200 kB of the first shift, which is more than parity
 restores, and its index is deleted. Another program takes all the room, so that the log cannot be cut, and the plant is started.

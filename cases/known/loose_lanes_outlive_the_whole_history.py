@@ -1,4 +1,4 @@
-"""A tablet must come to rest once the plants have all that it holds (P8). Rank 3.
+"""A tablet must come to rest once the plants have all that it holds (P8).
 
 A tablet that follows everything takes another's shift, and the lane of its cause as loose lanes. It then changes to a list without
 that part, and syncs with the plants, which have everything. The loose lanes stay on its shelf, and its status lists them as deferred.

@@ -1,4 +1,4 @@
-"""A fleet's only plant is restored, and then voids good values for a clock that was never wrong (P8, L18; rank 2).
+"""A fleet's only plant is restored, and then voids good values for a clock that was never wrong (P8).
 
 Under e3b2326 a gauge is recalled, and that is ended. P is measured again and released. The fleet is upgraded, and a second tablet measures
 Q. The plant is restored from a backup that is older than the recall. That tablet syncs first, and a whole-history tablet then gives the

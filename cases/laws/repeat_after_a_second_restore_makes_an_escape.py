@@ -1,6 +1,6 @@
 """A keyed call that is repeated after a second restore of one backup must make no escape of a sound, released part.
 
-Promises K2 and C28. P is reworked, and Q's gauge is voided. One keyed call measures both again, and both are released. The tablet came
+P is reworked, and Q's gauge is voided. One keyed call measures both again, and both are released. The tablet came
 from a backup that is older than those orders. That is restored once more, and the client repeats the call offline. The new copies saw
 neither order, and have the same generation.
 

@@ -1,6 +1,6 @@
 """A keyed call that is repeated at a plain copy of a tablet's folder makes an escape of a sound, released part.
 
-Promises K2 and C28, rank 2, since it errs on the safe side. P is reworked, and Q's gauge is voided. One keyed call measures both again,
+P is reworked, and Q's gauge is voided. One keyed call measures both again,
 and both are released. A copy of the folder from before those orders is put back, and the client repeats the call offline. The new copies saw
 neither order. It needs a file system that keeps times of birth.
 

@@ -1,6 +1,6 @@
 """A keyed call that is repeated after a restore makes an escape of a sound, released part.
 
-Promises K2 and C28, rank 2, since it errs on the safe side. P is reworked, and Q's gauge is voided. One keyed call measures both again,
+P is reworked, and Q's gauge is voided. One keyed call measures both again,
 and both are released. The tablet is restored from before those orders, and the client repeats the call offline. The new copies saw
 neither order, and the laws take the worst of the copies.
 

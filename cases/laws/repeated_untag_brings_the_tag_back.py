@@ -1,6 +1,6 @@
 """A keyed `untag` that is repeated after a restore must count once.
 
-Promises K2, C28 and L20, rank 1. A client gives each patch its own `at`. It tags P in one keyed call, removes the tag in another,
+A client gives each patch its own `at`. It tags P in one keyed call, removes the tag in another,
 and the tablet syncs. The tablet is restored from before both, and the client sends both calls again, unchanged. The two copies of
 the `untag` have the same `at`. One lists the first add and the other its copy.
 

@@ -1,4 +1,4 @@
-"""A part stays released on a recalled gauge, if a restored tablet recorded its value once more (L16, L17, P8; rank 1).
+"""A part stays released on a recalled gauge, if a restored tablet recorded its value once more (P8).
 
 A tablet loads a log whose value for P rests on G-1 and G-2, and delivers it. It is restored from an earlier backup, and loads the log
 again offline, which has grown by a row for P. So both lives have the value and its companion at the same heights. Both companions are

@@ -1,6 +1,6 @@
 """A keyed call that two lives have saved must not be refused as `key-reused` when it is sent a third time, unchanged.
 
-Promise K2, rank 3. The call takes two runs in its lane, since only one of its values has a date. It is saved, and saved again offline after a
+The call takes two runs in its lane, since only one of its values has a date. It is saved, and saved again offline after a
 restore. After another restore the tablet fetches both copies, which share their first run. So it finds three patches for a call of two.
 
 Right: the third try is answered as a repeat. With CONTROL=1 both values are dated.

@@ -1,6 +1,6 @@
 """A keyed `untag` that is repeated at a tablet which holds no copy of the add must count once, and remove the tag.
 
-Promises K2, C28 and L20, rank 1. A client gives each patch its own `at`. P is tagged, a keyed call removes the tag, and the tablet
+A client gives each patch its own `at`. P is tagged, a keyed call removes the tag, and the tablet
 syncs. The tablet is restored from before both, and the client sends its last call again, unchanged. The two copies of the `untag`
 have the same `at`. One lists the add and the other nothing, so together they list nothing.
 

@@ -1,4 +1,4 @@
-"""A backup that succeeded can be restored, and a command that fails has not done its work (O4, O5, K7; rank 3).
+"""A backup that succeeded can be restored, and a command that fails has not done its work.
 
 A plant loses the one sector of a named token's file. `backup` copies the zeros and succeeds. `restore` makes the whole folder, and then
 fails as it lists the tokens for its warnings. So it never says that the others are suspended, and a second try finds the folder taken.

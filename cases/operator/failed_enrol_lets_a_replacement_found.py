@@ -1,4 +1,4 @@
-"""A replacement never founds a new fleet by itself (C14, O16; rank 2).
+"""A replacement never founds a new fleet by itself.
 
 An `enrol` of a new plant fails on a full disk. It removes its key, but not its `first-start` mark. Room is made, and that folder is then
 enrolled as the replacement of the first plant, which has put P on hold. It is started with no peer. It needs the right to mount a tmpfs.

@@ -1,4 +1,3 @@
-# expect: fail
 """A whole-history tablet is backed up with an unsent photo, records more, and delivers both. The backup is restored, and syncs.
 
 Right: `unsent` is 0 after that sync, since the plant has everything. With CONTROL=1 the note has no photo.

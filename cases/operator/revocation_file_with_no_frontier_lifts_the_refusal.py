@@ -1,4 +1,4 @@
-"""`revoke --data` voids another device's later work, if it was first run with `--last-seal` and `--output` (O15). Rank 2.
+"""`revoke --data` voids another device's later work, if it was first run with `--last-seal` and `--output`.
 
 A tablet's revocation is written and never received, and the tablet works on. A second device is revoked to a file, with no frontier.
 That only warns, and seals the decree. The command is repeated at the plant, and then the file is received there.

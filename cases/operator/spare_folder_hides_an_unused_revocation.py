@@ -1,4 +1,4 @@
-"""A decree puts no unused revocation in force in silence (K7, O15). Rank 2.
+"""A decree puts no unused revocation in force in silence.
 
 A spare copy of the fleet's folder revokes one device. The first folder then writes the revocation of a lost tablet to a file. That
 tablet is found, so nobody receives the file. Later the first folder revokes a third device. The plant holds a seal of the root with

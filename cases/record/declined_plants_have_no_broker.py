@@ -1,4 +1,4 @@
-"""C27, C12: plants that can only dial out reach each other through a broker.
+"""Plants that can only dial out reach each other through a broker.
 
 Four plants can all be dialled, and three name the first with --peer. The broker stays up throughout. One of the three restarts, so that a dial
 of each of the others fails, and the broker tells them that they need no broker. A moment later the three can only dial out, as when their sites

@@ -1,7 +1,7 @@
-"""The feed misses no changed part after a listing's cursor, and refuses a cursor from before a restore (K23). Rank 2.
+"""The feed misses no changed part after a listing's cursor, and refuses a cursor from before a restore.
 
 A tablet withdraws a released part's only value by mistake, and the part lists as an escape. It is backed up, and measures again. A client
-lists the parts, sees that this one is released, and follows the feed from the listing's cursor, as docs/recalls.md says. The tablet is then
+lists the parts, sees that this one is released, and follows the feed from the listing's cursor, as docs/api.md says. The tablet is then
 restored, which takes the new value. The log is the same as before, so a cursor that is only a place in it hides the escape.
 
 Right: the cursor is refused, or the feed gives the part. With CONTROL=1 the cursor comes from the feed.

@@ -1,4 +1,4 @@
-"""Plants find each other from one --peer. C12: with four or more plants, one dead plant costs no receipt its copies.
+"""Plants find each other from one --peer. With four or more plants, one dead plant costs no receipt its copies.
 
 Five plants on a network with both IPv4 and IPv6, and no firewall. The first listens on both. The others listen on 0.0.0.0, as the
 default and the sample unit have it, and reach the first over IPv6, as they do if its name has such an address. The first then dies.

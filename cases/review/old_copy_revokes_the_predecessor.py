@@ -1,4 +1,4 @@
-"""`revoke` shuts out the device that was meant, or refuses (issue 24, point 2).
+"""`revoke` shuts out the device that was meant, or refuses.
 
 A copy of the fleet's folder is made. Tablet bay breaks, and a new one is enrolled as bay from the newer folder. It syncs
 with the plant, and has recorded nothing yet. It is lost, and is revoked by name from the copy, at that plant.

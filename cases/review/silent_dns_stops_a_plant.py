@@ -1,4 +1,4 @@
-"""A cut-off plant still takes every order but releases (and O19: its status says what is wrong).
+"""A cut-off plant still takes every order but releases, and its status says what is wrong.
 
 Forty plants know each other by host name, as in the manual. One is cut off, and its name servers are beyond the cut, so each lookup
 fails only after 20 s. That is the C library's default with two servers: 5 s, two attempts, for each. The plant is then asked for

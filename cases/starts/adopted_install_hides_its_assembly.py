@@ -1,4 +1,4 @@
-"""`uses` gives every assembly above a part, and the feed every released assembly above a bad component (K21, K23). Rank 2.
+"""`uses` gives every assembly above a part, and the feed every released assembly above a bad component.
 
 A plant that is cut off installs C in A, and a tablet that follows only A fetches that. The plant loses its disk, so the others adopt
 the install in A's lane alone. `uses` and the feed look upwards from C's lane, which lacks the install.

@@ -1,4 +1,4 @@
-"""`uses` gives every assembly above a part, and the feed every released assembly above a bad component (K21, K23). Rank 2.
+"""`uses` gives every assembly above a part, and the feed every released assembly above a bad component.
 
 A plant that is cut off removes C from the released A, and a tablet that follows only C fetches that. The plant loses its disk, so the
 others adopt the removal in C's lane alone. A still has C as its component. C is then put on

@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 As in two_wiped_plants_forget_who_joined.py, but the two wiped plants first meet only each other, and one of them then stops. It has
 yet to learn that it has forgotten anything, so the other takes it for a plant with no doubt. With the three that were cut off, that makes

@@ -1,4 +1,4 @@
-"""Surviving runs are adopted once their writer and every plant lack the pack, also while that writer goes on working (C17, C18).
+"""Surviving runs are adopted once their writer and every plant lack the pack, also while that writer goes on working.
 
 A tablet delivers two shifts to a cut-off plant, where a second tablet fetches them. That plant loses its store, and the first tablet is
 restored. It gets its values back from the second, starts with `--peer`, and records on that part five times a second.

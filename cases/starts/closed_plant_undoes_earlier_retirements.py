@@ -1,4 +1,4 @@
-"""A retired plant is not awaited (O14, C16). Rank 2, on the safe side.
+"""A retired plant is not awaited.
 
 Under the previous release, three plants of five are closed and retired, one after the other. The last two are upgraded. Somebody
 switches the first closed plant on. That release did not note which retirements were agreed, so none is taken to be. The other closed

@@ -1,4 +1,4 @@
-"""No plant releases a part while it holds a failure for it (C20). Rank 2.
+"""No plant releases a part while it holds a failure for it.
 
 One plant of four is cut off, and each side revises P. A tablet syncs with both, and measures a value that fails only the cut-off
 plant's revision. Its shift goes as a file to the other side, which saves it and cannot read it. The value names a gauge, so that

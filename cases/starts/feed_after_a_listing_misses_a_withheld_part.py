@@ -1,4 +1,4 @@
-"""The feed misses no part after a listing's cursor, nor a released assembly above a bad component (K23). Rank 2.
+"""The feed misses no part after a listing's cursor, nor a released assembly above a bad component.
 
 A tablet withholds part C, which is on hold and is installed in the released part ASM. A client lists the parts that start with "A",
 and is told that ASM has a component that is not held. The wait ends, and the client follows the feed from that listing.

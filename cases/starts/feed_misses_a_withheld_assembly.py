@@ -1,4 +1,4 @@
-"""The feed misses no released assembly above a bad component (K23). Rank 1.
+"""The feed misses no released assembly above a bad component.
 
 A tablet has the whole history, with the released part C in the released assembly TOP. It goes to a list of A and C, and fetches a hold
 on A at a plant that is cut off. It follows everything again, and so withholds TOP. Another plant gives it a hold on C. The feed is read

@@ -1,4 +1,4 @@
-"""A tablet shows all of a tick's runs for its work list, or none (B4, C6). Rank 1.
+"""A tablet shows all of a tick's runs for its work list, or none.
 
 One plant of four is cut off, and takes one order that holds the released parts A and B. A tablet that follows A fetches it there. It
 then follows everything, syncs with another plant, and names its frontier. B is withheld, also at that frontier. Once the tablet has

@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 One plant of four moves to a site with no link. The others retire it, and it retires them. That site gets a second plant.
 Later one of the three is cut off, and the other two hold a part. The site's second plant is then given a link to the one

@@ -1,4 +1,4 @@
-"""A plant that has heard over half of the plants that count may release (C16). Rank 2, on the safe side.
+"""A plant that has heard over half of the plants that count may release.
 
 One plant of three is closed and retired, and the fleet then grows to five. The two oldest die, and the other three go on
 releasing. Somebody switches the closed plant on. It brings the set of plants that it last knew, of which half must be heard.

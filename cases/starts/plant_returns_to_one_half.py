@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 One plant of five moves to a site with no link. The others retire it, and it retires them. The other four are later split two and two,
 and the site is linked to one half. If it counted again at once, a hold there would be on three plants of five, while the other half

@@ -1,4 +1,4 @@
-"""Removing a token takes effect at once, also on an order that waits for its verdict (O3). Rank 3.
+"""Removing a token takes effect at once, also on an order that waits for its verdict.
 
 A client sends a release to a plant that is cut off, and its token is removed. No tick takes the release
 until its 30 s are over. If it kept its place, a hold on that part would wait behind it.

@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 Three plants of seven are cut off. Two new plants are started alone beside the other four. One of those four then dies, and is revoked there, as the
 guide says. Its replacement is started on the other side, which has heard of neither the joiners nor the revocation. It has a new id,

@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 One plant of seven dies and is revoked, as the guide says, so six count. They are split three and three, and the replacement is
 started on the side with three of the old plant's keepers. It has that plant's list, so it needs only half of the plants, where a

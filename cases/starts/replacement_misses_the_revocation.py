@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 One plant of seven dies, and the other six are split three and three. The dead one is revoked on one side, which then counts six.
 Its replacement is started on the other, which has not heard of that. If it started as a member, with half of the plants, a hold

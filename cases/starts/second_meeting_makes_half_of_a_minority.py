@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 Three plants, and a fourth at a site that has never had a link, with ticks of its own. One of the three is cut off from the other two
 as the site's line comes up, and they hold a part. The cut-off plant keeps the set of three, of which half must be heard. The site's

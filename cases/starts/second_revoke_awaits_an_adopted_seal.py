@@ -1,4 +1,4 @@
-"""`revoke --last-seal` ends the wait for a last trusted seal that is lost, as the refusal and the guide say (O15). Rank 3.
+"""`revoke --last-seal` ends the wait for a last trusted seal that is lost, as the refusal and the guide say.
 
 A tablet delivers three shifts, and is revoked. Its plant is restored to before them, and adopts the first two from another tablet.
 The operator revokes again with the later of those seals. Its pack is lost too, so the plant now waits for that one, and refuses the

@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 Three plants, and a fourth at a site that has never had a link. One of the three names it with --peer. That one is cut
 off from the other two as the site's line comes up, and they hold a part. The fourth has ticks of its own, so it does

@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 Three plants of seven are cut off. Two new plants join the other four, and a hold is placed there. A snapshot puts one of those four
 back to before the joins, and it comes back on the other side. It cannot tell that it has forgotten anything. So four plants of nine

@@ -1,4 +1,4 @@
-"""An upgrade must make no escape of a sound part because a plant was cut off when a recall ended. All clocks are right (P8, L18; rank 2).
+"""An upgrade must make no escape of a sound part because a plant was cut off when a recall ended. All clocks are right (P8).
 
 Under e3b2326 a gauge is recalled. One plant of three is cut off, and another ends the recall. P is measured again and released. A value
 for Q then reaches the cut-off plant, which voids it. The split heals, and both values count. That void is no sign of a slow

@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 Three plants of seven are cut off, and four new plants are started alone beside the other four. Two of those four then lose their
 disks, and come back on the other side of the split. Each has met four of its six others there, one of which has forgotten the

@@ -1,4 +1,4 @@
-"""A tablet shows all of a tick's runs for its work list, or none (B4, C6, P3). Rank 1.
+"""A tablet shows all of a tick's runs for its work list, or none (P3).
 
 One plant of four is cut off, and takes one order that holds the released parts A and B. A tablet that follows A fetches it there.
 It then follows everything, and syncs with another plant. A list that has grown is refused by a plant that is behind, but the whole

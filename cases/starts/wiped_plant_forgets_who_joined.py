@@ -1,4 +1,4 @@
-"""A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
+"""A release is judged against every order that a majority held 5 s before (P9).
 
 Three plants of seven are cut off. Two new plants are started alone beside the other four, and a hold is placed there. One of those four then loses its
 disk, and comes back on the other side of the split, where three of its keepers are. It was the only plant there that knew of the

@@ -1,4 +1,4 @@
-"""A tablet works offline, and a file that is loaded twice records once (B12, K16). Rank 2.
+"""A tablet works offline, and a file that is loaded twice records once.
 
 A tablet has dropped the released part B from its list. Offline, it changes to following everything, and so withholds B. It is given
 a file with a failure on B twice, then that file with a further row, and then a patch as JSON Lines.

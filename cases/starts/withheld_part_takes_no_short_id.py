@@ -1,4 +1,4 @@
-"""A tablet works offline, and `record` accepts the first 12 digits of an id (B12, K9).
+"""A tablet works offline, and `record` accepts the first 12 digits of an id.
 
 A tablet measures B, and later drops it from its list. Offline, it changes to following everything, and so withholds B. It is given a
 file that corrects that value to a failing one, by its short id, and flags a crack on A.

@@ -1,4 +1,4 @@
-"""B2, O7, rank 2. Accepting a loss must not cost a tablet the sound shift that lies on its shelf.
+"""Accepting a loss must not cost a tablet the sound shift that lies on its shelf.
 
 Under e3b2326 a tablet loses a sector of the lanes that it fetched, and that release leaves its own undamaged shift on the shelf.
 The operator installs the present build and takes a backup first, as the changelog says. `backup` fails, and says to remove

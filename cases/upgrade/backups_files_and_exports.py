@@ -1,4 +1,4 @@
-"""O7, A9. Backups, suffix files, exports and tokens of an earlier release work with the present one.
+"""Backups, suffix files, exports and tokens of an earlier release work with the present one.
 
 A whole fleet is restored from backups that the earlier release made, of running nodes and of stopped ones. A new plant takes
 that release's suffix file, and both verifiers replay its exports. The present build also backs up a folder that it never ran.

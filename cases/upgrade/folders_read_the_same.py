@@ -1,4 +1,4 @@
-"""O7, C7. The folders of a fleet open whole after an upgrade, and read the same under their release's laws.
+"""The folders of a fleet open whole after an upgrade, and read the same under their release's laws.
 
 Four plants and three tablets run an earlier release. One tablet is level, one follows everything, and one is killed with
 unsent patches and photos, sealed and not. They are upgraded as the guide says, and the fleet goes on.

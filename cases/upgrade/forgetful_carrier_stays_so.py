@@ -1,4 +1,4 @@
-"""O7, C24, O20, rank 2. A carrier that an earlier release made forget a shift must pass it on once it is upgraded.
+"""A carrier that an earlier release made forget a shift must pass it on once it is upgraded.
 
 Under an earlier release, a tablet that follows everything takes another's crack, and is killed before it has saved its marks. The
 writer is lost. The carrier is upgraded, and takes the old marks to be true of its whole log. It gets a work list, and syncs with a plant.

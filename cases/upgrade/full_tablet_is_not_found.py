@@ -1,4 +1,4 @@
-"""O7, O10, rank 3. The commands deliver from a tablet whose disk filled up under 0.1.0.
+"""The commands deliver from a tablet whose disk filled up under 0.1.0.
 
 That release kept no room, and removes `node.json` as it stops. The first start of the present build gives the one free block to
 `spare/key`, and then has none for `node.json`. It needs the right to mount a small tmpfs.

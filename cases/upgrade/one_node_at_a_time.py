@@ -1,4 +1,4 @@
-"""O7, O8, P9. A fleet that is upgraded one node at a time loses nothing, and releases nothing blind.
+"""P9. A fleet that is upgraded one node at a time loses nothing, and releases nothing blind.
 
 Five plants run an earlier release, and one of them is gone: retired, or revoked under aabd7c5. The other four are upgraded in turn. Between the steps,
 each plant that is ready takes a hold, and an old tablet records. Its patches go by file, and again by a sync after its upgrade.

@@ -1,4 +1,4 @@
-"""O7, L16 to L18, L22. Recalls and revocations of an earlier release hold after the upgrade.
+"""Recalls and revocations of an earlier release hold after the upgrade.
 
 A tablet is revoked at a seal below its last, and a replacement is enrolled. A hold that the revocation caused is lifted. Under
 e3b2326, one gauge's recall is open and another's has ended, while a tablet has unsent values of both.

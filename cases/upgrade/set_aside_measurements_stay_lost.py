@@ -1,4 +1,4 @@
-"""B2, O7, rank 2. Undamaged measurements that an earlier release set aside must reach a plant once the tablet is upgraded.
+"""Undamaged measurements that an earlier release set aside must reach a plant once the tablet is upgraded.
 
 Under e3b2326 a tablet seals 4,000 measurements, a crack and a photo, and loses a sector of the photo. That release copies the whole batch
 to `store/damaged-log-*`, and goes on without it. The present build keeps such measurements when it meets the damage itself, but never reads

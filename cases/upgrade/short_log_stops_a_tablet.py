@@ -1,4 +1,4 @@
-"""O11, O7, rank 2. One lost sector in a tablet's log must not keep it from delivering its sound journal.
+"""One lost sector in a tablet's log must not keep it from delivering its sound journal.
 
 A tablet of e3b2326 has sealed one patch, so its whole log fits in one sector, and that release made no parity. It saves a
 crack, is stopped, and loses that sector. It is then upgraded. No record of the log can be read, so the log counts as of another format.

@@ -1,4 +1,4 @@
-"""O7, O11, B2. Tablets that a lost sector has left stuck under e3b2326 deliver once they are upgraded.
+"""Tablets that a lost sector has left stuck under e3b2326 deliver once they are upgraded.
 
 One can no longer seal, after a sector of a sealed photo. One has its own sound shift on its shelf, after a sector of the lanes that it
 fetched. One does not start, after a sector of its work list. Each has a crack that no other node has, and must report its loss.

@@ -1,4 +1,4 @@
-"""O7, O10, rank 3. The commands deliver from a tablet whose disk filled up between its last stop under 0.1.0 and the upgrade.
+"""The commands deliver from a tablet whose disk filled up between its last stop under 0.1.0 and the upgrade.
 
 That release kept no room, and removes `node.json` as it stops. Another program takes every block, so the present build has none for
 that file. It needs the right to mount a small tmpfs.

@@ -65,6 +65,14 @@ def report(data: Path, seconds: float) -> int:
         f"shifts {percentiles([delay for part, delay in last.items() if not is_hold(part)])};",
         f"{sum(it['refused'] for it in orders)} of {len(orders)} refused",
     )
+    own = [it for it in plain if it["plant"] == 0]
+    spans = [[it["delay_us"] for it in own if it["due_us"] // 2_000_000 == n] for n in range(int(seconds) // 2)]
+    shown = [it["delay_us"] for it in of("seen") if it["plant"] == 0 and not is_hold(str(it["part"]))]
+    print("the largest's receipts by two seconds:", *map(percentiles, spans))
+    print(
+        f"its shifts {percentiles(shown)}, saved {percentiles([it['saved_us'] for it in of('synced')])},",
+        f"waits for spreading {percentiles([it['delay_us'] for it in orders if it['waited']])}",
+    )
     return sum(it["plant"] == 0 and it["due_us"] + it["delay_us"] < seconds * 1e6 for it in orders)
 
 
@@ -119,7 +127,7 @@ def main() -> None:
         used: collections.Counter[str] = collections.Counter()
         for thread, (kind, time_ns) in after[name].items():
             used[kind] += (time_ns - before[name].get(thread, ("", 0))[1]) // 1000
-        each = ", ".join(f"{kind} {time_us / args.seconds / 1000:.0f}" for kind, time_us in used.most_common(8))
+        each = ", ".join(f"{kind} {time_us / args.seconds / 1000:.0f}" for kind, time_us in used.most_common(11))
         cost = f" ({used.total() / max(answered, 1):.0f} µs for each own order)" if name == "LARGEST" else ""
         print(f"{name.lower()}: {used.total() / args.seconds / 1000:.0f} ms a second{cost}: {each}")
 

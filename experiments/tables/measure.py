@@ -35,7 +35,7 @@ def measure(name: str, pid: int, work: Callable[[], object]) -> None:
     started, cpu = time.monotonic(), usage(pid)[0]
     work()
     done.set()
-    print(f"{name:46} {time.monotonic() - started:6.2f} s, CPU {usage(pid)[0] - cpu:5.1f} s, {max(peaks)} MiB")
+    print(f"{name}: {time.monotonic() - started:.2f} s, CPU {usage(pid)[0] - cpu:.1f} s, {max(peaks)} MiB")
 
 
 def main(data: str, scratch: str, repeats: str = "1") -> None:
@@ -50,21 +50,22 @@ def main(data: str, scratch: str, repeats: str = "1") -> None:
             plant, api = Client.for_folder(data), json.loads(Path(data, "node.json").read_text())["api"]
             token = Path(data, "api-token").read_text().strip()
             curl = ["curl", "-sf", "--noproxy", "*", "-H", f"Authorization: Bearer {token}", "-o", f"{scratch}/t"]
-            url = f"http://{api}/v1/table?table=measurements"
+            url = f"http://{api}/v1/table?table=measurements&format=csv"
             plant.parts("escape")
+            run("frontier > f")()
             lines = [
                 "table findings --open > t.parquet",
-                "table findings --open > t.csv",
+                f"table findings --open --frontier {scratch}/f > t.csv",
                 "table dispositions > t.parquet",
                 "table measurements > t.parquet",
                 "table measurements > t.csv",
                 "table measurements --characteristic C17 > c.parquet",
                 f"table measurements --prefix {ONE_PART} > p.csv",
-                "recall --gauge G-3 --dry-run",
+                "recall --gauge G-1 --dry-run",
             ]
-            jobs = {line.replace(ONE_PART, "ONE").removeprefix("table "): run(line) for line in lines}
-            jobs["measurements, by curl"] = lambda: subprocess.run([*curl, url], check=True)
-            jobs["measurements, by Python"] = lambda: plant.table("measurements", f"{scratch}/t")
+            jobs = {line.replace(ONE_PART, "ONE").replace(f"{scratch}/", ""): run(line) for line in lines}
+            jobs["CSV by curl"] = lambda: subprocess.run([*curl, url], check=True)
+            jobs["Parquet by Python"] = lambda: plant.table("measurements", f"{scratch}/t")
             for name, job in list(jobs.items()) * int(repeats):
                 measure(name, node.pid, job)
         finally:

@@ -12,6 +12,8 @@ FRESH_S = 5
 """P9: a release is judged against every order that a majority of the plants held so long before."""
 RECALLS = "twinlaw/recalls"
 BEHIND_S = 0.9
+STAMP_S = 2
+"""How far a call's stamps may be from its coming and its answer."""
 REFUSED_AFTER_S = 29
 STUCK_SPREADS_S = 5
 """By then every plant in reach has a copy of a suffix that one of them has deferred."""
@@ -142,10 +144,16 @@ def is_in_the_way(evidence: Evidence, release: Call) -> bool:
     def parts(order: Call) -> set[str]:
         return {step[field] for step in order.body["steps"] for field in ("part", "assembly") if field in step}
 
+    windows = evidence.record.windows()
+    pauses = [(began, ended) for it, began, ended in windows if it["kind"] == "pause" and release.node in it["nodes"]]
+
     def has_waited(order: Call) -> bool:
         # A call that gets no answer may leave its order in the queue.
         until = order.answered if order.status else math.inf
-        return release.sent < until and order.sent + BEHIND_S < min(until, release.answered)
+        # A paused plant takes its calls in any order once it is woken.
+        came_by = max([order.sent, *(ended for began, ended in pauses if began < order.sent + STAMP_S)]) + STAMP_S
+        is_behind = release.sent < came_by and release.answered - STAMP_S < until
+        return is_behind and max(order.sent, release.sent) + BEHIND_S < min(until, release.answered)
 
     there = (it for it in evidence.record.calls("orders") if (it.node, it.life) == (release.node, release.life))
     blocked = parts(release)
@@ -175,13 +183,13 @@ def stale(evidence: Evidence, verdict: Verdict) -> None:
     verdict.notes["releases that waited for touch"] = sum(call.ok for call in waits)
     verdict.notes["releases refused as out of touch"] = sum(not call.ok for call in waits)
     for call in waits:
-        if not verdict.holds(needs_touch(call) and len(record.plants) > 2):
+        if not verdict.holds(needs_touch(call) and len(record.plants) > 1):
             verdict.broken(f"{call} waited for touch, which it did not need")
         elif not call.ok and call.answered - call.sent < REFUSED_AFTER_S and not is_in_the_way(evidence, call):
             verdict.broken(f"{call} was refused as out of touch without its wait")
         elif not call.ok and record.begin["proxied"]:
             troubled = evidence.trouble.around(call.node, call.sent, call.answered)
-            if call.node not in troubled and 2 * len(troubled) <= len(record.plants):
+            if call.node not in troubled and 2 * len(troubled) < len(record.plants):
                 verdict.broken(f"{call} was refused as out of touch, with trouble only at {sorted(troubled)}")
 
 

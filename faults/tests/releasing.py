@@ -85,10 +85,39 @@ def a_release_is_refused_without_its_wait(story: Story, wrong: bool) -> None:
     refuse_a_release(story, after_s=1 if wrong else 30)
 
 
+def refuse_beside_a_hold(story: Story, after_s: float, sent_s: float, answered_s: float) -> None:
+    """The hold's times count from the sending of the release."""
+    cut_off(story, "p0")
+    began = story.now + 10
+    story.now, story.call_takes_s = began + sent_s, answered_s - sent_s
+    hold = {"key": "h", "by": "me", "steps": [{"kind": "hold", "part": "A"}]}
+    story.call("p0", "orders", {"code": "busy"}, 503, body=hold)
+    story.now = began
+    refuse_a_release(story, after_s)
+    story.now = began + 30
+
+
 @breaks("stale")
-def a_plant_that_can_hear_half_refuses_a_release(story: Story, wrong: bool) -> None:
+def a_release_is_refused_at_once_beside_a_slow_hold(story: Story, wrong: bool) -> None:
+    refuse_beside_a_hold(story, after_s=0 if wrong else 1, sent_s=-1.5, answered_s=1)
+
+
+@breaks("stale")
+def a_release_is_refused_for_a_hold_that_is_ahead_of_it(story: Story, wrong: bool) -> None:
+    refuse_beside_a_hold(story, after_s=2, sent_s=-5 if wrong else 0.5, answered_s=2)
+
+
+@breaks("stale")
+def a_release_is_refused_for_a_hold_that_no_longer_waits(story: Story, wrong: bool) -> None:
+    refuse_beside_a_hold(story, after_s=9, sent_s=0.5, answered_s=2 if wrong else 9)
+
+
+@breaks("stale")
+def a_plant_that_can_hear_over_half_refuses_a_release(story: Story, wrong: bool) -> None:
+    story.add_plant("p3")
     story.settle()
-    cut_off(story, "p1" if wrong else "p0")
+    for plant in ["p1"] if wrong else ["p1", "p2"]:
+        cut_off(story, plant)
     refuse_a_release(story)
 
 

@@ -8,6 +8,6 @@
 
 **Fix.** [Agreed retirements](wiped-plant-believes-a-site.md) always stand.
 
-**Test.** `in_touch::a_closed_plant_that_is_switched_on_brings_back_none_that_a_majority_has_retired`.
+**Test.** `in_touch::counting::a_closed_plant_that_is_switched_on_brings_back_none_that_a_majority_has_retired`.
 
 **Cost.** None. Retirements that an earlier release saved count as not agreed.

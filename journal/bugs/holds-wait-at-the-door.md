@@ -13,4 +13,7 @@ The oldest was meant to go in every 5 ms. But it went in once each time that the
 In a plain overload it has a cost. With one core at two to four times its capacity, holds' p99 rose from 0.25 to 0.40 s to about 0.9 s, in three runs each. None of those runs met the fault.
 `overload_goodput` fell from 1.5 and 1.6 of the peak to 1.0, in two runs each.
 
+In a flood of holds alone, that let in 1,000 more clients each second. So a hold now goes ahead only while other orders wait too.
+`overload_goodput` then gave 0.81, 0.98 and 1.33 of the peak, against 0.83 to 0.89, on a machine too busy to show a gain.
+
 **What is left.** Nothing shows through TLS. A remote client that must place holds in an overload should keep its connection open.

@@ -6,7 +6,7 @@ The tester `t-starts`, a model, found it in the first fix of [joining](release-m
 
 **Fix.** A plant that has never been ready answers that it is not. That counts for a plant with no known tick, in the half of all plants, and the half of the other plants is needed as well. Joiners do not count each other.
 
-**Test.** `in_touch::plants_that_wait_to_join_stop_no_release_and_allow_none` and `two_plants_join_together_beside_a_dead_one_of_three`.
+**Test.** `in_touch::counting::plants_that_wait_to_join_stop_no_release_and_allow_none` and `two_plants_join_together_beside_a_dead_one_of_three`.
 
 **Cost.** An echo may now have no summary.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A return leaves the sets of plants that counted before it, on both sides. They are part of the roster, so they are saved and passed on with the return. Being in touch takes half of each, until half of it has been heard since.
 
-**Test.** `in_touch::sites_that_went_on_alone_make_no_half_of_the_minority_to_which_they_return`.
+**Test.** `in_touch::counting::sites_that_went_on_alone_make_no_half_of_the_minority_to_which_they_return`.
 
 **Cost.** The roster's note and its two messages have a second field. If a site dies within a second or two of its return, releases wait until it is back or retired.
 

@@ -8,6 +8,6 @@
 
 **Fix.** They have also been apart if each roster has news for the other.
 
-**Test.** `in_touch::two_sides_that_meet_through_newcomers_do_not_retire_each_other`.
+**Test.** `in_touch::counting::two_sides_that_meet_through_newcomers_do_not_retire_each_other`.
 
 **Cost.** None of its own.

@@ -12,4 +12,4 @@ on a list and when it follows everything. A tablet that shows no other writer's 
 **Cost.** A part that an inspector adds to the list offline has no status until the next sync. To refuse a whole listing for that, as the longer wait does, would take the first page from
 nearly every such tablet. So a listing leaves the part out and names it.
 
-**Test.** `between_tablets::a_part_that_joins_with_only_the_tablets_own_patches_waits_until_it_is_served`. The simulator's check of halves no longer excuses such a lane.
+**Test.** `between_tablets::joined_parts::a_part_that_joins_with_only_the_tablets_own_patches_waits_until_it_is_served`. The simulator's check of halves no longer excuses such a lane.

@@ -1,16 +1,14 @@
-# A plant is ready after a leap, without a tick that its keeper has shelved
+# A plant was ready without a tick that its keeper had shelved beyond a gap
 
-**Open.** Seed 7702642 of the simulator's theme `eras` found it, at `99f11e50`.
+Seed 7702642 of the simulator's theme `eras` found it, at `99f11e50`. A keeper was put back to a state with a plant's ticks 1 and 2 in its log, and tick 5 on its shelf.
+The plant was wiped, got ticks 3 and 4 from an era, and was ready 35 ms later. So it answered without an order that it had acknowledged, although that order could be had.
 
-Both plants of a fleet of two lose their disks within 72 ms. The keeper is put back to a state that has the other's ticks 1 and 2 in its log, and tick 5 beyond a gap. The other plant is wiped.
-No plant has ticks 3 and 4, so that plant starts without tick 5, which the check excuses.
+**Cause.** A keeper offered a start only the ticks that went on from the keeper's own log. It took one beyond a gap for one that was never acknowledged. But the start may have
+the ticks of the gap. The leap was incidental: an old disk or a third plant does the same, and the test has no archive.
 
-The plant then goes on from an era, which has ticks 3 and 4. It is ready again after 35 ms, before its keeper has those ticks and can admit the fifth. So it answers without an order that it had acknowledged, although that order can now be had.
-This is read from the trace. A start should probably wait for a tick of its own that a keeper names, once it holds all that comes before.
+**Fix.** The keeper also lists the ticks beyond a gap among its stuck suffixes. A start copies all of those before it has heard the keeper, and admits them if it can. If the keeper admits such a tick
+between listing it and being asked for it, the start opens the link again.
 
-## Other seeds of that sweep
+**What else was weighed.** Handing those ticks over like the others makes a start wait until they are admitted, which is for ever if the gap is lost.
 
-Three more of its first 5,300 seeds failed.
-
-- In 7700779, a clone of a plant never goes on from the latest era, so the fleet does not converge. It is not traced.
-- In 7703509 and 7705332, a plant adopts entries between a dry run and its comparison with the real order. That is a gap in the check, which should skip exactly those comparisons.
+**Test.** `keepers::a_start_fetches_its_tick_from_beyond_a_gap_on_a_keepers_shelf`. Each half of the fix has a planted fault.

@@ -6,7 +6,7 @@ The tester `known`, a model, showed this listed limit on real processes. In a sp
 
 **Fix.** A plant that may be joining needs over half. Any half that releases then has a plant that knows of it.
 
-**Test.** `in_touch::no_plant_joins_one_half_of_a_split_fleet`. The test of joining a fleet of two beside a dead plant demanded this very fault. It now joins a fleet of three, and a second test keeps its check of copies.
+**Test.** `in_touch::counting::no_plant_joins_one_half_of_a_split_fleet`. The test of joining a fleet of two beside a dead plant demanded this very fault. It now joins a fleet of three, and a second test keeps its check of copies.
 
 **Cost.** No plant joins during an even split, or joins a fleet of two while one is down.
 

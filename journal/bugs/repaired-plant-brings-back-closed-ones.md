@@ -6,7 +6,7 @@ The tester `t-starts`, a model, found it in the first fix of [a returning site](
 
 **Fix.** A retirement is in doubt only if the other list names that plant as counting.
 
-**Test.** `in_touch::a_plant_that_returns_with_an_empty_disk_brings_back_no_plant_that_was_closed`.
+**Test.** `in_touch::counting::a_plant_that_returns_with_an_empty_disk_brings_back_no_plant_that_was_closed`.
 
 **Later.** [Agreed retirements](wiped-plant-believes-a-site.md) replaced this rule. The fix now holds only if they were agreed. If the last plant retired the others together,
 the plant that returns waits and releases stop, until those are retired again.

@@ -8,6 +8,6 @@
 
 **Fix.** [The earlier sets](lone-site-returns-to-a-minority.md) are saved in the same note as the return.
 
-**Test.** `in_touch::a_restart_does_not_forget_that_the_other_side_has_not_heard_of_a_return`.
+**Test.** `in_touch::counting::a_restart_does_not_forget_that_the_other_side_has_not_heard_of_a_return`.
 
 **Cost.** None of its own.

@@ -1,13 +1,11 @@
-# A restored tablet counts a delivered photo as unsent
-
-This bug is open.
+# A restored tablet counted a delivered photo as unsent
 
 **Found by** a tester, a model.
 
-**How it shows.** A whole-history tablet is restored from a backup with an unsent photo, which its earlier life has since delivered. After a sync that succeeds, `unsent` is 1. The next sync clears it.
+**How it showed.** A whole-history tablet was restored from a backup with an unsent photo, which its earlier life had since delivered. After a sync that succeeded, `unsent` was 1. The next sync cleared it.
 
-**Likely cause.** The earlier life's pack comes from the plant in that sync, and cites the photo. A pack does not show that the plant has its photos. Only the answer to an offer does, and that branch was not offered.
+**Cause.** The earlier life's pack came from the plant in that sync, and cited the photo. A pack does not show that the plant has its photos. Only the answer to an offer does, and that branch had not been offered.
 
-**Why it stays.** Taking the pack as proof could call a photo delivered that no plant has. No fix was tried.
+**Fix.** The tablet offers such a tip back, and its sync waits for the answer. That costs one round trip, once after a restore. Taking the pack as proof could have called a photo delivered that no plant has.
 
-**Test.** `cases/operator/restored_tablet_counts_a_fetched_photo.py`, which is expected to fail.
+**Test.** `cases/operator/restored_tablet_counts_a_fetched_photo.py`.

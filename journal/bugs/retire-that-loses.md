@@ -8,7 +8,7 @@
 
 **Fix.** A plant that is not ready remembers what its operator has retired. If a roster that it meets has a later return of such a plant, it retires that plant again, once.
 
-**Test.** `in_touch::a_retirement_at_a_plant_with_an_old_list_outlasts_a_return_that_the_list_had_missed`.
+**Test.** `in_touch::counting::a_retirement_at_a_plant_with_an_old_list_outlasts_a_return_that_the_list_had_missed`.
 
 **Cost.** None. A plant that is alive comes back by itself, as ever.
 

@@ -6,7 +6,7 @@ The tester `t-starts`, a model, found it. A retired plant that had kept running 
 
 **Fix.** While a plant is new, being in touch also takes half of the plants that counted without it (`touch/quorum.rs`). A returned plant is new, to itself too, until that half has been heard since.
 
-**Test.** `in_touch::a_plant_that_returns_to_a_minority_makes_no_half_of_it`.
+**Test.** `in_touch::counting::a_plant_that_returns_to_a_minority_makes_no_half_of_it`.
 
 **Cost.** A return ends no wait for touch by itself.
 

@@ -6,6 +6,6 @@ The tester `t-starts`, a model, found it in the first fix of [a returning site](
 
 **Fix.** A side's retirements stand only if the plants that it counts are over half of those that either side does.
 
-**Test.** `in_touch::a_plant_that_went_on_alone_retires_nobody_in_a_fleet_that_has_grown`.
+**Test.** `in_touch::counting::a_plant_that_went_on_alone_retires_nobody_in_a_fleet_that_has_grown`.
 
 **Cost.** None.

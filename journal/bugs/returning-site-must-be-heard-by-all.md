@@ -8,6 +8,6 @@
 
 **Fix.** A plant keeps only a set that it was in, or that is over half of the plants.
 
-**Test.** `in_touch::a_site_that_returns_to_one_plant_stops_no_release_at_the_others`.
+**Test.** `in_touch::counting::a_site_that_returns_to_one_plant_stops_no_release_at_the_others`.
 
 **Cost.** A majority of a small side binds only that side's own plants. It is no majority of the fleet.

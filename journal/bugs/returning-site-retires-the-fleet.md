@@ -6,7 +6,7 @@ The tester `operator`, a model, found it. A plant that had gone on alone, and ha
 
 **Fix.** When two plants meet and one has retired the other, the retirements that only one side has stand only if they leave over half of the plants (`Roster::meet`). The plants come back in the same change as the returning one, so no message or restart can show one without the other. The returning plant does the same to its own list, so it cannot release blind either.
 
-**Test.** `in_touch::a_plant_that_went_on_alone_retires_nobody_where_it_returns`.
+**Test.** `in_touch::counting::a_plant_that_went_on_alone_retires_nobody_where_it_returns`.
 
 **Cost.** The whole roster now comes in the message `Introduced`. If a retired plant returns to a fleet that has retired half of the plants it knew, those must be retired again.
 

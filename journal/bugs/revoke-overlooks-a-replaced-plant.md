@@ -1,6 +1,6 @@
 # `revoke` overlooked a plant that had a namesake
 
-**Found by** the lead, a model.
+**Found by** a model.
 
 **How it showed.** A plant that alone held a tablet's shift was off, and its replacement answered. `revoke` went ahead, and did not trust that shift.
 

@@ -8,4 +8,4 @@ It cost time. No answer was wrong.
 
 **Fix.** The parts that are on both lists now count as served, unless the tablet has meanwhile asked some peer for the later list. They came in one answer, so they agree with each other.
 
-**Test.** `delivery::between_tablets::a_part_that_was_served_is_shown_though_the_list_grew_again_during_that_sync`.
+**Test.** `delivery::between_tablets::joined_parts::a_part_that_was_served_is_shown_though_the_list_grew_again_during_that_sync`.

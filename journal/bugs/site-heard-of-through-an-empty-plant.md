@@ -8,7 +8,7 @@
 
 **Fix.** The roster says which plants have been ready. A stranger that has been ready leaves the sets, however it is heard of, and so does a plant that starts alone. Each set is kept with the joining plants and without them. At a link, a plant also takes over the sets that it was not in.
 
-**Test.** `in_touch::a_site_that_is_first_heard_of_through_an_empty_plant_makes_no_half_of_a_minority`, and `a_plant_that_is_started_alone_beside_a_minority_makes_no_half_of_it`. The second is a neighbour that reading found.
+**Test.** `in_touch::counting::a_site_that_is_first_heard_of_through_an_empty_plant_makes_no_half_of_a_minority`, and `a_plant_that_is_started_alone_beside_a_minority_makes_no_half_of_it`. The second is a neighbour that reading found.
 
 **Cost.** A plant that was away while another joined hears half of those that it knew before it releases.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The same as for [one site](lone-site-returns-to-a-minority.md): the earlier sets travel with the return.
 
-**Test.** `in_touch::sites_that_went_on_alone_make_no_half_of_the_minority_to_which_they_return`, with two sites.
+**Test.** `in_touch::counting::sites_that_went_on_alone_make_no_half_of_the_minority_to_which_they_return`, with two sites.
 
 **Cost.** None of its own.

@@ -12,6 +12,6 @@ Five plants of eleven took themselves for five of seven, and released over a hol
 A tester, a model, then found that a wiped plant which had met only the other wiped one did not yet know of its doubt, and was counted. So a plant that has not been ready now says that it may have forgotten.
 `cases/starts/blank_plant_ends_anothers_doubt.py` shows that, and failed before.
 
-**Test.** `in_touch::two_wiped_plants_do_not_end_each_others_doubt_of_who_joined`, and `cases/starts/two_wiped_plants_forget_who_joined.py`. Both failed before the fix.
+**Test.** `in_touch::counting::two_wiped_plants_do_not_end_each_others_doubt_of_who_joined`, and `cases/starts/two_wiped_plants_forget_who_joined.py`. Both failed before the fix.
 
 **Cost.** In a fleet of five with one plant dead and two wiped, releases wait until the dead one is back or retired.

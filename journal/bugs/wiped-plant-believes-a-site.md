@@ -8,6 +8,6 @@
 
 **Fix.** A retirement records whether over half of the fleet was linked. One that was not agreed is doubted whether or not the other roster names the plant.
 
-**Test.** `in_touch::a_wiped_plant_does_not_believe_a_site_that_has_retired_the_fleet`.
+**Test.** `in_touch::counting::a_wiped_plant_does_not_believe_a_site_that_has_retired_the_fleet`.
 
 **Cost.** If the last plant retired all the others together and one returns empty, the rest must be retired again. Until then the last plant releases nothing either. The earlier fix's test had just that history, which no plant can tell from this one. It now closes the plants in turn, and a second test has the wait.

@@ -20,8 +20,8 @@ from twinlaw import Client, Problem, types
 PART = "PN 1/Größe&más"
 
 
-def twinlaw(folder: Path, line: str) -> None:
-    subprocess.run(["twinlaw", *line.split()], cwd=folder, check=True, capture_output=True)
+def twinlaw(folder: Path, line: str) -> str:
+    return subprocess.run(["twinlaw", *line.split()], cwd=folder, check=True, capture_output=True).stdout.decode()
 
 
 @contextmanager

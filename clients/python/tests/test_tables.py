@@ -131,6 +131,23 @@ def test_a_long_table_of_uneven_parts_is_whole_in_order_and_at_its_frontier(shop
     assert [id for (id,) in duckdb.execute(f"select id from '{path}'").fetchall()] == ids
 
 
+def test_a_finding_is_open_at_a_frontier_from_before_its_disposition(shop: Shop) -> None:
+    ids = shop.deliver([measure(part, "3", upper="2") for part in ("F/1", "F/2")])
+    twinlaw(shop.folder, "frontier --data plant --output before")
+    shop.plant.order([{"kind": "dispose", "part": "F/1", "finding": ids[0], "verdict": "no-defect"}], key="F", by="bo")
+    assert [it["status"] for it in shop.plant.parts(prefix="F/")["parts"]] == ["in-work", "nonconforming"]
+    assert shop.select("id", "findings", "--open --prefix F/ --frontier before") == [(id,) for id in ids]
+    assert shop.select("id", "findings", "--open --prefix F/") == [(ids[1],)]
+    assert ids[1] in twinlaw(shop.folder, "table findings --data plant --output -")
+
+
+def test_a_dry_run_reaches_each_part_of_a_large_lot_once(shop: Shop) -> None:
+    parts = [f"BIG/{number:04}" for number in range(5_000)]
+    shop.deliver([measure(part, "1", fields={"heat": "H-2"}) for part in parts])
+    tried = shop.plant.dry_run([{"kind": "recall", "having": {"heat": "H-2"}, "text": "brittle"}])
+    assert [it["part"] for it in tried["changes"]] == parts and tried["parts_reached"] == len(parts)
+
+
 def test_a_refused_table_leaves_no_file(shop: Shop, tmp_path: Path) -> None:
     with pytest.raises(Problem, match="since: expected RFC 3339"):
         shop.plant.table("findings", tmp_path / "none.csv", since="March")

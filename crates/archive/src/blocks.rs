@@ -24,12 +24,20 @@ const ENTRY_BYTES: usize = 192;
 /// Copies of blocks on a node's own disk. It may forget any, and nothing that it gives is trusted.
 pub trait Stash: Send + Sync {
     fn get(&self, hash: Hash) -> Option<Bytes>;
+    /// What it gave for this block was wrong.
+    fn on_damaged(&self, hash: Hash);
+    /// Whether it has a copy that a read can count on. It checks one that it has reason to doubt.
+    fn is_whole(&self, hash: Hash) -> bool;
     /// Whether it has a copy that is not among the next to go.
     fn is_fresh(&self, hash: Hash) -> bool;
     /// Whether it keeps such a copy for longer than any read takes.
     fn is_roomy(&self) -> bool;
     /// In place of any copy that it has.
     fn put(&self, hash: Hash, bytes: &[u8]);
+    /// Makes it keep a block, whatever else is put. False if it has no copy and is given none.
+    fn keep(&self, hash: Hash, bytes: Option<&[u8]>) -> bool;
+    /// From now on it need keep only its copies of these. Together they take no more than three quarters of its size.
+    fn keep_only(&self, hashes: &[Hash]);
     /// Tries to make what it has outlast a power cut.
     fn sync(&self);
 }
@@ -93,6 +101,8 @@ pub struct Blocks {
     pub(crate) stashed_name_bytes: u64,
     /// A lane with no more pages keeps them in the cache whole, where they serve the neighbouring parts too.
     pub(crate) short_lane_pages: usize,
+    /// For the [memos](crate::memo) of name sets and of plans, and for those of lanes.
+    pub(crate) memo_bytes: [usize; 2],
     /// By [`Use`].
     decoded: [Cache<Hash, Held>; 2],
     /// Single lanes of pages.
@@ -118,6 +128,7 @@ impl Blocks {
             kept_name_bytes: name_bytes / 2,
             stashed_name_bytes: 0,
             short_lane_pages: other_bytes / CACHE_BYTES_PER_PAGE,
+            memo_bytes: [name_bytes / 16, other_bytes / 16],
             decoded,
             lanes,
             encoded,
@@ -136,6 +147,7 @@ impl Blocks {
     }
 
     pub(crate) fn get(&self, named: &BlockRef, used: Use) -> Result<Arc<Held>> {
+        cold::list(ColdBlock(*named, used));
         let cache = &self.decoded[used as usize];
         if let Some(held) = cache.get(named.hash) {
             cold::pin(|pins| self.add_pin(pins, named.hash, &held.bytes));
@@ -170,7 +182,9 @@ impl Blocks {
 
     /// Cold unless the block is at hand.
     pub fn touch(&self, block: ColdBlock) -> Result<()> {
-        if self.needs_no_pin(block.hash()) { Ok(()) } else { self.bytes(block).map(drop) }
+        cold::list(block);
+        let is_whole = || self.stash.as_ref().is_some_and(|stash| stash.is_whole(block.hash()));
+        if self.needs_no_pin(block.hash()) && is_whole() { Ok(()) } else { self.bytes(block).map(drop) }
     }
 
     pub(crate) fn bytes(&self, block: ColdBlock) -> Result<Arc<Bytes>> {
@@ -200,8 +214,14 @@ impl Blocks {
     fn at_hand(&self, block: Hash) -> Option<Arc<Bytes>> {
         self.encoded.get(block).or_else(|| self.in_memory.lock().get(&block)?.upgrade()).or_else(|| {
             let stash = self.stash.as_ref().filter(|_| cold::may_read_disk())?;
-            let bytes = stash.get(block).filter(|bytes| hash(bytes) == block)?;
-            self.renew(block, &bytes);
+            let bytes = stash.get(block)?;
+            if hash(&bytes) != block {
+                stash.on_damaged(block);
+                return None;
+            }
+            if !stash.is_fresh(block) {
+                stash.put(block, &bytes);
+            }
             Some(self.hold(block, bytes))
         })
     }
@@ -234,42 +254,24 @@ impl Blocks {
         (block, pins)
     }
 
-    fn renew(&self, hash: Hash, bytes: &[u8]) {
-        self.stash.iter().filter(|stash| !stash.is_fresh(hash)).for_each(|stash| stash.put(hash, bytes));
+    /// As [`Stash::keep_only`].
+    pub fn keep_only(&self, blocks: &[ColdBlock]) {
+        self.stash.iter().for_each(|stash| stash.keep_only(&Vec::from_iter(blocks.iter().map(ColdBlock::hash))));
     }
 
-    /// Each block that `work` reads is kept on disk, as if it had just been fetched.
-    pub fn keeping<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (result, pins) = cold::pinning(work);
-        let mut blocks = Vec::from_iter(&pins.blocks);
-        blocks.sort_unstable_by_key(|(hash, _)| **hash);
-        blocks.into_iter().for_each(|(hash, bytes)| self.renew(*hash, bytes));
-        result
-    }
-
-    /// Keeps these blocks on disk. It fetches up to `room_bytes` for that, and so waits for the archive.
-    pub fn stash(&self, blocks: &[ColdBlock], archive: &Archive, room_bytes: &mut u64) -> Result<()> {
-        let (Some(stash), mut lacking) = (&self.stash, Vec::new()) else { return Ok(()) };
-        for block in blocks.iter().filter(|block| !stash.is_fresh(block.hash())) {
-            match self.at_hand(block.hash()) {
-                Some(bytes) => self.renew(block.hash(), &bytes),
-                None if *room_bytes == 0 => {}
-                None => {
-                    *room_bytes = room_bytes.saturating_sub(block.size_bytes() as u64);
-                    lacking.push(block.0);
-                }
-            }
-        }
+    /// Keeps these blocks on disk, also through a power cut. It waits for the archive.
+    pub fn keep(&self, blocks: &[ColdBlock], archive: &Archive) -> Result<()> {
+        let Some(stash) = self.stash.as_ref().filter(|_| !blocks.is_empty()) else { return Ok(()) };
+        let is_kept = |hash| stash.keep(hash, None) || self.at_hand(hash).is_some_and(|it| stash.keep(hash, Some(&it)));
+        let mut lacking = Vec::from_iter(blocks.iter().filter(|block| !is_kept(block.hash())).map(|block| block.0));
         lacking.sort_unstable();
-        lacking.chunks(STASHED_AT_ONCE).try_for_each(|some| {
+        let outcome = lacking.chunks(STASHED_AT_ONCE).try_for_each(|some| {
             let (found, outcome) = archive.read(some);
-            found.iter().for_each(|(block, bytes)| stash.put(block.hash, bytes));
+            found.iter().for_each(|(block, bytes)| _ = stash.keep(block.hash, Some(bytes)));
             outcome
-        })
-    }
-
-    pub fn sync_stash(&self) {
-        self.stash.iter().for_each(|stash| stash.sync());
+        });
+        stash.sync();
+        outcome
     }
 
     /// What reads have found cold since the last call, while nobody was [`noting`].

@@ -132,6 +132,27 @@ pub(crate) fn pin(add: impl FnOnce(&mut Pins)) {
     PINS.with_borrow_mut(|pins| pins.as_mut().map(add));
 }
 
+thread_local!(static USED: RefCell<Option<Vec<ColdBlock>>> = const { RefCell::new(None) });
+
+/// Does `work`, and gives each block that it used or touched on this thread. Such calls must not be nested.
+pub fn listing<T>(work: impl FnOnce() -> T) -> (T, Vec<ColdBlock>) {
+    USED.set(Some(Vec::new()));
+    (work(), USED.take().unwrap_or_default())
+}
+
+pub(crate) fn list(block: ColdBlock) {
+    USED.with_borrow_mut(|used| used.as_mut().map(|used| used.push(block)));
+}
+
+pub(crate) fn is_listing() -> bool {
+    USED.with_borrow(Option::is_some)
+}
+
+/// Whether somebody wants to know the blocks that a read uses.
+pub(crate) fn is_watched() -> bool {
+    is_listing() || PINS.with_borrow(Option::is_some)
+}
+
 pub(crate) fn may_read_disk() -> bool {
     SCOPE.with_borrow(|scope| !matches!(scope, Scope::WithoutWaiting))
 }

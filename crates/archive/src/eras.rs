@@ -1,9 +1,10 @@
 //! Looking things up in an era and all before it. No call waits for a place: each gives [`Cold`](crate::Cold) instead.
 
 use crate::block::BlockRef;
-use crate::cold::{ColdBlock, Use};
+use crate::cold::{self, ColdBlock, Use};
 use crate::manifest::Span;
-use crate::names::Name;
+use crate::memo::{Found, Memo};
+use crate::names::{Name, Serials};
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
 use crate::table::Table;
 use crate::terms::{self, Term};
@@ -20,6 +21,19 @@ use twinlaw_history::{Hash, Height, KeyId, PhotoId, PlanId, SealId, SealNumber, 
 pub struct Eras {
     manifest: Manifest,
     blocks: Arc<Blocks>,
+    memos: Arc<Memos>,
+}
+
+/// A lane's pages in order, each after the place of its last run there.
+type PageRows = Vec<(ItemAt, PageRow)>;
+
+struct Memos {
+    /// Of all name sets together, by a row's key.
+    serials: Memo<Serials>,
+    plans: Memo<Option<ItemAt>>,
+    /// These two are by part.
+    heads: Memo<Option<Heads>>,
+    pages: Memo<PageRows>,
 }
 
 /// The pages that have some of a lane.
@@ -54,7 +68,14 @@ fn item_in(key: &[u8], _: &[u8]) -> Result<ItemAt> {
 
 impl Eras {
     pub fn new(manifest: Manifest, blocks: Arc<Blocks>) -> Eras {
-        Eras { manifest, blocks }
+        let [name_bytes, other_bytes] = blocks.memo_bytes;
+        let memos = Memos {
+            serials: Memo::new(name_bytes),
+            plans: Memo::new(name_bytes),
+            heads: Memo::new(other_bytes),
+            pages: Memo::new(other_bytes),
+        };
+        Eras { manifest, blocks, memos: memos.into() }
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -118,22 +139,41 @@ impl Eras {
 
     /// None if the archive has no run of this part. That reads no page.
     pub fn heads(&self, part: &str) -> Result<Option<Heads>> {
+        if !self.may_have(part)? {
+            return Ok(None);
+        }
         let read =
             |table: Table<'_>, key: &[u8]| Ok(Vec::from_iter(table.first((key, &[]), |_, it| Heads::parse(it))?));
-        Ok(Heads::among(self.in_lane(part, read)?.iter().flat_map(|heads| heads.ends().iter().copied())))
+        let found = self.memos.heads.get_or(part.as_bytes(), cold::is_watched(), || {
+            let heads = Heads::among(self.in_lane(part, read)?.iter().flat_map(|heads| heads.ends().iter().copied()));
+            Ok((heads.clone(), heads.map_or(0, |heads| size_of_val(heads.ends()))))
+        });
+        Ok(found?.value.clone())
+    }
+
+    /// It may be none if there are none.
+    fn page_rows(&self, part: &str) -> Result<Option<Arc<Found<PageRows>>>> {
+        let page = |rest: &[u8], row: &[u8]| match rest.is_empty() {
+            true => Ok(None),
+            false => Ok(Some((ItemAt::ending(rest)?, PageRow::from_cbor(row)?))),
+        };
+        let find = || {
+            let rows = self.in_lane(part, |table, key| table.all((key, &[]), &page)).map(flattened)?;
+            let plans_bytes: usize = rows.iter().map(|(_, row)| size_of_val(&row.plans[..])).sum();
+            let size_bytes = rows.capacity() * size_of::<(ItemAt, PageRow)>() + plans_bytes;
+            Ok((rows, size_bytes))
+        };
+        (cold::is_listing() || self.may_have(part)?)
+            .then(|| self.memos.pages.get_or(part.as_bytes(), cold::is_watched(), find))
+            .transpose()
     }
 
     /// At least those runs of a lane that have an entry at one of these heights.
     pub fn lane<'a>(&self, part: &'a str, heights: RangeInclusive<Height>) -> Result<OldLane<'a>> {
-        let read = |table: Table<'_>, key: &[u8]| {
-            if table.first((key, &[]), |_, it| Heads::parse(it))?.is_none_or(|heads| heads.top() < *heights.start()) {
-                return Ok(Vec::new());
-            }
-            let mut rows = table.all((key, &[0]), &|_, row| Ok(PageRow::from_cbor(row)?))?;
-            rows.retain(|row| row.highest >= *heights.start() && row.lowest <= *heights.end());
-            Ok(rows)
-        };
-        let rows = self.in_lane(part, read)?;
+        let is_above = heights.start().0 > 0 && self.heads(part)?.is_none_or(|heads| heads.top() < *heights.start());
+        let all = if is_above { None } else { self.page_rows(part)? };
+        let rows = all.iter().flat_map(|all| &all.value).map(|(_, row)| row);
+        let rows = Vec::from_iter(rows.filter(|row| row.highest >= *heights.start() && row.lowest <= *heights.end()));
         let is_long = rows.len() > self.blocks.short_lane_pages;
         // A hold must learn at once that such a lane is cold, and not after the pages at hand have been decoded.
         gather(rows.iter().filter(|_| is_long).map(|row| self.blocks.touch_lane(&row.page, part)))?;
@@ -143,18 +183,21 @@ impl Eras {
 
     /// False if the archive has no run of this part. It reads only the name sets.
     pub fn may_have(&self, part: &str) -> Result<bool> {
-        Ok(!self.in_lane(part, |_, _| Ok(vec![()]))?.is_empty())
+        let name = Name::of(part);
+        let found = self.memos.serials.get_or(&name.key, false, || {
+            let mut serials = Serials::default();
+            gather(self.spans().iter().map(|it| self.name_set(it).first((&name.key, &[]), |_, row| serials.add(row))))?;
+            let size_bytes = serials.size_bytes();
+            Ok((serials, size_bytes))
+        });
+        Ok(found?.value.has(&name))
     }
 
     /// The pages of a lane, each with the plans that the lane cites there. It reads none of them.
     pub fn pages(&self, part: &str) -> Result<Vec<(ColdBlock, Vec<PlanId>)>> {
-        let page = |rest: &[u8], row: &[u8]| {
-            Ok((!rest.is_empty())
-                .then(|| PageRow::from_cbor(row))
-                .transpose()?
-                .map(|it| (ColdBlock(it.page, Use::Other), it.plans)))
-        };
-        self.in_lane(part, |table, key| table.all((key, &[]), &page)).map(flattened)
+        let all = self.page_rows(part)?;
+        let rows = all.iter().flat_map(|all| &all.value);
+        Ok(rows.map(|(_, row)| (ColdBlock(row.page, Use::Other), row.plans.clone())).collect())
     }
 
     /// The first `limit` parts from the name `from` on that have one of these terms. It may leave out those that got it
@@ -178,6 +221,10 @@ impl Eras {
 
     /// The page that has this run of a part, if it is one.
     pub fn page(&self, part: &str, at: ItemAt) -> Result<Option<Page>> {
+        if let Some(Found { value: rows, .. }) = self.memos.pages.get(part.as_bytes()).as_deref() {
+            let row = rows.get(rows.partition_point(|(last, _)| *last < at));
+            return row.map(|(_, row)| self.blocks.page(&row.page, part, false)).transpose();
+        }
         let read = |_: &[u8], row: &[u8]| self.blocks.page(&PageRow::from_cbor(row)?.page, part, false);
         self.directory_of(at.pack.era)?.first((&lane_key(part), &at.key()), read)
     }
@@ -247,7 +294,8 @@ impl Eras {
     }
 
     pub fn plan(&self, id: PlanId) -> Result<Option<ItemAt>> {
-        self.first_copy(topic::PLAN, &id.0)
+        let find = || Ok((self.first_copy(topic::PLAN, &id.0)?, 0));
+        Ok(self.memos.plans.get_or(&id.0, cold::is_watched(), find)?.value)
     }
 
     pub fn photo(&self, id: PhotoId) -> Result<Option<ItemAt>> {
@@ -257,9 +305,7 @@ impl Eras {
     /// The runs of `writer` that plants have adopted, in the archive's order.
     pub fn adoptions(&self, writer: WriterId) -> Result<Vec<ItemAt>> {
         let prefix = key(topic::ADOPTION, &[&writer.0]);
-        // Holds need these few rows, so reads of old parts must not push them out.
-        let tables = self.directories().map(|table| Table { used: Use::Names, ..table });
-        gather(tables.map(|table| table.all((&prefix, &[]), &item_in))).map(flattened)
+        gather(self.directories().map(|table| table.all((&prefix, &[]), &item_in))).map(flattened)
     }
 
     /// The runs of one era that may be under this key, in the archive's order. Only its lanes tell an order's era.
@@ -314,6 +360,7 @@ mod tests {
             spans,
             merging: Vec::new(),
             standing,
+            adopted: Vec::new(),
             objects,
         });
         let blocks = Arc::new(Blocks::new(fleet, 32 << 20, 0));

@@ -6,7 +6,7 @@ use crate::{Chain, Error, Result};
 use bytes::Bytes;
 use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader};
-use twinlaw_history::{Decree, Enrolment, FleetId, Hash, PhotoId, Tip, WriterId, cbor_struct};
+use twinlaw_history::{Decree, Enrolment, FleetId, Hash, Nonce, PhotoId, Tip, WriterId, cbor_struct};
 
 const FORMAT: u64 = 1;
 
@@ -67,10 +67,12 @@ pub(crate) struct Content {
     /// Each has the first rows of some of those, and will take their place. No read uses it.
     pub merging: Vec<Span>,
     pub standing: Standing,
+    /// The nonces of the orders that have been adopted in any era so far, ascending.
+    pub adopted: Vec<Nonce>,
     /// Those that this era added.
     pub objects: Objects,
 }
-cbor_struct!(Content { fleet, era, previous, shape, spans, merging, standing, objects });
+cbor_struct!(Content { fleet, era, previous, shape, spans, merging, standing, adopted, objects });
 
 /// It is cheap to clone.
 #[derive(Clone)]
@@ -127,6 +129,11 @@ impl Manifest {
     /// As of the end of its era.
     pub fn standing(&self) -> &Standing {
         &self.content.standing
+    }
+
+    /// Whether its era or an earlier one has an adopted order with this nonce.
+    pub fn has_adopted(&self, nonce: Nonce) -> bool {
+        self.content.adopted.binary_search(&nonce).is_ok()
     }
 
     /// The objects that its era added, with their sizes in bytes. The last is the manifest itself.

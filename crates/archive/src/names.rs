@@ -54,6 +54,33 @@ impl Name {
     }
 }
 
+/// The serials of some rows that have one key, with a bit for each. It is empty until it has any.
+#[derive(Default)]
+pub(crate) struct Serials(Vec<u64>);
+
+impl Serials {
+    pub fn add(&mut self, row: &[u8]) -> Result<()> {
+        for stretch in stretches(row) {
+            let (mut start, end) = stretch.map(|(start, end)| (start, end.min(ROW_SERIALS as u32)))?;
+            self.0.resize(self.0.len().max(end.div_ceil(64) as usize), 0);
+            while start < end {
+                let count = (end - start).min(64 - start % 64);
+                self.0[start as usize / 64] |= u64::MAX >> (64 - count) << (start % 64);
+                start += count;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has(&self, name: &Name) -> bool {
+        self.0.get(name.low() as usize / 64).is_some_and(|bits| bits >> (name.low() % 64) & 1 == 1)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<u64>()
+    }
+}
+
 /// A row's serials, as starts and ends. It stores how many are absent, how many present, and so on by turns.
 fn stretches(row: &[u8]) -> impl Iterator<Item = Result<(u32, u32)>> {
     let (mut r, mut end) = (Reader::new(row), 0_u32);
@@ -133,6 +160,9 @@ mod tests {
         assert_eq!(both, BTreeMap::from_iter(set(3)));
         for (name, sets) in names.iter().map(|(name, sets)| (Name::of(name), sets)) {
             assert_eq!(both.get(&name.key).is_some_and(|row| name.is_in(row).unwrap()), *sets != 0);
+            let mut serials = Serials::default();
+            set(1).chain(set(2)).filter(|(key, _)| *key == name.key).for_each(|(_, row)| serials.add(&row).unwrap());
+            assert_eq!(serials.has(&name), *sets != 0);
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::volume::Packs;
 use crate::{Archive, BookRun, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, Shape, Standing, book, names};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Domain, FleetId, Item, Pack, Witness, WriterId, compact};
+use twinlaw_history::{Domain, FleetId, Item, Nonce, Pack, Witness, WriterId, compact};
 
 /// This many spans of one size become one.
 const FAN_IN: usize = 8;
@@ -193,6 +193,12 @@ impl<'a> EraWriter<'a> {
         }
     }
 
+    fn adopted_nonces(&self) -> Vec<Nonce> {
+        let orders = self.runs.iter().filter(|it| it.adopter.is_some() && it.run.summary().key.is_some());
+        let earlier = self.previous.iter().flat_map(|previous| previous.content.adopted.iter().copied());
+        Vec::from_iter(BTreeSet::from_iter(earlier.chain(orders.map(|it| it.run.header().nonce))))
+    }
+
     /// Returns once enough places have given back each new object. `standing` is as of the last pack.
     pub fn finish(mut self, standing: Standing) -> Result<Manifest> {
         let (archive, shape, PackAt { era, index: packs }) = (&self.archive.clone(), self.shape, self.next);
@@ -200,6 +206,7 @@ impl<'a> EraWriter<'a> {
             return Err(Error::NotAnEra("none of them is new"));
         }
         self.close_volume(0)?;
+        let adopted = self.adopted_nonces();
         let (names, terms) = self.write_book()?;
         let (rows, root) = (std::mem::take(&mut self.side_table), self.original.as_ref().map(Original::side_table));
         let side_table = self.table(root.transpose()?)?.write(rows)?;
@@ -215,7 +222,8 @@ impl<'a> EraWriter<'a> {
         spans.push(Span { first_era: era, last_era: era, directory, names });
         let merging = self.merge_spans(&mut spans, (MERGE_PACE * added_bytes).max(shape.object_bytes.into()))?;
         let (fleet, objects) = (self.fleet, archive.written());
-        let manifest = Manifest::new(Content { fleet, era, previous, shape, spans, merging, standing, objects });
+        let manifest =
+            Manifest::new(Content { fleet, era, previous, shape, spans, merging, standing, adopted, objects });
         let manifest = self.original.iter().fold(manifest, |own, original| original.manifest(own));
         archive.put(manifest.bytes().clone())?;
         Ok(manifest)

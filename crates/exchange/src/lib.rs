@@ -5,7 +5,7 @@
 //!
 //! It is made of *parts*. Each is a struct with private fields, which is handed the time, the links and the outbox as a
 //! `Node`. A part may be lent another to read, but never changes one. Only `wiring` can reach them all, and it routes
-//! between them. `docs/architecture.md` lists the parts.
+//! between them.
 
 mod ages;
 mod arrears;

@@ -59,7 +59,7 @@ pub(crate) enum Message {
     /// The suffix of an offer in a tablet's next message, which may be its hello.
     Enclosed(Enclosed),
     /// A small suffix, unasked. The receiver answers once it is durable there.
-    Keep(Bytes),
+    Keep(crate::spread::relay::Parcel),
     /// What a neighbour in the tree has gathered for the receiver. With `up`, the sender hangs under the receiver.
     Relayed {
         up: bool,
@@ -73,6 +73,8 @@ pub(crate) enum Message {
     WantBlocks(Vec<Hash>),
     /// Some of them. A plant that has none says nothing.
     Blocks(Vec<Bytes>),
+    /// The sender has got orders for these parts, which are only in the archive.
+    Returning(Vec<String>),
     /// Asks which pack holds a cause.
     Need(Missing),
     Outcome {
@@ -187,10 +189,11 @@ cbor_enum!(Message, "a kind of message" {
     5 => Probe(hash),
     6 => Compare { opening, spans },
     7 => Offers(offers),
-    8 => Keep(suffix),
+    8 => Keep(parcel),
     9 => Need(missing),
     110 => WantBlocks(hashes),
     111 => Blocks(copies),
+    119 => Returning(parts),
     10 => Outcome { writer, tip, outcome },
     11 => Enclosed(enclosed),
     12 => Want { transfer, want, staged },

@@ -32,6 +32,8 @@ const NEAR_MATE_MS: u64 = 20;
 /// A mate is much emptier if it has at most this much for each 100 here. A tablet that is on its way there adds a little.
 const EMPTIER_PERCENT: u64 = 80;
 const TABLET_PERCENT: u64 = 5;
+/// A busy plant prepares no lanes, and so refers to any mate that is no fuller than this.
+const SPARING_PERCENT: u64 = 80;
 /// A smaller change is not reported.
 const REPORTED_STEP_PERCENT: u64 = 2;
 
@@ -108,6 +110,10 @@ impl Loads {
         self.percent = percent;
     }
 
+    pub fn is_full(&self) -> bool {
+        self.percent >= FULL_PERCENT
+    }
+
     /// So many of one tablet's have been admitted at once.
     pub fn on_patches(&mut self, patches: u64, now_ms: u64) {
         if patches >= SHIFT_PATCHES_MIN {
@@ -153,7 +159,7 @@ impl Loads {
             let mate = self.mates.entry(link).or_default();
             while mate.referred_ms.pop_front_if(|at_ms| now_ms >= *at_ms + UNDER_WAY_MS).is_some() {}
             let (Load { queue, percent }, coming) = (mate.load, mate.referred_ms.len() as u64);
-            let percent = percent.filter(|_| queue == 0 && round_trip_ms <= NEAR_MATE_MS);
+            let percent = percent.filter(|_| queue == 0 && !is_busy && round_trip_ms <= NEAR_MATE_MS);
             let percent = percent.map(|it| (it.saturating_add(coming * TABLET_PERCENT), link));
             emptiest = emptiest.into_iter().chain(percent).min();
             (weighed(queue.saturating_add(coming), is_busy), link)
@@ -161,7 +167,8 @@ impl Loads {
         let (theirs, link) = mates.map(weigh).min()?;
         let queue_min = if is_busy { self.queue_min.min(BUSY_QUEUE) } else { self.queue_min };
         let is_better = queue >= queue_min && theirs.saturating_add(short_queue) < weighed(queue, is_busy);
-        let emptier = emptiest.zip(own_percent).filter(|((theirs, _), own)| *theirs <= own * EMPTIER_PERCENT / 100);
+        let most_percent = |own| if is_busy { SPARING_PERCENT } else { own * EMPTIER_PERCENT / 100 };
+        let emptier = emptiest.zip(own_percent).filter(|((theirs, _), own)| *theirs <= most_percent(*own));
         let link = is_better.then_some(link).or(emptier.map(|((_, link), _)| link))?;
         self.mates.entry(link).or_default().referred_ms.push_back(now_ms);
         Some(link)

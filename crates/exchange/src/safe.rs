@@ -31,9 +31,12 @@ impl Safe {
 
     /// The latest seal up to `tip` that two plants are known to hold.
     pub fn through(&self, node: &Node, writer: WriterId, tip: Tip) -> Option<Tip> {
-        // An earlier seal that has been dropped is not worth a fetch.
-        let snapshot = node.snapshot().log_alone();
-        let on_one_branch = |safe: &&Tip| snapshot.descends(writer, tip.max(**safe), tip.min(**safe)).is_yes();
+        let (held, logged) = (node.snapshot(), node.snapshot().log_alone());
+        // A carrier's seal may be archived. A seal before it that has been dropped is not worth a fetch.
+        let on_one_branch = |safe: &&Tip| match tip <= **safe {
+            true => held.descends(writer, **safe, tip).is_yes(),
+            false => logged.descends(writer, tip, **safe).is_yes(),
+        };
         self.tips.get(&writer)?.iter().filter(on_one_branch).map(|safe| tip.min(*safe)).max()
     }
 

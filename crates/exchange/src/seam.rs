@@ -250,6 +250,8 @@ pub enum Class {
     Fetch,
     /// Making eras and checking what is to be dropped. It is as [`Class::Fetch`], and takes only time that nothing else wants.
     Era,
+    /// The same once it is so far behind that the budget is at stake. Ticks still go first.
+    LateEra,
 }
 
 /// What a finished job does to the state machine that started it.

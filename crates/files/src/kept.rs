@@ -21,6 +21,9 @@ pub(crate) const PART_DESCRIPTION: &str = "part_description";
 /// A plan can demand these, so a value must not have two of one.
 pub(crate) const DEMANDED: [&str; 3] = [OPERATION, PART_NUMBER, REVISION];
 
+/// A recall finds a part only under these names, so a value must not have two of one either.
+const RECALLED: [&str; 2] = [LOT, HEAT];
+
 pub(crate) type Fields = BTreeMap<String, String>;
 
 /// The name that all formats use for a field, and how well a title says so, with 0 as the best.
@@ -59,7 +62,9 @@ pub(crate) fn fields(all: impl IntoIterator<Item = Kept>) -> Result<Fields, Stri
         let holder = kept.usual.and_then(|(name, _)| named.get(name));
         let name = match (kept.usual, holder) {
             (_, Some(first)) if first.text == kept.text => continue,
-            (Some((name, _)), Some(first)) if first.usual == kept.usual && DEMANDED.contains(&name) => {
+            (Some((name, _)), Some(first))
+                if first.usual == kept.usual && (DEMANDED.contains(&name) || RECALLED.contains(&name)) =>
+            {
                 let (first, second) = (quoted(&first.text), quoted(&kept.text));
                 return Err(format!("the {name} is both {first} and {second}; {}", or_ignore(&kept.title)));
             }

@@ -35,7 +35,7 @@ pub use options::{
     BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
 pub use outline::{Clock, EmptyRow, Outline, Place, Source};
-pub use plan::{Characteristic, Plan};
+pub use plan::{Characteristic, Plan, SEQUENCE, plan_order};
 pub use report::Error;
 use report::Warnings;
 use text::Format;

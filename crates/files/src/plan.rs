@@ -4,11 +4,21 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use serde_json::{Value, json};
+use twinlaw_history::entry::limits::MAX_FIELDS;
 
 use crate::kept::{self, Fields, Kept};
 use crate::number::{Decimal, Limits, as_text};
 use crate::report::{Warnings, or_ignore, quoted};
-use crate::{Error, parts, words};
+use crate::{Error, natural_order, parts, words};
+
+/// The field of a plan's line that has its place in the plan.
+pub const SEQUENCE: &str = "sequence";
+
+/// The order of two characteristics in a plan. Each has its line's [`SEQUENCE`], and its name.
+pub fn plan_order((a_place, a): (Option<&str>, &str), (b_place, b): (Option<&str>, &str)) -> std::cmp::Ordering {
+    let number = |place: Option<&str>| place.and_then(|it| it.trim().parse().ok()).unwrap_or(u64::MAX);
+    number(a_place).cmp(&number(b_place)).then_with(|| natural_order(a).cmp(natural_order(b)))
+}
 
 #[derive(Debug)]
 pub struct Plan {
@@ -36,6 +46,17 @@ impl Plan {
         Ok(Self { characteristics, warnings, file: file.to_owned(), numbers, revisions })
     }
 
+    /// A stored plan is sorted by name. So each line says where it stood, unless the names alone give the file's order.
+    fn in_sequence(&self) -> Vec<Characteristic> {
+        let mut lines = self.characteristics.clone();
+        let is_by_name =
+            lines.is_sorted_by(|a, b| natural_order(&a.characteristic).le(natural_order(&b.characteristic)));
+        if !is_by_name && lines.iter().all(|it| it.fields.len() < MAX_FIELDS && !it.fields.contains_key(SEQUENCE)) {
+            (1..).zip(&mut lines).for_each(|(place, it)| _ = it.fields.insert(SEQUENCE.to_owned(), format!("{place}")));
+        }
+        lines
+    }
+
     /// The `revise` step for one part. It demands the file's part number, if the file has just one.
     ///
     /// It refuses a file of another revision, and a name that has another part number than the file. With `rename`,
@@ -46,7 +67,7 @@ impl Plan {
                 format!("the file is for revision {}, but --revision is {}", quoted(&stated.text), quoted(revision));
             return Err(Error::at(*line, format_args!("{cause}; {}", or_ignore(&stated.title))).in_file(&self.file));
         }
-        let characteristics = &self.characteristics;
+        let characteristics = self.in_sequence();
         let mut step =
             json!({"kind": "revise", "part": part, "revision": revision, "characteristics": characteristics});
         let Some((line, number)) = self.numbers.first() else { return Ok(step) };

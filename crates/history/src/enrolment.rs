@@ -6,7 +6,7 @@ use crate::{Domain, FleetId, Invalid, Signers, WriterId, cbor_enum, cbor_struct,
 use ed25519_dalek::{Signer, SigningKey};
 use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];
@@ -49,10 +49,26 @@ impl Grant {
     }
 }
 
+/// An issuer's key, the id that it grants, and the signature.
+type Signed = (PublicKey, WriterId, [u8; 64]);
+
+/// Grants that passed lately, by the first byte of their ids. A newcomer's are in its handshake, and again in its first pack.
+static PASSED: Mutex<[Option<Signed>; 256]> = Mutex::new([None; _]);
+
+/// No thread ever waits for another here.
+fn verify_grant(signed @ (key, id, signature): Signed) -> Result<(), Invalid> {
+    let place = usize::from(id.0[0]);
+    if !PASSED.try_lock().is_ok_and(|passed| passed[place] == Some(signed)) {
+        verify(&Checker::new(key), &id.0, &signature, "an enrolment")?;
+        PASSED.try_lock().into_iter().for_each(|mut passed| passed[place] = Some(signed));
+    }
+    Ok(())
+}
+
 /// Signatures that have passed. All enrolments start with the same grant, and copies of one compress to almost nothing,
 /// so without this a small pack could buy minutes of checking.
 #[derive(Default)]
-pub struct CheckedGrants(BTreeSet<(PublicKey, WriterId, [u8; 64])>);
+pub struct CheckedGrants(BTreeSet<Signed>);
 
 impl CheckedGrants {
     /// The founding grant and the newest grants of these enrolments, as far as `signers` can confirm them. One root has signed nearly all.
@@ -135,9 +151,9 @@ impl Enrolment {
             if issuer.role != Role::Root {
                 return Err(Invalid::Role { role: issuer.role, what: "an enrolment" });
             }
-            let signed @ (key, id, signature) = (issuer.key, grant.id(fleet), grant.signature);
+            let signed = (issuer.key, grant.id(fleet), grant.signature);
             if !checked.0.contains(&signed) {
-                verify(&Checker::new(key), &id.0, &signature, "an enrolment")?;
+                verify_grant(signed)?;
                 checked.0.insert(signed);
             }
             issuer = grant;

@@ -65,6 +65,7 @@ pub fn serve(settings: Settings) -> Result<(), NodeError> {
     let role = folder.identity()?.role();
     if role == Role::Plant {
         open_files::grow_file_table();
+        twinlaw_runtime::Slice::Brief.take();
     }
     let mut threads = match role {
         Role::Plant => tokio::runtime::Builder::new_multi_thread(),

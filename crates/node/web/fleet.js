@@ -160,7 +160,7 @@ function silentTablets() {
   /** @type {(tablet: Writer) => Child[]} */
   const cells = (tablet) => [
     name(tablet.name),
-    tablet.witness ? figure(duration(silence(tablet))) : pill("warn", "no witness held here"),
+    tablet.witness ? figure(duration(silence(tablet))) : pill("warn", "no delivery known here"),
     figure(tablet.witness !== null && time(tablet.witness.at_ms)),
     tablet.witness?.by,
   ];

@@ -15,17 +15,17 @@ mod tablet;
 pub use core::{
     Adoption, ArchiveStatus, BudgetStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status,
 };
-pub use driver::{Blown, Fuse, Network, Runtime, wait, wall_ms};
+pub use driver::{Blown, Fuse, Network, Runtime, Slice, wait, wall_ms};
 pub use eras::{Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, PlaceStatus};
 pub use error::{Code, Error, Result};
 pub use export::ExportRequest;
 pub use plant::{
     Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, TickInput, TickOutput, Touch, WaitingOrder, Warmed,
 };
-pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus, yielding};
+pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
 pub use recall::{
-    Blocking, Component, Count, Counts, DryRun, DryRunRest, Filter, Listed, ListedRecall, PartsPage, Reached,
-    StatusChange, Survey, Surveyed, Sweep, Swept, Upkeep, Use, Uses,
+    Blocking, Component, Count, Counts, DryRun, DryRunRest, DryRunShare, Filter, Listed, ListedRecall, PartsPage,
+    Reached, StatusChange, Survey, Surveyed, Sweep, Swept, Upkeep, Use, Uses,
 };
 pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,

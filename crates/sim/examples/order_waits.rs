@@ -1,7 +1,7 @@
 //! What the protocol's own waits add to receipts, releases and holds on the reference fleet, in virtual time.
 //!
 //! Computing takes no time here, so it also counts the work that shorter waits make. The arguments are the orders a
-//! second, and the most milliseconds that a sync takes.
+//! second, the most milliseconds that a sync takes, and the same at every sixth plant from the one that the last names.
 
 use fastrand::Rng;
 use serde_json::json;
@@ -76,6 +76,9 @@ fn main() {
     let (rate, sync_ms) = (f64::from(argument(1, 4_000)), u64::from(argument(2, 0)));
     let ((mut world, plants), mut rng) = (fleet(), Rng::with_seed(1));
     plants.iter().for_each(|plant| world.slow_syncs(*plant, sync_ms));
+    for plant in plants.iter().skip(argument(4, 1) as usize).step_by(6) {
+        world.slow_syncs(*plant, sync_ms.max(argument(3, 0).into()));
+    }
     let (mut orders, mut probes, mut times_ms) = (Vec::new(), Vec::new(), [const { Vec::new() }; 3]);
     let (mut works, end_ms) = (Vec::new(), SETTLING_MS + MEASURED_MS);
     for now_ms in 0.. {

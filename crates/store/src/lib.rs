@@ -47,7 +47,7 @@ pub use snapshot::{
     Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, SLICE_RUNS_MIN, Slice, Snapshot, Witnessed,
 };
 pub use store::Store;
-pub use successor::Successor;
+pub use successor::{MergePause, Successor};
 pub use suffix::{
     CheckedPack, Chunk, Gathering, SealFacts, Source, Spool, UNSEALED_FRAME_BYTES, Verified, patch_run_fact_bytes,
 };

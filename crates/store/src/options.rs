@@ -86,7 +86,7 @@ impl Options {
             head_cache_bytes: 96 << 20,
             frame_cache_bytes: 32 << 20,
             name_cache_bytes: 64 << 20,
-            archive_cache_bytes: 256 << 20,
+            archive_cache_bytes: 128 << 20,
             archive_disk_bytes: 0,
             signers: 512,
             large_suffix_bytes: 1 << 20,

@@ -125,8 +125,12 @@ fn flag<'a>(row: &Finding<'a>) -> Option<&'a Flag<'a>> {
 }
 
 pub(crate) fn in_hex(id: &[u8; 32]) -> [u8; 64] {
+    // With no table to look in, the compiler does many digits at once.
+    let digit = |half: u8| half + if half < 10 { b'0' } else { b'a' - 10 };
     let mut text = [0; 64];
-    hex::encode_to_slice(id, &mut text).expect("it is twice as long");
+    for (pair, byte) in text.as_chunks_mut().0.iter_mut().zip(id) {
+        *pair = [digit(byte >> 4), digit(byte & 15)];
+    }
     text
 }
 
@@ -134,6 +138,6 @@ pub(crate) fn nearest_double(value: Decimal) -> f64 {
     // Both numbers are then exact, so the quotient is rounded once.
     match (i32::try_from(value.integer()), 10_u32.checked_pow(value.scale().into())) {
         (Ok(integer), Some(divisor)) => f64::from(integer) / f64::from(divisor),
-        _ => value.to_string().parse().expect("a decimal is a number"),
+        _ => value.text(&mut [0; _]).parse().expect("a decimal is a number"),
     }
 }

@@ -71,7 +71,7 @@ impl Rows {
     pub fn new(table: Table, format: Format) -> Rows {
         match format {
             Format::Parquet => Rows(table, Either::Parquet(arrow::Builder::new(table))),
-            Format::Csv => Rows(table, Either::Csv(csv::Builder::new())),
+            Format::Csv => Rows(table, Either::Csv(csv::Builder::new(table))),
         }
     }
 

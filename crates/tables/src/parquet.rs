@@ -6,7 +6,7 @@ use crate::columns::Kind;
 use arrow_array::RecordBatch;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
@@ -32,6 +32,7 @@ impl File {
         let mut properties = WriterProperties::builder()
             .set_compression(Compression::ZSTD(Default::default()))
             .set_statistics_enabled(EnabledStatistics::None)
+            .set_column_encoding("time".into(), Encoding::DELTA_BINARY_PACKED)
             .set_offset_index_disabled(true)
             .set_key_value_metadata(Some(vec![KeyValue::new("twinlaw.frontier".into(), frontier.to_string())]));
         for (name, _) in table.columns().iter().filter(|(_, kind)| matches!(kind, Kind::Id | Kind::Time)) {

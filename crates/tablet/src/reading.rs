@@ -6,7 +6,7 @@ use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use std::collections::HashMap;
 use std::time::SystemTime;
-use twinlaw_files::natural_order;
+use twinlaw_files::{SEQUENCE, plan_order};
 use twinlaw_runtime::At;
 
 /// In tests these refuse a field that they lack, so that none is forgotten when the laws gain one.
@@ -67,7 +67,7 @@ records! {
         pub id: String,
         pub revision: String,
         pub plan: String,
-        /// In the plan's order, which has C2 before C10.
+        /// In the plan's order: by the field `sequence` of its lines, and else by name, with C2 before C10.
         pub characteristics: Vec<Characteristic>,
         #[serde(default)]
         pub fields: HashMap<String, String>,
@@ -250,6 +250,12 @@ pub(crate) fn typed<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
     serde_json::from_slice(json).map_err(|cause| TabletError::Bug(format!("an answer does not fit its type: {cause}")))
 }
 
+impl Characteristic {
+    fn place(&self) -> (Option<&str>, &str) {
+        (self.fields.get(SEQUENCE).map(String::as_str), &self.characteristic)
+    }
+}
+
 #[uniffi::export]
 impl Tablet {
     /// The part as it stands on this tablet, or as it stood at the `basis` of an earlier reading.
@@ -258,7 +264,7 @@ impl Tablet {
         let at = basis.map_or(Ok(At::Latest), |basis| basis.parse().map(At::Basis)).map_err(bad("the basis"))?;
         let mut reading: Reading = typed(&self.host.call(|open| open.runtime.replica().reading(part, &at))?)?;
         for Revision { characteristics, .. } in &mut reading.revisions {
-            characteristics.sort_by(|a, b| natural_order(&a.characteristic).cmp(natural_order(&b.characteristic)));
+            characteristics.sort_by(|a, b| plan_order(a.place(), b.place()));
         }
         reading.stale = self.host.call(|open| Ok(open.runtime.replica().is_stale(part)))?;
         if at == At::Latest && !reading.components.is_empty() {

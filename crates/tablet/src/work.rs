@@ -61,7 +61,7 @@ pub struct Work {
     pub stale: bool,
     /// The names of those in force. With none, the tablet does not know what to measure.
     pub revisions: Vec<String>,
-    /// In the plan's order, which has C2 before C10.
+    /// In the plan's order: by the field `sequence` of its lines, and else by name, with C2 before C10.
     pub to_do: Vec<ToDo>,
     /// The part's entries and photos that no plant is known to have saved.
     pub unsent: u64,

@@ -51,7 +51,7 @@ fn describe_list(list: &Value) -> Vec<String> {
     }
 }
 
-/// Exchange history with a peer, both ways, to the end
+/// Exchange history with a plant or a tablet, until neither lacks anything
 #[derive(clap::Args)]
 pub struct Sync {
     #[command(flatten)]
@@ -75,7 +75,7 @@ impl Sync {
     }
 }
 
-/// Write a suffix to a file, for a node that has no link to this one
+/// Write history to a file, for a node that has no link to this one
 #[derive(clap::Args)]
 pub struct Send {
     #[command(flatten)]
@@ -100,7 +100,7 @@ impl Send {
     }
 }
 
-/// Admit a file that `twinlaw send` wrote. A shift or tick in it that lacks a cause is saved, and waits
+/// Take in a file that `twinlaw send` wrote. Whatever builds on missing history is saved, and waits
 #[derive(clap::Args)]
 pub struct Receive {
     #[command(flatten)]
@@ -122,12 +122,12 @@ fn describe_import(imported: &Value) -> Vec<String> {
     vec![match imported["outcome"].as_str() {
         Some("known") => "the node already holds all of it".into(),
         Some("carried") => "saved, to be carried to a plant".into(),
-        _ if imported["entries"] == 0 => "admitted it, with no new entry about any part".into(),
+        _ if imported["entries"] == 0 => "admitted the file, with no new entry for any part".into(),
         _ => format!("admitted {}", entries(&imported["entries"])),
     }]
 }
 
-/// Have a plant seal runs whose own pack is gone for good
+/// Have a plant show what survives of a shift or an order that is lost for good
 #[derive(clap::Args)]
 pub struct Adopt {
     #[command(flatten)]

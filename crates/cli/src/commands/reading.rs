@@ -78,7 +78,7 @@ pub fn read_frontier(path: &std::path::Path) -> Result<twinlaw_runtime::Frontier
     serde_json::from_slice(&read_input(path)?).with_context(|| format!("{} is not a frontier", path.display()))
 }
 
-/// Show a part's reading
+/// Show a part's reading: its status, measurements, findings and holds
 #[derive(clap::Args)]
 pub struct Read {
     #[command(flatten)]
@@ -189,7 +189,7 @@ fn measurements(reading: &Value) -> Vec<String> {
     table((!rows.is_empty()).then(|| heading.map(String::from)).into_iter().chain(rows.iter().map(row)))
 }
 
-/// Show every entry of a part, by position
+/// Show every entry of a part, causes first
 #[derive(clap::Args)]
 pub struct Trail {
     #[command(flatten)]

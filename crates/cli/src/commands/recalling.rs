@@ -22,7 +22,7 @@ pub struct Recall {
     /// The gauge's exact name
     #[arg(long)]
     gauge: Option<String>,
-    /// Spare the gauge's values that are known to be older than this: RFC 3339, or a day in UTC such as 2027-03-01
+    /// Spare the gauge's values that are known to be older than this: RFC 3339, or a day in UTC such as 2026-03-01
     #[arg(long, value_name = "TIME", value_parser = instant, conflicts_with_all = ["fields", "end"])]
     since: Option<String>,
     /// The lot: each part that has this field, such as heat=H-9. Repeat it for the parts that have several

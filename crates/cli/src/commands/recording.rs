@@ -100,7 +100,7 @@ pub struct Record {
     /// The serial number of the one QIF component that has none
     #[arg(long, value_name = "SERIAL")]
     missing_serial: Option<String>,
-    /// A serial such as 2026-0012 is that of one part and no list, although the tablet does not know or follow it
+    /// Take a serial such as 2026-0012 for one part and not a range, although the tablet does not know that part
     #[arg(long)]
     one_serial: bool,
     /// Which field of a date such as 03/04/2026 comes first, where the file leaves it in doubt
@@ -109,7 +109,7 @@ pub struct Record {
     /// Whether a text such as "1042, 1077" names one gauge or several
     #[arg(long, value_name = "one|several")]
     gauge_list: Option<GaugeList>,
-    /// Which gauge a value has that names none, below a value that does
+    /// Whether an empty gauge repeats the one above it
     #[arg(long, value_name = "above|none")]
     blank_gauge: Option<BlankCell>,
     /// Check the patches and print them as JSON Lines, and record nothing
@@ -121,7 +121,7 @@ pub struct Record {
     /// Save every row, since all were measured again
     #[arg(long, group = "mode")]
     again: bool,
-    /// The file corrects an earlier one: withdraw the values that it lacks, and save its new rows
+    /// The file corrects an earlier one: save the new rows, and withdraw the earlier values that this file lacks
     #[arg(long, group = "mode")]
     replace: bool,
     #[command(flatten)]

@@ -38,7 +38,7 @@ pub struct Serve {
     /// The plant's site: a name for the plants that one fire or power cut could take [default: found from round trips]
     #[arg(long, value_name = "NAME", value_parser = site)]
     site: Option<String>,
-    /// Take orders without first catching up with the keepers
+    /// Take orders without first catching up. A last resort: with an old disk, the plant may miss its own orders
     #[arg(long)]
     start_alone: bool,
     /// A folder or s3://BUCKET/PREFIX that all plants share, to which old history moves. Give it once for each, and keep them at different sites

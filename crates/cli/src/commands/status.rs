@@ -49,7 +49,7 @@ fn describe_tablets(known: &Value) -> Vec<String> {
     }
     tablets.sort_by_key(|tablet| tablet["witness"]["at_ms"].as_i64());
     table(tablets.into_iter().map(|tablet| match &tablet["witness"] {
-        Value::Null => [words(&tablet["name"]), "no witness held here".into(), String::new()],
+        Value::Null => [words(&tablet["name"]), "no delivery known here".into(), String::new()],
         witness => {
             let silent_ms = number(&known["now_ms"]).saturating_sub(number(&witness["at_ms"]));
             [words(&tablet["name"]), format!("{} ago", duration(silent_ms)), format!("to {}", words(&witness["by"]))]

@@ -3,7 +3,7 @@
 use super::reading::read_frontier;
 use super::{Target, instant};
 use crate::{output, progress};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::io::BufReader;
@@ -17,10 +17,10 @@ pub struct Table {
     target: Target,
     #[arg(value_parser = ["measurements", "findings", "dispositions"])]
     table: String,
-    /// The file to write
+    /// The file to write, or - for standard output
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// Without this, it is CSV if the file's name ends in .csv, and otherwise Parquet
+    /// Without this, it is CSV if the file's name ends in .csv or is -, and otherwise Parquet
     #[arg(long, value_parser = ["parquet", "csv"])]
     format: Option<String>,
     /// Of the parts whose names start with this
@@ -65,7 +65,14 @@ impl Table {
             open,
             frontier,
         } = self;
-        let is_csv = output.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
+        let ends_in = |ending| output.extension().is_some_and(|extension| extension.eq_ignore_ascii_case(ending));
+        let is_other = ["xlsx", "xls", "ods", "json", "jsonl", "tsv", "txt", "gz"].into_iter().any(ends_in);
+        ensure!(
+            format.is_some() || !is_other,
+            "a table is Parquet or CSV: end its name in .parquet or .csv, or give --format"
+        );
+        let is_csv = ends_in("csv") || output == *"-";
+        let output = if output == *"-" { PathBuf::from("/dev/stdout") } else { output };
         let (fields, frontier) = (Fields::parse_sought(&fields)?, frontier.as_deref().map(read_frontier).transpose()?);
         let asked = json!({
             "table": table, "format": format.as_deref().or(is_csv.then_some("csv")), "frontier": frontier,

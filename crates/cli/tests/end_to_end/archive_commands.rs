@@ -165,7 +165,8 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
             (archive["unarchived_bytes"].as_u64() < Some(1 << 20)).then(|| archive["era"].as_u64())
         })
     };
-    (0..20).for_each(|seed| add_photo(&bay, &lyon, seed));
+    // However few and large the eras are, that is too much for a new plant to fetch from a peer.
+    (0..28).for_each(|seed| add_photo(&bay, &lyon, seed));
     let (era, run) = (archived(&lyon), |words: String| site.run(&format!("archive {words} --fleet {}", site.fleet_id)));
     let listed = || serde_json::from_str::<Value>(&run(format!("list {kept} --json")).stdout).ok();
     eventually("the last era had a certificate", || (listed()?["latest"].as_u64() >= era).then_some(()));
@@ -189,7 +190,7 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
         (std::time::Instant::now(), Basis::from_iter([Position { height: Height(99), id: Default::default() }]));
     brno.get(&format!("/v1/reading?part=SN-1&basis={unheld}&wait_ms=1000")).is_problem(409, "basis-not-held", &[]);
     assert!(began.elapsed().as_millis() >= 1_000, "a cold lane does not end a wait");
-    add_photo(&site.tablet("dock", &[]), &turin, 20);
+    add_photo(&site.tablet("dock", &[]), &turin, 28);
     converge(&[&graz, &brno, &turin]);
     for plant in [&graz, &brno, &turin] {
         assert_eq!(plant.reading("SN-1"), reading);

@@ -1,4 +1,4 @@
-//! Runs `docs/tutorial.md` as it is printed: its `sh` blocks in one shell, each held to the `text` block after it.
+//! Runs the tutorial and the guides as they are printed: the `sh` blocks in one shell, each held to the `text` block after it.
 
 use crate::harness::eventually;
 use rustix::process::{Pid, Signal, kill_process_group};
@@ -39,11 +39,34 @@ impl Drop for Shell {
     }
 }
 
+fn page(name: &str) -> String {
+    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name)).unwrap()
+}
+
 #[test]
 fn the_tutorial_runs_as_printed() {
-    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/tutorial.md")).unwrap();
-    let blocks = blocks(&page);
-    // The page names a port, so two runs on one machine take turns.
+    run_as_printed(&blocks(&page("tutorial.md")));
+}
+
+#[test]
+fn the_inspectors_guide_runs_as_printed() {
+    run_guide("guides/inspector.md", 2);
+}
+
+#[test]
+fn the_quality_engineers_guide_runs_as_printed() {
+    run_guide("guides/quality-engineer.md", 1);
+}
+
+/// A guide goes on from the tutorial's first sections. The tutorial's last block then stops the nodes.
+fn run_guide(name: &str, sections: usize) {
+    let (tutorial, guide) = (page("tutorial.md"), page(name));
+    let tutorial = blocks(&tutorial);
+    run_as_printed(&[&tutorial[..sections], &blocks(&guide), &tutorial[tutorial.len() - 1..]].concat());
+}
+
+fn run_as_printed(blocks: &[(&str, &str)]) {
+    // The tutorial names a port, so two runs on one machine take turns.
     let turn = File::open(std::env::temp_dir()).unwrap();
     turn.lock().unwrap();
 

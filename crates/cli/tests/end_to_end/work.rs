@@ -92,6 +92,19 @@ fn each_value_has_its_verdict_and_a_part_can_be_released_once_nothing_is_left_to
 }
 
 #[test]
+fn what_is_to_measure_comes_in_the_order_of_the_plans_file() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let names = Vec::from_iter((1..12).rev().map(|number| format!("C{number}")));
+    site.write("plan.csv", format!("Characteristic,Upper\n{},2\n", names.join(",2\n")));
+    let order = site.run("plan plan.csv --part A --revision B --key plan --by ana").ok();
+    site.run_with_input("order --data lyon -", &order).ok();
+    site.run("follow --data bay A").ok();
+    tablet.sync(&plant).json();
+    assert_eq!(to_do(&tablet), Value::from_iter(names.iter().map(|name| json!([name, null, "unmeasured"]))));
+}
+
+#[test]
 fn each_part_shows_what_is_unsent_also_when_that_is_sealed_carried_or_off_the_list() {
     let site = Site::new();
     let (plant, tablet, carrier) = (site.plant("lyon", &[]), site.tablet("bay", &[]), site.tablet("van", &[]));

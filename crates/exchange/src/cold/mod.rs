@@ -4,6 +4,7 @@
 //! are asked for their copies too: a plant that has built on a block has it, and its ticks must not wait for an archive.
 
 mod copies;
+mod returning;
 
 use crate::message::Message;
 use crate::{Class, Deferral, Delay, Exchange, Node};
@@ -77,6 +78,7 @@ pub(crate) struct Fetcher {
     leased_bytes: usize,
     is_pinning: bool,
     copying: copies::Copying,
+    returning: returning::Returning,
     ended: Ended,
     /// Something has come for a look-up that did not wait.
     has_news: bool,
@@ -177,6 +179,7 @@ impl Fetcher {
     /// Starts the jobs that are due.
     pub fn advance(&mut self, node: &mut Node) {
         self.pin_strays(node);
+        self.fetch_returning(node);
         while self
             .queue
             .first()

@@ -20,8 +20,12 @@ pub(crate) fn is_too_far_to_pull(node: &Node, tip: ChainTip) -> bool {
 
 /// Whether reaching all these tips, which are in order, is a long catch-up.
 pub(super) fn are_far<'a>(node: &Node, tips: impl IntoIterator<Item = &'a ChainTip>) -> bool {
+    all_seals_behind(node, tips) > node.tuning().lag_ticks
+}
+
+pub(super) fn all_seals_behind<'a>(node: &Node, tips: impl IntoIterator<Item = &'a ChainTip>) -> u64 {
     let latest = BTreeMap::from_iter(tips.into_iter().copied());
-    latest.into_iter().fold(0, |sum, tip| seals_behind(node, tip).saturating_add(sum)) > node.tuning().lag_ticks
+    latest.into_iter().fold(0, |sum, tip| seals_behind(node, tip).saturating_add(sum))
 }
 
 impl Fetch {
@@ -32,6 +36,11 @@ impl Fetch {
     /// Whether this writer's chain is to come only in a stream for now.
     pub(super) fn is_set_aside(&self, node: &Node, writer: WriterId) -> bool {
         self.is_lagging(node) && node.is_plant(writer)
+    }
+
+    /// Whether this writer's chain is coming in the stream by which this plant catches up.
+    pub fn is_in_a_backlog(&self, node: &Node, writer: WriterId) -> bool {
+        self.is_lagging(node) && self.wants.claim_of(writer).is_some_and(|(by, _)| self.wants.pull(by).is_none())
     }
 
     /// A plant `is_swamped` if too many ticks wait in its memory. True if it has only now begun to lag.

@@ -25,7 +25,7 @@ mod wants;
 pub(crate) use lag::is_too_far_to_pull;
 pub(crate) use pace::{gives_way, is_slow};
 pub(crate) use stream::{Behind, Next, Streamed};
-pub(crate) use wants::Haste;
+pub(crate) use wants::{Haste, Kind};
 
 use crate::spread::holders::Holders;
 

@@ -2,7 +2,7 @@
 
 use super::load::{GUESSED_BYTES, Load, is_shift};
 use super::pace::{gives_way, is_slow};
-use super::wants::{Haste, Holder, Pull};
+use super::wants::{Haste, Holder, Kind, Pull};
 use super::{Fetch, Pressure};
 use crate::intake::Intake;
 use crate::message::{ChainTip, TransferId};
@@ -38,7 +38,8 @@ impl Fetch {
             Haste::Duty | Haste::Routed => waybill.map_or(0, |it| it.saved_at_ms),
             Haste::Cause | Haste::Awaited | Haste::Handed => now_ms,
         };
-        self.wants.want(tip, link, holder, haste, rank);
+        let kind = if node.is_plant(tip.0) { Kind::Tick } else { Kind::Shift };
+        self.wants.want(tip, kind, link, holder, haste, rank);
         waybill.into_iter().for_each(|it| self.wants.set_size(tip, it.size_bytes));
     }
 
@@ -63,7 +64,8 @@ impl Fetch {
         let has_room = |fetch: &Fetch, load: &Load, haste| {
             load.has_room(haste) && (!is_shift(haste) || fetch.spacing.allows(now_ms))
         };
-        for haste in Haste::ALL {
+        let kinds: &[Kind] = if self.is_lagging(node) { &[Kind::Shift] } else { &[Kind::Tick, Kind::Shift] };
+        for (haste, kind) in Haste::ALL.into_iter().flat_map(|haste| kinds.iter().map(move |kind| (haste, *kind))) {
             let is_due = |(rank, _): &(u64, ChainTip)| {
                 haste != Haste::Spare || (*rank <= node.now_ms() && !pressure.intake.inbox().is_behind())
             };
@@ -73,7 +75,7 @@ impl Fetch {
                 Haste::Cause => usize::MAX,
                 _ => LOOK_AHEAD + self.wants.pulls().len(),
             };
-            for (_, tip) in Vec::from_iter(self.wants.line(haste).take_while(is_due).take(ahead)) {
+            for (_, tip) in Vec::from_iter(self.wants.line(haste, kind).take_while(is_due).take(ahead)) {
                 // A tick that is to be kept does not wait behind tablets.
                 let counts_as = if haste == Haste::Handed && node.is_plant(tip.0) { Haste::Cause } else { haste };
                 if has_room(self, &load, counts_as)
@@ -122,7 +124,8 @@ impl Fetch {
                 && load.has_room_for(link.peer.id());
             // Only what is awaited leaves its route for a nearer holder, which is most often the hub.
             let holder = if haste == Haste::Awaited { Holder::Offers } else { holder };
-            usable.then_some((is_slow(node, id), holder, load.is_full(id, link, haste), link.pulse.round_trip_ms(), id))
+            let cost = (is_shift(haste) && link.place.is_some_and(|place| place.busy), link.pulse.round_trip_ms());
+            usable.then_some((is_slow(node, id), holder, load.is_full(id, link, haste), cost, id))
         });
         usable.min().filter(|(_, _, is_full, ..)| !is_full).map(|(.., id)| id)
     }

@@ -1,7 +1,7 @@
 //! Fetching what a comparison found, as one stream in the sender's log order, which is a causal order.
 
 use super::backlog::{Left, awaits_nearer};
-use super::lag::are_far;
+use super::lag::{all_seals_behind, are_far};
 use super::pace::{gives_way, is_slow};
 use super::{Fetch, Haste, Pressure};
 use crate::level::{FIRST_TIP, LAST_TIP};
@@ -15,6 +15,8 @@ use twinlaw_history::{Role, Tip, WriterId};
 /// The tips from comparisons after a link's opening that are remembered. The rest are found again.
 const SHOWN_MAX: usize = 100_000;
 const RECOMPARES_MAX: u32 = 3;
+/// Fewer than the comparisons, so that one is left to find the shifts that were left out.
+const SHORT_STREAMS_MAX: u32 = RECOMPARES_MAX - 1;
 const BACKOFF_MAX_MS: u64 = 30_000;
 
 /// The tips that one peer has shown, and this node lacks.
@@ -26,6 +28,8 @@ pub(crate) struct Behind {
     streaming: bool,
     /// The last stream was a long catch-up, which makes this plant lag while it runs.
     is_far: bool,
+    /// How many packs it was to bring.
+    asked_seals: u64,
     left: Option<Left>,
     /// Since when a long catch-up has been put off for a nearer plant's sake.
     put_off_ms: Option<u64>,
@@ -145,10 +149,11 @@ impl Fetch {
     }
 
     /// In a flood, ticks must not wait in a stream behind shifts that they do not need. But the shifts of a backlog also
-    /// spread for a while once they are here, and its ticks do need the rest. So a plant that lags counts only its wants.
+    /// spread for a while once they are here, and its ticks do need the rest. So a plant that lags counts only
+    /// the shifts that it wants.
     fn leaves_shifts_to_routes(&self, node: &Node, holders: &Holders) -> bool {
         match self.is_lagging(node) {
-            true => self.wants.len() as u64 > node.tuning().flood_suffixes,
+            true => self.wants.shifts() as u64 > node.tuning().flood_suffixes,
             false => self.is_flooded(node, holders),
         }
     }
@@ -213,11 +218,15 @@ impl Fetch {
         }
         let lagging = is_far || self.is_lagging(node);
         let thorough = lagging || behind.failures > 0;
-        let everything = !mesh || !node.host().is_ready() || (thorough && !self.leaves_shifts_to_routes(node, holders));
+        // Whatever keeps the shifts from coming, the ticks that rest on them must not be fetched in vain for ever.
+        let is_stuck = lagging && behind.failures >= SHORT_STREAMS_MAX;
+        let everything =
+            !mesh || !node.host().is_ready() || is_stuck || (thorough && !self.leaves_shifts_to_routes(node, holders));
         let mut tips = Vec::from_iter(behind.tips.iter().copied());
         tips.retain(|(writer, _)| everything || !self.is_left_to_queue(node, holders, id, *writer, thorough));
         // A peer that is far behind shows seals that were dropped here. They are being looked up.
         tips.retain(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).is_cold());
+        let asked_seals = all_seals_behind(node, &tips);
         let behind = node.behind_mut(id).expect("it was just found");
         self.wants.stir();
         (behind.left, behind.put_off_ms) = (None, None);
@@ -225,7 +234,7 @@ impl Fetch {
             behind.due_ms = now_ms + grace_ms;
             return Next::Wait;
         }
-        (behind.streaming, behind.is_far) = (true, is_far);
+        (behind.streaming, behind.is_far, behind.asked_seals) = (true, is_far, asked_seals);
         // What waits here is sent again to a plant that lags, or all that builds on it would wait too.
         Next::Stream { tips, everything, shelve, resends: lagging && !shelve }
     }
@@ -242,6 +251,7 @@ impl Fetch {
         self.wants.stir();
         let (now_ms, grace_ms) = (node.now_ms(), node.tuning().grace_ms);
         let lacking = tips.iter().filter(|(writer, tip)| !node.holds(*writer, *tip).is_yes()).count();
+        let (left_seals, is_lagging) = (all_seals_behind(node, tips), self.is_lagging(node));
         let Some(behind) = node.behind_mut(id) else { return Streamed::Short };
         behind.streaming = false;
         if std::mem::take(&mut behind.is_broken_off) && lacking > 0 {
@@ -254,6 +264,10 @@ impl Fetch {
         behind.failures = if lacking == 0 { 0 } else { behind.failures + 1 };
         if lacking == 0 {
             return Streamed::Whole;
+        }
+        // A mate that is catching up itself moves during every comparison, so each of its streams may fall a little short.
+        if is_lagging && everything && left_seals < behind.asked_seals / 2 {
+            behind.failures = behind.failures.min(SHORT_STREAMS_MAX);
         }
         behind.due_ms = now_ms + (grace_ms << (behind.failures - 1).min(10)).min(BACKOFF_MAX_MS);
         if everything && !has_failed && behind.failures <= RECOMPARES_MAX {

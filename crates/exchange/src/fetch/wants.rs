@@ -30,6 +30,13 @@ impl Haste {
     pub const ALL: [Haste; 6] = [Self::Cause, Self::Awaited, Self::Handed, Self::Duty, Self::Routed, Self::Spare];
 }
 
+/// Each kind has lines of its own, since a plant that lags pulls no ticks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    Tick,
+    Shift,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Holder {
     /// It has offered the suffix to this node.
@@ -44,6 +51,7 @@ pub(crate) enum Holder {
 struct Wanted {
     holders: Vec<(LinkId, Holder)>,
     haste: Haste,
+    kind: Kind,
     rank: u64,
     size_bytes: Option<u64>,
 }
@@ -63,7 +71,7 @@ pub(crate) struct Pull {
 #[derive(Debug, Default)]
 pub(crate) struct Wants {
     wanted: BTreeMap<ChainTip, Wanted>,
-    line: BTreeSet<(Haste, u64, ChainTip)>,
+    lines: [BTreeSet<(Haste, u64, ChainTip)>; 2],
     /// The transfer that is fetching each writer's chain, and its link.
     claims: BTreeMap<WriterId, (TransferId, LinkId)>,
     pulls: BTreeMap<TransferId, Pull>,
@@ -75,9 +83,13 @@ impl Wants {
         self.wanted.len()
     }
 
+    pub fn shifts(&self) -> usize {
+        self.lines[Kind::Shift as usize].len()
+    }
+
     /// Panics if a want could never end, and so would keep its chain from being fetched in any other way.
     pub fn check_invariants(&self, is_open: impl Fn(&LinkId) -> bool) {
-        assert_eq!(self.line.len(), self.wanted.len());
+        assert_eq!(self.lines.iter().map(BTreeSet::len).sum::<usize>(), self.wanted.len());
         for (tip, Wanted { holders, .. }) in &self.wanted {
             assert!(!holders.is_empty() && holders.iter().all(|(link, _)| is_open(link)), "{tip:?} is at {holders:?}");
         }
@@ -93,13 +105,13 @@ impl Wants {
     }
 
     /// `rank` orders the wants of one haste. That of a spare one is the time from which it may be fetched.
-    pub fn want(&mut self, tip: ChainTip, link: LinkId, holder: Holder, haste: Haste, rank: u64) {
+    pub fn want(&mut self, tip: ChainTip, kind: Kind, link: LinkId, holder: Holder, haste: Haste, rank: u64) {
         if self.wanted.len() >= WANTS_MAX && haste != Haste::Handed {
             return;
         }
         let wanted = self.wanted.entry(tip).or_insert_with(|| {
-            self.line.insert((haste, rank, tip));
-            Wanted { holders: Vec::new(), haste, rank, size_bytes: None }
+            self.lines[kind as usize].insert((haste, rank, tip));
+            Wanted { holders: Vec::new(), haste, kind, rank, size_bytes: None }
         });
         match wanted.holders.iter_mut().find(|(known, _)| *known == link) {
             Some((_, known @ Holder::Has)) => *known = holder,
@@ -120,15 +132,16 @@ impl Wants {
 
     pub fn hasten(&mut self, tip: ChainTip, haste: Haste, rank: u64) {
         if let Some(wanted) = self.wanted.get_mut(&tip).filter(|wanted| haste < wanted.haste) {
-            self.line.remove(&(wanted.haste, wanted.rank, tip));
-            self.line.insert((haste, rank, tip));
+            let line = &mut self.lines[wanted.kind as usize];
+            line.remove(&(wanted.haste, wanted.rank, tip));
+            line.insert((haste, rank, tip));
             (wanted.haste, wanted.rank, self.is_stirred) = (haste, rank, true);
         }
     }
 
-    /// The wants of one haste in their order, with their ranks.
-    pub fn line(&self, haste: Haste) -> impl Iterator<Item = (u64, ChainTip)> {
-        let from = self.line.range((haste, 0, (WriterId([0; 32]), FIRST_TIP))..);
+    /// The wants of one haste and kind in their order, with their ranks.
+    pub fn line(&self, haste: Haste, kind: Kind) -> impl Iterator<Item = (u64, ChainTip)> {
+        let from = self.lines[kind as usize].range((haste, 0, (WriterId([0; 32]), FIRST_TIP))..);
         from.map_while(move |(of, rank, tip)| (*of == haste).then_some((*rank, *tip)))
     }
 
@@ -204,7 +217,7 @@ impl Wants {
 
     fn remove(&mut self, tip: ChainTip) {
         if let Some(wanted) = self.wanted.remove(&tip) {
-            self.line.remove(&(wanted.haste, wanted.rank, tip));
+            self.lines[wanted.kind as usize].remove(&(wanted.haste, wanted.rank, tip));
         }
     }
 
@@ -239,11 +252,12 @@ mod tests {
     #[test]
     fn a_want_stands_in_the_line_of_its_most_pressing_reason_until_its_last_holder_goes() {
         let mut wants = Wants::default();
-        wants.want(tip(1), LinkId(1), Holder::Has, Haste::Spare, 5);
-        wants.want(tip(2), LinkId(1), Holder::Offers, Haste::Routed, 9);
-        wants.want(tip(1), LinkId(2), Holder::Offers, Haste::Routed, 7);
-        wants.want(tip(2), LinkId(3), Holder::Has, Haste::Spare, 1);
-        let line = |wants: &Wants| Vec::from_iter(Haste::ALL.into_iter().flat_map(|haste| wants.line(haste)));
+        wants.want(tip(1), Kind::Shift, LinkId(1), Holder::Has, Haste::Spare, 5);
+        wants.want(tip(2), Kind::Shift, LinkId(1), Holder::Offers, Haste::Routed, 9);
+        wants.want(tip(1), Kind::Shift, LinkId(2), Holder::Offers, Haste::Routed, 7);
+        wants.want(tip(2), Kind::Shift, LinkId(3), Holder::Has, Haste::Spare, 1);
+        let line =
+            |wants: &Wants| Vec::from_iter(Haste::ALL.into_iter().flat_map(|haste| wants.line(haste, Kind::Shift)));
         assert_eq!(line(&wants), [(7, tip(1)), (9, tip(2))]);
         wants.hasten(tip(2), Haste::Awaited, 20);
         assert_eq!(line(&wants), [(20, tip(2)), (7, tip(1))]);

@@ -6,7 +6,9 @@ use crate::message::{ChainTip, Floor, Outcome};
 use crate::safe::Safe;
 use crate::{LinkId, Node, Problem};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use twinlaw_history::{Role, Tip, WriterId};
+use twinlaw_store::Verified;
 
 /// The tablets that are remembered not to have the packs of one gap. One that is forgotten is asked again.
 const UNFILLED_MAX: usize = 32;
@@ -48,6 +50,13 @@ impl Held {
         kept.retain(|tip| !self.room.is_adopted(plant, *tip));
         let followed: BTreeSet<_> = kept.iter().filter_map(|tip| self.shelf.previous(plant, *tip)).collect();
         kept.iter().filter(|tip| !followed.contains(tip)).map(|tip| (plant, *tip)).collect()
+    }
+
+    /// The plant's other ticks on the shelf. A seal that is only in the archive counts as a gap here.
+    pub(super) fn kept_beyond_gaps(&self, node: &Node, plant: WriterId) -> impl Iterator<Item = &Arc<Verified>> {
+        let gapless = self.gapless(node, plant, true);
+        let beyond = self.room.of(plant).filter(move |((_, tip), it)| it.is_open() && !gapless.contains(*tip));
+        beyond.map(|(_, waiting)| waiting.suffix())
     }
 
     /// How a tip stands here, unless it has yet to be fetched.

@@ -8,7 +8,7 @@ use super::ahead::Start;
 use super::loose::{is_causes, shelve_loose};
 use super::resting::{below, resting_on};
 use super::room::{Stage, Waiting, key_of};
-use super::survey::{Lanes, is_loose, survey};
+use super::survey::{Lanes, despite_rises, is_loose, survey};
 use super::{Event, Held};
 use crate::level::Owed;
 use crate::message::ChainTip;
@@ -59,8 +59,9 @@ pub(super) struct Causes {
 /// The wants for these lanes, each with a locator of what the log has there.
 pub(super) fn pages(host: &dyn Host, parts: BTreeSet<&String>) -> Result<Vec<Lanes>, Error> {
     let (mut pages, mut room) = (Vec::<Lanes>::new(), 0_usize);
+    host.store().snapshot().touch_lanes(parts.iter().map(|part| part.as_str()))?;
     for part in parts {
-        let held = host.locator(part).map_err(std::io::Error::other)?;
+        let held = despite_rises(host, || Ok(host.locator(part).map_err(std::io::Error::other)?))?;
         if room == 0 {
             pages.push(Vec::new());
             room = PAGE_POSITIONS;
@@ -174,14 +175,19 @@ impl Held {
         let others = parts.flat_map(|part| room.by_part.touching(part)).filter(is_supported);
         let others = BTreeMap::from_iter(others.map(|it| (it.id(), it))).into_values();
         let (loose, supported): (Vec<_>, Vec<_>) = others.partition(|it| is_loose(it));
-        let mut new = Vec::new();
+        let (mut new, mut is_saved) = (Vec::new(), true);
         let mut work = move |host: &dyn Host, new: &mut Vec<_>| {
+            // A second try, after a fetch, no longer has the answers that the first could not save.
+            if !std::mem::take(&mut is_saved) {
+                return Err(std::io::Error::other("the lanes could not be checked and shelved").into());
+            }
             let answers = answers.drain(..).filter(|answer| is_causes(host, answer));
             let lanes = answers.map(|answer| host.store().verify(answer, Source::Peer).map(Arc::new));
             new.extend(shelve_loose(host, lanes.collect::<Result<_, _>>()?)?);
+            is_saved = true;
             // Loose lanes that were copied from another plant lack what that one's log had, so they are surveyed too.
             let subjects = [&suffixes[..], new, &loose].concat();
-            let findings = survey(host, &subjects, &supported, &heads)?;
+            let findings = despite_rises(host, || survey(host, &subjects, &supported, &heads))?;
             let needed = below(&findings, (0..suffixes.len()).chain([subjects.len()]));
             let parts = needed.into_iter().flat_map(|index| &findings[index].bare_parts).filter(|_| goes_on);
             Ok::<_, Error>((resting_on(&findings, |it| !it.bare_parts.is_empty()), pages(host, parts.collect())?))

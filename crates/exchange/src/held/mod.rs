@@ -167,6 +167,11 @@ impl Held {
         self.copies.has_copied(link)
     }
 
+    /// Whether some of that is this plant's own, and has yet to come.
+    pub fn is_copying_own(&self, node: &Node, link: LinkId) -> bool {
+        !self.has_copied(link) && self.copies.lacks_any_by(node.me(), link)
+    }
+
     /// For a tablet's hello.
     pub fn loose_digest(&self) -> u64 {
         self.loose.digest()

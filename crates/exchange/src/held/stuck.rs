@@ -7,7 +7,7 @@
 use super::copies::Listed;
 use super::resting::resting_on;
 use super::room::{Stage, Waiting, key_of, name_of};
-use super::survey::{Finding, is_loose, survey};
+use super::survey::{Finding, despite_rises, is_loose, survey};
 use super::{Event, Held};
 use crate::fetch::Fetch;
 use crate::message::ChainTip;
@@ -82,7 +82,7 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> 
     if lacks.is_some_and(|lacks| lacks.iter().all(|lack| log.holds(lack).is_no())) {
         return Ok(None);
     }
-    let mut findings = survey(host, stuck, &[], &Vec::new())?;
+    let mut findings = despite_rises(host, || survey(host, stuck, &[], &Vec::new()))?;
     findings.truncate(stuck.len());
     let done = stuck.iter().zip(&findings).filter(|(suffix, finding)| finding.is_logged && is_loose(suffix));
     host.store().shelf().remove(&Vec::from_iter(done.map(|(suffix, _)| suffix.id())))?;

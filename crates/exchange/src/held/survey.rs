@@ -6,6 +6,9 @@ use std::sync::Arc;
 use twinlaw_history::{Domain, EntryId, Item, Pack, PlanId, Position, Proof, Role, Run, Tip, WriterId};
 use twinlaw_store::{Error, Missing, Snapshot, Verified};
 
+/// A survey fails once so many in a row have overtaken it.
+const RISES_MAX: usize = 4;
+
 /// Parts, each with some positions in its lane.
 pub(crate) type Lanes = Vec<(String, Vec<Position>)>;
 
@@ -114,13 +117,46 @@ fn entry(part: &str, position: Position) -> Missing {
     Missing::Entry { part: part.to_owned(), position }
 }
 
+/// Goes on past what is cold, so that one fetch brings all that a survey lacks. That survey then counts for nothing.
+struct Finder<'a> {
+    log: &'a Snapshot,
+    cold: Option<Error>,
+}
+
+impl Finder<'_> {
+    fn holds(&mut self, cause: &Missing) -> Result<bool, Error> {
+        match self.log.holds(cause).known() {
+            Err(cold @ Error::Cold(_)) => self.cold = Some(cold),
+            known => return known,
+        }
+        Ok(true)
+    }
+}
+
+/// Does `work` again if it fails while the floor rises, which may have taken away what it was reading.
+pub(super) fn despite_rises<T>(host: &dyn Host, mut work: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 0..RISES_MAX {
+        let floor = host.store().floor().0;
+        match work() {
+            Err(_) if host.store().floor().0 > floor => {}
+            done => return done,
+        }
+    }
+    work()
+}
+
 /// What one subject needs that neither the log nor the subject itself has.
-fn needs_of(host: &dyn Host, log: &Snapshot, subject: usize, suffix: &Verified) -> Result<(Needs, Finding), Error> {
+fn needs_of(
+    host: &dyn Host,
+    log: &mut Finder<'_>,
+    subject: usize,
+    suffix: &Verified,
+) -> Result<(Needs, Finding), Error> {
     let (mut needs, mut finding) = (Needs::default(), Finding { is_logged: true, ..Finding::default() });
     let mut add = |run: &Run, proof: Option<&Proof>, is_own: bool| -> Result<(), Error> {
         let (part, writer) = (run.part(), run.writer());
         let need = |pack| Need { subject, writer, pack };
-        let is_logged = log.find(part, run.last())?.is_some();
+        let is_logged = log.holds(&entry(part, run.last()))?;
         finding.is_logged &= is_logged;
         if !is_logged && is_loose(suffix) {
             let seal = proof.map(|proof| (writer, proof.seal.tip()));
@@ -132,12 +168,12 @@ fn needs_of(host: &dyn Host, log: &Snapshot, subject: usize, suffix: &Verified) 
         let named = run.summary().named.iter().filter(|_| is_own);
         let named = named.flat_map(|(part, basis)| basis.positions().iter().map(move |it| (part.as_str(), *it)));
         for (part, position) in run.parents().iter().map(|parent| (part, *parent)).chain(named) {
-            if log.find(part, position)?.is_none() {
+            if !log.holds(&entry(part, position))? {
                 needs.add_entry(part, position, need(None));
             }
         }
         for plan in &run.summary().plans {
-            if !log.holds(&Missing::Plan(*plan)).known()? {
+            if !log.holds(&Missing::Plan(*plan))? {
                 needs.plans.entry(*plan).or_default().push((need(None), part.to_owned()));
             }
         }
@@ -162,17 +198,19 @@ pub(super) fn survey(
     heads: &Lanes,
 ) -> Result<Vec<Finding>, Error> {
     let (log, mut needs, mut findings) = (host.store().snapshot(), Needs::default(), Vec::new());
+    let mut finder = Finder { log: &log, cold: None };
     for (subject, suffix) in subjects.iter().enumerate() {
-        let (own, finding) = needs_of(host, &log, subject, suffix)?;
+        let (own, finding) = needs_of(host, &mut finder, subject, suffix)?;
         needs.merge(own);
         findings.push(finding);
     }
     findings.push(Finding::default());
     for (part, head) in heads.iter().flat_map(|(part, heads)| heads.iter().map(move |head| (part, *head))) {
-        if log.find(part, head)?.is_none() {
+        if !finder.holds(&entry(part, head))? {
             needs.add_entry(part, head, Need { subject: subjects.len(), writer: host.identity().id(), pack: None });
         }
     }
+    finder.cold.map_or(Ok(()), Err)?;
     others.iter().try_for_each(|other| needs.strike(host, other, |_| {}))?;
     for (holder, suffix) in subjects.iter().enumerate() {
         needs.strike(host, suffix, |subject| _ = findings[subject].rests_on.insert(holder))?;

@@ -20,6 +20,8 @@ pub(crate) struct Batch {
     pub(super) shelve: bool,
     /// Its source can wait while old history is fetched for it.
     pub(super) may_wait: bool,
+    /// When it left its queue.
+    pub(super) taken_ms: u64,
 }
 
 impl Batch {

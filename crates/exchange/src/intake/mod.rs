@@ -12,11 +12,13 @@ mod import;
 mod inbox;
 #[cfg(test)]
 mod tests;
+mod timing;
 
 pub(crate) use batch::{Batch, Import, Sharing, Work};
 pub(crate) use cut::{cut, is_compound};
 pub(crate) use import::{Fate, admit};
 pub(crate) use inbox::{Pushed, Turn};
+pub(crate) use timing::QUICK_MS;
 
 use crate::message::TransferId;
 use crate::{Class, LinkId, Node, Problem, Reply};
@@ -33,8 +35,8 @@ const BATCH_BYTES: u64 = 2 << 20;
 const BATCH_SUFFIXES: usize = 256;
 /// A plant's ticks are joined and judged before that lock is taken. A backlog's speed is then set by how many share a commit.
 const BATCH_TICKS: usize = 1_024;
-/// Batches of what came unasked that may share their syncs.
-const PUSHED_BATCHES_MAX: usize = 3;
+/// Batches of what came unasked that may share their syncs. They are spread over the time that one takes, so each sync finds a new one.
+const PUSHED_BATCHES_MAX: usize = 8;
 const URGENT_BYTES: u64 = 64 << 10;
 /// Tablets' suffixes up to this size are imported in groups, one group at a time. With a job and an fsync for each, a
 /// thousand connected tablets would take all the threads of ticks.
@@ -111,6 +113,9 @@ pub(crate) struct Intake {
     pushed: u64,
     last_pushed: Weak<Spool>,
     overlap_ms: u64,
+    /// How long the last of them took.
+    pushed_ms: u64,
+    timing: timing::Timing,
     commits: commits::Commits,
     /// A job is importing a group.
     is_grouping: bool,
@@ -141,7 +146,7 @@ impl Intake {
             }
         };
         let grouped_ms = (self.awaits_group && !self.is_grouping).then_some(self.grouped_ms);
-        gathered_ms.into_iter().chain(grouped_ms).min()
+        gathered_ms.into_iter().chain(grouped_ms).chain(self.commits.wake_ms()).min()
     }
 
     /// None once everything from this source has been dealt with.
@@ -189,14 +194,20 @@ impl Intake {
         &self.inbox
     }
 
+    /// How long a commit of other plants' ticks usually takes.
+    pub fn commit_ms(&self) -> u64 {
+        self.timing.usual_ms()
+    }
+
     /// Queues the next batch of what came unasked, if it is due.
     pub fn empty_inbox(&mut self, node: &Node, is_lagging: bool, gather_ms: u64) {
         self.inbox.set_paused(is_lagging);
+        self.timing.sweep(node.now_ms());
         let (now_ms, under_way) = (node.now_ms(), self.pushed_under_way());
         if self.inbox.due_ms().is_none_or(|due_ms| now_ms < due_ms) || (under_way > 0 && now_ms < self.overlap_ms) {
             return;
         }
-        self.overlap_ms = now_ms + node.tuning().overlap_ms;
+        self.overlap_ms = now_ms + node.tuning().overlap_ms.max(self.pushed_ms / PUSHED_BATCHES_MAX as u64);
         // A batch that overtook the one before would only be deferred.
         let only_syncs = || self.last_pushed.upgrade().is_some_and(|last| node.host().is_syncing(&last));
         if under_way >= PUSHED_BATCHES_MAX || (under_way > 0 && !only_syncs()) {
@@ -244,6 +255,7 @@ impl Intake {
             } else if work_bytes > GIANT_BYTES {
                 work.push((Class::Giant, Work::Import(Import::single(batch))));
             } else {
+                self.commits.expect();
                 work.push((terms.class, Work::Verify(Early(batch.arrivals.clone()), Some(batch))));
             }
             // From the back, so that if their own job starts meanwhile, the two share the work.
@@ -254,12 +266,18 @@ impl Intake {
             (self.is_grouping, self.grouped_ms) = (true, node.now_ms() + GROUP_GAP_MS);
             work.push((Class::Urgent, Work::Import(Import { batches: group, sharing: Sharing::Small })));
         }
-        work.extend(std::iter::from_fn(|| self.commits.take()).map(|import| (Class::Commit, Work::Import(import))));
+        work.extend(
+            std::iter::from_fn(|| self.commits.take(node.now_ms())).map(|import| (Class::Commit, Work::Import(import))),
+        );
         work
     }
 
     /// Call it once the fates of this batch's suffixes have been dealt with.
-    pub fn on_imported(&mut self, batch: &Batch) {
+    pub fn on_imported(&mut self, batch: &Batch, now_ms: u64) {
+        if matches!(batch.source, Source::Pushed(_)) {
+            self.pushed_ms = now_ms - batch.taken_ms;
+            self.timing.on_commit(self.pushed_ms);
+        }
         let queue = self.queues.get_mut(&batch.source).expect("a busy queue stays");
         (queue.busy, queue.bytes, queue.pins) = (false, queue.bytes - batch.bytes, Pins::default());
         if queue.spools.is_empty() {
@@ -279,8 +297,8 @@ impl Intake {
         }
     }
 
-    pub fn on_verified(&mut self, batch: Batch) {
-        self.commits.push(batch);
+    pub fn on_verified(&mut self, batch: Batch, now_ms: u64) {
+        self.commits.push(batch, now_ms);
     }
 
     pub fn on_job_ended(&mut self, sharing: Sharing) {
@@ -311,7 +329,7 @@ impl Queue {
         self.busy = true;
         // All plants' ticks share one queue, and a start waits for the shelf's.
         let may_wait = !self.is_impatient && matches!(source, Source::Transfer(_) | Source::File(_));
-        (Batch { source, arrivals, origins, bytes, shelve, may_wait }, work_bytes)
+        (Batch { source, arrivals, origins, bytes, shelve, may_wait, taken_ms: node.now_ms() }, work_bytes)
     }
 }
 

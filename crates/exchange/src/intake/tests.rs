@@ -24,7 +24,7 @@ fn small_suffixes_from_tablets_share_one_job_at_a_time() {
     assert_eq!((group.batches.len(), group.sharing), (3, Sharing::Small));
     push(&mut intake, 3, 500);
     assert!(take_work(&mut intake, &mut bench, tablet).is_empty() && intake.wake_ms().is_none());
-    group.batches.iter().for_each(|batch| intake.on_imported(batch));
+    group.batches.iter().for_each(|batch| intake.on_imported(batch, 1 << 40));
     intake.on_job_ended(group.sharing);
     assert_eq!((intake.backlog_bytes(Source::Transfer(0)), intake.wake_ms()), (None, Some(GROUP_GAP_MS)));
     assert!(take_work(&mut intake, &mut bench, tablet).is_empty());
@@ -50,7 +50,7 @@ fn verified_shifts_share_two_commits_at_a_time() {
     (0..10).for_each(|transfer| push(&mut intake, transfer, commits::COMMIT_BYTES / 4));
     for (_, work) in take_work(&mut intake, &mut bench, None) {
         let Work::Verify(_, Some(batch)) = work else { panic!() };
-        intake.on_verified(batch);
+        intake.on_verified(batch, 0);
     }
     let count = |work| if let (Class::Commit, Work::Import(import)) = work { import.batches.len() } else { panic!() };
     for counts in [&[4, 4][..], &[2]] {
@@ -58,4 +58,21 @@ fn verified_shifts_share_two_commits_at_a_time() {
         assert!(take_work(&mut intake, &mut bench, None).is_empty());
         intake.on_job_ended(Sharing::Large);
     }
+}
+
+#[test]
+fn a_verified_shift_waits_a_little_only_while_more_are_being_verified() {
+    let (mut bench, mut intake) = (Bench::new(Role::Plant), Intake::default());
+    (0..5).for_each(|transfer| push(&mut intake, transfer, commits::COMMIT_BYTES / 8));
+    let mut verifying = take_work(&mut intake, &mut bench, None);
+    let mut verify = |intake: &mut Intake, bench: &mut Bench| {
+        let Some((_, Work::Verify(_, Some(batch)))) = verifying.pop() else { panic!() };
+        intake.on_verified(batch, bench.node().now_ms());
+        take_work(intake, bench, None).len()
+    };
+    assert_eq!((verify(&mut intake, &mut bench), intake.wake_ms()), (0, Some(commits::GATHER_MS)));
+    bench.pass(commits::GATHER_MS);
+    assert_eq!(take_work(&mut intake, &mut bench, None).len(), 1);
+    intake.on_job_ended(Sharing::Large);
+    assert_eq!([(); 3].map(|()| verify(&mut intake, &mut bench)), [0, 1, 1]);
 }

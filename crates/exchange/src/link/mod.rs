@@ -208,6 +208,8 @@ pub struct PlantLink<'a> {
     pub ready: bool,
     /// It is short of time, and should be spared what others can do.
     pub busy: bool,
+    /// How long it usually takes to commit others' ticks.
+    pub commit_ms: u64,
     /// It relays its site's ticks.
     pub is_hub: bool,
     /// It is working off a backlog of ticks, and could only shelve a new one.

@@ -43,8 +43,8 @@ const ASK_WRITER_MS: u64 = 30_000;
 pub(crate) struct Fetch {
     link: LinkId,
     ids: Vec<PhotoId>,
-    /// Whose photos these are, to ask for more of them next.
-    writer: Option<WriterId>,
+    /// Whose photos these are, if they were chosen by that. Only a plant asks for several writers' at once.
+    writers: Vec<WriterId>,
     /// For a user's photo, with whether the peer was catching up when it was asked.
     reply: Option<(Reply<()>, bool)>,
 }
@@ -86,7 +86,7 @@ impl Photos {
 
     /// Whose photos a transfer brings, if it was asked for one writer's.
     pub fn writer_of(&self, transfer: TransferId) -> Option<WriterId> {
-        self.fetches.get(&transfer)?.writer
+        self.fetches.get(&transfer)?.writers.first().copied()
     }
 
     pub fn expect(&mut self, link: LinkId, writer: WriterId) {
@@ -111,7 +111,12 @@ impl Photos {
         };
         let has_room = self.fetches.values().filter(|fetch| fetch.reply.is_some()).count() < SHOWN_FETCHES_MAX;
         let (id, reply) = self.shown.pop_front_if(|_| has_room)?;
-        Some(Fetch { link, ids: vec![id], writer: None, reply: Some((reply, is_catching_up(&node.links()[&link]))) })
+        Some(Fetch {
+            link,
+            ids: vec![id],
+            writers: Vec::new(),
+            reply: Some((reply, is_catching_up(&node.links()[&link]))),
+        })
     }
 
     pub fn on_began(&mut self, transfer: TransferId, fetch: Fetch) {
@@ -133,6 +138,9 @@ impl Photos {
         if !takes || rests.is_resting(node, Cargo::Photos, link) || self.is_fetching_on(link) {
             return None;
         }
+        // A carrier must know whose photos it gets. And one that the peer cannot read must hold up no other writer's.
+        let joins_writers = node.role() == Role::Plant && node.links()[&link].opening.problem.is_none();
+        let mut fetch = Fetch { link, ids: Vec::new(), writers: Vec::new(), reply: None };
         while let Some((writer, from)) = self.due.get_mut(&link).and_then(BTreeMap::pop_first) {
             let snapshot = node.snapshot();
             // A tablet that has none of a chain in its log cites that writer's photos there only in fetched lanes.
@@ -142,11 +150,17 @@ impl Photos {
             let is_wanted = |id: &PhotoId| *id >= from && !snapshot.holds_photo(*id).is_yes();
             let mut wanted =
                 BTreeSet::from_iter(logged.chain(held.shelf().absent_photos(writer).filter(is_wanted))).into_iter();
-            let ids: Vec<_> = wanted.by_ref().take(BATCH_PHOTOS).collect();
+            fetch.writers.extend((wanted.len() > 0).then_some(writer));
+            fetch.ids.extend(wanted.by_ref().take(BATCH_PHOTOS - fetch.ids.len()));
             self.due.entry(link).or_default().extend(wanted.next().map(|next| (writer, next)));
-            if !ids.is_empty() {
-                return Some(Fetch { link, ids, writer: Some(writer), reply: None });
+            if fetch.ids.len() >= if joins_writers { BATCH_PHOTOS } else { 1 } {
+                break;
             }
+        }
+        if !fetch.ids.is_empty() {
+            fetch.ids.sort_unstable();
+            fetch.ids.dedup();
+            return Some(fetch);
         }
         self.answer_withheld(node, link, safe);
         None
@@ -154,14 +168,14 @@ impl Photos {
 
     /// Returns the fetch that is to follow it.
     pub fn on_fetched(&mut self, node: &mut Node, transfer: TransferId, problem: Option<Problem>) -> Option<Fetch> {
-        let Fetch { link, ids, writer, reply } =
+        let Fetch { link, ids, writers, reply } =
             self.fetches.remove(&transfer).expect("each photo transfer has its fetch");
         let snapshot = node.snapshot();
         let is_wanted = |id: &PhotoId| snapshot.wanted_photos(*id).next() == Some(*id);
         if self.fruitless > 0 || node.tablet_at(link).is_some() {
             self.look_in_archive(node, ids.iter().copied().filter(is_wanted));
         }
-        match (reply, problem, writer) {
+        match (reply, problem, writers.first()) {
             (Some((reply, was_catching_up)), problem, _) => {
                 let may_get_it = was_catching_up && !node.host().store().snapshot().holds_photo(ids[0]).is_yes();
                 let unready = may_get_it.then(|| Problem::deferred("the plant that was asked is catching up"));
@@ -171,6 +185,7 @@ impl Photos {
             (None, Some(problem), Some(_)) => {
                 self.withheld.remove(&link);
                 node.note_problem(link, &problem);
+                writers.iter().filter(|_| writers.len() > 1).for_each(|writer| self.expect(link, *writer));
             }
             (None, None, None) if ids.iter().any(|id| !is_wanted(id) && snapshot.holds_photo(*id).is_yes()) => {
                 (self.fruitless, self.rest_until_ms) = (0, 0);
@@ -196,9 +211,9 @@ impl Photos {
         let claimed: BTreeSet<_> = fetches.clone().flat_map(|fetch| &fetch.ids).collect();
         let wanted = snapshot.wanted_photos(from).chain(wrapped).take(MESH_BATCH_PHOTOS);
         let ids = Vec::from_iter(wanted.filter(|id| !claimed.contains(id)));
-        let fetching = fetches.filter(|fetch| fetch.writer.is_none()).count();
+        let fetching = fetches.filter(|fetch| fetch.writers.is_empty()).count();
         let is_due = !ids.is_empty() && fetching < MESH_FETCHES_MAX && node.link(link).is_some();
-        is_due.then_some(Fetch { link, ids, writer: None, reply: None })
+        is_due.then_some(Fetch { link, ids, writers: Vec::new(), reply: None })
     }
 
     pub fn on_cited(&mut self, node: &mut Node, suffix: &Verified, origin: Origin) {
@@ -211,7 +226,7 @@ impl Photos {
     /// The transfers on slow links whose photos have all come by another way.
     pub fn overtaken(&self, node: &Node) -> Vec<TransferId> {
         let is_overtaken = |fetch: &Fetch| {
-            fetch.writer.is_none()
+            fetch.writers.is_empty()
                 && is_slow(node, fetch.link)
                 && fetch.ids.iter().all(|id| node.view().holds_photo(*id).is_yes())
         };

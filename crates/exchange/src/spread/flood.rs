@@ -1,11 +1,11 @@
 //! Sending ticks, small suffixes and calls to hurry to every plant.
 
-use super::{Spread, unasked_bytes};
+use super::{Spread, clog, unasked_bytes};
 
 use super::letters::Word;
 use super::relay::{Cargo, Parcel};
 use crate::intake::Pushed;
-use crate::link::encode;
+use crate::link::{Link, encode};
 use crate::message::{ChainTip, Message, Offer, OfferKind, hand};
 use crate::{Channel, LinkId, Node};
 use twinlaw_history::WriterId;
@@ -13,6 +13,8 @@ use twinlaw_store::{LogPosition, Verified};
 
 /// No quorum of keepers is larger.
 const QUORUM_MAX: usize = 3;
+/// How often a parcel may wait for company on its way along the tree.
+const GATHERINGS: u64 = 3;
 /// No beat is taken to be slower.
 const BEAT_MS_MAX: u64 = 100;
 
@@ -75,13 +77,23 @@ impl Spread {
         };
         // The suffix may build on what waits for them.
         send(node, self.relay.take_for(keepers));
-        let keep = encode(0, &Message::Keep(bytes.clone()));
+        let members = |links: &[LinkId]| links.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect();
+        let cargo = Cargo::Suffix { keepers: members(keepers), asked: members(asked), bytes };
+        let keep = encode(0, &Message::Keep(self.relay.publish(self.sites.tree(), cargo, node.now_ms())));
         keepers.iter().for_each(|id| node.send_bytes(*id, Channel::Urgent, keep.clone()));
-        let [keepers, asked] =
-            [keepers, asked].map(|it| it.iter().filter_map(|id| Some(node.link(*id)?.peer_start)).collect());
-        self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers, asked, bytes }, node.now_ms());
         self.tempo.on_tick();
         self.send_relayed(node);
+    }
+
+    /// A parcel has come straight from its first sender.
+    pub fn expect_by_tree(&mut self, node: &Node, link: LinkId, parcel: Parcel) {
+        let is_narrow =
+            |link: &Link| link.place.is_some_and(|it| it.clogged) || link.pulse.queueing_ms() > clog::LATE_MS;
+        if node.link(link).is_some_and(is_narrow) {
+            let patience_ms =
+                node.tuning().relay_late_ms + GATHERINGS * node.tuning().relay_gather_ms.max(self.own_wait_ms());
+            self.relay.expect(link, parcel, node.now_ms() + patience_ms);
+        }
     }
 
     pub fn tick_wait_ms(&self, node: &Node) -> u64 {
@@ -162,6 +174,7 @@ impl Spread {
     pub fn send_relayed(&mut self, node: &mut Node) {
         let (now_ms, is_hub) = (node.now_ms(), self.sites.tree().parent.is_none());
         let gather_ms = node.tuning().relay_gather_ms.max(if is_hub { self.own_wait_ms() } else { 0 });
+        self.relay.forward_late(self.sites.tree(), now_ms);
         if is_hub && self.relay.is_due(now_ms) {
             self.beat.on_beat(gather_ms, now_ms);
         }

@@ -5,7 +5,7 @@
 use super::Spread;
 use super::sites::Member;
 use crate::message::{ChainTip, Message, Outcome};
-use crate::touch::{Ask, Echo};
+use crate::touch::{Ask, Echo, Track};
 use crate::{LinkId, Node};
 use twinlaw_history::{cbor_enum, cbor_struct};
 
@@ -39,7 +39,20 @@ impl Word {
         })
     }
 
-    pub fn send_directly(self, node: &mut Node, link: LinkId) {
+    fn track(&mut self) -> Option<&mut Track> {
+        match self {
+            Word::Ask(Ask { track, .. }) | Word::Echo(Echo { track, .. }) => Some(track),
+            Word::Kept { .. } | Word::Missed => None,
+        }
+    }
+
+    /// It comes or goes as a letter on this link.
+    fn cross(&mut self, node: &Node, link: LinkId) {
+        self.track().into_iter().for_each(|track| track.cross(node.start(), link));
+    }
+
+    pub fn send_directly(mut self, node: &mut Node, link: LinkId) {
+        self.track().map(std::mem::take);
         self.message().iter().for_each(|message| node.send(link, message));
     }
 }
@@ -55,10 +68,11 @@ cbor_struct!(Letter { from, to, hops, word });
 
 impl Spread {
     /// Sends a letter to the plant on this link, or a message if the tree does not lead there.
-    pub fn post(&mut self, node: &mut Node, link: LinkId, word: Word) {
+    pub fn post(&mut self, node: &mut Node, link: LinkId, mut word: Word) {
         let to = node.link(link).map(|link| link.peer_start);
         match to.and_then(|to| Some((to, self.sites.way_to(to)?))) {
             Some((to, way)) => {
+                word.cross(node, way);
                 self.relay.post(self.sites.tree(), way, Letter { from: node.start(), to, hops: 1, word })
             }
             None => word.send_directly(node, link),
@@ -66,7 +80,8 @@ impl Spread {
     }
 
     /// Passes a letter on. One for this plant comes back as the message that its sender's own link would have brought.
-    pub fn on_letter(&mut self, node: &Node, letter: Letter) -> Option<(LinkId, Message)> {
+    pub fn on_letter(&mut self, node: &Node, via: LinkId, mut letter: Letter) -> Option<(LinkId, Message)> {
+        letter.word.cross(node, via);
         if letter.to == node.start() {
             if matches!(letter.word, Word::Missed) {
                 self.beat.on_missed();
@@ -74,6 +89,7 @@ impl Spread {
             return self.sites.link_to(letter.from).zip(letter.word.message());
         }
         let way = self.sites.way_to(letter.to).filter(|_| letter.hops < HOPS_MAX)?;
+        letter.word.cross(node, way);
         self.relay.post(self.sites.tree(), way, Letter { hops: letter.hops + 1, ..letter });
         None
     }

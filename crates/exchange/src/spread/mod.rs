@@ -127,6 +127,10 @@ impl Spread {
         for tip in tablets.map(|seal| (seal.writer, seal.tip)).collect::<BTreeMap<_, _>>() {
             if commit.suffix.size_bytes() > PUSH_BYTES_MAX || self.holders.has_writer(tip.0) {
                 self.holders.begin(tip, commit.range.clone(), node.now_ms());
+                // Mates would take a backlog's shifts for a flood, and leave them out of the stream that has the ticks on top.
+                if !fetch.is_in_a_backlog(node, tip.0) {
+                    self.holders.announce(tip);
+                }
             }
             if let Some(route) = self.duties.remove(&tip) {
                 self.pass_along(node, Route { from: node.start(), ..route }, false);

@@ -115,10 +115,6 @@ impl Spread {
         self.is_place_stale
     }
 
-    pub fn set_strained(&mut self, is_strained: bool) {
-        self.spared.set_strained(is_strained);
-    }
-
     /// If a mate has found the same, the slow line is the whole site's. A flood fills every line.
     fn is_clogged(&mut self, node: &Node, fetch: &Fetch) -> bool {
         let (now_ms, tree) = (node.now_ms(), self.sites.tree());
@@ -130,7 +126,7 @@ impl Spread {
         self.clog.is_clogged(hubs.map(|link| link.pulse.queueing_ms() > clog::LATE_MS), may_yield, now_ms)
     }
 
-    pub fn update_place(&mut self, node: &mut Node, fetch: &Fetch, counted_plants: usize) {
+    pub fn update_place(&mut self, node: &mut Node, fetch: &Fetch, counted_plants: usize, commit_ms: u64) {
         let (now_ms, was, old_tree) = (node.now_ms(), self.sites.place(), self.sites.tree().clone());
         let doubt_ms = node.tuning().relay_doubt_ms;
         let seen = |id: &LinkId| {
@@ -139,15 +135,19 @@ impl Spread {
             let prompt = pulse.unanswered_ms(now_ms) < doubt_ms + pulse.round_trip_ms().unwrap_or(doubt_ms);
             Some((*id, Plant { member: *peer_start, writer: peer.id(), place: (*place)?, least_round_trip_ms, prompt }))
         };
+        let mut mates_ms = Vec::from_iter(self.sites.mates().map(|(_, mate)| u64::from(mate.place.commit_ms)));
         let company = Company {
             plants: node.mesh().len(),
-            mates: self.sites.mates().count(),
+            mates: mates_ms.len(),
+            is_slower: super::spared::is_slower(commit_ms, &mut mates_ms),
+            is_hub: was.parent.is_none(),
             busy_mates: self.sites.mates().filter(|(_, mate)| mate.place.busy).count(),
             is_pressed: fetch.is_flooded(node, &self.holders) || fetch.is_lagging(node),
         };
         let is_clogged = self.is_clogged(node, fetch);
         let is_busy = self.spared.is_busy(company, now_ms) || is_clogged;
         self.sites.set_clogged(is_clogged);
+        self.sites.set_commit_ms(commit_ms);
         self.sites.update(node.host().is_ready(), is_busy, node.mesh().iter().filter_map(seen));
         self.sites.set_lagging(fetch.is_lagging(node));
         self.is_place_stale = false;

@@ -5,6 +5,9 @@
 //!
 //! When the tree changes, what was on its way through an old neighbour may be lost, and every later tick would wait
 //! for it. So a plant sends a new neighbour its last few seconds again, and drops what it has seen before.
+//!
+//! A keeper may get a tick straight from its writer. Its echoes then name that tick, and releases everywhere wait to have it too.
+//! So if the writer's line is slow and the tree does not soon bring the tick, the keeper relays it.
 
 use super::letters::{Letter, Word};
 use super::sites::{Member, Tree};
@@ -24,6 +27,9 @@ const MESSAGE_BYTES: usize = 1 << 20;
 const MESSAGE_ITEMS: usize = 10_000;
 /// Keepers' answers that are remembered, to count those for one tick.
 const KEPT_REMEMBERED: usize = 128;
+/// A keeper watches for so many parcels. A larger one may be late only for its size.
+const EXPECTED_MAX: usize = 256;
+const EXPECTED_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Debug, Clone)]
 pub(crate) enum Cargo {
@@ -83,6 +89,8 @@ pub(crate) struct Relay {
     /// The neighbours for which something cannot wait until then.
     pressing: BTreeSet<LinkId>,
     kept: VecDeque<(Member, SealNumber)>,
+    /// What has come straight, with when the tree should have brought it, and the link to its first sender.
+    expected: VecDeque<(u64, LinkId, Parcel)>,
 }
 
 impl Relay {
@@ -125,12 +133,31 @@ impl Relay {
     }
 
     /// Starts something on its way to every plant.
-    pub fn publish(&mut self, tree: &Tree, cargo: Cargo, now_ms: u64) {
+    pub fn publish(&mut self, tree: &Tree, cargo: Cargo, now_ms: u64) -> Parcel {
         self.published += 1;
         let parcel = Parcel { from: self.me, number: self.published, cargo };
         self.remember(&parcel, true, now_ms);
         self.pack(tree, tree.neighbours(), &parcel);
         self.pressing.extend(tree.parent);
+        parcel
+    }
+
+    pub fn expect(&mut self, link: LinkId, parcel: Parcel, due_ms: u64) {
+        if self.expected.len() < EXPECTED_MAX && parcel.size_bytes() <= EXPECTED_BYTES_MAX {
+            self.expected.push_back((due_ms, link, parcel));
+        }
+    }
+
+    pub fn forward_late(&mut self, tree: &Tree, now_ms: u64) {
+        while let Some((due_ms, _, Parcel { from, number, .. })) = self.expected.front() {
+            let has_come = self.seen.iter().any(|seen| seen.contains_key(&(*from, *number)));
+            if !has_come && now_ms < *due_ms {
+                return;
+            }
+            if let Some((_, link, parcel)) = self.expected.pop_front().filter(|_| !has_come) {
+                self.forward(tree, link, true, &parcel, now_ms);
+            }
+        }
     }
 
     /// Passes on what came over `link`, and says whether it is new. It leaves the site only if it is on its way `up`,
@@ -190,7 +217,8 @@ impl Relay {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        (!self.bundles.is_empty()).then_some(self.due_ms)
+        let expected_ms = self.expected.front().map(|(due_ms, ..)| *due_ms);
+        (!self.bundles.is_empty()).then_some(self.due_ms).into_iter().chain(expected_ms).min()
     }
 
     /// The parent's bundle has come. The children get theirs at once, and what is not pressing waits for the keeper's answers.
@@ -201,7 +229,7 @@ impl Relay {
 
     /// Whether all that waits is to go. After a quiet spell nothing waits.
     pub fn is_due(&self, now_ms: u64) -> bool {
-        self.wake_ms().is_some_and(|due_ms| due_ms <= now_ms)
+        !self.bundles.is_empty() && self.due_ms <= now_ms
     }
 
     /// The messages that are due. The next go `gather_ms` later, but for pressing ones.

@@ -6,7 +6,7 @@
 
 use super::sites::Member;
 use super::{Spread, unasked_bytes};
-use crate::fetch::{Fetch, Haste};
+use crate::fetch::{Fetch, Haste, Kind};
 use crate::message::{ChainTip, Message};
 use crate::{LinkId, Node};
 use bytes::Bytes;
@@ -53,7 +53,7 @@ impl Spread {
         let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
         let waybill = Waybill { size_bytes: suffix.size_bytes(), saved_at_ms: node.wall_ms().max(0) as u64 };
         // A hand-over does not say its size, so those that wait are taken to be like this one.
-        let mut wanted = fetch.wants.line(Haste::Handed).chain(fetch.wants.line(Haste::Routed));
+        let mut wanted = [Haste::Handed, Haste::Routed].into_iter().flat_map(|it| fetch.wants.line(it, Kind::Shift));
         let has_room = self.holders.bytes() <= node.tuning().flood_bytes
             && wanted.nth(FLOOD_WANTED_BYTES.div_ceil(waybill.size_bytes) as usize).is_none();
         let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();

@@ -34,8 +34,10 @@ pub(crate) struct Place {
     pub lagging: bool,
     /// Its [line was too slow](crate::spread::clog) when it was the hub.
     pub clogged: bool,
+    /// How long it usually takes to commit others' ticks.
+    pub commit_ms: u32,
 }
-cbor_struct!(Place { number, site, name, parent, ready, busy, lagging, clogged });
+cbor_struct!(Place { number, site, name, parent, ready, busy, lagging, clogged, commit_ms });
 
 /// A plant as this one sees it.
 #[derive(Debug, Clone, Copy)]
@@ -108,7 +110,7 @@ fn label(writer: WriterId) -> u64 {
 impl Sites {
     pub fn new(writer: WriterId, member: Member, name: Option<&str>) -> Sites {
         let name = name.map(|name| xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
-        let place = Place { site: label(writer), name, ..Place::default() };
+        let place = Place { site: label(writer), name, commit_ms: crate::intake::QUICK_MS as u32, ..Place::default() };
         let me = Plant { member, writer, place, least_round_trip_ms: 0, prompt: true };
         Sites { me, others: BTreeMap::new(), tree: Tree::default(), upstream: None, next_site_ms: None }
     }
@@ -123,6 +125,10 @@ impl Sites {
 
     pub fn set_clogged(&mut self, clogged: bool) {
         self.me.place.clogged = clogged;
+    }
+
+    pub fn set_commit_ms(&mut self, commit_ms: u64) {
+        self.me.place.commit_ms = commit_ms.try_into().unwrap_or(u32::MAX);
     }
 
     pub fn count_change(&mut self) {

@@ -32,6 +32,8 @@ pub(crate) struct Carrier {
     /// For a chain whose later packs have come from the plant on a link, the seal before those, and the last. They brought
     /// no photo, so that plant's word on the photos of the first seal goes for them too.
     fetched: BTreeMap<(LinkId, WriterId), (Tip, Tip)>,
+    /// The tips of its earlier lives that came in the sync on a link and were offered back, until the plant has answered.
+    offered_back: BTreeSet<(LinkId, Tip)>,
     note: Hint,
     /// When the marks may next be saved.
     rested_ms: u64,
@@ -197,6 +199,25 @@ impl Carrier {
         self.unsorted.remove(&suffix.id());
     }
 
+    /// A plant has sent this suffix in a sync. If an earlier life wrote it, only the answer to an offer shows that the plant
+    /// has its photos too.
+    pub fn offer_back(&mut self, node: &mut Node, suffix: &Verified, link: LinkId) {
+        let is_sync = node.link(link).is_some_and(|it| it.once && it.peer.role() == Role::Plant);
+        if !is_sync || suffix.seals().iter().all(|seal| seal.writer != self.me) {
+            return;
+        }
+        let (log, reached) = (node.snapshot(), &self.marks.delivered.logged[&self.me]);
+        let is_due = |tip: &Tip| !reached.photos.contains(tip) && suffix.seals().iter().any(|seal| seal.tip == *tip);
+        for tip in Vec::from_iter(log.tips(self.me).into_iter().filter(is_due)) {
+            node.send(link, &Message::Offers(vec![self.hand(&log, (self.me, tip))]));
+            self.offered_back.insert((link, tip));
+        }
+    }
+
+    pub fn awaits_answer(&self, link: LinkId) -> bool {
+        self.offered_back.iter().any(|(on, _)| *on == link)
+    }
+
     /// Another tablet has handed over a chain that this one has in its log, from when it followed everything. It no
     /// longer compares chains with plants, so it must pass that on.
     pub fn on_handed_again(&mut self, node: &Node, (writer, tip): ChainTip) {
@@ -237,6 +258,7 @@ impl Carrier {
     ) -> Option<Tip> {
         let (log, mut is_changed) = (node.snapshot(), false);
         let awaits_photos = self.photos_awaited.remove(&link) == Some((writer, tip));
+        self.offered_back.remove(&(link, tip));
         let is_saved = !matches!(outcome, Outcome::Problem(_));
         let is_outdated = !awaits_photos && self.photos_asked.remove(&(link, (writer, tip))) == Some(true);
         let has_photos = is_saved && !awaits_photos && !is_outdated;
@@ -321,6 +343,7 @@ impl Carrier {
     pub fn sweep(&mut self, node: &mut Node, shelved: impl FnOnce() -> Vec<Offer>) {
         let now_ms = node.now_ms();
         self.photos_awaited.retain(|link, _| node.link(*link).is_some());
+        self.offered_back.retain(|(link, _)| node.link(*link).is_some());
         self.fetched.retain(|(link, _), _| node.link(*link).is_some());
         self.photos_asked.retain(|(link, _), _| node.link(*link).is_some());
         if self.note.is_due() && (now_ms >= self.rested_ms || node.links().is_empty()) {

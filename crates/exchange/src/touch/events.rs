@@ -1,6 +1,6 @@
 //! How being in touch follows the history and the clocks, and what it sends.
 
-use super::{Holdings, Touch};
+use super::{Holdings, Touch, Way};
 use crate::spread::letters::Word;
 use crate::{Commit, LinkId, Node, Now};
 use twinlaw_history::Role;
@@ -35,20 +35,23 @@ impl Touch {
         }
     }
 
-    /// The questions that are due, each with whether it goes by letter. The plant answers those of others too, unless it is established and not ready.
+    /// The questions that are due, each with its way. The plant answers those of others too, unless it is established and not ready.
     pub fn speak(
         &mut self,
         holdings: &impl Holdings,
         is_ready: bool,
         is_established: bool,
         now_ms: u64,
-    ) -> Vec<(LinkId, Word, bool)> {
+    ) -> Vec<(LinkId, Word, Way)> {
         let echoes = match (is_ready, is_established) {
             (true, _) => self.take_echoes(holdings),
             (false, false) => self.take_empty_echoes(),
             (false, true) => Vec::new(),
         };
-        let asks = self.advance(holdings, now_ms).into_iter().map(|(link, ask)| (link, Word::Ask(ask), ask.by_letter));
-        echoes.into_iter().map(|(link, echo, by_letter)| (link, Word::Echo(echo), by_letter)).chain(asks).collect()
+        let asks = self
+            .advance(holdings, now_ms)
+            .into_iter()
+            .map(|(link, ask)| (link, Word::Ask(ask), Way::of(ask.by_letter)));
+        echoes.into_iter().map(|(link, echo, way)| (link, Word::Echo(echo), way)).chain(asks).collect()
     }
 }

@@ -12,17 +12,20 @@ mod events;
 mod heard;
 mod holdings;
 mod lease;
+mod pass;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use holdings::{Holdings, Span};
 pub use lease::Lease;
+pub(crate) use pass::{Track, Way};
 
 use crate::LinkId;
 use crate::message::ChainTip;
 use crate::roster::Quorum;
 use chains::{Chains, Found, Lacking, Summary};
 use heard::Heard;
+use pass::Pass;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -67,16 +70,20 @@ pub(crate) struct Ask {
     named: u64,
     /// It goes along the tree, and so does its echo.
     by_letter: bool,
+    pass: Pass,
+    pub track: Track,
 }
-cbor_struct!(Ask { sent_ms, in_full, named, by_letter });
+cbor_struct!(Ask { sent_ms, in_full, named, by_letter, pass, track });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Echo {
     sent_ms: u64,
     /// None from a plant that has yet to be ready with its disk.
     held: Option<Summary>,
+    pass: Pass,
+    pub track: Track,
 }
-cbor_struct!(Echo { sent_ms, held });
+cbor_struct!(Echo { sent_ms, held, pass, track });
 
 impl Echo {
     pub fn size_bytes(&self) -> usize {
@@ -96,6 +103,8 @@ struct Peer {
     /// The next question asks for full tips, and whether the last did.
     is_unclear: bool,
     was_unclear: bool,
+    /// The latest that it has given.
+    pass: Pass,
 }
 
 impl Peer {
@@ -120,6 +129,7 @@ pub(crate) struct Touch {
     chains: Chains,
     peers: BTreeMap<LinkId, Peer>,
     heard: Heard,
+    roster_changes: u64,
     /// Echoes of an earlier time count for nothing.
     trusted_from_ms: u64,
     /// Shared by the leases that have been given out since then.
@@ -158,6 +168,7 @@ impl Touch {
             chains: Chains::default(),
             peers: BTreeMap::new(),
             heard: Heard::new(me),
+            roster_changes: 0,
             trusted_from_ms: 0,
             is_withdrawn: Arc::default(),
             asked_ms: None,
@@ -181,6 +192,7 @@ impl Touch {
 
     pub fn set_quorums(&mut self, quorums: Vec<Quorum>) {
         self.heard.set_quorums(quorums);
+        self.roster_changes += 1;
         self.peers.values().for_each(|peer| self.heard.on_heard(peer.id, peer.heard_ms));
         // A plant that has just begun to count may be needed at once.
         self.next_look_ms = self.looked_ms;
@@ -196,6 +208,7 @@ impl Touch {
             awaited: VecDeque::new(),
             is_unclear: false,
             was_unclear: false,
+            pass: Pass::default(),
         };
         self.peers.insert(link, peer);
         self.urgent.insert(link);
@@ -220,34 +233,40 @@ impl Touch {
     }
 
     pub fn on_ask(&mut self, link: LinkId, ask: Ask) {
-        // A letter may have been overtaken.
-        if self.questions.get(&link).is_none_or(|other| other.sent_ms <= ask.sent_ms) {
+        // A letter may have been overtaken, or be from the time of an earlier link.
+        let is_of_this_link = !ask.by_letter || ask.pass.link == link.0;
+        if is_of_this_link && self.questions.get(&link).is_none_or(|other| other.sent_ms <= ask.sent_ms) {
             self.questions.insert(link, ask);
         }
     }
 
     /// Answers the questions that have come.
-    fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo, bool)> {
+    fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo, Way)> {
         let mut summaries = [None, None];
         let mut questions = std::mem::take(&mut self.put_off);
         questions.append(&mut self.questions);
-        let answer = |(link, Ask { sent_ms, in_full, named, by_letter })| {
+        let answer = |(link, Ask { sent_ms, in_full, named, pass: shown, track, .. }): (LinkId, _)| {
             let held: &Summary =
                 summaries[usize::from(in_full)].get_or_insert_with(|| self.chains.summary(in_full, holdings));
-            (link, Echo { sent_ms, held: Some(held.without(named)) }, by_letter)
+            let pass = Pass { link: link.0, roster: self.roster_changes };
+            let way = if shown == pass { Way::of(!track.is_empty()) } else { Way::BehindRoster };
+            (link, Echo { sent_ms, held: Some(held.without(named)), pass, track }, way)
         };
         questions.into_iter().map(answer).collect()
     }
 
     /// Answers them with only that this plant is not ready.
-    fn take_empty_echoes(&mut self) -> Vec<(LinkId, Echo, bool)> {
-        let answer = |(link, Ask { sent_ms, by_letter, .. })| (link, Echo { sent_ms, held: None }, by_letter);
+    fn take_empty_echoes(&mut self) -> Vec<(LinkId, Echo, Way)> {
+        let answer =
+            |(link, Ask { sent_ms, pass, track, .. })| (link, Echo { sent_ms, held: None, pass, track }, Way::Link);
         self.put_off.extend(&self.questions);
         std::mem::take(&mut self.questions).into_iter().map(answer).collect()
     }
 
-    pub fn on_echo(&mut self, link: LinkId, Echo { sent_ms, held }: Echo, now_ms: u64) {
-        let Some(peer) = self.peers.get_mut(&link).filter(|peer| Some(sent_ms) <= peer.asked_ms) else { return };
+    pub fn on_echo(&mut self, link: LinkId, Echo { sent_ms, held, pass, track }: Echo, now_ms: u64) {
+        let has_asked = |peer: &&mut Peer| track.is_empty() && Some(sent_ms) <= peer.asked_ms;
+        let Some(peer) = self.peers.get_mut(&link).filter(has_asked) else { return };
+        peer.pass = peer.pass.max(pass);
         peer.round_trip_ms = now_ms - sent_ms;
         let Some(held) = held else {
             if sent_ms >= self.trusted_from_ms {
@@ -385,7 +404,8 @@ impl Touch {
             (peer.asked_ms, peer.was_unclear) = (Some(now_ms), std::mem::take(&mut peer.is_unclear));
             let by_letter = has_beat && !peer.was_unclear && peer.answers_in_time(now_ms);
             peer.owed.extend((peer.owed.len() < OWED_MAX).then_some(now_ms));
-            (link, Ask { sent_ms: now_ms, in_full: peer.was_unclear, named, by_letter })
+            let (pass, track) = (peer.pass, Track::default());
+            (link, Ask { sent_ms: now_ms, in_full: peer.was_unclear, named, by_letter, pass, track })
         };
         std::mem::take(&mut self.urgent).into_iter().map(ask).collect()
     }

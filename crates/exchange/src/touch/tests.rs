@@ -3,6 +3,8 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, Hash, SealId, SealNumber, Tip, WriterId};
 
 const ROUND_MS: u64 = 1_500;
+/// The start of the plant that passes letters on.
+const HUB: u64 = 7;
 
 /// One plant's share of the part, and the ticks that it holds.
 struct Plant {
@@ -81,8 +83,30 @@ impl Plant {
     }
 
     fn echo(&mut self, ask: Ask) -> Echo {
-        self.touch.on_ask(LinkId(1), ask);
-        Echo::from_cbor(&self.touch.take_echoes(&self.ticks).remove(0).1.to_cbor()).unwrap()
+        self.echo_on(1, ask).unwrap().0
+    }
+
+    fn echo_on(&mut self, link: u64, ask: Ask) -> Option<(Echo, Way)> {
+        self.touch.on_ask(LinkId(link), ask);
+        let (_, echo, way) = self.touch.take_echoes(&self.ticks).pop()?;
+        Some((Echo::from_cbor(&echo.to_cbor()).unwrap(), way))
+    }
+
+    /// One of two plants, which has heard the other at 0 ms and keeps a beat.
+    fn on_a_beat(other: &mut Plant) -> Plant {
+        let mut plant = Plant::new(2);
+        plant.touch.set_next_beat(Some(0));
+        plant.round(other, 1, 0);
+        assert!(plant.is_in_touch(0));
+        plant
+    }
+
+    fn ask(&mut self, now_ms: u64) -> Ask {
+        let (link, mut ask) = self.touch.advance(&self.ticks, now_ms)[0];
+        if ask.by_letter {
+            ask.track.cross(HUB, link);
+        }
+        ask
     }
 
     /// Lets `other` answer for the first `answering` links, and returns how many were asked.
@@ -185,7 +209,20 @@ fn two_hundred_plants_ask_little_more_than_half_with_small_echoes_and_all_once_t
     let (mut plant, mut other) = (Plant::new(200), Plant::new(200));
     (0..200)
         .for_each(|index| [&mut plant, &mut other].into_iter().for_each(|it| it.admit(index, tip(index, 60_000, 0))));
-    assert!(other.echo(Ask { sent_ms: 0, in_full: false, named: 0, by_letter: false }).to_cbor().len() < 650);
+    assert!(
+        other
+            .echo(Ask {
+                sent_ms: 0,
+                in_full: false,
+                named: 0,
+                by_letter: false,
+                pass: Pass::default(),
+                track: Track::default()
+            })
+            .to_cbor()
+            .len()
+            < 650
+    );
     let asked = [(0, 199), (3_000, 199), (6_000, 199), (9_000, 0), (10_000, 0)].map(|(now_ms, answering)| {
         let asked = plant.round(&mut other, answering, now_ms);
         assert!(plant.is_in_touch(now_ms + 1));
@@ -203,4 +240,43 @@ fn a_wall_clock_that_jumps_ahead_voids_what_was_heard() {
     assert!(plant.is_in_touch(1_000));
     plant.touch.on_time(at(1_000, 1_400), at(1_010, 60_000));
     assert!(!plant.is_in_touch(1_010));
+}
+
+#[test]
+fn letters_from_before_a_restore_of_the_askers_memory_count_for_nothing() {
+    let mut other = Plant::new(2);
+    let [mut plant, mut image] = [(); 2].map(|()| Plant::on_a_beat(&mut other));
+    let old_ask = plant.ask(ROUND_MS);
+    let (old_echo, way) = other.echo_on(1, old_ask).unwrap();
+    assert_eq!(way, Way::Letter);
+
+    // The image's link to the other plant is silent, and its link to the hub is new.
+    assert_eq!(image.ask(ROUND_MS), old_ask);
+    for (asker, link_at_hub, counts) in [(&mut plant, 1, true), (&mut image, 2, false)] {
+        let mut echo = old_echo.clone();
+        echo.track.cross(HUB, LinkId(link_at_hub));
+        asker.touch.on_echo(LinkId(1), echo, ROUND_MS);
+        assert!(asker.is_in_touch(ROUND_MS));
+        assert_eq!(asker.touch.lease(ROUND_MS).is_newer_than(ROUND_MS - 1), counts);
+    }
+    assert_eq!(other.echo_on(2, old_ask), None, "an echo on a new link could bear a time that has yet to come");
+}
+
+#[test]
+fn no_echo_overtakes_a_change_of_its_senders_roster() {
+    let mut other = Plant::new(2);
+    let (mut plant, mut now_ms) = (Plant::on_a_beat(&mut other), 0);
+    for _ in 0..2 {
+        other.touch.set_quorums(vec![Quorum::of((0..3).map(writer))]);
+        for (expected, arrives) in [(Way::BehindRoster, false), (Way::BehindRoster, true), (Way::Letter, true)] {
+            plant.touch.hear_after(now_ms);
+            now_ms += 20;
+            let (echo, way) = other.echo_on(1, plant.ask(now_ms)).unwrap();
+            assert_eq!(way, expected);
+            if arrives {
+                plant.touch.on_echo(LinkId(1), Echo { track: Track::default(), ..echo }, now_ms);
+            }
+            assert!(plant.is_in_touch(now_ms));
+        }
+    }
 }

@@ -179,6 +179,12 @@ impl Downloads {
         shelf: bool,
         purpose: Purpose,
     ) -> TransferId {
+        let until = match &purpose {
+            Purpose::Stream { tips, .. } if node.link(link).is_some_and(|it| it.behind.is_catching_up()) => {
+                tips.clone()
+            }
+            _ => Vec::new(),
+        };
         let (transfer, snapshot) = (self.prepare(node, link, purpose), node.snapshot());
         // A locator names seals before the tip, and their ids are only in the log.
         let reads = chains.iter().filter(|(writer, _)| snapshot.tips(*writer).iter().any(|tip| tip.number.0 > 1));
@@ -187,7 +193,7 @@ impl Downloads {
             for (writer, tips) in &mut chains {
                 tips.splice(..0, snapshot.locator(*writer).unwrap_or_else(|_| snapshot.tips(*writer)));
             }
-            Want::Chains { chains, shelf }
+            Want::Chains { chains, shelf, until }
         };
         if reads == 0 {
             self.send_want(node, transfer, locate());

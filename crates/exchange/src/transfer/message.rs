@@ -9,6 +9,9 @@ pub(crate) enum Want {
     Chains {
         chains: Vec<(WriterId, Vec<Tip>)>,
         shelf: bool,
+        /// If there are any, nothing is sent that follows all of these in the sender's log. That may rest on chains which
+        /// the asker has not heard of.
+        until: Vec<(WriterId, Tip)>,
     },
     Photos(Vec<PhotoId>),
     /// These lanes beyond their locators, with proofs, for a suffix that the asker has had to defer.
@@ -23,7 +26,7 @@ pub(crate) enum Want {
     },
 }
 cbor_enum!(Want, "a kind of want" {
-    0 => Chains { chains, shelf }, 2 => Photos(ids), 3 => Pack { writer, tip, earlier },
+    0 => Chains { chains, shelf, until }, 2 => Photos(ids), 3 => Pack { writer, tip, earlier },
     4 => Causes(lanes), 30 => Stuck(names),
 });
 
@@ -31,8 +34,10 @@ impl Want {
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Want::Chains { chains, .. } => {
-                size_of_val(&chains[..]) + chains.iter().map(|(_, tips)| size_of_val(&tips[..])).sum::<usize>()
+            Want::Chains { chains, until, .. } => {
+                size_of_val(&chains[..])
+                    + size_of_val(&until[..])
+                    + chains.iter().map(|(_, tips)| size_of_val(&tips[..])).sum::<usize>()
             }
             Want::Causes(lanes) => {
                 size_of_val(&lanes[..])

@@ -5,7 +5,7 @@
 
 use crate::{Deferral, Delay, LinkId, Node, Problem};
 use std::collections::BTreeMap;
-use twinlaw_history::WriterId;
+use twinlaw_history::{Tip, WriterId};
 
 const REST_MS_MAX: u64 = 30_000;
 /// The same for ticks that their writer asks this plant to keep. Its orders may lack a copy until they are saved.
@@ -28,37 +28,57 @@ struct Rest {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Rests(BTreeMap<Cargo, Rest>);
+pub(crate) struct Rests {
+    rests: BTreeMap<Cargo, Rest>,
+    /// The latest tip of each chain that a failed stream was for, until it is here.
+    unstreamed: BTreeMap<WriterId, Tip>,
+}
 
 impl Rests {
     pub fn on_download_ended(&mut self, cargo: Cargo, problem: Option<&Problem>, now_ms: u64) {
         match problem {
-            None => _ = self.0.remove(&cargo),
+            None => _ = self.rests.remove(&cargo),
             Some(Problem::Deferred(cause @ Deferral { delay: Delay::DiskFull | Delay::DiskFailed, .. })) => {
                 // Trouble that was not met again for so long is taken to be over.
-                self.0.retain(|_, rest| now_ms < rest.until_ms + 2 * REST_MS_MAX);
-                let since_ms = self.0.get(&cargo).map_or(now_ms, |rest| rest.since_ms);
+                self.rests.retain(|_, rest| now_ms < rest.until_ms + 2 * REST_MS_MAX);
+                let since_ms = self.rests.get(&cargo).map_or(now_ms, |rest| rest.since_ms);
                 let until_ms = now_ms + (now_ms - since_ms).min(REST_MS_MAX);
-                self.0.insert(cargo, Rest { since_ms, tried_ms: now_ms, until_ms, cause: cause.clone() });
+                self.rests.insert(cargo, Rest { since_ms, tried_ms: now_ms, until_ms, cause: cause.clone() });
             }
             Some(_) => {}
         }
     }
 
-    /// Part of this chain has been saved, in whatever way it came, so its trouble is over.
-    pub fn on_committed(&mut self, writer: WriterId) {
-        self.0.remove(&Cargo::Chain(writer));
+    /// A stream has ended without these tips, which are in order.
+    pub fn on_streamed(&mut self, lacking: impl Iterator<Item = (WriterId, Tip)>) {
+        match self.rests.contains_key(&Cargo::Stream) {
+            true => self.unstreamed.extend(lacking),
+            false => self.unstreamed.clear(),
+        }
+    }
+
+    /// Part of this chain has been saved, in whatever way it came, so its trouble is over. So is that of streams, once all
+    /// that they were for is here.
+    pub fn on_committed(&mut self, writer: WriterId, is_held: impl Fn(Tip) -> bool) {
+        self.rests.remove(&Cargo::Chain(writer));
+        if self.unstreamed.get(&writer).is_some_and(|tip| is_held(*tip)) {
+            self.unstreamed.remove(&writer);
+            if self.unstreamed.is_empty() {
+                self.rests.remove(&Cargo::Stream);
+            }
+        }
     }
 
     /// Why the disk has lately failed to take some packs, if it has not taken them since.
     pub fn lack_of_packs(&self, now_ms: u64) -> Option<&Deferral> {
         let is_of_packs = |cargo: &Cargo| matches!(cargo, Cargo::Chain(_) | Cargo::Stream);
-        let lack = self.0.iter().find(|(cargo, rest)| is_of_packs(cargo) && now_ms < rest.until_ms + 2 * REST_MS_MAX);
+        let lack =
+            self.rests.iter().find(|(cargo, rest)| is_of_packs(cargo) && now_ms < rest.until_ms + 2 * REST_MS_MAX);
         lack.map(|(_, rest)| &rest.cause)
     }
 
     pub fn until_ms(&self, cargo: Cargo) -> u64 {
-        self.0.get(&cargo).map_or(0, |rest| rest.until_ms)
+        self.rests.get(&cargo).map_or(0, |rest| rest.until_ms)
     }
 
     /// A sync that somebody has asked for is always tried, so that its answer is true of the disk as it is now.
@@ -68,13 +88,26 @@ impl Rests {
 
     /// Whether a chain whose writer wants it kept here should be tried now, though it may be resting.
     pub fn is_due_to_keep(&self, writer: WriterId, now_ms: u64) -> bool {
-        self.0.get(&Cargo::Chain(writer)).is_none_or(|rest| now_ms >= rest.tried_ms + KEEPER_REST_MS_MAX)
+        self.rests.get(&Cargo::Chain(writer)).is_none_or(|rest| now_ms >= rest.tried_ms + KEEPER_REST_MS_MAX)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_streams_trouble_is_over_when_its_history_has_come_in_other_ways() {
+        let full = Problem::Deferred(Deferral { delay: Delay::DiskFull, reason: String::new() });
+        let (mut rests, writers) = (Rests::default(), [1, 2].map(|n| WriterId([n; 32])));
+        rests.on_download_ended(Cargo::Stream, Some(&full), 0);
+        rests.on_streamed(writers.into_iter().map(|writer| (writer, crate::level::FIRST_TIP)));
+        let lacks = [(0, true), (1, false), (1, true)].map(|(index, is_held)| {
+            rests.on_committed(writers[index], |_| is_held);
+            rests.lack_of_packs(1).is_some()
+        });
+        assert_eq!(lacks, [true, true, false]);
+    }
 
     #[test]
     fn tries_thin_out_while_the_disk_is_full_and_one_success_ends_that() {

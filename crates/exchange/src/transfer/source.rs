@@ -71,14 +71,26 @@ pub(crate) enum Extras {
     All,
 }
 
-/// The packs that holders of these locators lack, in log order.
+/// The packs that holders of these locators lack, in log order. They end with the last of `until`, if all those are in the log.
 pub(crate) fn chains(
     host: Arc<dyn Host>,
     snapshot: Snapshot,
     chains: &[(WriterId, Vec<Tip>)],
+    until: &[(WriterId, Tip)],
     extras: Extras,
 ) -> Pieces {
+    let logged = |(writer, tip): &(WriterId, Tip)| match snapshot.seal_position(*writer, *tip) {
+        // Only a seal that is not in the log is looked for in the archive.
+        Err(Error::Cold(_)) => Ok(None),
+        found => Ok(found?.filter(|it| *it >= snapshot.floor_position())),
+    };
+    let last = match until.iter().map(logged).collect::<Result<Option<Vec<_>>, Error>>() {
+        Ok(positions) => positions.into_iter().flatten().max(),
+        Err(error) => return Box::new(iter::once(Err(error))),
+    };
+    let is_past = move |pack: &LoggedPack| last.is_some_and(|it| pack.position > it);
     let shifts = shifts(snapshot.clone(), chains, move || host.store().snapshot());
+    let shifts = shifts.take_while(move |pack| !pack.as_ref().is_ok_and(is_past));
     chains_with(snapshot, shifts, extras, |_| true)
 }
 

@@ -23,6 +23,11 @@ const TURN_COST: usize = 1_024;
 const COST_BYTES: usize = 8 << 10;
 /// So many later requests may then have their first turns before it, so a small list never waits for the large ones to end.
 const PASSING_MAX: u64 = 1_024;
+/// A request for many lanes is known to cost more. For each few more, it lets one later request pass, and its first turn is
+/// one longer. Otherwise each of a crowd of long lists would wait for all that came after it to begin.
+const MANY_LANES: usize = 1_024;
+const LANES_A_COST: usize = 16;
+const STATED_COST_MAX: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Speed {
@@ -130,10 +135,11 @@ impl Answers {
     pub fn begin(&mut self, link: LinkId, owner: Owner, token: Token, request: Request, size_bytes: usize) {
         self.tickets += 1;
         self.size_bytes += size_bytes;
-        let speed =
-            if request.lanes.len().max(request.locators.len()) <= FEW_LANES { Speed::Quick } else { Speed::Long };
+        let lanes = request.lanes.len().max(request.locators.len());
+        let speed = if lanes <= FEW_LANES { Speed::Quick } else { Speed::Long };
+        let cost = (lanes.saturating_sub(MANY_LANES) / LANES_A_COST).min(STATED_COST_MAX);
         let (place, state) = (
-            Place { speed, is_between_batches: true, ticket: self.tickets },
+            Place { speed, is_between_batches: true, ticket: self.tickets + cost as u64 },
             State::Idle(Stage::Asked(Box::new(request))),
         );
         self.serving.insert(
@@ -145,7 +151,7 @@ impl Answers {
                 state,
                 place,
                 steps: 0,
-                turn: FIRST_TURN_COST,
+                turn: FIRST_TURN_COST + cost,
                 size_bytes,
                 pins: Pins::default(),
             },
@@ -358,6 +364,18 @@ mod tests {
             make(&mut answers, task, large.slice(..3_000), step == 7);
         }
         assert_eq!(answers.next_task().unwrap().1.link, LinkId(0));
+    }
+
+    #[test]
+    fn lists_of_many_lanes_end_in_the_order_that_they_came_and_a_small_one_passes_them() {
+        let (mut answers, chunk) = (Answers::default(), Bytes::from(vec![0; 50_000]));
+        (0..50).for_each(|link| ask(&mut answers, link, 2_500));
+        ask(&mut answers, 99, 400);
+        for (link, step) in [99].into_iter().chain(0..50).flat_map(|link| (0..10).map(move |step| (link, step))) {
+            let (_, task) = answers.next_task().unwrap();
+            assert_eq!(task.link, LinkId(link));
+            make(&mut answers, task, chunk.slice(..if link == 99 { 5_000 } else { 50_000 }), step == 9);
+        }
     }
 
     #[test]

@@ -92,6 +92,11 @@ impl Exchange {
         self.node.view.floor_position()
     }
 
+    /// An order has come. Every plant fetches those of its parts that have retired, ahead of its tick.
+    pub fn fetch_for_order<'a>(&mut self, parts: impl Iterator<Item = &'a str>) {
+        self.cold.on_order(&self.node, parts);
+    }
+
     /// Calls `then` once these blocks are at hand, or the archive has been waited for in vain.
     pub fn fetch_cold(
         &mut self,

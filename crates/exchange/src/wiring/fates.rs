@@ -133,6 +133,7 @@ impl Exchange {
             // The carrier must hear of the commit first.
             self.take_commits();
             self.carrier.on_admitted(&self.node, suffix, !origin.handed, origin.link);
+            origin.link.inspect(|link| self.carrier.offer_back(&mut self.node, suffix, *link));
         } else if origin.handed {
             self.on_handed(suffix, origin);
         }

@@ -80,8 +80,9 @@ impl Exchange {
             match work {
                 Work::Import(import) => self.run_import(class, import),
                 Work::Verify(early, batch) => {
-                    let then =
-                        |exchange: &mut Self, ()| batch.into_iter().for_each(|it| exchange.intake.on_verified(it));
+                    let then = |exchange: &mut Self, ()| {
+                        batch.into_iter().for_each(|it| exchange.intake.on_verified(it, exchange.node.now_ms()))
+                    };
                     self.job(class, |host| early.run(host), then);
                 }
             }
@@ -121,7 +122,7 @@ impl Exchange {
     }
 
     fn on_imported(&mut self, batch: &Batch) {
-        self.intake.on_imported(batch);
+        self.intake.on_imported(batch, self.node.now_ms());
         match batch.source {
             Source::Transfer(transfer) => self.advance_download(transfer),
             Source::Shelf => self.held.load_next_shelved(&mut self.node),

@@ -105,10 +105,12 @@ impl Exchange {
         let mesh = self.node.mesh.iter().filter_map(|id| self.node.links.get_key_value(id));
         mesh.filter(|(_, link)| link.peer.id() != self.node.me).map(|(id, link)| PlantLink {
             has_ours: !link.opening.caught_up
-                && (self.owed.has(self.node.me, *id) || link.behind.has_unadmitted(self.node.me)),
+                && (self.owed.has(self.node.me, *id) || link.behind.has_unadmitted(self.node.me))
+                || self.held.is_copying_own(&self.node, *id),
             greeted_ms: link.greeted_ms,
             is_brokered: link.ends.is_brokered,
             busy: link.place.is_some_and(|place| place.busy),
+            commit_ms: link.place.map_or(0, |place| place.commit_ms.into()),
             is_hub: link.place.is_some_and(|place| place.parent.is_none()),
             lagging: link.place.is_some_and(|place| place.lagging),
             enrolment: &link.peer,

@@ -112,12 +112,13 @@ impl Exchange {
             Message::Neighbours(_) => return Err("only a plant tells a tablet of its neighbours"),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
-            Message::Keep(suffix) if link.mesh => self.on_keep(id, suffix),
+            Message::Keep(parcel) if link.mesh => self.on_keep(id, parcel),
             Message::Relayed { up, bundle } if link.mesh => self.on_relayed(id, up, bundle),
             Message::Route(route) if link.mesh => self.on_route(id, route),
             Message::Filler(_) if link.mesh => {}
             Message::WantBlocks(hashes) if link.mesh => self.cold.on_want(&mut self.node, id, hashes),
             Message::Blocks(copies) if link.mesh => self.cold.on_copies(&mut self.node, copies),
+            Message::Returning(parts) if link.mesh => self.cold.on_returning(parts),
             Message::Place(place) if link.mesh => self.on_place(id, place),
             Message::Load(load) if link.mesh => self.loads.on_report(id, load),
             Message::Introduced(listing) if link.mesh => {
@@ -165,6 +166,7 @@ impl Exchange {
             | Message::Route(_)
             | Message::WantBlocks(_)
             | Message::Blocks(_)
+            | Message::Returning(_)
             | Message::Place(_)
             | Message::Filler(_)
             | Message::Ready(_)

@@ -245,7 +245,7 @@ impl Exchange {
                 }
                 last_commits.remove(&writer);
                 self.fetch.wants.forget(writer, |tip| self.node.has_seen((writer, tip)).is_yes());
-                self.rests.on_committed(writer);
+                self.rests.on_committed(writer, |tip| self.node.holds(writer, tip).is_yes());
                 self.settle_owed(writer);
             }
             self.asking.on_commit(&mut self.node, &commit);

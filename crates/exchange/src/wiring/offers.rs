@@ -12,7 +12,7 @@ impl Exchange {
         let peer = &self.node.links[&id].peer;
         let offers = match (self.node.role, peer.role()) {
             // A plant that lost its disk must learn of the ticks that were kept for it, admitted here or not.
-            // Those after a gap were never acknowledged, and waiting for them could keep it from ever starting.
+            // Those after a gap may never be admitted, so they are only listed for it to copy.
             (Role::Plant, Role::Plant) => {
                 self.held.kept_for(&self.node, peer.id()).into_iter().map(|(writer, tip)| hand(writer, tip)).collect()
             }

@@ -56,7 +56,8 @@ impl Exchange {
     }
 
     fn finish_opening(&mut self, id: LinkId) {
-        if self.awaits_tablet(id) || self.awaits_second_copy(id) || self.is_gated(id) {
+        if self.awaits_tablet(id) || self.awaits_second_copy(id) || self.is_gated(id) || self.carrier.awaits_answer(id)
+        {
             return;
         }
         let (whole, fetching) = (self.node.is_whole(), self.photos.is_fetching_on(id));

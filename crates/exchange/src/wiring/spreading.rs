@@ -3,7 +3,7 @@
 use crate::fetch::Haste;
 use crate::intake::{Origin, Pushed, Turn};
 use crate::message::{ChainTip, Message, hand};
-use crate::spread::relay::Bundle;
+use crate::spread::relay::{Bundle, Cargo, Parcel};
 use crate::spread::sites::Place;
 use crate::spread::{Relayed, Route, Routed};
 use crate::{Exchange, LinkId};
@@ -48,11 +48,6 @@ impl Exchange {
         self.spread.hurry(&self.node, starts);
     }
 
-    /// Says whether this node's urgent jobs have lately been late for lack of processor time.
-    pub fn set_strained(&mut self, is_strained: bool) {
-        self.spread.set_strained(is_strained);
-    }
-
     pub(super) fn on_place(&mut self, id: LinkId, place: Place) {
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         if link.place.is_some_and(|known| known.number > place.number) {
@@ -69,7 +64,7 @@ impl Exchange {
             for id in &self.node.mesh {
                 self.node.links.entry(*id).and_modify(|link| link.pulse.place(is_spreading, now_ms));
             }
-            self.spread.update_place(&mut self.node, &self.fetch, self.roster.others().len());
+            self.spread.update_place(&mut self.node, &self.fetch, self.roster.others().len(), self.intake.commit_ms());
         }
     }
 
@@ -81,7 +76,13 @@ impl Exchange {
         self.spread.on_handed(&mut self.node, &self.fetch, suffix, origin);
     }
 
-    pub(super) fn on_keep(&mut self, link: LinkId, bytes: bytes::Bytes) {
+    pub(super) fn on_keep(&mut self, link: LinkId, parcel: Parcel) {
+        let Cargo::Suffix { bytes, .. } = &parcel.cargo else { return };
+        let bytes = bytes.clone();
+        // A flood or a backlog makes every tick late, and second copies would add to that.
+        if !self.is_pressed() {
+            self.spread.expect_by_tree(&self.node, link, parcel);
+        }
         self.spread.on_asked_directly(link);
         let (pushed, sites) = (Pushed { bytes, link: Some(link), keep: true }, self.spread.sites());
         // A writer needs only some of its keepers, so a busy one leaves it to the others. A mate has until another site answers.
@@ -104,7 +105,7 @@ impl Exchange {
         });
         offers.into_iter().for_each(|offer| self.on_offer(link, offer));
         for letter in letters {
-            if let Some((sender, message)) = self.spread.on_letter(&self.node, letter) {
+            if let Some((sender, message)) = self.spread.on_letter(&self.node, link, letter) {
                 self.handle(sender, message);
             }
         }

@@ -79,7 +79,10 @@ impl Exchange {
         self.sweep_held();
         self.sweep_streams();
         self.lone.sweep(&mut self.node, self.spread.holders(), self.arrears.as_deref());
-        let is_pressed = self.is_pressed();
+        // A busy plant leaves most new lists to its mates.
+        let sites = self.spread.sites();
+        let is_pressed = self.is_pressed()
+            || (sites.place().busy && self.loads.is_full() && sites.mates().any(|(_, it)| !it.place.busy));
         self.watches.sweep(&mut self.node, is_pressed);
         self.follower.sweep_links(&mut self.node);
         self.act_on_follower();

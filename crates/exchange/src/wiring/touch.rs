@@ -1,7 +1,8 @@
 //! Connects being in touch to the roster, the log and the shelf.
 
 use crate::held::Held;
-use crate::touch::{Holdings, Span};
+use crate::message::Message;
+use crate::touch::{Holdings, Span, Way};
 use crate::{Exchange, Lease};
 use twinlaw_history::{Hash, SealNumber, Tip, WriterId};
 use twinlaw_store::Snapshot;
@@ -44,8 +45,11 @@ impl Exchange {
                 is_established,
                 self.node.now_ms(),
             );
-            for (link, word, by_letter) in words {
-                if by_letter {
+            for (link, word, way) in words {
+                if way == Way::BehindRoster {
+                    self.node.send(link, &Message::Roster(self.roster.listing()));
+                }
+                if way == Way::Letter {
                     self.spread.post(&mut self.node, link, word)
                 } else {
                     word.send_directly(&mut self.node, link)

@@ -35,7 +35,7 @@ impl Exchange {
             Want::Causes(lanes) => self.held.causes_for(&self.node, lanes),
             Want::Stuck(names) => self.held.stuck_for(&self.node, &self.fetch, names),
             Want::Pack { writer, tip, earlier } => Box::new(move || source::packs(&snapshot, writer, tip, earlier)),
-            Want::Chains { mut chains, shelf } => {
+            Want::Chains { mut chains, shelf, until } => {
                 let carrier = !self.node.links[&id].peer_whole;
                 let extras = match (carrier, self.node.role) {
                     (true, _) => Extras::All,
@@ -49,7 +49,7 @@ impl Exchange {
                     shelved.extend(self.held.shelf().shelved_beyond(*writer, locator).filter(|_| shelf));
                 }
                 Box::new(move || {
-                    let logged = source::chains(host.clone(), snapshot.clone(), &chains, extras);
+                    let logged = source::chains(host.clone(), snapshot.clone(), &chains, &until, extras);
                     Box::new(logged.chain(source::shelf(host.clone(), shelved.clone())))
                 })
             }
@@ -140,6 +140,7 @@ impl Exchange {
             }
             Purpose::Stream { tips, everything, .. } => {
                 self.fetch.wants.release(tips.iter().map(|(writer, _)| *writer), transfer);
+                self.rests.on_streamed(tips.iter().copied().filter(|tip| !self.node.holds(tip.0, tip.1).is_yes()));
                 self.on_streamed(link, tips, everything, problem);
             }
             Purpose::Photos => self.fetch_photos(|it| it.photos.on_fetched(&mut it.node, transfer, problem)),

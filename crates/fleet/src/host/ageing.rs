@@ -12,15 +12,15 @@ use super::{Share, plants};
 use crate::records::{Growth, Record};
 use crate::workload::Node;
 
-const ARCHIVES: [&str; 2] = ["archive-a", "archive-b"];
 /// How many parts a wiped plant must read as it did before.
 const COMPARED_PARTS: usize = 100;
 
 /// Makes the archives' folders, and returns the options that give them to a plant.
 pub fn archive_options(share: &Share) -> Result<Vec<OsString>> {
     let Some(budget) = &share.plan.rig.disk_budget else { return Ok(Vec::new()) };
-    let mut options = vec!["--disk-budget".into(), budget.into()];
-    for folder in ARCHIVES.map(|name| share.data.join(name)) {
+    let count = share.plan.rig.archive_count();
+    let mut options = ["--disk-budget", budget, "--min-archives", &count.to_string()].map(OsString::from).to_vec();
+    for folder in ('a'..).take(count).map(|letter| share.data.join(format!("archive-{letter}"))) {
         std::fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
         options.extend(["--archive".into(), folder.into()]);
     }
@@ -35,12 +35,19 @@ fn size_bytes(path: &Path) -> u64 {
     }
 }
 
-pub async fn record_growth(share: &Share, plant: u32, shift: u32, memory_bytes: u64) -> Result<()> {
+pub async fn record_growth(share: &Share, plant: u32, shift: u32, memory_bytes: u64, cpu_us: u64) -> Result<()> {
     let status = share.api(Node::Plant(plant)).for_probes().status().await?;
     let folder = share.data.join(Node::Plant(plant).to_string());
     let disk_bytes = tokio::task::spawn_blocking(move || size_bytes(&folder)).await?;
     let eras = status.archive.map_or(0, |archive| archive.era);
-    share.journal.add(Record::Grown(Growth { shift, history_bytes: status.log_bytes, disk_bytes, memory_bytes, eras }));
+    share.journal.add(Record::Grown(Growth {
+        shift,
+        history_bytes: status.log_bytes,
+        disk_bytes,
+        memory_bytes,
+        eras,
+        cpu_us,
+    }));
     Ok(())
 }
 

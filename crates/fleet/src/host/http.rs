@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 const IDLE_CONNECTIONS_MAX: usize = 1_024;
 const HEADERS_MAX: usize = 32;
 const LINE_BYTES_MAX: u64 = 8 << 10;
+const RESERVED_BYTES_MAX: u64 = 1 << 20;
 
 type Connection = BufReader<TcpStream>;
 
@@ -114,6 +115,7 @@ async fn read_line(from: &mut (impl AsyncBufReadExt + Unpin), into: &mut Vec<u8>
 }
 
 async fn read_exactly(from: &mut (impl AsyncBufReadExt + Unpin), size_bytes: u64, into: &mut Vec<u8>) -> Result<()> {
+    into.reserve(size_bytes.min(RESERVED_BYTES_MAX) as usize);
     let read_bytes = from.take(size_bytes).read_to_end(into).await?;
     ensure!(read_bytes as u64 == size_bytes, "the connection closed inside the answer");
     Ok(())

@@ -102,14 +102,13 @@ pub async fn check_probe(share: &Share, api: &Api, part: Part, bytes: &[u8]) -> 
             share.wrong(format!("{} first shows {part} as {}, not as held", api.node, reading.status));
         }
         Part::FirstArticle { shift, tablet } if tablet < share.plan.shape.tablets => {
-            let visits = share.workload.visits(shift, tablet);
-            let (first, last) = (visits[0], visits[visits.len() - 1]);
+            let ((first, first_entries), last_entries) = share.workload.ends_of_shift(shift, tablet);
             // This runs on the plant's cores for every shift, so lines are only counted. They are compared at the end.
-            let writer = share.writers.iter().find(|(_, node)| **node == Node::Tablet(tablet));
-            let field = format!(r#""writer":"{}""#, writer.context("a tablet has no key")?.0);
-            let trail = api.trail(first.part).await?.unwrap_or_default();
+            let writer = share.writer_ids.get(&Node::Tablet(tablet));
+            let field = format!(r#""writer":"{}""#, writer.context("a tablet has no key")?);
+            let trail = api.trail(first).await?.unwrap_or_default();
             let found = memchr::memmem::find_iter(&trail, &field).count() as u64;
-            if reading.entries < u64::from(last.measurements) || found < u64::from(first.measurements) {
+            if reading.entries < u64::from(last_entries) || found < u64::from(first_entries) {
                 share.wrong(format!("{} showed only a part of {}'s shift {shift}", api.node, Node::Tablet(tablet)));
             }
         }

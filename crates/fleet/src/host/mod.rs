@@ -57,6 +57,7 @@ pub struct Share {
     host: Host,
     /// The nodes by the ids that trails show. Only a host with plants reads trails.
     writers: HashMap<String, Node>,
+    writer_ids: HashMap<Node, String>,
     /// The keys of a destroyed site's last orders, and the parts that may be lost with them.
     last_orders: (HashSet<String>, HashSet<Part>),
     /// Plants listen elsewhere than in the preparation, so a tablet cannot go on to others by itself.
@@ -87,8 +88,10 @@ impl Share {
         let workload = Workload::new(plan.shape.clone());
         let lock = folders::claim(data, &plan, &host.name)?;
         prepared.map(|prepared| folders::copy_prepared(prepared, data, &plan, &host.name)).transpose()?;
+        let writers = if host.plants.is_empty() { HashMap::new() } else { Keys::new(&workload).writers()? };
         Ok(Arc::new(Share {
-            writers: if host.plants.is_empty() { HashMap::new() } else { Keys::new(&workload).writers()? },
+            writer_ids: writers.iter().map(|(id, node)| (*node, id.clone())).collect(),
+            writers,
             last_orders: (
                 workload.last_orders().map(|order| order.key).collect(),
                 workload

@@ -52,9 +52,16 @@ async fn play_shifts(share: &Share, clock: Clock, plant: u32) -> Result<()> {
     if !share.has_record(|record| matches!(record, Record::Sized { plant: at, .. } if *at == plant.number)) {
         record_size(share, plant.number, false).await?;
     }
-    let before = Meter::of_plant(share, plant.number, clock).await?;
+    let (before, mut last) = (Meter::of_plant(share, plant.number, clock).await?, None);
     for shift in 0..share.plan.shape.shifts {
-        plant.play_shift(shift).await?;
+        let peak_bytes = plant.play_shift(shift).await?;
+        if share.plan.shape.is_long() {
+            share.await_running(plant.api.node).await?;
+            let now = Meter::of_plant(share, plant.number, clock).await?;
+            let cpu_us = now.since(last.as_ref().unwrap_or(&before)).cpu_us;
+            ageing::record_growth(share, plant.number, shift, peak_bytes, cpu_us).await?;
+            last = Some(now);
+        }
     }
     share.await_running(plant.api.node).await?;
     let usage = Meter::of_plant(share, plant.number, clock).await?.since(&before);
@@ -89,7 +96,8 @@ struct Plant<'a> {
 }
 
 impl Plant<'_> {
-    async fn play_shift(&self, shift: u32) -> Result<()> {
+    /// Gives the plant's peak memory.
+    async fn play_shift(&self, shift: u32) -> Result<u64> {
         let workload = &self.share.workload;
         let holds = workload.hold_probes(shift).filter(|(at, _)| *at == self.number).map(|(_, order)| order);
         let (mut times, mut peak_bytes) = (Histogram::default(), 0);
@@ -105,11 +113,7 @@ impl Plant<'_> {
         }
         self.share.journal.add(Record::Replayed { plant: self.number, times });
         self.share.journal.add(Record::Memory { node: self.api.node, shift, bytes: peak_bytes });
-        if workload.shape.is_long() {
-            self.share.await_running(self.api.node).await?;
-            ageing::record_growth(self.share, self.number, shift, peak_bytes).await?;
-        }
-        Ok(())
+        Ok(peak_bytes)
     }
 
     /// Sends each order when it is due, whether or not earlier ones have their receipts.

@@ -21,6 +21,8 @@ use crate::workload::{Node, Part};
 /// The fleet is quiet once no plant has gained an entry for this long. Plants write joins a moment after traffic.
 const QUIET_ON_ONE_HOST: Duration = Duration::from_secs(2);
 const QUIET_ON_MANY_HOSTS: Duration = Duration::from_secs(5);
+/// A tablet gives back the memory of a sync within this time.
+const IDLE_AFTER_SYNC: Duration = Duration::from_secs(5);
 const HASH_PERIOD: Duration = Duration::from_millis(500);
 const LOOKOUT_PERIOD: Duration = Duration::from_secs(1);
 
@@ -43,6 +45,7 @@ pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
     await_quiet(share, &hashes).await?;
     if let Some(tablet) = lookout {
         tablet_awaits_quiet(share, tablet).await?;
+        sleep(IDLE_AFTER_SYNC).await;
     }
     for &tablet in &share.host.tablets {
         let (node, shift) = (Node::Tablet(tablet), share.plan.shape.shifts - 1);

@@ -174,6 +174,8 @@ pub struct Growth {
     pub disk_bytes: u64,
     pub memory_bytes: u64,
     pub eras: u64,
+    /// Processor time since the end of the shift change before.
+    pub cpu_us: u64,
 }
 
 /// Sums up single orders, which would otherwise be most of a host's file.

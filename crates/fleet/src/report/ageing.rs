@@ -19,6 +19,8 @@ pub struct Tenth {
     pub disk_bytes: u64,
     pub memory_bytes: u64,
     eras: u64,
+    /// A plant's mean processor time for a shift change with the gap before it, in seconds.
+    cpu: Option<f64>,
 }
 
 /// It is empty for a run of under ten shift changes.
@@ -34,13 +36,12 @@ impl Tenths {
             let seconds =
                 timings.seconds.iter().filter(|(second, _)| is_in(**second / (shape.duration_s + shape.gap_s)));
             seconds.for_each(|(_, answers)| receipts.merge(&answers.prompt));
-            let most = |of: fn(&Growth) -> u64| {
-                let size = |record: &Record| match record {
-                    Record::Grown(growth) if is_in(growth.shift) => of(growth),
-                    _ => 0,
-                };
-                records.iter().map(size).max().unwrap_or(0)
-            };
+            let grown = Vec::from_iter(records.iter().filter_map(|record| match record {
+                Record::Grown(growth) if is_in(growth.shift) => Some(growth),
+                _ => None,
+            }));
+            let most = |of: fn(&Growth) -> u64| grown.iter().map(|it| of(it)).max().unwrap_or(0);
+            let cpu_us: u64 = grown.iter().map(|it| it.cpu_us).sum();
             Tenth {
                 catch_up_p99: Histogram::from_iter(catch_ups).percentile_s(99),
                 receipt_p99: receipts.percentile_s(99),
@@ -48,6 +49,7 @@ impl Tenths {
                 disk_bytes: most(|it| it.disk_bytes),
                 memory_bytes: most(|it| it.memory_bytes),
                 eras: most(|it| it.eras),
+                cpu: (cpu_us > 0).then(|| cpu_us as f64 / 1e6 / grown.len() as f64),
             }
         };
         Tenths((0..10).filter(|_| shape.is_long()).map(tenth).collect())
@@ -64,13 +66,14 @@ impl fmt::Display for Tenths {
         if self.0.is_empty() {
             return Ok(());
         }
-        let heads = ["catch-up, p99", "receipt, p99", "history", "disk", "memory", "eras"];
+        let heads = ["catch-up, p99", "receipt, p99", "processor", "history", "disk", "memory", "eras"];
         super::breakdown::row(f, "tenth", heads.map(String::from))?;
         for (number, it) in (1..).zip(&self.0) {
             let time = |seconds: Option<f64>| seconds.map(|it| quantity(it, Unit::Seconds)).unwrap_or_default();
             let [history, disk, memory] =
                 [it.history_bytes, it.disk_bytes, it.memory_bytes].map(|bytes| quantity(bytes as f64, Unit::Bytes));
-            let cells = [time(it.catch_up_p99), time(it.receipt_p99), history, disk, memory, it.eras.to_string()];
+            let cells =
+                [time(it.catch_up_p99), time(it.receipt_p99), time(it.cpu), history, disk, memory, it.eras.to_string()];
             super::breakdown::row(f, &format!("{number}"), cells)?;
         }
         writeln!(f)

@@ -136,6 +136,6 @@ impl fmt::Display for Breakdown {
     }
 }
 
-pub fn row(f: &mut fmt::Formatter<'_>, name: &str, cells: [String; 6]) -> fmt::Result {
+pub fn row<const N: usize>(f: &mut fmt::Formatter<'_>, name: &str, cells: [String; N]) -> fmt::Result {
     writeln!(f, "{name:<18}{}", cells.map(|cell| format!("{cell:>14}")).concat().trim_end())
 }

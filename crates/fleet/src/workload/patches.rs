@@ -113,6 +113,17 @@ impl Workload {
         visits
     }
 
+    /// The first of [`Workload::visits`] with its measurements, and the measurements of the last.
+    pub fn ends_of_shift(&self, shift: u32, tablet: u32) -> ((Part, u32), u32) {
+        let (count, patches) = (self.shape.tablet_parts(), self.shape.patches);
+        let own = self.own_parts(shift, tablet).next().filter(|_| count > self.shape.shared_parts() + 1);
+        let drawn = || {
+            let first = self.visits(shift, tablet)[0];
+            (first.part, first.measurements)
+        };
+        (own.map_or_else(drawn, |part| (part, patches.div_ceil(count))), patches / count)
+    }
+
     /// Every patch of a tablet's shift, made as it is asked for.
     pub fn shift_patches(&self, shift: u32, tablet: u32) -> impl Iterator<Item = (Part, Patch)> {
         let mut inspector = self.inspector(shift, tablet);

@@ -24,6 +24,15 @@ fn the_reference_shape_has_the_reference_proportions() {
 }
 
 #[test]
+fn the_ends_of_a_shift_are_those_of_its_visits() {
+    for flags in ["", "--patches 1001 --tablet-parts 7", "--patches 100", "--tablet-parts 3 --shared-parts 2"] {
+        let (workload, visits) = (workload(flags), workload(flags).visits(0, 3));
+        let ends = ((visits[0].part, visits[0].measurements), visits[visits.len() - 1].measurements);
+        assert_eq!(workload.ends_of_shift(0, 3), ends, "{flags}");
+    }
+}
+
+#[test]
 fn a_seed_fixes_the_patches_and_another_changes_them() {
     let patches = |flags| workload(flags).shift_patches(0, 3).collect::<Vec<_>>();
     assert_eq!(patches("--patches 1000"), patches("--patches 1000"));

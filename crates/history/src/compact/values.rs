@@ -12,6 +12,8 @@ const ID_HEAD: [u8; 2] = [0x58, 0x20];
 /// Starts a number of 8 bytes, which is nearly always a time.
 pub(super) const LONG_HEAD: u8 = 0x1b;
 
+const USUAL_SUBMISSION_BYTES: usize = 96;
+
 const NEW_ID: u8 = 0xc0;
 const KNOWN_ID: u8 = 0xc1;
 const EFFECT: u8 = 0xc2;
@@ -127,7 +129,6 @@ struct Earlier<'a> {
     effects: Option<Effects>,
 }
 
-#[derive(Default)]
 pub(super) struct Decoder<'a> {
     ids: Vec<[u8; 32]>,
     earlier: Vec<Earlier<'a>>,
@@ -137,7 +138,8 @@ pub(super) struct Decoder<'a> {
 
 impl<'a> Decoder<'a> {
     pub fn new(runs: usize) -> Self {
-        Decoder { ids: Vec::with_capacity(runs), earlier: Vec::with_capacity(runs), ..Decoder::default() }
+        let (ids, earlier) = (Vec::with_capacity(runs), Vec::with_capacity(runs));
+        Decoder { ids, earlier, submissions: Vec::with_capacity(USUAL_SUBMISSION_BYTES * runs), last_time: 0 }
     }
 
     pub fn end_run(&mut self, part: &'a [u8], first_entry: &[u8]) {

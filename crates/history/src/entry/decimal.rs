@@ -46,23 +46,27 @@ impl Decimal {
     /// Its text, which it writes at the end of `room`.
     #[inline]
     pub fn text(self, room: &mut [u8; Self::MAX_TEXT_BYTES]) -> &str {
-        let mut start = room.len();
-        let mut put = |byte| {
-            start -= 1;
-            room[start] = byte;
+        let (mut start, point) = (room.len(), room.len() - 1 - usize::from(self.scale));
+        let units = point - usize::from(self.scale > 0);
+        room[point] = b'.';
+        let mut put = |digit: u8| {
+            start -= 1 + usize::from(start == point + 1 && self.scale > 0);
+            room[start] = b'0' + digit;
+            start
         };
-        let (mut rest, mut digits) = (self.integer.unsigned_abs(), 0);
-        while rest > 0 || digits <= self.scale {
-            if digits == self.scale && digits > 0 {
-                put(b'.');
-            }
-            // Dividing 128 bits takes several times as long.
-            let tens = u64::try_from(rest).map_or_else(|_| rest / 10, |narrow| (narrow / 10).into());
-            put(b'0' + (rest - tens * 10) as u8);
-            (rest, digits) = (tens, digits + 1);
+        // Dividing 128 bits takes several times as long.
+        let mut wide = self.integer.unsigned_abs();
+        while wide > u64::MAX.into() {
+            put((wide % 10) as u8);
+            wide /= 10;
+        }
+        let mut rest = wide as u64;
+        while put((rest % 10) as u8) > units || rest >= 10 {
+            rest /= 10;
         }
         if self.integer < 0 {
-            put(b'-');
+            start -= 1;
+            room[start] = b'-';
         }
         std::str::from_utf8(&room[start..]).expect("digits are ASCII")
     }

@@ -18,6 +18,7 @@ pub struct Plan {
     demands: Fields,
     /// Indexes into `lines`. Each measurement is looked up.
     by_name: HashTable<u32>,
+    has_demanding_lines: bool,
 }
 
 impl PartialEq for Plan {
@@ -76,7 +77,8 @@ impl Plan {
         let hash = |index: &u32| name_hash(characteristics[*index as usize].name.as_bytes());
         let mut by_name = HashTable::with_capacity(characteristics.len());
         (0..characteristics.len() as u32).for_each(|index| _ = by_name.insert_unique(hash(&index), index, hash));
-        Ok(Plan { lines: characteristics, demands: Fields::default(), by_name })
+        let has_demanding_lines = characteristics.iter().any(|line| !line.demands.is_empty());
+        Ok(Plan { lines: characteristics, demands: Fields::default(), by_name, has_demanding_lines })
     }
 
     pub fn demanding(self, demands: Fields) -> Plan {
@@ -86,6 +88,11 @@ impl Plan {
     /// Those that hold for every characteristic.
     pub fn demands(&self) -> &Fields {
         &self.demands
+    }
+
+    /// If not, it demands the same of every value.
+    pub fn has_demanding_lines(&self) -> bool {
+        self.has_demanding_lines
     }
 
     pub fn characteristics(&self) -> &[Characteristic] {

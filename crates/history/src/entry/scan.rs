@@ -32,6 +32,14 @@ pub struct Summary {
     pub is_turning: bool,
 }
 
+impl Summary {
+    /// Of entries that cite nothing.
+    pub(crate) fn plain(law: Law, count: u32) -> Summary {
+        let (plans, photos, named, key, names_a_recall, is_turning) = Default::default();
+        Summary { count, law, plans, photos, named, key, names_a_recall, is_turning }
+    }
+}
+
 /// Checks the bytes after a run's header: one or more patches, or a submission and its receipt, or a join.
 pub fn scan(entries: &[u8]) -> Result<Summary, Malformed> {
     scan_in(SCHEMA, entries)
@@ -55,16 +63,7 @@ pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed>
 }
 
 pub(super) fn scan_any(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
-    let mut summary = Summary {
-        count: 0,
-        law: Law::Ordered,
-        plans: Vec::new(),
-        photos: Vec::new(),
-        named: Vec::new(),
-        key: None,
-        names_a_recall: false,
-        is_turning: false,
-    };
+    let mut summary = Summary::plain(Law::Ordered, 0);
     let mut r = Reader::new(entries);
     if Record::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
         Shapes::for_run(|shapes| scan_patches(schema, entries, shapes, &mut summary))?;

@@ -8,13 +8,15 @@ use super::{FieldsRef, Time};
 use crate::cbor::Reader;
 
 const NULL: u8 = 0xf6;
+/// Of a measurement that ends with its value.
+pub(crate) const SHORTEST_HEAD: u8 = 0x85;
 
 /// The bytes after the measurement at the start of `bytes`, if it has a value, a time after February 1970, names of
 /// under 256 bytes, and decimals of 64 bits with a scale under 24.
 #[inline(always)]
 pub(super) fn measurement(bytes: &[u8]) -> Option<&[u8]> {
     let [head @ 0x85..=0x8c, 0x00, 0x1b, rest @ ..] = bytes else { return None };
-    through_source(head - 0x85, rest)
+    through_source(head - SHORTEST_HEAD, rest)
 }
 
 /// The same for one of schema 4 that has fields, a tie or count of under 24, or a row mark of over 32 bits. A file's rows often
@@ -22,7 +24,7 @@ pub(super) fn measurement(bytes: &[u8]) -> Option<&[u8]> {
 #[inline(always)]
 pub(super) fn longer_measurement<'a>(bytes: &'a [u8], fields: &mut &'a [u8]) -> Option<&'a [u8]> {
     let [head @ 0x8d..=0x90, 0x00, 0x1b, rest @ ..] = bytes else { return None };
-    let rest = match through_source(head - 0x85, rest)? {
+    let rest = match through_source(head - SHORTEST_HEAD, rest)? {
         [NULL, rest @ ..] if *head > 0x8d => rest,
         rest if !fields.is_empty() && rest.starts_with(fields) => &rest[fields.len()..],
         rest => {
@@ -66,11 +68,24 @@ fn few_fields(bytes: &[u8]) -> Option<&[u8]> {
 #[inline(always)]
 fn through_source(optional: u8, rest: &[u8]) -> Option<&[u8]> {
     let (ms, rest) = rest.split_first_chunk()?;
-    let ms = i64::from_be_bytes(*ms);
-    Time::from_unix_ms(ms).filter(|_| ms >= 1 << 32)?;
-    let rest = if let [NULL, rest @ ..] = rest { rest } else { name(rest)? };
-    let mut rest = decimal(name(rest)?)?;
-    // The gauge, unit, verdict, sample, lower limit, upper limit and source. The record's last is not null.
+    is_usual_time(i64::from_be_bytes(*ms)).then_some(())?;
+    after_value(optional, decimal(name(author(rest)?)?)?)
+}
+
+/// Whether it is valid, and takes eight bytes.
+#[inline(always)]
+pub(crate) fn is_usual_time(ms: i64) -> bool {
+    ms >= 1 << 32 && Time::from_unix_ms(ms).is_some()
+}
+
+#[inline(always)]
+pub(crate) fn author(bytes: &[u8]) -> Option<&[u8]> {
+    if let [NULL, rest @ ..] = bytes { Some(rest) } else { name(bytes) }
+}
+
+/// The gauge, unit, verdict, sample, lower limit, upper limit and source. The record's last is not null.
+#[inline(always)]
+pub(crate) fn after_value(optional: u8, mut rest: &[u8]) -> Option<&[u8]> {
     for field in 0..optional.min(7) {
         rest = match (field, rest) {
             (_, [NULL, rest @ ..]) if field + 1 < optional => rest,
@@ -84,7 +99,7 @@ fn through_source(optional: u8, rest: &[u8]) -> Option<&[u8]> {
 }
 
 #[inline(always)]
-fn name(bytes: &[u8]) -> Option<&[u8]> {
+pub(crate) fn name(bytes: &[u8]) -> Option<&[u8]> {
     let (len, after_head) = match bytes {
         [head @ 0x60..0x78, rest @ ..] => (head - 0x60, rest),
         [0x78, len @ 24..=255, rest @ ..] => (*len, rest),

@@ -1,10 +1,11 @@
 //! Decoding all of a pack's items, and checking them against its head's hashes.
 
+use super::stencil::Expanded;
 use super::{FrameSpan, Pack};
 use crate::cbor::Reader;
 use crate::item::own_run;
 use crate::merkle::{self, Node};
-use crate::run::last_ids;
+use crate::run::{Measurements, last_ids};
 use crate::{EntryId, Invalid, Item, Refusal, Run};
 use bytes::Bytes;
 use std::borrow::Cow;
@@ -47,17 +48,21 @@ pub(super) fn visit<E: From<Refusal>>(
     Ok(())
 }
 
-fn expand(pack: &Pack, span: &FrameSpan) -> Result<Bytes, Invalid> {
-    Ok(match pack.head.expand(span, &pack.bytes[span.bytes.clone()])? {
-        Cow::Borrowed(stored) => pack.bytes.slice_ref(stored),
-        Cow::Owned(raw) => raw.into(),
+/// A frame's raw bytes, and what is [known](Expanded::measurements) of them.
+type Raw = Result<(Bytes, Vec<(usize, Measurements)>), Invalid>;
+
+fn expand(pack: &Pack, span: &FrameSpan) -> Raw {
+    let Expanded { raw, measurements } = pack.head.stencils().expand(&pack.bytes[span.bytes.clone()], span.raw_len)?;
+    Ok(match raw {
+        Cow::Borrowed(stored) => (pack.bytes.slice_ref(stored), measurements),
+        Cow::Owned(raw) => (raw.into(), measurements),
     })
 }
 
 /// The last id of each of the sealer's own runs, as far as the frames are well formed. Decoding stops no later.
-fn own_ids(pack: &Pack, spans: &[FrameSpan], frames: &[Result<Bytes, Invalid>]) -> Vec<EntryId> {
+fn own_ids(pack: &Pack, spans: &[FrameSpan], frames: &[Raw]) -> Vec<EntryId> {
     let Some(writer) = pack.head.writer_of_runs() else { return Vec::new() };
-    let items = spans.iter().zip(frames.iter().map_while(|raw| raw.as_ref().ok())).flat_map(|(span, raw)| {
+    let items = spans.iter().zip(frames.iter().map_while(|raw| raw.as_ref().ok())).flat_map(|(span, (raw, _))| {
         let mut r = Reader::new(raw);
         span.node.leaves.clone().map(move |_| r.skip_over())
     });
@@ -67,12 +72,12 @@ fn own_ids(pack: &Pack, spans: &[FrameSpan], frames: &[Result<Bytes, Invalid>]) 
 fn decode<'a>(
     pack: &Pack,
     FrameSpan { node, .. }: &FrameSpan,
-    raw: Result<Bytes, Invalid>,
+    raw: Raw,
     ids: &mut impl Iterator<Item = &'a EntryId>,
     mut visit: impl FnMut(u32, Item),
 ) -> Result<(), Refusal> {
     let refuse_frame = |reason| pack.head.refuse(Some(node.leaves.start), reason);
-    let (raw, sealer) = (raw.map_err(refuse_frame)?, pack.head.writer_of_runs());
+    let ((raw, measurements), sealer) = (raw.map_err(refuse_frame)?, pack.head.writer_of_runs());
     let (mut r, is_hashed) = (Reader::new(&raw), pack.bare_ids.is_some());
     let mut leaves = Vec::with_capacity(if is_hashed { 0 } else { node.leaves.len() });
     for index in node.leaves.clone() {
@@ -80,7 +85,9 @@ fn decode<'a>(
         let item = match own_run(r.rest()).zip(sealer) {
             Some((run, writer)) => {
                 r.skip().expect("it is an array of a number and these bytes");
-                Run::parse_hashed(writer, raw.slice_ref(run), ids.next().copied()).map(Item::Run)
+                let last =
+                    measurements.binary_search_by_key(&r.offset(), |(end, _)| *end).ok().map(|at| measurements[at].1);
+                Run::parse_ending_in(writer, raw.slice_ref(run), ids.next().copied(), last).map(Item::Run)
             }
             None => Item::decode(&mut r, sealer),
         };

@@ -155,7 +155,11 @@ impl PackHead {
 
     /// The raw bytes of one of its frames.
     pub fn expand<'a>(&self, span: &FrameSpan, stored: &'a [u8]) -> Result<Cow<'a, [u8]>, Invalid> {
-        self.original().stencils.expand(stored, span.raw_len)
+        Ok(self.stencils().expand(stored, span.raw_len)?.raw)
+    }
+
+    pub(super) fn stencils(&self) -> &Stencils {
+        &self.original().stencils
     }
 
     /// Decompresses frame `index` from its stored bytes.

@@ -1,24 +1,21 @@
 //! SHA-256 of many messages at once, one in each lane of the processor's vectors.
 //!
 //! One hash is a chain of steps that each wait for the last, so sixteen side by side are quicker even than the processor's
-//! own SHA instructions. No library does this, so it is here. It hashes runs and Merkle trees, and the tests hold each
+//! own SHA instructions, and those are quicker for two than for one. No library does this, so it is here. It hashes runs and Merkle trees, and the tests hold each
 //! engine to the library's results.
 
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
 use sha2::block_api::compress256;
-use sha2::{Digest, Sha256};
 use std::array::from_fn;
 #[cfg(target_arch = "x86_64")]
-use x86::engines;
+use x86::{engines, pair_engine};
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = 64;
 
 type Block = [u8; BLOCK_BYTES];
-/// One word of each lane.
-type Words = [u32; LANES];
 
 /// The first 32 bits of the fractions of the square or cube roots of the first primes (FIPS 180-4, 4.2.2 and 5.3.3).
 const fn root_fractions<const N: usize>(power: u32) -> [u32; N] {
@@ -46,7 +43,8 @@ const INITIAL: [u32; 8] = root_fractions(2);
 
 /// A way to take the first so many blocks of each lane into its state, and the fewest lanes in use at which it is quicker than the library.
 #[derive(Clone, Copy)]
-struct Engine(fn(&mut [Words; 8], &[&[Block]; LANES], usize), usize);
+struct Engine<const N: usize = LANES>(Compress<N>, usize);
+type Compress<const N: usize> = fn(&mut [[u32; N]; 8], &[&[Block]; N], usize);
 
 /// The quickest that this processor can run. None if the library is always quicker.
 fn engine() -> Option<Engine> {
@@ -59,6 +57,11 @@ fn engine() -> Option<Engine> {
 #[cfg(not(target_arch = "x86_64"))]
 fn engines(_has_sha: bool) -> impl Iterator<Item = Engine> {
     std::iter::empty()
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn pair_engine() -> Option<Engine<2>> {
+    None
 }
 
 /// A message as the blocks that are hashed. Only the first and the last ones are copied.
@@ -84,6 +87,7 @@ impl<'a> Padded<'a> {
     }
 
     /// The blocks from number `done` on, as far as they lie together. Empty at the end.
+    #[inline]
     fn from(&self, done: usize) -> &[Block] {
         match done.checked_sub(self.first) {
             None => &self.ends[done..self.first],
@@ -95,14 +99,37 @@ impl<'a> Padded<'a> {
 
 /// The hash of `prefix`, which is shorter than a block, followed by each message.
 pub(crate) fn hash_all(prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
-    hash_all_by(engine(), prefix, messages)
+    hash_all_by(engine(), pair_engine(), prefix, messages)
 }
 
-fn hash_all_by(engine: Option<Engine>, prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
-    match engine.filter(|engine| messages.len() >= engine.1) {
-        Some(engine) => hash_with(engine, prefix, messages),
-        None => messages.iter().map(|it| Sha256::new_with_prefix(prefix).chain_update(it).finalize().into()).collect(),
+/// A message's index, its blocks, how many of those are done, and the state after them.
+struct Begun<'a> {
+    index: usize,
+    padded: Padded<'a>,
+    done: usize,
+    words: [u32; 8],
+}
+
+/// Each engine leaves what is too little for it to the next.
+fn hash_all_by(wide: Option<Engine>, pair: Option<Engine<2>>, prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
+    let mut hashes = vec![[0; 32]; messages.len()];
+    let begin = |(index, message)| Begun { index, padded: Padded::new(prefix, message), done: 0, words: INITIAL };
+    let mut waiting = messages.iter().copied().enumerate().map(begin);
+    let mut begun = Vec::new();
+    if let Some(wide) = wide.filter(|engine| messages.len() >= engine.1) {
+        begun = hash_with(wide, &mut waiting, &mut hashes);
     }
+    if let Some(pair) = pair.filter(|engine| begun.len() + waiting.len() >= engine.1) {
+        begun = hash_with(pair, begun.into_iter().chain(&mut waiting), &mut hashes);
+    }
+    for Begun { index, padded, mut done, mut words } in begun.into_iter().chain(waiting) {
+        while let blocks @ [_, ..] = padded.from(done) {
+            compress256(&mut words, blocks);
+            done += blocks.len();
+        }
+        hashes[index] = digest(words);
+    }
+    hashes
 }
 
 /// A message of up to 119 bytes as one or two blocks, of which only the padding is filled in.
@@ -113,8 +140,11 @@ const fn padding(len: usize) -> ([Block; 2], usize) {
     (blocks, count)
 }
 
+#[inline]
 fn digest(words: [u32; 8]) -> [u8; 32] {
-    words.map(u32::to_be_bytes).as_flattened().try_into().expect("eight words are 32 bytes")
+    let mut bytes = [0; 32];
+    bytes.as_chunks_mut().0.iter_mut().zip(words).for_each(|(four, word)| *four = word.to_be_bytes());
+    bytes
 }
 
 /// The hash of a short message. The library spends as long on buffering such a one as on hashing it.
@@ -153,41 +183,40 @@ fn hash_all_short_by<const N: usize>(
     hashes
 }
 
-fn hash_with(Engine(compress, lanes_min): Engine, prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
-    let (mut hashes, mut waiting) = (vec![[0; 32]; messages.len()], messages.iter().enumerate());
-    let mut finish = |index: usize, words: [u32; 8]| hashes[index] = digest(words);
-    // Each lane's message with its index, and how many of its blocks are done.
-    let (mut state, mut lanes) = ([[0; LANES]; 8], [const { None::<(usize, Padded<'_>, usize)> }; LANES]);
+/// Begins all that are `waiting`, and returns those that it has not finished.
+fn hash_with<'a, const N: usize>(
+    Engine(compress, lanes_min): Engine<N>,
+    mut waiting: impl Iterator<Item = Begun<'a>>,
+    hashes: &mut [[u8; 32]],
+) -> Vec<Begun<'a>> {
+    assert!(lanes_min <= N, "an engine goes on while all its lanes are in use");
+    let (mut state, mut lanes) = ([[0; N]; 8], [const { None::<Begun<'_>> }; N]);
     loop {
         for (lane, work) in lanes.iter_mut().enumerate() {
-            if let Some((index, ..)) = work.take_if(|(_, padded, done)| padded.from(*done).is_empty()) {
-                finish(index, from_fn(|word| state[word][lane]));
+            match work {
+                Some(begun) if !begun.padded.from(begun.done).is_empty() => continue,
+                Some(begun) => hashes[begun.index] = digest(from_fn(|word| state[word][lane])),
+                None => {}
             }
-            if work.is_none() {
-                *work = waiting.next().map(|(index, message)| (index, Padded::new(prefix, message), 0));
-                state.iter_mut().zip(INITIAL).for_each(|(words, initial)| words[lane] = initial);
-            }
+            *work = waiting.next();
+            work.iter().flat_map(|begun| begun.words).zip(&mut state).for_each(|(word, words)| words[lane] = word);
         }
-        let next: [_; LANES] = from_fn(|lane| lanes[lane].as_ref().map(|(_, padded, done)| padded.from(*done)));
-        if next.iter().flatten().count() < lanes_min {
+        let mut next: [&[Block]; N] =
+            from_fn(|lane| lanes[lane].as_ref().map_or(&[][..], |it| it.padded.from(it.done)));
+        let used = || next.into_iter().filter(|blocks| !blocks.is_empty());
+        if used().count() < lanes_min {
             break;
         }
         // An idle lane repeats another's work.
-        let shortest = *next.iter().flatten().min_by_key(|blocks| blocks.len()).expect("a lane is in use");
+        let shortest = used().min_by_key(|blocks| blocks.len()).expect("a lane is in use");
+        next.iter_mut().filter(|blocks| blocks.is_empty()).for_each(|idle| *idle = shortest);
         let count = shortest.len();
-        compress(&mut state, &next.map(|blocks| blocks.unwrap_or(shortest)), count);
-        lanes.iter_mut().flatten().for_each(|(.., done)| *done += count);
+        compress(&mut state, &next, count);
+        lanes.iter_mut().flatten().for_each(|begun| begun.done += count);
     }
-    assert_eq!(waiting.len(), 0, "an engine goes on while all its lanes are in use");
-    for (lane, (index, padded, mut done)) in (0..).zip(lanes).filter_map(|(lane, work)| Some((lane, work?))) {
-        let mut words = from_fn(|word| state[word][lane]);
-        while let blocks @ [_, ..] = padded.from(done) {
-            compress256(&mut words, blocks);
-            done += blocks.len();
-        }
-        finish(index, words);
-    }
-    hashes
+    let unfinished =
+        |(lane, work): (usize, Option<_>)| Some(Begun { words: from_fn(|word| state[word][lane]), ..work? });
+    lanes.into_iter().enumerate().filter_map(unfinished).collect()
 }
 
 #[cfg(test)]

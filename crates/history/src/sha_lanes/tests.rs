@@ -1,9 +1,10 @@
 use super::*;
+use sha2::{Digest, Sha256};
 
 /// What is chosen on this processor and on each that has fewer instructions, just as it is given out there. The
 /// library stands in for the vectors that this one may lack.
 fn choices() -> impl Iterator<Item = Option<Engine>> {
-    fn each_lane(state: &mut [Words; 8], lanes: &[&[Block]; LANES], count: usize) {
+    fn each_lane(state: &mut [[u32; LANES]; 8], lanes: &[&[Block]; LANES], count: usize) {
         for (lane, blocks) in lanes.iter().enumerate() {
             let mut words = from_fn(|word| state[word][lane]);
             compress256(&mut words, &blocks[..count]);
@@ -37,7 +38,9 @@ fn every_choice_gives_the_librarys_hashes_at_every_length_and_count() {
         let prefix = &bytes[..prefix_len];
         let expected: Vec<[u8; 32]> = messages.iter().map(|it| Sha256::digest([prefix, it].concat()).into()).collect();
         for count in (0..=2 * LANES + 2).chain([messages.len()]) {
-            assert!(hash_all_by(engine, prefix, &messages[..count]) == expected[..count], "{count} messages");
+            for pair in [pair_engine(), None] {
+                assert!(hash_all_by(engine, pair, prefix, &messages[..count]) == expected[..count], "{count} messages");
+            }
         }
     }
 }

@@ -1,11 +1,14 @@
-//! The engines for AVX-512 and AVX2. They name their instructions, since whether the compiler makes vectors of plain loops
+//! The engines for AVX-512, AVX2 and the SHA instructions. They name their instructions, since whether the compiler makes vectors of plain loops
 //! depends on its version and its options.
 #![allow(unsafe_code)]
 
-use super::{Block, Engine, LANES, Words, root_fractions};
+use super::{Block, Engine, LANES, root_fractions};
 use std::arch::x86_64::*;
 use std::array::from_fn;
 use std::mem::transmute;
+
+/// One word of each lane.
+type Words = [u32; LANES];
 
 const ROUND_CONSTANTS: [u32; 64] = root_fractions(3);
 
@@ -111,6 +114,56 @@ fn narrow(state: &mut [Words; 8], lanes: &[&[Block]; LANES], count: usize) {
         halves.iter_mut().zip(vectors).for_each(|(both, vector)| both[half] = vector);
     }
     *state = unsafe { transmute::<[[__m256i; 2]; 8], [Words; 8]>(halves) };
+}
+
+/// Each of the SHA instructions waits for the one before, and the other lane's fill that time.
+#[target_feature(enable = "sha,sse4.1")]
+fn pair(state: &mut [[u32; 2]; 8], lanes: &[&[Block]; 2], count: usize) {
+    // The instructions keep the state's words in these two vectors, the lowest first.
+    const PLACES: [[usize; 4]; 2] = [[5, 4, 1, 0], [7, 6, 3, 2]];
+    let vector = |words: [u32; 4]| unsafe { transmute::<[u32; 4], __m128i>(words) };
+    let big_endian = vector([0x0001_0203, 0x0405_0607, 0x0809_0a0b, 0x0c0d_0e0f]);
+    let mut vectors = [[big_endian; 2]; 2];
+    for (lane, halves) in vectors.iter_mut().enumerate() {
+        for (half, [a, b, c, d]) in halves.iter_mut().zip(PLACES) {
+            *half = vector([state[a][lane], state[b][lane], state[c][lane], state[d][lane]]);
+        }
+    }
+    for blocks in lanes[0][..count].iter().zip(&lanes[1][..count]) {
+        let mut w = unsafe { transmute::<[Block; 2], [[__m128i; 4]; 2]>([*blocks.0, *blocks.1]) };
+        let mut v = vectors;
+        macro_rules! four_rounds {
+            ($t:expr) => {
+                four_rounds!($t, 0);
+                four_rounds!($t, 1);
+            };
+            ($t:expr, $lane:literal) => {
+                let (t, w, [abef, cdgh]): (usize, _, _) = ($t, &mut w[$lane], &mut v[$lane]);
+                w[t % 4] = if t < 4 {
+                    _mm_shuffle_epi8(w[t % 4], big_endian)
+                } else {
+                    let (early, last) = (_mm_sha256msg1_epu32(w[t % 4], w[(t + 1) % 4]), w[(t + 3) % 4]);
+                    _mm_sha256msg2_epu32(_mm_add_epi32(early, _mm_alignr_epi8(last, w[(t + 2) % 4], 4)), last)
+                };
+                let sums = _mm_add_epi32(w[t % 4], vector(ROUND_CONSTANTS.as_chunks().0[t]));
+                *cdgh = _mm_sha256rnds2_epu32(*cdgh, *abef, sums);
+                *abef = _mm_sha256rnds2_epu32(*abef, *cdgh, _mm_shuffle_epi32(sums, 0x0e));
+            };
+        }
+        compress!(@eights four_rounds: 0 8);
+        for (half, last) in vectors.as_flattened_mut().iter_mut().zip(v.as_flattened()) {
+            *half = _mm_add_epi32(*half, *last);
+        }
+    }
+    for (lane, halves) in unsafe { transmute::<[[__m128i; 2]; 2], [[u32; 8]; 2]>(vectors) }.iter().enumerate() {
+        halves.iter().zip(PLACES.as_flattened()).for_each(|(word, place)| state[*place][lane] = *word);
+    }
+}
+
+pub(super) fn pair_engine() -> Option<Engine<2>> {
+    // SAFETY: it is given out only if the processor has the instructions that it was built with.
+    let engine = Engine(|state, lanes, count| unsafe { pair(state, lanes, count) }, 2);
+    (is_x86_feature_detected!("sha") && is_x86_feature_detected!("sse4.1")).then_some(engine)
 }
 
 /// Those that this processor can run, the quickest first. `has_sha` says whether they compete with SHA instructions.

@@ -2,10 +2,12 @@
 //! could split the history.
 
 mod field;
+#[cfg(target_arch = "x86_64")]
+mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod narrow_field;
 mod signers;
 mod table;
-#[cfg(target_arch = "x86_64")]
-mod wide;
 #[cfg(target_arch = "x86_64")]
 mod wide_field;
 

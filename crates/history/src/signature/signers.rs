@@ -17,9 +17,6 @@ const KEY_DIGIT_BITS: usize = 6;
 const BASE_DIGIT_BITS: usize = 8;
 /// A table costs about as much to make as it saves on this many signatures.
 const SIGNATURES_FOR_A_TABLE: u32 = 32;
-/// Fewer signatures than this are quicker one by one than in lanes.
-#[cfg(target_arch = "x86_64")]
-const LANES_MIN: usize = 3;
 
 static BASE: LazyLock<Multiples> = LazyLock::new(|| Multiples::new(ED25519_BASEPOINT_POINT, BASE_DIGIT_BITS));
 
@@ -64,8 +61,12 @@ impl Signers {
     /// For each, true if it is known to be valid. False says nothing.
     pub(crate) fn confirm(&self, all: &[Signed<'_>]) -> Vec<bool> {
         confirm_by(all, |claims, points| {
-            let rest = in_lanes(claims, points);
-            self.by_tables(rest, points);
+            #[cfg(target_arch = "x86_64")]
+            let claims = match super::lanes::wide().or(super::lanes::narrow().filter(|_| self.keys_max == 0)) {
+                Some(in_lanes) => in_lanes(claims, points),
+                None => claims,
+            };
+            self.by_tables(claims, points);
         })
     }
 
@@ -94,20 +95,4 @@ pub(super) fn confirm_by(all: &[Signed<'_>], commit: impl FnOnce(&[Claim<'_>], &
             .for_each(|(claim, made)| confirmed[claim.index] = claim.r == made);
     }
     confirmed
-}
-
-/// Adds the points for the first claims, and returns the others.
-#[cfg(target_arch = "x86_64")]
-pub(super) fn in_lanes<'a>(mut claims: &'a [Claim<'a>], points: &mut Vec<Option<Point>>) -> &'a [Claim<'a>] {
-    while claims.len() >= LANES_MIN && super::wide::is_available() {
-        let (first, rest) = claims.split_at(claims.len().min(super::wide_field::LANES));
-        points.extend(super::wide::commitments(first));
-        claims = rest;
-    }
-    claims
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-pub(super) fn in_lanes<'a>(claims: &'a [Claim<'a>], _: &mut Vec<Option<Point>>) -> &'a [Claim<'a>] {
-    claims
 }

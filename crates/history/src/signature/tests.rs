@@ -10,6 +10,11 @@ fn by_tables(signers: &Signers, all: &[Signed<'_>]) -> Vec<bool> {
 fn confirm(signers: &Signers, all: &[Signed<'_>]) -> Vec<bool> {
     let confirmed = by_tables(signers, all);
     assert_eq!(signers.confirm(all), confirmed);
+    #[cfg(target_arch = "x86_64")]
+    for in_lanes in lanes::wide().into_iter().chain(lanes::narrow()) {
+        let commit = |claims: &[Claim<'_>], points: &mut _| signers.by_tables(in_lanes(claims, points), points);
+        assert_eq!(signers::confirm_by(all, commit), confirmed);
+    }
     confirmed
 }
 

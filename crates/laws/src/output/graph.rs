@@ -38,9 +38,9 @@ pub fn graph<'a>(
         fields! {
             "children": children[*index],
             "entries": kinds.values().sum::<u64>(),
-            "first": line(run, first.0, first.1, &first.2),
+            "first": Json::Written(line(run, first.0, first.1, &first.2)),
             "kinds": kinds.iter().map(|(kind, count)| (*kind, (*count).into())).collect::<Fields<'_>>(),
-            "last": line(run, last.0, last.1, &last.2),
+            "last": Json::Written(line(run, last.0, last.1, &last.2)),
             "name": name(run.writer()),
             "open_findings": *open_findings,
             "parents": list(ascending(parents(lane, *index).map(|parent| row_of[parent]))),

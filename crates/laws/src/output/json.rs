@@ -2,12 +2,12 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::io::Write;
 use twinlaw_history::entry::{self, Decimal, Disposition, FieldsRef, Reason, Time, Verdict};
 use twinlaw_history::{Basis, EffectId, EntryId, Hash, Height, OrderId, PhotoId, PlanId, WriterId};
 
 /// About what a line of a plan or a measurement takes.
 const ITEM_BYTES: usize = 256;
+const IN_MEMORY: &str = "writing to memory cannot fail";
 
 #[derive(Debug, Clone)]
 pub(super) enum Json<'a> {
@@ -17,6 +17,7 @@ pub(super) enum Json<'a> {
     Text(Cow<'a, str>),
     Id(EntryId),
     Decimal(Decimal),
+    Time(Time),
     List(Vec<Json<'a>>),
     /// In any order, with no key twice.
     Object(Fields<'a>),
@@ -28,18 +29,29 @@ pub(super) type Fields<'a> = Vec<(&'a str, Json<'a>)>;
 
 /// Makes [`Fields`] from `"key": value` pairs.
 macro_rules! fields {
-    ($($pairs:tt)*) => {
-        Vec::from($crate::output::json::pairs! { $($pairs)* })
+    ($($key:literal: $value:expr),* $(,)?) => {
+        vec![$(($key, $crate::output::json::Json::from($value))),*]
     };
 }
 
-/// The same in an array.
-macro_rules! pairs {
-    ($($key:literal: $value:expr),* $(,)?) => {
-        [$(($key, $crate::output::json::Json::from($value))),*]
-    };
+/// Writes an object at once, which is several times as quick as making it. Its keys must be in order, and have nothing to
+/// escape. A pair is left out if its condition is false, or if it is null and the object is `sparse`. One must remain.
+macro_rules! write_object {
+    ($out:expr, sparse: $sparse:literal, { $($key:literal $(if ($is_shown:expr))?: $value:expr),* $(,)? }) => {{
+        debug_assert!([$($key),*].is_sorted());
+        let start = $out.len();
+        $(if true $(&& $is_shown)? {
+            let value = $crate::output::json::Json::from($value);
+            if !($sparse && matches!(value, $crate::output::json::Json::Null)) {
+                $out.extend_from_slice(concat!(",\"", $key, "\":").as_bytes());
+                value.write($out);
+            }
+        })*
+        $out[start] = b'{';
+        $out.push(b'}');
+    }};
 }
-pub(super) use {fields, pairs};
+pub(super) use {fields, write_object};
 
 pub(super) fn list<'a>(values: impl IntoIterator<Item = impl Into<Json<'a>>>) -> Json<'a> {
     Json::List(values.into_iter().map(Into::into).collect())
@@ -52,55 +64,54 @@ pub(super) fn sparse(mut fields: Fields<'_>) -> Json<'_> {
 }
 
 /// A list or an object whose items `write` writes one by one. A reading has hundreds, which then need no [`Json`] each.
-pub(super) fn written<T>(brackets: [u8; 2], items: Vec<T>, mut write: impl FnMut(T, &mut Vec<u8>)) -> Json<'static> {
+pub(super) fn written<T>(brackets: [u8; 2], items: Vec<T>, write: impl FnMut(T, &mut Vec<u8>)) -> Json<'static> {
     let mut out = Vec::with_capacity(items.len() * ITEM_BYTES + brackets.len());
-    let write = |item, out: &mut Vec<u8>| {
-        write(item, out);
-        Ok(())
-    };
-    separated(&mut out, brackets, items, write).expect("writing to memory cannot fail");
+    separated(&mut out, brackets, items, write);
     Json::Written(out)
 }
 
-/// Writes an object whose keys are in order and have nothing to escape.
-#[inline]
-pub(super) fn write_in_order<'a>(out: &mut Vec<u8>, fields: impl Iterator<Item = (&'static str, Json<'a>)>) {
-    let write = |(key, value): (&str, Json<'_>), out: &mut Vec<u8>| {
-        [b"\"", key.as_bytes(), b"\":"].into_iter().for_each(|bytes| out.extend_from_slice(bytes));
-        value.try_write(out)
-    };
-    separated(out, *b"{}", fields, write).expect("writing to memory cannot fail");
-}
-
 impl Json<'_> {
-    pub fn write(self, out: &mut Vec<u8>) {
-        self.try_write(out).expect("writing to memory cannot fail");
-    }
-
-    fn try_write(self, out: &mut Vec<u8>) -> std::io::Result<()> {
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
         match self {
-            Json::Null => out.write_all(b"null"),
-            Json::Bool(value) => out.write_all(if value { b"true" } else { b"false" }),
-            Json::Written(bytes) => out.write_all(&bytes),
-            Json::Number(number) => Ok(serde_json::to_writer(out, &number)?),
-            Json::Text(text) => write_text(out, &text),
-            Json::Id(id) => {
-                let mut quoted = [b'"'; 66];
-                hex::encode_to_slice(id.0, &mut quoted[1..65]).expect("two digits a byte");
-                out.write_all(&quoted)
+            Json::Null => out.extend_from_slice(b"null"),
+            Json::Bool(value) => out.extend_from_slice(if *value { b"true" } else { b"false" }),
+            Json::Written(bytes) => out.extend_from_slice(bytes),
+            Json::Number(number) => serde_json::to_writer(out, number).expect(IN_MEMORY),
+            Json::Text(text) => write_text(out, text),
+            Json::Id(id) => write_id(out, id),
+            Json::Decimal(decimal) => write_quoted(out, decimal.text(&mut [0; _]).as_bytes()),
+            Json::Time(time) => {
+                out.push(b'"');
+                write_time(&mut *out, *time);
+                out.push(b'"');
             }
-            Json::Decimal(decimal) => write!(out, "\"{decimal}\""),
-            Json::List(values) => separated(out, *b"[]", values, Json::try_write),
-            Json::Object(mut fields) => {
-                fields.sort_unstable_by(|(a, _), (b, _)| by_utf16(a, b));
-                separated(out, *b"{}", fields, |(key, value), out| {
-                    write_text(out, key)?;
-                    out.push(b':');
-                    value.try_write(out)
-                })
-            }
+            Json::List(values) => write_list(out, values),
+            Json::Object(fields) => write_fields(out, fields),
         }
     }
+}
+
+#[inline(never)]
+fn write_list(out: &mut Vec<u8>, values: &[Json<'_>]) {
+    separated(out, *b"[]", values, Json::write);
+}
+
+#[inline(never)]
+fn write_fields(out: &mut Vec<u8>, fields: &Fields<'_>) {
+    let mut fields = Vec::from_iter(fields);
+    fields.sort_unstable_by(|(a, _), (b, _)| by_utf16(a, b));
+    separated(out, *b"{}", fields, |(key, value), out| {
+        write_text(out, key);
+        out.push(b':');
+        value.write(out);
+    });
+}
+
+/// With no table, the compiler does many digits at once. Ids are half of a trail.
+fn write_id(out: &mut Vec<u8>, id: &EntryId) {
+    let digit = |nibble: u8| nibble + if nibble < 10 { b'0' } else { b'a' - 10 };
+    write_quoted(out, id.0.map(|byte| [digit(byte >> 4), digit(byte & 15)]).as_flattened());
 }
 
 /// UTF-16 orders text as UTF-8 does, unless the first difference is between characters from U+E000 on.
@@ -115,32 +126,34 @@ pub(super) fn by_utf16(a: &str, b: &str) -> Ordering {
 }
 
 /// The library escapes exactly what RFC 8785 does, in the same way. Nearly all text has nothing to escape.
-#[inline]
-fn write_text(out: &mut Vec<u8>, text: &str) -> std::io::Result<()> {
-    if text.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
-        return Ok(serde_json::to_writer(out, text)?);
+fn write_text(out: &mut Vec<u8>, text: &str) {
+    match text.bytes().fold(false, |found, byte| found | (byte < b' ') | (byte == b'"') | (byte == b'\\')) {
+        true => serde_json::to_writer(out, text).expect(IN_MEMORY),
+        false => write_quoted(out, text.as_bytes()),
     }
+}
+
+#[inline]
+fn write_quoted(out: &mut Vec<u8>, bytes: &[u8]) {
     out.push(b'"');
-    out.extend_from_slice(text.as_bytes());
+    out.extend_from_slice(bytes);
     out.push(b'"');
-    Ok(())
 }
 
 fn separated<T>(
     out: &mut Vec<u8>,
     [open, close]: [u8; 2],
     items: impl IntoIterator<Item = T>,
-    mut write: impl FnMut(T, &mut Vec<u8>) -> std::io::Result<()>,
-) -> std::io::Result<()> {
+    mut write: impl FnMut(T, &mut Vec<u8>),
+) {
     out.push(open);
     for (place, item) in items.into_iter().enumerate() {
         if place > 0 {
             out.push(b',');
         }
-        write(item, out)?;
+        write(item, out);
     }
     out.push(close);
-    Ok(())
 }
 
 macro_rules! from {
@@ -173,15 +186,22 @@ from! {
  if stated.is_empty() { Json::Null } else { Json::Object(pairs.collect()) }
  };
     &'a entry::Fields => |stated| stated.borrowed().into();
-    Time => |time| time_text(time).into();
+    Time => |time| Json::Time(time);
 }
 
 /// A time as readings and trails write it.
 pub fn time_text(time: Time) -> String {
+    let mut text = String::new();
+    write_time(&mut text, time);
+    text
+}
+
+fn write_time(out: impl jiff::fmt::Write, time: Time) {
     let instant =
         jiff::Timestamp::from_millisecond(time.unix_ms()).expect("a claimed time is within the years 1 to 9998");
     let digits = if time.unix_ms() % 1000 == 0 { 0 } else { 3 };
-    format!("{instant:.digits$}")
+    let printer = jiff::fmt::temporal::DateTimePrinter::new().precision(Some(digits));
+    printer.print_timestamp(&instant, out).expect(IN_MEMORY);
 }
 
 impl<'a, T: Into<Json<'a>>> From<Option<T>> for Json<'a> {

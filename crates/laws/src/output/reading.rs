@@ -1,5 +1,5 @@
 use super::grounds;
-use super::json::{Fields, Json, by_utf16, fields, list, pairs, sparse, write_in_order, written};
+use super::json::{Fields, Json, by_utf16, fields, list, sparse, write_object, written};
 use crate::state::{Evidence, Subject, ascending};
 use crate::{Laws, State};
 use std::collections::BTreeSet;
@@ -81,7 +81,7 @@ fn with_laws_4<'a>(state: &State, mut shown: Fields<'a>, added: impl FnOnce() ->
 }
 
 fn write_line(laws: Laws, line: &Characteristic, out: &mut Vec<u8>) {
-    let fields = pairs! {
+    write_object!(out, sparse: true, {
         "characteristic": &line.name,
         "demands": (laws >= Laws::Four).then_some(&line.demands),
         "fields": (laws >= Laws::Four).then_some(&line.fields),
@@ -91,8 +91,7 @@ fn write_line(laws: Laws, line: &Characteristic, out: &mut Vec<u8>) {
         "requirement": line.requirement.as_ref(),
         "unit": line.unit.as_ref(),
         "upper": line.upper,
-    };
-    write_in_order(out, fields.into_iter().filter(|(_, value)| !matches!(value, Json::Null)));
+    });
 }
 
 fn measurements(state: &State) -> Json<'static> {
@@ -109,31 +108,25 @@ fn measurements(state: &State) -> Json<'static> {
         let ((value, verdict), (min, max)) = (evidence.corrected(state.laws(), last), range.unzip());
         let (tally, (lower, upper)) = (assessment.tally(index), evidence.limits_of(last));
         let stated = evidence.statements.get(last.fields);
-        let summary = pairs! {
-            "count": tally.counts.counting,
-            "failing": tally.failing,
-            "fields": stated,
-            "id": last.position.id,
-            "incomplete": true,
-            "lower": lower,
-            "max": max,
-            "min": min,
-            "result": examiner.result(last),
-            "sample": evidence.label(last.sample),
-            "unit": evidence.label(last.unit),
-            "upper": upper,
-            "value": value,
-            "verdict": verdict,
-        };
-        let is_in_laws_1 = |key| !["failing", "lower", "result", "sample", "upper"].contains(&key);
+        let is_later = state.laws() > Laws::One;
         Json::from(name).write(out);
         out.push(b':');
-        let is_shown = |key| match key {
-            "incomplete" => incomplete.contains(name),
-            "fields" => state.laws() >= Laws::Four && !stated.is_empty(),
-            _ => state.laws() > Laws::One || is_in_laws_1(key),
-        };
-        write_in_order(out, summary.into_iter().filter(|(key, _)| is_shown(*key)));
+        write_object!(out, sparse: false, {
+            "count": tally.counts.counting,
+            "failing" if (is_later): tally.failing,
+            "fields" if (state.laws() >= Laws::Four && !stated.is_empty()): stated,
+            "id": last.position.id,
+            "incomplete" if (incomplete.contains(name)): true,
+            "lower" if (is_later): lower,
+            "max": max,
+            "min": min,
+            "result" if (is_later): examiner.result(last),
+            "sample" if (is_later): evidence.label(last.sample),
+            "unit": evidence.label(last.unit),
+            "upper" if (is_later): upper,
+            "value": value,
+            "verdict": verdict,
+        });
     })
 }
 

@@ -1,4 +1,4 @@
-use super::json::{Fields, Json, fields, list, sparse};
+use super::json::{Fields, Json, fields, list, sparse, write_object};
 use crate::Laws;
 use crate::state::order_of;
 use std::cmp::Reverse;
@@ -49,8 +49,7 @@ pub fn trail_after(lane: &Lane, after: Option<Position>) -> impl Iterator<Item =
 fn lines_of(held: &LaneRun, after: Option<Position>) -> impl Iterator<Item = (Position, Vec<u8>)> {
     let entries = new_entries(held).skip_while(move |(position, ..)| Some(*position) <= after);
     entries.map(|(position, previous, entry)| {
-        let mut out = Vec::with_capacity(512);
-        line(&held.run, position, previous, &entry).write(&mut out);
+        let mut out = line(&held.run, position, previous, &entry);
         out.push(b'\n');
         (position, out)
     })
@@ -63,69 +62,97 @@ pub(super) fn new_entries(held: &LaneRun) -> impl Iterator<Item = (Position, Opt
     entries.skip(held.held as usize)
 }
 
-pub(super) fn line<'a>(run: &'a Run, position: Position, previous: Option<EntryId>, entry: &'a Entry<'a>) -> Json<'a> {
-    let submission =
-        matches!(entry, Entry::Receipt(_)).then(|| order_of(run).expect("a receipt is in an order's run").0);
-    let mut line = match (entry, &submission) {
-        (Entry::Patch(patch), _) => patch_fields(patch, run.schema()),
-        (Entry::Submission(submission), _) => submission_fields(run.part(), submission),
-        (Entry::Receipt(receipt), Some(submission)) => receipt_fields(run, submission, receipt),
-        _ => fields! { "kind": "join" },
+pub(super) fn line(run: &Run, position: Position, previous: Option<EntryId>, entry: &Entry<'_>) -> Vec<u8> {
+    let place = Place {
+        run,
+        position,
+        parents: previous.map_or_else(|| list(run.parents().iter().map(|parent| parent.id)), |id| list([id])),
+        seen: Some(&run.header().seen).filter(|seen| previous.is_none() && !seen.is_empty()).into(),
     };
-    line.extend(fields! {
-        "height": position.height,
-        "id": position.id,
-        "parents": previous.map_or_else(|| list(run.parents().iter().map(|parent| parent.id)), |previous| list([previous])),
-        "part": run.part(),
-        "seen": Some(&run.header().seen).filter(|seen| previous.is_none() && !seen.is_empty()),
-        "writer": run.writer(),
-    });
-    sparse(line)
+    let mut out = Vec::with_capacity(512);
+    match entry {
+        Entry::Patch(patch) => place.write_patch(patch, &mut out),
+        Entry::Submission(submission) => place.write(submission_fields(run.part(), submission), &mut out),
+        Entry::Receipt(receipt) => {
+            let submission = order_of(run).expect("a receipt is in an order's run").0;
+            place.write(receipt_fields(run, &submission, receipt), &mut out);
+        }
+        Entry::Join => place.write(fields! { "kind": "join" }, &mut out),
+    }
+    out
 }
 
-fn patch_fields<'a>(patch: &'a Patch<'a>, schema: u64) -> Fields<'a> {
-    let mut line = match &patch.body {
-        Body::Measure(m) => fields! {
-            "characteristic": m.characteristic,
-            "further": m.tie.map(Tie::name),
-            "further_count": Some(m.further_count).filter(|count| *count > 0),
-            "gauge": m.gauge,
-            "lower": m.lower,
-            "sample": m.sample,
-            "tie": m.tie.map(Tie::distance),
-            "unit": m.unit,
-            "upper": m.upper,
-            "value": m.value,
-            "verdict": m.verdict,
-        },
-        Body::Flag(f) => {
-            fields! { "characteristic": f.characteristic, "code": f.code, "ref": f.reference, "severity": f.severity, "text": f.text }
+/// What every line says of where its entry is.
+struct Place<'a> {
+    run: &'a Run,
+    position: Position,
+    parents: Json<'a>,
+    seen: Json<'a>,
+}
+
+impl<'a> Place<'a> {
+    fn write(self, mut line: Fields<'a>, out: &mut Vec<u8>) {
+        line.extend(fields! {
+            "height": self.position.height,
+            "id": self.position.id,
+            "parents": self.parents,
+            "part": self.run.part(),
+            "seen": self.seen,
+            "writer": self.run.writer(),
+        });
+        sparse(line).write(out);
+    }
+
+    fn write_patch(self, patch: &Patch<'_>, out: &mut Vec<u8>) {
+        /// A value that only these kinds of patch have.
+        macro_rules! of {
+            ($($kind:pat => $value:expr),+) => {
+                match &patch.body {
+                    $($kind => Json::from($value),)+
+                    _ => Json::Null,
+                }
+            };
         }
-        Body::Note { text, .. } => fields! { "text": *text },
-        Body::Tag { tag } => fields! { "tag": *tag },
-        Body::Untag { tag, adds } => fields! { "adds": adds, "tag": *tag },
-        Body::Count { counter, delta } => fields! { "counter": *counter, "delta": *delta },
-        Body::Correct(c) => fields! {
-            "number": Some(c.number).filter(|number| *number > 0),
-            "target": c.target,
-            "text": c.text,
-            "value": c.value,
-            "verdict": c.verdict,
-        },
-    };
-    let attachment = patch.body.attachment();
-    let attachment = attachment
-        .map(|a| fields! { "length": a.length_bytes, "name": a.name, "photo": a.photo, "type": a.media_type });
-    line.extend(fields! {
-        "at": patch.at,
-        "attachment": attachment,
-        "by": patch.by,
-        "fields": patch.fields,
-        "kind": patch.body.kind(),
-        "schema": Some(schema).filter(|schema| *schema > 1),
-        "source": patch.source,
-    });
-    line
+        let attachment = patch.body.attachment();
+        let attachment = attachment
+            .map(|a| fields! { "length": a.length_bytes, "name": a.name, "photo": a.photo, "type": a.media_type });
+        write_object!(out, sparse: true, {
+            "adds": of!(Body::Untag { adds, .. } => adds),
+            "at": patch.at,
+            "attachment": attachment,
+            "by": patch.by,
+            "characteristic": of!(Body::Measure(m) => m.characteristic, Body::Flag(f) => f.characteristic),
+            "code": of!(Body::Flag(f) => f.code),
+            "counter": of!(Body::Count { counter, .. } => *counter),
+            "delta": of!(Body::Count { delta, .. } => *delta),
+            "fields": patch.fields,
+            "further": of!(Body::Measure(m) => m.tie.map(Tie::name)),
+            "further_count": of!(Body::Measure(m) => Some(m.further_count).filter(|count| *count > 0)),
+            "gauge": of!(Body::Measure(m) => m.gauge),
+            "height": self.position.height,
+            "id": self.position.id,
+            "kind": patch.body.kind(),
+            "lower": of!(Body::Measure(m) => m.lower),
+            "number": of!(Body::Correct(c) => Some(c.number).filter(|number| *number > 0)),
+            "parents": self.parents,
+            "part": self.run.part(),
+            "ref": of!(Body::Flag(f) => f.reference),
+            "sample": of!(Body::Measure(m) => m.sample),
+            "schema": Some(self.run.schema()).filter(|schema| *schema > 1),
+            "seen": self.seen,
+            "severity": of!(Body::Flag(f) => f.severity),
+            "source": patch.source,
+            "tag": of!(Body::Tag { tag } | Body::Untag { tag, .. } => *tag),
+            "target": of!(Body::Correct(c) => c.target),
+            "text": of!(Body::Flag(f) => f.text, Body::Note { text, .. } => *text, Body::Correct(c) => c.text),
+            "tie": of!(Body::Measure(m) => m.tie.map(Tie::distance)),
+            "unit": of!(Body::Measure(m) => m.unit),
+            "upper": of!(Body::Measure(m) => m.upper),
+            "value": of!(Body::Measure(m) => m.value, Body::Correct(c) => c.value),
+            "verdict": of!(Body::Measure(m) => m.verdict, Body::Correct(c) => c.verdict),
+            "writer": self.run.writer(),
+        });
+    }
 }
 
 fn submission_fields<'a>(lane: &'a str, submission: &'a Submission) -> Fields<'a> {

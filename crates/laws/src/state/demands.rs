@@ -36,10 +36,13 @@ pub(super) struct Shortfall<'a> {
 }
 
 impl Revision {
-    fn demand(&self, characteristic: &str, field: &str) -> Option<&str> {
-        let of_line = self.plan.get(characteristic).and_then(|line| line.demands.get(field));
-        let demanded = of_line.or_else(|| self.plan.demands().get(field));
-        demanded.or((field == REVISION).then_some(&self.name)).map(str::trim_ascii)
+    /// What it demands of each field, for a value of this characteristic.
+    fn demands<'a>(&'a self, characteristic: &str) -> impl Fn(&str) -> Option<&'a str> + use<'a> {
+        let line = self.plan.has_demanding_lines().then(|| self.plan.get(characteristic)).flatten();
+        move |field| {
+            let demanded = line.and_then(|line| line.demands.get(field)).or_else(|| self.plan.demands().get(field));
+            demanded.or((field == REVISION).then_some(&self.name)).map(str::trim_ascii)
+        }
     }
 
     /// Of a value of `characteristic` that has `fields`.
@@ -48,8 +51,9 @@ impl Revision {
         characteristic: &'a str,
         fields: FieldsRef<'a>,
     ) -> impl Iterator<Item = Mismatch<'a>> {
+        let demand = self.demands(characteristic);
         fields.iter().filter_map(move |(field, stated)| {
-            let (stated, demanded) = (stated.trim_ascii(), self.demand(characteristic, field)?);
+            let (stated, demanded) = (stated.trim_ascii(), demand(field)?);
             (stated != demanded).then_some(Mismatch { characteristic, field, stated, demanded })
         })
     }
@@ -86,7 +90,7 @@ impl State {
         let revisions = revisions.iter().filter(|_| self.laws() >= Laws::Four);
         for revision in revisions.filter_map(|id| self.decisions.revisions.get(id)) {
             for (index, mut texts) in evidence.statements.by_characteristic() {
-                let demand = |field| revision.demand(evidence.name(index), field);
+                let demand = revision.demands(evidence.name(index));
                 let may_miss = texts.any(|(field, text)| demand(field).is_some_and(|demanded| text != Some(demanded)));
                 found.extend((may_miss && self.lacks_a_match(revision, index)).then_some((revision, index)));
             }

@@ -20,7 +20,7 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Body, Entry, Measure, Outcome, Plan, Sketch};
+use twinlaw_history::entry::{Body, Entry, FieldsRef, Measure, Outcome, Plan, Sketch};
 use twinlaw_history::{EffectId, Run};
 
 /// A lane with more revisions is folded in full, which is kept up through each further one.
@@ -41,6 +41,7 @@ struct Mesh<'a> {
     seen: &'a [EffectId],
     /// The characteristics with a rework that it may answer, ascending.
     reworked: Vec<&'a [u8]>,
+    has_demanding_lines: bool,
 }
 
 impl Mesh<'_> {
@@ -50,8 +51,11 @@ impl Mesh<'_> {
         !gauge.is_some_and(|gauge| self.decisions.voids(&String::from_utf8_lossy(gauge), self.seen, measure.at()))
     }
 
-    /// A release may name any revision.
-    fn is_matched_by(&self, measure: &Sketch<'_>) -> bool {
+    /// A release may name any revision. An earlier value has matched with the fields `matched`.
+    fn is_matched_by(&self, measure: &Sketch<'_>, matched: Option<&FieldsRef<'_>>) -> bool {
+        if !self.has_demanding_lines && matched == Some(&measure.fields) {
+            return true;
+        }
         let characteristic = String::from_utf8_lossy(measure.characteristic);
         self.decisions.revisions.values().all(|revision| revision.is_matched_by(&characteristic, measure.fields))
     }
@@ -89,7 +93,7 @@ impl Passed {
 
     /// Whether a measurement has a value that the plans pass, counts, and answers no rework. It is then marked.
     #[inline]
-    fn takes(&mut self, measure: &Sketch<'_>, mesh: &Mesh<'_>) -> bool {
+    fn takes(&mut self, measure: &Sketch<'_>, mesh: &Mesh<'_>, matched: Option<&FieldsRef<'_>>) -> bool {
         let Mesh { places, reworked, .. } = mesh;
         if measure.value.is_none()
             || measure.is_tied
@@ -109,7 +113,7 @@ impl Passed {
         if shipped.any(|line| breaks(mesh.decisions.laws, line, measure.value, measure.unit)) {
             return false;
         }
-        if !measure.fields.is_empty() && !mesh.is_matched_by(measure) {
+        if !measure.fields.is_empty() && !mesh.is_matched_by(measure, matched) {
             return false;
         }
         let mut met = None;
@@ -225,6 +229,7 @@ impl Sifted {
             decisions,
             seen,
             reworked: ascending(reworked).collect(),
+            has_demanding_lines: decisions.revisions.values().any(|it| it.plan.has_demanding_lines()),
         };
         let (mut kept, mut positions, mut r) = (Vec::new(), run.positions(), Reader::new(run.entry_bytes()));
         let mut stated = Vec::new();
@@ -237,7 +242,7 @@ impl Sifted {
                 return None;
             }
             if let Some(measure) = sketch
-                && (index < range.start || passed.takes(&measure, &mesh))
+                && (index < range.start || passed.takes(&measure, &mesh, stated.last()))
             {
                 if !measure.fields.is_empty() && index >= range.start && stated.last() != Some(&measure.fields) {
                     stated.push(measure.fields);

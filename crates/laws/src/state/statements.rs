@@ -10,6 +10,7 @@ type Texts = IndexMap<Box<str>, Option<Box<str>>>;
 pub(crate) struct Statements {
     sets: IndexSet<Fields>,
     /// By characteristic, with the set that was noted last. It shows at once that no measurement can miss a demand.
+    /// Most have only one set, and then no texts apart from that.
     texts: IndexMap<u32, (u32, Texts)>,
     size_bytes: usize,
 }
@@ -29,11 +30,13 @@ impl Statements {
 
     /// Takes in the set of a measurement.
     pub fn note(&mut self, characteristic: u32, set: u32) {
-        let (last, texts) = self.texts.entry(characteristic).or_insert_with(|| (NONE, Texts::default()));
-        if std::mem::replace(last, set) == set {
+        let (last, texts) = self.texts.entry(characteristic).or_insert_with(|| (set, Texts::default()));
+        let earlier = std::mem::replace(last, set);
+        if earlier == set {
             return;
         }
-        for (name, text) in self.sets[set as usize].iter() {
+        let new_sets = texts.is_empty().then_some(earlier).into_iter().chain([set]);
+        for (name, text) in new_sets.flat_map(|set| self.sets[set as usize].iter()) {
             match texts.get_mut(name) {
                 Some(known) => _ = known.take_if(|known| **known != *text.trim_ascii()),
                 None => {
@@ -59,12 +62,14 @@ impl Statements {
 
     /// Each characteristic whose measurements state fields. With it come their names, each with its text if it has only one.
     pub fn by_characteristic(&self) -> impl Iterator<Item = (u32, impl Iterator<Item = (&str, Option<&str>)>)> {
-        self.texts
-            .iter()
-            .map(|(index, (_, texts))| (*index, texts.iter().map(|(name, text)| (&**name, text.as_deref()))))
+        self.texts.iter().map(|(index, (last, texts))| {
+            let only = if texts.is_empty() { self.get(*last) } else { FieldsRef::default() };
+            let of_only = only.iter().map(|(name, text)| (name, Some(text.trim_ascii())));
+            (*index, of_only.chain(texts.iter().map(|(name, text)| (&**name, text.as_deref()))))
+        })
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.size_bytes
+        self.size_bytes + self.texts.capacity() * size_of::<(u64, u64, Texts)>()
     }
 }

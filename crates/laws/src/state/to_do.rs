@@ -33,6 +33,11 @@ impl State {
         ascending(self.decisions.revisions.groups().flatten().map(|(_, revision)| &*revision.name))
     }
 
+    /// A field of a characteristic's line, in the first plan in force that has it.
+    pub fn field_of_line(&self, characteristic: &str, field: &str) -> Option<&str> {
+        self.decisions.revisions.groups().flatten().find_map(|(_, it)| it.plan.get(characteristic)?.fields.get(field))
+    }
+
     /// Each characteristic and sample once, ascending. A scrapped part has none.
     pub fn to_do(&self) -> Vec<ToDo> {
         if self.is_scrapped() {

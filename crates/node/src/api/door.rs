@@ -6,7 +6,7 @@
 //! the plant has room, and the oldest go in slowly all the time, so that a patient client always gets through.
 //!
 //! A hold or a read must not wait behind orders that will only be refused. So a connection goes in at once if its first bytes show
-//! one, for as long as those are no flood themselves.
+//! one, for as long as those are no flood themselves. In a flood of holds alone none goes ahead, since it would pass only holds.
 
 use crate::listener;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -32,13 +32,23 @@ const CREDIT: Duration = Duration::from_millis(100);
 /// How many of the newest are looked at in one go, and how much of each.
 const PEEKED_MAX: usize = 512;
 const PEEKED_BYTES: usize = 2 << 10;
+/// Each other order that waits lets this many holds go ahead, and so many such passes can be saved.
+const PASSES_PER_ORDER: u32 = 4;
+const PASSES_MAX: u32 = 256;
 
 type Connection<S> = (S, SocketAddr, OwnedSemaphorePermit);
 
 struct Waiting {
     connection: Connection<std::net::TcpStream>,
-    /// Enough has come to tell that it is no hold or read.
-    is_ordinary: bool,
+    /// None until enough has come to tell.
+    kind: Option<Kind>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Read,
+    Hold,
+    Other,
 }
 
 /// Gives a turn after each gap.
@@ -67,6 +77,7 @@ pub(crate) struct Door<'a> {
     is_behind: bool,
     oldest: Turns,
     pressing: Turns,
+    passes: u32,
 }
 
 fn has_hung_up(socket: &std::net::TcpStream) -> bool {
@@ -77,32 +88,29 @@ fn has_hung_up(socket: &std::net::TcpStream) -> bool {
     poll(&mut [PollFd::new(socket, closed)], Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
-/// Whether a request that begins so looks like a read or a hold, or none if it is too soon to tell. Nothing shows through TLS.
-fn is_pressing(start: &[u8]) -> Option<bool> {
+/// What a request that begins so looks like, or none if it is too soon to tell. Nothing shows through TLS.
+fn kind_of(start: &[u8]) -> Option<Kind> {
     // A lift has this word as a key.
     let has_hold = || start.windows(7).any(|word| word.starts_with(b"\"hold\"") && !word.ends_with(b":"));
-    let is_pressing = start.starts_with(b"GET ") || (start.starts_with(b"POST /v1/orders ") && has_hold());
-    (is_pressing || !(start.is_empty() || start.ends_with(b"\r\n"))).then_some(is_pressing)
+    match start {
+        _ if start.starts_with(b"GET ") => Some(Kind::Read),
+        _ if start.starts_with(b"POST /v1/orders ") && has_hold() => Some(Kind::Hold),
+        [] | [.., b'\r', b'\n'] => None,
+        _ => Some(Kind::Other),
+    }
 }
 
-impl Waiting {
-    fn is_pressing(&mut self) -> bool {
-        if self.is_ordinary {
-            return false;
-        }
-        let mut start = [0; PEEKED_BYTES];
-        let peeked = recv(&self.connection.0, &mut start, RecvFlags::PEEK | RecvFlags::DONTWAIT);
-        let found = is_pressing(&start[..peeked.map_or(0, |(size_bytes, _)| size_bytes)]);
-        self.is_ordinary = found == Some(false);
-        found == Some(true)
-    }
+fn peek(socket: &std::net::TcpStream) -> Option<Kind> {
+    let mut start = [0; PEEKED_BYTES];
+    let peeked = recv(socket, &mut start, RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    kind_of(&start[..peeked.map_or(0, |(size_bytes, _)| size_bytes)])
 }
 
 impl<'a> Door<'a> {
     pub fn new(listener: &'a TcpListener, slots: &'a Arc<Semaphore>) -> Self {
         let (waiting, called, [oldest, pressing]) =
             (VecDeque::new(), VecDeque::new(), [(); 2].map(|()| Turns { next: Instant::now() }));
-        Door { listener, slots, waiting, called, admitted: 0, is_behind: false, oldest, pressing }
+        Door { listener, slots, waiting, called, admitted: 0, is_behind: false, oldest, pressing, passes: PASSES_MAX }
     }
 
     /// `is_swamped` says whether the plant has more orders than it can serve.
@@ -132,10 +140,23 @@ impl<'a> Door<'a> {
         }
     }
 
+    fn may_go_ahead(&mut self, place: usize) -> bool {
+        let waiting = &mut self.waiting[place];
+        if waiting.kind.is_none() {
+            waiting.kind = peek(&waiting.connection.0);
+            if waiting.kind == Some(Kind::Other) {
+                self.passes = PASSES_MAX.min(self.passes + PASSES_PER_ORDER);
+            }
+        }
+        let has_pass = waiting.kind == Some(Kind::Hold) && self.passes > 0;
+        self.passes -= u32::from(has_pass);
+        has_pass || waiting.kind == Some(Kind::Read)
+    }
+
     fn call(&mut self, has_room: bool) {
         let is_there = |waiting: &Waiting| !has_hung_up(&waiting.connection.0);
         for place in (0..self.waiting.len()).rev().take(if has_room { 0 } else { PEEKED_MAX }) {
-            if self.pressing.has_one() && self.waiting[place].is_pressing() {
+            if self.pressing.has_one() && self.may_go_ahead(place) {
                 self.pressing.take(PRESSING_GAP);
                 self.called.extend(self.waiting.remove(place));
             }
@@ -157,7 +178,7 @@ impl<'a> Door<'a> {
         while let Ok(slot) = self.slots.clone().try_acquire_owned()
             && let Ok((socket, remote)) = listener.accept()
         {
-            self.waiting.push_back(Waiting { connection: (socket, remote, slot), is_ordinary: false });
+            self.waiting.push_back(Waiting { connection: (socket, remote, slot), kind: None });
         }
     }
 }
@@ -206,5 +227,22 @@ mod tests {
         clients[1].write_all(br#"{"steps":[{"kind":"hold"}]}"#).unwrap();
         assert_eq!(next().await, clients[1].local_addr().unwrap());
         assert_eq!(door.waiting.len(), 3);
+    }
+
+    #[tokio::test]
+    async fn in_a_flood_of_holds_alone_none_goes_ahead() {
+        let (listener, slots) = (listener::bind(([127, 0, 0, 1], 0).into()).unwrap(), Arc::new(Semaphore::new(100)));
+        let mut door = Door::new(&listener, &slots);
+        door.passes = 1;
+        let mut went_ahead = Vec::new();
+        for kind in ["hold", "hold", "lift", "hold"] {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(format!("POST /v1/orders HTTP/1.1\r\n\r\n{{\"kind\":\"{kind}\"}}").as_bytes()).unwrap();
+            let (socket, remote, slot) = listener::accept(&listener, &slots).await;
+            socket.peek(&mut [0]).await.unwrap();
+            door.waiting.push_front(Waiting { connection: (socket.into_std().unwrap(), remote, slot), kind: None });
+            went_ahead.push(door.may_go_ahead(0));
+        }
+        assert_eq!(went_ahead, [true, false, false, true]);
     }
 }

@@ -52,4 +52,4 @@ pub const GRAPH_PAGE_DEFAULT: usize = 100;
 pub const TRAIL_PIECE_BYTES: usize = 1 << 20;
 /// Tables that are being sent, and the most threads that they share.
 pub const TABLES: usize = 4;
-pub const TABLE_THREADS: usize = 8;
+pub const TABLE_THREADS: usize = 16;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
-use twinlaw_runtime::{Code, Runtime, Survey, Surveyed, yielding};
+use twinlaw_runtime::{Code, Runtime, Survey, Surveyed};
 use twinlaw_tables::{Encoded, File, Format, Group, Rows, Table};
 
 /// A step is given lanes with about this many entries, and stops at twice as many.
@@ -17,8 +17,8 @@ const STEP_PARTS_MAX: usize = 1_024;
 
 /// What all tables share.
 pub(super) struct Tables {
-    pool: Pool,
-    threads: usize,
+    pub pool: Pool,
+    pub threads: usize,
     slots: Arc<Semaphore>,
 }
 
@@ -87,7 +87,9 @@ impl Making {
             if self.group.is_full() || (self.next.is_none() && self.steps.is_empty()) {
                 let file = self.file.as_ref().expect("it ends after the last step");
                 let (api, encode) = (self.api.clone(), file.encoding(std::mem::take(&mut self.group)));
-                self.encoding.push_back(spawn(async move { api.tables.pool.run(|_| Ok(yielding(encode))).await }));
+                let survey = self.survey.clone();
+                let encode = move |runtime: &Runtime| Ok(runtime.replica().work_for(&survey, encode));
+                self.encoding.push_back(spawn(async move { api.tables.pool.run(encode).await }));
             }
         }
         let Some(task) = self.encoding.pop_front() else { return Ok(self.file.take().map(File::finish)) };

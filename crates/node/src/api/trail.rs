@@ -68,8 +68,8 @@ impl Begun {
             let api = api.clone();
             async move {
                 let Some((lines, limit)) = rest else { return Ok::<_, Error>(None) };
-                let piece =
-                    api.reads.run(move |_| Ok(Piece::of(lines, limit))).await.map_err(|Problem(error)| error)?;
+                let piece = api.reads.run(move |runtime| Ok(runtime.read(|| Piece::of(lines, limit))));
+                let piece = piece.await.map_err(|Problem(error)| error)?;
                 Ok(Some((piece.bytes, piece.rest)))
             }
         });

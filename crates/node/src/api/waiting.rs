@@ -1,11 +1,11 @@
 //! Requests that wait for history to arrive.
 //!
-//! While any request waits, one thread looks at all of them as soon as something is committed to a part that one
-//! waits for. With many waiters it rests between looks, so that its cost does not grow with the rate of commits.
+//! While any request waits, one thread looks at those whose part has had a commit. After looking at many it rests, so that
+//! its cost does not grow with the rate of commits.
 
 use super::limits::{WAIT_MS, WAITING_REQUESTS};
 use super::problem::{Answer, Problem};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Condvar, Mutex};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,10 +18,11 @@ const REST_FOR_EACH_WAITER: Duration = Duration::from_micros(20);
 /// A shorter rest would cost more in waking than it saves.
 const REST_MIN: Duration = Duration::from_millis(1);
 const REST_MAX: Duration = Duration::from_millis(50);
-/// With no commit for this long, the thread looks anyway, to drop those who gave up.
+/// The thread looks at all waiters this often, whatever has been committed.
 const IDLE_MAX: Duration = Duration::from_secs(1);
 
 struct Waiter {
+    part: Option<String>,
     arrived: Box<dyn FnMut(&Replica) -> bool + Send>,
     wake: oneshot::Sender<()>,
 }
@@ -35,6 +36,21 @@ struct News {
     /// How many requests wait for each part, and how many for any.
     by_part: HashMap<String, usize>,
     for_any: usize,
+    moved: Moved,
+}
+
+/// What has had a commit since the last look.
+#[derive(Default)]
+struct Moved {
+    /// Only those that are waited for.
+    parts: HashSet<String>,
+    is_anything: bool,
+}
+
+impl Moved {
+    fn concerns(&self, part: Option<&str>) -> bool {
+        self.is_anything || part.is_none_or(|part| self.parts.contains(part))
+    }
 }
 
 impl News {
@@ -46,8 +62,20 @@ impl News {
         }
     }
 
-    fn is_concerned_by(&self, readable: &Readable) -> bool {
-        self.for_any > 0 || (!self.by_part.is_empty() && readable.has_part(|part| self.by_part.contains_key(part)))
+    /// True if any request may have waited for it.
+    fn note(&mut self, readable: &Readable) -> bool {
+        let mut is_concerned = self.for_any > 0;
+        match readable {
+            _ if self.by_part.is_empty() => {}
+            Readable::Anything => (self.moved.is_anything, is_concerned) = (true, true),
+            Readable::Suffixes(suffixes) => {
+                for part in suffixes.iter().flat_map(|it| it.parts()).filter(|it| self.by_part.contains_key(*it)) {
+                    self.moved.parts.insert(part.to_owned());
+                    is_concerned = true;
+                }
+            }
+        }
+        is_concerned
     }
 }
 
@@ -97,7 +125,7 @@ impl Waiting {
         });
         let watched = waiting.clone();
         runtime.on_commit(Box::new(move |readable| {
-            let is_concerned = watched.news.lock().is_concerned_by(readable);
+            let is_concerned = watched.news.lock().note(readable);
             if is_concerned {
                 watched.ask_for_a_look();
             }
@@ -118,7 +146,7 @@ impl Waiting {
         let (wake, woken) = oneshot::channel();
         let had_thread = {
             let mut news = self.news.lock();
-            news.newcomers.push(Waiter { arrived: Box::new(arrived), wake });
+            news.newcomers.push(Waiter { part: part.map(str::to_owned), arrived: Box::new(arrived), wake });
             std::mem::replace(&mut news.has_thread, true)
         };
         // The commit may have come between the caller's own look and now.
@@ -151,7 +179,7 @@ impl Waiting {
 
     /// Runs until nobody waits.
     fn watch(&self) {
-        let mut waiters = Vec::new();
+        let (mut waiters, mut swept_at) = (Vec::<Waiter>::new(), Instant::now());
         loop {
             let mut news = self.news.lock();
             if self.stopped.initialized() || (waiters.is_empty() && news.newcomers.is_empty()) {
@@ -160,11 +188,16 @@ impl Waiting {
             }
             self.look.wait_while_for(&mut news, |news| !news.worth_a_look, IDLE_MAX);
             news.worth_a_look = false;
-            waiters.append(&mut news.newcomers);
+            let (mut due, mut moved) = (std::mem::take(&mut news.newcomers), std::mem::take(&mut news.moved));
             drop(news);
+            if swept_at.elapsed() >= IDLE_MAX {
+                (moved.is_anything, swept_at) = (true, Instant::now());
+            }
+            due.extend(waiters.extract_if(.., |it| it.wake.is_closed() || moved.concerns(it.part.as_deref())));
             // Dropping a waiter wakes its request.
-            waiters.retain_mut(|waiter: &mut Waiter| !waiter.wake.is_closed() && !(waiter.arrived)(&self.replica));
-            let rest = REST_FOR_EACH_WAITER * waiters.len() as u32;
+            due.retain_mut(|waiter| !waiter.wake.is_closed() && !(waiter.arrived)(&self.replica));
+            let rest = REST_FOR_EACH_WAITER * due.len() as u32;
+            waiters.append(&mut due);
             if rest >= REST_MIN {
                 std::thread::sleep(rest.min(REST_MAX));
             }
@@ -191,9 +224,12 @@ mod tests {
         let tick = Readable::Suffixes(vec![plant.tick(input).unwrap().tick.unwrap().suffix]);
 
         let news = Mutex::new(News::default());
-        let concerned = || [&tick, &Readable::Anything].map(|readable| news.lock().is_concerned_by(readable));
+        let concerned = || [&tick, &Readable::Anything].map(|readable| news.lock().note(readable));
         assert_eq!(concerned(), [false, false]);
-        let _other = Interest::new(&news, Some("Q"));
+        let (_other, own) = (Interest::new(&news, Some("Q")), Interest::new(&news, Some("P")));
+        news.lock().note(&tick);
+        assert_eq!([Some("P"), Some("Q"), None].map(|part| news.lock().moved.concerns(part)), [true, false, true]);
+        drop(own);
         for part in [Some("P"), None] {
             assert_eq!(concerned(), [false, true]);
             let (first, _second) = (Interest::new(&news, part), Interest::new(&news, part));

@@ -35,7 +35,7 @@ impl Pool {
         loop {
             let attempt = move |runtime: &Runtime| {
                 let floor = || runtime.replica().store().snapshot().floor_position();
-                let (before, tried) = (floor(), noting(|| work(runtime)));
+                let (before, tried) = (floor(), runtime.read(|| noting(|| work(runtime))));
                 if tried.0.as_ref().is_err_and(|Problem(error)| error.is_below_floor()) {
                     runtime.replica().await_rise();
                 }

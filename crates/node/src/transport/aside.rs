@@ -13,7 +13,10 @@ const NICENESS: i32 = 5;
 static THREAD: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     #[cfg(target_os = "linux")]
-    builder.on_thread_start(|| _ = rustix::process::nice(NICENESS));
+    builder.on_thread_start(|| {
+        twinlaw_runtime::Slice::Long.take();
+        let _ = rustix::process::nice(NICENESS);
+    });
     builder.worker_threads(1).thread_name("handshakes").build().expect("the system has room for a thread")
 });
 

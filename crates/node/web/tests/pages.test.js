@@ -430,7 +430,7 @@ test("the fleet's page shows trouble as it comes", async (/** @type {TestContext
       JSON.stringify(await porto.call("GET", "writers")).includes("at_ms"),
     );
     await page.reload();
-    await hasRow(page, "Tablets not heard from", "orphan", "no witness");
+    await hasRow(page, "Tablets not heard from", "orphan", "no delivery");
     assert.equal(await card(page, "Tablets not heard from").getByText("twin").count(), 0);
     await page.getByLabel("Silent for at least").selectOption("0");
     await hasRow(page, "Tablets not heard from", "twin", "porto");

@@ -2,7 +2,7 @@
 
 use super::queue::{Submitted, Ticket};
 use super::{Core, Reply};
-use crate::{Code, Error, Replica, Result};
+use crate::{Code, Error, Replica, Result, WaitingOrder};
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use twinlaw_archive::{Cold, Pins};
@@ -11,6 +11,8 @@ use twinlaw_store::LogPosition;
 
 /// How often waiting orders are searched for those that a hold is behind.
 const LOOK_MS: u64 = 20;
+/// A hold that does without the archive still fails with its tick, if a cache lets go of a block that another order needs.
+const UNSIGHTED_TRIES_MAX: u32 = 20;
 
 pub(super) struct Awaited {
     /// What the exchange has fetched or read for the core.
@@ -71,9 +73,15 @@ impl Core {
         self.exchange.read(class, move || work(&replica), then);
     }
 
+    pub(super) fn fetch_for_order(&mut self, order: &WaitingOrder) {
+        if self.exchange.floor_position() > LogPosition(0) {
+            self.exchange.fetch_for_order(order.order().parts().filter(|part| !self.replica.is_folded(part)));
+        }
+    }
+
     /// Parks an order until these blocks are at hand. A hold that has waited for a moment is written without them.
     pub(super) fn await_archive(&mut self, submitted: Submitted, cold: Cold) {
-        let can_do_without = submitted.order.is_plain_hold() && !submitted.order.is_unsighted;
+        let can_do_without = submitted.order.is_plain_hold() && submitted.order.unsighted_tries < UNSIGHTED_TRIES_MAX;
         let (now_ms, slow_ms) = (self.now.steady_ms, self.config.tuning.archive_slow_ms);
         // Blocks may keep coming, from a slow archive or for a part that is in thousands of eras.
         let until_ms = (submitted.since_ms + 2 * slow_ms).max(now_ms + slow_ms / 2);
@@ -96,7 +104,7 @@ impl Core {
         let Some(mut submitted) = self.cold.orders.remove(&ticket).and_then(|_| queue.unpark(ticket)) else { return };
         match fetched {
             Ok(Some(pins)) => submitted.pins.add(&pins),
-            Ok(None) => submitted.order.is_unsighted = true,
+            Ok(None) => submitted.order.unsighted_tries += 1,
             Err(error) => return submitted.answer(Err(error)),
         }
         // Its lanes have yet to be loaded, and it has waited for company once already.

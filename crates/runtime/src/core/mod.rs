@@ -78,16 +78,6 @@ pub enum Readable {
     Anything,
 }
 
-impl Readable {
-    /// Whether it may be in a part that passes `test`.
-    pub fn has_part(&self, test: impl FnMut(&str) -> bool) -> bool {
-        match self {
-            Readable::Suffixes(suffixes) => suffixes.iter().flat_map(|suffix| suffix.parts()).any(test),
-            Readable::Anything => true,
-        }
-    }
-}
-
 pub struct Core {
     replica: Arc<Replica>,
     config: Config,
@@ -182,6 +172,7 @@ impl Core {
         match checked.and_then(|()| self.check_room(&order)) {
             Ok(()) => {
                 self.eras.iter_mut().for_each(|eras| eras.on_order());
+                self.fetch_for_order(&order);
                 match order.needs_touch() {
                     true => self.submit_release(order, reply),
                     false => self.plant.queue.submit(order, Some(reply), self.now.steady_ms),

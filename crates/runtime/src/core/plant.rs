@@ -205,14 +205,19 @@ impl Core {
         self.warm_queue();
         self.sift_joins();
         let plant = &mut self.plant;
-        plant.pressure.observe_keepers(plant.keepers.uncopied(), plant.keepers.lag_ms(now_ms));
+        plant.pressure.observe_keepers(
+            plant.keepers.uncopied(),
+            plant.keepers.lag_ms(now_ms),
+            self.exchange.is_pressed(),
+        );
         plant.pressure.observe_imports(self.exchange.import_lag_ms());
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
         self.exchange.space_shifts(plant.easing.ms_per_mib(now_ms, plant.pressure.is_rising()));
         let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
         let own_work =
             witness_due || plant.joins.has_due() || plant.strangers.is_due() || self.exchange.has_due_witnesses();
-        let has_orders = plant.queue.has_due() || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
+        let put_off = plant.under_way.put_off();
+        let has_orders = plant.queue.has_due(&put_off) || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
         let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
         if wanted {
             plant.gathering.begin(now_ms, self.exchange.tick_wait_ms());
@@ -221,15 +226,19 @@ impl Core {
         if !has_room || plant.is_adopting || plant.gathering.is_loading() {
             return;
         }
+        let is_worth_loading = plant.queue.has_due(&put_off) && plant.queue.moving() >= LOAD_WORTHY_ORDERS;
         if !(plant.under_way.is_empty() || (wanted && plant.under_way.may_start(now_ms))) {
-            return plant.wake_ms = wanted.then_some(now_ms + self.config.tuning.overlap_ms);
+            if is_worth_loading && plant.queue.moving() < TICK_WORTHY_ORDERS && plant.gathering.takes_load(now_ms) {
+                return self.load_ahead();
+            }
+            return plant.wake_ms = wanted.then(|| plant.under_way.look_ms(now_ms, self.config.tuning.overlap_ms));
         }
         if let Some(adoption) = plant.adoptions.pop_front() {
             plant.is_adopting = true;
             return self.commit_adoption(adoption);
         }
         if wanted && !(has_orders && plant.queue.moving() >= TICK_WORTHY_ORDERS) {
-            match plant.gathering.next(now_ms, plant.queue.has_due() && plant.queue.moving() >= LOAD_WORTHY_ORDERS) {
+            match plant.gathering.next(now_ms, is_worth_loading) {
                 Next::WaitUntil(wake_ms) => return plant.wake_ms = Some(wake_ms),
                 Next::Load => return self.load_ahead(),
                 Next::Tick => {}
@@ -253,13 +262,15 @@ impl Core {
             extras.push(Item::Witness(self.history_witness()));
         }
         let plant = &mut self.plant;
-        let baton = plant.under_way.start(self.now.steady_ms + self.config.tuning.overlap_ms);
+        let baton = plant.under_way.start(self.now.steady_ms, self.config.tuning.overlap_ms);
         plant.witnessing += usize::from(has_witnesses);
         let due_ms = plant.gathering.end(self.now.steady_ms);
         let due = std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX);
         due.for_each(|ticket| _ = plant.queue.wake(ticket, self.now.steady_ms));
-        let (mut orders, joins) =
-            (plant.queue.take(TICK_ORDERS_MAX), plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms));
+        let (mut orders, joins) = (
+            plant.queue.take(TICK_ORDERS_MAX, &plant.under_way.put_off()),
+            plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms),
+        );
         for submitted in orders.iter_mut().filter(|submitted| submitted.must_ask_again) {
             (submitted.order.came_ms, submitted.must_ask_again) = (self.now.steady_ms, false);
         }
@@ -282,9 +293,8 @@ impl Core {
             let (warmed, was_slow_disk) = preload(replica, &input, &clock);
             input.warmed.push(Arc::new(warmed));
             let output = replica.append_tick(input).and_then(|(output, appended)| {
-                // No later order may pass one that has yet to go back into the queue.
-                if is_plain && output.answers.iter().all(|answer| matches!(answer, Answer::Decided(_))) {
-                    baton.pass();
+                if is_plain {
+                    baton.pass(&output.put_off);
                 }
                 replica.await_durable(&appended).map(|()| output)
             });
@@ -292,7 +302,7 @@ impl Core {
         };
         self.job(Class::Urgent, tick, |core, (was_slow_disk, baton, output)| {
             core.note_loading(was_slow_disk);
-            core.plant.under_way.end(&baton, (given, output));
+            core.plant.under_way.end(&baton, (given, output), core.now.steady_ms);
             while let Some((given, output)) = core.plant.under_way.take_ended() {
                 core.on_tick(given, output);
             }
@@ -325,7 +335,8 @@ impl Core {
         match output {
             Ok(TickOutput { tick: Some(tick), .. }) => {
                 self.plant.keepers.on_tick(tick.tip, declared, self.now.steady_ms);
-                self.exchange.publish(&tick.suffix, &self.plant.keepers.answering());
+                let by_letter = self.exchange.is_on_a_beat() && self.has_several_sites();
+                self.exchange.publish(&tick.suffix, &self.plant.keepers.answering(by_letter));
             }
             Ok(_) => {}
             Err(error) => {
@@ -369,11 +380,7 @@ impl Core {
                 }
                 Answer::OutOfTouch => self.await_touch(submitted),
                 Answer::Later => self.plant.queue.put_back(submitted, false),
-                Answer::Cold => {
-                    // It has waited for company once already.
-                    self.plant.gathering.cut_short(now_ms);
-                    self.plant.queue.put_back(submitted, true);
-                }
+                Answer::Cold => self.plant.queue.put_back(submitted, true),
                 Answer::Waiting { deferred, .. } if now_ms >= longest_wait(&submitted, &deferred).end => {
                     let what = if deferred.is_empty() { "still spreading" } else { "deferred (see the status)" };
                     let ids: String = deferred.iter().take(NAMED_SUFFIXES_MAX).map(|id| format!(", {id}")).collect();

@@ -5,6 +5,7 @@ use super::pool;
 use crate::{Replica, Upkeep};
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -22,12 +23,18 @@ const BUSY_REST_FACTOR: u32 = 19;
 const FOLDING_ENTRIES_MAX: f64 = 50_000.0;
 
 /// Dropping it ends the thread.
-pub(super) struct Cataloguer(Option<(Sender<()>, JoinHandle<()>)>);
+pub(super) struct Cataloguer {
+    thread: Option<(Sender<()>, JoinHandle<()>)>,
+    is_paused: Arc<AtomicBool>,
+}
 
 impl Cataloguer {
     pub fn start(replica: Arc<Replica>) -> Cataloguer {
         let (running, stopped) = crossbeam_channel::bounded(0);
+        let is_paused = Arc::<AtomicBool>::default();
+        let pauses = is_paused.clone();
         let thread = pool::spawn("catalogue", move || {
+            super::Slice::Long.take();
             pool::lower_priority(NICENESS);
             let entries = || replica.store().snapshot().entries();
             let (mut watched, mut last_rate, mut rest) = ((Instant::now(), entries()), 0.0_f64, PERIOD);
@@ -40,7 +47,7 @@ impl Cataloguer {
                 if span >= PERIOD {
                     (watched, last_rate) = ((started, now), new_rate);
                 }
-                let outcome = match replica.is_ready() {
+                let outcome = match replica.is_ready() && !pauses.load(Relaxed) {
                     false => Ok(Upkeep::Done),
                     true if rate > FOLDING_ENTRIES_MAX => replica.skim_for_catalogue(),
                     true => replica.tend_catalogue(),
@@ -58,13 +65,18 @@ impl Cataloguer {
                 });
             }
         });
-        Cataloguer(Some((running, thread)))
+        Cataloguer { thread: Some((running, thread)), is_paused }
+    }
+
+    /// A flood of shifts or a backlog needs all the time there is.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Relaxed);
     }
 }
 
 impl Drop for Cataloguer {
     fn drop(&mut self) {
-        if let Some((running, thread)) = self.0.take() {
+        if let Some((running, thread)) = self.thread.take() {
             drop(running);
             thread.join().expect("no panic leaves its thread");
         }

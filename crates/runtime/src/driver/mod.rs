@@ -8,7 +8,6 @@ mod load;
 mod observers;
 pub(crate) mod pool;
 mod priority;
-mod strain;
 mod workers;
 
 use crate::core::{Adoption, Config, Core, OrderAnswer, Output, Readable, Reply, Status};
@@ -30,12 +29,16 @@ use twinlaw_store::Spool;
 use workers::Workers;
 
 pub use fuse::{Blown, Fuse};
+pub use priority::Slice;
 
 /// Inputs that are handled before the core acts on them, so that a flood cannot put off a tick.
 const BATCH_INPUTS: usize = 256;
 
 /// The core does nothing that blocks, so a turn that takes this long is stuck.
 const STUCK_TIME: Duration = Duration::from_secs(5);
+
+/// A read waits no longer than this for its turn, since the one before it may be a long one.
+const READ_TURN_TIME: Duration = Duration::from_millis(25);
 
 /// Carries messages between nodes. None of these may block.
 pub trait Network: Send + Sync {
@@ -58,6 +61,7 @@ type Listeners = RwLock<Vec<Listener>>;
 struct Orders {
     inbox: inbox::Inbox,
     is_swamped: AtomicBool,
+    go_before_reads: AtomicBool,
 }
 
 /// When the core's present turn began. None while it sleeps.
@@ -71,6 +75,7 @@ struct Shared {
     links: AtomicU64,
     /// Changes to the work list take turns.
     following: Mutex<()>,
+    reading: Mutex<()>,
     turn: Arc<Turn>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -130,8 +135,7 @@ impl Runtime {
         let for_jobs = sender.clone();
         let thread = pool::spawn("core", move || {
             let inputs = Inputs { sender: for_jobs, core: std::thread::current() };
-            twinlaw_archive::without_waiting(|| driver.run(&receiver, &inputs));
-            drop(cataloguer);
+            twinlaw_archive::without_waiting(|| driver.run(&receiver, &inputs, cataloguer.as_ref()));
         });
         Runtime(Arc::new(Shared {
             replica,
@@ -140,6 +144,7 @@ impl Runtime {
             listeners,
             links: AtomicU64::new(1),
             following: Mutex::default(),
+            reading: Mutex::default(),
             turn,
             thread: Mutex::new(Some(thread)),
         }))
@@ -148,6 +153,12 @@ impl Runtime {
     /// For reads. Its methods block.
     pub fn replica(&self) -> &Arc<Replica> {
         &self.0.replica
+    }
+
+    /// Runs a client's read. In a flood of shifts or a backlog, reads take turns, so that they cannot outnumber the threads of ticks.
+    pub fn read<T>(&self, read: impl FnOnce() -> T) -> T {
+        let _turn = self.0.orders.go_before_reads.load(Relaxed).then(|| self.0.reading.try_lock_for(READ_TURN_TIME));
+        read()
     }
 
     /// After a stop, `call` is dropped, and any reply in it says so.
@@ -364,10 +375,13 @@ struct Driver {
 }
 
 impl Driver {
-    fn run(mut self, receiver: &Receiver<Input>, inputs: &Inputs) {
+    fn run(mut self, receiver: &Receiver<Input>, inputs: &Inputs, cataloguer: Option<&Cataloguer>) {
         let mut workers = Workers::new(self.core.replica().role() == Role::Plant);
         let (mut first, mut observers) = (None, observers::Observers::default());
         let mut load = (self.core.replica().role() == Role::Plant).then(load::Load::new);
+        if self.core.replica().role() == Role::Plant {
+            Slice::Brief.take();
+        }
         loop {
             *self.turn.lock() = Some(Instant::now());
             // Taken before the clock is read, so that no call from after a suspension is handled at a time before it.
@@ -385,11 +399,14 @@ impl Driver {
                 }
             }
             self.orders.inbox.take().into_iter().for_each(|(order, reply)| self.core.order(order, reply));
-            self.core.exchange().set_strained(workers.is_strained());
             let percent = load.as_mut().and_then(load::Load::percent_if_due);
             percent.inspect(|percent| self.core.exchange().set_load_percent(*percent));
             self.core.advance();
             self.orders.is_swamped.store(self.core.is_swamped(), Relaxed);
+            let is_pressed = self.core.exchange().is_pressed();
+            self.orders.go_before_reads.store(is_pressed, Relaxed);
+            workers.set_pressed(is_pressed);
+            cataloguer.inspect(|cataloguer| cataloguer.set_paused(is_pressed));
             let mut messages = Vec::new();
             while let Some(output) = self.core.poll() {
                 match output {

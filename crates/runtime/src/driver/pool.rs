@@ -1,8 +1,8 @@
 //! Threads that serve one queue of jobs. They start when there is work and end when there has been none for a while, so
 //! an idle tablet has none.
 
-use super::priority::Idlers;
 pub(crate) use super::priority::lower_priority;
+use super::priority::{Idlers, Slice};
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -32,7 +32,7 @@ struct Shared {
 pub(super) struct Pool {
     name: String,
     threads_max: usize,
-    niceness: i32,
+    niceness: Option<i32>,
     idlers: Option<Idlers>,
     shared: Arc<Shared>,
     handles: Vec<JoinHandle<()>>,
@@ -49,14 +49,16 @@ pub(super) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHand
     std::thread::Builder::new().name(name.to_owned()).spawn(guarded).expect("the system has room for a thread")
 }
 
-/// Starts a thread that gives way to ticks.
+/// Starts a thread for jobs. Only at a plant does that have a `niceness`.
 pub(super) fn spawn_below(
     name: &str,
-    niceness: i32,
+    niceness: Option<i32>,
     idlers: Option<Idlers>,
     run: impl FnOnce() + Send + 'static,
 ) -> JoinHandle<()> {
     spawn(name, move || {
+        let Some(niceness) = niceness else { return run() };
+        if niceness == 0 { Slice::Short } else { Slice::Long }.take();
         lower_priority(niceness);
         match idlers {
             Some(idlers) => idlers.with_thread(niceness, run),
@@ -66,7 +68,7 @@ pub(super) fn spawn_below(
 }
 
 impl Pool {
-    pub fn new(name: String, threads_max: usize, niceness: i32, idlers: Option<Idlers>) -> Pool {
+    pub fn new(name: String, threads_max: usize, niceness: Option<i32>, idlers: Option<Idlers>) -> Pool {
         Pool { name, threads_max, niceness, idlers, shared: Arc::default(), handles: Vec::new() }
     }
 

@@ -21,8 +21,13 @@ const LEAST: Duration = Duration::from_millis(20);
 /// They are then only nice for a while, which doubles each time that they starve again and halves otherwise.
 const RESPITE_MIN: Duration = Duration::from_millis(100);
 const RESPITE_MAX: Duration = Duration::from_secs(10);
+/// But if this process had so much of the window, its own ticks took the time, and the respite is a short one. Nice threads can
+/// keep a whole core from ticks, whose backlog would then starve them in the next window too.
+const OWN_TIME: Duration = Duration::from_millis(60);
+const SHORT_RESPITE: Duration = Duration::from_millis(20);
 
-/// It is a flood while this many jobs are out, or some have been out all through this many windows. It lasts a little longer.
+/// It is a flood while the exchange says so, while this many jobs are out, or some have been out all through this many
+/// windows. It lasts a little longer.
 const FLOOD_JOBS: usize = 12;
 const FLOOD_WINDOWS: u32 = 50;
 const FLOOD_LINGER: Duration = Duration::from_secs(1);
@@ -35,6 +40,28 @@ pub(crate) fn lower_priority(niceness: i32) {
     let _ = rustix::process::nice(niceness);
     #[cfg(not(target_os = "linux"))]
     let _ = niceness;
+}
+
+/// How long one of a plant's threads runs at a time. Since Linux 6.12, a thread that wakes takes the core at once from one with a
+/// longer slice. Otherwise it waits out that slice, however nice the other is.
+#[derive(Debug, Clone, Copy)]
+pub enum Slice {
+    /// For the state machine and the network.
+    Brief,
+    /// For ticks and commits.
+    Short,
+    Long,
+}
+
+impl Slice {
+    /// For this thread, and those that it starts.
+    pub fn take(self) {
+        kernel::set_slice(Duration::from_micros(match self {
+            Slice::Brief => 500,
+            Slice::Short => 1_000,
+            Slice::Long => 20_000,
+        }));
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -58,6 +85,19 @@ mod kernel {
         unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread, policy, &raw const priority) == 0 }
     }
 
+    /// An older kernel takes no notice.
+    pub fn set_slice(slice: Duration) {
+        // The first version of the kernel's `sched_attr`, in which the fourth word is `sched_runtime`.
+        let mut attributes = [0_u64; 6];
+        // SAFETY: the first call writes at most the given size, and the second reads as much as the first has said.
+        unsafe {
+            if libc::syscall(libc::SYS_sched_getattr, 0, attributes.as_mut_ptr(), size_of_val(&attributes), 0) == 0 {
+                attributes[3] = slice.as_nanos() as u64;
+                libc::syscall(libc::SYS_sched_setattr, 0, attributes.as_ptr(), 0);
+            }
+        }
+    }
+
     pub fn set_niceness(thread: i32, niceness: i32) {
         if let Some(thread) = processor_time(thread).and(rustix::process::Pid::from_raw(thread)) {
             let _ = rustix::process::setpriority_process(Some(thread), niceness);
@@ -71,7 +111,15 @@ mod kernel {
     /// None unless it is a thread of this process.
     pub fn processor_time(thread: i32) -> Option<Duration> {
         // This is how the kernel numbers a thread's clock.
-        let (clock, mut time) = (!thread << 3 | 6, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        read_clock(!thread << 3 | 6)
+    }
+
+    pub fn process_time() -> Duration {
+        read_clock(libc::CLOCK_PROCESS_CPUTIME_ID).unwrap_or_default()
+    }
+
+    fn read_clock(clock: libc::clockid_t) -> Option<Duration> {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
         // SAFETY: the call only writes to `time`.
         let is_read = unsafe { libc::clock_gettime(clock, &raw mut time) } == 0;
         is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
@@ -88,6 +136,8 @@ mod kernel {
         false
     }
 
+    pub fn set_slice(_: std::time::Duration) {}
+
     pub fn set_niceness(_: i32, _: i32) {}
 
     pub fn own_niceness() -> i32 {
@@ -96,6 +146,10 @@ mod kernel {
 
     pub fn processor_time(_: i32) -> Option<std::time::Duration> {
         None
+    }
+
+    pub fn process_time() -> std::time::Duration {
+        std::time::Duration::ZERO
     }
 }
 
@@ -113,6 +167,8 @@ struct Jobs {
     /// There has been none at some time since the warden's last look.
     had_none: AtomicBool,
     is_watched: AtomicBool,
+    /// Many shifts are on their way, or a backlog.
+    is_pressed: AtomicBool,
 }
 
 /// The threads of one plant that are in the idle class. The warden ends with the last clone.
@@ -146,6 +202,10 @@ impl Idlers {
         let _ = self.news.send(News::Ending(kernel::thread()));
     }
 
+    pub fn set_pressed(&self, is_pressed: bool) {
+        self.jobs.is_pressed.store(is_pressed, SeqCst);
+    }
+
     /// The same job, which counts as work for these threads from now until its end.
     pub fn counted(&self, work: Work) -> Work {
         let jobs = self.jobs.clone();
@@ -176,6 +236,25 @@ impl Standing {
     }
 }
 
+/// The length of the next one.
+struct Respite(Duration);
+
+impl Respite {
+    /// `own_time` is what the whole process had of the window.
+    fn after_starving(&mut self, own_time: Duration) -> Duration {
+        if own_time >= OWN_TIME {
+            self.shorten();
+            return SHORT_RESPITE;
+        }
+        let doubled = RESPITE_MAX.min(2 * self.0);
+        std::mem::replace(&mut self.0, doubled)
+    }
+
+    fn shorten(&mut self) {
+        self.0 = RESPITE_MIN.max(self.0 / 2);
+    }
+}
+
 struct Warden {
     told: Receiver<News>,
     jobs: Arc<Jobs>,
@@ -187,11 +266,12 @@ struct Warden {
 impl Warden {
     /// This and the two below fail once the plant has stopped.
     fn run(mut self) -> Result<(), RecvTimeoutError> {
-        let (mut respite, mut full_windows, mut flood_end) = (RESPITE_MIN, 0, Instant::now());
+        let (mut respite, mut full_windows, mut flood_end) = (Respite(RESPITE_MIN), 0, Instant::now());
         loop {
             self.await_jobs()?;
             full_windows = if self.jobs.had_none.swap(false, SeqCst) { 0 } else { full_windows + 1 };
-            if self.jobs.count.load(SeqCst) >= FLOOD_JOBS || full_windows >= FLOOD_WINDOWS {
+            let is_full = self.jobs.count.load(SeqCst) >= FLOOD_JOBS || full_windows >= FLOOD_WINDOWS;
+            if is_full || self.jobs.is_pressed.load(SeqCst) {
                 flood_end = Instant::now() + FLOOD_LINGER;
             }
             if Instant::now() >= flood_end {
@@ -199,12 +279,12 @@ impl Warden {
                 continue;
             }
             self.gained();
+            let own_time = kernel::process_time();
             self.pass(WINDOW, Standing::Idle)?;
             if self.gained() < LEAST && !self.jobs.had_none.load(SeqCst) && self.jobs.count.load(SeqCst) > 0 {
-                self.pass(respite, Standing::Nice)?;
-                respite = RESPITE_MAX.min(2 * respite);
+                self.pass(respite.after_starving(kernel::process_time().saturating_sub(own_time)), Standing::Nice)?;
             } else {
-                respite = RESPITE_MIN.max(respite / 2);
+                respite.shorten();
             }
         }
     }
@@ -260,6 +340,13 @@ mod tests {
     fn is_idle() -> bool {
         let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
         stat.rsplit(')').next().unwrap().split_whitespace().nth(38) == Some("5")
+    }
+
+    #[test]
+    fn respites_grow_only_while_other_programs_take_the_time() {
+        let mut respite = Respite(RESPITE_MIN);
+        let after = |own_ms| respite.after_starving(Duration::from_millis(own_ms)).as_millis();
+        assert_eq!([5, 5, 5, 150, 150, 150, 5].map(after), [100, 200, 400, 20, 20, 20, 100]);
     }
 
     #[test]

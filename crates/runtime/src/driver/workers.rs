@@ -2,12 +2,12 @@
 //!
 //! Each class of job has a queue and threads of its own, and the kernel shares the processor among them by their
 //! niceness. So no core idles while there is work, and a tick takes a core from an import without waiting for it to end.
+//!
+//! A tablet has no ticks, so none of its threads is nice. One that is would starve beside other programs, with a lock held.
 
 use super::pool::{Pool, Work, spawn_below};
 use super::priority::Idlers;
-use super::strain::Strain;
 use std::collections::BTreeMap;
-use std::time::Instant;
 use twinlaw_exchange::Class;
 
 const CORES_MAX: usize = 8;
@@ -18,7 +18,7 @@ const IDLE_NICENESS: i32 = 7;
 fn niceness(class: Class) -> i32 {
     match class {
         Class::Urgent | Class::Commit | Class::Fetch => 0,
-        Class::Sending | Class::Blocking | Class::Giant => 5,
+        Class::Sending | Class::Blocking | Class::Giant | Class::LateEra => 5,
         Class::Saving => 7,
         Class::Hurried => 9,
         Class::Bulk => 12,
@@ -32,7 +32,7 @@ fn niceness(class: Class) -> i32 {
 fn threads_max(class: Class, cores: usize) -> Option<usize> {
     match class {
         // These mostly wait for the disk.
-        Class::Urgent => Some(10),
+        Class::Urgent => Some(20),
         Class::Sending => Some(4),
         Class::Commit => Some(3),
         Class::Giant
@@ -42,15 +42,14 @@ fn threads_max(class: Class, cores: usize) -> Option<usize> {
         | Class::Bulk
         | Class::Heavy
         | Class::Upkeep => Some(cores),
-        Class::Fetch | Class::Era => None,
+        Class::Fetch | Class::Era | Class::LateEra => None,
     }
 }
 
 pub(super) struct Workers {
     cores: usize,
     pools: BTreeMap<Class, Pool>,
-    /// Only a plant has ticks that can be late.
-    strain: Option<Strain>,
+    has_ticks: bool,
     idlers: Option<Idlers>,
 }
 
@@ -58,29 +57,24 @@ impl Workers {
     pub fn new(has_ticks: bool) -> Workers {
         let cores = std::thread::available_parallelism().map_or(2, usize::from).min(CORES_MAX);
         let idlers = has_ticks.then(Idlers::start).flatten();
-        Workers { cores, idlers, pools: BTreeMap::new(), strain: has_ticks.then(|| Strain::new(Instant::now())) }
+        Workers { cores, has_ticks, idlers, pools: BTreeMap::new() }
     }
 
-    pub fn is_strained(&mut self) -> bool {
-        self.strain.as_mut().is_some_and(|strain| strain.judge(Instant::now()))
+    pub fn set_pressed(&self, is_pressed: bool) {
+        self.idlers.iter().for_each(|idlers| idlers.set_pressed(is_pressed));
     }
 
     pub fn run(&mut self, class: Class, mut work: Work) {
         let name = || format!("{class:?}").to_lowercase();
-        let idlers = self.idlers.as_ref().filter(|_| niceness(class) >= IDLE_NICENESS);
+        let niceness = self.has_ticks.then(|| niceness(class));
+        let idlers = self.idlers.as_ref().filter(|_| niceness >= Some(IDLE_NICENESS));
         if let Some(idlers) = idlers {
             work = idlers.counted(work);
         }
         let Some(threads_max) = threads_max(class, self.cores) else {
-            return drop(spawn_below(&name(), niceness(class), idlers.cloned(), work));
+            return drop(spawn_below(&name(), niceness, idlers.cloned(), work));
         };
-        if let Some(strain) = self.strain.as_ref().filter(|_| class == Class::Urgent) {
-            work = strain.watched(work);
-        }
-        self.pools
-            .entry(class)
-            .or_insert_with(|| Pool::new(name(), threads_max, niceness(class), idlers.cloned()))
-            .run(work);
+        self.pools.entry(class).or_insert_with(|| Pool::new(name(), threads_max, niceness, idlers.cloned())).run(work);
     }
 }
 

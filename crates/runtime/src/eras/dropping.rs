@@ -69,7 +69,6 @@ impl Replica {
             }
             if let Some(rise) = &rise {
                 self.keep_recent(archive, &rise.applied_to(self.store().snapshot()))?;
-                self.retire_lanes(floor);
             }
             return Ok(rise);
         }

@@ -34,6 +34,8 @@ pub(crate) struct Report {
     pub covered: Option<(Option<EraId>, LogPosition)>,
     /// Packs that this plant has left for the next era.
     pub left: Option<Hash>,
+    /// This plant lacks some of the era to which it may leap.
+    pub lacks_era: bool,
     /// A leap is due, and safe.
     pub must_leap: bool,
     pub problem: Option<String>,
@@ -79,13 +81,16 @@ impl Tender {
         errand: &Errand,
         unsettled: LogPosition,
     ) -> Option<Rise> {
-        (self.seed, self.report.must_leap) = (self.seed.wrapping_add(1), false);
+        (self.seed, self.report.lacks_era, self.report.must_leap) = (self.seed.wrapping_add(1), false, false);
+        replica.retire_lanes();
         self.report.places = replica.survey_places(archive, self.seed);
         let outcome = self.measure(replica).and_then(|()| self.go_round(replica, archive, errand, unsettled));
         let outcome = outcome.and_then(|rise| self.enough_places(archive, self.config.copies_min).map(|_| rise));
         self.report.problem = outcome.as_ref().err().map(ToString::to_string);
         if let (Ok(None), Some(archive)) = (&outcome, self.report.sound_places(archive).filter(|_| replica.is_ready()))
         {
+            // The next round tries again, and a rise fails for the same reason.
+            let _ = replica.keep_recent(&archive, &replica.store().snapshot());
             replica.scrub(&archive, &mut self.scrubbed, self.seed);
         }
         outcome.ok()?
@@ -164,6 +169,7 @@ impl Tender {
                 self.held = Some(era.into());
                 return Ok(false);
             }
+            self.report.lacks_era = true;
             if !rule.is_unsupplied
                 && !replica.is_far_behind(archive, era, (rule.lag_bytes, self.config.era_bytes_max()))?
             {
@@ -203,7 +209,12 @@ impl Tender {
         self.passed_eras = if covered == from { self.passed_eras + u32::from(is_new) } else { 0 };
         (self.base, self.report.covered) = (manifest, Some((base, covered)));
 
-        let is_in_the_way = self.passed_eras >= PASSED_ERAS_MAX || self.report.kept_bytes > self.config.kept_bytes();
+        // An era often ends amid a shift's photos, and its writer then has the rest for the next.
+        let end = held.position().0;
+        let is_left_behind =
+            end - covered.0 >= self.config.late_bytes() && end - first_sealed.0 < self.config.era_bytes();
+        let is_in_the_way = self.passed_eras >= PASSED_ERAS_MAX
+            || (is_left_behind && self.report.kept_bytes > self.config.kept_bytes());
         self.report.left.take_if(|_| is_new);
         if covered < first_sealed && is_in_the_way && base.is_some() && self.report.left.is_none() {
             self.report.left = Some(self.leave(archive, &comparison, covered)?);

@@ -306,6 +306,17 @@ struct Source<'b, 'a> {
 }
 
 impl Replica {
+    /// Those of these lanes that [may need a join](Replica::may_need_join). Most of a shift's have too few runs for that.
+    pub(crate) fn screen_for_joins(&self, parts: Vec<String>) -> Vec<String> {
+        let snapshot = self.store().snapshot();
+        let Ok(counts) = snapshot.logged_runs_max(&parts) else { return parts };
+        let is_suspect = |(part, runs_max): &(String, usize)| {
+            (*runs_max > HEADS_MAX || self.folded.peek(part).is_some())
+                && self.may_need_join(&snapshot, part).unwrap_or(false)
+        };
+        parts.into_iter().zip(counts).filter(is_suspect).map(|(part, _)| part).collect()
+    }
+
     /// Whether the index alone leaves it possible that a lane has too many heads. Runs that start at different heights
     /// have different parents, and each parent is nearly always a run's end, which is then no head.
     pub(crate) fn may_need_join(&self, snapshot: &Snapshot, part: &str) -> Result<bool> {

@@ -39,8 +39,8 @@ pub struct WaitingOrder {
     pub(crate) came_ms: u64,
     /// The plant made it itself.
     is_own: bool,
-    /// It is a hold that has waited for the archive in vain, and is now judged without what is cold.
-    pub is_unsighted: bool,
+    /// How often this hold has given up waiting for the archive. From the first time on, it is written without that.
+    pub unsighted_tries: u32,
 }
 
 impl WaitingOrder {
@@ -71,7 +71,7 @@ impl WaitingOrder {
             is_unwarmed: false,
             came_ms: 0,
             is_own: true,
-            is_unsighted: false,
+            unsighted_tries: 0,
         }
     }
 

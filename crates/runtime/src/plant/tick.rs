@@ -65,6 +65,8 @@ pub struct TickOutput {
     pub tick: Option<Sealed>,
     /// One for each order.
     pub answers: Vec<Answer>,
+    /// The hashes of the parts on which an undecided order keeps its turn.
+    pub put_off: BTreeSet<u64>,
 }
 
 /// An order's answer before the tick has a seal.
@@ -111,7 +113,7 @@ impl Batch<'_> {
     }
 
     fn decide_unsighted(&mut self, waiting: &WaitingOrder, error: Error) -> Result<Pending> {
-        if !waiting.is_unsighted || error.unfetched().is_none() {
+        if waiting.unsighted_tries == 0 || error.unfetched().is_none() {
             return Err(error);
         }
         let parts = BTreeSet::from_iter(waiting.order.parts());
@@ -250,7 +252,7 @@ impl Replica {
             size_bytes: 0,
         };
         let pending: Vec<_> = input.orders.iter().map(|order| batch.answer(order)).collect();
-        let Batch { mut bench, plans, .. } = batch;
+        let Batch { mut bench, plans, put_off, .. } = batch;
         let merged: BTreeSet<_> = bench.runs.iter().map(|run| run.part().to_owned()).collect();
         for part in joins.into_iter().filter(|part| !merged.contains(*part)) {
             // A lane that cannot be read must not stop the tick.
@@ -278,7 +280,7 @@ impl Replica {
             }
             Pending::Final(answer) => answer,
         });
-        Ok((TickOutput { answers: answers.collect(), tick }, appended))
+        Ok((TickOutput { answers: answers.collect(), tick, put_off }, appended))
     }
 
     /// Loads and folds what a tick will read, by a trial run, while imports and other ticks go on. An order that fails

@@ -45,8 +45,9 @@ pub struct ChangesPage {
 }
 
 /// Does `work` on a thread that gives way to imports and orders. A thread cannot get its priority back, so it is a new one.
-pub fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let work = || {
+        crate::Slice::Long.take();
         lower_priority(NICENESS);
         work()
     };

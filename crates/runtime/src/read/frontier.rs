@@ -4,7 +4,7 @@ use super::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_archive::gather;
+use twinlaw_archive::{gather, noting};
 use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, SealNumber, Tip, Trusted, WriterId};
 use twinlaw_store::{LogPosition, Snapshot};
 
@@ -151,6 +151,17 @@ impl FrontierFile {
             Ok(())
         });
         gather(checks).map(drop)
+    }
+
+    /// Where the first pack of a plant's log is that it does not name. That is 0 if it may be in the archive.
+    pub(crate) fn first_unnamed(&self, log: &Snapshot) -> LogPosition {
+        let named = |(writer, _)| (writer, self.chains.get(&writer).cloned().unwrap_or_default());
+        match noting(|| log.missing(&Vec::from_iter(log.all_tips().map(named))).next()).0 {
+            _ if self.only.is_some() || !self.lanes.is_empty() => LogPosition::default(),
+            None => log.position(),
+            Some(Ok(pack)) if pack.position >= log.floor_position() => pack.position,
+            Some(_) => LogPosition::default(),
+        }
     }
 
     pub(super) fn leaves_out(&self, part: &str) -> bool {

@@ -10,7 +10,8 @@ mod trust;
 mod writers;
 
 pub(crate) use changes::place_in_log;
-pub use changes::{ChangesPage, PartStatus, yielding};
+pub(crate) use changes::yielding;
+pub use changes::{ChangesPage, PartStatus};
 pub use frontier::FrontierFile;
 pub(crate) use reader::{Reader, extended, under};
 pub use trail::Trail;

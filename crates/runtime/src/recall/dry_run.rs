@@ -61,12 +61,17 @@ struct Recalling {
     at: Time,
 }
 
+/// Some of those parts. Any number of threads can each look at one share.
+pub struct DryRunShare {
+    of: DryRunRest,
+    parts: Vec<String>,
+}
+
 /// What it found in some of them.
 #[derive(Default)]
 pub struct Reached {
     changes: Vec<StatusChange>,
     parts: u64,
-    rest: Option<DryRunRest>,
 }
 
 impl Blocking {
@@ -90,25 +95,27 @@ impl DryRun {
         DryRun { frontier, would_be, repeated: false, blockers, changes: Vec::new(), parts_reached: 0 }
     }
 
-    /// It is whole once this returns None.
-    pub fn add(&mut self, Reached { changes, parts, rest }: Reached) -> Option<DryRunRest> {
-        self.changes.extend(changes);
-        self.parts_reached += parts;
-        if rest.is_none() {
-            self.changes.sort_by(|a, b| a.part.cmp(&b.part));
+    /// Adds what was found in its shares.
+    pub fn with(mut self, shares: impl IntoIterator<Item = Reached>) -> DryRun {
+        for Reached { changes, parts } in shares {
+            self.changes.extend(changes);
+            self.parts_reached += parts;
         }
-        rest
+        self.changes.sort_by(|a, b| a.part.cmp(&b.part));
+        self
     }
 }
 
 impl Replica {
     /// All steps of a dry run, on a thread that may wait for the archive.
     pub fn dry_run(&self, order: &WaitingOrder, now_ms: i64) -> Result<DryRun> {
-        let (mut run, mut rest) = self.fetching(|| self.begin_dry_run(order, now_ms))?;
+        let ((run, mut rest), mut reached) = (self.fetching(|| self.begin_dry_run(order, now_ms))?, Vec::new());
         while let Some(next) = rest {
-            rest = run.add(self.fetching(|| self.continue_dry_run(&next))?);
+            let share;
+            (share, rest) = self.fetching(|| self.share_dry_run(&next))?;
+            reached.push(self.fetching(|| self.continue_dry_run(&share))?);
         }
-        Ok(run)
+        Ok(run.with(reached))
     }
 
     /// Judges the order's own steps. If it begins, ends or resolves a recall, there is a rest.
@@ -146,35 +153,40 @@ impl Replica {
             let clue = (!changed.is_empty()).then(|| clue_of(&changed))?;
             Some(Arc::new(Recalling { recalls: after, clue, named: states.keys().cloned().collect(), at }))
         });
-        let (mut run, mut reached) = (DryRun::new(bookmark.frontier, Vec::new()), Reached::default());
+        let mut reached = Reached::default();
         for (part, state) in states {
             let owed = recalling.as_ref().map(|it| moment.steps_owed(&it.recalls, &part, &state, &[])).transpose()?;
             let after = state.once_paid(&part, owed.unwrap_or_default(), at);
             reached.add(part.clone(), lanes.before.get(&part), &after);
         }
-        reached.rest = recalling.map(|recalling| DryRunRest { bookmark: bookmark.text(), recalling });
-        let rest = run.add(reached);
-        Ok((run, rest))
+        let rest = recalling.map(|recalling| DryRunRest { bookmark: bookmark.text(), recalling });
+        Ok((DryRun::new(bookmark.frontier, Vec::new()).with([reached]), rest))
     }
 
-    /// Looks at the next parts that a recall may reach. After an error it can be called again.
-    pub fn continue_dry_run(&self, DryRunRest { bookmark, recalling }: &DryRunRest) -> Result<Reached> {
-        let ((moment, bookmark), Recalling { recalls, clue, named, at }) = (self.resume(Some(bookmark))?, &**recalling);
+    /// Finds the next parts that a recall may reach, and the rest after those.
+    pub fn share_dry_run(&self, rest: &DryRunRest) -> Result<(DryRunShare, Option<DryRunRest>)> {
+        let ((moment, bookmark), clue) = (self.resume(Some(&rest.bookmark))?, &rest.recalling.clue);
         let (parts, next) = self.mending_catalogue(|| {
             moment.names((&moment.layers()?.0, clue, clue.archived()), ("", &bookmark.from), BATCH_PARTS)
         })?;
+        let later = |from| DryRunRest { bookmark: bookmark.text_from(from), recalling: rest.recalling.clone() };
+        Ok((DryRunShare { of: rest.clone(), parts }, next.map(later)))
+    }
+
+    /// Looks at those parts. After an error it can be called again.
+    pub fn continue_dry_run(&self, DryRunShare { of, parts }: &DryRunShare) -> Result<Reached> {
+        let ((moment, _), Recalling { recalls, named, at, .. }) = (self.resume(Some(&of.bookmark))?, &*of.recalling);
         self.touch_lanes(&moment.snapshot, parts.iter().map(String::as_str).filter(|part| !self.is_folded(part)))?;
         let mut reached = Reached::default();
-        for part in parts.into_iter().filter(|part| !named.contains(part) && part != RECALLS) {
-            let Some(before) = moment.state(&part, State::clone)? else { continue };
-            let owed = moment.steps_owed(recalls, &part, &before, &[])?;
+        for part in parts.iter().filter(|part| !named.contains(*part) && *part != RECALLS) {
+            let Some(before) = moment.state(part, State::clone)? else { continue };
+            let owed = moment.steps_owed(recalls, part, &before, &[])?;
             if !owed.is_empty() {
-                let after = before.clone().once_paid(&part, owed, *at);
-                reached.add(part, Some(&before), &after);
+                let after = before.clone().once_paid(part, owed, *at);
+                reached.add(part.clone(), Some(&before), &after);
             }
         }
-        let rest = |from| DryRunRest { bookmark: bookmark.text_from(from), recalling: recalling.clone() };
-        Ok(Reached { rest: next.map(rest), ..reached })
+        Ok(reached)
     }
 }
 

@@ -29,7 +29,7 @@ pub(crate) use arrivals::Arrivals;
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
 pub use counts::{Count, Counts};
-pub use dry_run::{Blocking, DryRun, DryRunRest, Reached, StatusChange};
+pub use dry_run::{Blocking, DryRun, DryRunRest, DryRunShare, Reached, StatusChange};
 pub(crate) use hearing::GIVEN_KEY;
 pub(crate) use hearing::Hearing;
 pub use list::{Filter, Listed, PartsPage};

@@ -2,12 +2,13 @@
 
 use super::Moment;
 use super::layers::Clue;
-use super::row::{Kind, field_terms};
+use super::row::{Kind, Row, field_terms};
 use crate::read::yielding;
 use crate::{At, Code, Error, FrontierFile, Replica, Result};
 use twinlaw_history::{Enrolment, Hash, Lane};
 use twinlaw_laws::rows::{Replayed, Selection};
 use twinlaw_laws::{RECALLS, Status};
+use twinlaw_store::LogPosition;
 
 /// The most names that one call finds.
 const NAMES: usize = 8_192;
@@ -19,6 +20,10 @@ pub struct Survey {
     prefix: String,
     bookmark: String,
     at: At,
+    /// The log's end when it began.
+    began: LogPosition,
+    /// It shows each run of the log before this position.
+    all_before: LogPosition,
 }
 
 /// What one call got through.
@@ -36,8 +41,21 @@ impl Replica {
         if let Some(part) = moment.withheld.left_out(prefix)?.first() {
             return Err(Error::new(Code::Deferred, format!("this tablet shows part {part:?} only after a sync")));
         }
+        let all_before = match frontier {
+            None => moment.end,
+            Some(named) if self.tablet.is_none() => named.first_unnamed(&moment.snapshot).min(moment.end),
+            Some(_) => LogPosition::default(),
+        };
         let frontier = frontier.map_or(bookmark.frontier, |named| named.history_hash);
-        Ok(Survey { frontier, selection: selection.clone(), prefix: prefix.to_owned(), bookmark: bookmark.text(), at })
+        Ok(Survey {
+            frontier,
+            selection: selection.clone(),
+            prefix: prefix.to_owned(),
+            bookmark: bookmark.text(),
+            at,
+            began: moment.end,
+            all_before,
+        })
     }
 
     /// Some of the parts from `from` on that may have a selected row, and where the others begin.
@@ -51,16 +69,17 @@ impl Replica {
             let clue = clues.min_by_key(|clue| layers.cost(clue)).unwrap_or_default();
             let (mut names, next) =
                 moment.names((&layers, &clue, clue.archived()), (prefix, from.max(prefix)), NAMES)?;
-            if selection.open && survey.at == At::Latest {
+            if selection.open {
                 let (mut rows, floor) = (layers.rows(&names)?.into_iter(), moment.snapshot.floor_position().0);
-                let mut status = || Some(rows.next()?.filter(|row| row.last >= floor)?.folded_at(moment.end)?.status());
+                let is_shown = |row: &Row| (floor..survey.all_before.0).contains(&row.last);
+                let mut status = || Some(rows.next()?.filter(is_shown)?.folded_at(moment.end)?.status());
                 names.retain(|_| !matches!(status(), Some(Status::InWork | Status::Released)));
             }
             Ok((names, next))
         })
     }
 
-    /// Replays the first of `parts`, until they have had `entries_max` entries. It gives way to orders and imports.
+    /// Replays the first of `parts`, until they have had `entries_max` entries.
     pub fn survey(
         &self,
         survey: &Survey,
@@ -77,7 +96,8 @@ impl Replica {
             let enrolment = |id| moment.snapshot.enrolment(id).or(own.filter(|own| own.id() == id));
             let mut done = Surveyed { parts: 0, entries: 0 };
             while let Some(part) = parts.get(done.parts).filter(|_| done.entries < entries_max) {
-                let lane = moment.lane(part, &survey.at)?;
+                let is_latest = survey.at == At::Latest || moment.is_all_before(part, survey.all_before)?;
+                let lane = moment.lane(part, if is_latest { &At::Latest } else { &survey.at })?;
                 visit(&Replayed::new(part, &lane, &|id| enrolment(id).map(Enrolment::name), |state, held| {
                     self.fold(state, held)
                 })?);
@@ -86,11 +106,23 @@ impl Replica {
             Ok(done)
         };
         // An error says what was cold.
-        yielding(|| twinlaw_archive::noting(replay).0)
+        self.work_for(survey, || twinlaw_archive::noting(replay).0)
+    }
+
+    /// Does some of a survey's work. That gives way to orders and imports once the plant has had any since the survey
+    /// began. Until then, and at a tablet, it would give way only to other programs.
+    pub fn work_for<T: Send>(&self, survey: &Survey, work: impl FnOnce() -> T + Send) -> T {
+        let is_busy = self.tablet.is_none() && self.store().snapshot().position() != survey.began;
+        if is_busy { yielding(work) } else { work() }
     }
 }
 
 impl Moment<'_> {
+    /// Whether all of a part's runs came before a position that is still in the log.
+    fn is_all_before(&self, part: &str, end: LogPosition) -> Result<bool> {
+        Ok(self.snapshot.floor_position() < end && self.snapshot.lane(part, end)?.is_empty())
+    }
+
     /// A copy of a part's lane at this moment, or at a frontier that this moment holds.
     pub(super) fn lane(&self, part: &str, at: &At) -> Result<Lane> {
         let mut lane = self.replica.with_passing_lane(part, &self.snapshot, |cached| {

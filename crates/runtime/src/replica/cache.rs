@@ -15,6 +15,8 @@ const GIANT_IDLE_USES_MAX: u64 = 1 << 20;
 const SLOT_BYTES: usize = 160;
 /// So many lanes go under one taking of the lock, for which a tick may be waiting.
 const RETIRED_AT_ONCE: usize = 128;
+/// A lane's last use is known to within one such part of the log.
+const MARKS: u64 = 32;
 
 /// One form in which lanes are kept.
 pub(crate) trait Cached: Default {
@@ -67,8 +69,8 @@ struct Slots<T> {
     uses: u64,
     /// `uses` at the last rest.
     rested: u64,
-    /// The log's end and `uses`, at each rise that the floor has yet to pass.
-    rises: VecDeque<(LogPosition, u64)>,
+    /// The log's end and `uses`, at some calls of [`LaneCache::retire`].
+    marks: VecDeque<(LogPosition, u64)>,
 }
 
 impl<T> Slots<T> {
@@ -165,13 +167,14 @@ impl<T: Cached> LaneCache<T> {
         drop(slots);
     }
 
-    /// Call it at each rise of the floor. It lets go of the lanes that have not been used while this log was written, since
+    /// Call it now and then. It lets go of the lanes that have not been used while this log was written, since
     /// parts that have retired would otherwise fill the cache in the end.
     pub fn retire(&self, log: std::ops::Range<LogPosition>) {
         let mut slots = self.slots.lock();
-        let (uses, rises) = (slots.uses, &mut slots.rises);
-        let passed = std::iter::from_fn(|| rises.pop_front_if(|(end, _)| *end <= log.start)).last();
-        rises.push_back((log.end, uses));
+        let (uses, marks) = (slots.uses, &mut slots.marks);
+        let passed = std::iter::from_fn(|| marks.pop_front_if(|(end, _)| *end <= log.start)).last();
+        let is_due = marks.back().is_none_or(|(last, _)| log.end.0 > last.0 + (log.end.0 - log.start.0) / MARKS);
+        marks.extend(is_due.then_some((log.end, uses)));
         drop(slots);
         let Some((_, uses)) = passed else { return };
         let take_some = || {

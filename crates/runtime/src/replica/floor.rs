@@ -8,6 +8,8 @@ use twinlaw_store::{LogPosition, Rise, Snapshot};
 
 /// The most lanes that a walk fetches ahead.
 const AHEAD_LANES: usize = 1_024;
+/// A lane leaves memory once this much has been logged since its last use. So a larger budget takes no more memory.
+const RETIRED_BYTES: u64 = 512 << 20;
 
 impl Replica {
     pub fn archive(&self) -> Option<&Archive> {
@@ -46,7 +48,7 @@ impl Replica {
     /// Cold until all is at hand that any hold, release or work list needs besides its own parts.
     pub(crate) fn touch_essentials(&self) -> Result<()> {
         let snapshot = self.store.snapshot();
-        gather([snapshot.touch_for_holds().map_err(Into::into), self.touch_lanes(&snapshot, [RECALLS])]).map(drop)
+        gather([snapshot.touch_for_ticks().map_err(Into::into), self.touch_lanes(&snapshot, [RECALLS])]).map(drop)
     }
 
     /// A tablet's log has just had a successor. The journal's lock and the store's writer are still held.
@@ -88,9 +90,11 @@ impl Replica {
         drop(self.floor_lock.read());
     }
 
-    /// For a rise to this position. Freeing the lanes takes a while, so it is done before, at a low priority.
-    pub(crate) fn retire_lanes(&self, floor: LogPosition) {
-        let log = floor..self.store.snapshot().position();
+    /// Freeing the lanes takes a while, so call it at a low priority.
+    pub(crate) fn retire_lanes(&self) {
+        let held = self.store.snapshot();
+        let log =
+            held.floor_position().max(LogPosition(held.position().0.saturating_sub(RETIRED_BYTES)))..held.position();
         self.lanes.retire(log.clone());
         self.folded.retire(log.clone());
         self.blocks.retire(log);

@@ -1,107 +1,181 @@
 //! Keeping the old history of recent parts in the cache on disk, so that work on them never waits for the archive.
 //!
-//! A part is *recent* while it has a run in the log. Before each rise of the floor, the plant fetches what those parts
-//! will need under the new one. The most recent go first, as far as three eighths of the cache hold them.
+//! A part is *recent* while it has a run in the log. After a start and before each rise of the floor, the plant works out
+//! anew which blocks those parts need, the latest first. In between, it adds the parts that come back.
 
 use super::Replica;
 use crate::Result;
 use foldhash::{HashMap, HashSet};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use twinlaw_archive::{Archive, gather};
-use twinlaw_history::{Pack, PlanId};
+use std::ops::Range;
+use twinlaw_archive::{Archive, ColdBlock, gather, listing};
+use twinlaw_history::{Hash, Pack, PlanId};
 use twinlaw_store::{LogPosition, Snapshot};
 
+/// A start looks for parts that have come back only in this much of the log's end.
+const SKIMMED_BYTES_MAX: u64 = 256 << 20;
 /// These bound the work and the memory of one rise.
 const PARTS_MAX: usize = 200_000;
-const SKIMMED_BYTES_MAX: u64 = 256 << 20;
 const PLANS_MAX: usize = 4_096;
 const BATCH_PARTS: usize = 1_024;
+/// What the cache spends on listing a block.
+const ROW_BYTES: u64 = 36;
 
 /// The recent parts that are known to be in the archive too.
 #[derive(Default)]
 pub(super) struct Recent {
-    /// Each with the position of one of its runs, the latest that has been seen.
+    /// Each with the position of its last run.
     parts: HashMap<String, LogPosition>,
     /// A part joins when an era takes its first run, or when it comes back. The log has been searched this far for each.
     archived_through: LogPosition,
     logged_through: LogPosition,
+    /// None if it must be worked out anew.
+    kept: Option<Kept>,
+}
+
+/// What the cache keeps for one floor.
+struct Kept {
+    floor: LogPosition,
+    blocks: HashSet<Hash>,
+    plans: BTreeSet<PlanId>,
+    room_bytes: u64,
+    /// Those of the blocks that the cache has yet to be told of.
+    new: Vec<ColdBlock>,
+}
+
+impl Kept {
+    /// Takes all of these blocks, or none if they do not fit.
+    fn take(&mut self, mut blocks: Vec<ColdBlock>) -> bool {
+        blocks.retain(|block| !self.blocks.contains(&block.hash()));
+        blocks.sort_unstable();
+        blocks.dedup();
+        let size_bytes = blocks.iter().map(|block| block.size_bytes() as u64 + ROW_BYTES).sum();
+        let Some(left_bytes) = self.room_bytes.checked_sub(size_bytes) else { return false };
+        self.room_bytes = left_bytes;
+        self.blocks.extend(blocks.iter().map(ColdBlock::hash));
+        self.new.append(&mut blocks);
+        true
+    }
 }
 
 impl Replica {
-    /// `next` is the store as it will be after a rise. It waits for the archive.
+    /// `next` is the store as it is, or as it will be after a rise. It waits for the archive.
     pub(crate) fn keep_recent(&self, archive: &Archive, next: &Snapshot) -> Result<()> {
-        let mut room_bytes = self.options.store.archive_disk_bytes / 8 * 3;
-        if room_bytes == 0 {
+        let (recent, floor) = (&mut *self.recent.lock(), next.floor_position());
+        let eighth_bytes = self.options.store.archive_disk_bytes / 8;
+        if eighth_bytes == 0 || next.floor().is_none() {
             return Ok(());
         }
-        // The set may change with each rise, and fetching it must keep up with the log.
-        let (mut fetch_bytes, mut met) = (room_bytes.min(8 * self.options.store.file_bytes), HashSet::default());
-        let mut plans = self.cached_plans();
-        for parts in self.recent_parts(next)?.chunks(BATCH_PARTS) {
-            let found = self
-                .fetching(|| Ok(next.blocks().keeping(|| gather(parts.iter().map(|part| next.old_pages(part))))?))?;
-            let mut wanted = Vec::new();
-            for (mut pages, cited) in found.into_iter().map(|lane| lane.into_iter().unzip::<_, _, Vec<_>, Vec<_>>()) {
-                pages.retain(|page| !met.contains(&page.hash()));
-                if let Some(left) = room_bytes.checked_sub(pages.iter().map(|page| page.size_bytes() as u64).sum()) {
-                    met.extend(pages.iter().map(|page| page.hash()));
-                    wanted.extend(pages);
-                    plans.extend(cited.into_iter().flatten().take(PLANS_MAX.saturating_sub(plans.len())));
-                    room_bytes = left;
+        let mut kept =
+            match recent.kept.take().filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2) {
+                Some(mut kept) => {
+                    let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
+                    recent.logged_through = next.position();
+                    self.take_parts(next, recent, &mut kept, &returned)?;
+                    kept
                 }
-            }
-            next.blocks().stash(&wanted, archive, &mut fetch_bytes)?;
-            if fetch_bytes == 0 || room_bytes < self.options.store.archive_disk_bytes / 64 {
-                break;
-            }
-        }
-        self.fetching(|| next.blocks().keeping(|| Self::touch_shared(next, &plans)))?;
-        next.blocks().sync_stash();
+                None => {
+                    let (blocks, plans, new) = Default::default();
+                    let mut kept = Kept { floor, blocks, plans, room_bytes: 5 * eighth_bytes, new };
+                    self.take_shared(next, &mut kept)?;
+                    let parts = self.recent_parts(recent, next)?;
+                    self.take_parts(next, recent, &mut kept, &parts)?;
+                    next.blocks().keep_only(&kept.new);
+                    Kept { room_bytes: kept.room_bytes + eighth_bytes, ..kept }
+                }
+            };
+        next.blocks().keep(&std::mem::take(&mut kept.new), archive)?;
+        recent.kept = Some(kept);
         Ok(())
     }
 
-    /// Reads what the work on any part may need. Plans are read past their own cache, which a restart empties.
-    fn touch_shared(next: &Snapshot, plans: &BTreeSet<PlanId>) -> Result<()> {
-        let plans = plans.iter().map(|plan| next.plan(*plan).map(drop));
-        gather(plans.chain([next.touch_for_holds(), next.touch_lanes([twinlaw_laws::RECALLS]), next.touch_plans()]))?;
+    /// For each of some things, what `read` gives and the blocks that it uses.
+    fn listing<I, T>(
+        &self,
+        things: &[I],
+        read: impl Fn(&I) -> twinlaw_store::Result<T>,
+    ) -> Result<Vec<(T, Vec<ColdBlock>)>> {
+        let listed = |thing| {
+            let (found, used) = listing(|| read(thing));
+            Ok((found?, used))
+        };
+        self.fetching(|| gather(things.iter().map(listed)))
+    }
+
+    /// What the work on any part may need.
+    fn take_shared(&self, next: &Snapshot, kept: &mut Kept) -> Result<()> {
+        let touches: [fn(&Snapshot) -> _; 3] =
+            [Snapshot::touch_for_ticks, |it| it.touch_lanes([twinlaw_laws::RECALLS]), Snapshot::touch_plans];
+        self.listing(&touches, |touch| touch(next))?.into_iter().for_each(|((), used)| _ = kept.take(used));
+        self.take_plans(next, kept, self.cached_plans())
+    }
+
+    /// They are read past their own cache, which a restart empties.
+    fn take_plans(&self, next: &Snapshot, kept: &mut Kept, plans: BTreeSet<PlanId>) -> Result<()> {
+        let new = Vec::from_iter(plans.into_iter().filter(|it| kept.plans.len() < PLANS_MAX && kept.plans.insert(*it)));
+        self.listing(&new, |plan| next.plan(*plan).map(drop))?.into_iter().for_each(|((), used)| _ = kept.take(used));
         Ok(())
+    }
+
+    /// A part that does not fit is forgotten until its next run.
+    fn take_parts(&self, next: &Snapshot, recent: &mut Recent, kept: &mut Kept, parts: &[String]) -> Result<()> {
+        let mut batches = parts.chunks(BATCH_PARTS);
+        for parts in batches.by_ref() {
+            let (found, before) = (self.listing(parts, |part| next.old_pages(part))?, recent.parts.len());
+            let plans = found.iter().flat_map(|(pages, _)| pages).flat_map(|(_, cited)| cited);
+            self.take_plans(next, kept, plans.copied().collect())?;
+            for (part, (pages, mut used)) in parts.iter().zip(found) {
+                used.extend(pages.iter().map(|(page, _)| *page));
+                if !kept.take(used) {
+                    recent.parts.remove(part);
+                }
+            }
+            if before - recent.parts.len() > parts.len() / 2 {
+                break;
+            }
+        }
+        batches.flatten().for_each(|part| _ = recent.parts.remove(part));
+        Ok(())
+    }
+
+    /// Notes the parts in this stretch of the log that will be recent, and may have a run in the archive. It gives those that
+    /// it did not know, the latest first.
+    fn note_old_parts(&self, recent: &mut Recent, next: &Snapshot, range: Range<LogPosition>) -> Result<Vec<String>> {
+        // It still has what is about to be dropped.
+        let (log, mut noted) = (self.store.snapshot(), Vec::new());
+        let mut packs = log.packs_between(range.start.max(log.floor_position())..range.end).peekable();
+        while packs.peek().is_some() {
+            let mut found = HashSet::<String>::default();
+            while let Some((_, bytes)) = packs.next_if(|_| found.len() < PARTS_MAX / 4).transpose()? {
+                Pack::parse(bytes, log.fleet())?
+                    .skim(|_, part, _| found.extend((!found.contains(part)).then(|| part.to_owned())))?;
+            }
+            let are_old = self.fetching(|| Ok(gather(found.iter().map(|part| next.may_be_old(part)))?))?;
+            for (part, _) in found.iter().zip(are_old).filter(|(_, is_old)| *is_old) {
+                let Some(last) = next.lane(part, next.floor_position())?.pop() else { continue };
+                let is_new = recent.parts.insert(part.clone(), last.position).is_none();
+                noted.extend(is_new.then(|| (Reverse(last.position), part.clone())));
+            }
+        }
+        noted.sort_unstable();
+        Ok(noted.into_iter().map(|(_, part)| part).collect())
     }
 
     /// The latest first.
-    fn recent_parts(&self, next: &Snapshot) -> Result<Vec<String>> {
-        let (recent, floor) = (&mut *self.recent.lock(), next.floor_position());
-        let archived_end = next.end_of_era()?;
+    fn recent_parts(&self, recent: &mut Recent, next: &Snapshot) -> Result<Vec<String>> {
+        let (floor, archived_end) = (next.floor_position(), next.end_of_era()?);
         let stretches = self.store.closed().into_iter().map(|stretch| stretch.end);
         let newest = stretches.filter(|end| end.0 + SKIMMED_BYTES_MAX < next.position().0).max().unwrap_or_default();
-        let mut found = HashMap::default();
-        let ranges = [
-            recent.archived_through.max(floor)..archived_end,
-            recent.logged_through.max(archived_end).max(newest)..next.position(),
-        ];
-        for pack in ranges.into_iter().flat_map(|range| next.packs_between(range)) {
-            let (position, bytes) = pack?;
-            Pack::parse(bytes, next.fleet())?.skim(|_, part, _| match found.get_mut(part) {
-                Some(last) => *last = position,
-                None => _ = found.insert(part.to_owned(), position),
-            })?;
-            if found.len() >= PARTS_MAX {
-                break;
-            }
-        }
-        let are_old = self.fetching(|| Ok(gather(found.keys().map(|part| next.may_be_old(part)))?))?;
-        for ((part, position), _) in found.iter().zip(are_old).filter(|(_, is_old)| *is_old) {
-            recent.parts.entry(part.clone()).and_modify(|last| *last = *position.max(last)).or_insert(*position);
-        }
-        let mut parts = Vec::new();
-        for (part, last) in &recent.parts {
-            let last = if *last >= floor { Some(*last) } else { next.lane(part, floor)?.pop().map(|it| it.position) };
-            parts.extend(last.map(|last| (Reverse(last), part.clone())));
-        }
+        let from = if recent.logged_through == LogPosition(0) { newest } else { recent.logged_through };
+        self.note_old_parts(recent, next, recent.archived_through..archived_end)?;
+        self.note_old_parts(recent, next, from.max(archived_end)..next.position())?;
+        let parts = recent.parts.drain().filter(|(_, last)| *last >= floor);
+        let mut parts = Vec::from_iter(parts.map(|(part, last)| (Reverse(last), part)));
         parts.sort_unstable();
         parts.truncate(PARTS_MAX);
-        let kept = parts.iter().map(|(Reverse(last), part)| (part.clone(), *last)).collect();
-        *recent = Recent { parts: kept, archived_through: archived_end, logged_through: next.position() };
+        recent.parts = parts.iter().map(|(Reverse(last), part)| (part.clone(), *last)).collect();
+        (recent.archived_through, recent.logged_through) = (archived_end, next.position());
         Ok(parts.into_iter().map(|(_, part)| part).collect())
     }
 }

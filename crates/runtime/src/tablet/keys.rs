@@ -2,11 +2,21 @@
 
 use super::unsealed::Unsealed;
 use crate::{Code, Error, Result};
-use twinlaw_history::cbor::Codec;
+use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
 use twinlaw_history::entry::key_id;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 use twinlaw_history::{Domain, EntryId, Hash, KeyId, Lane, Nonce, Position, cbor_struct};
+use twinlaw_laws::Verdict;
 use twinlaw_store::Snapshot;
+
+/// A call with at most this many patches is *short*. Its memo has its ids and verdicts, and so can answer without its lanes.
+/// An id takes ten times the room of its patch, so a tablet that kept those of long calls could never free any.
+pub(super) const SHORT_CALL_PATCHES: usize = 4;
+/// A memo stores the place of a verdict in this list.
+const VERDICTS: [Option<Verdict>; 8] = {
+    use Verdict::*;
+    [None, Some(Fail), Some(Void), Some(Mismatched), Some(Early), Some(Pass), Some(Unjudged), Some(Reference)]
+};
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Key {
@@ -47,13 +57,31 @@ pub(super) fn key_reused() -> Error {
 
 /// It costs about 40 bytes for each run that the call wrote to, and nothing for each patch: a repeat brings the same
 /// body, which says which line went to which part, and the runs give the ids again.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Memo {
     pub content: Hash,
     /// By part, and within a part in the order of writing.
     pub spans: Vec<Span>,
+    /// In the order of the lines, if the call was short. Each span then has one entry.
+    pub verdicts: Vec<Option<Verdict>>,
 }
-cbor_struct!(Memo { content, spans });
+
+impl Codec for Memo {
+    fn encode(&self, w: &mut Writer<'_>) {
+        w.array(if self.verdicts.is_empty() { 2 } else { 3 }).put(&self.content).put(&self.spans);
+        if !self.verdicts.is_empty() {
+            let place = |verdict| VERDICTS.iter().position(|it| it == verdict).expect("each is listed") as u64;
+            w.put(&Vec::from_iter(self.verdicts.iter().map(place)));
+        }
+    }
+
+    fn decode(r: &mut Reader<'_>) -> Result<Memo, Malformed> {
+        let (length, (content, spans)) = (r.array()?, (Codec::decode(r)?, Codec::decode(r)?));
+        let places = if length == 3 { Vec::<u64>::decode(r)? } else { Vec::new() };
+        let verdicts = Option::from_iter(places.into_iter().map(|place| VERDICTS.get(place as usize).copied()));
+        Ok(Memo { content, spans, verdicts: verdicts.ok_or_else(|| r.expected("a verdict"))? })
+    }
+}
 
 impl Memo {
     pub fn find(id: KeyId, unsealed: &Unsealed, snapshot: &Snapshot) -> Result<Option<Memo>> {

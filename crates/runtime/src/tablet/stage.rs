@@ -2,7 +2,7 @@
 
 use super::budget::Gone;
 use super::desk::Desk;
-use super::keys::{Key, Memo, Span, key_reused};
+use super::keys::{Key, Memo, SHORT_CALL_PATCHES, Span, key_reused};
 use super::record::{Call, Recorded};
 use super::report::Report;
 use super::unsealed::{OpenRun, Record, Unsealed, UnsealedLane};
@@ -49,7 +49,7 @@ impl Share {
     /// Notes where the patch at `index` in the call is. It `goes_on` if the one that was added last is just before it in its run.
     fn add(&mut self, index: usize, last: Position, goes_on: bool) {
         self.ids[index] = last.id;
-        match self.spans.last_mut().filter(|_| goes_on) {
+        match self.spans.last_mut().filter(|_| goes_on && self.ids.len() > SHORT_CALL_PATCHES) {
             Some(span) => *span = Span { last, count: span.count + 1 },
             None => self.spans.push(Span { last, count: 1 }),
         }
@@ -122,6 +122,7 @@ impl<'a> Stage<'a> {
             && let Some(memo) = self.memo(key)?
         {
             let recorded = match memo.spans.is_empty() {
+                _ if !memo.verdicts.is_empty() && self.is_any_gone(&call.drafts)? => repeat_by_memo(&call.drafts, memo),
                 true => self.repeat_by_mark(&call.drafts, key.mark())?,
                 false => self.repeat(&call.drafts, memo)?,
             };
@@ -165,10 +166,17 @@ impl<'a> Stage<'a> {
         self.write_photos(&mut share, &mut call.drafts);
         self.change.absorb(share.change);
         self.records.append(&mut share.records);
+        let recorded = share.report.finish(share.ids, false);
         if let Some(key) = call.key {
-            self.add_memo(key.id, &Memo { content: key.content, spans: share.spans });
+            let verdicts =
+                if recorded.ids.len() <= SHORT_CALL_PATCHES { recorded.verdicts.clone() } else { Vec::new() };
+            self.add_memo(key.id, &Memo { content: key.content, spans: share.spans, verdicts });
         }
-        Ok(share.report.finish(share.ids, false))
+        Ok(recorded)
+    }
+
+    fn is_any_gone(&self, drafts: &[Draft]) -> Result<bool> {
+        drafts.iter().try_fold(false, |is_any, draft| Ok(is_any || self.gone.loads(&draft.part)?.is_some()))
     }
 
     fn write_photos(&self, share: &mut Share, drafts: &mut [Draft]) {
@@ -272,7 +280,7 @@ impl<'a> Stage<'a> {
                 found => found?,
             }
         }
-        self.repeat(drafts, Memo { content: Default::default(), spans: share.spans })
+        self.repeat(drafts, Memo { spans: share.spans, ..Memo::default() })
     }
 
     /// A correction or an untag goes by the patches before it, and would do less than it says without them.
@@ -329,6 +337,16 @@ impl<'a> Stage<'a> {
             Ok(())
         })
     }
+}
+
+/// Answers a short call again with no look at its lanes.
+fn repeat_by_memo(drafts: &[Draft], Memo { spans, verdicts, .. }: Memo) -> Recorded {
+    let mut ids = vec![EntryId::default(); drafts.len()];
+    by_part(drafts).into_values().flatten().zip(spans).for_each(|((index, _), span)| ids[index] = span.last.id);
+    let bad =
+        drafts.iter().zip(&verdicts).filter(|(_, it)| !matches!(it, None | Some(Verdict::Pass | Verdict::Reference)));
+    let warn = |(draft, _): (&Draft, _)| format!("line {}: this value did not pass when it was saved", draft.line);
+    Recorded { ids, warnings: bad.map(warn).collect(), verdicts, concerns: Vec::new(), repeated: true }
 }
 
 /// They may still arrive, from the shelf or from a plant, so saving them again here could count them twice.

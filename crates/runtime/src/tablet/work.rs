@@ -5,7 +5,7 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use twinlaw_exchange::Delivered;
-use twinlaw_files::natural_order;
+use twinlaw_files::{SEQUENCE, plan_order};
 use twinlaw_laws::{State, Status, ToDo};
 
 #[derive(Debug, Clone)]
@@ -29,7 +29,7 @@ pub struct Work {
     pub stale: bool,
     /// The names of those in force. With none, the tablet does not know what to measure.
     pub revisions: Vec<String>,
-    /// In the order of Form 3, which has `C2` before `C10`.
+    /// In [the plan's order](plan_order).
     pub to_do: Vec<ToDo>,
     /// Its entries and photos that no plant is known to have saved.
     pub unsent: u64,
@@ -45,8 +45,11 @@ pub struct WorkPage {
 
 /// With whether it is an assembly.
 fn of_state(state: &State) -> (Work, bool) {
-    let (revisions, mut to_do) = (state.revision_names().map(str::to_owned).collect(), state.to_do());
-    to_do.sort_by(|a, b| natural_order(&a.characteristic).cmp(natural_order(&b.characteristic)));
+    let placed = state.to_do().into_iter().map(|it| (state.field_of_line(&it.characteristic, SEQUENCE), it));
+    let mut placed = Vec::from_iter(placed);
+    placed.sort_by(|a, b| plan_order((a.0, &a.1.characteristic), (b.0, &b.1.characteristic)));
+    let to_do = placed.into_iter().map(|(_, it)| it).collect();
+    let revisions = state.revision_names().map(str::to_owned).collect();
     (Work { status: Some(state.status()), revisions, to_do, ..Work::default() }, state.components().next().is_some())
 }
 

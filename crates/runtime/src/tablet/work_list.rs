@@ -2,6 +2,7 @@
 
 use super::joined;
 use crate::{Code, Error, Replica, Result, WorkList};
+use parking_lot::MutexGuard;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
@@ -67,13 +68,81 @@ impl Replica {
             self.expect_loose_heads()?;
         }
         let bytes = encode(&list)?;
-        let waits = self.reader().withheld().map_or(true, |withheld| withheld.is_of_all_joined());
-        let joined = joined::after(self.joined(), &self.work_list(), &list, &self.store().snapshot(), waits)?;
+        let grow = || {
+            let before = self.joined();
+            let waits = self.reader().withheld().map_or(true, |withheld| withheld.is_of_all_joined());
+            let after = joined::after(before.clone(), &self.work_list(), &list, &self.store().snapshot(), waits);
+            after.map(|after| (before, after))
+        };
+        let (mut before, mut joined) = grow()?;
         joined::write(&*self.disk, &joined)?;
         replace_file(&*self.disk, FILE, &bytes)?;
         self.store().set_holding(holding(&list));
         let mut known = tablet.joined.lock();
+        // A sync may have served the old list meanwhile, and has promised its parts to its caller.
+        while known.as_ref().map(Arc::as_ptr) != before.as_ref().map(Arc::as_ptr) {
+            let Ok(grown) = MutexGuard::unlocked(&mut known, grow) else { break };
+            (before, joined) = grown;
+        }
         (*known, *self.work_list.lock()) = (joined, Arc::new(list));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io;
+    use std::sync::{OnceLock, Weak};
+    use twinlaw_history::{Identity, SecretKey};
+    use twinlaw_store::{File, MemoryDisk};
+
+    /// A plant's answer for the list in memory comes whenever a new list is being written.
+    struct Served(MemoryDisk, OnceLock<Weak<Replica>>);
+
+    impl Disk for Served {
+        fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open(name)
+        }
+
+        fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.create(name)
+        }
+
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            let tablet = self.1.get().and_then(Weak::upgrade).filter(|_| to == FILE);
+            tablet.inspect(|tablet| _ = tablet.on_list_fetched(&tablet.followed()));
+            self.0.rename(from, to)
+        }
+
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.0.remove(name)
+        }
+
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.0.list()
+        }
+
+        fn sync_folder(&self) -> io::Result<()> {
+            self.0.sync_folder()
+        }
+
+        fn map(&self, name: &str) -> io::Result<bytes::Bytes> {
+            self.0.map(name)
+        }
+    }
+
+    #[test]
+    fn a_part_that_is_served_while_the_next_list_is_written_stays_served() {
+        let root = Identity::found(SecretKey::from_seed([1; 32]));
+        let identity = root.enrol_with_secret(SecretKey::from_seed([2; 32]), "tablet", Role::Tablet).unwrap();
+        let (disk, options) =
+            (Arc::new(Served(MemoryDisk::new(1), OnceLock::new())), crate::Options::new(&identity, 1));
+        let tablet = Arc::new(Replica::open(disk.clone(), identity, 1, options).unwrap());
+        disk.1.set(Arc::downgrade(&tablet)).unwrap();
+        for parts in [&["A"][..], &["A", "B"]] {
+            tablet.set_work_list(WorkList::Parts(parts.iter().map(|it| it.to_string()).collect())).unwrap();
+        }
+        assert_eq!(Vec::from_iter(&tablet.joined().unwrap().settled), ["A"]);
     }
 }

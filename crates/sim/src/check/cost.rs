@@ -18,6 +18,15 @@ const IDLE_LINK_BYTES_PER_S: u64 = 150;
 const IDLE_NODE_BYTES_PER_S: u64 = 300;
 
 impl Checker {
+    /// Whether a tablet has packs on its shelf, though each of several plants has them all in its log.
+    pub fn carries_in_vain(&self, tablet: NodeId, plants: &[NodeId]) -> bool {
+        let mut carried = self.machines[&tablet].holdings.shelved().filter_map(|pack| pack.seal.as_ref()).peekable();
+        let is_delivered = |seal| plants.iter().all(|plant| self.machines[plant].holdings.seals.contains(seal));
+        // A plant's clone is no second plant.
+        let writers = HashSet::from_iter(plants.iter().map(|plant| self.machines[plant].writer));
+        writers.len() > 1 && carried.peek().is_some() && carried.all(|seal| is_delivered(&seal.id))
+    }
+
     /// The photos that a plant's log or shelf cites and that it lacks, as when their last copy was destroyed.
     pub fn lacked_photos(&self, plant: NodeId) -> usize {
         let held = &self.machines[&plant].holdings;

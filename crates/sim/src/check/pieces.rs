@@ -15,6 +15,11 @@ impl Checker {
         self.told_to_adopt.insert(plant);
     }
 
+    /// How many adopted runs the plant's history has, whichever plant adopted them.
+    pub fn runs_adopted_at(&self, plant: NodeId) -> usize {
+        self.machines[&plant].holdings.log.iter().flat_map(|pack| &pack.runs).filter(|run| run.is_adopted).count()
+    }
+
     fn previous(&self, pack: &PackFacts) -> Option<&Rc<PackFacts>> {
         self.catalogue.sealed.get(&pack.seal.as_ref()?.previous?)
     }

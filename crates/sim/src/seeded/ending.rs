@@ -25,6 +25,7 @@ const REBUILD_MS: u64 = 3_000;
 const REFERRALS_MAX: usize = 3;
 /// A sync does not wait for a slow archive to say what became of an old seal, and a table has a few levels.
 const COLD_SYNCS: usize = 3;
+const UNLOADING_SYNCS_MAX: usize = 12;
 const IDLE_MS: u64 = 4_000;
 /// A plant witnesses its history once more, up to a minute after it last moved.
 const WITNESS_MS: u64 = 62_000;
@@ -56,6 +57,7 @@ impl Run {
         self.check.tally.add("seeds that end with orphans", self.check.has_orphans().into());
         self.give_up_orphans();
         self.check_archived();
+        self.unload_carriers();
         self.check_budgets();
         self.go_quiet();
         self.measure_syncs();
@@ -380,6 +382,20 @@ impl Run {
             demand!("P7", is_idle_for(self, WITNESS_MS), "traffic starts again by itself");
         }
         self.converge();
+    }
+
+    /// A carrier lets go of what all plants have, or its syncs would cost more for good.
+    fn unload_carriers(&mut self) {
+        for tablet in self.offline_tablets() {
+            let mut syncs = 0;
+            while self.check.carries_in_vain(tablet, &self.plants) {
+                demand!("P7", syncs < UNLOADING_SYNCS_MAX, "{tablet} goes on carrying what every plant has");
+                let pending = self.world.begin_sync(tablet, self.plants[0]);
+                let _ = self.wait(tablet, pending);
+                self.run_for(DRAIN_MS);
+                syncs += 1;
+            }
+        }
     }
 
     /// An offline tablet syncs with nothing missing, and then with one order missing.

@@ -310,6 +310,10 @@ impl Run {
         let (bytes, outage_ms) = (start..start + self.pick(&SECTOR_BYTES)?, self.rng.u64(1..4_000));
         tracing::info!("cannot read {bytes:?} of {file} for {outage_ms} ms");
         disk.fail_reads(&file, bytes, std::time::Duration::from_millis(outage_ms));
+        // Nothing in it has been acknowledged, so a node does not wait for it.
+        if file.starts_with("temporary") {
+            self.check.on_unreadable(node);
+        }
         Some(())
     }
 

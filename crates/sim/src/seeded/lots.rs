@@ -87,8 +87,8 @@ impl Run {
     /// In a calm fleet, an order does what its dry run said.
     pub(super) fn order_after_a_dry_run(&mut self) -> Option<()> {
         self.go_quiet();
-        // A plant may adopt orphans at any moment, which changes statuses too.
-        let plant = self.awake(self.plants.clone()).filter(|_| !self.check.has_orphans())?;
+        let plant = self.awake(self.plants.clone())?;
+        let adopted = self.check.runs_adopted_at(plant);
         let recalled =
             Vec::from_iter(self.work.orders.iter().filter_map(|it| it["steps"][0]["having"]["heat"].as_str()));
         let kind = if self.rng.bool() { "recall" } else { "end-recall" };
@@ -103,11 +103,17 @@ impl Run {
         let begun = self.world.fetching(plant, |it| it.begin_dry_run(&waiting, self.world.wall_ms(plant)));
         let (mut foreseen, mut rest) = begun.expect("a healthy plant reads");
         while let Some(next) = rest {
-            rest = foreseen
-                .add(self.world.fetching(plant, |it| it.continue_dry_run(&next)).expect("a healthy plant reads"));
+            let share;
+            (share, rest) = self.world.fetching(plant, |it| it.share_dry_run(&next)).expect("a healthy plant reads");
+            let reached = self.world.fetching(plant, |it| it.continue_dry_run(&share));
+            foreseen = foreseen.with([reached.expect("a healthy plant reads")]);
         }
         self.order_as_is(plant, order);
         self.converge();
+        if self.check.runs_adopted_at(plant) != adopted {
+            self.check.tally.add("excused: dry runs after which a plant adopted runs", 1);
+            return None;
+        }
         let is_accepted = self.check.verdict_at(plant, key_id(&key))?;
         demand!("dry runs", foreseen.blockers.is_empty() == is_accepted, "order {key} belies {foreseen:?}");
         let after = self.world.statuses(plant, &Filter::default()).into_iter().filter(|_| is_accepted);

@@ -2,6 +2,7 @@
 
 use super::Run;
 use crate::NodeId;
+use crate::check::demand;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::WriterId;
@@ -182,8 +183,10 @@ impl Run {
         let mut blocked = BTreeSet::new();
         self.work.unanswered[&plant].sent[turn..].iter().any(|(sent_ms, index)| {
             let order = &self.work.orders[*index];
-            let parts =
+            let recalls = steps_of(order).any(|step| step["kind"] == "recall" || step["kind"] == "end-recall");
+            let named =
                 || steps_of(order).flat_map(|step| [&step["part"], &step["assembly"]]).filter_map(Value::as_str);
+            let parts = || named().chain(recalls.then_some(twinlaw_laws::RECALLS));
             let is_behind = blocked.is_empty() || parts().any(|part| blocked.contains(part));
             blocked.extend(parts().filter(|_| is_behind));
             let needs_touch = steps_of(order).any(|step| step["kind"] == "release") && order["allow_stale"] != true;
@@ -226,7 +229,11 @@ impl Run {
                     if !is_hold
                         && run.has_made_way_for_a_hold(plant, sent_ms, &error)
                         && run.has_hold_behind(plant, index, sent_ms) => {}
-                Err(error) => run.check.check_error(plant, &error, USUAL_ERRORS),
+                Err(error) => {
+                    let is_plain = is_hold && steps_of(&run.work.orders[index]).all(|step| step["expect"].is_null());
+                    demand!("P8", !is_plain || error.kind() != Code::ArchiveStalled, "{plant} refused a hold: {error}");
+                    run.check.check_error(plant, &error, USUAL_ERRORS);
+                }
             }
         });
     }

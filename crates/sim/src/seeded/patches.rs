@@ -219,7 +219,7 @@ impl Run {
                 self.work.calls[index].is_forgotten = true;
                 return self.check.tally.add("budgets: corrections and untags refused", 1);
             }
-            (Ok(again), _) if has_gone && again.repeated && again.ids.is_empty() => {
+            (Ok(again), _) if has_gone && patches.len() > 4 && again.repeated && again.ids.is_empty() => {
                 return self.check.tally.add("budgets: repeats answered with no ids", 1);
             }
             // It knows of a copy from another disk, and has not fetched all of that.

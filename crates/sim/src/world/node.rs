@@ -376,11 +376,10 @@ impl World {
     }
 
     fn advance(&mut self, process: Process) {
-        let is_strained = self.is_slowed(process.node);
+        let is_slowed = self.is_slowed(process.node);
         self.traffic.iter_mut().for_each(|traffic| traffic.count(&[process.node], "turns of the core"));
         let running = self.nodes[process.node.0].running.as_mut().expect("only a running node has tasks");
-        running.core.exchange().set_strained(is_strained);
-        running.core.exchange().set_load_percent(if is_strained { 90 } else { 20 });
+        running.core.exchange().set_load_percent(if is_slowed { 90 } else { 20 });
         on_core(|| running.core.advance());
         running.core.exchange().check_invariants();
         running.advance_ms = u64::MAX;

@@ -129,3 +129,70 @@ fn a_backlog_comes_from_the_nearer_of_two_sites_though_the_other_answers_first()
     let [far, near] = [0, 1].map(|from| received(&world)[from] - before[from]);
     assert!(near > 5 * far, "{near} bytes came from the nearer site, and {far} from the other");
 }
+
+#[test]
+fn a_slow_keeper_takes_the_shifts_of_a_backlog_with_the_ticks_that_rest_on_them() {
+    let mut world = World::new(1);
+    // No shift is pulled off its route, so only a stream can bring one that the route has missed.
+    (world.tuning.lag_ticks, world.tuning.flood_suffixes, world.tuning.spare_ms) = (100, 8, 60_000);
+    let plants = world.add_sites(&[(Site(0), 3), (Site(50), 4)]);
+    let tablets = Vec::from_iter((0..70).map(|index| world.add_tablet(&format!("tablet-{index}"), &[])));
+    world.run_for(30_000);
+    world.isolate(&plants[3..]);
+    world.run_for(30_000);
+    let mut key = 0;
+    for (round, tablet) in tablets.into_iter().enumerate() {
+        if round == 40 {
+            plants[5..].iter().for_each(|plant| world.slow_down(*plant, 30));
+            world.heal();
+        }
+        world
+            .record(tablet, &json!({"kind": "note", "part": format!("P{round}"), "text": "seen"}).to_string())
+            .unwrap();
+        world.sync(tablet, plants[0]).unwrap();
+        for plant in plants.repeat(10) {
+            key += 1;
+            world.begin_order(plant, &hold(&format!("P{round}"), key));
+            world.run_for(5);
+        }
+    }
+    let behind = Vec::from_iter(plants.iter().filter(|plant| world.read(**plant, "P60").is_err()));
+    assert!(behind.is_empty(), "{behind:?} are over 3 s behind, 10 s after the split");
+}
+
+#[test]
+fn mates_get_a_backlog_once_though_its_ticks_build_on_shifts_that_their_hub_gets_meanwhile() {
+    let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
+    (world.tuning.lag_ticks, world.tuning.flood_suffixes) = (50, 8);
+    let plants = world.add_sites(&[(Site(0), 2), (Site(50), 4)]);
+    world.run_for(30_000);
+    let tablets = Vec::from_iter((0..150).map(|n| world.add_tablet(&format!("T{n}"), &[])));
+    world.place(&tablets, Site(0));
+    world.isolate(&plants[2..]);
+    world.run_for(30_000);
+    let mut text = |size| String::from_iter((0..size).map(|_| rng.alphanumeric()));
+    for (n, tablet) in tablets.into_iter().enumerate() {
+        let part = format!("P{n}");
+        world.follow(tablet, &[&part]).unwrap();
+        world.record(tablet, &json!({"kind": "note", "part": part, "text": text(30_000)}).to_string()).unwrap();
+        world.sync(tablet, plants[0]).unwrap();
+        world.run_for(100);
+        for key in 16 * n..16 * (n + 1) {
+            world.order(plants[key % 2], &hold(&part, key).replace("check", &text(3_000))).unwrap();
+        }
+    }
+    world.run_for(5_000);
+    let received = |world: &World, plant| plants.iter().map(|it| world.bytes_sent_between(*it, plant)).sum::<u64>();
+    let before = Vec::from_iter(plants.iter().map(|plant| received(&world, *plant)));
+    let (log, began_ms) = (world.replica(plants[0]).store().snapshot(), world.now_ms());
+    world.heal();
+    while plants.iter().any(|plant| world.replica(*plant).entries() < log.entries()) {
+        assert!(world.now_ms() < began_ms + 120_000);
+        // As on machines whose hosts take their cores away.
+        world.pause(plants[rng.usize(2..6)], 150);
+        world.run_for(160);
+    }
+    let percent = |n: usize| 100 * (received(&world, plants[n]) - before[n]) / log.position().0;
+    let (percents, took_ms) = ([2, 3, 4, 5].map(percent), world.now_ms() - began_ms);
+    assert!(percents.iter().all(|it| *it < 110), "{percents:?} percent of the log came in {took_ms} ms");
+}

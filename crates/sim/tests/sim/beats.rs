@@ -34,7 +34,9 @@ fn load(world: &mut World, plants: &[NodeId], gap_ms: u64, duration_ms: u64) -> 
         world.run_for(1);
         open.retain(|(sent_ms, kind, pending)| {
             let Some(answer) = pending.poll().map(Result::unwrap) else { return true };
-            assert!(answer.copies >= 4 && answer.sites >= 2, "{answer:?}");
+            // While the tree is broken, a tick may overtake the one before it, and one keeper of its quorum then has it on its shelf.
+            let copies = if world.nodes().all(|it| world.is_running(it)) { 4 } else { 3 };
+            assert!(answer.copies >= copies && answer.sites >= 2, "{answer:?}");
             longest_ms[*kind] = longest_ms[*kind].max(now_ms - sent_ms);
             false
         });
@@ -92,6 +94,21 @@ fn ticks_are_in_time_for_the_beat_though_the_site_and_its_disks_are_slow() {
         plants[index / 5 * 5..index].iter().for_each(|mate| world.set_distance(*plant, *mate, 2));
     }
     load(&mut world, &plants, 15, 500);
-    let [hold_ms, _] = load(&mut world, &plants, 15, 1_000);
-    assert!(hold_ms < 56, "{hold_ms}");
+    // If no hub told of a miss, a plant's ticks would drift through a whole period in this time.
+    let [hold_ms, _] = load(&mut world, &plants, 15, 4_000);
+    assert!(hold_ms < 49, "{hold_ms}");
+}
+
+#[test]
+fn no_receipt_waits_for_a_slow_hub_or_for_a_slow_keeper_elsewhere() {
+    let (mut world, mut plants) = fleet();
+    let busiest = Vec::from_iter(packets(&mut world, &plants, 15).into_iter().map(|(_, plant)| plant));
+    let hub = *busiest.iter().rfind(|plant| world.site(**plant) == Some(Site(0))).unwrap();
+    let keeper = *busiest.iter().filter(|plant| world.site(**plant) == Some(Site(6))).nth(2).unwrap();
+    [hub, keeper].into_iter().for_each(|plant| world.slow_down(plant, 40));
+    plants.retain(|plant| ![hub, keeper].contains(plant));
+    let ([first_ms, _], [later_ms, _]) = (load(&mut world, &plants, 15, 2_500), load(&mut world, &plants, 15, 1_000));
+    assert!(first_ms > 80 && later_ms < 55, "{first_ms} {later_ms}");
+    let busiest = packets(&mut world, &plants, 15).into_iter().map(|(_, plant)| plant);
+    assert_ne!(busiest.rev().find(|plant| world.site(*plant) == Some(Site(0))), Some(hub));
 }

@@ -2,7 +2,7 @@
 
 use crate::split_fleet::hold;
 use serde_json::json;
-use twinlaw_runtime::{At, Code, Mode, WorkList};
+use twinlaw_runtime::{Archiving, At, Code, Mode, WorkList};
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::Disk;
 
@@ -148,13 +148,24 @@ fn a_part_does_not_come_back_without_its_failure_from_a_plant_that_was_cut_off()
 fn a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup() {
     let (mut world, plants, tablet) = fleet(5);
     let first = world.record_with_key(tablet, COUNT, Some("key")).unwrap();
+    let long = format!("{COUNT}\n").repeat(5);
+    let of_long = world.record_with_key(tablet, &long, Some("long")).unwrap();
+    let values = ["1", "3"]
+        .map(|it| json!({"kind": "measure", "part": "old", "characteristic": "D", "value": it, "upper": "2"}));
+    let values = format!("{}\n{}", values[0], values[1]);
+    let of_values = world.record_with_key(tablet, &values, Some("values")).unwrap();
     let loaded = world.load(tablet, "a.csv", SHEET, Mode::Plain).unwrap().recorded.ids;
     let_go_of_old(&mut world, tablet, plants[0]);
     let backup = world.run_backup(tablet);
     world.restore(tablet, &backup);
     world.start(tablet).unwrap();
 
-    let again = world.record_with_key(tablet, COUNT, Some("key")).unwrap();
+    for (call, key, first) in [(COUNT, "key", &first), (&values, "values", &of_values)] {
+        let again = world.record_with_key(tablet, call, Some(key)).unwrap();
+        assert!(again.repeated && (&again.ids, &again.verdicts) == (&first.ids, &first.verdicts), "{again:?}");
+        assert_eq!(again.warnings.len(), usize::from(key == "values"));
+    }
+    let again = world.record_with_key(tablet, &long, Some("long")).unwrap();
     assert!(again.repeated && again.ids.is_empty() && again.warnings[0].contains("let go"));
     assert_eq!(
         world.record_with_key(tablet, &COUNT.replace('1', "2"), Some("key")).unwrap_err().kind(),
@@ -171,10 +182,30 @@ fn a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup()
         assert!(refusal.to_string().contains("disk budget"), "{refusal}");
     }
     bring_back_old(&mut world, tablet, plants[0]);
-    assert_eq!(world.read(plants[0], "old").unwrap()["entries"], 3);
+    assert_eq!(world.read(plants[0], "old").unwrap()["entries"], 10);
+    assert_eq!(world.record_with_key(tablet, &long, Some("long")).unwrap().ids, of_long.ids);
     assert_eq!(world.record_with_key(tablet, COUNT, Some("key")).unwrap().ids, first.ids);
     assert_eq!(world.load(tablet, "a.csv", &corrected, Mode::Replace).unwrap().withdrawn, loaded[1..]);
     world.record(tablet, &fix.to_string()).unwrap();
+}
+
+#[test]
+fn a_file_is_taken_or_refused_as_if_its_part_had_not_been_let_go() {
+    let (mut world, plants, tablet) = fleet(12);
+    let roomy = world.add_tablet("roomy", &[]);
+    let (other, grown) = (SHEET.replace(",C", ",D"), format!("{SHEET}old,C2,1.7,0,2\n"));
+    let (longer, changed) = (format!("{grown}old,C2,1.8,0,2\n"), other.replace("1.5", "1.6"));
+    let parted = format!("{SHEET}old,C2,1.9,0,2\n");
+    let files =
+        [(SHEET, Some(2)), (&other, Some(2)), (&grown, Some(1)), (&longer, Some(1)), (&changed, None), (&parted, None)];
+    for (round, (text, saved)) in (0..).zip(files) {
+        for node in [roomy, tablet] {
+            let loaded = world.load(node, "a.csv", text, Mode::Plain);
+            assert_eq!(loaded.as_ref().ok().map(|it| it.recorded.ids.len()), saved, "{node} {text} {loaded:?}");
+        }
+        work(&mut world, tablet, plants[0], round * 30..(round + 1) * 30);
+        assert!(world.replica(tablet).store().snapshot().holds_lane("old").is_no());
+    }
 }
 
 #[test]
@@ -205,6 +236,29 @@ fn carry_to_a_second_site(names: &[&str]) {
 }
 
 #[test]
+fn a_carrier_lets_go_of_shifts_that_plants_have_only_in_the_archive() {
+    let (mut world, plants, carrier) = fleet_at(11, &[(Site(0), 2), (Site(40), 2)]);
+    let restart = |world: &mut World| plants.iter().for_each(|plant| (world.restart(*plant), world.run_for(20_000)).1);
+    for plant in &plants {
+        world.give_archive(*plant, &[0, 1], Archiving { budget_bytes: 256 << 10, ..Archiving::default() });
+    }
+    restart(&mut world);
+    let writer = world.add_tablet("writer", &[]);
+    for number in 0..3 {
+        world.record(writer, &shift(number)).unwrap();
+        world.sync(writer, carrier).unwrap();
+    }
+    work(&mut world, writer, plants[0], 3..40);
+    restart(&mut world);
+    assert!(world.status(plants[0]).unwrap().archive.unwrap().floor_era > 3);
+    for _ in 0..2 {
+        world.sync(carrier, plants[0]).unwrap();
+        world.run_for(3_000);
+    }
+    assert!(world.replica(carrier).store().shelf().list().is_empty());
+}
+
+#[test]
 fn a_carrier_that_hands_back_the_first_shift_forks_nothing() {
     let (mut world, plants, tablet) = fleet(6);
     let carrier = world.add_tablet("carrier", &[]);
@@ -219,7 +273,7 @@ fn a_carrier_that_hands_back_the_first_shift_forks_nothing() {
 }
 
 #[test]
-fn a_tablet_that_loses_its_manifest_afterwards_delivers_all_and_forgets_no_key() {
+fn a_tablet_that_loses_its_manifest_afterwards_delivers_all_on_one_chain_and_forgets_no_key() {
     let (mut world, plants, tablet) = fleet(7);
     world.record_with_key(tablet, COUNT, Some("key")).unwrap();
     let_go_of_old(&mut world, tablet, plants[0]);
@@ -231,6 +285,7 @@ fn a_tablet_that_loses_its_manifest_afterwards_delivers_all_and_forgets_no_key()
     assert!(world.replica(tablet).has_let_go_of("old").unwrap());
     work(&mut world, tablet, plants[0], 31..90);
     assert_eq!(world.replica(plants[0]).entries(), 1 + 90 * 8);
+    assert!(world.status(plants[0]).unwrap().forks.is_empty());
     assert_eq!(over(&mut world, tablet), "");
 }
 

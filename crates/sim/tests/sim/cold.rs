@@ -3,6 +3,7 @@
 use twinlaw_archive::Shape;
 use twinlaw_runtime::{Archiving, At, Code, Contents};
 use twinlaw_sim::{NodeId, Site, World};
+use twinlaw_store::Disk;
 
 /// Past this, nothing that a plant has fetched is still in its memory.
 const FORGOTTEN_MS: u64 = 60_000;
@@ -140,6 +141,63 @@ fn with_a_dead_archive_a_hold_reaches_every_plant_and_other_orders_on_its_part_a
 }
 
 #[test]
+fn a_hold_needs_no_archive_at_plants_that_have_nothing_of_it() {
+    let mut aged = Aged::new(0);
+    aged.set_archive_dead(true);
+    aged.restart();
+    for (plant, part) in aged.plants.into_iter().zip(["old", "recent", "new"]) {
+        assert!(aged.spread_ms(plant, &order(&format!("hold-{part}"), "hold", part)) < 1_500);
+    }
+    aged.set_archive_dead(false);
+    ["old", "recent", "new"].into_iter().for_each(|part| aged.assert_all_read(part, "/status", "held"));
+}
+
+#[test]
+fn a_hold_needs_no_archive_on_a_part_where_its_plant_once_lost_a_tick() {
+    let mut aged = Aged::new(0);
+    let (plant, Aged { world, plants, tablet, .. }) = (aged.plants[2], &mut aged);
+    world.isolate(&[plant, *tablet]);
+    // Otherwise the tick could still be on a link when that heals.
+    world.run_for(FORGOTTEN_MS);
+    world.order(plant, &order("lost", "revise", "old")).unwrap();
+    world.sync(*tablet, plant).unwrap();
+    world.record(*tablet, &count("old")).unwrap();
+    world.wipe(plant);
+    world.heal();
+    world.start(plant).unwrap();
+    world.run_for(FORGOTTEN_MS);
+    drop(world.sync(*tablet, plants[0]));
+    world.run_for(FORGOTTEN_MS);
+    assert_eq!(world.read(plants[0], "old").unwrap()["pieces"].as_array().unwrap().len(), 1);
+    aged.age();
+    aged.restart();
+    aged.set_archive_dead(true);
+    assert!(aged.spread_ms(plant, &order("hold", "hold", "old")) < 1_500);
+    aged.set_archive_dead(false);
+    aged.assert_all_read("old", "/status", "held");
+}
+
+#[test]
+fn a_hold_needs_no_archive_where_a_longer_branch_of_its_chain_was_dropped() {
+    let mut aged = Aged::new(0);
+    let plant = aged.plants[2];
+    let clone = aged.world.clone_node(plant);
+    aged.world.start(clone).unwrap();
+    aged.world.run_for(FORGOTTEN_MS);
+    for number in 0..1_500 {
+        aged.world.order(clone, &order(&format!("clone-{number}"), "hold", &format!("C{number}"))).unwrap();
+    }
+    aged.world.kill(clone);
+    aged.age();
+    let tips = aged.world.replica(plant).store().snapshot().dropped_tips(aged.world.identity(plant).id());
+    aged.set_archive_dead(true);
+    aged.world.run_for(FORGOTTEN_MS);
+    assert!(aged.spread_ms(plant, &order("hold", "hold", "old")) < 1_500);
+    let tick = aged.world.order(plant, &order("hold", "hold", "old")).unwrap().decision.tip;
+    assert!(tips.iter().any(|tip| tip.number > tick.number), "{tips:?}");
+}
+
+#[test]
 fn a_lifted_hold_that_is_sent_again_with_a_dead_archive_stays_lifted() {
     let mut aged = Aged::new(0);
     let lift = r#"{"key":"lift","by":"quality","steps":[{"kind":"lift","part":"other","hold":"first"}]}"#;
@@ -247,6 +305,62 @@ fn recent_and_new_parts_need_no_archive_even_after_a_restart() {
     assert!(aged.spread_ms(plant, &order("new", "revise", "new")) < 400);
 }
 
+/// Neither another plant nor its own memory can help the first.
+fn assert_needs_no_archive(mut aged: Aged, part: &str) {
+    aged.world.run_for(FORGOTTEN_MS);
+    aged.set_archive_dead(true);
+    aged.world.restart(aged.plants[0]);
+    aged.world.run_for(FORGOTTEN_MS);
+    aged.world.isolate(&aged.plants[..1]);
+    aged.world.order(aged.plants[0], &order("anew", "revise", part)).unwrap();
+}
+
+#[test]
+fn reads_of_old_parts_push_no_recent_one_out_of_the_cache() {
+    let mut aged = Aged::new(256 << 10);
+    (0..4).for_each(|_| aged.age());
+    aged.world.order(aged.plants[0], &order("back", "revise", "old")).unwrap();
+    aged.world.run_for(FORGOTTEN_MS);
+    (1..=aged.fillers).for_each(|number| _ = aged.world.read(aged.plants[0], &format!("filler-{number}")).unwrap());
+    assert_needs_no_archive(aged, "old");
+}
+
+#[test]
+fn a_part_that_comes_back_is_recent_before_the_next_drop() {
+    let mut aged = Aged::new(256 << 10);
+    aged.world.order(aged.plants[1], &order("back", "revise", "old")).unwrap();
+    assert_needs_no_archive(aged, "old");
+}
+
+#[test]
+fn a_part_stays_recent_though_its_last_order_came_before_its_first_was_archived() {
+    let mut aged = Aged::new(8 << 20);
+    let (plant, mut rng) = (aged.plants[0], fastrand::Rng::with_seed(2));
+    let parts = Vec::from_iter((0..200).map(|number| format!("P{number}")));
+    for (earlier, part) in parts.iter().zip(&parts[20..]) {
+        let text = String::from_iter(std::iter::repeat_with(|| rng.alphanumeric()).take(3_000));
+        aged.world.order(plant, &order(part, "hold", part).replace("check", &text)).unwrap();
+        aged.world.order(plant, &order(&format!("again-{earlier}"), "revise", earlier)).unwrap();
+        aged.world.run_for(200);
+    }
+    aged.world.run_for(FORGOTTEN_MS);
+    let log = aged.world.replica(plant).store().snapshot();
+    let is_recent =
+        |part: &&str| log.may_be_old(part).unwrap() && !log.lane(part, log.floor_position()).unwrap().is_empty();
+    let recent = Vec::from_iter(parts.iter().map(String::as_str).filter(is_recent));
+    assert!(recent.len() >= 10, "{recent:?}");
+    assert!(log.touch_lanes(recent).is_ok());
+}
+
+#[test]
+fn a_plant_that_starts_with_no_cache_fetches_its_recent_parts() {
+    let mut aged = Aged::new(0);
+    aged.world.order(aged.plants[1], &order("back", "revise", "old")).unwrap();
+    aged.world.options(aged.plants[0]).store.archive_disk_bytes = 256 << 10;
+    aged.restart();
+    assert_needs_no_archive(aged, "old");
+}
+
 #[test]
 fn a_hold_does_not_wait_for_an_archive_that_is_slow_and_keeps_answering() {
     let mut aged = Aged::new(0);
@@ -256,6 +370,39 @@ fn a_hold_does_not_wait_for_an_archive_that_is_slow_and_keeps_answering() {
     assert!(aged.spread_ms(plant, &order("hold", "hold", "old")) < 1_500);
     assert!(aged.spread_ms(plant, &order("anew", "revise", "other")) > 1_500);
     aged.assert_all_read("old", "/status", "held");
+}
+
+#[test]
+fn an_order_on_an_old_part_keeps_no_other_waiting_for_a_far_archive() {
+    let mut aged = Aged::new(256 << 10);
+    aged.restart();
+    aged.plants.iter().for_each(|plant| aged.world.slow_archive(*plant, 200));
+    let plant = aged.plants[2];
+    let (usual_ms, before) =
+        (aged.spread_ms(plant, &order("first-hold", "hold", "new")), aged.world.replica(plant).entries());
+    let _old = aged.world.begin_order(plant, &order("anew", "revise", "old"));
+    assert!(aged.world.run_until(20_000, |world| world.replica(plant).entries() > before));
+    let spread_ms = aged.spread_ms(plant, &order("second-hold", "hold", "new"));
+    assert!(spread_ms < usual_ms + 100, "{spread_ms} ms, against {usual_ms}");
+}
+
+#[test]
+fn a_work_list_is_served_at_once_though_a_power_cut_tore_the_cache() {
+    let mut aged = Aged::new(1 << 30);
+    let (plant, tablet) = (aged.plants[0], aged.tablet);
+    let parts = Vec::from_iter((1..=10).map(|index| format!("filler-{index}")));
+    aged.age();
+    aged.world.follow(tablet, &Vec::from_iter(parts.iter().map(String::as_str))).unwrap();
+    assert_eq!(aged.world.sync(tablet, plant).unwrap().received, 20);
+    aged.restart();
+    let usual = aged.world.sync(tablet, plant).unwrap();
+    aged.world.kill(plant);
+    let disk = aged.world.disk(plant);
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("cache.") && !name.ends_with(".list")) {
+        disk.lose(name, 0..disk.open(name).unwrap().size_bytes().unwrap() as usize, false);
+    }
+    aged.restart();
+    assert_eq!(aged.world.sync(tablet, plant).unwrap().round_trips, usual.round_trips);
 }
 
 #[test]

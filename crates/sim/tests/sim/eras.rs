@@ -308,3 +308,45 @@ fn a_plant_starts_without_either_file_of_its_floor() {
         assert_level(&mut world, &[plant], &["A-0", "A-29"]);
     }
 }
+
+#[test]
+fn either_of_two_clones_gets_its_turn_to_leap_while_the_other_need_not() {
+    for late in 0..2 {
+        let (mut world, plants) = fleet::<6>();
+        work(&mut world, plants[0], "A", 10);
+        let twins = [plants[5], world.clone_node(plants[5])];
+        world.start(twins[1]).unwrap();
+        world.run_for(5_000);
+        world.isolate(&[plants[3], plants[4], twins[late]]);
+        world.run_for(20_000);
+        work(&mut world, plants[0], "B", 60);
+        work(&mut world, plants[3], "C", 20);
+        world.heal();
+        assert_eq!(run_for(&mut world, 30_000), 3, "{late}");
+    }
+}
+
+#[test]
+fn a_wiped_plant_is_not_ready_without_its_orders_that_only_the_archive_has() {
+    for is_archive_down in [false, true] {
+        let (mut world, plants @ [plant, keeper]) = fleet::<2>();
+        // It drops nothing, so it needs no archive to serve what it has.
+        world.give_archive(keeper, &[0, 1], Archiving { budget_bytes: 1 << 30, ..Archiving::default() });
+        world.restart(keeper);
+        world.run_for(5_000);
+        work(&mut world, plant, "A", 10);
+        let image = world.backup(keeper);
+        work(&mut world, plant, "B", 30);
+        world.wipe(plant);
+        world.restore(keeper, &image);
+        for plant in plants {
+            world.cut_off_from_archive(plant, is_archive_down);
+            world.start(plant).unwrap();
+        }
+        while !is_ready(&world, plant) {
+            assert!(world.now_ms() < 65_000, "{:?}", world.status(plant).unwrap().waiting_for);
+            run_for(&mut world, 100);
+        }
+        assert_eq!(world.read(plant, "B-0").is_ok(), !is_archive_down);
+    }
+}

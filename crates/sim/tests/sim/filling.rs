@@ -34,6 +34,21 @@ fn full_plants_take_only_holds_until_they_have_room_again() {
 }
 
 #[test]
+fn no_hold_takes_much_of_a_full_plants_reserve_for_the_zeros_ahead_of_its_log() {
+    let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
+    let plant = world.add_plant("plant", &[]);
+    let mut free_after_hold = |world: &mut World| {
+        let text = String::from_iter(std::iter::repeat_with(|| rng.alphanumeric()).take(3_000));
+        world.order(plant, &crate::keepers::hold(&text[..9]).replace("check", &text)).unwrap();
+        world.status(plant).unwrap().disk_free_bytes
+    };
+    (0..300).for_each(|_| _ = free_after_hold(&mut world));
+    world.disk(plant).set_capacity(Some(world.disk(plant).used_bytes()));
+    let free = Vec::from_iter((0..70).map(|_| free_after_hold(&mut world).unwrap()));
+    assert!(free[69] < free[0] && free.windows(2).all(|it| it[1] > it[0] / 4 * 3), "{free:?}");
+}
+
+#[test]
 fn a_plant_says_how_long_its_disk_will_last() {
     let mut world = World::new(1);
     let plant = world.add_sites(&[(Site(0), 1)])[0];

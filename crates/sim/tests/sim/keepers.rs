@@ -588,3 +588,28 @@ fn a_replacement_counts_no_copies_until_the_keepers_of_the_plant_that_it_replace
     world.run_for(10_000);
     assert!(world.order(new, &hold("third")).unwrap().copies >= 2);
 }
+
+#[test]
+fn a_start_fetches_its_tick_from_beyond_a_gap_on_a_keepers_shelf() {
+    // The slower the plant, the likelier it is that the keeper admits the tick between naming it and being asked for it.
+    for (has_the_gap, slowed_ms) in [(false, 0)].into_iter().chain((0..20).map(|step| (true, 30 * step))) {
+        let (mut world, plant, [keeper]) = fleet();
+        let before_the_gap = [plant, keeper].map(|it| world.backup(it));
+        world.order(plant, &hold("second")).unwrap();
+        let with_the_gap = world.backup(plant);
+        assert_eq!(world.order(plant, &hold("third")).unwrap().copies, 2);
+        let (_, tick) = world.replica(plant).store().snapshot().scan().last().unwrap().unwrap();
+
+        world.restore(plant, if has_the_gap { &with_the_gap } else { &before_the_gap[0] });
+        world.restore(keeper, &before_the_gap[1]);
+        world.config(keeper).start_alone = true;
+        start_and_settle(&mut world, &[keeper]);
+        drop(world.import(keeper, &[&(tick.len() as u32).to_be_bytes()[..], &tick].concat()));
+        assert_eq!(world.status(keeper).unwrap().exchange.shelved, 1);
+
+        world.config(plant).tuning.sweep_ms += slowed_ms;
+        world.start(plant).unwrap();
+        assert!(world.run_until(20_000, |world| is_ready(world, plant)));
+        assert_eq!(world.read(plant, "third").is_ok(), has_the_gap, "{slowed_ms}");
+    }
+}

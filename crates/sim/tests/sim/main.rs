@@ -32,6 +32,7 @@ mod scripted;
 mod seeds;
 mod shelves;
 mod sites;
+mod slow_disk;
 mod slow_keepers;
 mod slow_peers;
 mod split_fleet;

@@ -303,8 +303,7 @@ fn a_hub_on_a_narrow_line_hands_over_to_a_mate() {
         let slowest_ms = slowest_release_ms(|world, plants| {
             plants.iter().for_each(|other| world.set_rate(plants[narrow], *other, 12));
         });
-        // Its own ticks still reach some plants long before others, and releases wait for those.
-        assert!(slowest_ms < 900, "{narrow}: {slowest_ms}");
+        assert!(slowest_ms < 190, "{narrow}: {slowest_ms}");
     }
 }
 

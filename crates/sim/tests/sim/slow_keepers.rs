@@ -2,6 +2,7 @@
 
 use crate::keepers::{fleet, hold};
 use twinlaw_runtime::Code;
+use twinlaw_sim::{Site, World};
 
 #[test]
 fn an_order_waits_for_keepers_that_stall() {
@@ -87,4 +88,29 @@ fn a_keeper_whose_disk_has_long_failed_is_back_within_seconds_of_its_healing() {
         world.run_for(6_000);
         assert_eq!(world.order(plant, &hold("fourth")).unwrap().copies, 2);
     }
+}
+
+#[test]
+fn two_mates_that_are_far_behind_hold_up_only_the_first_order_and_count_again_once_they_are_level() {
+    let mut world = World::new(1);
+    world.tuning.lag_ticks = 100;
+    let plants = world.add_sites(&[(Site(0), 5), (Site(20), 3)]);
+    world.run_for(30_000);
+    assert!(world.order(plants[0], &hold("first")).unwrap().copies >= 4);
+    world.isolate(&plants[3..5]);
+    world.run_for(10_000);
+    (0..600).for_each(|key| _ = world.order(plants[0], &hold(&format!("missed-{key}"))).unwrap());
+    let bytes_per_ms = std::mem::replace(&mut world.timing.bytes_per_ms, 5);
+    world.heal();
+    world.run_for(5_000);
+    for (key, wait_ms) in [("second", 3_000), ("third", 500), ("fourth", 500)] {
+        let (began_ms, answer) = (world.now_ms(), world.order(plants[0], &hold(key)).unwrap());
+        assert_eq!((answer.copies, answer.sites), (1, 2));
+        assert!(world.now_ms() - began_ms < wait_ms, "{key}");
+        world.run_for(1_000);
+    }
+    world.timing.bytes_per_ms = bytes_per_ms;
+    assert!(world.run_until(300_000, |world| plants[3..5].iter().all(|it| world.read(*it, "fourth").is_ok())));
+    world.run_for(2_000);
+    assert!(world.order(plants[0], &hold("last")).unwrap().copies >= 4);
 }

@@ -127,8 +127,8 @@ fn a_slow_hub_hands_its_work_to_a_mate_and_is_asked_to_keep_no_ticks() {
     bytes_sent(&mut world);
     let before = bytes_sent(&mut world);
     let hub = (0..5).max_by_key(|n| before[*n]).unwrap();
-    world.slow_down(plants[hub], 1);
-    world.run_for(5_000);
+    world.slow_syncs(plants[hub], 20);
+    bytes_sent(&mut world);
     let between =
         |world: &World| Vec::from_iter(plants.iter().map(|from| world.bytes_sent_between(*from, plants[hub])));
     let (to_hub, after) = (between(&world), bytes_sent(&mut world));

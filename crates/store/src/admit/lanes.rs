@@ -30,6 +30,12 @@ fn class(row: &Row) -> (u64, u64) {
     (row.first_height(), Keys::header_print(row.print()))
 }
 
+/// The same for two runs of one suffix, as one number.
+fn kin(run: &RunFacts) -> u128 {
+    let (height, print) = class(&run.row);
+    u128::from(height) << 64 | u128::from(print << 32 | u64::from(run.header_print))
+}
+
 fn lanes(facts: &Facts) -> impl Iterator<Item = Range<usize>> {
     facts.runs.chunk_by(|a, b| a.row.key() == b.row.key()).scan(0, |end, lane| {
         *end += lane.len();
@@ -93,7 +99,8 @@ impl Survey {
             };
             let run = suffix.load(vec![facts])?.remove(0);
             if (run.writer(), run.header().nonce) != (first.writer, nonce_after(first.previous))
-                || !held.rules_out_old_twins(run.part(), first.writer, first.previous)?
+                || run.summary().key.is_none()
+                || !held.rules_out_old_twins(first.writer, first.previous)?
             {
                 return Ok(false);
             }
@@ -171,26 +178,27 @@ impl Survey {
         let mut twins = &self.twins[..];
         let mut siblings = Vec::new();
         for lane in lanes(facts) {
-            // In this order, the runs that may share entries are neighbours, each after those that come before it.
+            // In this order, the runs that may share entries are neighbours.
             siblings.clear();
-            siblings.extend(lane.clone().filter(|&index| wanted[facts.runs[index].pack()]));
-            let class_of = |&index: &usize| class(&facts.runs[index].row);
-            let kin = |index: &usize| (class_of(index), facts.runs[*index].header_print);
-            siblings.sort_unstable_by_key(|index| (kin(index), logged_at(&facts.runs[*index])));
+            let runs = facts.runs[lane.clone()].iter().filter(|run| wanted[run.pack()]);
+            siblings.extend(runs.map(|run| (kin(run), run)));
+            siblings.sort_unstable_by_key(|(kin, _)| *kin);
             let in_lane =
                 twins.split_off(..twins.iter().take_while(|(start, ..)| *start < lane.end).count()).expect("counted");
             // Loaded together, since each load reads whole packs.
             let (mut earlier, mut doubtful) = (Vec::new(), Vec::new());
-            for siblings in siblings.chunk_by(|a, b| kin(a) == kin(b)) {
-                let from = &in_lane[in_lane.partition_point(|(_, row, _)| class(row) < class_of(&siblings[0]))..];
-                let logged = &from[..from.partition_point(|(_, row, _)| class(row) == class_of(&siblings[0]))];
-                if let ([index], []) = (siblings, logged) {
-                    novelty.packs[facts.runs[*index].pack()] = true;
-                    novelty.entries[facts.runs[*index].pack()] += u64::from(facts.runs[*index].row.count());
+            for siblings in siblings.chunk_by_mut(|a, b| a.0 == b.0) {
+                let own = class(&siblings[0].1.row);
+                let from = &in_lane[in_lane.partition_point(|(_, row, _)| class(row) < own)..];
+                let logged = &from[..from.partition_point(|(_, row, _)| class(row) == own)];
+                if let ([(_, run)], []) = (&*siblings, logged) {
+                    novelty.packs[run.pack()] = true;
+                    novelty.entries[run.pack()] += u64::from(run.row.count());
                     continue;
                 }
+                siblings.sort_unstable_by_key(|(_, run)| logged_at(run));
                 let mut seen: BTreeSet<_> = logged.iter().map(|(_, row, _)| (row.number(), row.print())).collect();
-                let (runs, before) = (siblings.iter().map(|index| &facts.runs[*index]), doubtful.len());
+                let (runs, before) = (siblings.iter().map(|(_, run)| *run), doubtful.len());
                 doubtful.extend(runs.filter(|run| seen.insert((run.row.number(), run.row.print()))));
                 if doubtful.len() > before {
                     earlier.extend(logged.iter().map(|(.., place)| *place));

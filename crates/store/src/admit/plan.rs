@@ -115,6 +115,8 @@ impl Plan {
             rows.extend(facts.packs[pack].orders.iter().map(|(item, key)| Row::new(*key, 0, *item, place, 0, 0)));
         }
         if rows.len() > run_rows || !order.is_sorted() {
+            // The second sort then only merges.
+            rows[run_rows..].sort_unstable();
             rows.sort();
         }
         Plan { suffix: suffix.clone(), packs, size_bytes, rows, members, has_old_twins: novelty.has_old_twins }

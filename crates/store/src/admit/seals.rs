@@ -1,8 +1,8 @@
 //! Which of a suffix's packs are new, and whether the seal before each is held or comes with it.
 
 use super::Missing;
-use crate::suffix::Facts;
-use crate::{Result, Snapshot};
+use crate::suffix::{Facts, Link};
+use crate::{Error, Result, Snapshot};
 use foldhash::HashMap;
 
 pub(super) struct Seals {
@@ -12,6 +12,14 @@ pub(super) struct Seals {
     pub gaps: Vec<Option<Missing>>,
     /// For each pack, the other member that brings the seal before it.
     pub after: Vec<Option<(usize, Missing)>>,
+}
+
+/// A chain may go on along a branch that is shorter than a dropped one, and must not need the archive for that.
+fn is_held(held: &Snapshot, Link { writer, tip, previous, .. }: Link) -> Result<bool> {
+    match held.holds_seal(writer, tip).known() {
+        Err(Error::Cold(_)) if held.rules_out_old_successors(writer, previous)? => Ok(false),
+        known => known,
+    }
 }
 
 impl Seals {
@@ -27,7 +35,7 @@ impl Seals {
             let mut gap = None;
             for (index, seal) in packs.clone().filter_map(|index| Some((index, facts.packs[index].seal?))) {
                 let writer = seal.writer;
-                wanted[index] = first[&(writer, seal.tip)] == index && !held.holds_seal(writer, seal.tip).known()?;
+                wanted[index] = first[&(writer, seal.tip)] == index && !is_held(held, seal)?;
                 // A first pack may be one that was let go of, and would then pass for a fork.
                 if wanted[index] && seal.previous.is_none() && held.stump_tip(writer, 0).is_some() {
                     gap = Some(Missing::Seal { writer, tip: seal.tip });

@@ -244,11 +244,12 @@ impl Snapshot {
         self.below().map_or(Ok(None), |floor| Ok(floor.eras.heads(part)?))
     }
 
-    /// Visits a lane's dropped runs in order: at least those that have an entry at one of these heights.
+    /// Visits a lane's dropped runs in order, as far as they have an entry at one of these heights.
     fn visit_old(&self, part: &str, heights: RangeInclusive<Height>, mut visit: impl FnMut(&BookRun)) -> Result<()> {
         let Some(floor) = self.below() else { return Ok(()) };
-        for old in floor.eras.lane(part, heights)?.runs() {
-            if self.is_dropped(old.holders_number(), || old.holder().1)? {
+        for old in floor.eras.lane(part, heights.clone())?.runs() {
+            let is_sought = old.run.first_height() <= *heights.end() && old.run.last().height >= *heights.start();
+            if is_sought && self.is_dropped(old.holders_number(), || old.holder().1)? {
                 visit(old);
             }
         }

@@ -58,22 +58,29 @@ impl Snapshot {
         Ok(lacked)
     }
 
-    /// Whether no dropped run can be a twin of one that has the [nonce](nonce_after) of this seal. Such a twin would be
-    /// under a later seal of its writer, or adopted.
-    pub fn rules_out_old_twins(&self, part: &str, writer: WriterId, seal: Option<Tip>) -> Result<bool> {
-        Ok(self.dropped_tips(writer).iter().all(|tip| Some(tip.number) <= seal.map(|seal| seal.number))
-            && self.old_adoptions(writer)?.iter().all(|item| item.run().is_none_or(|run| run.part() != part)))
+    /// Whether no dropped order can be a twin of one that has the [nonce](nonce_after) of this seal. Such a twin would be
+    /// under a seal that follows it, or adopted. It is never cold.
+    pub fn rules_out_old_twins(&self, writer: WriterId, seal: Option<Tip>) -> Result<bool> {
+        Ok(self.rules_out_old_successors(writer, seal)?
+            && self.floor().is_none_or(|(_, era)| !era.has_adopted(nonce_after(seal))))
     }
 
-    /// Cold until all is at hand that a tick of holds can need, whatever its parts.
-    pub fn touch_for_holds(&self) -> Result<()> {
-        let of_plant = |plant: WriterId| {
-            let forked = self.declarations(plant).filter(|_| self.tips(plant).len() > 1);
-            let declared = forked.map(|(tip, _)| self.branch_of(plant, tip).map(drop));
-            gather(declared.chain([self.old_adoptions(plant).map(drop)])).map(drop)
-        };
-        let plants = self.enrolments().filter(|it| it.role() == Role::Plant);
-        gather(plants.map(|plant| of_plant(plant.id())).chain([self.touch_names()])).map(drop)
+    /// Whether the log alone shows that no seal which follows this one was dropped.
+    pub(crate) fn rules_out_old_successors(&self, writer: WriterId, seal: Option<Tip>) -> Result<bool> {
+        let dropped = self.dropped_tips(writer);
+        let Some(seal) = seal else { return Ok(dropped.is_empty()) };
+        Ok(dropped.iter().all(|tip| tip.number <= seal.number)
+            || dropped.contains(&seal)
+            || self.seal_row(writer, seal)?.is_some())
+    }
+
+    /// Cold until any plant's list of keepers can be admitted, and any order on a new part.
+    pub fn touch_for_ticks(&self) -> Result<()> {
+        let plants = self.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
+        let forked = plants.filter(|plant| self.tips(*plant).len() > 1);
+        let declared =
+            forked.flat_map(|it| self.declarations(it).map(move |(tip, _)| self.branch_of(it, tip).map(drop)));
+        gather(declared.chain([self.touch_names()])).map(drop)
     }
 
     /// Cold until admission can tell whether the archive has any plan.

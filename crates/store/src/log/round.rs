@@ -14,6 +14,8 @@ use std::sync::atomic::Ordering::SeqCst;
 /// past that a 64th.
 pub(super) const ROOM_BYTES_MAX: u64 = 1 << 20;
 const SHORT_LOG_ROOM_BYTES_MAX: u64 = 128 << 10;
+/// Nor do they take over this fraction of a disk's free room, by which a full plant judges whose holds it can still take.
+const ROOM_FRACTION: u64 = 16;
 /// Room is made only for batches of which this many would fit in it.
 const ROOM_BATCHES_MIN: u64 = 4;
 /// Of the bytes that earlier commits had to leave without parity, a commit covers at most this many.
@@ -122,7 +124,9 @@ impl Appender {
         let is_large = batch_bytes > SHORT_LOG_ROOM_BYTES_MAX.max(most_bytes / ROOM_BATCHES_MIN);
         self.small_bytes = if is_large { [0, since] } else { [since + batch_bytes, before] };
         let room_bytes = most_bytes.min(log_bytes / 4).min(since.max(before));
-        if end >= self.room_end && batch_bytes * ROOM_BATCHES_MIN <= room_bytes {
+        let is_due = |room_bytes: &u64| end >= self.room_end && batch_bytes * ROOM_BATCHES_MIN <= *room_bytes;
+        let spare_bytes = || self.log.disk.free_bytes().map_or(u64::MAX, |free| free / ROOM_FRACTION);
+        if let Some(room_bytes) = Some(room_bytes).filter(is_due).map(|it| it.min(spare_bytes())).filter(is_due) {
             let (start, file) = self.last_file()?;
             self.room_end = end + room_bytes;
             let _ = file.write_at(end - start, &vec![0; room_bytes as usize]);

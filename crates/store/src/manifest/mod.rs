@@ -4,6 +4,8 @@ mod upgrade;
 
 use crate::disk::{overwrite_file, read_file, replace_file};
 use crate::log::End;
+use crate::store::LOG_NAME;
+use crate::successor::Stump;
 use crate::{Disk, Error, Loss, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -97,7 +99,8 @@ impl Contents {
     fn after_loss(disk: &dyn Disk) -> Result<Contents> {
         Loss::at("notes", 0).record(disk)?;
         tracing::warn!("starting without the notes");
-        Ok(Contents { signs: [Sign::Offered, Sign::NotesLost].map(Sign::name).into(), ..Contents::default() })
+        let logs = BTreeMap::from_iter(Stump::copied_extent(disk).map(|extent| (LOG_NAME.to_owned(), extent)));
+        Ok(Contents { logs, signs: [Sign::Offered, Sign::NotesLost].map(Sign::name).into(), ..Contents::default() })
     }
 
     fn set_sign(&mut self, sign: Sign<'_>, holds: bool) {

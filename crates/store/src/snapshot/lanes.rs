@@ -82,6 +82,15 @@ impl Snapshot {
         Ok(listed)
     }
 
+    /// For each part, the most runs that the log can have of it. It is much quicker than listing each lane.
+    pub fn logged_runs_max(&self, parts: &[String]) -> Result<Vec<usize>> {
+        let mut keys = Vec::from_iter(parts.iter().map(|part| self.keys().key(Topic::Run, part.as_bytes())).zip(0..));
+        keys.sort_unstable_by_key(|(key, _)| *key);
+        let ((keys, places), mut counts): ((Vec<_>, Vec<usize>), _) = (keys.into_iter().unzip(), vec![0; parts.len()]);
+        self.probe(&keys, |index, bucket| bucket.rows(ALL_NUMBERS).map(|rows| counts[places[index]] += rows.len()))?;
+        Ok(counts)
+    }
+
     /// Whether [`Snapshot::lane`] has any place for this part.
     pub fn holds_lane(&self, part: &str) -> Lookup {
         Lookup::of(self.lane(part, LogPosition(0)), |places| !places.is_empty())

@@ -248,7 +248,7 @@ impl Snapshot {
         let is_own = matches!(topic, Topic::Memo | Topic::Dictionary);
         let after = after.max(if is_own { LogPosition(self.state.index.floor) } else { self.floor_position() });
         let mut rows = self.watch(self.state.index.find(self.keys().key(topic, name), numbers, after))?;
-        rows.sort_by_key(|row| (row.position(), row.item()));
+        rows.sort_by_key(|row| u128::from(row.position().0) << 64 | u128::from(row.item()));
         Ok(rows)
     }
 

@@ -33,13 +33,17 @@ pub struct Successor {
     has_succeeded: bool,
 }
 
+pub struct MergePause<'a> {
+    _no_step: parking_lot::MutexGuard<'a, ()>,
+}
+
 /// An empty file that stays for as long as a successor with this floor has files under the prefix.
 fn flag_name(floor: u64) -> String {
     format!("at.{floor:012x}")
 }
 
 fn is_of_log(name: &str) -> bool {
-    name.trim_start_matches("parity-").starts_with("log.v") || name == "end-of-log"
+    name.trim_start_matches("parity-").starts_with("log.v") || ["end-of-log", stump::FILE].contains(&name)
 }
 
 /// Gives a successor's log its own names if the manifest has its floor, and removes the rest of its files.
@@ -89,17 +93,24 @@ impl Store {
         Ok(Successor { store: Store::open(disk, options)?, has_succeeded: false })
     }
 
+    /// Waits for the upkeep that is under way, and lets no long merge go on. Do this before anything else is held up.
+    pub fn pause_merging(&self) -> MergePause<'_> {
+        let pause = MergePause { _no_step: self.long_step.lock() };
+        drop(self.maintainer.lock());
+        pause
+    }
+
     /// Makes a successor the log. No commit comes between `complete`, which gets the old log as it ends, and `then`.
     ///
     /// After a crash the store has either log. If the disk fails midway, it commits no more and [is stuck](Store::is_stuck).
     /// The old files' room is freed when the result is dropped, which may take a while.
     pub fn succeed(
         &self,
-        mut next: Successor,
+        (mut next, _): (Successor, &MergePause<'_>),
         complete: impl FnOnce(&Snapshot, &Store) -> Result<()>,
         then: impl FnOnce(&Snapshot),
     ) -> Result<Vec<Arc<dyn crate::File>>> {
-        let (_no_merge, mut maintainer) = (self.long_step.lock(), self.maintainer.lock());
+        let mut maintainer = self.maintainer.lock();
         let (mut committer, old) = (self.between_commits(), self.snapshot());
         let floor = next.store.snapshot().floor_position().0;
         if self.has_unsaved() || self.has_refused_batch() || old.position().0 + GAP_BYTES / 2 > floor {

@@ -53,7 +53,7 @@ impl Herald {
     }
 }
 
-/// Let writers use a new schema. Upgrade every plant first
+/// Switch on a new schema. A plant that cannot read it stops releasing parts
 #[derive(clap::Args)]
 pub struct Schema {
     /// The fleet's folder

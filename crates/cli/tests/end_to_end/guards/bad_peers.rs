@@ -46,7 +46,10 @@ fn a_broken_or_untimely_message_ends_only_its_own_link() {
         ([message(OFFERS, 1, |_| {}), vec![0x81; most_of_a_message]].concat(), "an array of another length"),
         (message(99, 0, |_| {}), "a kind of message"),
         (hello(false), "one hello"),
-        (message(KEEP, 1, |w| _ = w.bytes(b"")), "not for this kind of link"),
+        (
+            message(KEEP, 1, |w| _ = w.array(3).uint(0).uint(0).array(4).uint(0).array(0).array(0).bytes(b"")),
+            "not for this kind of link",
+        ),
         (message(COMPARE, 2, |w| _ = w.bool(true).array(0)), "not for this kind of link"),
     ] {
         let mut peer = Peer::greeted(&rogue, &plant);

@@ -87,9 +87,9 @@ fn done(transfer: u64) -> Vec<u8> {
 /// Asks for all of these chains.
 pub fn want_chains(transfer: u64, writers: &[WriterId]) -> Vec<u8> {
     message(WANT, 3, |w| {
-        w.uint(transfer).array(3).uint(CHAINS).array(writers.len());
+        w.uint(transfer).array(4).uint(CHAINS).array(writers.len());
         writers.iter().for_each(|writer| _ = w.array(2).put(writer).array(0));
-        w.bool(false).null();
+        w.bool(false).array(0).null();
     })
 }
 

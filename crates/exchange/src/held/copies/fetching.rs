@@ -39,6 +39,7 @@ struct Taken {
     loose: Vec<Arc<Verified>>,
     fates: Vec<Fate>,
     has_failed: bool,
+    has_refused: bool,
 }
 
 fn take(host: &dyn Host, spools: Vec<Spool>) -> Taken {
@@ -55,6 +56,7 @@ fn take(host: &dyn Host, spools: Vec<Spool>) -> Taken {
             (Ok(suffix), None) => taken.names.push(name_of(&suffix)),
             (Err(error @ (Error::Refused(_) | Error::Missing(_))), _) => {
                 tracing::warn!(%error, "another plant's stuck suffix cannot be held here");
+                taken.has_refused = true;
             }
             _ => taken.has_failed = true,
         }
@@ -77,10 +79,12 @@ impl Held {
     }
 
     /// A plant that is starting must not release a part before it has what others hold against that. So it is told of
-    /// all that may be stuck, without waiting to see whether it is.
+    /// all that may be stuck, without waiting to see whether it is. It is told of its own ticks beyond a gap too, since it may
+    /// have the ticks of that gap from its disk, another plant or the archive.
     pub fn list_for_start(&mut self, node: &mut Node, fetch: &Fetch, id: LinkId) {
-        if node.link(id).is_some_and(|link| !link.peer_ready) {
-            let list = Vec::from_iter(self.held_since(node, fetch, u64::MAX).map(|suffix| Listed::of(suffix)));
+        if let Some(plant) = node.link(id).filter(|link| !link.peer_ready).map(|link| link.peer.id()) {
+            let suffixes = self.held_since(node, fetch, u64::MAX).chain(self.kept_beyond_gaps(node, plant));
+            let list = Vec::from_iter(suffixes.map(|suffix| Listed::of(suffix)));
             list.chunks(BATCH_SUFFIXES).for_each(|list| tell(node, id, Talk::Stuck(list.to_vec())));
         }
         tell(node, id, Talk::Stuck(Vec::new()));
@@ -127,7 +131,13 @@ impl Held {
                     held.events.push(Event::Copied(fate, Origin { tablet, ..Origin::default() }));
                 }
                 let again_ms = node.now_ms() + node.tuning().inquire_again_ms;
-                held.copies.end_fetch(taken.names, (taken.has_failed || problem.is_some()).then_some(again_ms));
+                let left =
+                    held.copies.end_fetch(taken.names, (taken.has_failed || problem.is_some()).then_some(again_ms));
+                // The tick has gone into that plant's log since its hello, so a start has not heard all that the plant holds.
+                let own = left.into_iter().find(|(_, listed)| listed.is_by(node.me()));
+                if let Some((link, _)) = own.filter(|_| !taken.has_refused && !node.host().is_ready()) {
+                    held.events.push(Event::Reopen(link));
+                }
             },
         );
     }

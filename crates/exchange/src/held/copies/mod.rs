@@ -9,7 +9,7 @@ use super::room::{key_of, name_of};
 use crate::LinkId;
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::{Hash, cbor_struct};
+use twinlaw_history::{Hash, WriterId, cbor_struct};
 use twinlaw_store::Verified;
 
 /// The suffixes in one list or one fetch, and the bytes after which a fetch takes no more.
@@ -31,6 +31,10 @@ cbor_struct!(Listed { name, end, size_bytes });
 impl Listed {
     pub(super) fn of(suffix: &Verified) -> Listed {
         Listed { name: name_of(suffix), end: key_of(suffix), size_bytes: suffix.size_bytes() }
+    }
+
+    fn is_by(&self, writer: WriterId) -> bool {
+        self.end.is_some_and(|(by, _)| by == writer)
     }
 }
 
@@ -131,6 +135,11 @@ impl Copies {
         self.wanted.values().any(|(_, holders)| holders.contains(&link))
     }
 
+    /// The same for one writer's suffixes.
+    pub fn lacks_any_by(&self, writer: WriterId, link: LinkId) -> bool {
+        self.wanted.values().any(|(listed, holders)| listed.is_by(writer) && holders.contains(&link))
+    }
+
     pub fn is_fetching_on(&self, link: LinkId) -> bool {
         self.fetch.as_ref().is_some_and(|(on, _)| *on == link)
     }
@@ -168,16 +177,20 @@ impl Copies {
         self.fetch.clone()
     }
 
-    /// With `again_ms` the fetch has failed. Otherwise its holder does not have what it did not bring.
-    fn end_fetch(&mut self, brought: Vec<Hash>, again_ms: Option<u64>) {
+    /// With `again_ms` the fetch has failed. Otherwise what it did not bring has left its holder's shelf, and is returned.
+    fn end_fetch(&mut self, brought: Vec<Hash>, again_ms: Option<u64>) -> Vec<(LinkId, Listed)> {
         brought.into_iter().for_each(|name| self.note_seen(name));
-        let Some((link, names)) = self.fetch.take() else { return };
+        let Some((link, names)) = self.fetch.take() else { return Vec::new() };
         self.rest_ms = again_ms.unwrap_or(0);
+        let mut left = Vec::new();
         for name in names.iter().filter(|_| again_ms.is_none()) {
-            if self.wanted.get_mut(name).is_some_and(|(_, holders)| holders.remove(&link) && holders.is_empty()) {
+            let Some((listed, holders)) = self.wanted.get_mut(name) else { continue };
+            left.extend(holders.remove(&link).then_some((link, *listed)));
+            if holders.is_empty() {
                 self.wanted.remove(name);
             }
         }
+        left
     }
 }
 

@@ -140,10 +140,14 @@ impl Holders {
         }
         self.places.insert((range.start, tip), range.end);
         self.bytes += size_bytes(&range);
-        self.steps.extend(self.tree.neighbours().map(|link| tell(link, tip, OfferKind::Announce)));
         let earlier = self.suffixes.extract_if((tip.0, FIRST_TIP)..tip, |_, suffix| suffix.range.is_none());
         earlier.for_each(drop);
         self.stirred.insert(tip);
+    }
+
+    /// Lets the neighbours fetch a suffix from here, should its route fail.
+    pub fn announce(&mut self, tip: ChainTip) {
+        self.steps.extend(self.tree.neighbours().map(|link| tell(link, tip, OfferKind::Announce)));
     }
 
     pub fn set_parts(&mut self, tip: ChainTip, parts: Vec<String>) {

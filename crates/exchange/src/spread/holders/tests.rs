@@ -14,6 +14,7 @@ fn holders(sizes: &[usize]) -> Vec<Holders> {
 
 fn admit(holders: &mut Holders) {
     holders.begin(TIP, LogPosition(0)..LogPosition(9), 0);
+    holders.announce(TIP);
 }
 
 /// Passes reports until there are none, and returns how many there were.

@@ -1,32 +1,42 @@
 //! From a stencil and a stencilled frame to the frame's raw bytes. `None` stands for any malformed input.
 
 use super::column::{Columns, PADDING, Usual};
-use super::{Block, CLOCK, DAY_S, DIGITS, DIGITS_MAX, INTEGER, NO_NUMBER, SLOTS_MAX, cells_max, compression};
+use super::plain::{self, write_integer};
+use super::{Block, CLOCK, DAY_S, DIGITS, DIGITS_MAX, Expanded, INTEGER, NO_NUMBER, SLOTS_MAX, cells_max, compression};
 use crate::cbor::Reader;
+use crate::run::Measurements;
 use std::ops::Range;
 
 /// So many bytes of a piece are copied whatever its length, and the next cell overwrites those that were too many.
-const SHORT_BYTES: usize = 32;
-/// The room after the raw bytes that this needs, with the longest number.
-const SLACK_BYTES: usize = 96;
+pub(super) const SHORT_BYTES: usize = 32;
+/// What writing one cell may touch, with the longest number.
+const CELL_BYTES: usize = 96;
 
 #[derive(Debug, Clone)]
-struct Piece {
-    short: [u8; SHORT_BYTES],
-    short_len: u8,
+pub(super) struct Piece {
+    pub short: [u8; SHORT_BYTES],
+    pub short_len: u8,
     code: u8,
+    /// See [`plain::part`].
+    pub part: u8,
     /// The bytes that come before those, if it has too many.
     front: Box<[u8]>,
 }
 
-fn read_pieces(r: &mut Reader<'_>, count_max: usize) -> Option<Vec<Piece>> {
+impl Piece {
+    pub fn new(slot: usize, bytes: &[u8], code: u8) -> Piece {
+        let ((front, end), mut short) = (bytes.split_at(bytes.len().saturating_sub(SHORT_BYTES)), [0; SHORT_BYTES]);
+        short[..end.len()].copy_from_slice(end);
+        Piece { short, short_len: end.len() as u8, code, part: plain::part(slot, bytes, code), front: front.into() }
+    }
+}
+
+fn read_pieces(r: &mut Reader<'_>, slot: usize, count_max: usize) -> Option<Vec<Piece>> {
     let count = r.array().ok().filter(|count| *count <= count_max)?;
     let mut pieces = Vec::with_capacity(count);
     for _ in 0..count {
         let (&code, bytes) = r.bytes().ok()?.split_last().filter(|(code, _)| **code < DIGITS + DIGITS_MAX)?;
-        let ((front, end), mut short) = (bytes.split_at(bytes.len().saturating_sub(SHORT_BYTES)), [0; SHORT_BYTES]);
-        short[..end.len()].copy_from_slice(end);
-        pieces.push(Piece { short, short_len: end.len() as u8, code, front: front.into() });
+        pieces.push(Piece::new(slot, bytes, code));
     }
     Some(pieces)
 }
@@ -71,10 +81,10 @@ impl Integers {
 
 /// One slot of a frame.
 #[derive(Clone, Copy)]
-struct Cells<'a> {
-    pieces: &'a [Piece],
-    picks: &'a [i64],
-    numbers: &'a [i64],
+pub(super) struct Cells<'a> {
+    pub pieces: &'a [Piece],
+    pub picks: &'a [i64],
+    pub numbers: &'a [i64],
 }
 
 impl Block<'_> {
@@ -89,34 +99,41 @@ impl Block<'_> {
 impl Stencil {
     pub fn decode(block: &Block<'_>) -> Option<Stencil> {
         let lines = block.number;
-        let read_slot = |from: &mut Columns<'_>| {
+        let read_slot = |from: &mut Columns<'_>, place| {
             from.outline.array_of(4).ok()?;
-            let (pieces, picks) = (read_pieces(&mut from.outline, usize::MAX)?, from.read(lines)?);
+            let (pieces, picks) = (read_pieces(&mut from.outline, place, usize::MAX)?, from.read(lines)?);
             Some(Slot { pieces, picks, numbers: from.read(lines)?, widths: from.read_up_to(lines, 64)? })
         };
         block.read(|from| {
             from.outline.array_of(2).ok()?;
             let next = from.read_up_to(lines, lines.checked_sub(1)?)?;
             let count = from.outline.array().ok().filter(|count| (1..=SLOTS_MAX).contains(count))?;
-            Some(Stencil { next, slots: (0..count).map(|_| read_slot(from)).collect::<Option<_>>()? })
+            Some(Stencil { next, slots: (0..count).map(|place| read_slot(from, place)).collect::<Option<_>>()? })
         })
     }
 
     /// Each row's line, and the width of its stretch.
     fn read_rows(&self, from: &mut Columns<'_>, lengths: &[usize], count: usize) -> Option<Vec<(u32, u8)>> {
-        let mut rows = Vec::with_capacity(count);
-        for (width, length) in from.read_up_to::<u8>(lengths.len(), 64)?.into_iter().zip(lengths) {
-            rows.resize(rows.len() + length, (0, width));
+        let (widths, codes) = (from.read_up_to::<u8>(lengths.len(), 64)?, from.read(count)?);
+        let (mut rows, mut expected) = (Vec::with_capacity(count), 0);
+        // Most lines are followed by the one after them. Those are counted off, so that no row waits for the last one's look-up.
+        while let Some((&code, later)) = codes[rows.len()..].split_first() {
+            let first = if code == 0 { expected } else { u32::try_from(code).ok()? - 1 };
+            let steps = self.next.get(first as usize..)?.iter().zip(later).enumerate();
+            let straight = steps.take_while(|&(step, (next, code))| *next == first + step as u32 + 1 && *code == 0);
+            let last = first + straight.count() as u32;
+            expected = *self.next.get(last as usize)?;
+            rows.extend((first..last + 1).map(|line| (line, 0)));
         }
-        let mut expected = 0;
-        for ((line, _), code) in rows.iter_mut().zip(from.read(count)?) {
-            *line = if code == 0 { expected } else { u32::try_from(code).ok()? - 1 };
-            expected = *self.next.get(*line as usize)?;
+        let mut rest = &mut rows[..];
+        for (width, length) in widths.into_iter().zip(lengths) {
+            let stretch = rest.split_off_mut(..*length)?;
+            stretch.iter_mut().take_while(|_| width > 0).for_each(|row| row.1 = width);
         }
         Some(rows)
     }
 
-    pub fn expand(&self, frame: &Block<'_>, raw_len: usize) -> Option<Vec<u8>> {
+    pub fn expand(&self, frame: &Block<'_>, raw_len: usize) -> Option<Expanded<'static>> {
         let rows_max = cells_max(raw_len) / self.slots.len();
         frame.read(|from| {
             from.outline.array_of(7).ok()?;
@@ -131,10 +148,10 @@ impl Stencil {
             let mut integers = Integers { all: Vec::with_capacity(count * (self.slots.len() + 1)), rows: count };
             integers.all.resize(count, 0);
             let mut places = Vec::with_capacity(self.slots.len());
-            for slot in &self.slots {
+            for (place, slot) in self.slots.iter().enumerate() {
                 from.outline.array_of(3).ok()?;
                 places.push((
-                    read_pieces(&mut from.outline, count)?,
+                    read_pieces(&mut from.outline, place, count)?,
                     integers.read(from, Usual { rows: &rows, numbers: &slot.picks, widths: &[] })?,
                     integers.read(from, Usual { rows: &rows, numbers: &slot.numbers, widths: &slot.widths })?,
                 ));
@@ -145,24 +162,30 @@ impl Stencil {
                 numbers: &integers.all[numbers.clone()],
             }));
 
-            let (mut raw, mut row) = (vec![0; raw_len + SLACK_BYTES], 0);
-            let mut rest = &mut raw[..];
+            let (mut raw, mut rows) = (vec![0; raw_len + plain::ROW_BYTES], 0..0);
+            let (mut rest, mut measurements) = (&mut raw[..], Vec::with_capacity(stretches));
             for (gap, length) in gaps.into_iter().zip(lengths) {
                 rest.split_off_mut(..gap)?.copy_from_slice(literal.split_off(..gap)?);
-                rest = write_rows(rest, &slots, row..row + length)?;
-                row += length;
+                rows = rows.end..rows.end + length;
+                if let Some(len @ 1..) = plain::write_rows(rest, &slots, rows.clone()) {
+                    rest = &mut rest[len..];
+                    let end = raw_len + plain::ROW_BYTES - rest.len();
+                    measurements.push((end, Measurements { len, count: length as u32 }));
+                } else {
+                    rest = write_rows(rest, &slots, rows.clone())?;
+                }
             }
             rest.split_off_mut(..literal.len())?.copy_from_slice(literal);
-            (rest.len() == SLACK_BYTES).then_some(())?;
+            (rest.len() == plain::ROW_BYTES).then_some(())?;
             raw.truncate(raw_len);
-            Some(raw)
+            Some(Expanded { raw: raw.into(), measurements })
         })
     }
 }
 
 /// Returns what is left of `out`.
 #[inline(never)]
-fn write_rows<'a>(mut out: &'a mut [u8], slots: &[Cells<'_>], rows: Range<usize>) -> Option<&'a mut [u8]> {
+pub(super) fn write_rows<'a>(mut out: &'a mut [u8], slots: &[Cells<'_>], rows: Range<usize>) -> Option<&'a mut [u8]> {
     for row in rows {
         let first = slots[0].numbers[row];
         for cells in slots {
@@ -173,14 +196,19 @@ fn write_rows<'a>(mut out: &'a mut [u8], slots: &[Cells<'_>], rows: Range<usize>
 }
 
 impl Cells<'_> {
+    #[inline(always)]
+    pub fn piece(&self, pick: i64) -> Option<&Piece> {
+        self.pieces.get(usize::try_from(pick as u64).ok()?)
+    }
+
     /// `first` is the number of the row's first cell.
     #[inline(always)]
     fn write<'a>(&self, mut out: &'a mut [u8], row: usize, first: i64) -> Option<&'a mut [u8]> {
-        let piece = self.pieces.get(usize::try_from(*self.picks.get(row)? as u64).ok()?)?;
+        let piece = self.piece(*self.picks.get(row)?)?;
         if !piece.front.is_empty() {
             out = write_front(out, &piece.front)?;
         }
-        let cell: &mut [u8; SLACK_BYTES] = out.first_chunk_mut()?;
+        let cell: &mut [u8; CELL_BYTES] = out.first_chunk_mut()?;
         cell[..SHORT_BYTES].copy_from_slice(&piece.short);
         // These remainders change nothing, and show the compiler that the cell has room.
         let mut len = usize::from(piece.short_len) % 64;
@@ -206,24 +234,7 @@ fn write_front<'a>(out: &'a mut [u8], front: &[u8]) -> Option<&'a mut [u8]> {
 
 type Room = [u8; 32];
 
-/// As CBOR. Each of these returns how many bytes the number took.
-#[inline(always)]
-fn write_integer(out: &mut Room, number: i64) -> usize {
-    let (major, size) = ((number >> 63) as u8 & 0x20, (number ^ (number >> 63)) as u64);
-    let mut write = |head: u8, bytes: &[u8]| {
-        out[0] = major | head;
-        out[1..=bytes.len()].copy_from_slice(bytes);
-        1 + bytes.len()
-    };
-    match size {
-        0x1_0000_0000.. => write(27, &size.to_be_bytes()),
-        0x1_0000.. => write(26, &(size as u32).to_be_bytes()),
-        0x100.. => write(25, &(size as u16).to_be_bytes()),
-        24.. => write(24, &[size as u8]),
-        _ => write(size as u8, &[]),
-    }
-}
-
+/// Each of these returns how many bytes the number took.
 #[cold]
 #[inline(never)]
 fn write_clock(out: &mut Room, offset_s: i64, time_ms: i64) -> usize {

@@ -4,7 +4,7 @@
 //! *slots*, and a cell is a *piece* of bytes and then perhaps a number. Each row goes by one of the stencil's *lines*, which
 //! has the usual piece and number for each slot. So the frame stores little but how its rows differ from their lines.
 //!
-//! Expanding knows nothing of entries. It gives the frame's raw bytes, which are then scanned and hashed like any others.
+//! Expanding gives the frame's raw bytes, which are then hashed like any others, and scanned unless they are [`plain`].
 //! `docs/stencils.md` has the layout.
 
 mod cells;
@@ -12,6 +12,7 @@ mod chapter;
 mod column;
 mod expand;
 mod packing;
+mod plain;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -21,8 +22,10 @@ pub(super) use write::Encoder;
 use super::compression;
 use crate::Invalid;
 use crate::cbor::{Codec, Malformed, Reader};
+use crate::run::Measurements;
 use bytes::Bytes;
 use expand::Stencil;
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
 const STENCILS_MAX: usize = 256;
@@ -70,6 +73,12 @@ impl<'a> Block<'a> {
     }
 }
 
+pub(super) struct Expanded<'a> {
+    pub raw: Cow<'a, [u8]>,
+    /// The stretches that are known to be measurements, each after where it ends. They ascend.
+    pub measurements: Vec<(usize, Measurements)>,
+}
+
 /// A pack's stencils. Each is decoded when a frame first needs it.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Stencils {
@@ -102,16 +111,16 @@ impl Stencils {
     }
 
     /// The raw bytes of any frame of their pack.
-    pub fn expand<'a>(&self, stored: &'a [u8], raw_len: usize) -> Result<std::borrow::Cow<'a, [u8]>, Invalid> {
+    pub fn expand<'a>(&self, stored: &'a [u8], raw_len: usize) -> Result<Expanded<'a>, Invalid> {
         if stored.len() == raw_len || stored.first() != Some(&BLOCK_HEAD) {
-            return compression::decompress(stored, raw_len);
+            return Ok(Expanded { raw: compression::decompress(stored, raw_len)?, measurements: Vec::new() });
         }
         let expand = || {
             let frame = Block::parse(stored).ok().filter(|frame| frame.outline_len <= raw_len)?;
             let (bytes, stencil) = self.stored.get(frame.number)?;
             stencil.get_or_init(|| Stencil::decode(&Block::parse(bytes).ok()?)).as_ref()?.expand(&frame, raw_len)
         };
-        expand().map(Into::into).ok_or(Invalid::Compression)
+        expand().ok_or(Invalid::Compression)
     }
 
     /// About how much memory they hold once they are decoded.

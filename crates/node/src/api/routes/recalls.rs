@@ -3,12 +3,14 @@
 use super::page_limit;
 use crate::api::input::{FieldsQuery, JsonUpload, Names, NoQuery, Query, Upload};
 use crate::api::problem::{Answer, Problem};
+use crate::api::work::cut_short;
 use crate::api::{Api, limits};
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use std::collections::BTreeSet;
+use tokio::task::JoinSet;
 use twinlaw_history::entry::Fields;
 use twinlaw_laws::Status;
 use twinlaw_runtime::{Code, Counts, Filter, ORDER_BYTES_MAX, PartsPage, Uses, WaitingOrder, wall_ms};
@@ -110,9 +112,19 @@ async fn recalls(State(api): State<Api>, _: NoQuery) -> Answer<Json<serde_json::
 
 async fn dry_run(State(api): State<Api>, _: NoQuery, body: Upload<ORDER_BYTES_MAX>) -> Answer<Response> {
     let order = api.recalls.run(move |_| Ok(WaitingOrder::parse(body.bytes()?, "dry run")?)).await?;
-    let (mut run, mut rest) = api.recalls.read(move |it| Ok(it.replica().begin_dry_run(&order, wall_ms())?)).await?;
-    while let Some(next) = rest {
-        rest = run.add(api.recalls.read(move |it| Ok(it.replica().continue_dry_run(&next)?)).await?);
+    let (run, mut rest) = api.recalls.read(move |it| Ok(it.replica().begin_dry_run(&order, wall_ms())?)).await?;
+    let (mut looks, mut reached) = (JoinSet::new(), Vec::new());
+    while rest.is_some() || !looks.is_empty() {
+        // Looks take the locks of folded lanes, so they cannot give way to ticks. They leave those half of the cores instead.
+        if let Some(next) = rest.take_if(|_| looks.len() < (api.tables.threads / 2).max(1)) {
+            let (share, later) = api.recalls.read(move |it| Ok(it.replica().share_dry_run(&next)?)).await?;
+            let api = api.clone();
+            rest = later;
+            looks
+                .spawn(async move { api.tables.pool.read(move |it| Ok(it.replica().continue_dry_run(&share)?)).await });
+        } else if let Some(look) = looks.join_next().await {
+            reached.push(look.unwrap_or_else(cut_short)?);
+        }
     }
-    api.recalls.run(|_| Ok(Json(run).into_response())).await
+    api.recalls.run(|_| Ok(Json(run.with(reached)).into_response())).await
 }

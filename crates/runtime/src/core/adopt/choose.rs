@@ -21,9 +21,12 @@ type Suffixes = [Arc<Verified>];
 /// Loose runs go first, and what builds on them is then admitted under its own seal. A sealed suffix is adopted only
 /// when that cannot be: it follows a gap, or a loose run has no proof but a later run in that suffix.
 pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Goods>> {
-    let Orphans { after_gap, supported, in_pieces, with_pieces, .. } = orphans;
+    let Orphans { loose, after_gap, supported, in_pieces, with_pieces, .. } = orphans;
     let snapshot = replica.store().snapshot();
-    for suffix in after_gap.iter().chain(supported).chain(in_pieces).chain(with_pieces) {
+    let sealed = after_gap.iter().chain(supported).chain(in_pieces).chain(with_pieces);
+    // Otherwise the search would begin again for each block that it found cold.
+    replica.touch_lanes(&snapshot, BTreeSet::from_iter(sealed.clone().chain(loose).flat_map(|it| it.parts())))?;
+    for suffix in sealed {
         if !matches!(snapshot.check(suffix)?, Outcome::Deferred(_)) {
             return Ok(None);
         }

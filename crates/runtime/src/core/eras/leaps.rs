@@ -24,9 +24,9 @@ impl Leaps {
     pub fn name(&mut self, facts: &Facts<'_>, words: &mut Words, may_have_begun: bool) -> bool {
         let (me, now_ms) = (facts.me.0, facts.now_ms);
         let heard = facts.in_reach.iter().filter_map(|(plant, _)| Some((plant.0, words.others.get(plant)?)));
-        for (plant, word) in heard.clone() {
-            _ = if word.must_leap { self.seen_ms.insert(plant, now_ms) } else { self.seen_ms.remove(&plant) };
-        }
+        // In this order, a clone that need not leap does not unsay the word of one that must.
+        heard.clone().for_each(|(plant, _)| _ = self.seen_ms.remove(&plant));
+        self.seen_ms.extend(heard.clone().filter(|(_, word)| word.must_leap).map(|(plant, _)| (plant, now_ms)));
         self.seen_ms.retain(|_, seen_ms| now_ms < *seen_ms + AWAY_TURNS * facts.turn_ms);
         let waiting = self.seen_ms.iter().map(|(plant, seen_ms)| (*seen_ms == now_ms, *plant));
         let first = waiting.chain(words.own.must_leap.then_some((true, me))).min().map(|(_, plant)| plant);

@@ -101,6 +101,11 @@ impl Eras {
         self.load.orders += 1;
     }
 
+    /// A start has caught up with one more plant, so it may be the archive alone that has more.
+    pub fn on_plant_heard(&mut self) {
+        (self.due_ms, self.round_due_ms) = (0, 0);
+    }
+
     /// Whether a round that may end in a leap is under way.
     fn may_be_leaping(&self) -> bool {
         let leap = self.round.as_ref().filter(|_| self.tender.is_none()).and_then(|(errand, ..)| errand.leap);
@@ -224,27 +229,35 @@ impl Core {
         (!is_ready || 2 * (facts.in_reach.len() + 1) > facts.fleet.counted.len()).then_some((era, rule))
     }
 
-    /// With no other plant to hear, only the archive can show that this plant's disk is old.
+    /// With no other plant to hear, only the archive can show that this plant's disk is old. The same goes for a lost disk whose
+    /// keepers may all have old ones.
     pub(super) fn reason_to_wait_for_archive(&self) -> Option<String> {
-        let eras = self.eras.as_ref()?;
-        let is_alone = self.config.start_alone || self.exchange.other_plants().is_empty();
-        let is_young = self.now.steady_ms < eras.started_ms + self.config.tuning.era_turn_ms;
-        let has_looked = eras.round.is_some() && eras.tender.is_some();
-        match self.replica.store().is_to_leap() {
-            true => Some("starting again from the archive's latest era".to_owned()),
-            false => {
-                (is_alone && is_young && !has_looked).then(|| "looking for later history in the archive".to_owned())
-            }
+        let (eras, now_ms, turn_ms) = (self.eras.as_ref()?, self.now.steady_ms, self.config.tuning.era_turn_ms);
+        if self.replica.store().is_to_leap() {
+            return Some("starting again from the archive's latest era".to_owned());
         }
+        let is_alone = self.config.start_alone || self.exchange.other_plants().is_empty();
+        let has_looked = eras.round.is_some() && eras.tender.is_some() && eras.due_ms > now_ms;
+        let is_looking = !has_looked && now_ms < eras.started_ms + turn_ms;
+        // It leaps after one turn, unless the archive fails.
+        let may_leap = eras.unsupplied.is_some_and(|(_, since_ms)| now_ms < since_ms + 2 * turn_ms)
+            && (!has_looked || eras.report.lacks_era);
+        ((is_alone || self.is_unvouched()) && (is_looking || may_leap))
+            .then(|| "looking for later history in the archive".to_owned())
     }
 
-    /// Eras get only spare processor time, until their lag puts the budget at stake.
+    /// Eras get only spare processor time, until their lag puts the budget at stake. Once that is lost, they rank with ticks.
     fn class_for(&self, eras: &Eras) -> Class {
         let (config, end) = (&self.config.archiving, self.replica.store().snapshot().position());
         let unarchived_bytes = eras.report.unarchived_bytes(end);
         let excess_bytes = eras.report.kept_bytes.saturating_sub(config.kept_bytes());
         let is_late = unarchived_bytes.max(excess_bytes) >= config.late_bytes() || !self.replica.is_ready();
-        if is_late { Class::Fetch } else { Class::Era }
+        match is_late {
+            // With its cache, the store is then past the budget.
+            true if excess_bytes >= 2 * config.late_bytes() || !self.replica.is_ready() => Class::Fetch,
+            true => Class::LateEra,
+            false => Class::Era,
+        }
     }
 
     fn make_era(&mut self, eras: &mut Eras, task: Task, places: &Archive) {

@@ -15,7 +15,7 @@ use twinlaw_history::WriterId;
 
 /// The longest that an answer waits for copies.
 const COPY_MS_MAX: u64 = 30_000;
-/// The longest that it waits for a plant that is still catching up, which may take that plant minutes.
+/// The longest that it waits for a plant that is catching up after a start or a split, which may take that plant minutes.
 const STARTING_MS_MAX: u64 = 2_000;
 /// How many plants are asked for a copy while no quorum is in reach.
 const STAND_INS: usize = 2;
@@ -216,16 +216,28 @@ impl Core {
             Vec::from_iter(plants.iter().filter_map(|id| keepers.reach.get(*id)).filter(is_late).map(|plant| plant.id))
         };
         let mut late = late_among(&keepers.sites.asked, oldest, Depth::Admitted);
+        let mut lagging = Vec::new();
         if let Some(unkept) = keepers.uncopied.groups.iter().find(|group| !group.is_kept) {
             late.extend(late_among(&keepers.lists.now.keepers.plants, unkept, Depth::OnDisk));
+            if now_ms >= unkept.since_ms + STARTING_MS_MAX {
+                let listed =
+                    keepers.lists.in_force().flat_map(|list| &list.plants).filter_map(|id| keepers.reach.get(*id));
+                lagging.extend(
+                    listed.filter(|it| it.lagging && !self.has(it.id, unkept.tick)).map(|it| (it.id, it.start)),
+                );
+            }
         }
         // No later order waits for a plant that has shown that it is far behind.
         let is_behind = |plant: &&Neighbour| {
             !plant.ready && now_ms >= oldest.since_ms + STARTING_MS_MAX && !self.has(plant.id, oldest.tick)
         };
         let behind: Vec<_> = keepers.reach.all().filter(is_behind).map(|plant| (plant.id, plant.start)).collect();
-        self.plant.keepers.late.extend(late);
-        behind.into_iter().for_each(|start| self.plant.keepers.cannot_keep(start));
+        let keepers = &mut self.plant.keepers;
+        keepers.late.extend(late);
+        for ((id, _), latest) in lagging.iter().zip(keepers.ticks.back().into_iter().cycle()) {
+            keepers.behind.entry(*id).or_insert(latest.number);
+        }
+        behind.into_iter().chain(lagging).for_each(|start| keepers.cannot_keep(start));
     }
 
     /// While no list is working, the nearest plants are asked for each tick. They take it, or say that they cannot.

@@ -18,11 +18,11 @@ pub(super) use lists::{Declaration, majority, may_keep};
 use super::Core;
 use answers::Uncopied;
 use lists::Lists;
-use reach::Reach;
+use reach::{Neighbour, Reach};
 use sites::Sites;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_exchange::PlantStart;
-use twinlaw_history::{Tip, WriterId};
+use twinlaw_history::{SealNumber, Tip, WriterId};
 
 const RESTING_LOOK_MS: u64 = 1_000;
 const KEPT_TIPS_MAX: usize = 4;
@@ -59,6 +59,8 @@ pub(super) struct Keepers {
     has_news: bool,
     /// Keepers that were late, until they next say that they have one.
     late: BTreeSet<WriterId>,
+    /// Keepers that a backlog has kept from saving ticks. Each counts as unable to write until it has the tick with this number.
+    behind: BTreeMap<WriterId, SealNumber>,
     /// The plants that are asked for a copy while no quorum is in reach.
     stand_ins: Vec<WriterId>,
     uncopied: Uncopied,
@@ -75,20 +77,21 @@ impl Keepers {
     ///
     /// Each pays a commit and two packets for that. So once a list is in force, only a quorum and one spare are asked at
     /// once. The others get the tick by relay, and are asked if its orders are still waiting after a moment.
-    pub fn answering(&self) -> Vec<WriterId> {
+    pub fn answering(&self, by_letter: bool) -> Vec<WriterId> {
         let Declaration { outgoing, keepers: list, .. } = &self.lists.now;
         let mut keepers = list.plants.clone();
         if outgoing.is_empty() && self.lists.declared_in != self.ticks.back().copied() {
             let cost = |id: &WriterId| {
                 let plant = self.reach.get(*id).filter(|it| it.responsive && it.can_write);
                 plant.map(|it| {
-                    (self.late.contains(id), !it.ready || it.lagging, it.busy, it.round_trip_ms.unwrap_or(u64::MAX))
+                    (self.late.contains(id), !it.ready || it.lagging, it.busy, it.answer_ms().unwrap_or(u64::MAX))
                 })
             };
             keepers.sort_by_key(|id| (cost(id).is_none(), cost(id)));
-            // A large site's spare is the last of its list, so nobody else can spare a busy plant that work.
+            // A large site's spare is the last of its list, so nobody else can spare a busy plant that work. A letter is no work.
+            let spares_busy = list.quorum > 2 && !by_letter;
             let is_spared =
-                |id: &WriterId| self.reach.get(*id).is_some_and(|it| it.lagging || (list.quorum > 2 && it.busy));
+                |id: &WriterId| self.reach.get(*id).is_some_and(|it| it.lagging || (spares_busy && it.busy));
             keepers.truncate(list.quorum + usize::from(!keepers.get(list.quorum).is_some_and(is_spared)));
         }
         self.handing_over().chain(self.stand_ins.iter().chain(&self.sites.asked).copied()).chain(keepers).collect()
@@ -135,7 +138,10 @@ impl Keepers {
         }
         self.has_news = true;
         self.late.remove(&keeper);
-        self.reach.set_can_write((keeper, start), true);
+        if self.behind.get(&keeper).is_none_or(|number| tip.number >= *number) {
+            self.behind.remove(&keeper);
+            self.reach.set_can_write((keeper, start), true);
+        }
     }
 
     /// A plant has said that it cannot take a tick, as when its disk is full.
@@ -260,7 +266,11 @@ impl Core {
         let unanswered = |(keeper, tick): &(WriterId, Tick)| !self.has(*keeper, *tick);
         asks.extend(keepers.handing_over().filter_map(|keeper| Some((keeper, declared_in?))).filter(unanswered));
         let ask_ms = self.config.tuning.keepers_ask_ms;
-        for tick in keepers.uncopied.ends_waiting_since(now_ms.saturating_sub(ask_ms / 2), true) {
+        // A keeper that is asked fetches the tick again, so a slow one is given its usual time first.
+        let patience_ms = |plant: &Neighbour| ask_ms / 2 + (2 * plant.commit_ms).min(2 * ask_ms);
+        let listed = keepers.lists.now.keepers.plants.iter().filter_map(|id| keepers.reach.get(*id));
+        let since_ms = now_ms.saturating_sub(listed.map(patience_ms).fold(ask_ms / 2, u64::max));
+        for tick in keepers.uncopied.ends_waiting_since(since_ms, true) {
             let holders = self.holders(tick).on_disk;
             let is_done = |keeper: &WriterId| holders.contains(keeper) && self.has_at(Depth::Admitted, *keeper, tick);
             for keeper in keepers.lists.now.keepers.plants.iter().filter(|keeper| !is_done(keeper)) {
@@ -269,7 +279,7 @@ impl Core {
             asks.extend(keepers.stand_ins.iter().map(|plant| (*plant, tick)).filter(unanswered));
         }
         for plant in keepers.sites.asked.iter().filter_map(|id| keepers.reach.get(*id)) {
-            let since_ms = now_ms.saturating_sub(ask_ms / 2 + plant.round_trip_ms.unwrap_or(0));
+            let since_ms = now_ms.saturating_sub(patience_ms(plant) + plant.round_trip_ms.unwrap_or(0));
             let ticks = keepers.uncopied.ends_waiting_since(since_ms, false).into_iter();
             asks.extend(
                 ticks.filter(|tick| !self.has_at(Depth::Admitted, plant.id, *tick)).map(|tick| (plant.id, tick)),

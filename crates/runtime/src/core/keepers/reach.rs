@@ -21,6 +21,7 @@ pub(super) struct Neighbour {
     pub responsive: bool,
     pub ready: bool,
     pub busy: bool,
+    pub commit_ms: u64,
     pub is_hub: bool,
     pub lagging: bool,
     pub vouches: bool,
@@ -34,6 +35,11 @@ pub(super) struct Neighbour {
 }
 
 impl Neighbour {
+    /// How long it should take to say that it has a tick.
+    pub fn answer_ms(&self) -> Option<u64> {
+        Some(self.round_trip_ms? + self.commit_ms)
+    }
+
     /// Whether it could be a keeper now.
     pub fn is_able(&self) -> bool {
         self.responsive && self.vouches && self.may_keep && self.can_write
@@ -77,6 +83,7 @@ impl Reach {
                     round_trip_ms,
                     responsive,
                     busy,
+                    commit_ms: link.commit_ms,
                     is_hub: link.is_hub,
                     lagging,
                     ready,

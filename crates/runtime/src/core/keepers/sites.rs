@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use twinlaw_exchange::Distance;
 use twinlaw_history::{Site, Tip, WriterId};
 
-/// Plants whose round trips differ by less are taken as equally near, so that not all ask the same one.
+/// Plants whose answers differ by less are taken as equally quick, so that not all ask the same one.
 const ALIKE_MS: u64 = 8;
 /// A round trip this short is no lucky ping to a plant that is just too far to be a mate.
 const PLAINLY_NEAR_MS: u64 = 2;
@@ -158,18 +158,18 @@ impl Core {
         has_news
     }
 
-    /// One at each further site that some order wants, the nearest first, and one to spare unless the fleet is busy.
+    /// One at each further site that some order wants, the quickest first, and one to spare unless the fleet is busy.
     fn choose_plants_elsewhere(&mut self) {
         let (me, keepers) = (self.replica.identity().id(), &mut self.plant.keepers);
         let (map, are_several) = (&keepers.sites.map, keepers.sites.are_several);
         let is_able = |it: &&Neighbour| it.responsive && it.ready && it.can_write && !map.are_together(me, it.id);
         let mut able = Vec::from_iter(keepers.reach.all().filter(|_| are_several).filter(is_able));
-        let nearest_ms = able.iter().filter_map(|it| it.round_trip_ms).min().unwrap_or(0);
+        let nearest_ms = able.iter().filter_map(|it| it.answer_ms()).min().unwrap_or(0);
         let is_on_a_beat = self.exchange.is_on_a_beat();
         // A backlog comes to a site through its hub, which is then the first to have a tick's causes.
         let is_spared = |it: &Neighbour| if it.lagging { !it.is_hub } else { it.busy || (it.is_hub && is_on_a_beat) };
         let cost = |it: &&Neighbour| {
-            let distance = it.round_trip_ms.map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
+            let distance = it.answer_ms().map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
             (it.lagging || keepers.late.contains(&it.id), distance, is_spared(it))
         };
         able.sort_by_key(cost);

@@ -1,7 +1,8 @@
 //! How far to space the shifts that a plant pulls, so that they give way before any order is refused.
 //!
 //! Only verifying a shift has a low priority. Its packets, its commit and the reads that it ends have none, and together they
-//! take more. So the space between shifts grows while ticks are late, and fades when they are not.
+//! take as much. So the space between shifts grows while every tick is late, and fades otherwise. Single ticks are late for
+//! other reasons, such as a busy part or a host that takes the cores away.
 
 /// A tick is late if it ends this much longer after it was due than the quickest lately did. So a slow disk alone is not lateness.
 const LATE_MS: f64 = 30.0;
@@ -11,7 +12,7 @@ const FORGOTTEN_MS_PER_MS: f64 = 0.001;
 const STEP_MS: u64 = 100;
 const FIRST_MS_PER_MIB: f64 = 10.0;
 const GROWTH: f64 = 1.5;
-const FADING: f64 = 0.93;
+const FADING: f64 = 0.85;
 /// Late ticks may have another cause, so they leave 60 ordinary shifts a second. A plant that is about to refuse orders leaves 15.
 const LATE_MS_PER_MIB_MAX: f64 = 90.0;
 const PRESSED_MS_PER_MIB_MAX: f64 = 360.0;
@@ -19,7 +20,9 @@ const PRESSED_MS_PER_MIB_MAX: f64 = 360.0;
 #[derive(Debug, Default)]
 pub(in crate::core) struct Easing {
     quickest_ms: Option<f64>,
-    was_late: bool,
+    /// None if this step has had no tick.
+    are_all_late: Option<bool>,
+    were_all_late: bool,
     stepped_ms: u64,
     ms_per_mib: f64,
 }
@@ -28,14 +31,15 @@ impl Easing {
     pub fn on_tick(&mut self, taken_ms: u64) {
         let quickest_ms = self.quickest_ms.unwrap_or(f64::MAX).min(taken_ms as f64);
         self.quickest_ms = Some(quickest_ms);
-        self.was_late |= taken_ms as f64 > quickest_ms + LATE_MS;
+        self.are_all_late = Some(self.are_all_late != Some(false) && taken_ms as f64 > quickest_ms + LATE_MS);
     }
 
     /// The time to leave after each MiB of shifts.
     pub fn ms_per_mib(&mut self, now_ms: u64, is_pressed: bool) -> u64 {
         let passed_ms = now_ms - self.stepped_ms;
         if passed_ms >= STEP_MS {
-            let most = match std::mem::take(&mut self.was_late) {
+            let are_late = self.are_all_late.take();
+            let most = match are_late.is_some_and(|now| std::mem::replace(&mut self.were_all_late, now) && now) {
                 _ if is_pressed => PRESSED_MS_PER_MIB_MAX,
                 true => LATE_MS_PER_MIB_MAX,
                 false => 0.0,
@@ -67,6 +71,15 @@ mod tests {
     #[test]
     fn shifts_are_spaced_for_as_long_as_ticks_are_late_and_further_if_orders_queue() {
         assert_eq!(spaces([(5, false), (80, false), (80, true), (5, false)]), [0, 90, 360, 0]);
+    }
+
+    #[test]
+    fn late_ticks_among_prompt_ones_space_nothing() {
+        let mut easing = Easing::default();
+        for now_ms in (0..10_000).step_by(20) {
+            easing.on_tick(if now_ms % 60 == 0 { 5 } else { 200 });
+            assert_eq!(easing.ms_per_mib(now_ms, false), 0);
+        }
     }
 
     #[test]

@@ -54,9 +54,14 @@ impl Gathering {
         self.ahead_ms.or(self.due_ms)
     }
 
+    /// True once for each tick, when the time to load its lanes has come.
+    pub fn takes_load(&mut self, now_ms: u64) -> bool {
+        self.ahead_ms.take_if(|ahead_ms| *ahead_ms <= now_ms).is_some()
+    }
+
     pub fn next(&mut self, now_ms: u64, has_orders: bool) -> Next {
         let Some(due_ms) = self.due_ms.filter(|due_ms| now_ms < *due_ms) else { return Next::Tick };
-        if self.ahead_ms.take_if(|ahead_ms| *ahead_ms <= now_ms).is_some() && has_orders {
+        if self.takes_load(now_ms) && has_orders {
             return Next::Load;
         }
         Next::WaitUntil(self.ahead_ms.unwrap_or(due_ms))

@@ -75,12 +75,8 @@ impl Core {
     fn screen_joins(&mut self) {
         let joins = &mut self.plant.joins;
         if !joins.touched.is_empty() && !std::mem::replace(&mut joins.screening, true) {
-            let mut parts = joins.touched.split_off(joins.touched.len().saturating_sub(SCREENED_MAX));
-            let screen = move |replica: &Replica| {
-                let snapshot = replica.store().snapshot();
-                parts.retain(|part| replica.may_need_join(&snapshot, part).unwrap_or(false));
-                parts
-            };
+            let parts = joins.touched.split_off(joins.touched.len().saturating_sub(SCREENED_MAX));
+            let screen = move |replica: &Replica| replica.screen_for_joins(parts);
             self.job(Class::Urgent, screen, |core, parts| {
                 core.plant.joins.screening = false;
                 core.plant.joins.suspects.extend(parts);

@@ -151,8 +151,14 @@ impl Queue {
         self.asked
     }
 
-    pub fn has_due(&self) -> bool {
-        !self.due.is_empty()
+    pub fn has_due(&self, put_off: &BTreeSet<u64>) -> bool {
+        self.first_apart(&self.due, put_off).is_some()
+    }
+
+    /// The first of these orders that names none of those parts.
+    fn first_apart(&self, tickets: &BTreeSet<Ticket>, parts: &BTreeSet<u64>) -> Option<Ticket> {
+        let names_one = |ticket| self.entries[ticket].submitted.order.lines().iter().any(|part| parts.contains(part));
+        tickets.iter().find(|ticket| parts.is_empty() || !names_one(*ticket)).copied()
     }
 
     pub fn warms_all(&self, now_ms: u64) -> bool {
@@ -333,11 +339,14 @@ impl Queue {
     }
 
     /// The orders for one tick. An eighth of it is kept for the oldest, so that a flood of holds starves none.
-    pub fn take(&mut self, orders_max: usize) -> Vec<Submitted> {
+    ///
+    /// None is on a part that is `put_off`, where an earlier order has yet to come back from a tick.
+    pub fn take(&mut self, orders_max: usize, put_off: &BTreeSet<u64>) -> Vec<Submitted> {
         let mut orders = Vec::new();
         while orders.len() < orders_max {
-            let hold = self.due_holds.first().filter(|_| orders.len() < orders_max - orders_max / 8);
-            let Some(ticket) = hold.or(self.due.first()).copied() else { break };
+            let hold =
+                self.first_apart(&self.due_holds, put_off).filter(|_| orders.len() < orders_max - orders_max / 8);
+            let Some(ticket) = hold.or_else(|| self.first_apart(&self.due, put_off)) else { break };
             let is_unwanted = self.is_unwanted(ticket);
             orders.extend(Some(self.remove(ticket)).filter(|_| !is_unwanted));
         }

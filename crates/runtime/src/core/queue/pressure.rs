@@ -18,6 +18,8 @@ const MEMORY_MS: f64 = 250.0;
 const RETRY_MS_MAX: f64 = 10_000.0;
 /// While other plants' ticks wait longer than this to be imported, holds are late here, and orders give way to them.
 const IMPORT_LAG_MS_MAX: u64 = 500;
+/// In a flood of shifts or a backlog, keepers may lag by this much however few the orders are, so refusing some would not help.
+const FLOOD_LAG_MS: u64 = 1_500;
 /// One order in this time is taken all the same, since refusing so few would gain nothing. A second's worth can be saved.
 const SPARED_EVERY_MS: u64 = 4;
 
@@ -52,7 +54,8 @@ impl Pressure {
     }
 
     /// `uncopied` orders wait for keepers that are working, and the oldest has for `lag_ms` more than a round trip.
-    pub fn observe_keepers(&mut self, uncopied: usize, lag_ms: u64) {
+    pub fn observe_keepers(&mut self, uncopied: usize, lag_ms: u64, is_flood: bool) {
+        let lag_ms = lag_ms.saturating_sub(if is_flood { FLOOD_LAG_MS } else { 0 });
         self.keepers_lag_ms = if uncopied > SHORT_QUEUE { lag_ms } else { 0 };
     }
 
@@ -73,9 +76,9 @@ impl Pressure {
         (queued as f64 * self.busy_ms / self.taken.max(1.0)) as u64 + self.keepers_lag_ms
     }
 
-    /// Whether the plant is about half way to refusing orders, for any of its reasons.
+    /// Whether the plant is about half way to refusing orders, for want of its own time. Keepers gain nothing if it rests.
     pub fn is_rising(&self) -> bool {
-        self.queued > SHORT_QUEUE / 2 || self.keepers_lag_ms > WAIT_MS_AIM || self.import_lag_ms > IMPORT_LAG_MS_MAX / 3
+        self.queued > SHORT_QUEUE / 2 || self.import_lag_ms > IMPORT_LAG_MS_MAX / 3
     }
 
     /// Whether the queue is longer than refusals would leave it, as when it is all holds.
@@ -135,6 +138,18 @@ mod tests {
             (1_000..11_000).step_by(every_ms).filter(|now_ms| pressure.refuse(*now_ms).is_none()).count()
         };
         assert_eq!([taken(400, 1), taken(900, 1), taken(900, 10)], [10_000, 2_749, 1_000]);
+    }
+
+    #[test]
+    fn keepers_that_a_flood_makes_late_neither_slow_the_shifts_nor_have_orders_refused() {
+        let after = |(lag_ms, is_flood)| {
+            let mut pressure = Pressure::default();
+            pressure.observe_keepers(500, lag_ms, is_flood);
+            (0..=1_000).step_by(10).for_each(|now_ms| pressure.observe(8, 8, now_ms));
+            assert!(!pressure.is_rising());
+            pressure.refuse(1_000).is_some()
+        };
+        assert_eq!([(600, false), (600, true), (3_000, true)].map(after), [true, false, true]);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 use super::*;
 
+const NONE: BTreeSet<u64> = BTreeSet::new();
+
 fn order(key: &str, kind: &str, parts: &[&str], padding: usize) -> WaitingOrder {
     let fields = if kind == "hold" { r#","ref":"H","text":"check""# } else { "" };
     let steps: Vec<_> = parts.iter().map(|part| format!(r#"{{"kind":"{kind}","part":"{part}"{fields}}}"#)).collect();
@@ -16,7 +18,7 @@ fn holds_pass_other_orders_but_never_one_on_the_same_part() {
     let mut queue = Queue::default();
     let orders = [("a", "release", "A"), ("b", "release", "B"), ("hold-a", "hold", "A"), ("hold-c", "hold", "C")];
     orders.into_iter().for_each(|(key, kind, part)| queue.submit(order(key, kind, &[part], 0), None, 0));
-    assert_eq!(keys(&queue.take(8)), ["hold-c", "a", "hold-a", "b"]);
+    assert_eq!(keys(&queue.take(8, &NONE)), ["hold-c", "a", "hold-a", "b"]);
 }
 
 #[test]
@@ -24,7 +26,7 @@ fn a_flood_of_holds_leaves_room_for_the_oldest() {
     let mut queue = Queue::default();
     queue.submit(order("old", "release", &["A"], 0), None, 0);
     (0..100).for_each(|index| queue.submit(order("hold", "hold", &[&index.to_string()], 0), None, 0));
-    assert_eq!(keys(&queue.take(8))[6..], ["hold", "old"]);
+    assert_eq!(keys(&queue.take(8, &NONE))[6..], ["hold", "old"]);
 }
 
 #[test]
@@ -35,7 +37,7 @@ fn an_order_whose_client_has_gone_is_dropped_and_a_hold_only_from_a_long_queue()
             queue.submit(order("gone", kind, &["A"], 0).for_client(&Arc::new(())), Some(Box::new(drop)), 0);
         }
         (0..others).for_each(|_| queue.submit(order("waits", "release", &["B"], 0), Some(Box::new(drop)), 0));
-        assert_eq!(keys(&queue.take(1_000)).iter().filter(|key| **key == "gone").count(), left);
+        assert_eq!(keys(&queue.take(1_000, &NONE)).iter().filter(|key| **key == "gone").count(), left);
         assert_eq!((queue.len(), queue.size_bytes()), (0, 0));
     }
 }
@@ -47,10 +49,10 @@ fn one_very_large_order_is_warm_at_a_time_and_holds_up_no_small_one() {
     queue.submit(order("small", "release", &["C"], 0), None, 0);
     let first = queue.take_cold();
     assert_eq!((first.len(), queue.take_cold().len()), (1, 0));
-    assert_eq!(keys(&queue.take(8)), ["small"]);
+    assert_eq!(keys(&queue.take(8, &NONE)), ["small"]);
     queue.on_warmed(&[first[0].0], &Arc::default());
     assert!(queue.take_cold().is_empty());
-    assert_eq!(keys(&queue.take(8)), ["A"]);
+    assert_eq!(keys(&queue.take(8, &NONE)), ["A"]);
     assert_eq!(queue.take_cold()[0].1.key(), "B");
 }
 
@@ -69,7 +71,7 @@ fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_parked_and_put_
             }
             warming.extend(queue.take_cold().into_iter().map(|(ticket, _)| ticket));
             queue.on_warmed(&Vec::from_iter(warming.extract_if(.., |_| rng.bool())), &Arc::default());
-            let mut taken = queue.take(rng.usize(..8));
+            let mut taken = queue.take(rng.usize(..8), &NONE);
             for submitted in taken.split_off(rng.usize(..=taken.len())) {
                 let is_cold = submitted.warmed.is_none() && rng.bool();
                 match rng.u8(..4) {
@@ -97,16 +99,16 @@ fn a_large_order_behind_a_parked_one_takes_no_room_from_it() {
         queue.on_warmed(&tickets, &Arc::default());
     };
     warm(&mut queue);
-    let first = queue.take(8).remove(0);
+    let first = queue.take(8, &NONE).remove(0);
     queue.submit(order("second", "hold", &["A"], 3 << 20), None, 0);
     warm(&mut queue);
     let ticket = queue.park(first);
     queue.submit(order("third", "hold", &["A"], 0), Some(Box::new(drop)), 0);
-    assert!(queue.take_cold().is_empty() && queue.take(8).is_empty());
+    assert!(queue.take_cold().is_empty() && queue.take(8, &NONE).is_empty());
     queue.wake(ticket, 0);
     for expected in [&["first"][..], &["second", "third"]] {
         warm(&mut queue);
-        assert_eq!(keys(&queue.take(8)), expected);
+        assert_eq!(keys(&queue.take(8, &NONE)), expected);
     }
 }
 
@@ -114,13 +116,13 @@ fn a_large_order_behind_a_parked_one_takes_no_room_from_it() {
 fn a_parked_order_whose_client_has_gone_gives_up_its_place() {
     let (mut queue, client) = (Queue::default(), Arc::new(()));
     queue.submit(order("gone", "release", &["A"], 0).for_client(&client), Some(Box::new(drop)), 0);
-    let gone = queue.take(8).remove(0);
+    let gone = queue.take(8, &NONE).remove(0);
     let ticket = queue.park(gone);
     queue.submit(order("hold", "hold", &["A"], 0), Some(Box::new(drop)), 0);
     assert_eq!((queue.asked(), queue.moving()), (0, 0));
     drop(client);
     queue.drop_abandoned(0);
-    assert_eq!(keys(&queue.take(8)), ["hold"]);
+    assert_eq!(keys(&queue.take(8, &NONE)), ["hold"]);
     assert!(queue.wake(ticket, 0).is_none());
 }
 
@@ -136,10 +138,10 @@ fn an_order_that_is_held_up_leaves_its_line_once_its_token_is_removed() {
     let (mut queue, (sender, answers)) = (Queue::default(), std::sync::mpsc::channel());
     let reply = move |answer: Result<OrderAnswer>| sender.send(answer.err().map(|error| error.kind())).unwrap();
     queue.submit(order("removed", "release", &["A"], 0).under(Arc::new(Removed)), Some(Box::new(reply)), 0);
-    let removed = queue.take(8).remove(0);
+    let removed = queue.take(8, &NONE).remove(0);
     queue.park(removed);
     queue.submit(order("hold", "hold", &["A"], 0), Some(Box::new(drop)), 0);
     queue.drop_abandoned(0);
-    assert_eq!(keys(&queue.take(8)), ["hold"]);
+    assert_eq!(keys(&queue.take(8, &NONE)), ["hold"]);
     assert_eq!(answers.try_recv(), Ok(Some(crate::Code::Unauthorized)));
 }

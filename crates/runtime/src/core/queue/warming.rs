@@ -12,32 +12,39 @@ const WARMING_MAX: usize = 5;
 const SLOW_LOADING_MS: u64 = 10;
 /// How long all orders are then warmed side by side.
 const ALL_COLD_MS: u64 = 2_000;
+/// It must also have slept this often, and once more for each order. A few stray reads are not worth a job for every order.
+const SLEEPS_MIN: u64 = 3;
+
+/// What this thread has done so far.
+#[derive(Clone, Copy)]
+struct Usage {
+    read_blocks: u64,
+    sleeps: u64,
+}
 
 /// Loads a tick's lanes, and says whether that waited long for the disk.
 pub(in crate::core) fn preload(replica: &Replica, input: &TickInput, clock: &Clock) -> (Warmed, bool) {
-    let (began_ms, warmed) = (clock.steady_ms(), replica.preload(input));
-    (warmed, was_slow_disk(input.orders.len(), clock.steady_ms() - began_ms))
+    let (began_ms, before, warmed) = (clock.steady_ms(), usage(), replica.preload(input));
+    (warmed, was_slow_disk(input.orders.len() as u64, clock.steady_ms() - began_ms, || before.zip(usage())))
 }
 
-/// Whether loading, which has just ended on this thread, waited long for the disk. Waiting for a core takes as
-/// long, but more jobs would only make that worse.
-fn was_slow_disk(orders: usize, loading_ms: u64) -> bool {
-    loading_ms > SLOW_LOADING_MS + orders as u64 / 2 && may_have_read_the_disk()
+/// Waiting for a core takes as long, but more jobs would only make that worse.
+fn was_slow_disk(orders: u64, loading_ms: u64, usages: impl FnOnce() -> Option<(Usage, Usage)>) -> bool {
+    let has_waited = |(before, after): (Usage, Usage)| {
+        after.read_blocks > before.read_blocks && after.sleeps >= before.sleeps + SLEEPS_MIN + orders
+    };
+    loading_ms > SLOW_LOADING_MS + orders / 2 && usages().is_none_or(has_waited)
 }
 
-/// Since the last call on this thread.
 #[cfg(target_os = "linux")]
-fn may_have_read_the_disk() -> bool {
-    use nix::sys::resource::{UsageWho, getrusage};
-    use std::cell::Cell;
-    thread_local!(static READ_BLOCKS: Cell<std::ffi::c_long> = const { Cell::new(0) });
-    let has_read = |now| READ_BLOCKS.replace(now) < now;
-    getrusage(UsageWho::RUSAGE_THREAD).ok().is_none_or(|usage| has_read(usage.block_reads()))
+fn usage() -> Option<Usage> {
+    let usage = nix::sys::resource::getrusage(nix::sys::resource::UsageWho::RUSAGE_THREAD).ok()?;
+    Some(Usage { read_blocks: usage.block_reads() as u64, sleeps: usage.voluntary_context_switches() as u64 })
 }
 
 #[cfg(not(target_os = "linux"))]
-fn may_have_read_the_disk() -> bool {
-    true
+fn usage() -> Option<Usage> {
+    None
 }
 
 impl Core {
@@ -60,6 +67,10 @@ impl Core {
                 move |core, warmed| {
                     core.plant.queue.warming_jobs -= 1;
                     core.plant.queue.on_warmed(&tickets, &warmed);
+                    // Unless all orders come this way, these are large or have waited for company once already.
+                    if !core.plant.queue.warms_all(core.now.steady_ms) {
+                        core.plant.gathering.cut_short(core.now.steady_ms);
+                    }
                 },
             );
         }
@@ -77,8 +88,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slow_loading_that_read_nothing_is_not_blamed_on_the_disk() {
-        // The first calls may follow this thread's reading of its own program.
-        assert!((0..10).any(|_| !was_slow_disk(1, 1_000)));
+    fn slow_loading_that_read_nothing_or_seldom_slept_is_not_blamed_on_the_disk() {
+        let is_blamed = |(read_blocks, sleeps)| {
+            was_slow_disk(16, 1_000, || Some((Usage { read_blocks: 0, sleeps: 0 }, Usage { read_blocks, sleeps })))
+        };
+        assert_eq!([(0, 50), (64, 5), (400, 50)].map(is_blamed), [false, false, true]);
     }
 }

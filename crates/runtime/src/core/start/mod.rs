@@ -52,6 +52,7 @@ impl Core {
         if self.replica.is_ready() {
             return;
         }
+        let heard_before = self.plant.start.heard.len();
         for plant in self.exchange.plants().filter(|plant| plant.caught_up) {
             let heard = self.plant.start.heard.entry(plant.enrolment.name().to_owned()).or_default();
             heard.ready |= plant.standing.ready;
@@ -59,6 +60,9 @@ impl Core {
             heard.vouches |= plant.standing.vouches;
             heard.is_unbroken |= plant.standing.is_unbroken;
             heard.provenance = plant.standing.provenance;
+        }
+        if self.plant.start.heard.len() > heard_before && self.is_unvouched() {
+            self.eras.iter_mut().for_each(|eras| eras.on_plant_heard());
         }
         if self.knows_its_fleet() {
             self.exchange.overlook_silent_peers();
@@ -131,6 +135,13 @@ impl Core {
         let absent = unheard.or_else(|| self.unheard_named_keepers()).or_else(|| self.unknown_fleet());
         let absent = absent.map(|reason| self.exchange.with_dial_trouble(reason));
         absent.or_else(|| self.plants_in_reach()).or_else(|| self.recent_majority())
+    }
+
+    /// Whether this plant has lost its disk, and has heard no plant that has run since it had all of this one's ticks.
+    pub(super) fn is_unvouched(&self) -> bool {
+        !self.exchange.is_established()
+            && self.replica.provenance() != Provenance::New
+            && !self.plant.start.heard.values().any(|plant| plant.is_unbroken)
     }
 
     fn silent_peers(&self) -> usize {

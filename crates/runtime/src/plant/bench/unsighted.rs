@@ -54,11 +54,11 @@ impl Bench<'_> {
         let (snapshot, me) = (self.moment.snapshot.clone(), self.moment.replica.identity.id());
         self.moment.budget.begin_order(hold.is_unwarmed);
         self.moment.skips_patches = true;
+        if !snapshot.rules_out_old_twins(me, previous)? {
+            return Ok(None);
+        }
         let mut unsighted = BTreeSet::new();
         for part in hold.order.parts() {
-            if !snapshot.rules_out_old_twins(part, me, previous)? {
-                return Ok(None);
-            }
             let is_readable = match self.open(part).map(|lane| lane.heads.clone()) {
                 Err(error) if error.unfetched().is_some() => false,
                 heads => snapshot.unlogged(part, heads?.positions())?.is_empty(),

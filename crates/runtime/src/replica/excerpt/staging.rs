@@ -95,6 +95,7 @@ impl Staging {
     /// Keeps chunks, and says where they are.
     pub fn keep(&mut self, chunks: &[Bytes]) -> twinlaw_store::Result<Vec<Staged>> {
         let mut staged = Vec::new();
+        self.unwritten.reserve(chunks.iter().map(|chunk| HEAD_BYTES + chunk.len()).sum());
         for chunk in chunks {
             self.add(CHUNK, chunk);
             let end = self.size_bytes + self.unwritten.len() as u64;

@@ -2,6 +2,7 @@
 
 use super::{Fetch, Tally, Verification, list};
 use crate::{Code, Error, Result};
+use foldhash::HashMap;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ struct Log<'a> {
     snapshot: &'a Snapshot,
     /// The lane that is being checked.
     current: (String, Arc<Lane>),
+    /// Those that receipts have named. Each release of an assembly names all its components again.
+    loaded: RefCell<HashMap<String, Arc<Lane>>>,
     loaded_bytes: Cell<usize>,
     /// An error that [`Archive`] had no way to return.
     error: RefCell<Option<Error>>,
@@ -74,11 +77,15 @@ impl Log<'_> {
 
 impl Archive for Log<'_> {
     fn lane(&self, part: &str) -> Option<Arc<Lane>> {
+        if let Some(lane) = self.loaded.borrow().get(part) {
+            return Some(lane.clone());
+        }
         let lane = match &self.current {
             (current, lane) if current == part => lane.clone(),
             _ => self.or_keep_error(|| self.whole(part).map(Some))?,
         };
-        self.loaded_bytes.update(|bytes| bytes + lane.size_bytes());
+        self.loaded_bytes.update(|bytes| bytes + lane.size_bytes() + part.len() + size_of::<(String, Lane)>());
+        self.loaded.borrow_mut().insert(part.to_owned(), lane.clone());
         Some(lane)
     }
 
@@ -103,6 +110,7 @@ impl<'a> Lanes<'a> {
         let archive = Log {
             snapshot,
             current: Default::default(),
+            loaded: RefCell::default(),
             loaded_bytes: Cell::new(0),
             error: RefCell::new(None),
             fetch,
@@ -181,7 +189,7 @@ impl<'a> Lanes<'a> {
     /// What one receipt needs must not count as full, or it would all be loaded again for the next.
     fn let_go_if_full(&mut self) {
         if self.archive.loaded_bytes.get() > KEPT_BYTES_MAX + self.needed_bytes {
-            (self.rejudge, self.archive.loaded_bytes, self.needed_bytes) = Default::default();
+            (self.rejudge, self.archive.loaded, self.archive.loaded_bytes, self.needed_bytes) = Default::default();
         }
     }
 

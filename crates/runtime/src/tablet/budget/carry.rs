@@ -168,9 +168,9 @@ impl<'a> Carrier<'a> {
     fn as_kept(&self, key: &[u8], value: &[u8]) -> Option<Vec<u8>> {
         let Carried { choice, ends, .. } = &*self.carried;
         let is_kept = if key.len() == size_of::<KeyId>() {
-            // A call's key and a loaded file are never forgotten. Only the way to ids that are gone is.
-            let gone =
-                Memo::from_cbor(value).ok().filter(|memo| !memo.spans.iter().all(|it| ends.contains(&it.last.id.0)));
+            // A call's key and a loaded file are never forgotten. Only a long call's way to ids that are gone is.
+            let long = Memo::from_cbor(value).ok().filter(|memo| memo.verdicts.is_empty());
+            let gone = long.filter(|memo| !memo.spans.iter().all(|it| ends.contains(&it.last.id.0)));
             return Some(gone.map_or(value.to_vec(), |memo| Memo { spans: Vec::new(), ..memo }.to_cbor()));
         } else if let Some(order) = key.strip_prefix(GIVEN_KEY) {
             ends.contains(order)

@@ -2,7 +2,7 @@
 //! history has served all of it again. Meanwhile it takes patches, and is not shown.
 
 use super::SERVED_KEY;
-use super::names::{Loads, Names};
+use super::names::{Loads, Names, Trace};
 use crate::tablet::joined::Joined;
 use crate::{Code, Error, Replica, Result, WorkList};
 use std::sync::Arc;
@@ -19,16 +19,20 @@ pub(crate) struct Gone(Option<(Arc<Names>, Snapshot, Arc<WorkList>, Joined)>);
 impl Gone {
     /// None unless the part is gone.
     pub fn loads(&self, part: &str) -> twinlaw_store::Result<Option<Loads>> {
+        Ok(self.trace(part)?.map(|trace| trace.loads))
+    }
+
+    pub fn trace(&self, part: &str) -> twinlaw_store::Result<Option<Trace>> {
         let Some((names, log, list, joined)) = &self.0 else { return Ok(None) };
         let is_served = list.follows(part) && joined.as_ref().is_none_or(|growth| growth.settled.contains(part));
         if is_served && names.is_whole(log, part)? { Ok(None) } else { self.by_the_log(part) }
     }
 
     /// The same, whatever the work list says.
-    fn by_the_log(&self, part: &str) -> twinlaw_store::Result<Option<Loads>> {
+    fn by_the_log(&self, part: &str) -> twinlaw_store::Result<Option<Trace>> {
         let Some((names, log, ..)) = &self.0 else { return Ok(None) };
         let Some(trace) = names.get(log, part)? else { return Ok(None) };
-        Ok(log.memo(&served_key(part))?.is_none().then_some(trace.loads))
+        Ok(log.memo(&served_key(part))?.is_none().then_some(trace))
     }
 
     /// Fails if the part is gone. `what` is what the tablet then cannot do.

@@ -182,6 +182,7 @@ impl Replica {
         let tablet = self.tablet("only a tablet lets go of lanes")?;
         let put_off = |why| Error::new(Code::Deferred, why);
         let _no_backup = self.floor_lock.try_write().ok_or_else(|| put_off("a backup is being made"))?;
+        let pause = self.store().pause_merging();
         let (following, mut journal) = (tablet.following.lock(), tablet.journal.lock());
         // A start tells the journal's sealed records from the others by finding them in the log.
         if self.store().has_unsaved() || !journal.has_only_unsealed() {
@@ -209,9 +210,9 @@ impl Replica {
             carrier.writer.memo(TOKENS_MEMO, &twinlaw_exchange::moved_tokens(old, &list, moved))?;
             carrier.writer.commit().map(drop)
         };
-        let old_files = self.store().succeed(successor, complete, |new| self.on_new_log(new))?;
+        let old_files = self.store().succeed((successor, &pause), complete, |new| self.on_new_log(new))?;
         self.set_timeline(moved_timeline.take());
-        drop((journal, following));
+        drop((journal, following, pause));
         self.save_timeline();
         self.forget_catalogue();
         drop(old_files);

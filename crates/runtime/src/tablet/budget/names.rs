@@ -4,6 +4,7 @@
 //! consecutive serial numbers take a fraction of a byte each, besides their [prints].
 
 use super::prints::{self, Print};
+use crate::tablet::load::Subjects;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -32,8 +33,9 @@ pub(crate) enum Loads {
 
 /// What is kept of one part.
 #[derive(Clone)]
-pub(super) struct Trace {
+pub(crate) struct Trace {
     pub loads: Loads,
+    pub subjects: Subjects,
     prints: Vec<Print>,
 }
 
@@ -44,11 +46,16 @@ fn damaged() -> Error {
 }
 
 fn encode(page: &[(String, Trace)]) -> Result<Bytes> {
-    let (mut raw, mut before) = (Vec::new(), &b""[..]);
-    for (name, Trace { loads, prints }) in page {
+    let (mut raw, mut before, mut numbers) = (Vec::new(), &b""[..], BTreeMap::new());
+    for (name, Trace { loads, subjects, prints }) in page {
         let shared = before.iter().zip(name.as_bytes()).take_while(|(a, b)| a == b).count();
         raw.extend((shared as u64 * 3 + *loads as u64, Bytes::copy_from_slice(&name.as_bytes()[shared..])).to_cbor());
         raw.extend(Bytes::copy_from_slice(prints.as_flattened()).to_cbor());
+        // Subjects are numbered, and written out only the first time.
+        let new = numbers.len() as u64;
+        let number = *numbers.entry(subjects).or_insert(new);
+        raw.extend(number.to_cbor());
+        raw.extend(if number == new { subjects.to_cbor() } else { Vec::new() });
         before = name.as_bytes();
     }
     Ok(Bytes::copy_from_slice(&zstd::bulk::compress(&raw, 0)?))
@@ -56,16 +63,18 @@ fn encode(page: &[(String, Trace)]) -> Result<Bytes> {
 
 fn decode(bytes: &[u8]) -> Option<Page> {
     let (raw, mut name, mut page) = (zstd::decode_all(bytes).ok()?, Vec::new(), Page::new());
-    let mut r = Reader::new(&raw);
+    let (mut r, mut all_subjects) = (Reader::new(&raw), Vec::new());
     while !r.rest().is_empty() {
         let (head, rest) = <(u64, Bytes)>::decode(&mut r).ok()?;
         name.truncate(head as usize / 3);
         name.extend(rest);
         let loads = [Loads::None, Loads::Marked, Loads::Unmarked][head as usize % 3];
-        page.push((
-            str::from_utf8(&name).ok()?.to_owned(),
-            Trace { loads, prints: r.bytes().ok()?.as_chunks().0.into() },
-        ));
+        let (prints, number) = (r.bytes().ok()?.as_chunks().0.into(), r.uint().ok()? as usize);
+        if number == all_subjects.len() {
+            all_subjects.push(Subjects::decode(&mut r).ok()?);
+        }
+        let subjects = all_subjects.get(number)?.clone();
+        page.push((str::from_utf8(&name).ok()?.to_owned(), Trace { loads, subjects, prints }));
     }
     Some(page)
 }
@@ -113,7 +122,9 @@ impl Names {
             other => match stored_page(log, &firsts[index])?.and_then(|bytes| decode(&bytes)) {
                 Some(page) => other.insert((index, page)),
                 // Damage has taken the page, so the part may have been on it.
-                None => return Ok(Some(Trace { loads: Loads::Marked, prints: Vec::new() })),
+                None => {
+                    return Ok(Some(Trace { loads: Loads::Marked, subjects: Subjects::UNKNOWN, prints: Vec::new() }));
+                }
             },
         };
         Ok(page.binary_search_by(|(name, _)| (**name).cmp(part)).ok().map(|index| page[index].1.clone()))
@@ -180,8 +191,11 @@ impl<'a> Growing<'a> {
             let mut names = BTreeMap::from_iter(page);
             for (name, loads) in new {
                 let lane = prints::lane(self.old, &name)?;
-                let known = names.entry(name).or_insert(Trace { loads, prints: Vec::new() });
-                *known = Trace { loads: loads.max(known.loads), prints: prints::of(&lane, &known.prints) };
+                let known =
+                    names.entry(name).or_insert(Trace { loads, subjects: Subjects::none(), prints: Vec::new() });
+                let is_whole = prints::lacked(&lane, &known.prints).is_empty();
+                let subjects = if is_whole { Subjects::none() } else { known.subjects.clone() }.and_of(&lane);
+                *known = Trace { loads: loads.max(known.loads), subjects, prints: prints::of(&lane, &known.prints) };
             }
             let names = Vec::from_iter(names);
             let size = names.len().div_ceil(names.len().div_ceil(PAGE_NAMES));

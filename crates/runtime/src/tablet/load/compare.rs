@@ -8,6 +8,7 @@ use super::memory::{Known, Log, Start};
 use super::refusal::{Doubt, Doubts};
 use super::rivals::Rivals;
 use super::row::{measure, series};
+use super::subjects::{Counts, Subjects, subject};
 use super::twins::Twins;
 use crate::Result;
 use crate::tablet::budget::Loads;
@@ -71,7 +72,7 @@ impl<'a> Comparison<'a> {
     pub fn add_part<'h>(
         &self,
         found: &mut Findings,
-        (part, gone): (&str, Option<Loads>),
+        (part, gone): (&str, Option<(Loads, Subjects)>),
         share: &Share<'a>,
         held: &[Held<'h>],
         state: &State,
@@ -82,6 +83,16 @@ impl<'a> Comparison<'a> {
         let rows: Vec<FileRow<'h>> = self.file.rows(share);
         let mut twins = Twins::new(&rows, held, self.file.outline.text.is_none());
         let skipped = self.skip_loaded(found, &rows, &mut twins, gone.is_some());
+        let mut restated = Counts::new();
+        for (_, row) in rows.iter().enumerate().filter(|(index, _)| skipped[*index] && twins.of(*index).is_none()) {
+            row.row.patches().for_each(|(_, patch)| *restated.entry(subject(patch)).or_default() += 1);
+        }
+        let needs_what_went = |row: &FileRow<'_>| {
+            let needs = |(loads, went): &(_, Subjects)| {
+                self.may_count_twice(row, *loads) && went.has_others(&row.row.head.1, &restated)
+            };
+            gone.as_ref().is_some_and(needs)
+        };
         // A log that grows after it was corrected goes on from the correction.
         let log = self.known.rows.map(|start| start.loaded.log);
         let is_superseded = |held: &Held<'_>| held.standing == Standing::Replaced && log.is_some() && held.log == log;
@@ -118,9 +129,7 @@ impl<'a> Comparison<'a> {
             found.has_untimed_harm |= row.clock == Clock::None && bearing != Bearing::Harmless;
             let twin = twins.of(index);
             let doubt = match skipped[index] {
-                false if twin.is_none() && gone.is_some_and(|loads| self.may_count_twice(row, loads)) => {
-                    Some(Doubt::LetGo)
-                }
+                false if twin.is_none() && needs_what_went(row) => Some(Doubt::LetGo),
                 _ if self.mode != Mode::Plain => None,
                 true if bearing == Bearing::Harmless || self.is_surely_old(row, twin) => None,
                 true => Some(Doubt::WrittenSince),

@@ -13,7 +13,7 @@ use twinlaw_laws::{is_of_a_load, place_in_call};
 /// The text of the withdrawals that a corrected file makes. A later correction of the file goes by it.
 pub(super) const REPLACED: &str = "replaced by a corrected file";
 /// The first schema whose runs say whether they are of a load, and which values are one result.
-const STATING_SCHEMA: u64 = 4;
+pub(super) const STATING_SCHEMA: u64 = 4;
 
 pub(super) type Value = (Option<Decimal>, Option<Verdict>);
 

@@ -27,7 +27,7 @@ pub(super) struct Loaded {
 impl Loaded {
     pub fn to_memo(self) -> Memo {
         let content = [&self.log[..], &self.at.unix_ms().to_be_bytes(), &[0; 16]].concat();
-        Memo { content: Hash(content.try_into().expect("these are 32 bytes")), spans: Vec::new() }
+        Memo { content: Hash(content.try_into().expect("these are 32 bytes")), ..Memo::default() }
     }
 
     fn of_memo(Memo { content: Hash(content), .. }: Memo) -> Loaded {

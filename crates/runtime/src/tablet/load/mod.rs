@@ -12,6 +12,7 @@ mod raw;
 mod refusal;
 mod rivals;
 mod row;
+mod subjects;
 mod twins;
 
 use super::keys::{Key, Memo};
@@ -32,6 +33,7 @@ use twinlaw_history::{EntryId, Nonce};
 use twinlaw_laws::{Draft, mark_as_loaded, parse_patches};
 
 pub use raw::RawFile;
+pub(crate) use subjects::Subjects;
 
 const NOT_AT_A_PLANT: &str = "this node is a plant, which takes orders: load files at a tablet";
 const NOTHING_TO_REPLACE: &str =
@@ -120,7 +122,7 @@ impl Transaction<'_> {
             if key.memo(self.memory.unsealed, self.memory.snapshot)?.is_some() {
                 return Ok(Loaded::of(Recorded::default(), drafts.len(), Vec::new()));
             }
-            stage.add_memo(key.id, &Memo { content: key.content, spans: Vec::new() });
+            stage.add_memo(key.id, &Memo { content: key.content, ..Memo::default() });
         }
         if load.are_events {
             self.check_events(&file)?;
@@ -197,7 +199,7 @@ impl Transaction<'_> {
             if mode == Mode::Replace {
                 gone.refuse(part, "tell which values this file replaces")?;
             }
-            let gone = gone.loads(part)?;
+            let gone = gone.trace(part)?.map(|it| (it.loads, it.subjects));
             self.with_part(part, unmarked, |held, state| {
                 comparison.add_part(&mut found, (part, gone), share, held, state)
             })?;

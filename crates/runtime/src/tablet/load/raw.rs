@@ -33,7 +33,7 @@ impl Replica {
     }
 
     fn knows_or_follows(&self, part: &str) -> Result<bool> {
-        if matches!(&*self.work_list(), WorkList::Parts(parts) if parts.contains(part)) {
+        if matches!(&*self.work_list(), WorkList::Parts(parts) if parts.contains(part)) || self.has_let_go_of(part)? {
             return Ok(true);
         }
         let reader = self.reader();

@@ -42,6 +42,19 @@ fn a_carrier_keeps_a_later_seals_photo_that_came_in_an_earlier_parcel() {
 }
 
 #[test]
+fn a_plant_asks_a_carrier_once_for_the_lost_photos_of_all_its_writers() {
+    let (mut world, [plant]) = fleet();
+    let [carrier, writers @ ..] = tablets::<4>(&mut world);
+    for (number, writer) in (1..).zip(writers) {
+        photograph(&mut world, writer, number);
+        world.import(carrier, &without_photos(&everything(&world, writer))).unwrap();
+    }
+    world.sync(carrier, plant).unwrap();
+    world.run_until_quiet();
+    assert_eq!((world.sync(carrier, plant).unwrap().round_trips, carried(&world, carrier)), (2, 3));
+}
+
+#[test]
 fn a_photo_does_not_travel_with_a_pack_that_it_merely_follows_in_a_log() {
     let (mut world, [plant]) = fleet();
     let [writer, other, carrier] = tablets(&mut world);

@@ -85,6 +85,29 @@ fn with_a_dead_archive_old_history_is_cold_and_never_absent_and_new_parts_go_on(
 }
 
 #[test]
+fn a_hold_with_no_parents_needs_the_archive_only_if_it_was_adopted_and_dropped() {
+    for is_adopted in [false, true] {
+        let (mut aging, mut writer, mut adopter) = (Aging::new(), plant(1), plant(2));
+        let model = writer.order("hold", "A", &[], None, Vec::new());
+        aging.admit(&writer.seal([model.clone()]));
+        let mut hold =
+            RunBuilder::new(writer.id(), &Header { nonce: nonce_after(writer.tip), ..model.header().clone() });
+        model.entries().for_each(|(_, entry)| _ = hold.push(&entry));
+        let hold = hold.finish().unwrap();
+        let tick = writer.seal([hold.clone()]);
+        let proof = tick.head().proof(&tick.frame(0).unwrap(), 0).map(Box::new);
+        aging.admit(&adopter.seal_items(is_adopted.then_some(Item::Foreign { run: hold, proof }), false));
+        aging.drop_all();
+        aging.admit(&adopter.seal([adopter.order("later", "B", &[], None, Vec::new())]));
+        aging.drop_all();
+        let store = aging.wiped().1;
+        assert_eq!(is_cold(try_offer(&store, [&tick])), is_adopted);
+        store.warm(&aging.archive, || try_offer(&store, [&tick])).unwrap();
+        assert_eq!(store.snapshot().entries(), 6);
+    }
+}
+
+#[test]
 fn a_patch_with_causes_in_the_first_era_fetches_none_of_the_pages_after_it() {
     let (aging, busy) = aged();
     let inside = busy[0].entries().nth(5).unwrap().0;
