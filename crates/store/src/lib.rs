@@ -37,7 +37,7 @@ pub use disk::{
 pub use error::{Damage, Error, Result};
 pub use floor::{Comparison, NewEra, Rise, nonce_after};
 pub use log::{Gap, RecordFile, records_offset};
-pub use lookup::Lookup;
+pub use lookup::{Lookup, Whereabouts};
 pub use loss::Loss;
 pub use manifest::{Manifest, Notes, Sign};
 pub use options::{Holding, Options, limits};

@@ -1,6 +1,6 @@
 //! The answer to "is this held?", which may be that the store cannot tell.
 
-use crate::{Error, Result};
+use crate::{Error, LogPosition, Result};
 
 /// What cannot be read is neither held nor absent. So this is no `Result<bool>`, which could be given a default: a caller
 /// passes the error on with [`Lookup::known`], or says which of the two certainties its next step needs.
@@ -47,4 +47,16 @@ impl From<Result<bool>> for Lookup {
     fn from(result: Result<bool>) -> Lookup {
         result.map_or_else(Lookup::Unknown, |is_so| if is_so { Lookup::Yes } else { Lookup::No })
     }
+}
+
+/// Where a store has something. What was dropped is still held, though no position in the log says when it came.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[must_use]
+pub enum Whereabouts {
+    Logged(LogPosition),
+    /// It was held before the log reached this floor.
+    Dropped {
+        floor: LogPosition,
+    },
+    Absent,
 }

@@ -105,7 +105,7 @@ impl Shelf {
         let (log, _) = Log::open_past_losses(&disk, NAME, Some(layout), true)?;
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut notes, mut damaged) = (Vec::new(), false);
-        log.lost_start()?.map(|range| log.set_aside(range)).transpose()?;
+        let lost_start = log.lost_start()?.map(|range| log.set_aside(range)).transpose()?;
         loop {
             match scan.next_batch()? {
                 Ok(batch) => {
@@ -133,7 +133,11 @@ impl Shelf {
             }
         }
         log.keep_tail(scan.end)?;
-        let (appender, mut contents) = (Appender::recover(log.clone(), &scan)?, Contents::default());
+        let (mut appender, mut contents) = (Appender::recover(log.clone(), &scan)?, Contents::default());
+        if lost_start.is_some() {
+            // If this fails, the next start finds the same loss.
+            let _ = appender.give_up_lost_start();
+        }
         for (note, packs) in notes {
             match note {
                 Note::Put(id) => contents.insert(id, packs),

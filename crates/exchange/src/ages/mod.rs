@@ -4,6 +4,7 @@
 //! given. A receipt's time may be from a slow clock, and a tablet may hear of the order hours later. An age needs neither.
 
 mod asking;
+mod recent;
 mod telling;
 mod timeline;
 
@@ -22,7 +23,8 @@ type OrderRun = (String, Position);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Age {
     least_ms: u64,
-    /// None if the plant has had the order since its start or since it caught up, or has never heard the plant that took it.
+    /// None if the plant has had the order since its start or since it caught up, has never heard the plant that took it,
+    /// or dropped the order long ago.
     most_ms: Option<u64>,
 }
 cbor_struct!(Age { least_ms, most_ms });

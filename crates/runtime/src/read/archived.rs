@@ -4,27 +4,65 @@
 //! cursor may lack, and then goes on from where the floor was when that pass began.
 
 use crate::Result;
-use twinlaw_archive::ANY_PART;
+use twinlaw_archive::{ANY_PART, Manifest};
+use twinlaw_history::Hash;
 use twinlaw_store::{Changes, Cursor, Snapshot};
 
 /// Stands before each field that a floor adds to the store's cursor.
 const FIELD: char = '_';
+/// Stands between an era's number and its print.
+const PRINT: char = '-';
+
+/// An era and all before it. After a split, rival eras have the same numbers, so it also has the start of its manifest's id.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Era {
+    number: u32,
+    print: u64,
+}
+
+impl Era {
+    fn new(number: u32, id: Hash) -> Era {
+        Era { number, print: u64::from_be_bytes(*id.0.first_chunk().expect("an id is longer than a print")) }
+    }
+
+    fn of(manifest: &Manifest) -> Era {
+        Era::new(manifest.era(), manifest.id())
+    }
+
+    /// An earlier release gave only the number, which matches no era.
+    fn parse(text: &str) -> Option<Era> {
+        let (number, print) = text.split_once(PRINT).unwrap_or((text, "0"));
+        Some(Era { number: number.parse().ok()?, print: u64::from_str_radix(print, 16).ok()? })
+    }
+
+    /// Whether it is the floor's era, or one that led to it.
+    fn leads_to(self, snapshot: &Snapshot, floor: &Manifest) -> twinlaw_store::Result<bool> {
+        let is_it = |id| Era::new(self.number, id) == self;
+        Ok(self.number == 0 || snapshot.eras(floor).manifest_of(self.number)?.is_some_and(is_it))
+    }
+}
+
+impl std::fmt::Display for Era {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}{PRINT}{:x}", self.number, self.print)
+    }
+}
 
 /// Where the feed goes on. With no floor it is the store's cursor alone.
 #[derive(Clone, Default)]
 pub(super) struct Place {
     pub stored: Cursor,
-    /// All of this era, and of those before it, has been given.
-    era: u32,
+    /// All of this has been given.
+    era: Era,
     /// A pass that is under way: the era that it will have given, and the next name.
-    pass: Option<(u32, String)>,
+    pass: Option<(Era, String)>,
 }
 
 impl std::fmt::Display for Place {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Place { stored, era, pass } = self;
         match pass {
-            None if *era == 0 => write!(f, "{stored}"),
+            None if era.number == 0 => write!(f, "{stored}"),
             None => write!(f, "{stored}{FIELD}{era}"),
             Some((last, from)) => write!(f, "{stored}{FIELD}{era}{FIELD}{last}{FIELD}{}", hex::encode(from)),
         }
@@ -37,24 +75,25 @@ impl Place {
             [stored] => (stored, "0", None),
             [stored, era] => (stored, era, None),
             [stored, era, last, from] => {
-                (stored, era, Some((last.parse().ok()?, String::from_utf8(hex::decode(from).ok()?).ok()?)))
+                (stored, era, Some((Era::parse(last)?, String::from_utf8(hex::decode(from).ok()?).ok()?)))
             }
             _ => return None,
         };
-        Some(Place { stored: stored.parse().ok()?, era: era.parse().ok()?, pass })
+        Some(Place { stored: stored.parse().ok()?, era: Era::parse(era)?, pass })
     }
 
     /// After all that is held.
     pub fn end(snapshot: &Snapshot) -> Place {
-        Place { stored: snapshot.cursor(), era: snapshot.floor().map_or(0, |(_, era)| era.era()), pass: None }
+        let era = snapshot.floor().map(|(_, manifest)| Era::of(manifest)).unwrap_or_default();
+        Place { stored: snapshot.cursor(), era, pass: None }
     }
 
     pub fn is_end(&self, snapshot: &Snapshot) -> bool {
         self.pass.is_none() && self.stored == snapshot.cursor()
     }
 
-    /// Whether it is known to be from another log. Of one below the floor that cannot be told, and need not be: all plants
-    /// have the same eras.
+    /// Whether it is known to be from another log. Of one below the floor that cannot be told, and need not be: it
+    /// names the eras that it has been given.
     pub fn is_stale(&self, snapshot: &Snapshot) -> Result<bool> {
         Ok(!snapshot.has_dropped(self.stored.position()) && !snapshot.continues(&self.stored)?)
     }
@@ -62,13 +101,21 @@ impl Place {
     /// About `limit` of the parts that may have changed after it, and the place after those. None if it is stale.
     pub fn changes(&self, snapshot: &Snapshot, limit: usize) -> Result<Option<(Vec<String>, Place)>> {
         let mut place = self.clone();
-        if let Some((floor, era)) =
-            snapshot.floor().filter(|(floor, _)| self.stored.position() < *floor && self.pass.is_none())
+        if let Some((floor, manifest)) = snapshot.floor()
+            && (self.stored.position() < floor || self.pass.is_some())
         {
-            (place.stored, place.pass) = (snapshot.cursor_at(floor), Some((era.era(), String::new())));
+            if !self.pass.as_ref().map_or(self.era, |(last, _)| *last).leads_to(snapshot, manifest)? {
+                if self.is_stale(snapshot)? {
+                    return Ok(None);
+                }
+                place = Place::default();
+            }
+            if place.pass.is_none() {
+                (place.stored, place.pass) = (snapshot.cursor_at(floor), Some((Era::of(manifest), String::new())));
+            }
         }
         if let Some((last, from)) = place.pass.take() {
-            let mut parts = snapshot.old_parts(&[ANY_PART], &from, place.era, limit + 1)?;
+            let mut parts = snapshot.old_parts(&[ANY_PART], &from, place.era.number, limit + 1)?;
             place.pass = (parts.len() > limit).then(|| parts.pop_last()).flatten().map(|next| (last, next));
             place.era = if place.pass.is_some() { place.era } else { last };
             if !parts.is_empty() {

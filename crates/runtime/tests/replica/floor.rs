@@ -134,6 +134,21 @@ fn drop_all(plant: &Replica, archive: &Archive, era: &Manifest) -> bool {
     warm(plant, archive, || plant.raise_floor(end, era))
 }
 
+fn archiving(site: &Site, archive: &Archive) -> Node {
+    site.node(Role::Plant, |options| (options.archive, options.store.checkpoint_bytes) = (Some(archive.clone()), 256))
+}
+
+/// Makes the plant's log the era after its floor's, and drops it.
+fn archive_and_drop(plant: &Replica, archive: &Archive) -> Manifest {
+    let (held, options, scratch) =
+        (plant.store().snapshot(), plant.store().options().clone(), Arc::new(MemoryDisk::new(1)));
+    let previous = held.floor().map(|(_, era)| era);
+    let new = NewEra { archive, previous, shape: Shape::default(), source: Source::Own, scratch, options };
+    let era = new.write(held.packs_between(held.floor_position()..held.position()).map(|pack| Ok(pack?.1))).unwrap();
+    assert!(drop_all(plant, archive, &era));
+    era
+}
+
 fn run(seed: u64) -> usize {
     let (site, rng, place) = (Site::new(), &mut Rng::with_seed(seed), Arc::new(MemoryPlace::new(seed)));
     let (archive, cache_bytes) = (Archive::new(vec![place.clone()]), [0, 1 << 20][rng.usize(..2)]);
@@ -249,8 +264,7 @@ fn readings_listings_recalls_exports_and_receipts_do_not_depend_on_what_was_drop
 #[test]
 fn a_tablet_that_has_most_of_a_long_forked_lane_gets_the_archived_runs_that_it_lacks() {
     let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
-    let plant = site
-        .node(Role::Plant, |options| (options.archive, options.store.checkpoint_bytes) = (Some(archive.clone()), 256));
+    let plant = archiving(&site, &archive);
     let (writer, reader) = (site.tablet(), site.tablet());
     // The index alone cannot tell what a tablet has above a fork.
     record(&writer, &[count("A")]);
@@ -261,13 +275,27 @@ fn a_tablet_that_has_most_of_a_long_forked_lane_gets_the_archived_runs_that_it_l
     fetch(&reader, &plant, &["A"]);
     site.accept(&plant, &[hold("A", "H")]);
 
-    let (held, options, scratch) =
-        (plant.store().snapshot(), plant.options.store.clone(), Arc::new(MemoryDisk::new(1)));
-    let new =
-        NewEra { archive: &archive, previous: None, shape: Shape::default(), source: Source::Own, scratch, options };
-    let era = new.write(held.packs_between(LogPosition(0)..held.position()).map(|pack| Ok(pack?.1))).unwrap();
-    assert!(drop_all(&plant, &archive, &era));
+    archive_and_drop(&plant, &archive);
     let expected = warm(&plant, &archive, || plant.reading("A", &At::Latest));
     assert_eq!(fetch(&reader, &plant, &["A"]), 2);
     assert_eq!(reader.reading("A", &At::Latest).unwrap(), expected);
+}
+
+#[test]
+fn the_feed_gives_the_parts_of_rival_eras_after_a_leap() {
+    for is_within_a_pass in [false, true] {
+        let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+        let [east, west] = [(); 2].map(|()| archiving(&site, &archive));
+        site.accept(&east, &["B", "C", "D", "E"].map(|part| hold(part, "H")));
+        site.accept(&west, &[hold("A", "H")]);
+        let [_, rival] = [&east, &west].map(|plant| archive_and_drop(plant, &archive));
+        let mut subscriber = Subscriber::default();
+        while subscriber.turn_page(&east, &archive) && !is_within_a_pass {}
+
+        let disk = east.disk.snapshot();
+        Store::open(Arc::new(disk.clone()), east.options.store.clone()).unwrap().leap(&archive, &rival).unwrap();
+        let east = site.open(disk, east.identity().clone(), east.options.clone());
+        while subscriber.turn_page(&east, &archive) {}
+        assert_eq!(Vec::from_iter(subscriber.bases.keys()), ["A", "B", "C", "D", "E"]);
+    }
 }

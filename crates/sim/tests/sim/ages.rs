@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use twinlaw_exchange::WorkList;
 use twinlaw_history::entry::Time;
 use twinlaw_laws::time_text;
+use twinlaw_runtime::Archiving;
 use twinlaw_sim::{NodeId, World};
 
 const MINUTE_MS: u64 = 60_000;
@@ -57,6 +58,27 @@ impl Shop {
         self.world.sync(self.tablet, self.plant).unwrap();
         self.world.run_until_quiet();
         id.to_string()
+    }
+
+    /// The plant restarts with archives and a small budget.
+    fn archive(&mut self) {
+        self.world.give_archive(self.plant, &[0, 1], Archiving { budget_bytes: 1 << 20, ..Archiving::default() });
+        self.world.options(self.plant).store.has_heads = false;
+        self.world.restart(self.plant);
+        self.world.run_for(MINUTE_MS);
+    }
+
+    /// The plant holds other parts until it has dropped all that it has now.
+    fn drop_all(&mut self) {
+        let (log, mut rng) =
+            (|shop: &Shop| shop.world.replica(shop.plant).store().snapshot(), fastrand::Rng::with_seed(1));
+        let end = log(self).position();
+        while log(self).floor_position() < end {
+            assert!(self.orders < 2_000, "nothing is dropped");
+            let text = String::from_iter(std::iter::repeat_with(|| rng.alphanumeric()).take(3_000));
+            self.order(json!({"kind": "hold", "part": format!("F{}", self.orders), "ref": "H", "text": text}));
+            self.world.run_for(200);
+        }
     }
 
     fn status(&self) -> Value {
@@ -190,4 +212,34 @@ fn a_restored_plant_does_not_date_its_own_order_from_when_it_got_that_back() {
     shop.world.sync(carrier, shop.plant).unwrap();
     shop.load("11", &at);
     assert_eq!(shop.status(), "contested");
+}
+
+#[test]
+fn a_dropped_order_keeps_its_age_though_a_later_one_was_dropped_with_it() {
+    for (which, status) in ["escape", "in-work"].into_iter().enumerate() {
+        let mut shop = Shop::new(only_p());
+        shop.archive();
+        let before = shop.date();
+        shop.revise("12");
+        let dates = [before, shop.date()];
+        assert!(shop.order(json!({"kind": "void", "part": "P", "gauge": "other", "text": "dropped"})));
+        shop.drop_all();
+        shop.load("11", &dates[which]);
+        assert_eq!(shop.status(), status);
+    }
+}
+
+#[test]
+fn an_order_that_was_dropped_before_a_plants_start_is_at_least_as_old_as_that() {
+    for (which, status) in ["contested", "in-work"].into_iter().enumerate() {
+        let mut shop = Shop::new(only_p());
+        shop.archive();
+        shop.revise("12");
+        shop.drop_all();
+        let before = shop.date();
+        shop.world.restart(shop.plant);
+        let dates = [before, shop.date()];
+        shop.load("11", &dates[which]);
+        assert_eq!(shop.status(), status);
+    }
 }

@@ -23,7 +23,7 @@ fn footing_on(manifest: &EraManifest, end: End) -> Footing {
 fn stand_on(manifest: &EraManifest, end: End, appender: &mut Appender, log: &Log) -> Result<()> {
     let disk = &*log.disk;
     Checkpoint::remove(disk)?;
-    appender.drop_below(end, footing_on(manifest, end).save(manifest, disk)?)?;
+    appender.drop_below(end, footing_on(manifest, end).save(manifest, end, disk)?)?;
     Floor::tidy_files(log)
 }
 
@@ -56,7 +56,7 @@ impl Store {
     pub(super) fn found(disk: Arc<dyn Disk>, options: Options, manifest: &EraManifest, position: u64) -> Result<Store> {
         // No cursor of another log fits this one.
         let floor = End { position, digest: crate::checksum::checksum(&manifest.id().0, [position, 0]) };
-        let floor_value = footing_on(manifest, floor).save(manifest, &*disk)?;
+        let floor_value = footing_on(manifest, floor).save(manifest, floor, &*disk)?;
         Manifest::write_for_copy(&*disk, LOG_NAME, Extent { floor, floor_value, ..Extent::default() })?;
         let store = Store::open(disk, options)?;
         store.require_fit_for(manifest).map(|()| store)

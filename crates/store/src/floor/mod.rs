@@ -7,6 +7,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | this one | the floor, and its file |
+//! | `marker` | finding the floor with no manifest |
 //! | `reading` | look-ups below it |
 //! | `touch` | finding out what is cold, ahead of work that needs it |
 //! | `stash` | the cache on disk of what has been fetched |
@@ -23,6 +24,7 @@ mod compare;
 mod era;
 mod groups;
 mod leap;
+mod marker;
 mod raise;
 mod reading;
 mod stash;
@@ -33,6 +35,7 @@ pub(crate) use begin::begin_again;
 pub use compare::Comparison;
 pub use era::NewEra;
 pub(crate) use leap::finish_leap;
+pub(crate) use marker::marked_extent;
 pub use raise::Rise;
 pub(crate) use reading::place_of;
 pub(crate) use stash::Stash;
@@ -78,8 +81,8 @@ fn file_name(id: Hash) -> String {
 
 /// Whether a file is of a floor other than the one that has this file.
 fn is_of_another_floor(name: &str, own: &str) -> bool {
-    let id = name.strip_prefix(FILE_PREFIX).or(name.strip_prefix(SPARE_PREFIX));
-    id.is_some() && id != own.strip_prefix(FILE_PREFIX)
+    let id = [FILE_PREFIX, SPARE_PREFIX, marker::PREFIX].into_iter().find_map(|prefix| name.strip_prefix(prefix));
+    id.is_some_and(|id| !id.starts_with(&own[FILE_PREFIX.len()..]))
 }
 
 /// Reads a floor's file or else its spare, and writes whichever of the two is lacking.
@@ -110,10 +113,11 @@ fn of_writer<T>(sorted: &[(WriterId, T)], writer: WriterId) -> Option<&T> {
 }
 
 impl Footing {
-    /// Writes a floor's file, and returns what the log must keep in order to name it.
-    fn save(&self, manifest: &EraManifest, disk: &dyn Disk) -> Result<Bytes> {
+    /// Writes the file and the marker of a floor at `end`, and returns what the log must keep in order to name it.
+    fn save(&self, manifest: &EraManifest, end: End, disk: &dyn Disk) -> Result<Bytes> {
         let bytes = [manifest.bytes().to_cbor(), self.to_cbor()].concat();
         replace_file(disk, &file_name(id_of(&bytes)), &bytes)?;
+        marker::make(disk, id_of(&bytes), end)?;
         Ok(Bytes::copy_from_slice(&id_of(&bytes).0))
     }
 }
@@ -123,6 +127,8 @@ impl Floor {
     pub fn load(log: &Log, blocks: &Arc<Blocks>) -> Result<Option<Arc<Floor>>> {
         let Ok(id) = log.extent().floor_value[..].try_into().map(Hash) else { return Ok(None) };
         let bytes = read_and_mend(&*log.disk, id)?;
+        // A full disk must not keep a plant from starting. The next start tries again.
+        let _ = marker::make(&*log.disk, id, log.floor());
         let (mut r, unknown) = (twinlaw_history::cbor::Reader::new(&bytes), |_| Error::Format(file_name(id)));
         let manifest = EraManifest::parse(Bytes::decode(&mut r).map_err(unknown)?)?;
         let footing = Footing::from_cbor(r.rest()).map_err(unknown)?;
@@ -141,7 +147,7 @@ impl Floor {
     pub fn copy_log(log: &Log, end: End, blocks: &Arc<Blocks>, target: &dyn Disk) -> Result<()> {
         let before = log.floor();
         if let Some(floor) = Floor::load(log, blocks)? {
-            floor.footing.save(floor.eras.manifest(), target)?;
+            floor.footing.save(floor.eras.manifest(), floor.end, target)?;
         }
         log.copy_to(target, end)?;
         let is_whole = log.floor() == before && before.position <= end.position;

@@ -195,7 +195,7 @@ impl Store {
         let floor = amended.floor.insert(Arc::new(floor)).clone();
         self.publish(amended);
         drop(writer);
-        if !self.drop_below(position, floor.footing.save(manifest, &*log.disk)?)? {
+        if !self.drop_below(position, floor.footing.save(manifest, floor.end, &*log.disk)?)? {
             return Ok(false);
         }
         let locks = (self.maintainer.lock(), self.between_commits());

@@ -1,6 +1,6 @@
 //! Reads that only find out what is cold, so that work which cannot be begun again meets nothing cold halfway.
 
-use crate::{LogPosition, Result, Snapshot};
+use crate::{LogPosition, Result, Snapshot, Whereabouts};
 use std::collections::BTreeSet;
 use twinlaw_archive::gather;
 use twinlaw_history::{Basis, Height, Nonce, PlanId, Position, Role, Tip, WriterId};
@@ -14,11 +14,21 @@ pub fn nonce_after(seal: Option<Tip>) -> Nonce {
 }
 
 impl Snapshot {
-    /// A view that takes the log for all of history. It is never cold, and what it does not find may well be held.
+    /// A view that takes the log for all of history. It is never cold, and what it does not find may well be held: to
+    /// tell dropped from absent, ask for [`Snapshot::whereabouts`].
     pub fn log_alone(&self) -> Snapshot {
         let mut alone = self.clone();
         alone.is_replaying = true;
         alone
+    }
+
+    /// Where the run that ends with this entry is. It is cold only if the log does not have that run.
+    pub fn whereabouts(&self, part: &str, end: Position) -> Result<Whereabouts> {
+        Ok(match self.run_ending_with(part, end)?.map(|place| place.position) {
+            Some(position) if position.archived().is_some() => Whereabouts::Dropped { floor: self.floor_position() },
+            Some(position) => Whereabouts::Logged(position),
+            None => Whereabouts::Absent,
+        })
     }
 
     /// Cold until these lanes can be read whole. It decodes no page, and adds the plans that their archived runs cite.

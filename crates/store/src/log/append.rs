@@ -64,6 +64,8 @@ impl Appender {
             }
         }
         let end = scan.end;
+        // The scan has dealt with whatever its repairs met.
+        log.is_shortened.store(false, Relaxed);
         let mut acknowledged = Acknowledged::new(&log.disk, &log.name);
         let has_head = log.whole_file_at(end.position)?.map_or_else(|| log.wants_head(), |(_, it)| it.head.is_some());
         if !has_head {
@@ -161,6 +163,9 @@ impl Appender {
         let (log, end) = (self.log.clone(), self.committed.position);
         log.tail.keep(0..0);
         log.protecting.lock().clear();
+        if let Some((start, file)) = log.file_at(end)?.filter(|_| log.layout.is_some()) {
+            self.require_length(&*file, end - start)?;
+        }
         // No file can be cut or continued within a page that cannot be read.
         log.restore(end.saturating_sub(1).max(log.start())..end.max(log.start()))?;
         *log.lost_writes.lock() = false;
@@ -199,10 +204,11 @@ impl Appender {
     fn cut_files(&mut self) -> Result<()> {
         let (log, end) = (self.log.clone(), self.committed.position);
         let kept = log.starts().into_iter().rfind(|start| *start <= end);
-        let (first, last) = (log.start().max(log.floor().position).min(end), kept.unwrap_or(end));
+        let last = kept.unwrap_or(end);
         // The manifest goes first, or a start would miss a file.
         if self.on_disk.is_none() {
             log.change_extent(|extent| {
+                let first = extent.floor.position.min(end);
                 extent.floor.position = first;
                 extent.closed.retain(|closed| first < closed.position && closed.position <= last);
                 extent.last_start = extent.last_start.and_then(|start| Some(start.min(kept?)));
@@ -242,7 +248,9 @@ impl Appender {
 
     pub(super) fn sync(&self) -> Result<()> {
         let mut lost_writes = self.log.lost_writes.lock();
-        self.last_file()?.1.sync()?;
+        let (start, file) = self.last_file()?;
+        file.sync()?;
+        self.require_length(&*file, self.end.position - start)?;
         if std::mem::take(&mut *lost_writes) {
             Err(std::io::Error::other("an earlier sync of the log failed").into())
         } else {

@@ -74,6 +74,19 @@ impl Log {
         self.files.read().first_key_value().map_or(self.floor_position.load(SeqCst), |(&start, _)| start)
     }
 
+    /// Whether it [reaches](Log::reaches) `end`, with no file missing or short between the floor and there.
+    pub fn has_files_up_to(&self, end: End) -> Result<bool> {
+        let mut reached = self.floor().position;
+        for start in self.starts() {
+            if reached < start.min(end.position) {
+                return Ok(false);
+            }
+            let file = LogFile::new(self.disk.open(&self.file_name(start))?, self.has_head(start));
+            reached = start + file.records.size_bytes()?;
+        }
+        self.reaches(end)
+    }
+
     pub fn last_start(&self) -> u64 {
         self.files.read().last_key_value().map_or(0, |(&start, _)| start)
     }

@@ -20,6 +20,7 @@ mod record_file;
 mod roll;
 mod round;
 mod scan;
+mod shortened;
 mod split;
 mod staged;
 mod tail;
@@ -75,6 +76,7 @@ pub(crate) struct Log {
     lost_writes: Mutex<bool>,
     /// A repair has made zeros of the rest of an unreadable page, where the tail may have been written.
     has_blanked_tail: AtomicBool,
+    is_shortened: AtomicBool,
     /// Held while parity is written or used. It is taken before `lost_writes`. It has what came with adopted files, by their starts.
     protecting: Mutex<BTreeMap<u64, staged::StagedParity>>,
     /// The latest end that parity has been asked to cover. It says which stripe the last file's head is for.
@@ -128,6 +130,7 @@ impl Log {
             opened: Mutex::default(),
             lost_writes: Mutex::new(false),
             has_blanked_tail: AtomicBool::new(false),
+            is_shortened: AtomicBool::new(false),
             protecting: Mutex::default(),
             repaired_bits: AtomicU64::new(0),
             losses: AtomicU64::new(0),

@@ -33,6 +33,9 @@ impl Log {
     pub(super) fn overwrite(&self, pieces: &[(u64, Vec<u8>)], lost_writes: &mut bool) -> Result<()> {
         let (start, file) = self.file_at(pieces[0].0)?.ok_or(std::io::Error::from(ErrorKind::NotFound))?;
         for (position, bytes) in pieces {
+            if start == self.last_start() && file.size_bytes()? < position - start {
+                self.note_shortened();
+            }
             match file.write_at(position - start, bytes) {
                 // The rest of a page that cannot be read may be an open batch's.
                 Err(error) if is_unreadable(&error) => {

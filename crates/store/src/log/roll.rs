@@ -165,6 +165,11 @@ impl Appender {
         }
     }
 
+    /// Raises the floor to the first file that is left. The loss of those before it must be on record.
+    pub fn give_up_lost_start(&mut self) -> Result<()> {
+        self.drop_below(End { position: self.log.start(), digest: 0 }, Bytes::new())
+    }
+
     /// Durably raises the floor to where a file starts, and then removes the files below.
     pub fn drop_below(&mut self, floor: End, value: Bytes) -> Result<()> {
         self.log.drop_below(floor, value)

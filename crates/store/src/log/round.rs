@@ -107,7 +107,8 @@ impl Appender {
 
     pub(super) fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let (start, file) = self.last_file()?;
-        write_last(&*file, self.end.position - start, bytes)?;
+        let offset = self.end.position - start;
+        self.change_from(&*file, offset, || write_last(&*file, offset, bytes))?;
         self.end.position += bytes.len() as u64;
         Ok(())
     }
@@ -129,7 +130,8 @@ impl Appender {
         if let Some(room_bytes) = Some(room_bytes).filter(is_due).map(|it| it.min(spare_bytes())).filter(is_due) {
             let (start, file) = self.last_file()?;
             self.room_end = end + room_bytes;
-            let _ = file.write_at(end - start, &vec![0; room_bytes as usize]);
+            let fill = || file.write_at(end - start, &vec![0; room_bytes as usize]).or(Ok(()));
+            self.change_from(&*file, end - start, fill)?;
         }
         Ok(())
     }
@@ -151,7 +153,9 @@ impl Appender {
     pub fn erase_commit(&self, end: End) {
         let _ = self.withdraw_head();
         let position = end.position - Header::COMMIT.record_bytes();
-        if let Ok((start, file)) = self.last_file() {
+        if let Ok((start, file)) = self.last_file()
+            && !file.size_bytes().is_ok_and(|size_bytes| start + size_bytes <= position)
+        {
             let _ = file.write_at(position - start, &vec![0; Header::COMMIT.record_bytes() as usize]);
         }
     }

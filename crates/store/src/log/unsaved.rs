@@ -57,6 +57,7 @@ impl Appender {
         if self.log.disk.free_bytes().is_some_and(|free| free < end - from) {
             return Err(no_room().into());
         }
+        self.require_length(&*file, from - start)?;
         let cut = || file.truncate(from - start).and_then(|()| file.sync());
         // A log's first record is durable before a second is written.
         let second = Header::MARK.record_bytes().clamp(from, end);

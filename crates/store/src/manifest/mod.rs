@@ -3,6 +3,7 @@
 mod upgrade;
 
 use crate::disk::{overwrite_file, read_file, replace_file};
+use crate::floor::marked_extent;
 use crate::log::End;
 use crate::store::LOG_NAME;
 use crate::successor::Stump;
@@ -99,7 +100,8 @@ impl Contents {
     fn after_loss(disk: &dyn Disk) -> Result<Contents> {
         Loss::at("notes", 0).record(disk)?;
         tracing::warn!("starting without the notes");
-        let logs = BTreeMap::from_iter(Stump::copied_extent(disk).map(|extent| (LOG_NAME.to_owned(), extent)));
+        let extent = marked_extent(&disk.list()?).or_else(|| Stump::copied_extent(disk));
+        let logs = BTreeMap::from_iter(extent.map(|extent| (LOG_NAME.to_owned(), extent)));
         Ok(Contents { logs, signs: [Sign::Offered, Sign::NotesLost].map(Sign::name).into(), ..Contents::default() })
     }
 
@@ -111,8 +113,9 @@ impl Contents {
 /// One folder has one of these at a time. Any number of threads may share it.
 pub struct Manifest {
     disk: Arc<dyn Disk>,
-    /// Held through each change, and taken before `held`, which is never held while waiting for the disk.
-    changing: Mutex<()>,
+    /// Held through each change, and taken before `held`, which is never held while waiting for the disk. It is set
+    /// while the disk may have the contents of a change that failed.
+    changing: Mutex<bool>,
     held: RwLock<Held>,
 }
 
@@ -172,12 +175,16 @@ impl Manifest {
     /// Durably and atomically applies a change. One that changes nothing costs nothing.
     fn change(&self, change: impl FnOnce(&mut Contents)) -> Result<()> {
         let saved = if self.is_saved() { Ok(()) } else { self.save() };
-        let (_one_change, old) = (self.changing.lock(), self.contents());
+        let (mut is_unsure, old) = (self.changing.lock(), self.contents());
         let mut new = Contents::clone(&old);
         change(&mut new);
         match saved {
-            _ if self.is_saved() && new == *old => return Ok(()),
-            _ if self.is_saved() => self.write(&new)?,
+            _ if self.is_saved() && new == *old && !*is_unsure => return Ok(()),
+            _ if self.is_saved() => {
+                let written = self.write(&new);
+                *is_unsure = written.is_err();
+                written?
+            }
             Err(Error::Full(_)) if (&new.logs, &new.notes) == (&old.logs, &old.notes) => {
                 upgrade::write_earlier_signs(&*self.disk, &old.signs, &new.signs)?
             }

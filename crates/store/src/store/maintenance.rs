@@ -96,12 +96,15 @@ impl Store {
 
     /// Whether the store must be opened again, which cuts a damaged record out of the log. No peer has mended that record,
     /// and either its chain or its photos wait for it, or commits do because a damaged index must be rebuilt from it.
-    /// It also must if it lies on a [`StandIn`], and the disk has more room now, or if it is to [leap](Store::request_leap).
+    /// It also must if it lies on a [`StandIn`], and the disk has more room now, if it is to [leap](Store::request_leap), or if
+    /// another program has cut the end off the log or the shelf.
     pub fn is_stuck(&self) -> bool {
         let stalls = self.stalls.load(Relaxed);
         (self.has_given_up.load(Relaxed) && self.maintainer.try_lock().is_some_and(|maintainer| maintainer.abandoned))
             || stalls >= MAX_STALLS
             || self.is_to_leap.load(Relaxed)
+            || self.shelf.log().is_shortened()
+            || self.snapshot().shared.packs.log.is_shortened()
             || (self.require_one_log().is_err()
                 && self.maintainer.try_lock().is_some_and(|_| self.require_one_log().is_err()))
             || self.disk.has_more_room()

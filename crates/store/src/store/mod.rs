@@ -89,7 +89,9 @@ impl Store {
             Some((checkpoint, _)) if checkpoint.fleet != options.fleet => {
                 return Err(Error::other_fleet(checkpoint.fleet));
             }
-            Some((checkpoint, writers)) if checkpoint.is_of_this_version() && log.reaches(checkpoint.end())? => {
+            Some((checkpoint, writers))
+                if checkpoint.is_of_this_version() && log.has_files_up_to(checkpoint.end())? =>
+            {
                 let writers = Writers::read(&*disk, writers)?;
                 (checkpoint.salt, (checkpoint.into_state(&*disk, &writers)?, writers), 0)
             }
@@ -111,8 +113,8 @@ impl Store {
         let mut held = Snapshot::new(shared, state, floor.clone());
         let damage = match upkeep::replay(&mut held, &mut scan, &mut maintainer, &options)? {
             Ending::Damage(range) => Some(range),
-            // The checkpoint shows that more was once committed, though no mark is left to say so.
-            Ending::Tail => (held.position().0 < lost_up_to).then(|| held.position().0..u64::MAX),
+            // The checkpoint or a later file shows that more was once committed, though no mark is left to say so.
+            Ending::Tail => (held.position().0 < lost_up_to.max(log.start())).then(|| held.position().0..u64::MAX),
         };
         // A plant gets it all again from the others.
         damage.iter().filter(|_| options.is_tablet).for_each(|damage| log.keep_unread(damage.start..u64::MAX));

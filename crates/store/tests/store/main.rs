@@ -18,6 +18,7 @@ mod model;
 mod parity;
 mod pipeline;
 mod shelf;
+mod shortened;
 mod swallowing;
 mod threads;
 mod writers;

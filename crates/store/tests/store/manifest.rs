@@ -116,3 +116,19 @@ fn a_manifest_that_is_lost_is_reported_and_costs_no_history() {
         }
     }
 }
+
+#[test]
+fn a_change_that_could_not_be_undone_is_written_over_by_the_next() {
+    let (sound, store) = fresh();
+    store.manifest().set_notes(&notes()).unwrap();
+    for operations in 0..5 {
+        let disk = sound.snapshot();
+        let read = || Manifest::read(Arc::new(disk.clone())).unwrap();
+        let manifest = read();
+        disk.fail_after(operations);
+        manifest.set_notes(&Notes::new()).unwrap_err();
+        disk.heal();
+        manifest.set_notes(&notes()).unwrap();
+        assert_eq!(read().notes(), notes(), "{operations}");
+    }
+}

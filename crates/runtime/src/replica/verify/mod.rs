@@ -169,9 +169,10 @@ impl Replica {
                 progress(at);
             };
             let Err(error) = check_log(&snapshot, range, fetch, &mut report, &mut note) else { break };
-            snapshot = self.store.snapshot();
+            self.await_rise();
+            let floor = std::mem::replace(&mut snapshot, self.store.snapshot()).floor_position();
             // It goes on above a floor that has risen meanwhile, since a plant cannot stop dropping for as long as this takes.
-            if !error.is_below_floor() {
+            if !error.is_below_floor() || snapshot.floor_position() <= floor {
                 return Err(error);
             }
             next = next.max(snapshot.floor_position());

@@ -2,26 +2,26 @@ use super::*;
 use twinlaw_archive::Fault;
 
 /// A plant that archives and drops all that it has, again and again.
-struct Aging {
-    disk: MemoryDisk,
-    store: Store,
+pub(super) struct Aging {
+    pub disk: MemoryDisk,
+    pub store: Store,
     place: Arc<MemoryPlace>,
-    archive: Archive,
+    pub archive: Archive,
     era: Option<EraManifest>,
 }
 
 impl Aging {
-    fn new() -> Aging {
+    pub fn new() -> Aging {
         let (disk, place) = (MemoryDisk::new(1), Arc::new(MemoryPlace::new(1)));
         let store = Store::open(Arc::new(disk.clone()), Options { checkpoint_bytes: 64, ..options() }).unwrap();
         Aging { disk, store, archive: Archive::new(vec![place.clone()]), place, era: None }
     }
 
-    fn admit(&self, pack: &Pack) {
+    pub fn admit(&self, pack: &Pack) {
         assert_eq!(self.store.warm(&self.archive, || try_offer(&self.store, [pack])).unwrap(), Outcome::Ready);
     }
 
-    fn drop_all(&mut self) {
+    pub fn drop_all(&mut self) {
         let (end, held) = (self.store.close().unwrap(), self.store.snapshot());
         let start = held.floor_position();
         let era = self.era.insert(write_era(&self.archive, self.era.as_ref(), &held, start..end).unwrap());

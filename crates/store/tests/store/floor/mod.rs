@@ -3,6 +3,7 @@
 mod compare;
 mod examples;
 mod leaping;
+mod lost_files;
 mod seeded;
 
 use crate::fixtures::*;
