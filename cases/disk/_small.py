@@ -1,29 +1,22 @@
 """A tablet on a small disk of its own. It needs the right to mount a tmpfs."""
 
 import contextlib
-import subprocess
 from collections.abc import Iterator
 
 import twin
-from outcome import given
+from mounts import small_disk
 
 
 @contextlib.contextmanager
 def small_tablet(fleet: twin.Fleet, size: str = "24m", inodes: int = 10_000) -> Iterator[twin.Node]:
-    disk = fleet.root / "disk"
-    disk.mkdir()
-    mounted = subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", f"size={size},nr_inodes={inodes}", "tmpfs", disk], check=False
-    )
-    given(not mounted.returncode, "cannot mount")
-    tablet = twin.Node(disk / "small")
-    try:
-        twin.cli("enrol", fleet.root / "fleet", "--role", "tablet", "--name", "small", "--data", tablet.data)
-        (disk / "small.log").symlink_to(fleet.root / "small.log")
-        yield tablet.start()
-    finally:
-        tablet.kill()
-        subprocess.run(["umount", "--lazy", disk], check=True)
+    with small_disk(fleet.root / "disk", size, inodes) as disk:
+        tablet = twin.Node(disk / "small")
+        try:
+            twin.cli("enrol", fleet.root / "fleet", "--role", "tablet", "--name", "small", "--data", tablet.data)
+            (disk / "small.log").symlink_to(fleet.root / "small.log")
+            yield tablet.start()
+        finally:
+            tablet.kill()
 
 
 def fill(tablet: twin.Node) -> None:

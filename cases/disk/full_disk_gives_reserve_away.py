@@ -9,7 +9,6 @@ Right: everything reaches the plant. Wrong: the tablet gives up the room that it
 With CONTROL=1 the other program stops once the disk is full.
 """
 
-import subprocess
 import threading
 import time
 
@@ -17,6 +16,7 @@ from _disk import CONTROL
 
 import twin
 from entries import has_photo, photo
+from mounts import small_disk
 from outcome import given, reply, verdict, within
 
 full, done = threading.Event(), threading.Event()
@@ -32,13 +32,7 @@ def fill(path) -> None:
                 time.sleep(0.002)
 
 
-with twin.fleet() as fleet:
-    disk = fleet.root / "disk"
-    disk.mkdir()
-    given(
-        not subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", disk], check=False).returncode,
-        "cannot mount",
-    )
+with twin.fleet() as fleet, small_disk(fleet.root / "disk", "16m") as disk:
     plant, tablet = fleet.plants(1)[0], twin.Node(disk / "tablet")
     other = threading.Thread(target=fill, args=(disk / "download",))
     try:
@@ -58,4 +52,3 @@ with twin.fleet() as fleet:
     finally:
         done.set()
         tablet.kill()
-        subprocess.run(["umount", "--lazy", disk], check=True)

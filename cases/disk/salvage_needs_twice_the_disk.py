@@ -9,23 +9,17 @@ Right: the photo comes back, with or without that restart. Wrong: the plant, whi
 CONTROL=1 loses no sector.
 """
 
-import subprocess
 import time
 
 from _disk import CONTROL, lose_sector, records, stop
 
 import twin
 from entries import has_photo, photo
+from mounts import small_disk
 from nodes import serve, start_all
 from outcome import given, verdict, within
 
-with twin.fleet() as fleet:
-    disk = fleet.root / "disk"
-    disk.mkdir()
-    given(
-        not subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", disk], check=False).returncode,
-        "cannot mount",
-    )
+with twin.fleet() as fleet, small_disk(fleet.root / "disk", "64m") as disk:
     hurt = twin.Node(disk / "plant")
     try:
         twin.cli("enrol", fleet.root / "fleet", "--role", "plant", "--name", "small", "--data", hurt.data)
@@ -58,4 +52,3 @@ with twin.fleet() as fleet:
         verdict(within(60, has_all), f"the plant serves; it has every photo: {has_all()}")
     finally:
         hurt.kill()
-        subprocess.run(["umount", "--lazy", disk], check=True)

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import socket
-import subprocess
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -83,19 +82,6 @@ def judge_start(plant: Node, copies: int, part: str = "P", seconds: float = 15) 
         read in ("held", "catching-up") and answer != "accepted",
         f"the plant acknowledged a hold with copies: {copies}. It now reads {read}, and a release is {answer}",
     )
-
-
-@contextlib.contextmanager
-def small_disk(folder: Path) -> Iterator[Path]:
-    folder.mkdir()
-    given(
-        not subprocess.run(["mount", "-t", "tmpfs", "-o", "size=24m", "tmpfs", folder], check=False).returncode,
-        "cannot mount",
-    )
-    try:
-        yield folder
-    finally:
-        subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def enrol_on(made: Fleet, disk: Path, role: str) -> Node:

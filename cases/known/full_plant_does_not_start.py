@@ -13,10 +13,11 @@ import _faults
 from _faults import CONTROL
 
 from entries import hold, release
+from mounts import small_disk
 from nodes import serve, start_all, status_of
 from outcome import attempt, given, said, verdict, within
 
-with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
+with _faults.fleet() as fleet, small_disk(fleet.root / "disk") as disk:
     others = [fleet.enrol("plant") for _ in range(3)]
     plant = _faults.enrol_on(fleet, disk, "plant")
     plants = [plant, *others]

@@ -12,10 +12,11 @@ import _faults
 from _faults import CONTROL
 
 from entries import hold
+from mounts import small_disk
 from nodes import serve, status_of
 from outcome import given, verdict, within
 
-with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
+with _faults.fleet() as fleet, small_disk(fleet.root / "disk") as disk:
     plant, tablet = _faults.enrol_on(fleet, disk, "plant").start(), fleet.tablet()
     given(plant.order(hold("P"))["verdict"] == "accepted", "the hold is rejected")
     for notes in (70, 800):

@@ -15,11 +15,12 @@ import _faults
 from _faults import CONTROL
 
 import twin
+from mounts import small_disk
 from nodes import serve
 from outcome import reply, verdict
 from releases import earlier_release
 
-with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
+with _faults.fleet() as fleet, small_disk(fleet.root / "disk") as disk:
     (plant,) = fleet.plants(1)
     with contextlib.nullcontext() if CONTROL else earlier_release():
         tablet = _faults.enrol_on(fleet, disk, "tablet").start()

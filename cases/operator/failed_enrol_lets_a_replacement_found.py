@@ -6,28 +6,23 @@ enrolled as the replacement of the first plant, which has put P on hold. It is s
 Right: it waits for the fleet. Wrong: it is ready with no history, and releases P. With CONTROL=1 no `enrol` has failed there.
 """
 
-import subprocess
-
 from _tools import CONTROL
 
 import twin
 from entries import hold, release, revise
+from mounts import resize, small_disk
 from outcome import given, verdict, within
 
-with twin.fleet() as fleet:
+with twin.fleet() as fleet, small_disk(fleet.root / "disk", "12k") as disk:
     first, other = fleet.plants(2)
     first.order(revise("P"), hold("P"))
     twin.converge([first, other])
     first.kill()
-    disk = fleet.root / "disk"
-    disk.mkdir()
-    mounted = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=12k", "tmpfs", disk], check=False)
-    given(not mounted.returncode, "cannot mount")
     new = twin.Node(disk / "new")
     enrol = ("enrol", fleet.root / "fleet", "--role", "plant", "--data", new.data, "--name")
     try:
         given(CONTROL or twin.cli(*enrol, "spare", check=False).returncode, "the enrolment did not fail")
-        subprocess.run(["mount", "-o", "remount,size=200m", disk], check=True)
+        resize(disk, "200m")
         twin.cli(*enrol, first.data.name)
         new.start(ready=False)
         if not within(5, lambda: new.status()["ready"]):
@@ -35,4 +30,3 @@ with twin.fleet() as fleet:
         verdict(False, f"the replacement is ready, and a release is {new.order(revise('P'), release('P'))['verdict']}")
     finally:
         new.kill()
-        subprocess.run(["umount", "--lazy", disk], check=True)

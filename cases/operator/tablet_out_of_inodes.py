@@ -10,24 +10,16 @@ CONTROL=1 leaves the inodes free.
 
 import contextlib
 import itertools
-import subprocess
 
 from _tools import CONTROL, node_at, text
 
 import twin
 from entries import photo
+from mounts import small_disk
 from nodes import status_of
-from outcome import given, reply, verdict
+from outcome import reply, verdict
 
-with twin.fleet() as fleet:
-    disk = fleet.root / "disk"
-    disk.mkdir()
-    given(
-        not subprocess.run(
-            ["mount", "-t", "tmpfs", "-o", "size=100m,nr_inodes=100", "none", disk], check=False
-        ).returncode,
-        "a mount",
-    )
+with twin.fleet() as fleet, small_disk(fleet.root / "disk", "100m", inodes=100) as disk:
     try:
         (plant,) = fleet.plants(1)
         twin.cli("enrol", fleet.root / "fleet", "--role", "tablet", "--name", "bay-1", "--data", disk / "bay-1")
@@ -49,4 +41,3 @@ with twin.fleet() as fleet:
     finally:
         for node in fleet.nodes:
             node.kill()
-        subprocess.run(["umount", disk], check=False)

@@ -10,24 +10,20 @@ With CONTROL=1 the disk does not fill.
 # needs: earlier releases
 
 import contextlib
-import subprocess
 from collections.abc import Iterator
 
 from _upgrade import CONTROL, FIRST, Release, check, crack, stop, succeeds
 
 import twin
-from outcome import given
+from mounts import small_disk
 from twin import Fleet, Node
 
 
 def scenario(fleet: Fleet, earlier: Release) -> Iterator[str]:
-    disk, plant = fleet.root / "disk", fleet.plants(1)[0]
-    disk.mkdir()
-    mounted = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", disk], check=False)
-    given(not mounted.returncode, "cannot mount")
-    tablet = Node(disk / "small")
-    (disk / "small.log").symlink_to(fleet.root / "small.log")
-    try:
+    (plant,) = fleet.plants(1)
+    with small_disk(fleet.root / "disk", "4m") as disk:
+        fleet.nodes.append(tablet := Node(disk / "small"))
+        (disk / "small.log").symlink_to(fleet.root / "small.log")
         with earlier.running():
             twin.cli("enrol", fleet.root / "fleet", "--role", "tablet", "--name", "small", "--data", tablet.data)
             tablet.start().record([crack("P")])
@@ -36,9 +32,6 @@ def scenario(fleet: Fleet, earlier: Release) -> Iterator[str]:
                 file.write(bytes(4096))
         stop(tablet)
         yield from succeeds("sync", "--data", tablet.start().data, plant.address)
-    finally:
-        tablet.kill()
-        subprocess.run(["umount", "--lazy", disk], check=True)
 
 
 check(scenario, "the command delivers", FIRST)
