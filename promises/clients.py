@@ -56,7 +56,7 @@ def reads(fleet: Fleet, rng: random.Random) -> None:
         node = rng.choice(fleet.plants if rng.random() < 0.75 else fleet.tablets)
         if earlier and rng.random() < 0.35:
             old = rng.choice(earlier)
-            node.read(old["part"], basis=old["basis"], laws=rng.choice([1, 2, 3, LAWS, LAWS, LAWS]))
+            node.read(old["part"], basis=old["basis"], laws=rng.choice([1, 2, 3, 4, LAWS, LAWS, LAWS, LAWS]))
         elif (event := node.read(rng.choice(BUSY if rng.random() < 0.15 else FOLLOWED)))["code"] == 200:
             earlier.append(event)
 

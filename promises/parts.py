@@ -8,7 +8,7 @@ SHOP = [f"SHOP/{n:02}" for n in range(40)]
 FOLLOWED = BUSY + SHARED + SHOP
 RECALLS = "twinlaw/recalls"
 FILED = "FILED/"  # These parts get the rows of inspection files, and nothing else.
-LAWS = 4
+LAWS = 5
 CHANGING_LISTS = ("tablet-3", "tablet-5", "tablet-6")  # These keep dropping lanes. The others follow all of FOLLOWED.
 WATCHED_TABLETS = ("tablet-0", "tablet-4", "tablet-7")  # Their feeds are followed, as each plant's is.
 

@@ -69,7 +69,7 @@ THEMES = [
     Theme(3, [1, 0, 0, 1, 0, 2, 2, 1, 0, 0, 0, 0, 0]),
     Theme(3, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]),
 ]
-KINDS_IN_SCHEMA = {1: 8, 2: 13, 3: 13, 4: 13}
+KINDS_IN_SCHEMA = {1: 8, 2: 13, 3: 13, 4: 13, 5: 13}
 
 
 def _promise(state: State, parts: list[str]) -> list[float]:
@@ -102,7 +102,7 @@ class Story:
         self.items: list[Tree] = []
         self.lives = [random.randbytes(8) for _ in range(random.choice([1, 2, 2, 8]))]
         self.laws = random.choice(
-            [[1], [2], [3], [3], [1, 2], [2, 3], [1, 2, 3], *[[4], [3, 4]] * 3]
+            [[1], [2], [3], [3], [1, 2], [2, 3], [1, 2, 3], *[[4], [3, 4], [5], [3, 4, 5]] * 2]
         )
         self.values = random.choice([[*VALUES[:4], *VALUES], VALUES[:4]])
         self.verdicts = random.choice([[None] * 5 + [0, 0, 1], [None, 0], [None, 0, 0, 0]])
@@ -131,7 +131,7 @@ class Story:
                 self._patches(writer, random.choice(parts), patch_weights)
             else:
                 self._order(writer, parts, theme.steps)
-        self.draft.version = random.choice([1, 2, 3, 4])
+        self.draft.version = random.choice([1, 2, 3, 4, 5])
         self.draft.sightings = []
         self.draft.set_runs(self.items)
         self.draft.packs.append(Pack(None, [[2, plan] for plan in PLANS], None))
@@ -171,7 +171,8 @@ class Story:
         return self.random.choice([self._any_entry(state), *ids])
 
     def _patches(self, writer: Id, part: str, weights: list[int]) -> None:
-        state = self._state(writer, part, laws=4 if self.random.choice(self.laws) == 4 else 1)
+        laws = self.random.choice(self.laws)
+        state = self._state(writer, part, laws=laws if laws >= 4 else 1)
         effects = state.effects
         seen = [
             *effects.revisions.standing,

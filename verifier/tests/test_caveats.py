@@ -139,7 +139,7 @@ def test_a_component_reads_worse_beside_one_that_was_bad_already(twinlaw: Twinla
         sketch.write(sketch.tablet, part, [patch])
     assert _remarks(twinlaw, sketch.to_bytes()).splitlines() == [
         "its worst component, 'B', reads escape",
-        "by laws 4, its component 'C' reads worse: escape",
+        "by laws 5, its component 'C' reads worse: escape",
     ]
 
 

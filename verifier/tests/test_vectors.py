@@ -50,7 +50,7 @@ def test_exports_of_earlier_releases(path: Path, capsysbinary: Capture) -> None:
     assert main([str(path)]) == 0
     reading, notes = capsysbinary.readouterr()
     assert reading == path.with_suffix(".reading.json").read_bytes()
-    assert (b"by laws 4, the part reads worse: escape" in notes) == (path.stem == "bare")
+    assert (b"by laws 5, the part reads worse: escape" in notes) == (path.stem == "bare")
 
 
 @pytest.mark.parametrize("path", INVALID, ids=lambda path: path.stem)

@@ -52,9 +52,9 @@ fn each_valid_export_gives_its_published_bytes() {
 fn a_replay_remarks_on_what_the_newest_laws_read_worse_and_on_a_piece() {
     let open = |name, laws| Dossier::open(contents(&VALID_2, name, "export"), None).unwrap().read_by(laws);
     let summary = |name, laws| open(name, laws).as_exported().summary();
-    assert!(summary("bare-value-before-the-upgrade", None).contains("By laws 4, the part reads worse: escape."));
+    assert!(summary("bare-value-before-the-upgrade", None).contains("By laws 5, the part reads worse: escape."));
     assert!(
-        summary("longer-cycle", Some(Laws::One)).contains("By laws 4, its component \"B\" reads worse: contested.")
+        summary("longer-cycle", Some(Laws::One)).contains("By laws 5, its component \"B\" reads worse: contested.")
     );
     assert!(!summary("released", Some(Laws::One)).contains("worse"));
     assert!(summary("grounds", None).contains("a piece of a lost shift or order, in 1 run"));
@@ -78,11 +78,12 @@ fn each_invalid_export_is_refused_for_its_published_reason() {
             let published = contents(folder, name, "fault.txt");
             let reason = match str::from_utf8(&published).unwrap() {
                 // These have a number that was unknown when they were published. Their exporters did not sign it.
-                said if said.starts_with("the export is of an unknown version") && !said.ends_with("to 4\n") => {
+                said if said.starts_with("the export is of an unknown version") && !said.ends_with("to 5\n") => {
                     "the statement: the signature on the statement is not valid in this fleet\n".into()
                 }
                 "pack 1, item 0: unknown schema 3: this build reads only 1 and 2\n" => unproven(16),
                 "pack 1, item 0: unknown schema 4: this build reads only 1 to 3\n" => unproven(11),
+                "pack 1, item 0: unknown schema 5: this build reads only 1 to 4\n" => unproven(10),
                 _ => published.clone(),
             };
             assert_eq!(Bytes::from(format!("{fault}\n")), reason, "{name}");

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use twinlaw_history::{Hash, PhotoId, Prefix, SealNumber, Tip, WriterId, cbor_enum, cbor_struct};
 use twinlaw_store::Missing;
 
-pub(crate) const PROTOCOL_VERSION: u64 = 4;
+pub(crate) const PROTOCOL_VERSION: u64 = 5;
 /// A message of this kind or a higher one is skipped by a node that does not know it, which is every such kind so far.
 /// So a later build can say what more it understands, and use that with the peers that say the same.
 pub(crate) const FIRST_OPTIONAL_KIND: u64 = 128;

@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 use std::sync::OnceLock;
 
 /// The newest schema of entries. Schemas 2 and 3 are for orders alone, and joins are still written in schema 1.
-pub const SCHEMA: u64 = 4;
+pub const SCHEMA: u64 = 5;
 
 /// Drawn at each start of a node, so that a clone's entries get ids of their own.
 pub type Nonce = [u8; 8];

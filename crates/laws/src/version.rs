@@ -6,18 +6,19 @@ pub enum Laws {
     One = 1,
     Two = 2,
     Three = 3,
-    #[default]
     Four = 4,
+    #[default]
+    Five = 5,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("this build knows laws 1 to 4")]
+#[error("this build knows laws 1 to 5")]
 pub struct UnknownLaws;
 
 impl Laws {
-    pub const ALL: [Laws; 4] = [Laws::One, Laws::Two, Laws::Three, Laws::Four];
+    pub const ALL: [Laws; 5] = [Laws::One, Laws::Two, Laws::Three, Laws::Four, Laws::Five];
     /// What nodes read and judge by.
-    pub const NEWEST: Laws = Laws::Four;
+    pub const NEWEST: Laws = Laws::Five;
 
     pub fn number(self) -> u64 {
         self as u64

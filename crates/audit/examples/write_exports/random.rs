@@ -40,12 +40,14 @@ pub fn export(seed: u64) -> (Vec<u8>, bool) {
     let upgrade = story.pick(&[0, 0, length / 2, length]);
     let newest = story.pick(&[0, 0, length * 3 / 4, length]);
     let stated = story.pick(&[0, 0, 0, length / 2, length]);
+    let spanned = story.pick(&[0, 0, length * 3 / 4, length]);
     for done in 0..length {
         story.world.laws = match done {
             _ if done < upgrade => Laws::One,
             _ if done < newest => Laws::Two,
             _ if done < stated => Laws::Three,
-            _ => Laws::Four,
+            _ if done < spanned => Laws::Four,
+            _ => Laws::Five,
         };
         story.go_on(seed % 10 == 9);
     }

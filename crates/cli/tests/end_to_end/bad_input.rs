@@ -102,7 +102,7 @@ fn suffix(packs: &[Pack]) -> Vec<u8> {
 
 /// The same suffix, but its run says that it has schema 2. So small a frame is stored without compression.
 fn with_unknown_schema(suffix: &[u8]) -> Vec<u8> {
-    let start_of_run = [0x85, 4, 0x61, b'P'];
+    let start_of_run = [0x85, 5, 0x61, b'P'];
     let mut changed = suffix.to_vec();
     changed[suffix.windows(4).position(|bytes| bytes == start_of_run).unwrap() + 1] = 2;
     changed

@@ -108,10 +108,10 @@ fn a_revoked_tablet_cannot_connect_and_its_replacement_can() {
 fn a_schema_is_switched_on_in_the_roots_chain() {
     let (site, other) = (Site::new(), Site::new());
     let plant = site.plant("lyon", &[]);
-    other.run(&format!("schema fleet 5 --data {}", site.path("lyon").display())).fails(&["another fleet"]);
-    site.run("schema fleet 5 --data lyon").fails(&["cannot be undone", "--force"]);
+    other.run(&format!("schema fleet 6 --data {}", site.path("lyon").display())).fails(&["another fleet"]);
+    site.run("schema fleet 6 --data lyon").fails(&["cannot be undone", "--force"]);
     assert_eq!(plant.status()["releases_stopped"], false);
-    site.run("schema fleet 5 --force --data lyon").ok();
+    site.run("schema fleet 6 --force --data lyon").ok();
     let root = twinlaw_runtime::folder::FleetFolder::open(&site.path("fleet")).unwrap().chain().unwrap();
     let seal = root[0].seal().unwrap();
     assert_eq!(plant.get(&format!("/v1/chain?writer={}", seal.writer)).json()["tips"], json!([seal.tip()]));

@@ -33,7 +33,7 @@ fn upgrade_and_go_on(site: &Site, plant_name: &str, tablet_name: &str) {
         [plant.get("/v1/reading?part=left&deep=true&laws=1").json(), site.read("left.deep.json").parse().unwrap()];
     (deep["frontier"], old["frontier"]) = (Value::Null, Value::Null);
     assert_eq!(deep, old);
-    plant.call("GET", "/v1/reading?part=good&laws=5", "").is_problem(400, "bad-input", &["laws 1 to 4"]);
+    plant.call("GET", "/v1/reading?part=good&laws=6", "").is_problem(400, "bad-input", &["laws 1 to 5"]);
 
     // An old key keeps its old receipt, and a new order gets the new laws.
     let release = |key| {
@@ -98,7 +98,7 @@ fn go_on_from_laws_2(site: &Site, plant_name: &str, tablet_name: &str) {
     for part in PARTS_OF_LAWS_2 {
         let old = site.read(&format!("{}.reading.json", part.replace('/', "-")));
         assert_eq!(plant.get(&format!("/v1/reading?part={part}&laws=2")).text(), old);
-        assert_eq!(plant.reading(part).to_string().replace("\"laws\":4", "\"laws\":2"), old);
+        assert_eq!(plant.reading(part).to_string().replace("\"laws\":5", "\"laws\":2"), old);
     }
     assert_eq!(tablet.status()["unsent"], 2);
     tablet.sync(&plant).json();

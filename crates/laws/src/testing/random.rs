@@ -75,7 +75,7 @@ impl History {
         // How busy the parts and how frequent the syncs are differs from seed to seed.
         let (parts, syncs) = (history.rng.usize(1..=PARTS.len()), history.rng.u32(2..12));
         // In some, one plant has not been upgraded.
-        history.sites[0].laws = Laws::ALL[history.rng.usize(..5).min(3)];
+        history.sites[0].laws = Laws::ALL[history.rng.usize(..5)];
         history.sites[plants.len()].has_earlier_patches = history.rng.bool();
         for _ in 0..actions {
             let part = history.pick(&PARTS[..parts]);
@@ -375,7 +375,7 @@ impl History {
         let read_here = self.bases.iter().rev().filter(|(reader, read, _)| (*reader, *read) == (plant, part));
         let recent: Vec<_> = read_here.take(3).map(|(_, _, basis)| basis.clone()).collect();
         let expect = self.pick(&recent);
-        step["fields"] = if self.sites[0].laws == Laws::Four { self.fields() } else { Value::Null };
+        step["fields"] = if self.sites[0].laws >= Laws::Four { self.fields() } else { Value::Null };
         step["expect"] = self.rarely(8, expect);
         step["part"] = part.into();
         step

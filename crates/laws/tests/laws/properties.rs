@@ -102,7 +102,7 @@ fn any_order_of_folding_or_arrival_gives_the_same_reading_and_trail() {
 }
 
 /// The later laws get more runs.
-const SAMPLED_LAWS: [Laws; 7] = [Laws::One, Laws::Two, Laws::Two, Laws::Three, Laws::Three, Laws::Four, Laws::Four];
+const SAMPLED_LAWS: [Laws; 7] = [Laws::One, Laws::Two, Laws::Two, Laws::Three, Laws::Three, Laws::Four, Laws::Five];
 
 /// A state that has just been replayed is sifted, and one that has given a reading is folded in full.
 #[test]

@@ -225,7 +225,7 @@ fn a_tablet_that_is_restored_from_an_earlier_releases_backup_is_a_later_generati
     // A start adds one if it sees that the folder is a copy.
     assert!(matches!(restored("new"), 64 | 65));
     // An earlier release noted none.
-    manifest.files.retain(|name, _| !name.ends_with("manifest") && !name.ends_with("log.format.2"));
+    manifest.files.retain(|name, _| !name.ends_with("manifest") && !name.ends_with("log.format.3"));
     std::fs::write(backup.join(Manifest::FILE), serde_json::to_vec(&manifest).unwrap()).unwrap();
     assert_eq!(restored("old"), 64);
 }

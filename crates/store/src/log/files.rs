@@ -3,7 +3,7 @@
 use super::head::LogFile;
 use super::{End, Log};
 use crate::disk::{self, Disk, File};
-use crate::manifest::{Extent, FORMAT_FILE, Manifest};
+use crate::manifest::{Extent, Manifest, is_format_file};
 use crate::{Error, LogPosition, Result};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -32,7 +32,7 @@ pub(super) fn name_of(log: &str, start: u64, has_head: bool) -> String {
 /// A file's first position and whether it has a head, if it is of this log.
 pub(crate) fn parse_name(log: &str, file: &str) -> Result<Option<(u64, bool)>> {
     let parts = file.strip_prefix(log).and_then(|rest| rest.strip_prefix('.')?.split_once('.'));
-    match parts.filter(|_| file != FORMAT_FILE).map(|(layout, start)| (layout, u64::from_str_radix(start, 16))) {
+    match parts.filter(|_| !is_format_file(file)).map(|(layout, start)| (layout, u64::from_str_radix(start, 16))) {
         Some((layout @ ("v1" | "v2"), Ok(start))) => Ok(Some((start, layout == "v2"))),
         Some((_, Ok(_))) => Err(Error::Format(file.to_owned())),
         _ => Ok(None),

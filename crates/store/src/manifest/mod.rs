@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::cbor_struct;
-pub(crate) use upgrade::FORMAT_FILE;
+pub(crate) use upgrade::is_format_file;
 
 const FILE: &str = "manifest";
 
@@ -121,8 +121,9 @@ pub struct Manifest {
 
 struct Held {
     contents: Arc<Contents>,
-    /// The disk has these contents, in format 2.
+    /// The disk has these contents, in format 2 or 3.
     is_saved: bool,
+    is_of_format_2: bool,
 }
 
 impl Manifest {
@@ -138,7 +139,11 @@ impl Manifest {
             Ok(None) | Err(Error::DamagedFile(_)) => (Contents::after_loss(&*disk)?, false),
             Err(error) => return Err(error),
         };
-        let held = RwLock::new(Held { contents: Arc::new(contents), is_saved });
+        let held = RwLock::new(Held {
+            contents: Arc::new(contents),
+            is_saved,
+            is_of_format_2: upgrade::is_of_format_2(&files),
+        });
         Ok(Manifest { disk, changing: Mutex::default(), held })
     }
 
@@ -151,9 +156,13 @@ impl Manifest {
         self.held.read().is_saved
     }
 
-    /// Makes the folder one of format 2, if it is not yet.
+    /// Makes the folder one of format 3, if it is not yet.
     pub(crate) fn save(&self) -> Result<()> {
         let _one_change = self.changing.lock();
+        if self.held.read().is_of_format_2 {
+            upgrade::leave_format_2(&*self.disk)?;
+            self.held.write().is_of_format_2 = false;
+        }
         if !self.is_saved() {
             self.write(&self.contents())?;
             upgrade::declare_format(&*self.disk)?;

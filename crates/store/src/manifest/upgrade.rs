@@ -11,7 +11,9 @@ use twinlaw_history::cbor::Codec;
 
 /// An empty file. An earlier release takes it for a file of the log in an unknown format, and so refuses the folder.
 /// It also tells a manifest that is gone from one that was never written.
-pub const FORMAT_FILE: &str = "log.format.2";
+const FORMAT_FILE: &str = "log.format.3";
+/// Its release would take a run of schema 5 for damage, and cut it out.
+const FORMAT_2_FILE: &str = "log.format.2";
 const FORMAT_PREFIX: &str = "log.format.";
 
 const NOTES: &str = "notes";
@@ -26,11 +28,27 @@ fn is_earlier(file: &str) -> bool {
     is_sign(file) || [NOTES, HAS_NOTES].contains(&file)
 }
 
+pub(crate) fn is_format_file(file: &str) -> bool {
+    [FORMAT_FILE, FORMAT_2_FILE].contains(&file)
+}
+
+pub(super) fn is_of_format_2(files: &[String]) -> bool {
+    files.iter().any(|file| file == FORMAT_2_FILE)
+}
+
+/// A folder of format 2 is one of format 3 but for this name. That needs no room.
+pub(super) fn leave_format_2(disk: &dyn Disk) -> Result<()> {
+    match disk.rename(FORMAT_2_FILE, FORMAT_FILE) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(disk.sync_folder()?),
+    }
+}
+
 /// Fails if the folder is of a later format.
 pub(super) fn has_format(files: &[String]) -> Result<bool> {
-    match files.iter().find(|file| file.starts_with(FORMAT_PREFIX) && *file != FORMAT_FILE) {
+    match files.iter().find(|file| file.starts_with(FORMAT_PREFIX) && !is_format_file(file)) {
         Some(later) => Err(Error::Format(later.clone())),
-        None => Ok(files.iter().any(|file| file == FORMAT_FILE)),
+        None => Ok(files.iter().any(|file| is_format_file(file))),
     }
 }
 

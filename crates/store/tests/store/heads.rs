@@ -42,7 +42,7 @@ fn a_batch_is_synced_in_one_file_twice() {
     let (store, before) = (open(&disk), disk.syncs());
     (1..=50).for_each(|key| try_log_memo(&store, key, 700).unwrap());
     assert_eq!(disk.syncs() - before, 100);
-    assert_eq!(names(&disk, ""), ["log.format.2", "log.v2.000000000000", "manifest", "shelf.v2.000000000000"]);
+    assert_eq!(names(&disk, ""), ["log.format.3", "log.v2.000000000000", "manifest", "shelf.v2.000000000000"]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn of_format_1() -> MemoryDisk {
     let store = Store::open(Arc::new(disk.clone()), Options { has_heads: false, ..options() }).unwrap();
     (0..2).for_each(|key| try_log_memo(&store, key, 700).unwrap());
     drop(store);
-    ["manifest", "log.format.2"].iter().for_each(|name| disk.remove(name).unwrap());
+    ["manifest", "log.format.3"].iter().for_each(|name| disk.remove(name).unwrap());
     replace_file(&disk, "notes", &Vec::from_iter(notes()).to_cbor()).unwrap();
     let [heeded, accepted] = [1, 2].map(|position| Loss::at("shelf", position).file);
     for name in ["has-notes", "offered", &heeded, &format!("heeded-{heeded}"), &format!("unheeded-{accepted}")] {

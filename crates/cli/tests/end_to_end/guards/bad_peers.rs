@@ -40,7 +40,7 @@ fn a_broken_or_untimely_message_ends_only_its_own_link() {
     let (plant, tablet, rogue) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]), enrol(&site, "rogue"));
     let most_of_a_message = MESSAGE_BYTES_MAX - 100;
     for (bytes, says) in [
-        (Vec::new(), "not of protocol version 4"),
+        (Vec::new(), "not of protocol version 5"),
         (message(OFFERS, 1, |w| _ = w.array(1 << 60)), "more bytes"),
         ([message(OFFERS, 1, |w| _ = w.array(most_of_a_message)), vec![0; most_of_a_message]].concat(), "an array"),
         ([message(OFFERS, 1, |_| {}), vec![0x81; most_of_a_message]].concat(), "an array of another length"),

@@ -54,7 +54,7 @@ pub fn message(kind: u64, fields: usize, write: impl FnOnce(&mut Writer<'_>)) ->
 /// With `whole`, it claims to hold the whole history.
 pub fn hello(whole: bool) -> Vec<u8> {
     message(HELLO, 2, |w| {
-        w.uint(4)
+        w.uint(5)
             .array(10)
             .uint(fastrand::u64(..))
             .put(&whole.then(made_up_id))
