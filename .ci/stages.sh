@@ -29,9 +29,14 @@ run_once() {
 after() {
     for needed in "$@"; do
         run_once "$needed"
-        until [ -e "$records/$needed/outcome" ]; do sleep 0.2; done
+        behind "$needed"
         grep --quiet ' passed ' "$records/$needed/outcome" || { echo "not run, since $needed failed" && exit 1; }
     done
+}
+
+# Waits for this stage if it has been begun, however it ends.
+behind() {
+    until [ ! -d "$records/$1" ] || [ -e "$records/$1/outcome" ]; do sleep 0.2; done
 }
 
 run_stages() {

@@ -3,7 +3,7 @@
 A tablet saves 20 notes in one batch, and corrects a value to 10.00. The notes lose a sector, with its parity, so the correction is moved, and keeps its
 first height. All that goes by file to a plant that still runs 0.2.0-dev. Then the plant is upgraded, and another tablet corrects the value to 11.
 
-Right: the earlier release refuses the file, as it has schema 4. After the upgrade the value is 11. With CONTROL=1 no sector is lost.
+Right: the earlier release refuses the file, as it has schema 5. After the upgrade the value is 11. With CONTROL=1 no sector is lost.
 """
 
 # needs: earlier releases
@@ -37,7 +37,7 @@ with twin.fleet() as fleet:
     other.record([fix | {"value": "11"}])
     other.sync(plant)
     value = plant.reading("P")["measurements"]["C1"]["value"]
-    is_refused = old.returncode != 0 and b"unknown schema 4" in old.stderr
+    is_refused = old.returncode != 0 and b"unknown schema 5" in old.stderr
     verdict(
         is_refused and value == "11", f"the earlier release refuses the file: {is_refused}; the value reads {value}"
     )

@@ -6,7 +6,7 @@ memory. It needs the right to mount a small tmpfs.
 Right: both commands succeed. Wrong: `verify` reports a fault on the shelf, and `backup` fails. With CONTROL=1 the disk does not fill.
 """
 
-# run: by hand
+# run: last
 
 from _disk import CONTROL, stop
 from _small import fill, small_tablet

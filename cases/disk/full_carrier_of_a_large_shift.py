@@ -7,7 +7,7 @@ Right: the plant has the crack, or the sync fails and `unsent` counts it. Wrong:
 may wipe the only copy that is left. With CONTROL=1 the disk does not fill.
 """
 
-# run: by hand
+# run: last
 
 from _disk import CONTROL, stop
 from _small import fill, small_tablet

@@ -7,7 +7,7 @@ Right: `recovery` is empty. Wrong: it says that the log was damaged and that pat
 With CONTROL=1 the disk does not fill.
 """
 
-# run: by hand
+# run: last
 
 import shutil
 

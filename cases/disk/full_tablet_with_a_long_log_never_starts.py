@@ -7,7 +7,7 @@ Right: the crack, which is sound in the journal, reaches the plant. Wrong: the t
 room is made. With CONTROL=1 the disk does not fill.
 """
 
-# run: by hand
+# run: last
 
 from _disk import CONTROL, lose_sector, records, stop
 from _small import fill, small_tablet

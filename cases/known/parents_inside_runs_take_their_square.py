@@ -6,7 +6,7 @@ run, and in the other its middle.
 Right: the second takes under five times the processor time of the first, or under 3 s. With CONTROL=1 both follow the end.
 """
 
-# run: by hand
+# run: last
 
 import os
 

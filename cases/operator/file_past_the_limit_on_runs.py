@@ -7,7 +7,7 @@ Right: the plant has every note. Wrong: `receive` refuses the file.
 With CONTROL=1 the names are short.
 """
 
-# run: by hand
+# run: last
 
 from _tools import CONTROL
 

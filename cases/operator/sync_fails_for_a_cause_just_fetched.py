@@ -3,7 +3,7 @@
 Right: that sync succeeds. It is tried in up to 20 fleets. With CONTROL=1 the tablet has met no other.
 """
 
-# run: by hand
+# run: last
 
 from _tools import CONTROL
 

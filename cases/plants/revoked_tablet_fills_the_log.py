@@ -5,7 +5,7 @@ A tablet with a --peer is revoked, and left switched on.
 Right: from 10 s on, the plant logs at most 5 lines in 30 s. With CONTROL=1 the tablet is not revoked.
 """
 
-# run: by hand
+# run: last
 
 import os
 import time

@@ -6,7 +6,7 @@ This is tried again and again for 90 s.
 Right: whenever a plant answers 200, the folder restores. One refusal, or two, are right too. With CONTROL=1 the calls follow each other.
 """
 
-# run: by hand
+# run: last
 
 import http.client
 import json

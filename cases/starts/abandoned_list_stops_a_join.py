@@ -7,7 +7,7 @@ then dies. A new plant is started.
 Right: it waits for the dead plant alone, and counts after `retire`. With CONTROL=1 the plant is restored while the other is up.
 """
 
-# run: by hand
+# run: last
 
 import shutil
 import time

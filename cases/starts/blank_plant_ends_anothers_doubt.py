@@ -7,7 +7,7 @@ four of six. Four plants of eleven then release over a hold that six have.
 Right: they do not release the part. With CONTROL=1 the two wiped plants never meet.
 """
 
-# run: by hand
+# run: last
 
 import signal
 import time

@@ -7,7 +7,7 @@ Right: the plant has every patch before the link has carried them twice over.
 With CONTROL=1 one tablet has written all the patches.
 """
 
-# run: by hand
+# run: last
 
 import os
 import threading

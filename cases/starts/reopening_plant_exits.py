@@ -7,7 +7,7 @@ Right: each time the process lives. Wrong: it exits, because its own port is sti
 With CONTROL=1 nothing is damaged.
 """
 
-# run: by hand
+# run: last
 
 import os
 import signal

@@ -8,7 +8,7 @@ Right: they do not release the part, or the new plants do not join while that pl
 keeps its disk.
 """
 
-# run: by hand
+# run: last
 
 import shutil
 import time

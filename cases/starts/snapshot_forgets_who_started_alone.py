@@ -6,7 +6,7 @@ hold there would be on five plants of nine even after a snapshot had put one of 
 Right: the new plants take orders, do not count, and name the plants that they wait for. They count once the split has ended.
 """
 
-# run: by hand
+# run: last
 
 import time
 

@@ -8,7 +8,7 @@ Right: it then waits (503), fails the read, or reads the part as held. Wrong: it
 With CONTROL=1 the plant was started without the option.
 """
 
-# run: by hand
+# run: last
 
 import os
 import signal

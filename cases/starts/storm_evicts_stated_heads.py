@@ -9,7 +9,7 @@ Right: the plant then withholds the held part's release, or those syncs fail.
 With CONTROL=1 the other tablets do not sync.
 """
 
-# run: by hand
+# run: last
 
 import json
 import os

@@ -7,7 +7,7 @@ joiners too. So five plants of eleven take themselves for five of seven, and rel
 Right: they do not release the part. With CONTROL=1 the two plants keep their disks.
 """
 
-# run: by hand
+# run: last
 
 import time
 

@@ -6,7 +6,7 @@ than eight times the processor time, or else under 5 s.
 CONTROL=1 has all the ticks be about 40 parts.
 """
 
-# run: by hand
+# run: last
 
 import http.client
 import json

@@ -1,4 +1,4 @@
-"""What the checks of an upgrade share. TWINLAW_OLD is a build of aabd7c5, and TWINLAW_PREVIOUS one of e3b2326."""
+"""What the checks of an upgrade share."""
 
 import contextlib
 import json
@@ -36,7 +36,8 @@ class Release:
 
 
 FIRST, PREVIOUS = Release("aabd7c5", "TWINLAW_OLD", 1), Release("e3b2326", "TWINLAW_PREVIOUS", 2)
-PRESENT = Release("the present build", "TWINLAW", 3)
+LAST, FOURTH = Release("7f7db13", "TWINLAW_LAST", 3), Release("b026280d", "TWINLAW_FOURTH", 4)
+EVERY = (FIRST, PREVIOUS, LAST, FOURTH)
 
 
 def check(scenario: Callable[[Fleet, Release], Iterable[str]], otherwise: str, *releases: Release) -> None:
@@ -115,7 +116,7 @@ PARTS = ["good", "cracked", "reworked", "scrapped", "held", "voided", "corrected
 
 
 def make_history(plants: list[Node], tablet: Node) -> bytes:
-    """Every kind of patch and step that both releases have, on PARTS. It gives the bytes of a photo."""
+    """Every kind of patch and step that every release has, on PARTS. It gives the bytes of a photo."""
     first, last = plants[0], plants[-1]
     first.order(*(require(part, ["C1"]) for part in PARTS))
     tablet.follow(*PARTS)

@@ -72,4 +72,4 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         yield "the suffix file brings no photo"
 
 
-_upgrade.check(scenario, "both releases' backups, suffix files and exports work")
+_upgrade.check(scenario, "each release's backups, suffix files and exports work", *_upgrade.EVERY)

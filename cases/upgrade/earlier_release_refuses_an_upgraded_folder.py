@@ -9,7 +9,7 @@ expects the earlier release to start.
 from collections.abc import Iterator
 
 import _upgrade
-from _upgrade import CONTROL, FIRST, PREVIOUS, Release, crack, stop
+from _upgrade import CONTROL, Release, crack, stop
 
 import twin
 from entries import hold
@@ -41,4 +41,4 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
             yield f"the earlier release has changed the store of {node.data.name}"
 
 
-_upgrade.check(scenario, "each refused both folders", FIRST, PREVIOUS, Release("7f7db13", "TWINLAW_LAST", 3))
+_upgrade.check(scenario, "each refused both folders", *_upgrade.EVERY)

@@ -84,4 +84,4 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         yield from troubles(node)
 
 
-_upgrade.check(scenario, "both releases' folders read the same, and their fleets go on")
+_upgrade.check(scenario, "each release's folders read the same, and its fleet goes on", *_upgrade.EVERY)

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
-from _upgrade import PREVIOUS, Release, check, crack, differences, gauged, readings, stop, succeeds, told
+from _upgrade import LAST, PREVIOUS, Release, check, crack, differences, gauged, readings, stop, succeeds, told
 
 import twin
 from entries import hold, release, require
@@ -21,7 +21,6 @@ from nodes import mesh, start_all, status_of
 from outcome import attempt, given, reply, said, within
 from twin import Node
 
-LAST = Release("7f7db13", "TWINLAW_LAST", 3)
 PARTS = ["shipped", "logged", "recalled"]
 
 

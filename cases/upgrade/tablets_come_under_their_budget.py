@@ -94,6 +94,10 @@ def faults(release: str) -> Iterator[str]:
 
 
 finish(
-    [fault for release in ["TWINLAW", "TWINLAW_OLD", "TWINLAW_PREVIOUS", "TWINLAW_LAST"] for fault in faults(release)],
+    [
+        fault
+        for release in ["TWINLAW", "TWINLAW_OLD", "TWINLAW_PREVIOUS", "TWINLAW_LAST", "TWINLAW_FOURTH"]
+        for fault in faults(release)
+    ],
     "each tablet came under its budget, and lost nothing",
 )
