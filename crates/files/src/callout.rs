@@ -7,9 +7,9 @@ use regex::{Captures, Regex};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::Measure;
-use crate::{Options, fits, words};
+use crate::{Options, fits, units, wording, words};
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) enum Callout {
     /// The text states no limit.
     Words,
@@ -22,6 +22,8 @@ pub(crate) enum Callout {
         is_fraction: bool,
     },
     Stated(Stated),
+    /// It has the form of these limits, beside words that may change their meaning. The text is its refusal.
+    Unsure(Stated, String),
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +34,16 @@ pub(crate) struct Stated {
     /// It is a geometric tolerance or a roughness.
     pub is_zone: bool,
 }
+
+impl Stated {
+    /// Whether a value of 0 is too small.
+    fn demands_some(&self) -> bool {
+        self.limits.lower.is_some_and(|lower| number::sign(lower).is_gt())
+    }
+}
+
+/// The most unknown words that a refusal names.
+const NAMED_WORDS_MAX: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
@@ -45,10 +57,11 @@ enum Form {
     Zone,
 }
 
-/// In a pattern, `#` is a number and `~` is a unit that may follow one.
+/// In a pattern, `#` is a number and `~` is a unit of size that may follow one. `¤` may be any unit.
 fn pattern(text: &str) -> Regex {
     let unit = r#"\s*(?:mm\b|[µμu]m\b|[µμu]in\b|inch(?:es)?\b|in\b|deg(?:rees)?\b|°|"|%)?\s*"#;
     let text = text.replace('#', r"(?:[0-9]+(?:[.,][0-9]+)*|[.,][0-9]+)").replace('~', unit);
+    let text = text.replace('¤', &format!(r"\s*(?:(?:{})\b|[°\x22%])?\s*", units::pattern()));
     Regex::new(&format!("(?i){text}")).expect("the patterns are fixed")
 }
 
@@ -66,11 +79,11 @@ static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
             r"(?<a>-?#)~\(?(?<b>[+-]\s*#|\s0(?:[.,]0+)?)(?<b_unit>~)(?:/\s*(?<c>[+-]?\s*#)|(?<d>[+-]\s*#))(?<c_unit>~)",
         ),
         (Form::Fit, r"(?<a>#)~(?<letters>js|z[abc]|[a-hjkmnpr-vz])(?<grade>[0-9]{1,2})\b"),
-        (Form::MinThenMax, r"(?<a>-?#)~min\b[.,;/\s]*(?<b>-?#)~max\b"),
-        (Form::MinThenMax, r"\bmin[.:\s]*(?<a>-?#)~[,;/\s]*max[.:\s]*(?<b>-?#)~"),
-        (Form::AtMost, r"(?<a>-?#)~(?:(?:r[az]\s*)?max(?:imum)?(?:\s*(?:tir|fim))?|(?:tir|fim|r[az])(?:\s*max)?)\b"),
+        (Form::MinThenMax, r"(?<a>-?#)¤min\b[.,;/\s]*?(?<b>-?#)¤max\b"),
+        (Form::MinThenMax, r"\bmin[.:\s]*?(?<a>-?#)¤[,;/\s]*max[.:\s]*?(?<b>-?#)~"),
+        (Form::AtMost, r"(?<a>-?#)¤(?:(?:r[az]\s*)?max(?:imum)?(?:\s*(?:tir|fim))?|(?:tir|fim|r[az])(?:\s*max)?)\b"),
         (Form::AtMost, r"(?:\bmax(?:imum)?[.:]?|\bnmt|≤|<=)\s*(?<a>-?#)~"),
-        (Form::AtLeast, r"(?<a>-?#)~min(?:imum)?\b"),
+        (Form::AtLeast, r"(?<a>-?#)¤min(?:imum)?\b"),
         (Form::AtLeast, r"(?:\bmin(?:imum)?[.:]?|\bnlt|≥|>=)\s*(?<a>-?#)~"),
         (Form::Range, r"(?<a>-?#)~(?<between>-|to|\.{2,3}|…|\x7e|/)\s*[Ø⌀]?(?<b>-?#)~"),
         (Form::Zone, &format!(r"(?:{ZONES})[\s|:]*[Ø⌀]?\s*(?<a>#)~")),
@@ -81,7 +94,9 @@ static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
 /// How many features a callout is for.
 static COUNT: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^\s*\(?[0-9]+\s?[x×]\)?\s|\(?\b[0-9]+\s*(?:places|plcs?|pls?)\b\)?|\([0-9]+[x×]\)"));
-static UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r#"[0-9]\s*(?:max\s*|min\s*)?(\p{L}{2,}\b|[°"%])"#));
+/// A point or a comma that touches both a word and digits.
+static GLUED: LazyLock<Regex> = LazyLock::new(|| pattern(r"(\p{L}[a-z])([.,])([0-9]+)([.,][0-9])?"));
+static BARE_POINT: LazyLock<Regex> = LazyLock::new(|| pattern(r"[\s±+/-]\.[0-9]"));
 static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
         r"[±≤≥<>]|\b(?:tir|fim)\b|\+\s*#|\b(?:maxi?|mini?|maximal|minimal|maximum|minimum|within|between|exceed|than|least|most|tol|tolerance)\b|[0-9][.,][0-9]+\s*(?:-|to|/)\s*[0-9]*[.,][0-9]|[0-9]\s*(?:h|js)[0-9]{1,2}\b",
@@ -105,7 +120,7 @@ static REFERENCE: LazyLock<Regex> =
 pub(crate) type Numbers<'a> = &'a dyn Fn(&str) -> Result<Option<Decimal>, String>;
 
 /// A description may say `Holes 1-4` or `Position 2`, so whole numbers make a range or a zone only in a requirement.
-pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers) -> Result<Callout, String> {
+pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers, options: &Options) -> Result<Callout, String> {
     if !text.contains(|c: char| c.is_ascii_digit()) {
         return Ok(Callout::Words);
     }
@@ -114,8 +129,35 @@ pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers) -> Result
     if REFERENCE.is_match(&text) {
         return Ok(Callout::Reference);
     }
+    let [whole, fraction] = [false, true].map(|is_decimal| unglued(&text, is_decimal));
+    let read = |text| read_form(text, is_requirement, numbers, options);
+    Ok(match read(&whole)? {
+        found if whole != fraction && (found.is_some() || read(&fraction)?.is_some()) => Callout::Unreadable,
+        Some(callout) => callout,
+        None if SIGNS.is_match(&text) => Callout::Unreadable,
+        None => doubt(&text, is_requirement).unwrap_or(Callout::Words),
+    })
+}
+
+/// Gives each [`GLUED`] point to its word or to its number. That of `MAX.005` is the number's, and that of `max.0.5` the
+/// word's. `is_decimal` decides where nothing shows it, as in `max.5`.
+fn unglued(text: &str, is_decimal: bool) -> String {
+    let parted = |found: &Captures| {
+        let (word, point, digits) = (&found[1], &found[2], &found[3]);
+        match found.get(4) {
+            None if is_decimal || digits.starts_with('0') || BARE_POINT.is_match(text) => {
+                format!("{word} {point}{digits}")
+            }
+            rest => format!("{word}{point} {digits}{}", rest.map_or("", |it| it.as_str())),
+        }
+    };
+    GLUED.replace_all(text, parted).into_owned()
+}
+
+/// `None` if the text has none of the [`FORMS`].
+fn read_form(text: &str, is_requirement: bool, numbers: Numbers, options: &Options) -> Result<Option<Callout>, String> {
     for (form, pattern) in FORMS.iter() {
-        let Some(found) = pattern.captures(&text) else { continue };
+        let Some(found) = pattern.captures(text) else { continue };
         let (before, after) = (&text[..found.get_match().start()], &text[found.get_match().end()..]);
         // Any other number or sign could change what these mean. So could a prefix, as in the thread `M8-6H`.
         let is_joined = before.ends_with(|c: char| c.is_ascii_alphanumeric() && !"RrDdaz".contains(c))
@@ -132,10 +174,31 @@ pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers) -> Result
             _ => true,
         };
         if is_alone && is_plain {
-            return Ok(stated(*form, &found, &text, numbers)?.map_or(Callout::Unreadable, Callout::Stated));
+            let Some(stated) = stated(*form, &found, text, numbers)? else { return Ok(Some(Callout::Unreadable)) };
+            let mut unknown = wording::unknown(text, found.get_match().range(), stated.demands_some());
+            unknown.retain(|word| !options.ignores(word));
+            unknown.dedup();
+            return Ok(Some(match unknown.is_empty() {
+                true => Callout::Stated(stated),
+                false => Callout::Unsure(stated, unsure(text, &unknown, stated.limits)),
+            }));
         }
     }
-    Ok(if SIGNS.is_match(&text) { Callout::Unreadable } else { doubt(&text, is_requirement).unwrap_or(Callout::Words) })
+    Ok(None)
+}
+
+fn unsure(text: &str, unknown: &[&str], limits: Limits) -> String {
+    let words = Vec::from_iter(unknown.iter().take(NAMED_WORDS_MAX).map(|it| quoted(it)));
+    let sides = [("at least", limits.lower), ("at most", limits.upper)];
+    let sides = Vec::from_iter(sides.into_iter().filter_map(|(side, limit)| Some(format!("{side} {}", limit?))));
+    format!(
+        "the limits in {} cannot be read, since {} may change their meaning; write only the sizes that are allowed; \
+         if a good value is {}, give --ignore {}",
+        quoted(text.trim()),
+        words.join(", "),
+        sides.join(" and "),
+        words.join(" --ignore ")
+    )
 }
 
 /// Whether a value is negative and wider than the zone that one of these texts names, as -0.3 is for `Flatness` up to 0.1.
@@ -173,17 +236,24 @@ pub(crate) fn names_a_zone(text: &str) -> bool {
     ZONE_NAME.is_match(text)
 }
 
-/// A number beside these words alone is a nominal or a count, and no limit.
-const NAMES_OF_SIZES: &str = "length width height depth deep thickness thick diameter dia diam radius rad angle distance \
-    dim dimension size bore hole holes slot step chamfer fillet pitch overall od id nom nominal typ thru through qty \
-    break sharp edge edges all r d ø x";
+pub(crate) fn is_a_zone(word: &str) -> bool {
+    ZONE_NAME.find(word).is_some_and(|found| found.len() == word.len())
+}
+
+/// The unit of a requirement that is only a nominal, such as `Length 25.0 mm`.
+pub(crate) fn unit_of_nominal(text: &str) -> Option<&'static str> {
+    let text = COUNT.replace_all(text, " ");
+    let unit = units::among_words(&text).find_map(|it| it.1)?;
+    wording::unknown(&text, NUMBER.find(&text)?.range(), true).is_empty().then_some(unit)
+}
+
 const SMALL_UNITS: &str = "µ μ u my micron microns thou mil mils tenths arcmin arcsec minutes sec seconds moa mrad";
 /// A number after one of these names a document or a place in it.
 pub(crate) const CITATIONS: &str = "per iaw note section para rev class type grade iso din astm ams asme no";
 
 fn doubt(text: &str, is_requirement: bool) -> Option<Callout> {
     let numbers: Vec<_> = NUMBER.find_iter(text).collect();
-    let is_unknown = |word: &String| !words::listed(NAMES_OF_SIZES, word) && words::unit(word).is_none();
+    let is_unknown = |word: &String| !words::listed(wording::SIZES, word) && words::unit(word).is_none();
     let has_unknown_words = words::split(&NUMBER.replace_all(text, " ")).iter().any(is_unknown);
     let is_cited = words::split(&text[..numbers.first()?.start()]).iter().any(|word| words::listed(CITATIONS, word));
     let may_limit = match is_requirement {
@@ -205,7 +275,7 @@ fn has_number(text: &str) -> bool {
 fn stated(form: Form, found: &Captures, text: &str, numbers: Numbers) -> Result<Option<Stated>, String> {
     let number = |name| found.name(name).map_or(Ok(None), |text| numbers(&text.as_str().replace(' ', "")));
     let (Some(a), b, c) = (number("a")?, number("b")?, number("c")?.or(number("d")?)) else { return Ok(None) };
-    let mut units: Vec<_> = UNIT.captures_iter(text).filter_map(|unit| words::unit(&unit[1])).collect();
+    let mut units: Vec<_> = units::among_words(text).filter_map(|it| it.1).collect();
     let is_share = |name| found.name(name).is_some_and(|unit| unit.as_str().contains('%'));
     let shares = usize::from(is_share("b_unit")) + usize::from(is_share("c_unit"));
     if shares > 0 {
@@ -269,7 +339,7 @@ fn may_differ_in_unit(found: &Captures, text: &str, unit: Option<&str>) -> bool 
     let size = |digits: &str| number::parse(&digits.trim_start_matches(['+', '-', ' ']).replace(',', "."));
     let is_outsized =
         size(a.as_str()).zip(size(b.as_str())).is_some_and(|(a, b)| number::sign(a).is_ne() && !number::less(b, a));
-    match word.filter(|word| is_bare && !words::listed(NAMES_OF_SIZES, word)) {
+    match word.filter(|word| is_bare && !words::listed(wording::SIZES, word)) {
         Some(word) => nominal_has_unit || is_outsized || words::listed(SMALL_UNITS, &word),
         None => !nominal_has_unit && matches!(unit, Some("µm" | "µin" | "thou")),
     }
@@ -281,6 +351,8 @@ pub(crate) enum Named {
     Plain(Stated),
     /// As in `Position 1.2` and `Hole 2 max`, which may be only names.
     Possible(Stated),
+    /// They would be plain, but for words that are not known. The text is the refusal.
+    Unsure(Stated, String),
     Unreadable,
 }
 
@@ -294,21 +366,20 @@ impl Named {
         let (lower, has_sign) = (text.to_lowercase(), text.contains(['±', '+', '≤', '≥', '<', '>']));
         let fractions = NUMBER.find_iter(text).filter(|number| number.as_str().contains(['.', ','])).count();
         let has_fraction = fractions > 0;
+        let is_plain = |it: &Stated| match it.is_zone {
+            true => it.limits.upper.is_some_and(number::is_below_one) || ROUGHNESS.is_match(text),
+            false if it.nominal.is_some() => has_sign || FIT_OF_A_DIAMETER.is_match(text),
+            false => has_sign || has_fraction && (lower.contains("min") || lower.contains("max")),
+        };
         match read(false).unwrap_or(Callout::Unreadable) {
-            Callout::Stated(it) => {
-                let is_small = it.limits.upper.is_some_and(number::is_below_one);
-                let is_plain = match it.is_zone {
-                    true => is_small || ROUGHNESS.is_match(text),
-                    false if it.nominal.is_some() => has_sign || FIT_OF_A_DIAMETER.is_match(text),
-                    false => has_sign || has_fraction && (lower.contains("min") || lower.contains("max")),
-                };
-                Some(if is_plain { Self::Plain(it) } else { Self::Possible(it) })
-            }
+            Callout::Stated(it) if is_plain(&it) => Some(Self::Plain(it)),
+            Callout::Unsure(it, refusal) if is_plain(&it) => Some(Self::Unsure(it, refusal)),
+            Callout::Stated(it) | Callout::Unsure(it, _) => Some(Self::Possible(it)),
             Callout::Unreadable if has_fraction || text.contains('±') => Some(Self::Unreadable),
             Callout::Reference => None,
             // As in `Hardness 58-62 HRC` and `Bore 9.9 bis 10.1`.
             _ => match read(true) {
-                Ok(Callout::Stated(it)) if it.unit.is_some() => Some(Self::Possible(it)),
+                Ok(Callout::Stated(it) | Callout::Unsure(it, _)) if it.unit.is_some() => Some(Self::Possible(it)),
                 Ok(Callout::Doubtful { is_fraction: true }) if fractions > 1 => Some(Self::Unreadable),
                 _ => None,
             },
@@ -321,7 +392,9 @@ impl Named {
 
     /// Whether they plainly fail some value that `limits` pass.
     pub fn narrows(&self, limits: Limits) -> bool {
-        let Self::Plain(Stated { limits: own, .. }) = self else { return false };
+        let (Self::Plain(Stated { limits: own, .. }) | Self::Unsure(Stated { limits: own, .. }, _)) = self else {
+            return false;
+        };
         let adds_a_side = [(own.lower, limits.lower), (own.upper, limits.upper)].into_iter().any(|(own, other)| {
             other.is_none() && own.is_some_and(|it| number::sign(it).is_ne() && !limits.exclude(it))
         });
@@ -333,12 +406,21 @@ impl Named {
     pub fn may_fail(&self, value: Decimal, limits: Limits) -> bool {
         let is_below = |a: Limits, b: Limits| a.upper.zip(b.lower).is_some_and(|(a, b)| !number::less(b, a));
         match self {
-            Self::Plain(it) | Self::Possible(it) => {
+            Self::Unsure(..) if limits.is_open() => true,
+            Self::Plain(it) | Self::Possible(it) | Self::Unsure(it, _) => {
                 let is_apart = is_below(it.limits, limits) || is_below(limits, it.limits);
                 it.limits.exclude(value) && !limits.exclude(value) && !is_apart
             }
             Self::Unreadable => limits.is_open(),
         }
+    }
+
+    pub fn refusal(self, text: &str) -> String {
+        let cause = match self {
+            Self::Unsure(_, refusal) => refusal,
+            _ => format!("{} may give limits that the file has nowhere else; state them as limits", quoted(text)),
+        };
+        format!("{cause}; {}", or_ignore(text))
     }
 }
 
@@ -350,20 +432,28 @@ pub(crate) fn check_names<'a>(
 ) -> Result<(), String> {
     let Some(value) = result.value.filter(|_| !result.fails()) else { return Ok(()) };
     for text in texts.into_iter().filter(|text| !options.ignores(text)) {
-        let read = |is_requirement| read(text, is_requirement, &|text| Ok(number::parse(&text.replace(',', "."))));
-        if Named::of(text, read).is_some_and(|named| named.may_fail(value, result.limits)) {
-            return Err(in_a_name(text));
+        let numbers = |text: &str| Ok(number::parse(&text.replace(',', ".")));
+        let Some(named) = Named::of(text, |is_requirement| read(text, is_requirement, &numbers, options)) else {
+            continue;
+        };
+        let is_in_another_unit = matches!(&named, Named::Plain(it) if words::one_unit([it.unit, result.unit]).is_err());
+        if named.may_fail(value, result.limits) || is_in_another_unit && result.limits.is_open() {
+            return Err(named.refusal(text));
         }
     }
     Ok(())
 }
 
-pub(crate) fn in_a_name(text: &str) -> String {
-    format!(
-        "{} may give limits that the file has nowhere else; state them as limits; {}",
-        quoted(text),
-        or_ignore(text)
-    )
+/// The one unit of some values: that which they have so far, and any that their names give.
+pub(crate) fn unit_with_names<'a, 'n>(
+    unit: Option<&'a str>,
+    names: impl IntoIterator<Item = &'n str>,
+    options: &Options,
+) -> Result<Option<&'a str>, String> {
+    names.into_iter().try_fold(unit, |unit, name| {
+        let both = words::one_unit([unit, units::of_name(name).filter(|_| !options.ignores(name))]);
+        both.map_err(|cause| format!("the values and {} have {cause}; {}", quoted(name), or_ignore(name)))
+    })
 }
 
 /// Whether one is over twice the other, as in the flatness per length `0.05/25.0`, and unlike two limits of a size.

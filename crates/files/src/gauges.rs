@@ -1,7 +1,7 @@
 //! The gauges that a text names. A recall finds only a gauge's exact name.
 
 use crate::report::quoted;
-use crate::{GaugeList, Options, asides, phrases, words};
+use crate::{GaugeList, Options, asides, kept, phrases, words};
 
 /// The most gauges that one value may rest on.
 pub(crate) const GAUGES_MAX: usize = 32;
@@ -64,6 +64,7 @@ pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a st
         if words::is_ditto(text) || text.to_lowercase().starts_with("see ") {
             return Err(format!("the gauge {} stands for another one; write its name", quoted(text)));
         }
+        kept::check_unspoilt("gauge", text)?;
         let listed = if options.gauge_list == Some(GaugeList::One) { vec![text] } else { plain_list(text) };
         for piece in listed {
             let names = match (as_list(piece), options.gauge_list) {

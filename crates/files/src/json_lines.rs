@@ -45,3 +45,13 @@ pub(crate) fn read(text: &str, options: &Options) -> Result<(String, Outline), E
     }
     Ok((out, Outline { places, ..Outline::default() }))
 }
+
+/// The lines with a flag, a fail, or a value outside its own limits.
+pub(crate) fn failing(text: &str) -> Vec<usize> {
+    let fails = |patch: serde_json::Value| {
+        let number = |name| patch[name].as_str().and_then(crate::number::parse);
+        let is_outside = number("value").is_some_and(|value| value.is_outside((number("lower"), number("upper"))));
+        patch["kind"] == "flag" || patch["verdict"] == "fail" || is_outside
+    };
+    (1..).zip(text.lines()).filter(|(_, patch)| serde_json::from_str(patch).is_ok_and(fails)).map(|it| it.0).collect()
+}

@@ -1,7 +1,9 @@
 //! What a value belongs to, such as its lot or its operation. It is kept as the `fields` of its patches.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
+use regex::Regex;
 use twinlaw_history::entry::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
 
 use crate::report::{or_ignore, quoted};
@@ -21,8 +23,18 @@ pub(crate) const PART_DESCRIPTION: &str = "part_description";
 /// A plan can demand these, so a value must not have two of one.
 pub(crate) const DEMANDED: [&str; 3] = [OPERATION, PART_NUMBER, REVISION];
 
-/// A recall finds a part only under these names, so a value must not have two of one either.
-const RECALLED: [&str; 2] = [LOT, HEAT];
+/// A recall finds a part only under these very names, so each of their texts must be on one of the part's patches.
+pub(crate) const RECALLED: [&str; 5] = [LOT, HEAT, WORK_ORDER, CAVITY, MACHINE];
+
+/// These headings always give a field of their own name. Each also stands in for a usual one that the file lacks.
+const STAND_INS: [(&str, &str); 5] =
+    [("batch", LOT), ("k1302", LOT), ("order", WORK_ORDER), ("job", WORK_ORDER), ("nest", CAVITY)];
+
+/// The rank of a text that is kept only if no other claims its name.
+pub(crate) const LAST_RANK: usize = usize::MAX - 1;
+
+/// The most names that one cell may list.
+const LISTED_MAX: usize = 32;
 
 pub(crate) type Fields = BTreeMap<String, String>;
 
@@ -36,11 +48,24 @@ pub(crate) struct Kept {
     pub title: String,
     pub usual: Option<Usual>,
     pub text: String,
+    /// What says which field it is, if that is not its title.
+    pub heading: Option<String>,
+    /// It is from free text, which may speak of a further lot, such as a sealant's.
+    pub is_mentioned: bool,
 }
 
 impl Kept {
     pub fn new(title: &str, usual: Option<Usual>, text: &str) -> Self {
-        Self { title: title.to_owned(), usual, text: text.to_owned() }
+        Self { title: title.to_owned(), usual, text: text.to_owned(), heading: None, is_mentioned: false }
+    }
+
+    /// Gives it another title for `--ignore`.
+    pub fn ignored_as(self, title: &str) -> Self {
+        Self { heading: Some(self.title), title: title.to_owned(), ..self }
+    }
+
+    pub fn heading(&self) -> &str {
+        self.heading.as_ref().unwrap_or(&self.title)
     }
 
     /// Whether the two would be the same field.
@@ -49,43 +74,164 @@ impl Kept {
     }
 
     fn own_name(&self) -> String {
-        words::split(&self.title).join("_")
+        words::split(self.heading()).join("_")
+    }
+
+    /// The name by which a recall seeks it, which depends on its heading alone.
+    fn recalled_name(&self) -> Option<&'static str> {
+        let (usual, rank) = self.usual.filter(|it| RECALLED.contains(&it.0))?;
+        let is_its_own = |it: &&(&str, &str)| it.1 == usual && self.own_name().contains(it.0);
+        if rank <= 1 { Some(usual) } else { STAND_INS.iter().find(is_its_own).map(|it| it.0) }
     }
 }
 
-/// Gives each usual name to the text with the best claim, or else to the first. Any other goes under its own title.
+/// Whether a plan or a recall goes by the field.
+pub(crate) fn decides(name: &str) -> bool {
+    DEMANDED.contains(&name) || RECALLED.contains(&name)
+}
+
+/// Whether a field only repeats the usual one that it stands in for, as a `batch` may repeat the `lot`.
+pub fn is_an_echo<'a>((name, text): (&str, &str), mut all: impl Iterator<Item = (&'a str, &'a str)>) -> bool {
+    STAND_INS.iter().find(|it| it.0 == name).is_some_and(|it| all.any(|other| other == (it.1, text)))
+}
+
+/// Refuses what a spreadsheet has written in place of a name: an error, a rounded number, a formula, or its mark of text.
+pub(crate) fn check_unspoilt(what: &str, text: &str) -> Result<(), String> {
+    static SPOILT: LazyLock<Regex> = LazyLock::new(|| {
+        let pattern =
+            r"^(?:[='].|##+$|#[^!?]+[!?]$|#N/?[A-Z]$|Err:[0-9]+$|(?<rounded>[0-9](?:[.,][0-9]+)?[Ee]\+[0-9]+$))";
+        Regex::new(pattern).expect("the pattern is fixed")
+    });
+    let Some(found) = SPOILT.captures(text) else { return Ok(()) };
+    let done = if found.name("rounded").is_some() { "rounded" } else { "changed" };
+    Err(format!("a spreadsheet has {done} the {what} to {}; write it out, and save the cell as text", quoted(text)))
+}
+
+/// The parts of a text between the signs of a list.
+pub(crate) fn pieces(text: &str) -> Vec<&str> {
+    let pieces =
+        text.split([',', ';', '&', '+', '|', '\n']).flat_map(|it| it.split(" and ")).flat_map(|it| it.split(" / "));
+    pieces.map(str::trim).filter(|it| !it.is_empty()).collect()
+}
+
+/// Whether these are several codes of one make, as `H-8` and `H-10` are, and `2026` and `14` are not.
+pub(crate) fn are_alike(codes: &[&str]) -> bool {
+    let shape = |code: &str| {
+        let mut shape = Vec::from_iter(code.chars().map(|c| (c.is_numeric(), c.is_alphabetic())));
+        if code.contains(char::is_alphabetic) {
+            shape.dedup();
+        }
+        shape
+    };
+    codes.len() > 1 && codes[0].contains(char::is_numeric) && codes.iter().all(|it| shape(it) == shape(codes[0]))
+}
+
+/// Each name that a text may list, as `H-8, H-9` and `H-8/H-9` do. `H-9 (coil 2)` has one.
+fn listed_in(text: &str) -> Vec<&str> {
+    let names = pieces(text).into_iter().flat_map(|piece| {
+        let codes = Vec::from_iter(piece.split(['/', '\\', ' ', '(', ')']).filter(|it| it.contains(char::is_numeric)));
+        if are_alike(&codes) { codes } else { vec![piece.split(" (").next().unwrap_or(piece).trim_end_matches('.')] }
+    });
+    names.filter(|&name| name != text && !name.is_empty()).collect()
+}
+
+/// The `4711` that a spreadsheet may have saved as `4,711` or `4711.0`.
+fn unformatted(text: &str) -> Option<String> {
+    static FORMATTED: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^([1-9][0-9]{0,2}(?:[.,'\s][0-9]{3})+|[0-9]+)(?:[.,]00?)?$").expect("the pattern is fixed")
+    });
+    Some(FORMATTED.captures(text)?[1].replace(|c: char| !c.is_ascii_digit(), "")).filter(|digits| digits != text)
+}
+
+/// Each name and text by which a recall must find a value's part. A patch has room for only one text of a name.
+pub(crate) fn sought(all: &[Kept]) -> Result<Vec<(&'static str, String)>, String> {
+    let mut sought = Vec::new();
+    for kept in all.iter().filter(|it| is_stated(it)) {
+        let Some((name, (usual, rank))) = kept.recalled_name().zip(kept.usual) else { continue };
+        let listed = listed_in(&kept.text);
+        if listed.len() > LISTED_MAX {
+            return Err(format!("the {name} lists more than {LISTED_MAX} names; {}", or_ignore(&kept.title)));
+        }
+        let is_better = |it: &Kept| !it.is_mentioned && it.usual.is_some_and(|it| it.0 == usual && it.1 < rank);
+        let stands_in = name != usual && !all.iter().any(is_better);
+        for text in [&*kept.text].into_iter().chain(listed).chain(unformatted(&kept.text).as_deref()) {
+            sought.extend([name].into_iter().chain(stands_in.then_some(usual)).map(|name| (name, text.to_owned())));
+        }
+    }
+    Ok(sought)
+}
+
+fn is_stated(kept: &Kept) -> bool {
+    !kept.text.is_empty() && !words::is_nothing(&kept.text)
+}
+
+/// Gives each usual name to the text with the best claim, or else to the first. Any other goes under its own heading.
 pub(crate) fn fields(all: impl IntoIterator<Item = Kept>) -> Result<Fields, String> {
-    let mut all = Vec::from_iter(all.into_iter().filter(|it| !words::is_nothing(&it.text)));
-    all.sort_by_key(|it| it.usual.map_or(usize::MAX, |(_, rank)| rank));
+    let mut all = Vec::from_iter(all);
+    // A batch is no lot in a table that has both, even in a row with no lot.
+    let has_lots = all.iter().any(|it| !it.is_mentioned && matches!(it.usual, Some((LOT, ..=1))));
+    all.retain(is_stated);
+    // The comment `op 20` only repeats the label `OP20`.
+    let repeats = |kept: &Kept, other: &Kept| {
+        let rest = other.text.strip_suffix(&kept.text).filter(|_| !other.is_mentioned && other.usual == kept.usual);
+        rest.is_some_and(|rest| {
+            words::listed("op operation rev", words::split(rest).concat().trim_end_matches('0'))
+                || rest.bytes().all(|it| it == b'0')
+        })
+    };
+    while let Some(at) = all.iter().position(|it| it.is_mentioned && all.iter().any(|other| repeats(it, other))) {
+        all.remove(at);
+    }
+    let is_further = |it: &Kept| it.is_mentioned && it.usual.is_some_and(|it| RECALLED.contains(&it.0));
+    all.sort_by_key(|it| (is_further(it), it.usual.map_or(usize::MAX, |(_, rank)| rank)));
     let mut named = BTreeMap::<String, Kept>::new();
     for kept in all {
-        let holder = kept.usual.and_then(|(name, _)| named.get(name));
-        let name = match (kept.usual, holder) {
-            (_, Some(first)) if first.text == kept.text => continue,
-            (Some((name, _)), Some(first))
-                if first.usual == kept.usual && (DEMANDED.contains(&name) || RECALLED.contains(&name)) =>
-            {
+        let Some((usual, rank)) = kept.usual else {
+            add(&mut named, &kept.own_name(), kept)?;
+            continue;
+        };
+        if decides(usual) {
+            check_unspoilt(&usual.replace('_', " "), &kept.text)?;
+            if words::is_ditto(&kept.text) {
+                return Err(format!("{} stands for another {usual}; write it out", quoted(&kept.text)));
+            }
+        }
+        let stand_in = kept.recalled_name().filter(|&name| name != usual);
+        match named.get(usual) {
+            None if stand_in.is_some() && usual == LOT && has_lots => {}
+            None => add(&mut named, usual, kept.clone())?,
+            Some(first) if first.text == kept.text || rank == LAST_RANK || is_further(&kept) => {}
+            Some(first) if first.usual == kept.usual && (DEMANDED.contains(&usual) || [LOT, HEAT].contains(&usual)) => {
+                let both = quoted(&format!("{}, {}", first.text, kept.text));
+                let list =
+                    RECALLED.contains(&usual).then(|| format!("if the part has both, write {both} in one cell; "));
+                let ignore = or_ignore(if first.is_mentioned { &first.title } else { &kept.title });
                 let (first, second) = (quoted(&first.text), quoted(&kept.text));
-                return Err(format!("the {name} is both {first} and {second}; {}", or_ignore(&kept.title)));
+                return Err(format!("the {usual} is both {first} and {second}; {}{ignore}", list.unwrap_or_default()));
             }
-            (Some((name, _)), None) => name.to_owned(),
-            _ => kept.own_name(),
-        };
-        let names = (1..).map(|count| if count == 1 { name.clone() } else { format!("{name}_{count}") });
-        let name = { names }.find(|it| named.get(it).is_none_or(|other| other.text == kept.text)).expect("one is free");
-        let limit = match (name.len(), kept.text.len()) {
-            (0, _) => continue,
-            (length, _) if length > MAX_FIELD_NAME_BYTES => {
-                format!("a field's name has at most {MAX_FIELD_NAME_BYTES} bytes")
-            }
-            (_, length) if length > MAX_FIELD_TEXT_BYTES => format!("a field has at most {MAX_FIELD_TEXT_BYTES} bytes"),
-            _ if named.len() == MAX_FIELDS => format!("a value has at most {MAX_FIELDS} fields"),
-            _ => {
-                named.insert(name, kept);
-                continue;
-            }
-        };
-        return Err(format!("{} cannot be kept, since {limit}; {}", quoted(&kept.title), or_ignore(&kept.title)));
+            Some(_) if stand_in.is_some() => {}
+            Some(_) => add(&mut named, &kept.own_name(), kept.clone())?,
+        }
+        stand_in.map(|name| add(&mut named, name, kept)).transpose()?;
     }
     Ok(named.into_iter().map(|(name, kept)| (name, kept.text)).collect())
+}
+
+/// A second text of one name gets a number.
+fn add(named: &mut BTreeMap<String, Kept>, name: &str, kept: Kept) -> Result<(), String> {
+    let mut names = (1..).map(|count| if count == 1 { name.to_owned() } else { format!("{name}_{count}") });
+    let name = names.find(|it| named.get(it).is_none_or(|other| other.text == kept.text)).expect("one is free");
+    let limit = match (name.len(), kept.text.len()) {
+        (0, _) => return Ok(()),
+        (length, _) if length > MAX_FIELD_NAME_BYTES => {
+            format!("a field's name has at most {MAX_FIELD_NAME_BYTES} bytes")
+        }
+        (_, length) if length > MAX_FIELD_TEXT_BYTES => format!("a field has at most {MAX_FIELD_TEXT_BYTES} bytes"),
+        _ if named.len() == MAX_FIELDS => format!("a value has at most {MAX_FIELDS} fields"),
+        _ => {
+            named.insert(name, kept);
+            return Ok(());
+        }
+    };
+    Err(format!("{} cannot be kept, since {limit}; {}", quoted(&kept.title), or_ignore(&kept.title)))
 }

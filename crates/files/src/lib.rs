@@ -14,6 +14,7 @@ mod free_text;
 mod gauges;
 mod json_lines;
 mod kept;
+mod mentions;
 mod number;
 mod options;
 mod outline;
@@ -24,20 +25,26 @@ mod qif;
 mod remarks;
 mod report;
 mod sheet;
+mod sought;
 mod table;
 mod text;
 mod time;
 mod trouble;
+mod units;
+mod wording;
 mod words;
 
+use std::collections::BTreeSet;
+
 pub use form3::{Assembly, form3, natural_order};
+pub use kept::is_an_echo;
 pub use options::{
     BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
 pub use outline::{Clock, EmptyRow, Outline, Place, Source};
 pub use plan::{Characteristic, Plan, SEQUENCE, plan_order};
-pub use report::Error;
 use report::Warnings;
+pub use report::{Error, name_failing_rows};
 use text::Format;
 pub use time::Loading;
 
@@ -58,6 +65,8 @@ pub struct Patches {
     pub warnings: Vec<String>,
     pub outline: Outline,
     in_doubt: Vec<parts::InDoubt>,
+    /// The lines with a failure or a flag, for a refusal.
+    failing: Vec<usize>,
 }
 
 impl Patches {
@@ -66,7 +75,9 @@ impl Patches {
     pub fn check_serials<E: From<Error>>(&self, mut is_known: impl FnMut(&str) -> Result<bool, E>) -> Result<(), E> {
         for part in &self.in_doubt {
             if !is_known(&part.name)? {
-                return Err(part.refusal.clone().in_file(&self.outline.name).into());
+                return Err(Error { failing: self.failing.clone(), ..part.refusal.clone() }
+                    .in_file(&self.outline.name)
+                    .into());
             }
         }
         Ok(())
@@ -75,10 +86,11 @@ impl Patches {
 
 /// Converts JSON Lines, CSV, QIF results or Q-DAS DFQ.
 pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Result<Patches, Error> {
-    let convert = || {
+    let mut failing = BTreeSet::new();
+    let mut convert = || {
         let text = text::decode(name, bytes, options)?;
         let mut warnings = Warnings::default();
-        let mut sheet = sheet::Sheet::new(options, &mut warnings);
+        let mut sheet = sheet::Sheet::new(options, &mut warnings, &mut failing);
         let format = Format::of(name, &text);
         let json_lines = match format {
             Format::JsonLines => Some(json_lines::read(&text, options)?),
@@ -97,9 +109,31 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             return Err(Error::new("it holds no results"));
         }
         let (count, outline) = (outline.places.len(), Outline { name: name.to_owned(), ..outline });
-        Ok(Patches { json_lines, count, warnings: warnings.finish(name), outline, in_doubt })
+        Ok(Patches {
+            json_lines,
+            count,
+            warnings: warnings.finish(name),
+            outline,
+            in_doubt,
+            failing: failing.iter().copied().collect(),
+        })
     };
-    convert().map_err(|error| error.in_file(name))
+    convert().map_err(|error| {
+        failing.extend(text::decode(name, bytes, options).map(|text| skim(name, &text, options)).unwrap_or_default());
+        // The error may be in a plan that the file refers to.
+        let is_its_own = error.file.is_empty() || error.file == name;
+        Error { failing: failing.into_iter().filter(|_| is_its_own).collect(), ..error.in_file(name) }
+    })
+}
+
+/// The lines of a refused file that plainly fail. It passes over whatever is not understood.
+fn skim(name: &str, text: &str, options: &Options) -> Vec<usize> {
+    match Format::of(name, text) {
+        Format::JsonLines => json_lines::failing(text),
+        Format::Csv => table::failing(text, options).unwrap_or_default(),
+        Format::Qif => qif::failing(text),
+        Format::Dfq => dfq::failing(text, options),
+    }
 }
 
 /// Reads the `characteristics` of a `revise` step from CSV or QIF.

@@ -36,7 +36,7 @@ pub struct Options {
     pub gauge_list: Option<GaugeList>,
     /// `--blank-gauge`, for a value that names no gauge below one that does.
     pub blank_gauge: Option<BlankCell>,
-    /// `--blank-field`, for an empty operation, part number or revision below a filled one.
+    /// `--blank-field`, for an empty operation, revision, lot or the like below a filled one.
     pub blank_field: Option<BlankCell>,
     /// `--ignore`: the columns, labels, QIF elements and K-fields that the user knows not to matter.
     pub ignore: Vec<String>,
@@ -73,7 +73,7 @@ impl Options {
         Ok((self.blank_gauge.ok_or_else(doubt)? == BlankCell::Above).then_some(above))
     }
 
-    /// Whether an empty operation, part number or revision has the text `above` it.
+    /// Whether an empty operation, revision, lot or the like has the text `above` it.
     pub(crate) fn blank_field(&self, title: &str, above: &str) -> Result<bool, String> {
         let fix = "give --blank-field above or --blank-field none";
         let doubt = || format!("{} is not stated here, and may be {} from above; {fix}", quoted(title), quoted(above));

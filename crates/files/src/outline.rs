@@ -61,6 +61,7 @@ impl From<Place> for (usize, Clock, Option<usize>) {
 #[derive(Debug, Clone, Copy)]
 pub struct Source<'a> {
     pub file: &'a str,
+    pub line: usize,
     /// The text of a time that does not give its own offset.
     pub time: Option<&'a str>,
 }
@@ -70,7 +71,7 @@ impl<'a> Source<'a> {
         let timed = source.strip_suffix(')').and_then(|source| source.rsplit_once(" ("));
         let (place, time) = timed.map_or((source, None), |(place, time)| (place, Some(time)));
         let (file, line) = place.rsplit_once(':')?;
-        line.parse::<usize>().is_ok().then_some(Source { file, time })
+        Some(Source { file, line: line.parse().ok()?, time })
     }
 }
 

@@ -9,7 +9,7 @@ use regex::{Captures, Regex};
 
 use crate::callout::{self, Callout};
 use crate::sheet::Measure;
-use crate::{number, trouble, words};
+use crate::{Options, number, trouble, words};
 
 /// In a phrase, `<name>` stands for one of that name's words. Each word of a phrase is followed by a space.
 const WORDS: [(&str, &str); 18] = [
@@ -168,8 +168,9 @@ static TITLE: LazyLock<Regex> = LazyLock::new(|| whole(&[&REMARKS[..], &TITLES].
 /// The text as the phrases are written.
 pub(crate) fn tokens(text: &str, beside: Measure) -> String {
     let numbers = |text: &str| Ok(number::parse(&text.replace(',', ".")));
-    let is_met = match callout::read(text, false, &numbers) {
-        Ok(Callout::Stated(it)) => {
+    let is_met = match callout::read(text, false, &numbers, &Options::default()) {
+        // The phrases account for the other words.
+        Ok(Callout::Stated(it) | Callout::Unsure(it, _)) => {
             let is_in_unit = words::one_unit([it.unit, beside.unit]).is_ok();
             // `max 10.5` may also be what was measured.
             let is_within =
@@ -218,6 +219,10 @@ pub(crate) fn tokens(text: &str, beside: Measure) -> String {
         format!("{token} ")
     };
     TOKEN.captures_iter(&text).map(token).collect()
+}
+
+pub(crate) fn is_a_defect(word: &str) -> bool {
+    words::listed(WORDS[0].1, word)
 }
 
 /// Whether all of a remark is understood, and says nothing against the result beside it.

@@ -84,14 +84,18 @@ impl Plan {
 
 /// Of what a file says that a line belongs to, that which the line demands of a value.
 pub(crate) fn demands_of_a_line(all: Vec<Kept>) -> Result<Fields, String> {
-    let mut demands = kept::fields(all.into_iter().filter(|it| it.usual.is_some_and(|it| it.0 == kept::OPERATION)))?;
+    let mut demands = kept::fields(
+        all.into_iter().filter(|it| it.usual.is_some_and(|it| it.0 == kept::OPERATION && it.1 < kept::LAST_RANK)),
+    )?;
     demands.retain(|name, _| name == kept::OPERATION);
     Ok(demands)
 }
 
 /// The text that would be a value's revision.
 pub(crate) fn revision_in(all: &[Kept]) -> Option<&Kept> {
-    let is_a_revision = |it: &&Kept| it.usual.is_some_and(|it| it.0 == kept::REVISION) && !words::is_nothing(&it.text);
+    let is_a_revision = |it: &&Kept| {
+        it.usual.is_some_and(|it| it.0 == kept::REVISION && it.1 < kept::LAST_RANK) && !words::is_nothing(&it.text)
+    };
     all.iter().filter(is_a_revision).min_by_key(|it| it.usual)
 }
 

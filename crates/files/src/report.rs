@@ -3,21 +3,24 @@
 use std::fmt::Display;
 
 const MAX_WARNINGS: usize = 50;
+const MAX_NAMED_ROWS: usize = 20;
 const MAX_QUOTED_CHARS: usize = 80;
 
 /// Why a file was refused.
 #[derive(Debug, Clone, thiserror::Error)]
-#[error("{}: {cause}", place(.file, *.line))]
+#[error("{}{}: {cause}", failing_rows(.file, .failing), place(.file, *.line))]
 pub struct Error {
     pub file: String,
     /// Counted from 1. `None` if the cause is the file as a whole.
     pub line: Option<usize>,
     pub cause: String,
+    /// The lines that plainly tell of a failure, ascending. A refused file stops none of their parts.
+    pub failing: Vec<usize>,
 }
 
 impl Error {
     pub(crate) fn new(cause: impl Display) -> Self {
-        Self { file: String::new(), line: None, cause: cause.to_string() }
+        Self { file: String::new(), line: None, cause: cause.to_string(), failing: Vec::new() }
     }
 
     pub(crate) fn at(line: usize, cause: impl Display) -> Self {
@@ -31,6 +34,21 @@ impl Error {
         }
         self
     }
+}
+
+fn failing_rows(file: &str, lines: &[usize]) -> String {
+    name_failing_rows(lines.iter().map(|line| format!("{file}:{line}")))
+}
+
+/// What a refusal starts with, if any rows fail.
+pub fn name_failing_rows(rows: impl ExactSizeIterator<Item = String>) -> String {
+    let more = match rows.len() {
+        0 => return String::new(),
+        1..=MAX_NAMED_ROWS => String::new(),
+        count => format!(" and {} more", count - MAX_NAMED_ROWS),
+    };
+    let named = Vec::from_iter(rows.take(MAX_NAMED_ROWS)).join(", ");
+    format!("these rows fail: {named}{more}. Their parts are not stopped until the file is loaded. ")
 }
 
 fn place(file: &str, line: Option<usize>) -> String {

@@ -1,6 +1,6 @@
 //! Where each format's reader puts its results, and how they become patches.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
@@ -10,6 +10,7 @@ use crate::kept::{self, Kept};
 use crate::number::{Decimal, Limits, as_text};
 use crate::parts::{InDoubt, Parts};
 use crate::report::{Warnings, quoted};
+use crate::sought::{Mark, Sought};
 use crate::time::{Times, When};
 use crate::words::Verdict;
 use crate::{
@@ -126,6 +127,8 @@ impl Row {
 pub(crate) struct Sheet<'a> {
     pub options: &'a Options,
     pub warnings: &'a mut Warnings,
+    /// The lines that have given a failure or a flag so far.
+    failing: &'a mut BTreeSet<usize>,
     pub times: Times,
     rows: Vec<(Row, Option<When>, Option<usize>)>,
     /// The notes of remarks.
@@ -150,8 +153,9 @@ pub(crate) struct Sheet<'a> {
     /// The same for those that the file marks as empty.
     empties: Vec<(usize, usize, String)>,
     size_bytes: usize,
-    /// The JSON of each [`FieldsId`], with its key.
-    kept: Vec<String>,
+    /// The JSON of each [`FieldsId`], with its key. Beside it is what a recall may seek, each with whether the JSON has it.
+    kept: Vec<(String, Vec<(Mark, bool)>)>,
+    sought: Sought,
     /// How much of the patches is their fields. A file may state once what each patch then repeats.
     kept_bytes: usize,
     /// The same for the rows of the file, of which some give no patch.
@@ -159,13 +163,14 @@ pub(crate) struct Sheet<'a> {
 }
 
 impl<'a> Sheet<'a> {
-    pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
+    pub fn new(options: &'a Options, warnings: &'a mut Warnings, failing: &'a mut BTreeSet<usize>) -> Self {
         let (rows, latest, parts, repeats, measured, blanks) = Default::default();
         let (times, size_bytes) = (Times::in_order(options.date_order), 0);
         let (notes, descriptions, number, naming_gauges, common_gauges) = Default::default();
         Self {
             options,
             warnings,
+            failing,
             times,
             notes,
             descriptions,
@@ -182,6 +187,7 @@ impl<'a> Sheet<'a> {
             empties: Vec::new(),
             size_bytes,
             kept: Vec::new(),
+            sought: Sought::default(),
             kept_bytes: 0,
             taken_bytes: 0,
         }
@@ -189,6 +195,8 @@ impl<'a> Sheet<'a> {
 
     /// Takes what the file says that some patches belong to.
     pub fn keep(&mut self, line: usize, all: impl IntoIterator<Item = Kept>) -> Result<Option<FieldsId>, Error> {
+        let all = Vec::from_iter(all);
+        let sought = kept::sought(&all).map_err(|cause| Error::at(line, cause))?;
         let fields = kept::fields(all).map_err(|cause| Error::at(line, cause))?;
         if fields.is_empty() {
             return Ok(None);
@@ -198,8 +206,13 @@ impl<'a> Sheet<'a> {
         if self.taken_bytes > MAX_KEPT_BYTES {
             return Err(too_large(line, MAX_JSON_LINES_BYTES));
         }
-        if self.kept.last() != Some(&text) {
-            self.kept.push(text);
+        let placed = |mark: Mark| {
+            let is_a_field = fields.get(mark.0) == Some(&mark.1);
+            (mark, is_a_field)
+        };
+        let kept = (text, sought.into_iter().map(placed).collect());
+        if self.kept.last() != Some(&kept) {
+            self.kept.push(kept);
         }
         Ok(Some(FieldsId(self.kept.len() - 1)))
     }
@@ -244,11 +257,13 @@ impl<'a> Sheet<'a> {
                 }
             }
             (None, None, None) => {
+                self.seek(origin, part, false);
                 self.blanks.push((origin.line, part, measure.characteristic.to_owned()));
                 return Ok(None);
             }
             _ => {}
         }
+        self.failing.extend(measure.fails().then_some(origin.line));
         self.measured.insert((part, measure.characteristic.to_owned()));
         let gauges = gauges::all(measure.gauges, self.options).map_err(|cause| Error::at(origin.line, cause))?;
         check_names(origin.line, gauges.iter().copied().map(Some))?;
@@ -288,8 +303,22 @@ impl<'a> Sheet<'a> {
     /// Takes a result that the file marks as empty. It raises no flag, but it may have had a value in an earlier file.
     pub fn empty(&mut self, origin: Origin, characteristic: &str) -> Result<(), Error> {
         let part = self.part_index(origin)?;
+        self.seek(origin, part, false);
         self.empties.push((origin.line, part, characteristic.to_owned()));
         Ok(())
+    }
+
+    fn seek(&mut self, origin: Origin, part: usize, gives_a_patch: bool) {
+        for (mark, is_a_field) in origin.fields.iter().flat_map(|id| &self.kept[id.0].1) {
+            self.sought.add(part, mark, gives_a_patch && *is_a_field, (origin.line, origin.when));
+        }
+    }
+
+    fn note_what_is_sought(&mut self) {
+        for ((line, part, (name, text)), when) in std::mem::take(&mut self.sought).left_over() {
+            let note = serde_json::json!({"text": format!("the file gives the {name} {text}"), "fields": {name: text}});
+            self.notes.push((Row { line, kind: "note", part, fields: fields(&note) }, when, None));
+        }
     }
 
     /// Adds a note of a remark, after all other patches.
@@ -337,6 +366,7 @@ impl<'a> Sheet<'a> {
 
     pub fn flag(&mut self, origin: Origin, code: &str, characteristic: Option<&str>, text: &str) -> Result<(), Error> {
         self.warnings.at(origin.line, format_args!("flagged as {code}: {text}"));
+        self.failing.insert(origin.line);
         self.push(origin, "flag", flag_fields(code, characteristic, text))
     }
 
@@ -358,6 +388,8 @@ impl<'a> Sheet<'a> {
 
     pub fn part_index(&mut self, origin: Origin) -> Result<usize, Error> {
         check_names(origin.line, [origin.serial, origin.number, origin.by])?;
+        let spoilt = origin.serial.map(|serial| kept::check_unspoilt("serial number", serial));
+        spoilt.transpose().map_err(|cause| Error::at(origin.line, cause))?;
         Ok(self.parts.index(origin.line, origin.serial, origin.number))
     }
 
@@ -366,7 +398,8 @@ impl<'a> Sheet<'a> {
         let part = self.part_index(origin)?;
         fields.extend(origin.by.map(|by| format!(",\"by\":{}", json(&by))));
         self.size_bytes += fields.len() + origin.serial.map_or(0, str::len);
-        let kept = origin.fields.map_or("", |id| &self.kept[id.0]);
+        self.seek(origin, part, true);
+        let kept = origin.fields.map_or("", |id| &self.kept[id.0].0);
         fields += kept;
         self.kept_bytes += kept.len();
         if self.size_bytes > MAX_FILE_BYTES {
@@ -384,6 +417,7 @@ impl<'a> Sheet<'a> {
     pub fn into_json_lines(mut self, file: &str) -> Result<(String, Outline), Error> {
         let empty_rows = [&self.blanks[..], &self.empties].concat();
         self.settle_blanks();
+        self.note_what_is_sought();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
         }

@@ -44,14 +44,20 @@ pub(crate) fn has_its_own_offset(text: &str) -> bool {
 /// Where and when a file is loaded.
 #[derive(Debug, Clone)]
 pub struct Loading {
-    zone: TimeZone,
+    /// `None` if the machine has one that cannot be read.
+    zone: Option<TimeZone>,
     now: Timestamp,
 }
 
 impl Loading {
     /// Reads this machine's clock and time zone.
     pub fn here_and_now() -> Loading {
-        Loading { zone: TimeZone::system(), now: Timestamp::now() }
+        // A machine that names no zone is on UTC.
+        let names_one = cfg!(any(not(unix), target_os = "android", target_os = "ios"))
+            || std::env::var_os("TZ").is_some_and(|name| !name.is_empty())
+            || std::fs::symlink_metadata("/etc/localtime").is_ok();
+        let zone = TimeZone::try_system().ok().filter(|zone| !zone.is_unknown());
+        Loading { zone: zone.or((!names_one).then_some(TimeZone::UTC)), now: Timestamp::now() }
     }
 }
 
@@ -289,6 +295,17 @@ impl Times {
     }
 }
 
+fn zone_of(claim: &Claim, offset: Option<Offset>, options: &Options) -> Result<Option<TimeZone>, Error> {
+    match (offset.or(options.utc_offset.map(|given| given.0)), &options.loading) {
+        (Some(offset), _) => Ok(Some(TimeZone::fixed(offset))),
+        (None, Some(Loading { zone: None, .. })) => {
+            let cause = "has no offset, and this machine's time zone cannot be read; give --utc-offset";
+            Err(Error::at(claim.line, format_args!("the time {} {cause}", quoted(&claim.text))))
+        }
+        (None, loading) => Ok(loading.as_ref().and_then(|it| it.zone.clone())),
+    }
+}
+
 fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Option<Timestamp>, Error> {
     let mut instants = Vec::new();
     for &(claim, day) in claims {
@@ -301,8 +318,7 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
         let others = others.filter(|other| own.is_none() || own == Some(FILLER) && other.1.is_none());
         let clock = others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0).or(own);
         let (time, offset) = clock.unwrap_or((Time::midnight(), None));
-        let offset = offset.or(options.utc_offset.map(|given| given.0));
-        let zone = offset.map(TimeZone::fixed).or_else(|| Some(options.loading.as_ref()?.zone.clone()));
+        let zone = zone_of(claim, offset, options)?;
         let instant = zone.and_then(|zone| zone.to_ambiguous_timestamp(day.to_datetime(time)).earlier().ok());
         let Some(instant) = instant else { return Ok(None) };
         if options.loading.as_ref().is_some_and(|loading| loading.now.duration_until(instant) > CLOCK_LEAD_MAX) {
@@ -329,7 +345,8 @@ mod tests {
 
     /// `|` stands between the texts of one level, and `>` between levels.
     fn at(texts: &str) -> Result<String, String> {
-        let loading = Loading { zone: TimeZone::fixed(jiff::tz::offset(2)), now: "2027-03-10T12:00Z".parse().unwrap() };
+        let loading =
+            Loading { zone: Some(TimeZone::fixed(jiff::tz::offset(2))), now: "2027-03-10T12:00Z".parse().unwrap() };
         let levels: Vec<Vec<_>> = texts.split('>').map(|it| it.split('|').map(|it| ("Date", it)).collect()).collect();
         let mut times = Times::default();
         let when = times.add(1, &Vec::from_iter(levels.iter().map(Vec::as_slice))).map_err(|error| error.cause)?;
@@ -367,6 +384,21 @@ mod tests {
         ] {
             assert_eq!(at(text).as_deref(), Ok(earliest), "{text}");
         }
+    }
+
+    #[test]
+    fn a_zone_that_cannot_be_read_refuses_only_a_time_that_needs_it() {
+        let read = |time: &str, offset: &str| {
+            let loading = Some(Loading { zone: None, now: Timestamp::MAX });
+            let options = Options { loading, utc_offset: offset.parse().ok(), ..Options::default() };
+            let file = format!("Serial,Char,Value,Date\nS1,C1,5,{time}\n");
+            crate::patches("a", file.as_bytes(), &options, &|_| unreachable!()).err().map(|error| error.to_string())
+        };
+        assert!(read("2026-03-02 07:05", "").is_some_and(|it| it.contains("line 2") && it.contains("--utc-offset")));
+        assert_eq!(
+            [read("2026-03-02 07:05", "+09:00"), read("2026-03-02T07:05Z", ""), read("", "")],
+            [None, None, None]
+        );
     }
 
     #[test]

@@ -135,7 +135,8 @@ pub(crate) fn unit_as_spelled(text: &str) -> Option<&'static str> {
 pub(crate) fn one_unit<'a>(stated: impl IntoIterator<Item = Option<&'a str>>) -> Result<Option<&'a str>, String> {
     let mut stated = stated.into_iter().flatten();
     let Some(first) = stated.next() else { return Ok(None) };
-    match stated.find(|&other| unit(other).unwrap_or(other) != unit(first).unwrap_or(first)) {
+    let usual = |text: &'a str| unit(text).or_else(|| crate::units::further(text)).unwrap_or(text);
+    match stated.find(|&other| usual(other) != usual(first)) {
         Some(other) => Err(format!("different units, {} and {}", first.escape_debug(), other.escape_debug())),
         None => Ok(Some(first)),
     }

@@ -120,11 +120,6 @@ pub struct Loaded {
 
 impl LoadOptions {
     fn split(self, written_at: Option<SystemTime>) -> Result<(FileOptions, Load)> {
-        // Elsewhere, a machine with no zone is on UTC.
-        let is_a_device = cfg!(any(target_os = "android", target_os = "ios"));
-        if is_a_device && self.utc_offset.is_none() && jiff::tz::TimeZone::try_system().is_err() {
-            return Err(TabletError::BadInput("the device's time zone cannot be read: give the UTC offset".into()));
-        }
         let columns = self.columns.iter().map(|column| column.parse().map_err(bad(column)));
         let of_the_file = FileOptions {
             columns: columns.collect::<Result<_>>()?,

@@ -5,15 +5,16 @@ use std::collections::{HashMap, HashSet};
 use super::decimal;
 use super::fields::{Field, File};
 use super::keys::{self, *};
-use crate::Error;
 use crate::callout::{self, Callout};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
+use crate::{Error, Options};
 
 pub(super) struct Characteristic {
     pub name: String,
     pub part: usize,
     pub limits: Limits,
+    pub unit: Option<String>,
     /// The limits that its texts give for the same quantity. A value that only these fail is in doubt.
     pub worded: Vec<Limits>,
     /// A value outside these is scrap.
@@ -22,7 +23,7 @@ pub(super) struct Characteristic {
     pub plausible: Limits,
 }
 
-pub(super) fn read(file: &File) -> Result<HashMap<usize, Characteristic>, Error> {
+pub(super) fn read(file: &File, options: &Options) -> Result<HashMap<usize, Characteristic>, Error> {
     let first_of = |keys: [u16; 2], index| keys.into_iter().find_map(|key| file.text(key, index));
     let mut name_counts: HashMap<_, usize> = HashMap::new();
     for (&index, &part) in &file.parts {
@@ -35,18 +36,25 @@ pub(super) fn read(file: &File) -> Result<HashMap<usize, Characteristic>, Error>
             Some(name) if name_counts[&(part, Some(name))] == 1 => name.to_owned(),
             name => format!("{}#{index}", name.unwrap_or_default()),
         };
-        let described = Described { file, index };
-        let limits = described.limits()?;
+        let described = Described { file, index, options };
+        let (limits, in_words) = described.limits()?;
+        let unit = described.unit(in_words)?.map(str::to_owned);
         described.check(limits, measured.contains(&index))?;
         let (scrap, plausible) = (described.bounds(SCRAP_LIMITS)?, described.bounds(PLAUSIBLE)?);
-        Ok((index, Characteristic { name, part, limits, worded: described.worded(limits), scrap, plausible }))
+        Ok((index, Characteristic { name, part, limits, unit, worded: described.worded(limits), scrap, plausible }))
     });
     described.collect()
+}
+
+/// They are open if they cannot be read.
+pub(super) fn limits(file: &File, index: usize, options: &Options) -> Limits {
+    Described { file, index, options }.limits().unwrap_or_default().0
 }
 
 struct Described<'f, 'a> {
     file: &'f File<'a>,
     index: usize,
+    options: &'f Options,
 }
 
 impl<'a> Described<'_, 'a> {
@@ -93,32 +101,47 @@ impl<'a> Described<'_, 'a> {
         Err(self.error(key, format_args!("the limit {limit} is not the nominal {nominal} plus this allowance")))
     }
 
-    fn limits(&self) -> Result<Limits, Error> {
+    fn unit(&self, in_words: Option<&'a str>) -> Result<Option<&'a str>, Error> {
+        let stated = self.file.text(UNIT, self.index).or(in_words);
+        NAME.into_iter().chain([SHORT_NAME]).try_fold(stated, |unit, key| {
+            callout::unit_with_names(unit, self.file.text(key, self.index), self.options)
+                .map_err(|cause| Error::at(self.field(key).map_or(1, |it| it.line), cause))
+        })
+    }
+
+    /// With the unit that the same limits have in words.
+    fn limits(&self) -> Result<(Limits, Option<&'static str>), Error> {
         let limits = Limits { lower: self.side(0)?, upper: self.side(1)? };
         if !limits.is_open() {
             let upper = self.field(LIMITS[1]).or(self.field(ALLOWANCES[1]));
-            return limits.checked().map_err(|cause| Error::at(upper.map_or(1, |field| field.line), cause));
+            limits.checked().map_err(|cause| Error::at(upper.map_or(1, |field| field.line), cause))?;
+            let unit = WORDS.into_iter().find_map(|key| match self.callout(key, self.field(key)?.text).ok()? {
+                Callout::Stated(it) | Callout::Unsure(it, _) => limits.agreed(it.limits).and(it.unit),
+                _ => None,
+            });
+            return Ok((limits, unit));
         }
         for key in WORDS.into_iter().filter(|_| !self.file.is_counted(self.index)) {
             let Some(Field { text, .. }) = self.field(key) else { continue };
             match self.callout(key, text)? {
-                Callout::Stated(stated) => return Ok(stated.limits),
+                Callout::Stated(stated) => return Ok((stated.limits, stated.unit)),
+                Callout::Unsure(_, refusal) => return Err(self.error(key, refusal)),
                 Callout::Reference => {}
                 Callout::Words | Callout::Doubtful { .. } if key != TOLERANCE_TEXT => {}
                 _ => return Err(self.error(key, format_args!("the limits in {} cannot be read", quoted(text)))),
             }
         }
-        Ok(limits)
+        Ok((limits, None))
     }
 
     /// Limits in another unit than the characteristic's cannot be read.
     fn callout(&self, key: u16, text: &str) -> Result<Callout, Error> {
         let nominal = self.number(NOMINAL)?.filter(|_| key == TOLERANCE_TEXT);
         let whole = nominal.map_or_else(|| text.to_owned(), |nominal| format!("{nominal} {text}"));
-        let callout = callout::read(&whole, key == TOLERANCE_TEXT, &|text| Ok(decimal(text)));
+        let callout = callout::read(&whole, key == TOLERANCE_TEXT, &|text| Ok(decimal(text)), self.options);
         let is_in_unit = |unit| crate::words::one_unit([self.file.text(UNIT, self.index), unit]).is_ok();
         Ok(match callout.map_err(|cause| self.error(key, cause))? {
-            Callout::Stated(stated) if !is_in_unit(stated.unit) => Callout::Unreadable,
+            Callout::Stated(stated) | Callout::Unsure(stated, _) if !is_in_unit(stated.unit) => Callout::Unreadable,
             callout => callout,
         })
     }
@@ -127,7 +150,7 @@ impl<'a> Described<'_, 'a> {
     fn worded(&self, limits: Limits) -> Vec<Limits> {
         let is_below = |a: Limits, b: Limits| a.upper.zip(b.lower).is_some_and(|(a, b)| number::less(a, b));
         let stated = WORDS.into_iter().filter_map(|key| match self.callout(key, self.field(key)?.text) {
-            Ok(Callout::Stated(stated)) => Some(stated.limits),
+            Ok(Callout::Stated(stated) | Callout::Unsure(stated, _)) => Some(stated.limits),
             _ => None,
         });
         stated.filter(|&stated| !is_below(stated, limits) && !is_below(limits, stated)).collect()

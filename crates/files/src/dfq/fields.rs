@@ -87,7 +87,13 @@ fn is_no_remark(key: u16) -> bool {
 }
 
 impl<'a> File<'a> {
-    pub fn parse(text: &'a str, options: &'a Options, serial_keys: &'a [u16]) -> Result<Self, Error> {
+    /// `on_error` decides whether a line that cannot be read refuses the file.
+    pub fn parse(
+        text: &'a str,
+        options: &'a Options,
+        serial_keys: &'a [u16],
+        on_error: fn(Error) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
         let (fields, parts, part_sizes, values, series, round, round_keys, entries, cited) = Default::default();
         let mut file = Self {
             options,
@@ -111,10 +117,10 @@ impl<'a> File<'a> {
                 Some(keyed) => file.keyed_line(line, keyed),
                 None => file.value_line(line, text),
             };
-            read.map_err(|cause| Error::at(line, cause))?;
+            read.or_else(|cause| on_error(Error::at(line, cause)))?;
         }
         for (_, key, Field { line, text }) in file.entries.iter().filter(|it| file.cited.contains(&it.0)) {
-            asides::check_harmless(&keys::name(*key), text).map_err(|cause| Error::at(*line, cause))?;
+            asides::check_harmless(&keys::name(*key), text).or_else(|cause| on_error(Error::at(*line, cause)))?;
         }
         let entries = file.entries.iter().rev().filter_map(|it| Some((it.0, filled(it.2.text)?)));
         file.catalogues = entries.collect();
@@ -230,11 +236,11 @@ impl<'a> File<'a> {
             }
             2000..3000 => {}
             _ if CATALOGUE_GAUGE.contains(&key) => {}
-            _ if VALUE_KEYS.contains(&key)
-                || PIECE.contains(&key)
-                || is_serial
-                || key == MACHINE && field.text != "0" =>
-            {
+            // Programs also write this where it follows no value. Where it does, it ends the machine of the values before.
+            MACHINE if field.text == "0" && !is_serial => {
+                return self.set_of_value(key, index, number, field).or(Ok(()));
+            }
+            _ if VALUE_KEYS.contains(&key) || PIECE.contains(&key) || is_serial || key == MACHINE => {
                 return self.set_of_value(key, index, number, field);
             }
             _ => return Ok(()),

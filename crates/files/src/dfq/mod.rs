@@ -9,6 +9,7 @@ mod tracing;
 
 use std::collections::{HashMap, HashSet};
 
+use belonging::Belonging;
 use characteristics::Characteristic;
 use fields::{Field, File, Value};
 use keys::*;
@@ -44,12 +45,13 @@ fn check_filler(value: &Value, limits: Limits) -> Result<(), Error> {
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     let serial_keys = pieces::serial_keys(options)?;
-    let file = File::parse(text, options, &serial_keys)?;
-    let characteristics = characteristics::read(&file)?;
+    let file = File::parse(text, options, &serial_keys, Err)?;
+    let characteristics = characteristics::read(&file, options)?;
     let serials = pieces::serials(&file, &serial_keys, options)?;
     let serials = Vec::from_iter(serials.iter().map(Option::as_deref));
     let (mut pieces, mut remarked) = (HashSet::new(), HashSet::new());
     let mut tracing = Tracing::default();
+    let mut belonging = Belonging::new(&file, &serials, &serial_keys, options);
     // The places with no result since each piece's last result. An empty field has one, and a filler has not.
     let mut gaps = HashMap::<_, usize>::new();
     let (mut only_serials, mut serials_of_parts) = (HashMap::new(), HashMap::<_, HashSet<_>>::new());
@@ -64,6 +66,8 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let (number, by) = (file.text(PART_NUMBER, part), file.text(INSPECTOR, part));
         if is_filler(value) {
             check_filler(value, characteristic.limits)?;
+            tracing.pass_on(value);
+            let kept = belonging.next(value, serial)?;
             if value.get(ATTRIBUTE) == Some("255") {
                 let only = only_serials.get(&value.characteristic).copied().flatten();
                 *gaps.entry((value.characteristic, serial.or(only))).or_default() += 1;
@@ -71,8 +75,9 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
                     serials_of_parts.get(&part).filter(|all| all.len() == 1).and_then(|all| all.iter().next());
                 let stated = serial.or_else(|| pieces::real(file.text(PART_SERIAL, part)));
                 if let Some(serial) = stated.map(Some).or(of_part.copied()) {
+                    let fields = sheet.keep(value.line, kept)?;
                     sheet.empty(
-                        Origin { line: value.line, serial, number, ..Origin::default() },
+                        Origin { line: value.line, serial, number, fields, ..Origin::default() },
                         &characteristic.name,
                     )?;
                 }
@@ -80,7 +85,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             continue;
         }
         let trace = tracing.next(&file, value, options, sheet)?;
-        let fields = sheet.keep(value.line, belonging::of(&file, value, &serial_keys, options))?;
+        let fields = sheet.keep(value.line, belonging.next(value, serial)?)?;
         let origin = Origin { line: value.line, serial, number, by, when: trace.when, fields };
         if let Some(event) = value.get(EVENT).filter(|&event| event != "0") {
             let cause = format!("the value has the event {}, which only a catalogue explains", quoted(event));
@@ -94,7 +99,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let result = Measure {
             characteristic: &characteristic.name,
             value: value.get(VALUE).and_then(decimal).filter(|_| !file.is_counted(value.characteristic)),
-            unit: file.text(UNIT, value.characteristic),
+            unit: characteristic.unit.as_deref(),
             limits: characteristic.limits,
             gauges: &trace.gauges,
             ..Measure::default()
@@ -122,6 +127,19 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         }
     }
     check_remarks(&file)
+}
+
+/// The lines with a defect, or with a value outside its limits.
+pub(crate) fn failing(text: &str, options: &Options) -> Vec<usize> {
+    let Ok(file) = File::parse(text, options, &[], |_| Ok(())) else { return Vec::new() };
+    let limits =
+        HashMap::<_, _>::from_iter(file.parts.keys().map(|&it| (it, characteristics::limits(&file, it, options))));
+    let fails = |value: &&Value| {
+        let [number, defects] = [VALUE, DEFECTS].map(|key| value.get(key).and_then(decimal));
+        number.is_some_and(|it| limits[&value.characteristic].exclude(it))
+            || defects.is_some_and(|it| number::sign(it).is_gt())
+    };
+    file.values.iter().filter(|value| !is_filler(value)).filter(fails).map(|value| value.line).collect()
 }
 
 /// A remark or a field of the shop's own, with what its label makes of it. Programs write 0 for none.
@@ -216,6 +234,6 @@ fn record(
         |number| required.scrap.exclude(number) || callout::is_wider_than_named_zone(number, required.limits, names);
     let verdict = (has_defects || number.is_some_and(fails)).then_some(Verdict::Fail);
     sheet
-        .measure(origin, text, Measure { value: number, verdict, unit: file.text(UNIT, index), ..measure })
+        .measure(origin, text, Measure { value: number, verdict, unit: required.unit.as_deref(), ..measure })
         .map(|_| true)
 }

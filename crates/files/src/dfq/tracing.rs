@@ -33,6 +33,14 @@ fn day_of(key: u16, text: &str) -> &str {
 }
 
 impl<'a> Tracing<'a> {
+    /// Notes what later values may take over. The zeros of an empty field end nothing.
+    pub fn pass_on(&mut self, value: &Value<'a>) {
+        let stated = [TIME, GAUGE].into_iter().filter_map(|key| Some((key, value.get(key)?)));
+        for (key, text) in stated.filter(|it| it.1 != "0" || !super::is_filler(value)) {
+            self.0.extend([((key, value.characteristic), text), ((key, 0), text)]);
+        }
+    }
+
     pub fn next(
         &mut self,
         file: &File<'a>,
@@ -41,9 +49,7 @@ impl<'a> Tracing<'a> {
         sheet: &mut Sheet,
     ) -> Result<Trace<'a>, Error> {
         let (index, part) = (value.characteristic, file.parts[&value.characteristic]);
-        for (key, text) in [TIME, GAUGE].into_iter().filter_map(|key| Some((key, value.get(key)?))) {
-            self.0.extend([((key, index), text), ((key, 0), text)]);
-        }
+        self.pass_on(value);
         let last = |key, index| self.0.get(&(key, index)).copied();
         let taken_over = |key| value.get(key).or(last(key, index).filter(|_| value.is_in_a_line));
         let is_set = |text: &&str| *text != "0";

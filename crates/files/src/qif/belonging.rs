@@ -1,9 +1,10 @@
 //! The elements and attributes that say what a QIF value belongs to, and so are kept as fields.
 
-use super::components;
 use super::document::Element;
+use super::{components, status};
+use crate::free_text::Text;
 use crate::kept::{self, Kept};
-use crate::{Options, table};
+use crate::{Options, mentions, table};
 
 /// The children of a traceability, each with its name and its rank. No `Version` or `Revision` in QIF is surely the
 /// revision of the part's design, so only an attribute can state that.
@@ -28,6 +29,15 @@ pub(super) fn of(element: Element, options: &Options) -> Vec<Kept> {
         let named =
             owner.list("Attributes").filter(is_heard).filter_map(|it| it.attribute("name").zip(it.attribute("value")));
         all.extend(named.filter_map(|(name, text)| table::kept_of_label(name, text, options)));
+        // The description of a design or of a characteristic is a name.
+        let is_designed =
+            ["Item", "Nominal", "Definition", "Part", "Assembly"].iter().any(|it| owner.tag().ends_with(it));
+        all.extend(status::remarks(owner, options).into_iter().flat_map(|(kind, text)| match kind {
+            Text::IgnoredRemark => Vec::new(),
+            Text::Name => mentions::lots_in(text, options),
+            _ if is_designed => mentions::in_name("", text, options),
+            _ => mentions::in_remark(text, options),
+        }));
     }
     all.retain(|it| !options.ignores(&it.title));
     all

@@ -83,3 +83,11 @@ fn check_nominals(root: Element, options: &Options) -> Result<(), Error> {
         Err(nominal.error(format_args!("this nominal has no item, so the plan would lack it; {}", or_ignore(NOMINALS))))
     })
 }
+
+/// The lines with a status of fail. It needs no sound XML.
+pub(crate) fn failing(text: &str) -> Vec<usize> {
+    let fails = |rest: &str| {
+        rest.split('<').next().is_some_and(|word| crate::words::verdict(word) == Some(crate::words::Verdict::Fail))
+    };
+    (1..).zip(text.lines()).filter(|(_, line)| line.split("StatusEnum>").skip(1).any(fails)).map(|it| it.0).collect()
+}

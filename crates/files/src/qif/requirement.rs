@@ -94,13 +94,17 @@ impl<'a> Requirement<'a> {
             None => {}
         }
         if stated.is_empty() && !this.lacks_nominal {
-            stated.extend(this.limits_in_words());
+            let in_words = this.limits_in_words(options).map_err(|cause| item.error(cause))?;
+            this.unit = this.unit.or(in_words.and_then(|it| it.unit));
+            stated.extend(in_words.map(|it| it.limits));
         }
         let limits = stated.into_iter().try_fold(Limits::default(), Limits::agreed);
         let limits = limits.ok_or_else(|| definition.error("it has two tolerances, which disagree"))?;
         this.limits = limits.checked().map_err(|cause| definition.error(cause))?;
         this.untoleranced |= limits.is_open() && !this.lacks_nominal && definition.at("DimensionType").is_some();
         this.untoleranced &= limits.is_open();
+        let names = [&*this.characteristic].into_iter().chain(this.descriptions.iter().copied());
+        this.unit = callout::unit_with_names(this.unit, names, options).map_err(|cause| item.error(cause))?;
         Ok(this)
     }
 
@@ -142,13 +146,17 @@ impl<'a> Requirement<'a> {
     }
 
     /// For an item with no tolerance, those of a description such as `10 ±0.1`.
-    fn limits_in_words(&self) -> Option<Limits> {
-        self.descriptions.iter().find_map(|text| {
-            match callout::read(text, false, &|text| Ok(number::parse(&text.replace(',', ".")))) {
-                Ok(Callout::Stated(it)) if words::one_unit([self.unit, it.unit]).is_ok() => Some(it.limits),
-                _ => None,
+    fn limits_in_words(&self, options: &Options) -> Result<Option<callout::Stated>, String> {
+        for text in &self.descriptions {
+            match callout::read(text, false, &|text| Ok(number::parse(&text.replace(',', "."))), options) {
+                Ok(Callout::Stated(it)) if words::one_unit([self.unit, it.unit]).is_ok() => return Ok(Some(it)),
+                Ok(Callout::Unsure(_, refusal)) if self.quantity != "Attribute" && !options.ignores(text) => {
+                    return Err(format!("{refusal}; {}", or_ignore(text)));
+                }
+                _ => {}
             }
-        })
+        }
+        Ok(None)
     }
 
     fn fit_limits(&self, fit: Element<'a>) -> Result<Limits, Error> {
@@ -174,12 +182,14 @@ impl<'a> Requirement<'a> {
     /// A value's unit. Nothing is converted, so it must be that of the requirement.
     pub fn unit_of(&self, value: Element<'a>) -> Result<Option<&'a str>, Error> {
         match (value.unit(self.quantity), self.unit) {
-            (Some(own), Some(other)) if own != other => Err(value.error(format_args!(
-                "{} has values in both {} and {}",
-                quoted(&self.characteristic),
-                quoted(own),
-                quoted(other)
-            ))),
+            (Some(own), Some(other)) if words::one_unit([Some(own), Some(other)]).is_err() => {
+                Err(value.error(format_args!(
+                    "{} has values in both {} and {}",
+                    quoted(&self.characteristic),
+                    quoted(own),
+                    quoted(other)
+                )))
+            }
             (own, other) => Ok(own.or(other)),
         }
     }

@@ -6,7 +6,7 @@ use super::fields::{Field, Heading};
 use super::row::Row;
 use crate::kept::{self, Kept, Usual};
 use crate::report::{or_ignore, quoted};
-use crate::{Error, Options, words};
+use crate::{Error, Options, mentions, words};
 
 /// Each usual name, the field that `--column` makes of it, and its headings as [`Heading`] leaves them. Those after a `>`
 /// get the name only if none before it is there.
@@ -23,6 +23,9 @@ const USUAL: [(&str, Field, &str); 7] = [
 const ABOUT_VALUES: &str = "shift program programname routine plant site customer supplier suppliercode po \
     purchaseorder method inspectionmethod project department station material materialspec";
 
+/// The columns whose names may state a field.
+const NAMES: [Field; 4] = [Field::Description, Field::Detail, Field::Piece, Field::Other];
+
 /// The usual name that `--column` calls so, and what its column then is.
 pub(crate) fn given_as(name: &str) -> Option<(&'static str, Field)> {
     USUAL.iter().find(|it| it.0 == name.replace('-', "_")).map(|it| (it.0, it.1))
@@ -35,6 +38,10 @@ pub(super) fn names() -> impl Iterator<Item = String> {
 pub(super) fn usual(heading: &Heading) -> Option<Usual> {
     let rank = |headings: &str, name| headings.split('>').position(|tier| words::listed(tier, name));
     heading.stems().find_map(|name| USUAL.iter().find_map(|it| Some((it.0, 1 + rank(it.2, name)?))))
+}
+
+pub(crate) fn usual_of(heading: &str) -> Option<Usual> {
+    usual(&Heading::of(heading))
 }
 
 /// Whether the text of a column or label is kept, and under which usual name.
@@ -84,7 +91,7 @@ impl Belonging {
     }
 
     /// Takes the next row, with its serial number and its part number.
-    pub fn next(&mut self, row: &Row, part: [Option<&str>; 2]) -> Result<Vec<Kept>, Error> {
+    pub fn next(&mut self, row: &Row, part: [Option<&str>; 2], options: &Options) -> Result<Vec<Kept>, Error> {
         let mut all =
             Vec::from_iter(part[1].map(|number| Kept::new("Part Number", Some((kept::PART_NUMBER, 0)), number)));
         let (pieces, others): (Vec<_>, Vec<_>) = cells(row).partition(|(field, _)| *field == Field::Piece);
@@ -97,8 +104,18 @@ impl Belonging {
             all.extend(known.iter().cloned());
         }
         all.extend(others.into_iter().map(|(_, kept)| kept).chain(row.labels.kept().cloned()));
+        let lots = row.headings.kept.iter().filter(|it| matches!(it.2, Some((kept::LOT, _))));
+        all.extend(lots.map(|it| Kept::new("", it.2, "")));
+        all.extend(row.all(Field::Remark).flat_map(|(_, text)| mentions::in_remark(text, options)));
+        for (at, text) in NAMES.into_iter().flat_map(|field| row.all(field)) {
+            all.extend(mentions::in_name(&row.headings.cells[at], text, options));
+        }
+        let others = [Field::Characteristic, Field::Feature, Field::Sample, Field::Requirement];
+        all.extend(others.into_iter().flat_map(|it| row.all(it)).flat_map(|it| mentions::lots_in(it.1, options)));
+        all.extend(row.labels.in_names().cloned());
         for below in &self.closing {
             match row.labels.kept().find(|above| above.has_the_name_of(below)) {
+                Some(above) if above.is_mentioned || below.is_mentioned => all.push(below.clone()),
                 Some(above) if above.text != below.text && below.usual.is_some() => {
                     let cause = format!("each {} may be for the rows above it or below it", quoted(&below.title));
                     return Err(row.error(format_args!("{cause}; put it above its table; {}", or_ignore(&below.title))));

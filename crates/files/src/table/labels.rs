@@ -1,9 +1,6 @@
 //! The rows outside a table: titles, and labels with values, such as `Serial Number: SN-2`.
 
-use std::sync::LazyLock;
-
 use csv::StringRecord;
-use regex::Regex;
 
 use super::fields::Field::{self, *};
 use super::fields::Heading;
@@ -14,7 +11,7 @@ use crate::kept::{self, Kept};
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
-use crate::{Options, asides, parts, phrases};
+use crate::{Options, asides, mentions, parts, phrases};
 
 /// The fields that a label can give, in the order in which a heading is tried as each.
 const LABELS: [Field; 12] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece, Other];
@@ -41,9 +38,6 @@ const TITLE: &str = "title";
 /// Each patch repeats them, so those past this length are left out.
 const TITLES_MAX_BYTES: usize = 512;
 const MAX_PIECE_LABELS: usize = 100;
-static TITLED_OPERATION: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)\b(op|operation)\.?\s+(?:no\.?|nr\.?|#)?\s*([0-9]\w*)").expect("the pattern is fixed")
-});
 
 /// A label that gives a field.
 #[derive(Clone)]
@@ -72,6 +66,8 @@ pub(super) struct Labels {
     pub pieces: Vec<(String, String)>,
     /// Those in force that are kept as fields, each with whether it has come since the last row of results.
     kept: Vec<(Kept, bool)>,
+    /// What the values of labels state, as `Material: Ti, heat H-9` does, each with its label and the same.
+    in_names: Vec<(String, Kept, bool)>,
     /// The line of the first label that was left empty where an earlier one is in force, and why that refuses the next row.
     pub blank: Option<(usize, String)>,
     /// A time has been given between rows of results.
@@ -185,19 +181,28 @@ impl Labels {
 
     /// At the end of a file, those of [`Labels::kept`] that stand below its last row.
     pub fn closing_kept(&self) -> Vec<Kept> {
-        self.kept.iter().filter(|(_, is_fresh)| *is_fresh).map(|(kept, _)| kept.clone()).collect()
+        let in_names = self.in_names.iter().filter(|it| it.2).map(|it| &it.1);
+        self.kept.iter().filter(|it| it.1).map(|it| &it.0).chain(in_names).cloned().collect()
+    }
+
+    pub fn in_names(&self) -> impl Iterator<Item = &Kept> {
+        self.in_names.iter().map(|it| &it.1)
     }
 
     /// A label ends those of its name that stand above the last row. An empty one gives nothing in their place.
     fn keep(&mut self, kept: Kept) -> Result<(), String> {
-        self.kept.retain(|(other, is_fresh)| !other.has_the_name_of(&kept) || *is_fresh && other.text != kept.text);
+        // Free text may speak of a further lot, so it ends no label of one.
+        let is_further = kept.is_mentioned && kept.usual.is_some_and(|it| kept::RECALLED.contains(&it.0));
+        self.kept.retain(|(other, is_fresh)| {
+            !other.has_the_name_of(&kept) || *is_fresh && other.text != kept.text || is_further && !other.is_mentioned
+        });
         self.kept.extend((!kept.text.is_empty()).then_some((kept, true)));
         if self.kept.len() > MAX_PIECE_LABELS { Err("there are too many labels".into()) } else { Ok(()) }
     }
 
-    /// Whether this is an empty operation or revision, and the one above holds on. If nothing says so, rows below are refused.
+    /// Whether this is an empty operation, lot or the like, and the one above holds on. If nothing says so, rows below are refused.
     fn leaves_in_force(&mut self, line: usize, kept: &Kept, options: &Options) -> bool {
-        let is_in_doubt = kept.text.is_empty() && kept.usual.is_some_and(|it| kept::DEMANDED.contains(&it.0));
+        let is_in_doubt = kept.text.is_empty() && kept.usual.is_some_and(|it| kept::decides(it.0));
         let is_above =
             |(it, is_fresh): &&(Kept, bool)| !is_fresh && it.has_the_name_of(kept) && !words::is_nothing(&it.text);
         let Some((above, _)) = self.kept.iter().find(is_above).filter(|_| is_in_doubt) else { return false };
@@ -236,6 +241,7 @@ impl Labels {
         (self.has_rows, self.is_signing, self.is_approving) = (true, false, false);
         self.values.iter_mut().chain(&mut self.signed).for_each(|label| label.is_fresh = false);
         self.kept.iter_mut().for_each(|(_, is_fresh)| *is_fresh = false);
+        self.in_names.iter_mut().for_each(|(.., is_fresh)| *is_fresh = false);
     }
 
     /// Reads a row as labels and values in turn. A text alone in a table may also name a characteristic.
@@ -291,6 +297,14 @@ impl Labels {
         };
         let kept = usual.map(|usual| Kept::new(label, usual, value.unwrap_or_default()));
         kept.filter(|kept| !self.leaves_in_force(line, kept, options)).map(|kept| self.keep(kept)).transpose()?;
+        if matches!(field, Some(Other | Piece)) && !words::listed(TITLES, &heading.name) {
+            self.in_names.retain(|(name, _, is_fresh)| *is_fresh || *name != heading.name);
+            let stated = mentions::in_name(label, value.unwrap_or_default(), options);
+            self.in_names.extend(stated.into_iter().map(|it| (heading.name.clone(), it, true)));
+            if self.in_names.len() > MAX_PIECE_LABELS {
+                return Err("there are too many labels".into());
+            }
+        }
         let is_approving = words::split(label).iter().any(|word| APPROVING.iter().any(|it| word.starts_with(it)));
         let follows_an_approval = std::mem::replace(&mut self.is_approving, is_approving);
         let is_bare = field == Some(At) && is_a_bare_time(&heading, options);
@@ -311,7 +325,7 @@ impl Labels {
         match field {
             Some(Ignored) => {}
             Some(Other) if options.ignores(value) => {}
-            Some(Other) if words::listed(TITLES, &heading.name) => self.title(line, value, Text::Title, false)?,
+            Some(Other) if words::listed(TITLES, &heading.name) => self.heading_of_rows(line, value, false, options)?,
             Some(Other) if words::listed(DESIGNS, &heading.name) => self.title(line, value, Text::Name, true)?,
             Some(Other) => heading.check_harmless(label, value)?,
             Some(field @ (Verdict | Conforms | Failed)) => {
@@ -322,6 +336,7 @@ impl Labels {
                 if !options.ignores(value) {
                     asides::check_general_remark(value)?;
                 }
+                mentions::in_remark(value, options).into_iter().try_for_each(|it| self.keep(it))?;
                 self.remarks.push((line, Text::Remark, value.to_owned()));
             }
             Some(Piece) if self.pieces.len() > MAX_PIECE_LABELS => return Err("there are too many labels".into()),
@@ -404,7 +419,7 @@ impl Labels {
         self.signed.extend(signed);
     }
 
-    /// A title such as `Operation 20` or `Final inspection, op 20` states that operation, as a label does.
+    /// A title such as `Operation 20` or `Final inspection, lot 7` states that field, as a label does.
     fn heading_of_rows(
         &mut self,
         line: usize,
@@ -412,9 +427,7 @@ impl Labels {
         may_be_a_name: bool,
         options: &Options,
     ) -> Result<(), String> {
-        for (_, [label, number]) in TITLED_OPERATION.captures_iter(text).map(|found| found.extract()) {
-            self.set(line, label, Some(number), options)?;
-        }
+        mentions::in_remark(text, options).into_iter().try_for_each(|it| self.keep(it))?;
         self.title(line, text, Text::Title, may_be_a_name)
     }
 

@@ -40,6 +40,13 @@ pub(super) struct Required {
     pub is_zone: bool,
 }
 
+impl Required {
+    fn add_unit(&mut self, row: &Row, unit: Option<&'static str>) -> Result<(), Error> {
+        self.unit = words::one_unit([self.unit, unit]).map_err(|cause| row.two_units(&cause))?;
+        Ok(())
+    }
+}
+
 /// Which values the limits have to be right for. A doubt that cannot change their verdict refuses nothing.
 #[derive(Clone, Copy)]
 pub(super) enum Judging<'a> {
@@ -74,7 +81,8 @@ impl<'o> Numbers<'o> {
                 if !seen.contains(text) {
                     seen.insert(text.to_owned());
                     let text = if field == Field::ToleranceText { format!("1 {text}") } else { text.to_owned() };
-                    callout::read(&text, field != Field::Description, &see).map_err(|cause| row.error(cause))?;
+                    callout::read(&text, field != Field::Description, &see, options)
+                        .map_err(|cause| row.error(cause))?;
                 }
             }
             has_minus |= row.headings.has(Field::MinusTolerance);
@@ -154,7 +162,7 @@ impl<'o> Numbers<'o> {
         if !row.headings.is_percent(field) && !row.get(field).is_some_and(|text| text.ends_with('%')) {
             return Ok(Some(offset));
         }
-        if row.unit([None; 2])? == Some("%") || number::sign(nominal).is_eq() {
+        if row.unit([None; 2], self.options)? == Some("%") || number::sign(nominal).is_eq() {
             return Err(row.error("this tolerance in percent may be no share of the nominal; write the limits instead"));
         }
         number::percent(offset, nominal).map(Some).map_err(|cause| row.error(cause))
@@ -182,8 +190,10 @@ impl<'o> Numbers<'o> {
 
     fn callout(&self, text: &str, is_requirement: bool) -> Result<Callout, String> {
         Ok(match self.callouts.borrow_mut().entry((text.to_owned(), is_requirement)) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(new) => *new.insert(callout::read(text, is_requirement, &|text| self.marks.read(text))?),
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                new.insert(callout::read(text, is_requirement, &|text| self.marks.read(text), self.options)?).clone()
+            }
         })
     }
 
@@ -227,11 +237,17 @@ impl<'o> Numbers<'o> {
                 {
                     required.limits = required.limits.agreed(it.limits).expect("they agree");
                     required.nominal = required.nominal.or(it.nominal);
-                    required.unit = required.unit.or(it.unit);
+                    required.add_unit(row, it.unit)?;
                     required.is_zone |= it.is_zone;
                     continue;
                 }
-                Some(named) if is_a_name || field == Field::Description || matches!(named, Named::Plain(_)) => named,
+                Some(named)
+                    if is_a_name
+                        || field == Field::Description
+                        || matches!(named, Named::Plain(_) | Named::Unsure(..)) =>
+                {
+                    named
+                }
                 // A result's remark is recorded and flagged, and a plan's is not.
                 Some(named)
                     if field == Field::Remark && matches!(judging, Judging::AnyValue) && !required.limits.is_open() =>
@@ -246,7 +262,7 @@ impl<'o> Numbers<'o> {
                 Judging::These(values) => values.iter().any(|&value| named.may_fail(value, required.limits)),
             };
             if matters {
-                return Err(row.error(callout::in_a_name(text)));
+                return Err(row.error(named.refusal(text)));
             }
         }
         Ok(())
@@ -277,7 +293,7 @@ impl<'o> Numbers<'o> {
             || row.stated(Field::Requirement).is_none()
                 && (field != Field::Remark || text.contains(char::is_alphabetic));
         // A plan has no values to show that a whole number, as in `Torque 12`, is about something that is measured.
-        let callout = match (callout, judging) {
+        let callout = match (&callout, judging) {
             (Callout::Doubtful { is_fraction: true }, _) | (Callout::Doubtful { .. }, Judging::These(_)) => {
                 Callout::Unreadable
             }
@@ -286,14 +302,25 @@ impl<'o> Numbers<'o> {
             }
             _ => callout,
         };
+        let of_heading =
+            row.headings.unit_of(field).filter(|_| field == Field::Requirement && !callout::names_a_roughness(text));
         match callout {
             Callout::Stated(stated) => {
                 let disagree =
                     || row.error_in(field, format_args!("{} disagrees with the row's other limits", quoted(text)));
                 required.limits = required.limits.agreed(stated.limits).ok_or_else(disagree)?;
                 required.nominal = required.nominal.or(stated.nominal);
-                required.unit = required.unit.or(stated.unit);
+                required.add_unit(row, stated.unit.or(of_heading))?;
                 required.is_zone |= stated.is_zone;
+            }
+            // The other columns show what the words mean.
+            Callout::Unsure(stated, _) if required.limits.agreed(stated.limits) == Some(required.limits) => {
+                required.nominal = required.nominal.or(stated.nominal);
+                required.add_unit(row, stated.unit.or(of_heading))?;
+                required.is_zone |= stated.is_zone;
+            }
+            Callout::Unsure(_, refusal) if judging.any(|_| true) && !self.options.ignores(text) => {
+                return Err(row.error_in(field, refusal));
             }
             Callout::Reference => required.is_reference |= may_be_a_dimension && required.limits.is_open(),
             _ if is_needed && field == Field::ToleranceText && text.contains(char::is_numeric) => {
@@ -308,7 +335,10 @@ impl<'o> Numbers<'o> {
                     format!("the limits in {} cannot be read; put them in columns Lower and Upper", quoted(text));
                 return Err(row.error_in(field, cause));
             }
-            Callout::Unreadable | Callout::Doubtful { .. } | Callout::Words => {}
+            _ if field == Field::Requirement && !required.limits.is_open() => {
+                required.add_unit(row, callout::unit_of_nominal(text))?;
+            }
+            Callout::Unreadable | Callout::Doubtful { .. } | Callout::Unsure(..) | Callout::Words => {}
         }
         Ok(())
     }

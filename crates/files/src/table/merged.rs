@@ -1,9 +1,10 @@
-//! Empty cells of an operation, a part number or a revision, below a filled one.
+//! Empty cells of an operation, a revision, a heat or the like, below a filled one.
 //!
 //! A spreadsheet saves a merged cell in the first of its rows only. A value that states none of these meets any plan, so
-//! to take such a cell for empty could release a part on a value from another operation.
+//! to take such a cell for empty could release a part on a value from another operation, or keep it
+//! from its heat's recall.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use csv::StringRecord;
 
@@ -20,31 +21,36 @@ struct Above {
 }
 
 pub(super) struct Merged {
-    names: &'static [&'static str],
+    is_watched: fn(&str) -> bool,
+    /// The lots and the like that each serial number has been given, by heading.
+    given: HashSet<(String, String)>,
     /// By heading, since a second page repeats its header.
     above: HashMap<String, Above>,
 }
 
 impl Merged {
     pub fn of_results() -> Self {
-        Self { names: &kept::DEMANDED, above: HashMap::new() }
+        Self { is_watched: kept::decides, given: HashSet::new(), above: HashMap::new() }
     }
 
     /// A plan has one part number and one revision, whichever row gives them.
     pub fn of_a_plan() -> Self {
-        Self { names: &[kept::OPERATION], above: HashMap::new() }
+        Self { is_watched: |name| name == kept::OPERATION, given: HashSet::new(), above: HashMap::new() }
     }
 
-    /// Takes the next row, and returns its cells if any is to be read otherwise. Only a row that `decides` anything is
-    /// refused.
+    /// Takes the next row, and returns its cells if any is to be read otherwise. Only a row that `decides` anything, or
+    /// whose part a recall might miss, is refused.
     pub fn fill(&mut self, row: &Row, decides: bool, options: &Options) -> Result<Option<StringRecord>, Error> {
-        let columns = Vec::from_iter(columns(row).filter(|(_, (name, _))| self.names.contains(name)));
+        let columns = Vec::from_iter(columns(row).filter(|(_, (name, _))| (self.is_watched)(name)));
         let heading = |at: usize| &row.headings.headings[at].name;
         let own = |at: usize| row.cells.get(at).and_then(filled).filter(|text| !words::is_ditto(text));
         self.above.retain(|name, _| columns.iter().any(|&(at, _)| heading(at) == name));
         let serial = if columns.is_empty() { None } else { row.serial(options)? };
         let (serial, mut changes) = (serial.as_deref(), Vec::new());
         for &(at, usual) in &columns {
+            let is_recalled = kept::RECALLED.contains(&usual.0);
+            let piece = || Some((heading(at).clone(), serial.filter(|_| is_recalled)?.to_owned()));
+            self.given.extend(own(at).and_then(|_| piece()));
             match (own(at), self.above.get_mut(heading(at))) {
                 (Some(text), _) if words::is_nothing(text) => drop(self.above.remove(heading(at))),
                 (Some(text), Some(above)) if above.text == text && above.serial.as_deref() == serial => {}
@@ -56,15 +62,26 @@ impl Merged {
                 (None, Some(above)) => {
                     let stated = columns.iter().filter(|it| own(it.0).is_some_and(|text| !words::is_nothing(text)));
                     let is_as_good = |other: Usual| other.0 == usual.0 && other.1 <= usual.1;
-                    let is_stated = stated.map(|it| it.1).chain(labels(row)).any(is_as_good);
+                    let is_stated = match is_recalled {
+                        true => row.labels.kept().any(|it| it.usual == Some(usual) && it.text == above.text),
+                        false => stated.map(|it| it.1).chain(labels(row)).any(is_as_good),
+                    };
+                    let is_empty = row.cells.get(at).and_then(filled).is_none();
                     // One piece has one part number and one revision. With no serial, part numbers name the pieces.
                     let is_of_its_piece = usual.0 != kept::OPERATION
                         && above.serial.as_deref() == serial
                         && (serial.is_some() || !row.headings.has(Field::PartNumber));
                     let is_merged = match options.blank_field(&row.headings.title(at), &above.text) {
                         _ if is_stated => false,
+                        // A recall finds the piece by its other rows.
+                        _ if is_empty
+                            && (is_recalled && is_of_its_piece
+                                || piece().is_some_and(|it| self.given.contains(&it))) =>
+                        {
+                            false
+                        }
                         _ if is_of_its_piece => true,
-                        Err(cause) if decides => return Err(row.error(cause)),
+                        Err(cause) if decides || piece().is_some() => return Err(row.error(cause)),
                         answer => answer.unwrap_or(false),
                     };
                     if is_merged {

@@ -19,7 +19,7 @@ mod verdicts;
 use std::collections::BTreeSet;
 
 use belonging::Belonging;
-pub(crate) use belonging::{given_as, of_label as kept_of_label};
+pub(crate) use belonging::{given_as, of_label as kept_of_label, usual_of};
 pub(crate) use fields::Field;
 pub(crate) use labels::field_of_label;
 use limits::{Judging, Numbers};
@@ -36,8 +36,21 @@ use crate::report::{Warnings, quoted};
 use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
 use crate::{Characteristic, Error, Options, asides, callout, parts, phrases, trouble};
 
+const RESULTS: [Field; 3] = [Field::Value, Field::Verdict, Field::Conforms];
+
+/// The lines with a fail, or with a value outside its limits.
+pub(crate) fn failing(text: &str, options: &Options) -> Result<Vec<usize>, Error> {
+    let table = Table::find(text, options, &RESULTS)?.skimmed();
+    let (numbers, mut lines) = (Numbers::survey(&table, options)?.0, Vec::new());
+    table.each_row(|row| {
+        lines.extend(results::plainly_fails(row, &numbers).then_some(row.line));
+        Ok(())
+    })?;
+    Ok(lines)
+}
+
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
-    let table = Table::find(text, options, &[Field::Value, Field::Verdict, Field::Conforms])?;
+    let table = Table::find(text, options, &RESULTS)?;
     let (numbers, labels) = Numbers::survey(&table, options)?;
     let mut dates = dates::Dates::below(labels.closing_times().map_err(Error::new)?);
     let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
@@ -75,7 +88,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
             "feature",
         )?;
-        let fields = sheet.keep(row.line, belonging.next(row, [serial, number])?)?;
+        let fields = sheet.keep(row.line, belonging.next(row, [serial, number], options)?)?;
         let origin = Origin { line: row.line, serial, number, by, when, fields };
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
@@ -157,7 +170,7 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
         let is_zone =
             names.into_iter().flat_map(|field| row.all(field)).any(|it| callout::names_a_geometric_zone(it.1));
         let below = stated.limits.upper.filter(|&upper| is_zone && number::sign(upper).is_gt()).map(number::negate);
-        let all = belonging.next(row, [None; 2])?;
+        let all = belonging.next(row, [None; 2], options)?;
         revisions.extend(plan::revision_in(&all).map(|it| (row.line, it.clone())));
         let details = belonging::cells(row).filter(|(field, _)| match field {
             Field::Description => row.get(Field::Requirement).is_some(),
@@ -169,7 +182,7 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
             characteristic,
             nominal: stated.nominal,
             limits: Limits { lower: stated.limits.lower.or(below), ..stated.limits },
-            unit: row.unit([stated.unit, None])?.map(str::to_owned),
+            unit: row.unit([stated.unit, None], options)?.map(str::to_owned),
             requirement: row.get(Field::Requirement).or(row.get(Field::Description)).map(str::to_owned),
             required,
         };

@@ -15,7 +15,7 @@ use crate::report::quoted;
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, Options, callout};
+use crate::{Error, Options, asides, callout};
 
 /// A value as a first article form has it: `Ø10.02 mm`, or the range of several, `10.01 - 10.03`.
 static WRITTEN: LazyLock<Regex> = LazyLock::new(|| {
@@ -121,6 +121,16 @@ fn readings<'a>(row: &Row<'a>, numbers: &Numbers) -> Result<Vec<Option<Cell<'a>>
     texts.into_iter().map(read).collect::<Result<_, _>>().map_err(|cause| row.error(cause))
 }
 
+/// It goes by whatever can be read of the row.
+pub(super) fn plainly_fails(row: &Row, numbers: &Numbers) -> bool {
+    let cells = readings(row, numbers).unwrap_or_default();
+    let values = Vec::from_iter(cells.iter().flatten().flat_map(|cell| [cell.value, cell.last]).flatten());
+    let limits = numbers.required(row, Judging::These(&[])).and_then(|it| with_bonus(row, numbers, &it, &[]));
+    limits.is_ok_and(|limits| values.iter().any(|&value| limits.exclude(value)))
+        || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail))
+        || row.cells.iter().any(|cell| asides::is_a_fail(cell.rsplit(':').next().unwrap_or(cell).trim()))
+}
+
 pub(super) fn record(
     row: &Row,
     numbers: &Numbers,
@@ -138,8 +148,8 @@ pub(super) fn record(
     let limits = with_bonus(row, numbers, &required, &values)?;
     let mut verdict = row.verdict()?;
     let written = words::one_unit(cells().map(|cell| cell.unit));
-    let written = written.map_err(|cause| row.error(format_args!("the row has {cause}")))?;
-    let unit = row.unit([written, required.unit])?;
+    let written = written.map_err(|cause| row.two_units(&cause))?;
+    let unit = row.unit([written, required.unit], options)?;
     if !values.is_empty() && cells().any(|cell| cell.unit.is_none()) {
         check_unit_label(row, unit)?;
     }

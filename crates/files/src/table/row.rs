@@ -12,7 +12,7 @@ use super::verdicts;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, Options, asides, number, parts, sheet};
+use crate::{Error, Options, asides, callout, parts, sheet};
 
 const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
@@ -87,11 +87,6 @@ impl<'a> Row<'a> {
                 Err(self
                     .error(format_args!("the row is about {own}, but a label above says {above}; give --ignore LABEL")))
             }
-            (Some(text), _) | (_, Some(text))
-                if field == Field::Part && text.contains("E+") && number::parse(&text.replace(',', ".")).is_some() =>
-            {
-                Err(self.error(format_args!("a spreadsheet has rounded the serial number to {}", quoted(text))))
-            }
             (own, above) => Ok(own.or(above)),
         }
     }
@@ -145,9 +140,16 @@ impl<'a> Row<'a> {
     }
 
     /// The row's unit, on which all that state one must agree. A label is only the default.
-    pub fn unit(&self, others: [Option<&'a str>; 2]) -> Result<Option<&'a str>, Error> {
+    pub fn unit(&self, others: [Option<&'a str>; 2], options: &Options) -> Result<Option<&'a str>, Error> {
         let unit = words::one_unit([self.stated(Field::Unit), self.headings.unit].into_iter().chain(others));
-        Ok(unit.map_err(|cause| self.error(format_args!("the row has {cause}")))?.or(self.labels.get(Field::Unit)))
+        let names = [Field::Characteristic, Field::Description, Field::Requirement, Field::Feature, Field::Detail];
+        let names = names.into_iter().flat_map(|field| self.all(field)).map(|it| it.1);
+        let unit = callout::unit_with_names(unit.map_err(|cause| self.two_units(&cause))?, names, options);
+        Ok(unit.map_err(|cause| self.error(cause))?.or(self.labels.get(Field::Unit)))
+    }
+
+    pub fn two_units(&self, cause: &str) -> Error {
+        self.error(format_args!("the row has {cause}; write its values and its limits in one unit"))
     }
 
     /// What a plan's column `Required` says.

@@ -27,6 +27,7 @@ pub(super) struct Table<'a> {
     needs: &'a [Field],
     /// The offset in `text` just after the first header.
     body_offset: usize,
+    is_skimmed: bool,
 }
 
 /// Each record, with the offset after it.
@@ -81,11 +82,33 @@ impl<'a> Table<'a> {
         });
         let (body_offset, separator) =
             candidates.min_by_key(|found| found.0).ok_or_else(|| no_header(preamble, needs))?;
-        Ok(Self { text, lines: Lines::of(text), separator, options, needs, body_offset })
+        Ok(Self { text, lines: Lines::of(text), separator, options, needs, body_offset, is_skimmed: false })
+    }
+
+    /// From now on, each line below a header is visited as a row, and no error ends that.
+    pub fn skimmed(self) -> Self {
+        Self { is_skimmed: true, ..self }
+    }
+
+    fn skim(&self, mut visit: impl FnMut(&Row) -> Result<(), Error>) -> Labels {
+        let (labels, mut current, mut start) = (Labels::default(), None, 0);
+        for (end, cells) in records(self.text, self.separator) {
+            let raw = self.text[std::mem::replace(&mut start, end)..end].trim_start_matches('\n');
+            let (line, may_be_header) =
+                (self.lines.at(end - raw.len()), end == self.body_offset || !cells.iter().any(is_number));
+            match (may_be_header.then(|| header(&cells, self.options, self.needs)).flatten(), &current) {
+                (None, Some(headings)) => drop(visit(&Row { line, cells: &cells, headings, labels: &labels })),
+                (headings, _) => current = headings,
+            }
+        }
+        labels
     }
 
     /// Visits the rows of each table in the file, and returns what the rows around them say.
     pub fn each_row(&self, mut visit: impl FnMut(&Row) -> Result<(), Error>) -> Result<Labels, Error> {
+        if self.is_skimmed {
+            return Ok(self.skim(visit));
+        }
         let (mut labels, mut current, mut start) = (Labels::default(), None::<Headings>, 0);
         // Why the rows since the last result are wrong, unless they turn out to stand above a header.
         let mut stray: Option<Error> = None;

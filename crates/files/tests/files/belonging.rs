@@ -36,8 +36,9 @@ fn a_column_a_label_above_and_a_label_below_give_the_same_field() {
         ("Customer", "customer"),
     ] {
         let column = format!("Serial,Char,Value,{heading}\nS1,C1,5, K7 \n");
+        let expected = if heading == "Batch" { json!({name: "K7", "batch": "K7"}) } else { json!({name: "K7"}) };
         for file in [column, format!("{heading}: K7\n{TABLE}"), format!("{TABLE}\n{heading}: K7\n")] {
-            assert_eq!(kept(&file, &Options::default()), [json!({name: "K7"})], "{file}");
+            assert_eq!(kept(&file, &Options::default()), std::slice::from_ref(&expected), "{file}");
             assert_eq!(kept(&file, &ignoring(heading, Options::default())), [Value::Null], "{file}");
             assert_eq!(kept(&file.replace("K7", "N/A"), &Options::default()), [Value::Null], "{file}");
         }
@@ -71,7 +72,7 @@ fn two_texts_for_one_name_are_both_kept_unless_a_plan_or_a_recall_goes_by_it() {
     let file = "Machine: M-1\nSerial,Batch,Lot,Drawing Rev,Rev,Machine,Char,Value\nS1,B,L,D,R,M-2,C1,5\n";
     let expected =
         json!({"lot": "L", "batch": "B", "revision": "R", "drawing_rev": "D", "machine": "M-2", "machine_2": "M-1"});
-    assert_eq!(kept(file, &Options::default()), [expected]);
+    assert_eq!(kept(file, &Options::default()), [expected, json!({"machine": "M-1"})]);
     let file = "Operation: 20\nSerial,Op,Char,Value\nS1,60,C1,5\n";
     assert_refused("a", file, &Options::default(), "the operation is both \"60\" and \"20\"");
     let file = "Serial,Heat,Heat No,Char,Value\nS1,H1,H2,C1,5\n";

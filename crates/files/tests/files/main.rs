@@ -1,3 +1,4 @@
+mod accounted;
 mod belonging;
 mod callouts;
 mod columns;
@@ -13,12 +14,14 @@ mod free_text;
 mod json_lines;
 mod merged;
 mod names;
+mod nothing_dropped;
 mod pieces;
 mod qif;
 mod qif_2;
 mod qif_doubts;
 mod readings;
 mod recalls;
+mod refusals;
 mod releases;
 mod remarks;
 mod shop;
@@ -33,6 +36,10 @@ use twinlaw_history::entry::Decimal;
 
 fn alone(_: &str) -> std::io::Result<Vec<u8>> {
     Err(std::io::ErrorKind::NotFound.into())
+}
+
+fn pick<T: Copy>(rng: &mut fastrand::Rng, all: &[T]) -> T {
+    all[rng.usize(..all.len())]
 }
 
 fn for_part(part: &str) -> Options {
