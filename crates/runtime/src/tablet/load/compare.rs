@@ -6,7 +6,7 @@ use super::held::{Held, Standing};
 use super::marks::Marks;
 use super::memory::{Known, Log, Start};
 use super::refusal::{Doubt, Doubts};
-use super::rivals::Rivals;
+use super::rivals::{Restated, Rivals};
 use super::row::{measure, series};
 use super::subjects::{Counts, Subjects, subject};
 use super::twins::Twins;
@@ -100,27 +100,33 @@ impl<'a> Comparison<'a> {
         let bearings = rows.iter().map(|row| self.bearing(row, state)).collect::<Result<Vec<_>>>()?;
         // A row that fails may be a correction of the withdrawn one.
         let is_no_failure = |index: usize| bearings[index] != Bearing::Fails;
+        let is_a_flag = twins.is_a_readers_flag();
         match self.mode {
             Mode::Again => {}
             Mode::Replace => {
-                twins.pair_as_corrected(|_| true, |it| it.standing == Standing::Stands);
+                twins.pair_as_corrected(|_| true, |it| it.standing == Standing::Stands && !is_a_flag(it));
                 twins.pair_as_corrected(|_| true, |it| it.standing == Standing::Withdrawn);
                 twins.pair_but_for_time(|_| true, |it| it.standing == Standing::Withdrawn);
                 twins.pair_with_withdrawn(is_no_failure);
                 let characteristics = rows.iter().filter_map(|it| it.row.characteristic());
                 let empty = share.empty_rows.iter().map(|it| &*it.characteristic);
+                let mut logs = self.logs_repeated(&rows, &twins, held);
                 for characteristic in HashSet::from_iter(characteristics.chain(empty)) {
                     for held in rivals.of(characteristic).iter().filter(|it| it.standing == Standing::Stands) {
                         found.fitting.entry(held.log).or_insert_with(|| held.origin());
+                        logs.insert(held.log);
                     }
                 }
+                twins.pair_flags(&logs, true);
             }
             Mode::Plain | Mode::OnlyNew => {
-                twins.pair(|_| true, |_| true);
-                twins.pair_but_for_time(|_| true, |_| true);
+                twins.pair(|_| true, |it| !is_a_flag(it));
+                twins.pair_but_for_time(|_| true, |it| !is_a_flag(it));
                 twins.pair_with_withdrawn(is_no_failure);
+                twins.pair_flags(&self.logs_repeated(&rows, &twins, held), false);
             }
         }
+        let unpaired = Restated::new(twins.single().filter(|it| self.mode == Mode::OnlyNew && !is_superseded(it)));
         let samples = renumber(&rows, &twins, held);
         let mut marks = Marks::new(&share.patches, held, self.file.outline.text.is_none(), self.mode == Mode::Again);
         for (index, row) in rows.iter().enumerate() {
@@ -130,7 +136,12 @@ impl<'a> Comparison<'a> {
             let twin = twins.of(index);
             let doubt = match skipped[index] {
                 false if twin.is_none() && needs_what_went(row) => Some(Doubt::LetGo),
+                false if twin.is_none() && self.mode == Mode::OnlyNew => {
+                    let log = self.known.text.filter(|start| row.line <= start.last_line).map(|it| it.loaded.log);
+                    unpaired.by(row, log).map(|held| Doubt::Restates(held.origin()))
+                }
                 _ if self.mode != Mode::Plain => None,
+                true if twin.is_some_and(|it| it.standing == Standing::Replaced) => Some(Doubt::Replaced),
                 true if bearing == Bearing::Harmless || self.is_surely_old(row, twin) => None,
                 true => Some(Doubt::WrittenSince),
                 false => rivals.clash(row).map(|(clash, held)| Doubt::Clash(clash, held.origin())),
@@ -172,6 +183,19 @@ impl<'a> Comparison<'a> {
             found.lacking.entry(held.log).or_default().push((part.to_owned(), held.targets()));
         }
         Ok(())
+    }
+
+    /// The logs that the file may be a version of, for one part: those whose text or values it repeats. A log with no value
+    /// for the part can show neither, so it is one if the file has none either, or is said to have only grown.
+    fn logs_repeated(&self, rows: &[FileRow<'_>], twins: &Twins<'_, '_>, held: &[Held<'_>]) -> HashSet<Option<Log>> {
+        let is_a_value = |it: &&Held<'_>| it.row.characteristic().is_some();
+        let repeated = (0..rows.len()).filter_map(|index| twins.of(index)).filter(is_a_value).map(|it| it.log);
+        let mut logs = HashSet::from_iter(repeated.chain(self.known.text.map(|start| Some(start.loaded.log))));
+        if self.mode != Mode::Replace || rows.iter().all(|it| it.row.characteristic().is_none()) {
+            let with_values = HashSet::from_iter(held.iter().filter(is_a_value).map(|it| it.log));
+            logs.extend(held.iter().map(|it| it.log).filter(|log| !with_values.contains(log)));
+        }
+        logs
     }
 
     /// The worst of its patches'.

@@ -47,13 +47,13 @@ impl<'t> Marks<'t> {
         let distances = row.row.patches().map(|(draft, _)| (*draft, place(draft) - place(&row.row.head.0)));
         let distances = Vec::from_iter(distances);
         // Outside JSON Lines, the author may be only whoever loads the file.
-        let (by, source, _) = row.row.details(self.has_own_sources);
+        let (by, source, fields) = row.row.details(self.has_own_sources);
         let sample = if row.number.is_some() { row.series() } else { row.row.sample() };
         let texts = [by.filter(|_| self.has_own_sources), source, sample].map(|it| it.map(str::to_owned).to_cbor());
         let layout = Vec::from_iter(distances.iter().flat_map(|(_, distance)| distance.to_be_bytes()));
         let mut head = row.row.head.1.clone();
         let of_fields =
-            head.fields.iter().map(|(field, text)| number("row field", &[field.as_bytes(), &[0xff], text.as_bytes()]));
+            fields.iter().map(|(field, text)| number("row field", &[field.as_bytes(), &[0xff], text.as_bytes()]));
         let of_fields: u64 = of_fields.map(|number| number % (MAX_ROW_MARK / 4 / MAX_FIELDS as u64)).sum();
         let (value, said) = match &mut head.body {
             Body::Measure(lone) if row.row.further.is_empty() => {

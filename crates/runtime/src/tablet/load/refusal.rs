@@ -3,13 +3,12 @@
 use super::rivals::Clash;
 use crate::{Code, Error};
 use std::collections::BTreeSet;
-use twinlaw_files::Outline;
-
-/// The most failing rows that a refusal names.
-const NAMED_ROWS_MAX: usize = 20;
+use twinlaw_files::{Outline, name_failing_rows};
 
 const OPTIONS: &str = "Give --only-new to save only the rows that are not recorded yet, --again if every row was measured \
     again, or --replace if this file corrects the earlier one";
+const IF_RESTATED: &str = "Give --replace if this file corrects the earlier one, also if it has new rows too, or --again if \
+    every row was measured again";
 const IF_REWORKED: &str = "If it was measured after the rework, date it or give --again";
 /// `--again` for the whole file would bring its old values back, also those that were withdrawn.
 const IF_REWORKED_AMONG_OLD: &str = "If it was measured after the rework, date it, or first load its row as a file of its \
@@ -20,6 +19,10 @@ pub(super) enum Doubt {
     WrittenSince,
     Clash(Clash, String),
     Empty(String),
+    /// It equals no recorded row, and yet may be one.
+    Restates(String),
+    /// A corrected file has withdrawn it.
+    Replaced,
     LetGo,
     Early,
 }
@@ -41,6 +44,13 @@ impl Doubt {
                 format!("{}, and this row repeats it within 27 hours", recorded(origin))
             }
             Doubt::Clash(Clash::Equal, origin) => format!("an equal patch for {of} is already recorded, from {origin}"),
+            Doubt::Clash(Clash::Redated, origin) => {
+                format!("{}, and this row's time is written the same but read otherwise", recorded(origin))
+            }
+            Doubt::Restates(origin) => {
+                format!("{}, and this row may be that one with another time, field or limit", recorded(origin))
+            }
+            Doubt::Replaced => format!("this row for {of} was recorded, and a corrected file has replaced it since"),
             Doubt::Empty(origin) => format!("{}, and this row is empty", recorded(origin)),
             Doubt::LetGo => format!(
                 "this row for {of} may be recorded already, and this tablet has let go of that part to stay within its disk \
@@ -58,6 +68,8 @@ pub(super) struct Doubts {
     first: Option<(usize, String)>,
     /// The first value that only a date or `--again` lets answer its rework.
     early: Option<(usize, String)>,
+    /// `--only-new` is no way on.
+    is_restated: bool,
     rows: usize,
     recorded_rows: usize,
     failing: BTreeSet<usize>,
@@ -72,6 +84,7 @@ impl Doubts {
     }
 
     pub fn add(&mut self, line: usize, part: &str, characteristic: Option<&str>, doubt: Doubt) {
+        self.is_restated |= matches!(doubt, Doubt::Restates(_));
         let first = if matches!(doubt, Doubt::Early) { &mut self.early } else { &mut self.first };
         if first.as_ref().is_none_or(|(first, _)| line < *first) {
             *first = Some((line, doubt.describe(part, characteristic)));
@@ -86,6 +99,7 @@ impl Doubts {
             (None, Some(early)) => {
                 (located(early), if *recorded_rows > 0 { IF_REWORKED_AMONG_OLD } else { IF_REWORKED })
             }
+            (Some(first), _) if self.is_restated => (located(first), IF_RESTATED),
             (Some(first), None) => (located(first), OPTIONS),
             (Some(first), Some(early)) => (format!("{}; also, {}", located(first), located(early)), OPTIONS),
         };
@@ -93,12 +107,7 @@ impl Doubts {
     }
 
     pub fn refusal(&self, file: &Outline, cause: &str, fix: &str) -> Error {
-        let named = Vec::from_iter(self.failing.iter().take(NAMED_ROWS_MAX).map(|line| file.name_line(*line)));
-        let failing = match self.failing.len() - named.len() {
-            _ if named.is_empty() => String::new(),
-            0 => format!(", although these rows fail: {}", named.join(", ")),
-            rest => format!(", although these rows fail: {} and {rest} more", named.join(", ")),
-        };
-        Error::new(Code::MayBeRecorded, format!("{cause}. The file is refused and nothing changed{failing}. {fix}"))
+        let failing = name_failing_rows(self.failing.iter().map(|line| file.name_line(*line)));
+        Error::new(Code::MayBeRecorded, format!("{failing}{cause}. The file is refused and nothing changed. {fix}"))
     }
 }

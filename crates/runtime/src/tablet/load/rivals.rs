@@ -2,9 +2,11 @@
 
 use super::file::FileRow;
 use super::held::{Held, Value, file_of};
+use super::memory::Log;
 use super::row::measure;
 use super::twins::When;
 use foldhash::HashMap;
+use twinlaw_files::Clock;
 use twinlaw_history::entry::{Decimal, Verdict};
 
 /// Time zones are up to 26 hours apart, and a time may have been rounded too.
@@ -16,6 +18,8 @@ pub(super) enum Clash {
     Undated,
     NotLater,
     Repeats,
+    /// Its time is written as a recorded one's is, and is read otherwise.
+    Redated,
     /// It is no measurement, and an equal patch is recorded.
     Equal,
 }
@@ -62,6 +66,10 @@ fn signs_sought((value, verdict): Value) -> Vec<Sign> {
     rounded.chain(own).chain(verdict.map(Sign::VerdictOfAValue)).collect()
 }
 
+fn signs_of_row(row: &FileRow<'_>) -> impl Iterator<Item = Sign> {
+    row.row.patches().filter_map(|(_, patch)| measure(patch)).flat_map(|it| signs_sought((it.value, it.verdict)))
+}
+
 /// The names under which an earlier release may have recorded a characteristic, as `LOC1` for `LOC1.X` or `LOC1#7`.
 pub(super) fn wider_names(name: &str) -> impl Iterator<Item = &str> {
     let narrows = |rest: &str| rest.starts_with('#') || rest[1..].starts_with(char::is_alphabetic);
@@ -75,6 +83,8 @@ struct Results<'t, 'a> {
     latest: &'t Held<'a>,
     /// None is from JSON Lines.
     are_all_converted: bool,
+    /// By the texts of their times.
+    written: HashMap<&'a str, &'t Held<'a>>,
     /// The latest result with each sign. It is filled when a later row comes.
     signs: Option<HashMap<Sign, &'t Held<'a>>>,
 }
@@ -111,7 +121,8 @@ impl<'t, 'a> Rivals<'t, 'a> {
             let mut all = Vec::from_iter(named(characteristic).chain(wider));
             all.sort_by_key(|it| it.at());
             let are_all_converted = all.iter().all(|it| file_of(&it.row.head.1).is_some());
-            Some(Results { latest: all.last()?, are_all_converted, all, signs: None })
+            let written = all.iter().filter_map(|&it| Some((it.row.time_text()?, it))).collect();
+            Some(Results { written, latest: all.last()?, are_all_converted, all, signs: None })
         };
         self.results.entry(characteristic).or_insert_with(find).as_mut()
     }
@@ -122,7 +133,7 @@ impl<'t, 'a> Rivals<'t, 'a> {
             let mut whens = [row.date.map_or(When::Any, When::At)].into_iter().chain(text);
             return whens.find_map(|when| self.others.get(&(&*row.content, when))).map(|&held| (Clash::Equal, held));
         };
-        let Results { all, latest, signs, are_all_converted } = self.results(characteristic)?;
+        let Results { all, latest, signs, are_all_converted, written } = self.results(characteristic)?;
         match row.date {
             // "Just now" is later than a machine's file, but it may be the same "now" as that of other JSON Lines.
             None if !(row.is_of_now && *are_all_converted) => return Some((Clash::Undated, latest)),
@@ -136,9 +147,58 @@ impl<'t, 'a> Rivals<'t, 'a> {
             };
             all.iter().flat_map(signs).collect()
         });
-        let values = row.row.patches().filter_map(|(_, patch)| measure(patch)).map(|it| (it.value, it.verdict));
-        let mut repeated = values.flat_map(signs_sought).filter_map(|sign| signs.get(&sign).copied());
+        let mut repeated = signs_of_row(row).filter_map(|sign| signs.get(&sign).copied());
         let Some(date) = row.date else { return repeated.next().map(|held| (Clash::Undated, held)) };
-        repeated.find(|held| date.unix_ms() - held.at().unix_ms() <= SAME_TIME_MS).map(|held| (Clash::Repeats, held))
+        let repeated = repeated.find(|held| date.unix_ms() - held.at().unix_ms() <= SAME_TIME_MS);
+        let redated = || Some((Clash::Redated, *written.get(row.row.time_text()?)?));
+        repeated.map(|held| (Clash::Repeats, held)).or_else(redated)
+    }
+}
+
+/// What shows two rows with one value to be of one measurement.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Occasion<'a> {
+    Second(i64),
+    /// A spreadsheet cuts the seconds, or rounds them.
+    Minute(i64),
+    Written(&'a str),
+    /// The row lies in the text that this log was loaded from.
+    Text(Log),
+}
+
+/// The recorded values that no row equals. A row may still be one of them, with other fields, limits or digits.
+pub(super) struct Restated<'t, 'a>(HashMap<(&'a str, Occasion<'a>, Sign), &'t Held<'a>>);
+
+impl<'t, 'a> Restated<'t, 'a> {
+    pub fn new(held: impl Iterator<Item = &'t Held<'a>>) -> Self {
+        let mut all = HashMap::default();
+        for held in held.filter(|it| !it.is_of_an_earlier_reader()) {
+            let Some(characteristic) = held.row.characteristic() else { continue };
+            let second = held.at().unix_ms().div_euclid(1000);
+            let minutes = [second, second + 30].map(|it| Occasion::Minute(it.div_euclid(60)));
+            let others = [
+                Some(Occasion::Second(second)),
+                held.row.time_text().map(Occasion::Written),
+                held.log.map(Occasion::Text),
+            ];
+            let signs = signs_of_held(held.values[0], false);
+            for occasion in others.into_iter().flatten().chain(minutes) {
+                all.extend(signs.iter().map(|&sign| ((characteristic, occasion, sign), held)));
+            }
+        }
+        Restated(all)
+    }
+
+    /// `log` is that of the loaded text that the row lies in.
+    pub fn by(&self, row: &FileRow<'a>, log: Option<Log>) -> Option<&'t Held<'a>> {
+        let (characteristic, mut occasions) = (row.row.characteristic()?, Vec::from_iter(log.map(Occasion::Text)));
+        if let Some(date) = row.date.filter(|_| row.clock != Clock::None) {
+            let second = date.unix_ms().div_euclid(1000);
+            occasions.extend([second, second - second.rem_euclid(60)].map(Occasion::Second));
+            occasions.extend((second % 60 == 0).then_some(Occasion::Minute(second / 60)));
+            occasions.extend(row.row.time_text().map(Occasion::Written));
+        }
+        signs_of_row(row)
+            .find_map(|sign| occasions.iter().find_map(|&it| self.0.get(&(characteristic, it, sign)).copied()))
     }
 }

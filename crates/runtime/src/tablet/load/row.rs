@@ -1,6 +1,6 @@
 //! A row is what a load saves or leaves out whole: a measurement with its further values, or one patch of another kind.
 
-use twinlaw_files::Source;
+use twinlaw_files::{Source, is_an_echo};
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::entry::{Body, Decimal, Measure, Patch, Tie, Time};
 
@@ -98,8 +98,10 @@ impl<'a, T> Row<'a, T> {
     /// Its author and its fields. JSON Lines state their own `source` too, where a converted file has only its name.
     pub fn details(&self, has_own_source: bool) -> Details<'a> {
         let Patch { by, source, fields, .. } = self.head.1;
-        (by, source.filter(|_| has_own_source), fields.as_bytes().to_vec())
+        // Earlier releases wrote no such echo, and it makes no other row.
+        let stated = fields.iter().filter(|field| !is_an_echo(*field, fields.iter()));
+        (by, source.filter(|_| has_own_source), stated.collect())
     }
 }
 
-pub(super) type Details<'a> = (Option<&'a str>, Option<&'a str>, Vec<u8>);
+pub(super) type Details<'a> = (Option<&'a str>, Option<&'a str>, Vec<(&'a str, &'a str)>);

@@ -2,19 +2,32 @@
 
 use super::file::FileRow;
 use super::held::{Held, Standing};
+use super::memory::Log;
 use super::rivals::wider_names;
 use super::row::{Details, measure, series};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::Hash;
-use twinlaw_history::entry::{Decimal, Time};
+use twinlaw_files::{Clock, Source};
+use twinlaw_history::entry::{Body, Decimal, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum When<'a> {
     At(Time),
     /// As the file wrote it. A recorded row does not say whether its date is its own, so it has this form too.
     Text(Option<&'a str>),
+    /// Any time on this line of its file.
+    OnLine(usize),
     Any,
+}
+
+/// What twins have in common beside their content.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Likeness {
+    Exact,
+    Corrected,
+    AtItsTime,
+    OnItsLine,
 }
 
 pub(super) struct Twins<'t, 'a> {
@@ -43,16 +56,36 @@ impl<'t, 'a> Twins<'t, 'a> {
 
     /// Pairs those of the chosen rows that are still single.
     pub fn pair(&mut self, is_chosen: impl Fn(&FileRow<'a>) -> bool, may_be_twin: impl Fn(&Held<'a>) -> bool) {
-        self.pair_by(false, is_chosen, may_be_twin);
+        self.pair_by(Likeness::Exact, is_chosen, may_be_twin);
     }
 
-    /// The same for a file that replaces the recorded one.
+    /// The same for a file that replaces the recorded one. A patch that is no value may differ in its time and its details.
     pub fn pair_as_corrected(
         &mut self,
         is_chosen: impl Fn(&FileRow<'a>) -> bool,
         may_be_twin: impl Fn(&Held<'a>) -> bool,
     ) {
-        self.pair_by(true, is_chosen, may_be_twin);
+        self.pair_by(Likeness::Corrected, is_chosen, may_be_twin);
+    }
+
+    /// Whether it is a flag that a reader has worded. The flags of two inspections are then often equal.
+    pub fn is_a_readers_flag(&self) -> impl Fn(&Held<'_>) -> bool + Copy + use<> {
+        let is_converted = !self.has_own_sources;
+        move |held| is_converted && matches!(held.row.head.1.body, Body::Flag(_))
+    }
+
+    /// Pairs such flags by a time of day, or else only with those of the `logs` that the file is a version of.
+    pub fn pair_flags(&mut self, logs: &HashSet<Option<Log>>, is_replacing: bool) {
+        let is_a_flag = self.is_a_readers_flag();
+        self.pair(|row| row.clock != Clock::None, is_a_flag);
+        let is_its_own = |held: &Held<'a>| is_a_flag(held) && logs.contains(&held.log);
+        self.pair(|_| true, is_its_own);
+        self.pair_but_for_time(|_| true, is_its_own);
+        if is_replacing {
+            [Likeness::AtItsTime, Likeness::OnItsLine]
+                .into_iter()
+                .for_each(|it| self.pair_by(it, |_| true, is_its_own));
+        }
     }
 
     /// Pairs the chosen rows with those to which an earlier release gave a later time, such as that of the load.
@@ -114,7 +147,7 @@ impl<'t, 'a> Twins<'t, 'a> {
     /// A sample that is only a row's place among its repeats changes when rows move, so it decides only among equal rows.
     fn pair_by(
         &mut self,
-        is_replacing: bool,
+        likeness: Likeness,
         is_chosen: impl Fn(&FileRow<'a>) -> bool,
         may_be_twin: impl Fn(&Held<'a>) -> bool,
     ) {
@@ -127,10 +160,12 @@ impl<'t, 'a> Twins<'t, 'a> {
                 return;
             }
             let mut free = HashMap::<_, VecDeque<_>>::default();
-            for (index, held) in self.held.iter().enumerate().filter(|(at, it)| !self.is_taken[*at] && may_be_twin(it))
-            {
+            let held = self.held.iter().enumerate().filter(|(at, it)| !self.is_taken[*at] && may_be_twin(it));
+            let mut held = Vec::from_iter(held);
+            held.sort_by_key(|(_, it)| it.standing == Standing::Replaced);
+            for (index, held) in held {
                 let sample = if ignores_number { series(held.row.sample()).0 } else { held.row.sample() };
-                let (whens, details) = self.forms(held, is_replacing);
+                let (whens, details) = self.forms(held, likeness);
                 for when in whens {
                     free.entry((&*held.content, sample, when, details.clone())).or_default().push_back(index);
                 }
@@ -141,7 +176,12 @@ impl<'t, 'a> Twins<'t, 'a> {
             for (index, row) in rows {
                 let sample = if ignores_number { row.series() } else { row.row.sample() };
                 let when = row.date.map_or(When::Text(row.row.time_text()), When::At);
-                let forms = [(when, Some(row.row.details(self.has_own_sources))), (when, None), (When::Any, None)];
+                let forms = [
+                    (when, Some(row.row.details(self.has_own_sources))),
+                    (when, None),
+                    (When::Any, None),
+                    (When::OnLine(row.line), None),
+                ];
                 self.of_row[index] = forms.into_iter().find_map(|(when, details)| {
                     let equal = free.get_mut(&(&*row.content, sample, when, details))?;
                     std::iter::from_fn(|| equal.pop_front()).find(|twin| !self.is_taken[*twin])
@@ -152,17 +192,21 @@ impl<'t, 'a> Twins<'t, 'a> {
     }
 
     /// The times that a row may have to be its twin, and the details unless any will do.
-    fn forms(&self, held: &Held<'a>, is_replacing: bool) -> ([When<'a>; 2], Option<Details<'a>>) {
+    fn forms(&self, held: &Held<'a>, likeness: Likeness) -> ([When<'a>; 2], Option<Details<'a>>) {
         let stands = held.standing == Standing::Stands;
-        // Only a value can be withdrawn, so a flag with a corrected date would stand beside the old one.
-        if is_replacing && held.row.characteristic().is_none() && !self.has_own_sources {
-            return ([When::Any; 2], None);
+        let (is_replacing, times) =
+            (likeness == Likeness::Corrected, [When::At(held.at()), When::Text(held.row.time_text())]);
+        // Only a value can be withdrawn, so another patch with a corrected date would stand beside the old one.
+        match (likeness, held.row.head.1.source.and_then(Source::parse)) {
+            (Likeness::OnItsLine, Some(source)) => return ([When::OnLine(source.line); 2], None),
+            (Likeness::AtItsTime | Likeness::OnItsLine, _) => return (times, None),
+            _ if is_replacing && held.row.characteristic().is_none() && !self.has_own_sources => {
+                return ([When::Any; 2], None);
+            }
+            _ => {}
         }
         // Earlier releases dropped a file's fields. That makes no new row, unless the new one is to replace the old.
         let has_details = !held.is_of_an_earlier_reader() || (is_replacing && stands);
-        (
-            [When::At(held.at()), When::Text(held.row.time_text())],
-            has_details.then(|| held.row.details(self.has_own_sources)),
-        )
+        (times, has_details.then(|| held.row.details(self.has_own_sources)))
     }
 }

@@ -7,6 +7,7 @@ mod other_files;
 mod other_tablets;
 mod random;
 mod replacing;
+mod restated;
 
 use crate::site::*;
 use serde_json::{Value, json};

@@ -1,0 +1,69 @@
+//! A row is left out only if it is surely an old one, and is saved only if it is surely new.
+
+use super::*;
+
+#[test]
+fn an_option_does_not_take_a_flag_for_that_of_another_inspection() {
+    for mode in [Mode::Replace, Mode::OnlyNew] {
+        let shop = Shop::with_plans(&["P"]);
+        let sheet = |name, result| text(VALUES, &format!("P,{name},10.01;Overall Result:,{result}"));
+        shop.load("first.csv", &sheet("C1", "FAIL"));
+        shop.dispose("P", "use-as-is");
+        shop.load("final.csv", &sheet("C2", "PASS"));
+        for saved in [1, 0] {
+            assert_eq!(shop.load_with("final.csv", &sheet("C2", "FAIL"), mode), saved, "{mode:?}");
+            assert_eq!(shop.open_findings("P"), 1);
+        }
+    }
+}
+
+#[test]
+fn a_corrected_log_keeps_the_flag_of_a_new_unreadable_row() {
+    let shop = Shop::with_plans(&["P"]);
+    shop.load("a.csv", &text(TIMED_VALUES, "P,C1,ERR,2026-03-02 08:00;P,C1,10.01,2026-03-09 08:00"));
+    shop.dispose("P", "no-defect");
+    let corrected = text(TIMED_VALUES, "P,C1,10.02,2026-03-02 08:00;P,C1,ERR,2026-03-09 08:00");
+    shop.load_with("a.csv", &corrected, Mode::Replace);
+    assert_eq!(shop.open_findings("P"), 1);
+}
+
+#[test]
+fn a_file_that_is_read_in_another_order_of_dates_needs_replace() {
+    for time in ["03/04/2026 08:00:00", "03/04/2026"] {
+        let (mut shop, sheet) = (Shop::with_plans(&["P"]), text(TIMED_VALUES, &format!("P,C1,10.01,{time}")));
+        shop.options.date_order = "month-first".parse().ok();
+        shop.load("a.csv", &sheet);
+        shop.options.date_order = "day-first".parse().ok();
+        [Mode::Plain, Mode::OnlyNew]
+            .into_iter()
+            .for_each(|mode| shop.refuses_with("a.csv", &sheet, mode, &["--replace"]));
+        shop.load_with("a.csv", &sheet, Mode::Replace);
+        assert_eq!(shop.counting("P", "C1").0, 1);
+    }
+}
+
+#[test]
+fn only_new_does_not_double_a_row_that_has_gained_a_field_or_lost_its_seconds() {
+    let new = "P,C1,10.02,2026-03-09 08:00:00";
+    for (head, rows) in [
+        ("", format!("P,C1,10.01,2026-03-02 08:00:47;{new};;Lot:,7")),
+        ("Shift:,B\n", format!("P,C1,10.01,2026-03-02 08:00:47;{new}")),
+        ("", format!("P,C1,10.01,2026-03-02 08:00;{new}")),
+    ] {
+        let (shop, grown) = (Shop::with_plans(&["P"]), text(&format!("{head}{TIMED_VALUES}"), &rows));
+        shop.load("a.csv", &text(TIMED_VALUES, "P,C1,10.01,2026-03-02 08:00:47"));
+        shop.refuses_with("a.csv", &grown, Mode::OnlyNew, &["may be that one", "Give --replace"]);
+        shop.load_with("a.csv", &grown, Mode::Replace);
+        assert_eq!(shop.counting("P", "C1").0, 2);
+    }
+}
+
+#[test]
+fn a_file_that_was_replaced_is_not_said_to_be_recorded() {
+    let shop = Shop::with_plans(&["P"]);
+    let [first, second] = ["G-7", "G-8"].map(|gauge| format!("Serial,Char,Value,Gauge\nP,C1,10.01,{gauge}\n"));
+    shop.load("a.csv", &first);
+    shop.load_with("a.csv", &second, Mode::Replace);
+    shop.refuses("a.csv", &first, &["has replaced it", "--replace"]);
+    assert_eq!([shop.load_with("a.csv", &first, Mode::Replace), shop.load("a.csv", &first)], [1, 0]);
+}
