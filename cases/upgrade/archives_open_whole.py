@@ -70,7 +70,7 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
     for copy in copies:
         named, export = [*naming([copy]), "--fleet", fleet_id], fleet.root / f"{copy.name}.export"
         yield from succeeds("archive", "verify", *named)
-        yield from succeeds("archive", "export", *named, "held", "--output", export)
+        yield from succeeds("archive", "export", *naming([copy]), "--data", tablet.data, "held", "--output", export)
         replayed = twin.cli("replay", export, "--laws", laws, "--json", check=False).stdout
         if replayed.strip() != bytes(before["reading of held"]).strip():
             yield f"the export from {copy.name} replays otherwise"

@@ -2,7 +2,7 @@
 
 use crate::block::{BlockRef, hash};
 use crate::place::{Watched, name_of};
-use crate::{Blocks, Eras, Error, Manifest, Place, Result};
+use crate::{Error, Manifest, Place, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -86,23 +86,17 @@ impl Archive {
         if self.places.len() - failures.len() < self.copies_min { Err(failures.remove(0)) } else { Ok(failures) }
     }
 
-    /// A whole object.
+    /// A whole object. It fails with [a bad copy](Error::is_bad_copy) only if each place has answered.
     pub(crate) fn get(&self, object: Hash) -> Result<Bytes> {
         self.require_wanted()?;
         let places = self.best_first();
-        places[1..].iter().fold(places[0].get(object), |found, place| found.or_else(|_| place.get(object)))
+        places[1..].iter().fold(places[0].get(object), |found, place| {
+            found.or_else(|first| place.get(object).map_err(|next| if first.is_bad_copy() { next } else { first }))
+        })
     }
 
     pub fn manifest(&self, id: Hash) -> Result<Manifest> {
         Manifest::parse(self.get(id)?)
-    }
-
-    /// The manifest of the era with this number, from 1 to that of `latest`.
-    pub fn earlier(&self, latest: &Manifest, number: u32) -> Result<Manifest> {
-        let blocks = Arc::new(Blocks::new(latest.fleet(), 0, 0));
-        let eras = Eras::new(latest.clone(), blocks.clone());
-        let id = blocks.warm(self, || eras.manifest_of(number))?;
-        self.manifest(id.ok_or_else(|| Error::Format(format!("{latest:?} does not list era {number}")))?)
     }
 
     /// The blocks that could be read, and why another could not. Neighbours in an object take one request.

@@ -1,16 +1,12 @@
 //! Plants' signatures on an era. They are the only reason to trust a manifest.
 
-use crate::{Archive, Error, Manifest, Result};
-use bytes::Bytes;
+use crate::Manifest;
 use std::cmp::{Ordering, Reverse};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, Enrolment, FleetId, Hash, Identity, Role, cbor_struct};
 
 /// A certificate with more is not read, since each costs a check.
 pub const SIGNATURES_MAX: usize = 16;
-const LATEST: &str = "eras/latest";
-/// Eras that come quickly may get no certificate of their own. A search looks past so many.
-const GAP_ERAS: u32 = 8;
 
 /// Names an era, and with it all before it.
 ///
@@ -82,69 +78,20 @@ impl Certificate {
         let attestations = self.attestations.iter().take(SIGNATURES_MAX);
         attestations.filter(move |it| it.is_valid(fleet, self.era)).map(|it| &it.plant)
     }
-}
 
-fn name_of(era: u32) -> String {
-    format!("eras/{era:010}")
-}
-
-impl Archive {
-    /// None also if no plant of this fleet has signed what is there.
-    fn certificate_at(&self, index: usize, name: &str, fleet: FleetId) -> Result<Option<Certificate>> {
-        let found = self.places[index].find(name)?.and_then(|bytes| Certificate::from_cbor(&bytes).ok());
-        Ok(found.filter(|certificate| certificate.signers(fleet).next().is_some()))
+    /// Whether each of its signatures is valid.
+    pub fn is_flawless(&self, fleet: FleetId) -> bool {
+        self.signers(fleet).count() == self.attestations.len()
     }
 
-    fn numbered(&self, index: usize, number: u32, fleet: FleetId) -> Result<Option<Certificate>> {
-        Ok(self.certificate_at(index, &name_of(number), fleet)?.filter(|it| it.era.number == number))
+    /// The same, less the signatures that are not valid.
+    pub fn flawless(&self, fleet: FleetId) -> Certificate {
+        let valid = self.attestations.iter().take(SIGNATURES_MAX).filter(|it| it.is_valid(fleet, self.era));
+        Certificate { era: self.era, attestations: valid.cloned().collect() }
     }
 
-    /// For a place that has lost its copy of a recent one. The stride doubles while there are more, and then halves.
-    fn search(&self, index: usize, fleet: FleetId) -> Result<Option<Certificate>> {
-        let (mut last, mut stride, mut is_past) = (None::<Certificate>, 1_u32, false);
-        while stride > 0 {
-            let from = last.as_ref().map_or(0, |it| it.era.number).saturating_add(stride);
-            let mut tried = (from..from.saturating_add(GAP_ERAS)).map(|number| self.numbered(index, number, fleet));
-            let found = tried.find_map(Result::transpose).transpose()?;
-            is_past |= found.is_none();
-            (last, stride) = (found.or(last), if is_past { stride / 2 } else { stride.saturating_mul(2) });
-        }
-        Ok(last)
-    }
-
-    /// Leaves the certificate of an attested era in each place, for those who have no plant to ask.
-    pub fn publish(&self, certificate: &Certificate, fleet: FleetId) -> Result<()> {
-        let bytes = Bytes::from(certificate.to_cbor());
-        let worth = |it: &Certificate| (it.era, it.signers(fleet).count());
-        let put = |index: usize, name: &str| -> Result<()> {
-            let watched = &self.places[index];
-            if self.certificate_at(index, name, fleet)?.is_some_and(|there| worth(&there) >= worth(certificate)) {
-                return Ok(());
-            }
-            watched.place.put(name, bytes.clone()).map_err(watched.failed(name))
-        };
-        let own_name = name_of(certificate.era.number);
-        let outcomes = (0..self.places.len()).map(|index| put(index, &own_name).and_then(|()| put(index, LATEST)));
-        self.require_enough(outcomes).map(drop)
-    }
-
-    /// The greatest that any place shows. A place may withhold a later one. It fails only if no place can be asked.
-    pub fn latest(&self, fleet: FleetId) -> Result<Option<Certificate>> {
-        let latest_at = |index| {
-            let mut latest = self
-                .certificate_at(index, LATEST, fleet)?
-                .map_or_else(|| self.search(index, fleet), |it| Ok(Some(it)))?;
-            // Plants race to write that name, so a later era may have lost.
-            loop {
-                let number = latest.as_ref().map_or(0, |it| it.era.number).wrapping_add(1);
-                match self.numbered(index, number, fleet)? {
-                    None => return Ok::<_, Error>(latest),
-                    next => latest = next,
-                }
-            }
-        };
-        let found = (0..self.places.len()).map(latest_at);
-        let worth = |it: &Certificate| (it.era, it.signers(fleet).count());
-        found.max_by_key(|found| found.as_ref().ok().map(|it| it.as_ref().map(worth))).expect("there is a place")
+    /// Of two certificates of one line, the one for which this is greater may replace the other.
+    pub(crate) fn worth(&self, fleet: FleetId) -> (EraId, usize) {
+        (self.era, self.signers(fleet).count())
     }
 }

@@ -1,9 +1,10 @@
 //! Making sure that an era is in enough places, and that those are different ones.
 
 use crate::block::hash;
-use crate::place::{LABEL, Watched};
+use crate::place::{LABEL, Watched, name_of};
 use crate::{Archive, Error, Manifest, Result};
 use bytes::Bytes;
+use std::sync::atomic::Ordering::Relaxed;
 use twinlaw_history::{FleetId, Hash};
 
 /// How closely a copy is looked at.
@@ -59,22 +60,40 @@ impl Archive {
         manifest.objects().flat_map(|(object, _)| self.places.iter().filter_map(move |place| place.get(object).err()))
     }
 
+    /// Fails unless some place has each object that an era added.
+    pub fn look_for(&self, manifest: &Manifest) -> Result<()> {
+        let is_there =
+            |(object, size_bytes): &(Hash, u64)| self.places.iter().any(|it| it.touch(*object, *size_bytes).is_ok());
+        manifest.objects().filter(|it| !is_there(it)).try_for_each(|(object, _)| self.get(object).map(drop))
+    }
+
     /// Looks in every place for each object that an era added, and copies it to those that lack it. It fails unless enough
-    /// places then have each.
+    /// places then have each, durably.
     pub fn secure(&self, manifest: &Manifest, depth: Depth) -> Result<Secured> {
+        self.secure_from(None, manifest, depth)
+    }
+
+    /// The same. With a `source`, these places are getting the era for the first time, so a copy does not count as mended.
+    pub(crate) fn secure_from(&self, source: Option<&Archive>, manifest: &Manifest, depth: Depth) -> Result<Secured> {
         let mut secured = Secured::default();
         for (object, size_bytes) in manifest.objects() {
             self.require_wanted()?;
             let mut sound = None;
-            let looks = Vec::from_iter(self.places.iter().map(|place| match depth {
-                Depth::Size => place.touch(object, size_bytes),
-                Depth::Bytes => place.get(object).map(|bytes| sound = Some(bytes)),
+            let looks = Vec::from_iter(self.places.iter().map(|place| {
+                match depth {
+                    Depth::Size => place.touch(object, size_bytes)?,
+                    Depth::Bytes => sound = Some(place.get(object)?),
+                }
+                // A write that failed half way reads back too.
+                place.settle(&name_of(object))
             }));
             if looks.iter().all(Result::is_ok) {
                 continue;
             }
-            let bytes = sound.map_or_else(|| self.get(object), Ok)?;
-            let mend = |place: &Watched| place.put(object, &bytes);
+            let bytes = sound.map_or_else(|| source.unwrap_or(self).get(object), Ok)?;
+            let mend = |place: &Watched| {
+                place.put(object, &bytes).map(|()| _ = place.mended.fetch_add(source.is_none().into(), Relaxed))
+            };
             let outcomes = (self.places.iter().zip(looks))
                 .map(|(place, look)| look.or_else(|_| mend(place).map(|()| secured.mended += 1)));
             let failures = self.require_enough(outcomes)?;

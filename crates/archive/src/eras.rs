@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Hash, Height, KeyId, PhotoId, PlanId, SealId, SealNumber, Tip, WriterId};
+use twinlaw_history::{Hash, Height, Item, KeyId, Nonce, Pack, PhotoId, PlanId, SealId, SealNumber, Tip, WriterId};
 
 #[derive(Clone)]
 pub struct Eras {
@@ -52,6 +52,12 @@ impl OldLane<'_> {
 /// One table names what another lacks.
 fn inconsistent() -> Error {
     Error::Format("its tables do not agree".to_owned())
+}
+
+/// The nonce of the order that an item adopts.
+pub(crate) fn adopted_order(item: &Item) -> Option<Nonce> {
+    let Item::Foreign { run, .. } = item else { return None };
+    run.summary().key.map(|_| run.header().nonce)
 }
 
 fn flattened<T>(found: Vec<impl IntoIterator<Item = T>>) -> Vec<T> {
@@ -308,6 +314,21 @@ impl Eras {
         gather(self.directories().map(|table| table.all((&prefix, &[]), &item_in))).map(flattened)
     }
 
+    /// The nonces of all adopted orders, ascending, or at least of those that one plant wrote. It is cold only under a manifest
+    /// of the first format.
+    pub fn adopted_orders(&self, of: Option<WriterId>) -> Result<Arc<Vec<Nonce>>> {
+        if let Some(listed) = &self.manifest.adopted {
+            return Ok(listed.clone());
+        }
+        let prefix = of.map_or(vec![topic::ADOPTION], |writer| key(topic::ADOPTION, &[&writer.0]));
+        let runs = flattened(gather(self.directories().map(|table| table.all((&prefix, &[]), &item_in)))?);
+        let mut nonces = BTreeSet::new();
+        for pack in gather(BTreeSet::from_iter(runs.iter().map(|it| it.pack)).into_iter().map(|at| self.pack(at)))? {
+            nonces.extend(Pack::parse(pack, self.manifest.fleet())?.items()?.iter().filter_map(adopted_order));
+        }
+        Ok(Arc::new(Vec::from_iter(nonces)))
+    }
+
     /// The runs of one era that may be under this key, in the archive's order. Only its lanes tell an order's era.
     pub fn orders(&self, era: u32, order: KeyId) -> Result<Vec<ItemAt>> {
         let prefix = key(topic::ORDER, &[&order.0[..ORDER_KEY_BYTES]]);
@@ -352,17 +373,10 @@ mod tests {
         let directory = TableWriter::new(&archive, shape, Vec::new()).finish().unwrap();
         let (spans, (fleet, standing)) = (vec![Span { first_era: 1, last_era: 1, directory, names }], <_>::default());
         let objects = Default::default();
-        let manifest = Manifest::new(Content {
-            fleet,
-            era: 1,
-            previous: None,
-            shape,
-            spans,
-            merging: Vec::new(),
-            standing,
-            adopted: Vec::new(),
-            objects,
-        });
+        let manifest = Manifest::new(
+            Content { fleet, era: 1, previous: None, shape, spans, merging: Vec::new(), standing, objects },
+            Some(Vec::new()),
+        );
         let blocks = Arc::new(Blocks::new(fleet, 32 << 20, 0));
         let eras = Eras::new(manifest, blocks.clone());
 

@@ -15,6 +15,8 @@ pub enum Error {
     Damaged { place: String, object: Hash },
     #[error("the archive {place} is that of another fleet, {fleet:.12}")]
     OtherFleet { place: String, fleet: FleetId },
+    #[error("the archive {place} changed while it was in use")]
+    Changed { place: String },
     #[error("the work on the archive was called off")]
     CalledOff,
     /// The bytes are the ones that were written, so no other place has better ones.
@@ -28,8 +30,28 @@ impl Error {
     /// The place that is at fault, if one is.
     pub fn place(&self) -> Option<&str> {
         match self {
-            Error::Place { place, .. } | Error::Damaged { place, .. } | Error::OtherFleet { place, .. } => Some(place),
+            Error::Place { place, .. }
+            | Error::Damaged { place, .. }
+            | Error::OtherFleet { place, .. }
+            | Error::Changed { place } => Some(place),
             _ => None,
+        }
+    }
+
+    /// Whether a place has answered, and has no sound copy.
+    pub fn is_bad_copy(&self) -> bool {
+        use io::ErrorKind::{FileTooLarge, NotFound, UnexpectedEof};
+        match self {
+            Error::Place { cause, .. } => matches!(cause.kind(), FileTooLarge | NotFound | UnexpectedEof),
+            error => matches!(error, Error::Damaged { .. }),
+        }
+    }
+
+    /// None in place of such an error.
+    pub fn unless_lost<T>(found: Result<T>) -> Result<Option<T>> {
+        match found {
+            Err(error) if error.is_bad_copy() => Ok(None),
+            found => found.map(Some),
         }
     }
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader};
 use twinlaw_history::{Decree, Enrolment, FleetId, Hash, Nonce, PhotoId, Tip, WriterId, cbor_struct};
 
-const FORMAT: u64 = 1;
+/// It has no list of adopted orders.
+const FIRST_FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 
 /// The sizes at which blocks and objects end. An era's manifest has them, so that any plant can write that era again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,12 +69,10 @@ pub(crate) struct Content {
     /// Each has the first rows of some of those, and will take their place. No read uses it.
     pub merging: Vec<Span>,
     pub standing: Standing,
-    /// The nonces of the orders that have been adopted in any era so far, ascending.
-    pub adopted: Vec<Nonce>,
     /// Those that this era added.
     pub objects: Objects,
 }
-cbor_struct!(Content { fleet, era, previous, shape, spans, merging, standing, adopted, objects });
+cbor_struct!(Content { fleet, era, previous, shape, spans, merging, standing, objects });
 
 /// It is cheap to clone.
 #[derive(Clone)]
@@ -80,12 +80,15 @@ pub struct Manifest {
     id: Hash,
     bytes: Bytes,
     pub(crate) content: Arc<Content>,
+    /// The nonces of the orders that have been adopted in any era so far, ascending. None in the first format.
+    pub(crate) adopted: Option<Arc<Vec<Nonce>>>,
 }
 
 impl Manifest {
-    pub(crate) fn new(content: Content) -> Manifest {
-        let bytes = Bytes::from(block::squeezed(kind::MANIFEST, &[FORMAT.to_cbor(), content.to_cbor()].concat()));
-        Manifest { id: block::hash(&bytes), bytes, content: Arc::new(content) }
+    pub(crate) fn new(content: Content, adopted: Option<Vec<Nonce>>) -> Manifest {
+        let head = adopted.as_ref().map_or(FIRST_FORMAT.to_cbor(), |it| [FORMAT.to_cbor(), it.to_cbor()].concat());
+        let bytes = Bytes::from(block::squeezed(kind::MANIFEST, &[head, content.to_cbor()].concat()));
+        Manifest { id: block::hash(&bytes), bytes, content: Arc::new(content), adopted: adopted.map(Arc::new) }
     }
 
     /// Nothing here shows that it is true. That takes the word of plants for its [id](Manifest::id).
@@ -94,10 +97,12 @@ impl Manifest {
             bytes.strip_prefix(&[kind::MANIFEST]).ok_or_else(|| Error::Format("this is no manifest".to_owned()))?;
         let raw = block::expanded(body)?;
         let mut r = Reader::new(&raw);
-        match r.uint()? {
-            FORMAT => Ok(Manifest { id: block::hash(&bytes), content: Content::from_cbor(r.rest())?.into(), bytes }),
-            format => Err(Error::Format(format!("its format is {format}, and not {FORMAT}"))),
-        }
+        let adopted = match r.uint()? {
+            FIRST_FORMAT => None,
+            FORMAT => Some(Arc::new(Vec::decode(&mut r)?)),
+            format => return Err(Error::Format(format!("its format is {format}, and not {FIRST_FORMAT} or {FORMAT}"))),
+        };
+        Ok(Manifest { id: block::hash(&bytes), content: Content::from_cbor(r.rest())?.into(), bytes, adopted })
     }
 
     pub fn id(&self) -> Hash {
@@ -129,11 +134,6 @@ impl Manifest {
     /// As of the end of its era.
     pub fn standing(&self) -> &Standing {
         &self.content.standing
-    }
-
-    /// Whether its era or an earlier one has an adopted order with this nonce.
-    pub fn has_adopted(&self, nonce: Nonce) -> bool {
-        self.content.adopted.binary_search(&nonce).is_ok()
     }
 
     /// The objects that its era added, with their sizes in bytes. The last is the manifest itself.

@@ -136,7 +136,7 @@ impl Manifest {
         content.spans[0].names =
             table::merge(writer(), [content.spans[0].names, claimed].into_iter(), union, u64::MAX)?.0;
         content.objects.extend(archive.written());
-        let manifest = Manifest::new(content);
+        let manifest = Manifest::new(content, self.adopted.as_deref().cloned());
         archive.put(manifest.bytes().clone()).map(|_| manifest)
     }
 }

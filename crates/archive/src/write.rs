@@ -1,14 +1,18 @@
 //! Writing one era. Its objects follow from the manifest before it, its packs in their order, and its shape.
 
 use crate::block::{BlockRef, ObjectWriter};
+use crate::eras::adopted_order;
 use crate::manifest::{Content, Span};
 use crate::original::{Original, Pattern};
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
 use crate::table::{self, TableWriter};
 use crate::terms::Terms;
 use crate::volume::Packs;
-use crate::{Archive, BookRun, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, Shape, Standing, book, names};
+use crate::{
+    Archive, Blocks, BookRun, Eras, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, Shape, Standing, book, names,
+};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, FleetId, Item, Nonce, Pack, Witness, WriterId, compact};
 
@@ -34,6 +38,7 @@ pub struct EraWriter<'a> {
     /// Each block with its first and last pack.
     volume: ObjectWriter<(u32, u32)>,
     runs: Vec<BookRun>,
+    adopted: BTreeSet<Nonce>,
     block_start: u32,
     directory: Rows,
     side_table: Rows,
@@ -58,6 +63,7 @@ impl<'a> EraWriter<'a> {
             suffix,
             volume,
             runs,
+            adopted: BTreeSet::new(),
             block_start,
             directory,
             side_table,
@@ -120,6 +126,7 @@ impl<'a> EraWriter<'a> {
         if let Some(order) = item.run().and_then(|run| run.summary().key) {
             self.side_table.insert(key(topic::ORDER, &[&order.0[..ORDER_KEY_BYTES], &at.key()]), Vec::new());
         }
+        self.adopted.extend(adopted_order(item));
         let mut first_copy = |topic, id: [u8; 32]| _ = self.directory.entry(key(topic, &[&id])).or_insert(at.to_cbor());
         match item {
             Item::Plan(bytes) => first_copy(topic::PLAN, Domain::Plan.hash(bytes)),
@@ -193,10 +200,16 @@ impl<'a> EraWriter<'a> {
         }
     }
 
-    fn adopted_nonces(&self) -> Vec<Nonce> {
-        let orders = self.runs.iter().filter(|it| it.adopter.is_some() && it.run.summary().key.is_some());
-        let earlier = self.previous.iter().flat_map(|previous| previous.content.adopted.iter().copied());
-        Vec::from_iter(BTreeSet::from_iter(earlier.chain(orders.map(|it| it.run.header().nonce))))
+    /// None for an era that is written again in the first format.
+    fn adopted_orders(&self) -> Result<Option<Vec<Nonce>>> {
+        if self.original.as_ref().is_some_and(Original::is_of_first_format) {
+            return Ok(None);
+        }
+        let (blocks, mut nonces) = (Arc::new(Blocks::new(self.fleet, 0, 0)), self.adopted.clone());
+        if let Some(earlier) = self.previous.map(|previous| Eras::new(previous.clone(), blocks.clone())) {
+            nonces.extend(blocks.warm(&self.archive, || earlier.adopted_orders(None))?.iter());
+        }
+        Ok(Some(Vec::from_iter(nonces)))
     }
 
     /// Returns once enough places have given back each new object. `standing` is as of the last pack.
@@ -206,7 +219,7 @@ impl<'a> EraWriter<'a> {
             return Err(Error::NotAnEra("none of them is new"));
         }
         self.close_volume(0)?;
-        let adopted = self.adopted_nonces();
+        let adopted = self.adopted_orders()?;
         let (names, terms) = self.write_book()?;
         let (rows, root) = (std::mem::take(&mut self.side_table), self.original.as_ref().map(Original::side_table));
         let side_table = self.table(root.transpose()?)?.write(rows)?;
@@ -223,7 +236,7 @@ impl<'a> EraWriter<'a> {
         let merging = self.merge_spans(&mut spans, (MERGE_PACE * added_bytes).max(shape.object_bytes.into()))?;
         let (fleet, objects) = (self.fleet, archive.written());
         let manifest =
-            Manifest::new(Content { fleet, era, previous, shape, spans, merging, standing, adopted, objects });
+            Manifest::new(Content { fleet, era, previous, shape, spans, merging, standing, objects }, adopted);
         let manifest = self.original.iter().fold(manifest, |own, original| original.manifest(own));
         archive.put(manifest.bytes().clone())?;
         Ok(manifest)

@@ -173,39 +173,106 @@ fn securing_an_era_mends_each_place_from_the_other_or_fails() {
     assert!(both.secure(&eras[3], Depth::Bytes).is_err());
 }
 
+fn certificate(era: &Manifest) -> Certificate {
+    let era = EraId::from(era);
+    Certificate { era, attestations: vec![Attestation::new(&Author::new(Role::Plant, 1).identity, era)] }
+}
+
+fn record(archive: &Archive, index: usize) -> Record {
+    archive.survey(index, root().fleet(), Search::Quick).unwrap()
+}
+
+/// Gives the era that the place has reached.
+fn publish(archive: &Archive, index: usize, era: &Manifest, eras_max: u32) -> twinlaw_archive::Result<u32> {
+    archive.publish((&certificate(era), &archive.line(era)), &[(index, &record(archive, index))], eras_max).remove(0)
+}
+
 #[test]
 fn the_latest_certificate_is_one_that_a_plant_of_the_fleet_has_signed() {
-    let (place, fleet) = (Arc::new(MemoryPlace::new(1)), root().fleet());
+    let (place, mut line) = (Arc::new(MemoryPlace::new(1)), Line::new(Shape::default()));
     let archive = Archive::new(vec![place.clone()]);
-    let signed = |root: &Identity, role, number| {
+    let [first, second, third] = [(); 3].map(|()| line.add(&archive));
+    let era = EraId::from(&third);
+    let signed = |root: &Identity, role| {
         let signer = root.enrol_with_secret(SecretKey::from_seed([7; 32]), "lyon", role).unwrap();
-        let era = EraId { number, manifest: Hash([1; 32]) };
         Certificate { era, attestations: vec![Attestation::new(&signer, era)] }
     };
-    assert_eq!(archive.latest(fleet).unwrap(), None);
-    let [first, second] = [1, 2].map(|number| signed(&root(), Role::Plant, number));
+    assert_eq!(record(&archive, 0), Record::default());
     let stranger = Identity::found(SecretKey::from_seed([9; 32]));
-    let moved = Certificate { era: EraId { number: 3, ..second.era }, ..second.clone() };
-    for false_one in [signed(&root(), Role::Tablet, 3), signed(&stranger, Role::Plant, 3), moved] {
-        [&second, &first, &false_one].into_iter().for_each(|it| archive.publish(it, fleet).unwrap());
-        assert_eq!(archive.latest(fleet).unwrap().as_ref(), Some(&second));
+    let moved = Certificate { era, ..certificate(&second) };
+    for false_one in [signed(&root(), Role::Tablet), signed(&stranger, Role::Plant), moved] {
+        [&second, &first].into_iter().for_each(|era| _ = publish(&archive, 0, era, 9).unwrap());
+        for name in ["eras/0000000003", "eras/latest"] {
+            archive.replace(0, name, &false_one).unwrap();
+            let record = record(&archive, 0);
+            assert!(record.latest() == Some(&certificate(&second)) && record.doubt.is_some());
+        }
     }
     place.set_faults(&[Fault::Failure], 1.0);
-    assert!(archive.latest(fleet).is_err());
+    assert!(archive.survey(0, root().fleet(), Search::Quick).is_err());
 }
 
 #[test]
 fn a_place_that_has_lost_its_latest_certificate_is_searched_past_gaps_in_few_requests() {
-    let (place, fleet, plant) = (Arc::new(MemoryPlace::new(1)), root().fleet(), Author::new(Role::Plant, 1).identity);
+    let (place, mut line) = (Arc::new(MemoryPlace::new(1)), Line::new(Shape::default()));
     let archive = Archive::new(vec![place.clone()]);
-    for number in (3..1_000).filter(|number| number % 7 > 2) {
-        let era = EraId { number, manifest: Hash([1; 32]) };
-        archive.publish(&Certificate { era, attestations: vec![Attestation::new(&plant, era)] }, fleet).unwrap();
+    for gap in [20, 1, 2, 12, 40] {
+        let era = (0..gap).map(|_| line.add(&archive)).last().unwrap();
+        publish(&archive, 0, &era, u32::MAX).unwrap();
         place.edit(|all| all.insert("eras/latest".into(), "damaged".into()));
         let before = place.reads();
-        assert_eq!(archive.latest(fleet).unwrap().map(|it| it.era), Some(era));
-        assert!(place.reads() - before < 120);
+        assert_eq!(record(&archive, 0).eras(), era.era());
+        assert!(place.reads() - before < 10);
     }
+}
+
+#[test]
+fn a_place_gets_a_certificate_only_after_all_that_it_certifies() {
+    let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+    let (both, mut line) = (Archive::new(vec![places[0].clone(), places[1].clone()]), Line::new(Shape::default()));
+    let eras = [(); 7].map(|()| line.add(&both.among(&[0], 1)));
+    eras.iter().for_each(|era| _ = publish(&both, 0, era, 9).unwrap());
+    assert!(publish(&both.among(&[1], 1), 0, &eras[6], 3).is_err() && places[1].objects().is_empty());
+    for reached in [3, 6, 7] {
+        assert_eq!([publish(&both, 1, &eras[6], 3).unwrap(), record(&both, 1).eras()], [reached; 2]);
+        assert!(eras[..reached as usize].iter().all(|era| both.faults(era).next().is_none()));
+    }
+}
+
+#[test]
+fn the_tip_of_each_rival_line_is_found_in_whatever_order_their_eras_are_published() {
+    for seed in 0..100 {
+        let (archive, mut rng) = (Archive::new(vec![Arc::new(MemoryPlace::new(1))]), fastrand::Rng::with_seed(seed));
+        let shared = Line::new(Shape::default()).add(&archive);
+        let side = |seed| Line {
+            tablet: Author::new(Role::Tablet, seed),
+            manifest: Some(shared.clone()),
+            ..Line::new(Shape::default())
+        };
+        let (mut lines, mut tips) = ([2, 3, 4].map(side), [None; 3]);
+        for _ in 0..10 {
+            let side = rng.usize(..3);
+            let era = (0..rng.u8(1..3)).map(|_| lines[side].add(&archive)).last().unwrap();
+            publish(&archive, 0, &era, u32::MAX).unwrap();
+            tips[side] = Some(EraId::from(&era));
+            let record = record(&archive, 0);
+            assert!(tips.iter().flatten().all(|tip| record.tips().any(|it| it.era == *tip)), "{seed}");
+            assert!(record.announced == tips.into_iter().flatten().max() && record.certificates.len() <= 4);
+        }
+    }
+}
+
+#[test]
+fn an_object_whose_name_was_never_synced_is_no_copy() {
+    let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+    let both = Archive::new(vec![places[0].clone(), places[1].clone()]);
+    places[1].fail_syncs(true);
+    let era = Line::new(Shape::default()).add(&both.among(&[0, 1], 1));
+    assert!(both.faults(&era).next().is_none() && both.secure(&era, Depth::Bytes).is_err());
+    places[1].fail_syncs(false);
+    both.secure(&era, Depth::Bytes).unwrap();
+    places[1].cut_power();
+    assert!(both.faults(&era).next().is_none());
 }
 
 #[test]
@@ -231,9 +298,9 @@ fn bad_copies_that_a_read_or_a_spot_check_meets_are_mended_or_stay_counted() {
     assert!(places[0].reads() - before < 50);
 }
 
-/// What is archived must read for ever, and every later build must be able to check an era. So once a release has
-/// written eras, a change that fails this needs a new kind of block, or a new format of manifest. Before that,
-/// `TWINLAW_WRITE_EXPECTED` makes the sample again from `sample.cbor`, which has its shape, standing and packs.
+/// What is archived must read for ever, and every later build must be able to check an era. So a change that fails this needs a
+/// new kind of block, or a new format of manifest. For a new format, `TWINLAW_WRITE_EXPECTED` adds the era to the sample from
+/// `sample.cbor`, which has its shape, standing and packs. No released manifest ever leaves the sample.
 #[test]
 fn the_sample_era_reads_and_is_written_again_to_the_byte() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sample");
@@ -246,11 +313,15 @@ fn the_sample_era_reads_and_is_written_again_to_the_byte() {
         era.finish(standing.clone()).unwrap().id()
     };
     if std::env::var_os("TWINLAW_WRITE_EXPECTED").is_some() {
-        std::fs::remove_dir_all(path.join("objects")).unwrap();
         std::fs::write(path.join("manifest"), format!("{}\n", write(&sample))).unwrap();
         panic!("the sample has been written again");
     }
-    let id = std::fs::read_to_string(path.join("manifest")).unwrap().trim_end().parse().unwrap();
+    ["manifest-of-format-1", "manifest"].into_iter().for_each(|name| check_sample(&path, name, &packs));
+}
+
+fn check_sample(path: &Path, name: &str, packs: &[Pack]) {
+    let sample = Archive::new(vec![Arc::new(ReadOnly(Arc::new(Folder::new(path))))]);
+    let id = std::fs::read_to_string(path.join(name)).unwrap().trim_end().parse().unwrap();
     let manifest = sample.manifest(id).unwrap();
     assert!(volume(&sample, &manifest).iter().map(Pack::bytes).eq(packs.iter().map(Pack::bytes)));
     let runs = Vec::from_iter(packs.iter().flat_map(|pack| pack.items().unwrap()).filter_map(Item::into_run));
@@ -259,6 +330,5 @@ fn the_sample_era_reads_and_is_written_again_to_the_byte() {
         let ends = Vec::from_iter(runs.iter().filter(|run| run.part() == part).map(Run::last));
         assert_eq!(lane(&sample, &manifest, part).unwrap(), ends);
     }
-    let sample = Archive::new(vec![Arc::new(ReadOnly(Arc::new(Folder::new(&path))))]);
-    assert_eq!(write_again(&sample, &manifest, &packs).unwrap().id(), id);
+    assert_eq!(write_again(&sample, &manifest, packs).unwrap().id(), id);
 }

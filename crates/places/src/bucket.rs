@@ -88,6 +88,22 @@ impl Place for Bucket {
         })))
     }
 
+    fn settle(&self, _: &str) -> io::Result<()> {
+        // A server shows an object only once that is durable.
+        Ok(())
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        let (folder, after) = (self.path(folder), self.path(&format!("{folder}/{after}")));
+        THREADS.block_on(async {
+            let (mut objects, mut names) = (self.client.list_with_offset(Some(&folder), &after), Vec::new());
+            while let Some(object) = timeout(time_for(0), objects.next()).await? {
+                names.extend(object.map_err(of_listing)?.location.filename().map(str::to_owned));
+            }
+            Ok(names)
+        })
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.write(name, bytes, PutMode::Overwrite).map(drop)
     }
@@ -118,6 +134,13 @@ fn plainly(error: object_store::Error) -> io::Error {
         _ => ErrorKind::Other,
     };
     io::Error::new(kind, String::from_iter(words))
+}
+
+/// Some servers have no listing, and some keys have no right to it.
+fn of_listing(error: object_store::Error) -> io::Error {
+    let error = plainly(error);
+    let is_lasting = ["AccessDenied", "NoSuchKey", "NotImplemented"].iter().any(|it| error.to_string().ends_with(it));
+    if is_lasting { io::Error::new(ErrorKind::Unsupported, error) } else { error }
 }
 
 impl std::fmt::Display for Bucket {

@@ -120,6 +120,16 @@ impl Place for Timely {
         answers.unwrap_or_else(|_| ranges.iter().map(|_| Err(silence())).collect())
     }
 
+    fn settle(&self, name: &str) -> io::Result<()> {
+        let name = name.to_owned();
+        self.call(Shape::default().object_bytes.into(), move |place| place.settle(&name))?
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        let (folder, after) = (folder.to_owned(), after.to_owned());
+        self.call(Shape::default().object_bytes.into(), move |place| place.list(&folder, &after))?
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let name = name.to_owned();
         self.call(bytes.len() as u64, move |place| place.put(&name, bytes))?

@@ -158,5 +158,10 @@ fn main() {
     let latest = volumes.into_iter().fold(None, write).expect("there is an era");
     maker.join().unwrap();
     let era = (&latest).into();
-    archive.publish(&Certificate { era, attestations: vec![Attestation::new(&plant, era)] }, plant.fleet()).unwrap();
+    let certificate = Certificate { era, attestations: vec![Attestation::new(&plant, era)] };
+    for index in 0..archive.places().len() {
+        archive.place_id(index, plant.fleet(), Some(twinlaw_history::Hash([index as u8; 32]))).unwrap();
+        let record = archive.survey(index, plant.fleet(), twinlaw_archive::Search::Quick).unwrap();
+        archive.publish((&certificate, &archive.line(&latest)), &[(index, &record)], u32::MAX).remove(0).unwrap();
+    }
 }

@@ -40,6 +40,14 @@ impl Place for Far {
         self.folder.get_ranges(ranges)
     }
 
+    fn settle(&self, name: &str) -> io::Result<()> {
+        self.folder.settle(name)
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        self.folder.list(folder, after)
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.folder.put(name, bytes)
     }

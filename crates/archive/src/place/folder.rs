@@ -91,6 +91,19 @@ impl Place for Folder {
         found
     }
 
+    fn settle(&self, name: &str) -> io::Result<()> {
+        Path::new(name).ancestors().try_for_each(|it| File::open(self.path.join(it))?.sync_all())
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.path.join(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let later = |entry: fs::DirEntry| entry.file_name().into_string().ok().filter(|name| name.as_str() > after);
+        entries.filter_map(|entry| entry.map(later).transpose()).collect()
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.write(name, &bytes, |draft, path| Ok(draft.persist(path)?)).map(drop)
     }

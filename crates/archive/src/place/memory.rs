@@ -2,7 +2,7 @@ use super::Place;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -30,6 +30,9 @@ pub struct MemoryPlace(Mutex<Content>);
 
 struct Content {
     objects: BTreeMap<String, Bytes>,
+    /// The names that a power cut would take.
+    unsynced: BTreeSet<String>,
+    do_syncs_fail: bool,
     rng: Rng,
     faults: (Vec<Fault>, f64),
     reads: u64,
@@ -38,8 +41,24 @@ struct Content {
 
 impl MemoryPlace {
     pub fn new(seed: u64) -> MemoryPlace {
-        let (objects, faults) = Default::default();
-        MemoryPlace(Mutex::new(Content { objects, rng: Rng::with_seed(seed), faults, reads: 0, round_trips: 0 }))
+        let (objects, unsynced, do_syncs_fail, faults, reads, round_trips) = Default::default();
+        let rng = Rng::with_seed(seed);
+        MemoryPlace(Mutex::new(Content { objects, unsynced, do_syncs_fail, rng, faults, reads, round_trips }))
+    }
+
+    /// While that is so, each write fails after its object has got its name.
+    pub fn fail_syncs(&self, do_fail: bool) {
+        self.0.lock().do_syncs_fail = do_fail;
+    }
+
+    /// Loses each object whose name was never synced.
+    pub fn cut_power(&self) {
+        let mut content = self.0.lock();
+        std::mem::take(&mut content.unsynced).iter().for_each(|name| _ = content.objects.remove(name));
+    }
+
+    pub fn is_synced(&self, name: &str) -> bool {
+        !self.0.lock().unsynced.contains(name)
     }
 
     /// From now on, this share of the requests meets one of these faults.
@@ -104,9 +123,19 @@ impl Content {
         let is_kept = self.objects.get(name) == Some(&bytes);
         if !is_kept && fault != Some(Fault::Absence) && (fault != Some(Fault::Failure) || self.rng.bool()) {
             let bytes = self.spoil(bytes, fault);
-            self.objects.insert(name.to_owned(), bytes);
+            if self.objects.insert(name.to_owned(), bytes).is_none() && self.do_syncs_fail {
+                self.unsynced.insert(name.to_owned());
+            }
         }
-        if fault == Some(Fault::Failure) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+        if fault == Some(Fault::Failure) { Err(io::ErrorKind::TimedOut.into()) } else { self.sync(name) }
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        if self.do_syncs_fail {
+            return Err(io::Error::other("its folder cannot be synced"));
+        }
+        self.unsynced.remove(name);
+        Ok(())
     }
 }
 
@@ -121,6 +150,21 @@ impl Place for MemoryPlace {
         let mut content = self.0.lock();
         content.round_trips += 1;
         ranges.iter().map(|(name, range)| content.read(name, Some(range))).collect()
+    }
+
+    fn settle(&self, name: &str) -> io::Result<()> {
+        let mut content = self.0.lock();
+        if content.fault() == Some(Fault::Failure) { Err(io::ErrorKind::TimedOut.into()) } else { content.sync(name) }
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        let (mut content, prefix) = (self.0.lock(), format!("{folder}/"));
+        (content.reads, content.round_trips) = (content.reads + 1, content.round_trips + 1);
+        if content.fault() == Some(Fault::Failure) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let names = content.objects.range(format!("{prefix}{after}")..);
+        Ok(names.map_while(|(name, _)| name.strip_prefix(&prefix)).map(str::to_owned).collect())
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {

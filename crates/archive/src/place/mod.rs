@@ -20,7 +20,7 @@ pub const LABEL: &str = "id";
 /// A place that offers a larger object is refused, so that it cannot fill a plant's memory.
 pub const OBJECT_BYTES_MAX: u64 = 3 * twinlaw_history::limits::PACK_BYTES as u64;
 
-/// What an object store such as S3 offers, less listing and deleting. Each call may block for long, and nothing that it
+/// What an object store such as S3 offers, less deleting. Each call may block for long, and nothing that it
 /// returns is trusted. A name is a few words of lower-case letters and digits, with `/` between them.
 pub trait Place: fmt::Display + Send + Sync {
     /// A whole object. It fails with [`io::ErrorKind::NotFound`] if there is none.
@@ -34,6 +34,13 @@ pub trait Place: fmt::Display + Send + Sync {
 
     /// The same, but false if the name is taken. Of several callers at once, one gets true.
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
+
+    /// Makes an object that can be read durable too.
+    fn settle(&self, name: &str) -> io::Result<()>;
+
+    /// The last words of the names in a folder, of which it may leave out those up to `after`. It fails with
+    /// [`io::ErrorKind::Unsupported`] if the place never lists them.
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>>;
 
     /// About how long a small request would take just now. This call does not block.
     fn delay(&self) -> Duration {

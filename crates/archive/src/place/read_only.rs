@@ -24,6 +24,14 @@ impl Place for ReadOnly {
         self.0.get_ranges(ranges)
     }
 
+    fn settle(&self, name: &str) -> io::Result<()> {
+        self.0.settle(name)
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        self.0.list(folder, after)
+    }
+
     fn put(&self, _: &str, _: Bytes) -> io::Result<()> {
         Err(io::Error::other("it has no sound copy of that"))
     }

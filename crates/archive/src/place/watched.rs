@@ -80,13 +80,8 @@ impl Watched {
 
     /// Notes a bad copy, unless the error says only that the place could not be asked.
     pub fn suspect(&self, object: Hash, error: &Error) {
-        use io::ErrorKind::{FileTooLarge, NotFound, UnexpectedEof};
-        let is_bad = match error {
-            Error::Place { cause, .. } => matches!(cause.kind(), FileTooLarge | NotFound | UnexpectedEof),
-            error => matches!(error, Error::Damaged { .. }),
-        };
         let mut bad = self.bad.lock();
-        if is_bad && bad.len() < BAD_MAX {
+        if error.is_bad_copy() && bad.len() < BAD_MAX {
             bad.entry(object).or_default();
         }
     }
@@ -118,6 +113,10 @@ impl Watched {
             let last = self.place.get_ranges(&[(name.clone(), size_bytes.saturating_sub(1)..size_bytes)]).pop();
             last.unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into())).map(drop).map_err(self.failed(&name))
         })
+    }
+
+    pub fn settle(&self, name: &str) -> Result<()> {
+        self.watch(|| self.place.settle(name).map_err(self.failed(name)))
     }
 
     /// Returns once the place has given the very bytes back.

@@ -114,6 +114,11 @@ fn describe_latest(archived: &Archived) -> String {
     format!("the latest era is {}, attested by {}", archived.latest().era(), attesters(archived).join(", "))
 }
 
+fn require_known(archived: &Archived) -> Result<()> {
+    archived.loss().iter().for_each(|loss| output::tell(loss));
+    Ok(archived.require_known()?)
+}
+
 impl Slice {
     /// With no `--from`, the slice has at most `count` eras.
     fn open(&self, count: u32) -> Result<(Archived, RangeInclusive<u32>)> {
@@ -127,6 +132,7 @@ impl Slice {
 
     fn list(self) -> Result<()> {
         let (archived, numbers) = self.open(LISTED_ERAS)?;
+        require_known(&archived)?;
         let (mut eras, mut rows) = (Vec::new(), vec![["era", "entries so far", "size", "manifest"].map(String::from)]);
         let summary =
             |era: Manifest| (era.era(), era.standing().entries, era.objects().map(|(_, bytes)| bytes).sum(), era.id());
@@ -144,7 +150,7 @@ impl Slice {
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(CHECKERS_MAX);
         let found =
             each(&numbers, "verifying eras", threads, |it| problems_of(&archived, it, |era| archived.verify(era)));
-        let problems = [archived.verify_places(), found.concat()].concat();
+        let problems = [archived.verify_places(), archived.verify_lines(), found.concat()].concat();
         self.conclude(&numbers, json!({}), describe_latest(&archived), problems)
     }
 
@@ -153,11 +159,18 @@ impl Slice {
         let ((archived, numbers), copied) = (self.open(u32::MAX)?, AtomicU64::new(0));
         let mend =
             |era: &Manifest| archived.mend(era).map(|count| copied.fetch_add(count, Relaxed)).map(|_| Vec::new());
-        let problems = each(&numbers, "mending eras", COPIERS, |number| problems_of(&archived, number, mend)).concat();
+        let mut problems =
+            each(&numbers, "mending eras", COPIERS, |number| problems_of(&archived, number, mend)).concat();
         let copied = copied.into_inner();
-        if problems.is_empty() && numbers == (1..=archived.latest().era()) {
-            archived.declare_whole()?;
+        if problems.is_empty() {
+            problems.extend(archived.declare_whole(&numbers).err().map(|error| error.to_string()));
         }
+        let whole = archived.whole_places();
+        let mend = |era: &Manifest| archived.mend_certificate(&whole, era).map(|()| Vec::new());
+        if problems.is_empty() {
+            problems = each(&numbers, "mending certificates", COPIERS, |it| problems_of(&archived, it, mend)).concat();
+        }
+        problems.extend(archived.verify_places());
         let summary = format!("copied {}", output::counted(copied, "object", "objects"));
         self.conclude(&numbers, json!({"copied": copied}), summary, problems)
     }
@@ -173,7 +186,7 @@ impl Slice {
         (answer["from"], answer["to"], answer["problems"]) = (from.into(), to.into(), json!(problems));
         let verdict = problems.is_empty().then(|| format!("eras {from} to {to} are whole in each place"));
         self.format.print(&answer, |_| [summary].into_iter().chain(problems.clone()).chain(verdict).collect())?;
-        ensure!(problems.is_empty(), No("the archive is damaged".into()));
+        ensure!(problems.is_empty(), No("the archive is not whole in each place".into()));
         Ok(())
     }
 }
@@ -207,6 +220,7 @@ impl Export {
     fn run(self) -> Result<()> {
         let exporter = DataFolder::open(&self.data)?.identity()?;
         let archived = Archived::open(self.places.open()?, exporter.fleet())?;
+        require_known(&archived)?;
         let (at, now_ms) =
             (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
         let request = ExportRequest { part: self.part, at, photos: self.photos, now_ms };

@@ -43,6 +43,14 @@ impl Place for Share {
         self.pass(&ranges[0].0).get_ranges(ranges)
     }
 
+    fn settle(&self, name: &str) -> io::Result<()> {
+        self.pass(name).settle(name)
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        self.pass(folder).list(folder, after)
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.pass(name).put(name, bytes)
     }

@@ -105,6 +105,10 @@ impl Core {
         match fetched {
             Ok(Some(pins)) => submitted.pins.add(&pins),
             Ok(None) => submitted.order.unsighted_tries += 1,
+            Err(error) if submitted.order.is_hold() && !submitted.order.is_plain_hold() => {
+                let detail = format!("{error}. A hold needs no archive if it has no `expect`, so send it without that");
+                return submitted.answer(Err(Error::new(error.kind(), detail)));
+            }
             Err(error) => return submitted.answer(Err(error)),
         }
         // Its lanes have yet to be loaded, and it has waited for company once already.

@@ -82,6 +82,9 @@ impl Core {
 
     /// A tick could only send a new release back to wait, so it waits at once. A large one loads its lanes meanwhile.
     pub(super) fn submit_release(&mut self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
+        if let Err(error) = self.check_archives_heard() {
+            return reply(Err(error));
+        }
         let now_ms = self.now.steady_ms;
         self.exchange.hear_plants_after(now_ms);
         let must_wait = self.exchange.touch_lease().is_some_and(|it| it.covers(now_ms) && !it.is_newer_than(now_ms));

@@ -61,15 +61,14 @@ impl Replica {
         Ok(lacked_bytes > lag_bytes)
     }
 
-    /// A leap drops the whole log, so each era that has some of it must be in enough places. To read them all would take
-    /// minutes. The plants that pass them one by one do that.
-    pub(super) fn secure_for_leap(&self, archive: &Archive, latest: &Manifest) -> Result<()> {
+    /// A leap drops the whole log, so each era that has some of it must be in enough places.
+    pub(super) fn secure_for_leap(&self, archive: &Archive, latest: &Manifest, depth: Depth) -> Result<()> {
         let held = self.store().snapshot();
         let mut numbers = held.compare(archive, Some(latest))?.eras_with_log()?;
         let first_rival = self.store().rival_eras(archive, latest)?.first().map(Manifest::era);
         numbers.extend(first_rival.unwrap_or(latest.era())..=latest.era());
         for number in numbers {
-            archive.secure(&self.manifest_among(archive, latest, number)?, Depth::Size)?;
+            archive.secure(&self.manifest_among(archive, latest, number)?, depth)?;
         }
         Ok(())
     }

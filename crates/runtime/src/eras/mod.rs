@@ -5,12 +5,14 @@
 mod dropping;
 mod leaping;
 mod making;
+mod merging;
 mod places;
 mod scrubbing;
 mod tending;
 
 pub(crate) use leaping::{LeapRule, leap_if_asked};
 pub(crate) use making::{Attested, Writing, Written};
+pub(crate) use merging::first_lacked;
 pub use places::PlaceStatus;
 pub(crate) use tending::{Errand, Report, Tender};
 
@@ -100,6 +102,6 @@ impl Replica {
     }
 
     fn holds_era(&self, archive: &Archive, manifest: &Manifest) -> Result<bool> {
-        Ok(self.store().warm(archive, || self.store().snapshot().holds_era(manifest).known())?)
+        merging::holds_seals(self.store(), archive, manifest)
     }
 }

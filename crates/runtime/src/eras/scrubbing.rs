@@ -17,7 +17,7 @@ impl Replica {
         for number in (passed.replace(floor.era()).unwrap_or(floor.era())..floor.era()).take(CHECKS_MAX) {
             let choice = xxh3_64_with_seed(&number.to_le_bytes(), seed);
             // A place that fails is reported by the round itself.
-            if let Ok(era) = archive.earlier(&floor, 1 + choice as u32 % floor.era()) {
+            if let Ok(era) = archive.line(&floor).era(1 + choice as u32 % floor.era()) {
                 archive.spot_check(&era, choice >> 32);
             }
         }

@@ -1,12 +1,16 @@
 //! The round that each plant with an archive makes: it looks at the places and at the latest era, and then may leap or drop.
 
-use super::places::{PlaceStatus, sound};
+use super::merging::{first_lacked, first_with_lacked_photo};
+use super::places::Places;
 use super::{Archiving, LeapRule};
-use crate::{Code, Error, Replica, Result};
-use twinlaw_archive::{Archive, Certificate, EraId, Manifest};
+use crate::{Replica, Result};
+use std::collections::BTreeSet;
+use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Search};
 use twinlaw_history::Hash;
-use twinlaw_store::{Comparison, LogPosition, Rise};
+use twinlaw_store::{Comparison, LogPosition, Rise, Spool};
 
+/// An era's signers publish it. Any other plant does once they have failed to for this many rounds.
+const UNPUBLISHED_ROUNDS_MAX: u32 = 5;
 /// An unsealed pack that this many eras in a row have passed over is one that their writer lacks.
 const PASSED_ERAS_MAX: u32 = 2;
 
@@ -20,22 +24,31 @@ pub(crate) struct Errand {
     /// The number of the last era on which the floor may rest.
     pub unrivalled: u32,
     /// The era to which this plant may leap.
-    pub leap: Option<(EraId, LeapRule)>,
+    pub leap: Option<(Certificate, LeapRule)>,
+    /// The tip of a line of eras that no plant will bring, so that this one is to read it from the archive.
+    pub merge: Option<EraId>,
+    /// This plant knows its fleet, and that has no era yet. So an empty place is a new one.
+    pub is_founding: bool,
+    pub search: Search,
 }
 
 /// What the last round found.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Report {
-    pub places: Vec<PlaceStatus>,
-    /// The archive's latest certificate, once a place has answered.
-    pub published: Option<Option<Certificate>>,
+    pub places: Places,
+    /// Those of the places' tips of which this plant lacks something.
+    pub lacked: BTreeSet<EraId>,
+    /// Why that is not known of another.
+    pub unread: Option<String>,
+    /// The base, if each place has answered, and none has it or its certificate.
+    pub lost: Option<EraId>,
+    /// A place is getting eras that it lacked, and the next round goes on with that.
+    pub is_filling: bool,
     pub kept_bytes: u64,
     /// The last base that was found to be held, and the position before which it has all of the log.
     pub covered: Option<(Option<EraId>, LogPosition)>,
     /// Packs that this plant has left for the next era.
     pub left: Option<Hash>,
-    /// This plant lacks some of the era to which it may leap.
-    pub lacks_era: bool,
     /// A leap is due, and safe.
     pub must_leap: bool,
     pub problem: Option<String>,
@@ -44,10 +57,6 @@ pub(crate) struct Report {
 impl Report {
     pub fn unarchived_bytes(&self, end: LogPosition) -> u64 {
         self.covered.map_or(0, |(_, covered)| end.0 - covered.0)
-    }
-
-    pub fn sound_places(&self, archive: &Archive) -> Option<Archive> {
-        sound(archive, &self.places, 1)
     }
 }
 
@@ -59,7 +68,13 @@ pub(crate) struct Tender {
     base: Option<Manifest>,
     /// The last era of a leap's that was found to be held.
     held: Option<EraId>,
+    /// The same for the places' tips, each with whether its photos were looked for too.
+    held_tips: BTreeSet<(EraId, bool)>,
+    /// The next era of the line that is to be merged, with its packs.
+    pub to_merge: Option<(EraId, Spool)>,
     published: Option<Certificate>,
+    /// For how many rounds some place has not shown this era.
+    unpublished: Option<(EraId, u32)>,
     /// The floor and the end of the log when the store was last measured, and the size of its index.
     measured: Option<(LogPosition, LogPosition, u64)>,
     passed_eras: u32,
@@ -70,7 +85,21 @@ impl Tender {
     /// `seed` must be fresh at each start.
     pub fn new(config: Archiving, seed: u64) -> Tender {
         let (report, base, held, published, measured, passed_eras) = Default::default();
-        Tender { config, seed, report, base, held, published, measured, passed_eras, scrubbed: None }
+        let (held_tips, to_merge, unpublished, scrubbed) = Default::default();
+        Tender {
+            config,
+            seed,
+            report,
+            base,
+            held,
+            held_tips,
+            to_merge,
+            published,
+            unpublished,
+            measured,
+            passed_eras,
+            scrubbed,
+        }
     }
 
     /// Nothing from `unsettled` on is dropped.
@@ -81,14 +110,21 @@ impl Tender {
         errand: &Errand,
         unsettled: LogPosition,
     ) -> Option<Rise> {
-        (self.seed, self.report.lacks_era, self.report.must_leap) = (self.seed.wrapping_add(1), false, false);
+        let was_to_leap = std::mem::take(&mut self.report.must_leap);
+        (self.seed, self.report.is_filling) = (self.seed.wrapping_add(1), false);
         replica.retire_lanes();
-        self.report.places = replica.survey_places(archive, self.seed);
-        let outcome = self.measure(replica).and_then(|()| self.go_round(replica, archive, errand, unsettled));
-        let outcome = outcome.and_then(|rise| self.enough_places(archive, self.config.copies_min).map(|_| rise));
-        self.report.problem = outcome.as_ref().err().map(ToString::to_string);
-        if let (Ok(None), Some(archive)) = (&outcome, self.report.sound_places(archive).filter(|_| replica.is_ready()))
-        {
+        let seed = errand.is_founding.then_some(self.seed);
+        self.report.places = replica.survey_places(archive, &self.report.places, errand.search, seed);
+        let merged = self.look_at_tips(replica, archive, errand);
+        let outcome =
+            self.measure(replica).and_then(|()| self.go_round(replica, archive, (errand, was_to_leap), unsettled));
+        let outcome = outcome.and_then(|rise| self.report.places.copies(archive, self.config.copies_min).map(|_| rise));
+        self.report.lost = errand
+            .base
+            .filter(|base| outcome.is_err() && !self.report.is_filling && self.is_lost(replica, archive, *base));
+        let failure = outcome.as_ref().err().or(merged.as_ref().err()).map(ToString::to_string);
+        self.report.problem = failure.or_else(|| self.report.unread.clone());
+        if let (Ok(None), Ok(archive), true) = (&outcome, self.report.places.usable(archive), replica.is_ready()) {
             // The next round tries again, and a rise fails for the same reason.
             let _ = replica.keep_recent(&archive, &replica.store().snapshot());
             replica.scrub(&archive, &mut self.scrubbed, self.seed);
@@ -105,28 +141,95 @@ impl Tender {
         Ok(())
     }
 
+    /// Finds out which of the places' tips this plant lacks, and reads the next era of the one that it is to merge.
+    fn look_at_tips(&mut self, replica: &Replica, all: &Archive, errand: &Errand) -> Result<()> {
+        let (report, store) = (&mut self.report, replica.store());
+        let (archive, tips) = (&report.places.usable(all).unwrap_or_else(|_| all.clone()), report.places.tips());
+        let floor = store.snapshot().floor().map(|(_, era)| EraId::from(era));
+        self.held_tips.retain(|(tip, _)| tips.contains_key(tip));
+        (report.lacked, report.unread) = Default::default();
+        for (rank, tip) in tips.into_keys().rev().enumerate() {
+            // The latest era's photos may be on their way, and a floor comes to rest on them in any case.
+            let is_passed = rank > 0;
+            if Some(tip) == floor || self.held_tips.contains(&(tip, is_passed)) {
+                continue;
+            }
+            let is_held = |era: Manifest| {
+                let is_on_base = || match errand.base {
+                    Some(base) => {
+                        Ok(replica.era_among(archive, &replica.manifest(archive, base)?, tip.number)? == Some(tip))
+                    }
+                    None => Ok::<_, crate::Error>(false),
+                };
+                Ok(replica.holds_era(archive, &era)?
+                    && (!is_passed || is_on_base()? || first_with_lacked_photo(store, archive, &era)?.is_none()))
+            };
+            match replica.manifest(archive, tip).and_then(is_held) {
+                Ok(true) => _ = self.held_tips.insert((tip, is_passed)),
+                Ok(false) => _ = report.lacked.insert(tip),
+                Err(error) => {
+                    report.unread = Some(format!(
+                        "era {} cannot be read: {error}. If it is lost for good, remove {}",
+                        tip.number,
+                        report.places.files_of(tip).join(" and ")
+                    ));
+                }
+            }
+        }
+        let Some(tip) = errand.merge.filter(|tip| report.lacked.contains(tip)) else { return Ok(()) };
+        let (era, limits) = (replica.manifest(archive, tip)?, (self.config.kept_bytes(), self.config.era_bytes_max()));
+        let may_leap = errand.leap.as_ref().is_some_and(|(it, _)| it.era >= tip && self.held != Some(it.era));
+        if !may_leap || !replica.is_far_behind(archive, &era, limits)? {
+            self.to_merge = first_lacked(store, archive, &era)?;
+        }
+        Ok(())
+    }
+
+    /// Whether an era was only in a place that has been replaced since. No plant has then dropped anything for it.
+    fn is_lost(&self, replica: &Replica, all: &Archive, era: EraId) -> bool {
+        let (places, floor) = (&self.report.places, replica.store().snapshot().floor().map_or(0, |(_, it)| it.era()));
+        let kept = places.tips().keys().next_back().map_or(0, |tip| tip.number);
+        let read = || {
+            let line = all.line(&all.manifest(era.manifest)?);
+            (kept + 1..=era.number).try_for_each(|number| all.look_for(&line.era(number)?))
+        };
+        (floor..era.number).contains(&kept) && places.unheard().is_none() && read().is_err_and(|it| it.is_bad_copy())
+    }
+
+    fn publish(&mut self, all: &Archive, certificate: &Certificate, era: &Manifest) -> Result<()> {
+        self.report.is_filling |= self.report.places.publish(all, certificate, era)?;
+        self.published = Some(certificate.clone());
+        Ok(())
+    }
+
+    fn is_to_publish(&mut self, replica: &Replica, certificate: &Certificate) -> bool {
+        let (era, is_shown) = (certificate.era, self.report.places.all_show(certificate.era));
+        let rounds = self.unpublished.filter(|(it, _)| *it == era).map_or(0, |(_, rounds)| rounds.saturating_add(1));
+        self.unpublished = (!is_shown).then_some((era, rounds));
+        match certificate.attestations.iter().any(|it| it.plant.id() == replica.identity().id()) {
+            true => !is_shown || self.published.as_ref() != Some(certificate),
+            false => !is_shown && rounds >= UNPUBLISHED_ROUNDS_MAX,
+        }
+    }
+
     fn go_round(
         &mut self,
         replica: &Replica,
         all: &Archive,
-        errand: &Errand,
+        (errand, was_to_leap): (&Errand, bool),
         unsettled: LogPosition,
     ) -> Result<Option<Rise>> {
-        let (archive, fleet) = (&self.enough_places(all, 1)?, replica.identity().fleet());
-        if self.report.published.is_none() {
-            self.report.published = Some(archive.latest(fleet)?);
-        }
-        if let Some((era, rule)) = errand.leap.filter(|(era, _)| self.held != Some(*era))
-            && self.leap_if_due(replica, all, &replica.manifest(archive, era)?, rule)?
+        let archive = &self.report.places.usable(all)?;
+        if let Some((certificate, rule)) = errand.leap.as_ref().filter(|(it, _)| self.held != Some(it.era))
+            && self.leap_if_due(replica, all, (certificate, *rule), was_to_leap)?
         {
             return Ok(None);
         }
         let Some(covered) = self.compare(replica, archive, errand.base)? else { return Ok(None) };
         let Some((certificate, attested)) = errand.attested.as_ref().zip(self.base.clone()) else { return Ok(None) };
-        let has_signed = certificate.attestations.iter().any(|it| it.plant.id() == replica.identity().id());
-        if has_signed && self.published.as_ref() != Some(certificate) {
-            archive.publish(certificate, fleet)?;
-            self.published = Some(certificate.clone());
+        let is_published = self.is_to_publish(replica, certificate);
+        if is_published {
+            self.publish(all, certificate, &attested)?;
         }
         let mut limit = covered.min(unsettled).min(replica.store().replayed_from());
         if self.report.kept_bytes < self.config.kept_bytes() || errand.unrivalled == 0 {
@@ -139,37 +242,32 @@ impl Tender {
         let Some(floor) = replica.wanted_floor(&self.config, self.report.kept_bytes, limit) else {
             return Ok(None);
         };
-        let archive = &self.enough_places(all, self.config.copies_min)?;
-        let rise = replica.plan_drop(archive, (&attested, errand.unrivalled), floor, limit)?;
         // Without a certificate, nobody could find the history in a place once the plants are gone.
-        archive.publish(certificate, fleet)?;
-        // A place that got a new id between two questions could have passed for two.
-        Ok(rise.filter(|_| replica.survey_places(all, self.seed) == self.report.places))
+        if !is_published {
+            self.publish(all, certificate, &attested)?;
+        }
+        let copies = &self.report.places.copies(all, self.config.copies_min)?;
+        let Some(rise) = replica.plan_drop(copies, (&attested, errand.unrivalled), floor, limit)? else {
+            return Ok(None);
+        };
+        Ok(self.report.places.still_keep(all, &attested)?.then_some(rise))
     }
 
-    fn enough_places(&self, all: &Archive, copies_min: usize) -> Result<Archive> {
-        sound(all, &self.report.places, copies_min).ok_or_else(|| {
-            let problems =
-                self.report.places.iter().filter_map(|it| Some(format!("{}: {}", it.place, it.problem.as_ref()?)));
-            let why = problems.reduce(|all, next| format!("{all}; {next}"));
-            let why = why.unwrap_or_else(|| "give another --archive, or a lower --min-archives".to_owned());
-            let what = match copies_min {
-                1 => "no archive can be used".to_owned(),
-                _ => format!("nothing is dropped until {copies_min} different archives have it"),
-            };
-            Error::new(Code::Unreachable, format!("{what}: {why}"))
-        })
-    }
-
-    /// True if the plant is to start again.
-    fn leap_if_due(&mut self, replica: &Replica, all: &Archive, era: &Manifest, rule: LeapRule) -> Result<bool> {
-        let archive = &self.enough_places(all, 1)?;
+    /// True if the plant is to start again. If it `was_to_leap` a round ago, it has read its eras back then.
+    fn leap_if_due(
+        &mut self,
+        replica: &Replica,
+        all: &Archive,
+        (certificate, rule): (&Certificate, LeapRule),
+        was_to_leap: bool,
+    ) -> Result<bool> {
+        let archive = &self.report.places.usable(all)?;
+        let era = &replica.manifest(archive, certificate.era)?;
         if replica.store().rival_eras(archive, era)?.is_empty() {
             if replica.holds_era(archive, era)? {
                 self.held = Some(era.into());
                 return Ok(false);
             }
-            self.report.lacks_era = true;
             if !rule.is_unsupplied
                 && !replica.is_far_behind(archive, era, (rule.lag_bytes, self.config.era_bytes_max()))?
             {
@@ -177,7 +275,12 @@ impl Tender {
             }
         }
         if !rule.is_newcomer {
-            replica.secure_for_leap(&self.enough_places(all, self.config.copies_min)?, era)?;
+            self.publish(all, certificate, era)?;
+            let depth = if was_to_leap && !rule.has_turn { Depth::Size } else { Depth::Bytes };
+            replica.secure_for_leap(&self.report.places.copies(all, self.config.copies_min)?, era, depth)?;
+            if !self.report.places.still_keep(all, era)? {
+                return Ok(false);
+            }
         }
         if rule.has_turn {
             replica.store().request_leap(era)?;

@@ -1,13 +1,17 @@
 //! Reading, checking and mending an archive with no node running.
 
 use super::{FolderError, random_bytes};
+use crate::eras::first_lacked;
 use crate::{Code, Error, ExportRequest, Options, Replica, Result};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tempfile::TempDir;
-use twinlaw_archive::{Archive, Certificate, Depth, Manifest, Place, ReadOnly};
+use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Place, ReadOnly, Record, Search};
 use twinlaw_history::{Enrolment, FleetId, Hash, Identity};
-use twinlaw_store::{Disk, NewEra, RealDisk, Source, Store};
+use twinlaw_store::{Disk, NewEra, Outcome, RealDisk, Source, Store};
+
+const NO_ID: &str = "has no sound file `id`";
 
 /// The history in some places, through the latest era that plants of its fleet have signed.
 pub struct Archived {
@@ -16,7 +20,11 @@ pub struct Archived {
     archive: Archive,
     certificate: Certificate,
     latest: Manifest,
+    /// What each place had at the opening, or why that is unknown.
+    records: Vec<Result<Record, String>>,
 }
+
+type Found<T> = twinlaw_archive::Result<T>;
 
 fn failed(error: twinlaw_archive::Error) -> Error {
     Error::new(Code::Damaged, error.to_string())
@@ -33,16 +41,85 @@ fn store_options(fleet: FleetId) -> twinlaw_store::Options {
     twinlaw_store::Options { archive_disk_bytes: 0, ..twinlaw_store::Options::plant(fleet, seed) }
 }
 
+/// The greatest era whose manifest some place has. Earlier releases gave a place certificates of eras that it had missed.
+fn last_readable(archive: &Archive, greatest: &Certificate, fleet: FleetId) -> Found<(Certificate, Manifest)> {
+    let earlier = (1..greatest.era.number).rev();
+    let earlier = earlier.filter_map(|number| archive.certificate(number, fleet, |era| era.number == number));
+    for certificate in [greatest.flawless(fleet)].into_iter().chain(earlier) {
+        if let Some(manifest) = twinlaw_archive::Error::unless_lost(archive.manifest(certificate.era.manifest))? {
+            return Ok((certificate, manifest));
+        }
+    }
+    Ok((greatest.clone(), archive.manifest(greatest.era.manifest)?))
+}
+
 impl Archived {
     pub fn open(places: Vec<Arc<dyn Place>>, fleet: FleetId) -> Result<Archived> {
         let guarded = places.iter().map(|place| Arc::new(ReadOnly(place.clone())) as Arc<dyn Place>);
         let archive = Archive::new(guarded.collect()).among(&Vec::from_iter(0..places.len()), 1);
-        let Some(certificate) = archive.latest(fleet).map_err(failed)? else {
-            (0..places.len()).try_for_each(|index| archive.place_id(index, fleet, None).map(drop)).map_err(failed)?;
+        let records = Vec::from_iter((0..places.len()).map(|index| archive.survey(index, fleet, Search::Thorough)));
+        let tips = records.iter().flatten().flat_map(Record::tips);
+        let Some(greatest) = tips.max_by_key(|it| (it.era, it.signers(fleet).count())) else {
+            records.into_iter().try_for_each(|record| record.map(drop)).map_err(failed)?;
             return Err(Error::new(Code::BadInput, "the archive has no era that a plant of this fleet has signed"));
         };
-        let latest = archive.manifest(certificate.era.manifest).map_err(failed)?;
-        Ok(Archived { places, archive, certificate, latest })
+        let (certificate, latest) = last_readable(&archive, greatest, fleet).map_err(failed)?;
+        let records = records.into_iter().map(|record| record.map_err(|error| error.to_string())).collect();
+        Ok(Archived { places, archive, certificate, latest, records })
+    }
+
+    /// Fails if some place may have a later era than any shows.
+    pub fn require_known(&self) -> Result<()> {
+        for (place, record) in self.places.iter().zip(&self.records) {
+            let why = match record {
+                Err(error) => Some(error.clone()),
+                Ok(it) if it.id.is_none() && it.latest().is_none() => Some(format!("the archive {place} {NO_ID}")),
+                Ok(it) => {
+                    it.doubt_among(self.records.iter().flatten()).map(|why| format!("the archive {place}: {why}"))
+                }
+            };
+            if let Some(why) = why {
+                return Err(Error::new(
+                    Code::Damaged,
+                    format!("{why}. It may have later eras: leave it out to go without"),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Says which eras have a certificate, and are in no place.
+    pub fn loss(&self) -> Option<String> {
+        let (certified, kept) = (self.records.iter().flatten().map(Record::eras).max()?, self.latest.era());
+        (certified > kept)
+            .then(|| format!("era {certified} has a certificate, but no archive here has the eras after {kept}"))
+    }
+
+    /// The tips of the rival lines of which the latest era lacks something.
+    fn unmerged(&self) -> Found<Vec<(&Certificate, Manifest)>> {
+        let tips = BTreeMap::from_iter(self.records.iter().flatten().flat_map(Record::tips).map(|it| (it.era, it)));
+        let (line, mut unmerged) = (self.archive.line(&self.latest), Vec::new());
+        for (era, certificate) in tips.range(..EraId::from(&self.latest)) {
+            if !line.has(*era)? {
+                let rival = self.archive.manifest(era.manifest)?;
+                unmerged.extend((!line.has_merged(&self.archive.line(&rival))?).then_some((*certificate, rival)));
+            }
+        }
+        Ok(unmerged)
+    }
+
+    /// Names each of those.
+    pub fn verify_lines(&self) -> Vec<String> {
+        let describe = |(_, tip): &(_, Manifest)| {
+            format!(
+                "a rival line of eras, which ends at era {} with the manifest {}, has history that the latest era lacks. Plants \
+                 put that into a later era",
+                tip.era(),
+                tip.id()
+            )
+        };
+        let unread = |error| vec![format!("a rival line of eras cannot be read: {error}")];
+        self.unmerged().map_or_else(unread, |tips| tips.iter().map(describe).collect())
     }
 
     pub fn latest(&self) -> &Manifest {
@@ -56,30 +133,51 @@ impl Archived {
 
     /// `number` is from 1 to that of the latest.
     pub fn era(&self, number: u32) -> Result<Manifest> {
-        self.archive.earlier(&self.latest, number).map_err(failed)
+        self.archive.line(&self.latest).era(number).map_err(failed)
     }
 
-    /// Why some place would not count as a copy, or could not be read by itself, even if it had every object.
+    /// Why some place would not count as a copy, or would not give the latest era by itself, even if it had every object.
     pub fn verify_places(&self) -> Vec<String> {
         let (fleet, mut ids) = (self.latest.fleet(), BTreeSet::new());
-        let mut lack = |index| {
-            Ok(match self.archive.place_id(index, fleet, None)? {
-                None => Some("has no sound file `id`"),
-                Some(id) if !ids.insert(id) => Some("has the same id as another"),
-                Some(_) => self.archive.among(&[index], 1).latest(fleet)?.is_none().then_some("has no certificate"),
-            })
+        // A later era is being published, and no plant has dropped anything for it.
+        let published = self.records.iter().flatten().map(|it| it.announced.map_or(it.eras(), |era| era.number)).max();
+        let wanted = self.latest.era().min(published.unwrap_or(0));
+        let mut lacks = |index| -> Found<Vec<String>> {
+            let record = self.archive.survey(index, fleet, Search::Thorough)?;
+            let id = match record.id {
+                None => Some(NO_ID.to_owned()),
+                Some(id) => (!ids.insert(id)).then(|| "has the same id as another".to_owned()),
+            };
+            let behind = match self.archive.line(&self.latest).kept_by(&record)? {
+                kept if kept >= wanted => None,
+                0 => Some("has no certificate, so it is no copy until all eras have been mended".to_owned()),
+                kept => {
+                    Some(format!("has no certificate after era {kept}, so by itself it lacks the eras up to {wanted}"))
+                }
+            };
+            let flawed = record.certificates.iter().filter(|(_, it)| !it.is_flawless(fleet)).map(|(name, _)| name);
+            let damaged = flawed.chain(&record.damaged).map(|name| format!("has a damaged certificate, {name}"));
+            let doubt = record.doubt.iter().filter(|_| record.damaged.is_empty());
+            let doubt = doubt.map(|(_, why)| format!("may hide eras: {why}"));
+            Ok(id.into_iter().chain(behind).chain(damaged).chain(doubt).collect())
         };
-        let problems = self.places.iter().enumerate().filter_map(|(index, place)| match lack(index) {
-            Ok(lack) => lack.map(|lack| format!("the archive {place} {lack}")),
-            Err(error) => Some(failed(error).to_string()),
+        let problems = self.places.iter().enumerate().flat_map(|(index, place)| match lacks(index) {
+            Ok(lacks) => lacks.iter().map(|lack| format!("the archive {place} {lack}")).collect(),
+            Err(error) => vec![error.to_string()],
         });
-        problems.collect()
+        problems.chain(self.loss()).collect()
     }
 
     /// What is wrong with an era. Each place must have each of its objects, and writing the era again from its packs,
     /// with every signature checked, must give those very objects.
     pub fn verify(&self, era: &Manifest) -> Result<Vec<String>> {
         let mut problems = Vec::from_iter(self.archive.faults(era).map(|fault| fault.to_string()));
+        for (index, place) in self.places.iter().enumerate() {
+            problems.extend(match self.archive.flawed_certificate(index, era.era(), era.fleet()) {
+                Ok(name) => name.map(|name| format!("the archive {place} has a damaged certificate, {name}")),
+                Err(error) => Some(error.to_string()),
+            });
+        }
         let previous = era.previous().map(|id| self.archive.manifest(id)).transpose().map_err(failed)?;
         let (_folder, scratch) = scratch()?;
         let again = NewEra {
@@ -107,18 +205,79 @@ impl Archived {
         Ok(archive.secure(era, Depth::Bytes).map_err(failed)?.mended)
     }
 
-    /// Gives each place an id and the certificate. Plants then count it as a copy, so every era must have been mended.
-    pub fn declare_whole(&self) -> Result<()> {
+    /// Gives the latest certificate, the rival lines and an id to each place that has every era. Plants then count it as a copy.
+    /// The eras that were not `mended` are only looked for.
+    pub fn declare_whole(&self, mended: &RangeInclusive<u32>) -> Result<()> {
+        self.declare(mended).map_err(failed)
+    }
+
+    fn declare(&self, mended: &RangeInclusive<u32>) -> Found<()> {
         let (archive, fleet) = (Archive::new(self.places.clone()), self.latest.fleet());
-        archive.publish(&self.certificate, fleet).map_err(failed)?;
-        let name = |index| archive.place_id(index, fleet, Some(Hash(random_bytes()))).map(drop);
-        (0..self.places.len()).try_for_each(name).map_err(failed)
+        let (line, unmerged) = (archive.line(&self.latest), self.unmerged()?);
+        for index in 0..self.places.len() {
+            let survey = || archive.survey(index, fleet, Search::Thorough);
+            let (alone, mut others) =
+                (self.archive.among(&[index], 1), line.kept_by(&survey()?)? + 1..=self.latest.era());
+            let look_for = |number| match mended.contains(&number) {
+                true => Ok(()),
+                false => alone.secure(&line.era(number)?, Depth::Size).map(drop),
+            };
+            if twinlaw_archive::Error::unless_lost(others.try_for_each(look_for))?.is_none() {
+                continue;
+            }
+            for (certificate, tip) in [(&self.certificate, self.latest.clone())].iter().chain(&unmerged) {
+                archive.publish((certificate, &archive.line(tip)), &[(index, &survey()?)], u32::MAX).remove(0)?;
+            }
+            let record = survey()?;
+            for (name, flawed) in record.certificates.iter().filter(|(_, it)| !it.is_flawless(fleet)) {
+                archive.replace(index, name, &flawed.flawless(fleet))?;
+            }
+            // The place now has each line that another shows.
+            if record.doubt_among(self.records.iter().flatten()).is_none() {
+                record.damaged_lines().try_for_each(|name| archive.replace(index, name, &self.certificate))?;
+            }
+            archive.place_id(index, fleet, Some(Hash(random_bytes())))?;
+        }
+        Ok(())
+    }
+
+    /// The indexes of the places that now have the latest era's certificate.
+    pub fn whole_places(&self) -> Vec<usize> {
+        let kept = |index| {
+            self.archive.line(&self.latest).kept_by(&self.archive.survey(index, self.latest.fleet(), Search::Quick)?)
+        };
+        (0..self.places.len()).filter(|index| kept(*index).is_ok_and(|kept| kept == self.latest.era())).collect()
+    }
+
+    /// Gives each of those a sound certificate of an era, if any place has one.
+    pub fn mend_certificate(&self, whole_places: &[usize], era: &Manifest) -> Result<()> {
+        let archive = Archive::new(self.places.clone());
+        let mend = |index: &usize| archive.mend_certificate(*index, era.into(), &self.certificate, era.fleet());
+        whole_places.iter().try_for_each(mend).map_err(failed)
+    }
+
+    /// Admits what rival lines have beyond the latest era.
+    fn merge_into(&self, store: &Store) -> Result<()> {
+        for (_, tip) in self.unmerged().map_err(failed)? {
+            let mut merged = BTreeSet::new();
+            while let Some((era, suffix)) = first_lacked(store, &self.archive, &tip)? {
+                let suffix = store.verify(suffix, Source::Peer)?;
+                let (outcome, _) = store.warm(&self.archive, || store.admit(&suffix))?;
+                if !matches!(outcome, Outcome::Ready | Outcome::Known) || !merged.insert(era) {
+                    let why = format!("era {} of a rival line of eras cannot be merged with the latest", era.number);
+                    return Err(Error::new(Code::Damaged, why));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// An export of all that the archive has of a part. `exporter` signs it, and may be a tablet.
     pub fn export(&self, exporter: Identity, request: &ExportRequest) -> Result<Vec<u8>> {
         let ((_folder, disk), store) = (scratch()?, store_options(self.latest.fleet()));
-        Store::begin(disk.clone(), store.clone(), &self.latest)?.close()?;
+        let begun = Store::begin(disk.clone(), store.clone(), &self.latest)?;
+        self.merge_into(&begun)?;
+        begun.close()?;
         let options = Options { store, archive: Some(self.archive.clone()), ..Options::new(&exporter, 0) };
         let replica = Replica::open_as_plant(disk, exporter, options)?;
         replica.set_ready(true);

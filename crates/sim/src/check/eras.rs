@@ -51,7 +51,7 @@ pub(crate) fn name_of(object: Hash) -> String {
 /// How many places have an object that passes `test`.
 fn copies(world: &World, object: Hash, test: impl Fn(&[u8]) -> bool) -> usize {
     let has = |place: &MemoryPlace| place.edit(|all| all.get(&name_of(object)).is_some_and(|bytes| test(bytes)));
-    world.places().iter().filter(|place| has(place)).count()
+    world.places().iter().filter(|place| has(place) && place.is_synced(&name_of(object))).count()
 }
 
 impl Checker {
@@ -166,8 +166,8 @@ impl Checker {
             BTreeSet::from_iter(line_of(world, machine.floor.era.map(|it| it.manifest)).iter().map(Manifest::id));
         for era in line_of(world, Some(era.id())).iter().filter(|era| !floor.contains(&era.id())) {
             let is_relied_on = self.catalogue.volume(world, era).iter().any(|pack| in_log(pack));
-            for (object, size_bytes) in era.objects().filter(|_| is_relied_on) {
-                let copies = copies(world, object, |bytes| bytes.len() as u64 >= size_bytes);
+            for (object, _) in era.objects().filter(|_| is_relied_on) {
+                let copies = copies(world, object, |bytes| Blocks::name_of(bytes) == object);
                 let is_safe = copies >= world.archiving(plant).copies_min;
                 demand!("eras", is_safe, "{plant} gives up its log for {era:?}, with {copies} copies of {object:?}");
             }

@@ -286,6 +286,7 @@ impl Run {
         };
         if let Some(plant) = self.plants.iter().copied().find(is_beyond_help).filter(has_its_ticks) {
             self.check.on_founded_again();
+            self.name_unused_places();
             self.world.kill(plant);
             self.check.observe(&self.world, plant);
             self.world.config(plant).start_alone = true;

@@ -97,12 +97,23 @@ impl Run {
             tracing::info!(ms = run.world.now_ms(), "place {place} is well again");
             run.world.places()[place].set_faults(&[], 0.0);
             // An operator does what the status says of a place that has lost its id.
-            let (archive, fresh) = (Archive::new(vec![run.world.places()[place].clone()]), run.rng.u128(..));
-            let fresh = Hash(twinlaw_history::Domain::Key.hash(&fresh.to_le_bytes()));
-            archive.place_id(0, run.world.root().fleet(), Some(fresh)).expect("a healthy place takes an id");
+            run.name_place(place);
             run.faults.troubles.places.retain(|it| *it != place);
         });
         Some(())
+    }
+
+    fn name_place(&mut self, place: usize) {
+        let (archive, fresh) = (Archive::new(vec![self.world.places()[place].clone()]), self.rng.u128(..));
+        let fresh = Hash(twinlaw_history::Domain::Key.hash(&fresh.to_le_bytes()));
+        archive.place_id(0, self.world.root().fleet(), Some(fresh)).expect("a healthy place takes an id");
+    }
+
+    /// If every disk was lost before any plant wrote to a place, only an operator knows that the places are new.
+    pub(super) fn name_unused_places(&mut self) {
+        if self.world.places().iter().all(|place| place.objects().is_empty()) {
+            (0..self.world.places().len()).for_each(|place| self.name_place(place));
+        }
     }
 
     fn kill_places(&mut self) -> Option<()> {

@@ -53,6 +53,14 @@ impl Place for Mount {
         self.reach().map_or_else(|error| vec![Err(error)], |place| place.get_ranges(ranges))
     }
 
+    fn settle(&self, name: &str) -> io::Result<()> {
+        self.reach()?.settle(name)
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        self.reach()?.list(folder, after)
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.record.put(name, bytes.clone()).and_then(|()| self.reach()?.put(name, bytes))
     }

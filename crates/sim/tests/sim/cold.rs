@@ -447,3 +447,14 @@ fn a_plant_that_was_paused_does_not_blame_the_archive() {
         aged.world.wait(pending).unwrap();
     }
 }
+
+#[test]
+fn a_hold_with_expect_is_told_that_one_without_needs_no_archive() {
+    let mut aged = Aged::new(0);
+    let basis = aged.world.read(aged.plants[0], "old").unwrap()["basis"].take();
+    aged.restart();
+    aged.set_archive_dead(true);
+    let hold = order("k", "hold", "old").replace(r#""ref""#, &format!(r#""expect":{basis},"ref""#));
+    let error = aged.world.order(aged.plants[0], &hold).unwrap_err();
+    assert!(error.kind() == Code::ArchiveStalled && error.to_string().contains("`expect`"), "{error}");
+}

@@ -2,7 +2,7 @@
 
 use crate::keepers::{hold, is_ready};
 use std::sync::Arc;
-use twinlaw_archive::{Archive, Attestation, Certificate, EraId, EraWriter, Fault, Place};
+use twinlaw_archive::{Archive, Attestation, Certificate, EraId, EraWriter, Fault, Place, Search};
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
 use twinlaw_runtime::{ArchiveStatus, Archiving, WorkList};
@@ -289,7 +289,8 @@ fn a_busy_plant_leaves_eras_to_the_others() {
             world.run_for(5);
         }
         let places = Archive::new(world.places().iter().map(|place| place.clone() as Arc<dyn Place>).collect());
-        let latest = places.latest(world.root().fleet()).unwrap().unwrap();
+        let record = places.survey(0, world.root().fleet(), Search::Quick).unwrap();
+        let latest = record.latest().unwrap();
         assert!(latest.attestations.iter().all(|it| it.plant.id() != world.identity(plants[busy]).id()));
         assert!(archive(&mut world, plants[busy]).unarchived_bytes < 200 << 10);
     }
@@ -343,10 +344,222 @@ fn a_wiped_plant_is_not_ready_without_its_orders_that_only_the_archive_has() {
             world.cut_off_from_archive(plant, is_archive_down);
             world.start(plant).unwrap();
         }
-        while !is_ready(&world, plant) {
-            assert!(world.now_ms() < 65_000, "{:?}", world.status(plant).unwrap().waiting_for);
-            run_for(&mut world, 100);
+        if is_archive_down {
+            run_for(&mut world, 100_000);
+            assert_waits(&mut world, plant, "archive-0");
+            plants.iter().for_each(|plant| world.cut_off_from_archive(*plant, false));
         }
-        assert_eq!(world.read(plant, "B-0").is_ok(), !is_archive_down);
+        await_ready(&mut world, plant);
+        assert!(world.read(plant, "B-0").is_ok());
     }
+}
+
+#[track_caller]
+fn assert_waits(world: &mut World, plant: NodeId, why: &str) {
+    let status = world.status(plant).unwrap();
+    assert!(
+        !status.ready && status.waiting_for.as_ref().is_some_and(|it| it.contains(why)),
+        "{:?}",
+        status.waiting_for
+    );
+}
+
+#[track_caller]
+fn await_ready(world: &mut World, plant: NodeId) {
+    let deadline_ms = world.now_ms() + 25_000;
+    while !is_ready(world, plant) {
+        assert!(world.now_ms() < deadline_ms, "{:?}", world.status(plant).unwrap().waiting_for);
+        run_for(world, 100);
+    }
+}
+
+fn rebuild(world: &mut World, plant: NodeId) {
+    world.wipe(plant);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+}
+
+/// A plant that is rebuilt from this place alone has these holds.
+#[track_caller]
+fn assert_whole(world: &mut World, plant: NodeId, place: usize, parts: &[&str]) {
+    world.give_archive(plant, &[place], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
+    rebuild(world, plant);
+    await_ready(world, plant);
+    parts.iter().for_each(|part| assert_eq!(world.read(plant, part).unwrap()["status"], "held"));
+}
+
+#[test]
+fn a_wiped_plant_waits_for_shares_that_are_mounted_late() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 30);
+    let shares = [0, 1].map(|place| world.places()[place].edit(std::mem::take));
+    rebuild(&mut world, plant);
+    run_for(&mut world, 60_000);
+    assert_waits(&mut world, plant, "Mount it again");
+    for (place, share) in world.places().iter().zip(shares) {
+        assert!(place.edit(|objects| std::mem::replace(objects, share)).is_empty());
+    }
+    await_ready(&mut world, plant);
+    assert_eq!(world.read(plant, "A-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_wiped_plant_takes_no_bare_mount_point_for_a_copy() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 30);
+    let share = world.places()[1].edit(std::mem::take);
+    rebuild(&mut world, plant);
+    await_ready(&mut world, plant);
+    let floor_era = archive(&mut world, plant).floor_era;
+    work(&mut world, plant, "B", 30);
+    assert!(world.places()[1].objects().is_empty() && archive(&mut world, plant).floor_era == floor_era);
+    world.places()[1].edit(|objects| *objects = share);
+    world.run_for(10_000);
+    assert_whole(&mut world, plant, 1, &["A-0", "B-0", "B-20"]);
+}
+
+#[test]
+fn a_rebuild_waits_for_the_only_place_that_has_the_latest_eras() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 10);
+    world.places()[1].set_faults(&[Fault::Failure], 1.0);
+    work(&mut world, plant, "B", 10);
+    world.kill(plant);
+    world.places()[1].set_faults(&[], 0.0);
+    world.places()[0].set_faults(&[Fault::Failure], 1.0);
+    rebuild(&mut world, plant);
+    run_for(&mut world, 60_000);
+    assert_waits(&mut world, plant, "archive-0");
+    world.places()[0].set_faults(&[], 0.0);
+    await_ready(&mut world, plant);
+    assert_eq!(world.read(plant, "B-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn plants_that_are_all_put_back_are_not_ready_before_they_have_the_latest_era() {
+    let (mut world, plants) = fleet::<2>();
+    work(&mut world, plants[0], "A", 3);
+    let images = plants.map(|plant| world.backup(plant));
+    work(&mut world, plants[0], "B", 4);
+    plants.iter().zip(&images).for_each(|(plant, image)| world.restore(*plant, image));
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    await_ready(&mut world, plants[0]);
+    assert_eq!(world.read(plants[0], "B-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_place_that_is_put_back_gets_the_eras_since() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 30);
+    let backup = world.places()[1].objects();
+    work(&mut world, plant, "B", 100);
+    world.places()[1].edit(|objects| *objects = backup);
+    work(&mut world, plant, "C", 10);
+    assert_whole(&mut world, plant, 1, &["A-0", "B-0", "B-20", "B-50", "C-0"]);
+}
+
+#[test]
+fn the_eras_of_a_side_that_loses_every_disk_are_merged_from_the_archive() {
+    for (kept_orders, are_retired) in [(60, false), (60, true), (10, false), (10, true), (0, true)] {
+        let (mut world, plants) = fleet::<6>();
+        let (kept, lost) = plants.split_at(3);
+        work(&mut world, kept[0], "A", 10);
+        world.isolate(kept);
+        world.run_for(20_000);
+        work(&mut world, lost[0], "B", 30);
+        work(&mut world, kept[0], "C", kept_orders);
+        lost.iter().for_each(|plant| world.wipe(*plant));
+        world.heal();
+        if are_retired {
+            let names = Vec::from_iter(lost.iter().map(|it| world.identity(*it).enrolment().name().to_owned()));
+            let retiring = world.begin(kept[0], move |core, reply| core.retire(&names, true, reply));
+            world.wait(retiring).unwrap();
+        } else {
+            lost.iter().for_each(|plant| world.start(*plant).unwrap());
+        }
+        run_for(&mut world, 120_000);
+        work(&mut world, kept[0], "D", 10);
+        assert_level(&mut world, if are_retired { kept } else { &plants }, &["A-0", "B-0", "B-20", "D-0"]);
+    }
+}
+
+#[test]
+fn a_plant_does_not_leap_from_the_last_sound_copy() {
+    let (mut world, plants @ [absent, other, ..]) = fleet::<4>();
+    work(&mut world, absent, "A", 3);
+    world.kill(absent);
+    let early = Vec::from_iter(world.places()[0].objects().into_iter().filter(|(_, it)| it.starts_with(b"b")));
+    work(&mut world, other, "B", 200);
+    let rotten = early.iter().map(|(name, bytes)| (name.clone(), vec![0; bytes.len()].into()));
+    world.places().iter().for_each(|place| place.edit(|objects| objects.extend(rotten.clone())));
+    world.start(absent).unwrap();
+    assert_eq!(run_for(&mut world, 30_000), 0);
+    world.places()[0].edit(|objects| objects.extend(early));
+    run_for(&mut world, 60_000);
+    assert_level(&mut world, &plants, &["A-0", "A-2", "B-0"]);
+}
+
+#[test]
+fn nothing_is_dropped_into_folders_that_cannot_be_synced() {
+    let (mut world, [plant]) = fleet();
+    world.places().iter().for_each(|place| place.fail_syncs(true));
+    work(&mut world, plant, "A", 60);
+    world.run_for(200_000);
+    world.places().iter().for_each(|place| place.cut_power());
+    world.places().iter().for_each(|place| place.fail_syncs(false));
+    world.restart(plant);
+    world.run_for(30_000);
+    assert_whole(&mut world, plant, 0, &["A-0", "A-30"]);
+}
+
+#[test]
+fn a_plant_that_is_behind_dead_archives_names_those_and_not_its_keepers() {
+    let (mut world, [late, other, ..]) = fleet::<4>();
+    work(&mut world, late, "A", 3);
+    world.kill(late);
+    work(&mut world, other, "B", 100);
+    world.places().iter().for_each(|place| place.set_faults(&[Fault::Failure], 1.0));
+    world.start(late).unwrap();
+    run_for(&mut world, 25_000);
+    assert_waits(&mut world, late, "archive-0");
+    assert!(!world.status(late).unwrap().waiting_for.unwrap().contains("retire"));
+}
+
+#[test]
+fn a_rebuilt_plant_releases_nothing_until_an_empty_folder_has_been_mounted() {
+    let (mut world, [plant]) = fleet();
+    let revise = r#"{"key":"r","by":"q","steps":[{"kind":"revise","part":"B-0","revision":"A","characteristics":[]}]}"#;
+    let release = r#"{"key":"s","by":"q","steps":[{"kind":"release","part":"B-0"}]}"#;
+    world.order(plant, revise).unwrap();
+    work(&mut world, plant, "A", 10);
+    world.places()[0].set_faults(&[Fault::Failure], 1.0);
+    work(&mut world, plant, "B", 10);
+    let share = world.places()[1].edit(std::mem::take);
+    world.places()[0].set_faults(&[], 0.0);
+    rebuild(&mut world, plant);
+    for _ in 0..2 {
+        await_ready(&mut world, plant);
+        world.run_for(1_000);
+        assert!(world.order(plant, release).unwrap_err().to_string().contains("archive-1"));
+        world.restart(plant);
+    }
+    await_ready(&mut world, plant);
+    work(&mut world, plant, "C", 30);
+    world.places()[1].edit(|objects| *objects = share);
+    run_for(&mut world, 10_000);
+    assert!(!world.order(plant, release).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
+fn eras_that_only_a_lost_place_had_are_written_again_from_the_logs() {
+    let (mut world, plants) = fleet::<3>();
+    work(&mut world, plants[0], "A", 30);
+    let mended = world.places()[0].objects();
+    world.places()[1].set_faults(&[Fault::Failure], 1.0);
+    work(&mut world, plants[0], "B", 20);
+    world.places()[0].edit(|objects| *objects = mended);
+    world.places()[1].set_faults(&[], 0.0);
+    run_for(&mut world, 60_000);
+    work(&mut world, plants[0], "C", 20);
+    assert_level(&mut world, &plants, &["A-0", "B-0", "C-0"]);
 }

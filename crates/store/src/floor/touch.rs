@@ -69,10 +69,14 @@ impl Snapshot {
     }
 
     /// Whether no dropped order can be a twin of one that has the [nonce](nonce_after) of this seal. Such a twin would be
-    /// under a seal that follows it, or adopted. It is never cold.
+    /// under a seal that follows it, or adopted. It is cold only while the floor's era is of the first format.
     pub fn rules_out_old_twins(&self, writer: WriterId, seal: Option<Tip>) -> Result<bool> {
-        Ok(self.rules_out_old_successors(writer, seal)?
-            && self.floor().is_none_or(|(_, era)| !era.has_adopted(nonce_after(seal))))
+        Ok(self.rules_out_old_successors(writer, seal)? && !self.has_old_adoption(writer, nonce_after(seal))?)
+    }
+
+    fn has_old_adoption(&self, writer: WriterId, nonce: Nonce) -> Result<bool> {
+        let Some(floor) = &self.floor else { return Ok(false) };
+        Ok(floor.eras.adopted_orders(Some(writer))?.binary_search(&nonce).is_ok())
     }
 
     /// Whether the log alone shows that no seal which follows this one was dropped.
@@ -86,11 +90,12 @@ impl Snapshot {
 
     /// Cold until any plant's list of keepers can be admitted, and any order on a new part.
     pub fn touch_for_ticks(&self) -> Result<()> {
-        let plants = self.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
-        let forked = plants.filter(|plant| self.tips(*plant).len() > 1);
+        let plants = || self.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
+        let adopted = plants().map(|plant| self.has_old_adoption(plant, Nonce::default()).map(drop));
+        let forked = plants().filter(|plant| self.tips(*plant).len() > 1);
         let declared =
             forked.flat_map(|it| self.declarations(it).map(move |(tip, _)| self.branch_of(it, tip).map(drop)));
-        gather(declared.chain([self.touch_names()])).map(drop)
+        gather(declared.chain(adopted).chain([self.touch_names()])).map(drop)
     }
 
     /// Cold until admission can tell whether the archive has any plan.

@@ -7,12 +7,16 @@
 //! | `turns` | which era is attested, and who makes the next |
 //! | `load` | how busy this plant is |
 //! | `leaps` | whose turn it is to leap |
+//! | `merges` | when this plant reads history from the archive that no plant will bring |
+//! | `start` | what a start waits for |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
 mod leaps;
 mod load;
+mod merges;
 mod rule;
+mod start;
 mod status;
 mod turns;
 mod words;
@@ -26,7 +30,7 @@ use rule::Fleet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use turns::{Facts, STALE_TURNS, Task, Turns, number};
-use twinlaw_archive::{Archive, Attestation, EraId};
+use twinlaw_archive::{Archive, Attestation, Certificate, EraId, Search};
 use twinlaw_exchange::{Class, PlantStart};
 use twinlaw_history::cbor::Codec;
 use twinlaw_store::Rise;
@@ -50,6 +54,7 @@ pub(super) struct Eras {
     turns: Turns,
     leaps: leaps::Leaps,
     load: load::Load,
+    merges: merges::Merges,
     /// What the other plants have been told.
     said: Option<Word>,
     due_ms: u64,
@@ -65,6 +70,12 @@ pub(super) struct Eras {
     round: Option<(Errand, u64, u64)>,
     round_due_ms: u64,
     report: Report,
+    /// Some round has ended.
+    has_looked: bool,
+    /// See [`start::DOUBT_NOTE`].
+    is_in_doubt: bool,
+    /// The last of the rounds' problems that was logged.
+    logged: Option<String>,
     started_ms: u64,
     /// The store had no history at this start.
     was_empty: bool,
@@ -80,6 +91,7 @@ impl Eras {
             turns: Turns::default(),
             leaps: Default::default(),
             load: Default::default(),
+            merges: Default::default(),
             said: None,
             due_ms: now_ms,
             making: None,
@@ -91,6 +103,9 @@ impl Eras {
             round: None,
             round_due_ms: now_ms,
             report: Report::default(),
+            has_looked: false,
+            is_in_doubt: replica.note(start::DOUBT_NOTE).is_some(),
+            logged: None,
             started_ms: now_ms,
             was_empty: replica.store().snapshot().all_tips().next().is_none(),
             unsupplied: None,
@@ -101,14 +116,14 @@ impl Eras {
         self.load.orders += 1;
     }
 
-    /// A start has caught up with one more plant, so it may be the archive alone that has more.
-    pub fn on_plant_heard(&mut self) {
+    /// A start has caught up with one more plant, or has ended.
+    pub fn look_again(&mut self) {
         (self.due_ms, self.round_due_ms) = (0, 0);
     }
 
     /// Whether a round that may end in a leap is under way.
     fn may_be_leaping(&self) -> bool {
-        let leap = self.round.as_ref().filter(|_| self.tender.is_none()).and_then(|(errand, ..)| errand.leap);
+        let leap = self.round.as_ref().filter(|_| self.tender.is_none()).and_then(|(errand, ..)| errand.leap.as_ref());
         self.report.must_leap && leap.is_some_and(|(_, rule)| rule.has_turn)
     }
 
@@ -168,7 +183,9 @@ impl Core {
         eras.problem.take_if(|_| self.now.steady_ms >= eras.problem_until_ms && eras.making.is_none());
         let is_linked = |plant: &PlantStart| self.exchange.plants().any(|it| (it.enrolment.id(), it.start) == *plant);
         eras.turns.words.others.retain(|plant, _| is_linked(plant));
-        let places = eras.report.sound_places(&eras.archive).filter(|_| self.judges_eras());
+        let places = eras.report.places.usable(&eras.archive).ok().filter(|_| self.judges_eras());
+        self.take_published(&mut eras);
+        let merge = self.line_to_merge(&mut eras);
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
@@ -191,7 +208,9 @@ impl Core {
             let task = is_free.then(|| eras.turns.next(facts, covered.map(|(_, position)| position))).flatten();
             let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
             let (unrivalled, leap) = (eras.turns.unrivalled(facts), self.leap_in_view(&mut eras, facts));
-            (task, Errand { base, attested, unrivalled, leap })
+            let is_founding = self.replica.is_ready() && base.is_none() && eras.turns.words.claimed().next().is_none();
+            let search = if self.relies_on_archive() { Search::Thorough } else { Search::Quick };
+            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, search })
         });
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
@@ -203,18 +222,15 @@ impl Core {
 
     /// A leap is a restart, after which a plant must hear its keepers. So one that is ready leaps only if most plants answer,
     /// and it lacks more than its disk could take.
-    fn leap_in_view(&self, eras: &mut Eras, facts: &Facts<'_>) -> Option<(EraId, LeapRule)> {
+    fn leap_in_view(&self, eras: &mut Eras, facts: &Facts<'_>) -> Option<(Certificate, LeapRule)> {
         let (is_ready, config) = (self.replica.is_ready(), &self.config.archiving);
         let may_have_begun = eras.may_be_leaping() || self.replica.store().is_to_leap();
         let has_turn = eras.leaps.name(facts, &mut eras.turns.words, is_ready && may_have_begun) || !is_ready;
-        // Until then it does not know which plants are revoked.
-        let knows_fleet = self.config.start_alone || !self.exchange.quorums().is_empty();
         let is_resting =
             self.replica.leap_failure.is_some() && facts.now_ms < eras.started_ms + STALE_TURNS * facts.turn_ms;
-        let era = eras.turns.trusted(facts).filter(|era| Some(*era) > facts.floor && knows_fleet && !is_resting)?;
-        let is_level_with = |name: &&str| self.exchange.plants().any(|it| it.caught_up && it.enrolment.name() == *name);
-        let has_heard_all =
-            self.config.start_alone || facts.fleet.counted.iter().all(|it| *it == facts.me.1 || is_level_with(it));
+        let certificate = eras.turns.trusted(facts).filter(|_| self.knows_revoked_plants() && !is_resting)?;
+        let era = Some(certificate.era).filter(|era| Some(*era) > facts.floor)?;
+        let has_heard_all = self.config.start_alone || facts.fleet.counted.iter().all(|it| self.is_level_with(it));
         let others = || eras.turns.words.others.values();
         let since_ms = eras.unsupplied.filter(|(it, _)| *it == era).map_or(facts.now_ms, |(_, since_ms)| since_ms);
         eras.unsupplied = (has_heard_all && others().all(|word| word.held < era.number)).then_some((era, since_ms));
@@ -226,24 +242,17 @@ impl Core {
             has_turn,
             is_newcomer: eras.was_empty && !is_ready && (is_unsupplied || others().any(|word| word.has_floor)),
         };
-        (!is_ready || 2 * (facts.in_reach.len() + 1) > facts.fleet.counted.len()).then_some((era, rule))
+        (!is_ready || 2 * (facts.in_reach.len() + 1) > facts.fleet.counted.len()).then_some((certificate, rule))
     }
 
-    /// With no other plant to hear, only the archive can show that this plant's disk is old. The same goes for a lost disk whose
-    /// keepers may all have old ones.
-    pub(super) fn reason_to_wait_for_archive(&self) -> Option<String> {
-        let (eras, now_ms, turn_ms) = (self.eras.as_ref()?, self.now.steady_ms, self.config.tuning.era_turn_ms);
-        if self.replica.store().is_to_leap() {
-            return Some("starting again from the archive's latest era".to_owned());
-        }
-        let is_alone = self.config.start_alone || self.exchange.other_plants().is_empty();
-        let has_looked = eras.round.is_some() && eras.tender.is_some() && eras.due_ms > now_ms;
-        let is_looking = !has_looked && now_ms < eras.started_ms + turn_ms;
-        // It leaps after one turn, unless the archive fails.
-        let may_leap = eras.unsupplied.is_some_and(|(_, since_ms)| now_ms < since_ms + 2 * turn_ms)
-            && (!has_looked || eras.report.lacks_era);
-        ((is_alone || self.is_unvouched()) && (is_looking || may_leap))
-            .then(|| "looking for later history in the archive".to_owned())
+    fn knows_revoked_plants(&self) -> bool {
+        self.config.start_alone || !self.exchange.quorums().is_empty()
+    }
+
+    /// Whether this is the plant with that name, or has all that it had when they met.
+    fn is_level_with(&self, name: &str) -> bool {
+        name == self.replica.identity().enrolment().name()
+            || self.exchange.plants().any(|it| it.caught_up && it.enrolment.name() == name)
     }
 
     /// Eras get only spare processor time, until their lag puts the budget at stake. Once that is lost, they rank with ticks.
@@ -346,12 +355,33 @@ impl Core {
         );
     }
 
-    fn end_round(&mut self, tender: Tender, has_risen: bool) {
-        let (now_ms, tuning, fleet) = (self.now.steady_ms, self.config.tuning, self.replica.identity().fleet());
-        let (eras, report) = (self.stirred_eras(), tender.report.clone());
-        report.problem.iter().filter(|_| report.problem != eras.report.problem).for_each(|it| tracing::warn!("{it}"));
-        eras.turns.words.published = report.published.clone().flatten().map(|it| eras.turns.words.checked(fleet, it));
-        eras.round_due_ms = now_ms + if has_risen { 0 } else { tuning.era_retry_ms };
-        (eras.report, eras.tender) = (report, Some(tender));
+    fn end_round(&mut self, mut tender: Tender, has_risen: bool) {
+        let (now_ms, tuning, is_ready) = (self.now.steady_ms, self.config.tuning, self.replica.is_ready());
+        let (eras, report, to_merge) = (self.stirred_eras(), tender.report.clone(), tender.to_merge.take());
+        let (errand, ..) = eras.round.as_ref().expect("a round has begun");
+        // A start says what it waits for, and new places get their ids only after it.
+        if errand.base.is_some() || errand.is_founding {
+            report.problem.iter().filter(|_| report.problem != eras.logged).for_each(|it| tracing::warn!("{it}"));
+            eras.logged.clone_from(&report.problem);
+        }
+        eras.turns.words.lost.retain(|era| !report.places.tips().contains_key(era));
+        if let Some(era) = report.lost.filter(|era| eras.turns.attested() == Some(*era)) {
+            tracing::warn!(
+                era = era.number,
+                "no archive has an attested era any more, so its history is archived again"
+            );
+            eras.turns.on_lost(era);
+        }
+        let rest_ms = if is_ready || report.lacked.is_empty() { tuning.era_retry_ms } else { tuning.era_look_ms };
+        let rest_ms = if report.problem.is_some() { tuning.era_retry_ms } else { rest_ms };
+        eras.round_due_ms = now_ms + if has_risen || report.is_filling { 0 } else { rest_ms };
+        (eras.report, eras.tender, eras.has_looked) = (report, Some(tender), true);
+        if let Some((tip, (era, suffix))) = errand.merge.zip(to_merge)
+            && let Some(reply) = eras.merges.begin(tip, era, now_ms)
+        {
+            tracing::info!(era = era.number, manifest = %era.manifest, "merging an era that only the archive has");
+            self.exchange.import(suffix, reply);
+        }
+        self.review_doubt();
     }
 }

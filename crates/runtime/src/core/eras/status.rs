@@ -46,9 +46,10 @@ impl Core {
             id: None,
             problem: Some("it has not answered yet".into()),
         };
-        let unasked = eras.archive.places().skip(eras.report.places.len()).map(unasked);
+        let asked = eras.report.places.status();
+        let unasked = eras.archive.places().skip(asked.len()).map(unasked);
         Some(ArchiveStatus {
-            places: eras.report.places.iter().cloned().chain(unasked).collect(),
+            places: asked.into_iter().chain(unasked).collect(),
             min_archives: self.config.archiving.copies_min,
             budget_bytes: self.config.archiving.budget_bytes,
             store_bytes: eras.report.kept_bytes,
@@ -73,13 +74,17 @@ impl Core {
         let slow = slow.map(|ms| format!("this plant has been reading the archive for {} s", ms / 1000));
         let leap = self.replica.leap_failure.clone().filter(|_| now_ms < eras.started_ms + STALE_TURNS * turn_ms);
         let unable = self.with_era_facts(|facts| (!eras.turns.can_attest(facts)).then(|| eras.turns.unable(facts)));
-        let too_few = unable.filter(|_| self.judges_eras()).map(|names| {
+        let too_few = unable.filter(|_| eras.turns.words.own.is_able).map(|names| {
             format!(
                 "too few plants can attest an era, which takes three, at two sites if there are two. These are away, or \
                  have no archive: {}",
                 listed(&names)
             )
         });
-        slow.or(eras.report.problem.clone()).or(eras.problem.clone()).or(leap).or(too_few)
+        slow.or(eras.report.problem.clone())
+            .or(eras.problem.clone())
+            .or(leap)
+            .or_else(|| eras.merges.problem())
+            .or(too_few)
     }
 }

@@ -94,14 +94,15 @@ impl Turns {
     }
 
     /// The latest era that a plant which lacks it may go on from.
-    pub fn trusted(&self, facts: &Facts<'_>) -> Option<EraId> {
+    pub fn trusted(&self, facts: &Facts<'_>) -> Option<Certificate> {
         let has_no_era = |plant| self.words.others.get(plant).is_some_and(|word| word.held == 0);
         let empty = facts.starting.iter().filter(|(plant, _)| has_no_era(plant)).map(|(_, name)| *name);
         let lacking = Vec::from_iter(empty.chain([facts.me.1]));
         let is_trusted =
             |era: &EraId| facts.fleet.are_enough_without(&lacking, &signers(&self.certificate(facts, *era)));
         let later = self.words.claimed().map(|it| it.era).filter(|era| Some(*era) > self.attested());
-        BTreeSet::from_iter(later).into_iter().rfind(is_trusted).or(self.attested())
+        let later = BTreeSet::from_iter(later).into_iter().rfind(is_trusted);
+        later.map(|era| self.certificate(facts, era)).or_else(|| self.words.own.attested.clone())
     }
 
     /// The eras that this plant need not write again in order to trust those after them.
@@ -234,6 +235,14 @@ impl Turns {
         self.signed.drain(..self.signed.len().saturating_sub(SIGNED_MAX - 1));
         self.signed.push(Certificate { era, attestations: vec![attestation] });
         self.words.own.signed.clone_from(&self.signed);
+    }
+
+    /// No place has the attested era any more, so its history is written again from the log.
+    pub fn on_lost(&mut self, era: EraId) {
+        let mut words = std::mem::take(&mut self.words);
+        words.lost.insert(era);
+        (words.own.attested, words.own.signed) = Default::default();
+        *self = Turns { words, ..Turns::default() };
     }
 
     pub fn on_written(&mut self, written: Written, left: Option<Hash>) {

@@ -1,6 +1,6 @@
 //! What plants say to each other about eras.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_archive::{Attestation, Certificate, EraId, SIGNATURES_MAX};
 use twinlaw_exchange::PlantStart;
 use twinlaw_history::{FleetId, Hash, WriterId, cbor_struct};
@@ -47,8 +47,10 @@ impl Word {
 pub(super) struct Words {
     pub own: Word,
     pub others: BTreeMap<PlantStart, Word>,
-    /// What the archive showed at the start.
+    /// The archive's latest era, unless only plants that are away have signed that since this one became ready.
     pub published: Option<Certificate>,
+    /// Eras that no place has any more. No word of them counts.
+    pub lost: BTreeSet<EraId>,
 }
 
 impl Words {
@@ -71,11 +73,16 @@ impl Words {
 
     /// The certificates that someone has found to be enough.
     pub fn claimed(&self) -> impl Iterator<Item = &Certificate> {
-        self.all().filter_map(|word| word.attested.as_ref()).chain(&self.published)
+        self.all()
+            .filter_map(|word| word.attested.as_ref())
+            .chain(&self.published)
+            .filter(|it| !self.lost.contains(&it.era))
     }
 
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
-        self.claimed().chain(self.all().flat_map(|word| &word.signed)).filter(|it| !it.attestations.is_empty())
+        self.claimed()
+            .chain(self.all().flat_map(|word| &word.signed))
+            .filter(|it| !it.attestations.is_empty() && !self.lost.contains(&it.era))
     }
 
     /// One may come several times.

@@ -62,7 +62,7 @@ impl Core {
             heard.provenance = plant.standing.provenance;
         }
         if self.plant.start.heard.len() > heard_before && self.is_unvouched() {
-            self.eras.iter_mut().for_each(|eras| eras.on_plant_heard());
+            self.eras.iter_mut().for_each(|eras| eras.look_again());
         }
         if self.knows_its_fleet() {
             self.exchange.overlook_silent_peers();
@@ -82,6 +82,7 @@ impl Core {
         }
         tracing::info!(waited_ms = self.now.steady_ms - self.plant.start.started_ms, "ready");
         self.inherit_keepers();
+        self.end_wait_for_archive();
         self.replica.set_ready(true);
         self.ready_at = Some((self.now.steady_ms, self.replica.store().snapshot().log_bytes()));
         self.out.push_back(super::Output::Committed(super::Readable::Anything));
@@ -115,9 +116,10 @@ impl Core {
         if !self.exchange.has_started() {
             return Some("reading the suffixes that it holds unadmitted".to_owned());
         }
-        if let waiting @ Some(_) = self.reason_to_wait_for_archive() {
-            return waiting;
-        }
+        self.with_wait_for_archive(self.reason_to_wait_for_plants())
+    }
+
+    fn reason_to_wait_for_plants(&self) -> Option<String> {
         if self.config.start_alone {
             return None;
         }

@@ -1,0 +1,106 @@
+//! What a starting plant needs of the archive. `--start-alone` waives none of it.
+
+use crate::core::Core;
+use crate::{Code, Error, Result};
+use twinlaw_exchange::{Class, Provenance};
+
+/// This plant was rebuilt from the archive while some place was an empty folder, and has yet to hear that place.
+pub(super) const DOUBT_NOTE: &str = "archive-unheard";
+const REMEDY: &str = "To give that archive up, start this plant without its --archive, but it may then answer without \
+    history that only that archive has";
+
+impl Core {
+    /// Whether this plant has never been ready with its disk, and no plant has shown what that disk lacks.
+    pub(super) fn relies_on_archive(&self) -> bool {
+        match self.replica.provenance() {
+            Provenance::New => !self.exchange.is_established() && !self.has_met_ready_plant(),
+            _ => self.is_unvouched(),
+        }
+    }
+
+    /// Call this just before the plant becomes ready.
+    pub(in crate::core) fn end_wait_for_archive(&mut self) {
+        let relies_on_archive = self.relies_on_archive();
+        let Some(eras) = &mut self.eras else { return };
+        eras.look_again();
+        if relies_on_archive && eras.report.places.unheard().is_some() && !eras.report.places.tips().is_empty() {
+            self.set_doubt(true);
+        }
+    }
+
+    /// Call this after each round.
+    pub(super) fn review_doubt(&mut self) {
+        let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else { return };
+        let is_heard = eras.report.places.unheard().is_none() && eras.report.unread.is_none();
+        if is_heard && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
+            self.set_doubt(false);
+        }
+    }
+
+    fn set_doubt(&mut self, is_in_doubt: bool) {
+        self.stirred_eras().is_in_doubt = is_in_doubt;
+        self.job(
+            Class::Urgent,
+            move |replica| replica.set_note(DOUBT_NOTE, is_in_doubt.then_some(&[])),
+            |_, saved| saved.unwrap_or_else(|error| tracing::warn!(%error, "cannot note which archives were heard")),
+        );
+    }
+
+    /// An empty folder beside a sound archive keeps no rebuilt plant from taking holds. But it may be a share that is not mounted,
+    /// and has the only copy of a later hold.
+    pub(in crate::core) fn check_archives_heard(&self) -> Result<()> {
+        let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else {
+            return Ok(());
+        };
+        let why = eras.report.places.unheard().map_or(String::new(), |unheard| format!(". {unheard}. {REMEDY}"));
+        let detail =
+            format!("this plant was rebuilt, and releases nothing until it has all that each archive has{why}");
+        Err(Error::new(Code::ArchiveStalled, detail))
+    }
+
+    fn has_met_ready_plant(&self) -> bool {
+        self.exchange.plants().any(|plant| plant.caught_up && plant.ready)
+    }
+
+    /// All that a start waits for, given its reason to wait for `plants`. A plant that answers is not to blame if its history
+    /// cannot be admitted without the archive.
+    pub(in crate::core) fn with_wait_for_archive(&self, plants: Option<String>) -> Option<String> {
+        let archive = self.reason_to_wait_for_archive();
+        let Some(plants) = plants else { return archive };
+        let is_behind = self.exchange.plants().any(|it| it.responsive && it.ready && !it.caught_up);
+        let failure = self.eras.as_ref().filter(|_| is_behind).and_then(|eras| {
+            let needs_archive = eras.turns.words.others.values().any(|word| word.has_floor);
+            eras.report.problem.clone().filter(|_| needs_archive).or_else(|| self.exchange.why_fetches_stall())
+        });
+        Some(match (failure, archive) {
+            (Some(failure), _) => format!("it needs the archive to catch up with the other plants, but {failure}"),
+            (None, Some(archive)) if is_behind => archive,
+            (None, Some(archive)) => format!("{archive}. It is also {plants}"),
+            (None, None) => plants,
+        })
+    }
+
+    fn reason_to_wait_for_archive(&self) -> Option<String> {
+        let (eras, now_ms, turn_ms) = (self.eras.as_ref()?, self.now.steady_ms, self.config.tuning.era_turn_ms);
+        if self.replica.store().is_to_leap() {
+            return Some("starting again from the archive's latest era".to_owned());
+        }
+        let (report, relies_on_archive) = (&eras.report, self.relies_on_archive());
+        if !eras.has_looked {
+            // A snapshot leaves no trace, so even a plain restart looks, unless a running plant has done that.
+            let is_curious = !self.exchange.is_established() || !self.has_met_ready_plant();
+            let is_looking = relies_on_archive || (is_curious && now_ms < eras.started_ms + turn_ms);
+            return is_looking.then(|| "looking for later history in the archive".to_owned());
+        }
+        if let Some(unknown) = report.places.unknown().filter(|_| relies_on_archive) {
+            return Some(format!("waiting for an archive that may have later history. {unknown}. {REMEDY}"));
+        }
+        if let Some(unread) = report.unread.as_ref().filter(|_| relies_on_archive) {
+            return Some(format!("waiting for the archive, whose {unread}"));
+        }
+        let tip = self.awaited_tips(eras).into_iter().rfind(|tip| !eras.merges.is_refused(*tip))?;
+        let problem = report.problem.clone().or_else(|| eras.merges.problem());
+        let problem = problem.map_or(String::new(), |problem| format!(", but {problem}"));
+        Some(format!("catching up with era {} of the archive{problem}", tip.number))
+    }
+}
