@@ -109,13 +109,16 @@ struct Row {
     part: usize,
     /// The patch's other fields as JSON, without braces.
     fields: String,
+    has_a_gauge: bool,
 }
 
 impl Row {
-    fn up_to_source(&self, parts: &[String], at: Option<&str>) -> String {
+    fn up_to_source(&self, parts: &[String], at: Option<&str>, until: Option<&str>) -> String {
         let Self { kind, part, fields, .. } = self;
         let at = at.map(|at| format!(",\"at\":\"{at}\"")).unwrap_or_default();
-        format!("{{\"kind\":\"{kind}\",\"part\":{},{fields}{at},\"source\":", parts[*part])
+        let until =
+            until.filter(|_| self.has_a_gauge).map(|until| format!(",\"until\":\"{until}\"")).unwrap_or_default();
+        format!("{{\"kind\":\"{kind}\",\"part\":{},{fields}{at}{until},\"source\":", parts[*part])
     }
 
     /// The line, and a time that does not give its own offset.
@@ -274,6 +277,7 @@ impl<'a> Sheet<'a> {
         common.retain(|gauge| gauges.contains(&&**gauge));
         let start = self.rows.len();
         measure.for_each_of(&gauges).into_iter().try_for_each(|fields| self.push(origin, "measure", fields))?;
+        self.rows[start..].iter_mut().for_each(|(row, ..)| row.has_a_gauge = !gauges.is_empty());
         Ok(Some(start))
     }
 
@@ -317,7 +321,7 @@ impl<'a> Sheet<'a> {
     fn note_what_is_sought(&mut self) {
         for ((line, part, (name, text)), when) in std::mem::take(&mut self.sought).left_over() {
             let note = serde_json::json!({"text": format!("the file gives the {name} {text}"), "fields": {name: text}});
-            self.notes.push((Row { line, kind: "note", part, fields: fields(&note) }, when, None));
+            self.notes.push((Row { line, kind: "note", part, fields: fields(&note), has_a_gauge: false }, when, None));
         }
     }
 
@@ -336,7 +340,7 @@ impl<'a> Sheet<'a> {
             if self.measured.contains(&key) {
                 self.warnings.at(line, format_args!("flagged as {NOT_MEASURED}: {text}"));
                 let fields = flag_fields(NOT_MEASURED, Some(&key.1), &text);
-                self.rows.push((Row { line, kind: "flag", part, fields }, None, None));
+                self.rows.push((Row { line, kind: "flag", part, fields, has_a_gauge: false }, None, None));
             } else {
                 self.warnings.at(line, format_args!("{text}, and is not recorded"));
             }
@@ -409,7 +413,7 @@ impl<'a> Sheet<'a> {
             return Err(too_large(origin.line, MAX_JSON_LINES_BYTES));
         }
         let number = self.number.filter(|_| kind == "measure");
-        self.rows.push((Row { line: origin.line, kind, part, fields }, origin.when, number));
+        self.rows.push((Row { line: origin.line, kind, part, fields, has_a_gauge: false }, origin.when, number));
         Ok(())
     }
 
@@ -444,7 +448,11 @@ impl<'a> Sheet<'a> {
             check_names(row.line, [local])?;
             // A value with no `at` would count as measured just now.
             let at = dated.and_then(|it| it.at.as_deref()).or((row.kind == "measure").then_some("unknown"));
-            out.extend([&row.up_to_source(&parts, at), &json(&format!("{file}:{}", row.place(local))), "}\n"]);
+            out.extend([
+                &row.up_to_source(&parts, at, dated.and_then(|it| it.until.as_deref())),
+                &json(&format!("{file}:{}", row.place(local))),
+                "}\n",
+            ]);
             if out.len() > MAX_FILE_BYTES + self.kept_bytes {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }

@@ -1,7 +1,7 @@
 //! Claimed times, as files write them.
 //!
-//! A value is dated at the earliest instant that its file can mean. Dated later, it could pass for one that was taken
-//! after its gauge's recall had ended.
+//! A time is a span. A value follows the end of its gauge's recall only if the earliest instant that its file can mean does.
+//! It is older than the recall only if the latest is.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -67,6 +67,7 @@ struct Written {
     /// Each day that it can mean, with the order of fields that gives it. `None` is the only order of its form.
     days: Vec<(Option<DateOrder>, Date)>,
     clock: Option<(Time, Option<Offset>)>,
+    has_seconds: bool,
     /// With dots the day comes first, unless another date or `--date-order` says otherwise.
     has_dots: bool,
 }
@@ -91,6 +92,7 @@ impl Written {
         Some(Self {
             days,
             clock,
+            has_seconds: found.is_some_and(|found| found.name("s").is_some()),
             has_dots: rest.trim_start_matches(|c: char| !c.is_numeric()).contains('.') && !rest.contains(['/', '-']),
         })
     }
@@ -184,6 +186,11 @@ pub(crate) fn is_an_end(name: &str) -> bool {
     words::listed("k1205 k2412 k2437 inspectionend endtime enddate", &words::split(name).concat())
 }
 
+fn is_a_start(name: &str) -> bool {
+    let name = words::split(name).concat();
+    words::listed("k1204 k2076 k2411", &name) || name.contains("start") || name.contains("begin")
+}
+
 /// The place in [`Times`] of what a file says of one value's time.
 #[derive(Clone, Copy)]
 pub(crate) struct When {
@@ -203,6 +210,8 @@ struct Claim {
 pub(crate) struct Dated {
     pub text: String,
     pub at: Option<String>,
+    /// The latest instant, or `unknown`. A time to the second has none.
+    pub until: Option<String>,
     /// It has one that is not midnight.
     pub has_time_of_day: bool,
 }
@@ -213,8 +222,16 @@ pub(crate) struct Times {
     given: Option<DateOrder>,
     claims: Vec<Claim>,
     by_text: HashMap<String, usize>,
-    /// For each [`When`], its indexes into `claims`.
-    whens: Vec<Vec<usize>>,
+    whens: Vec<Claims>,
+}
+
+/// What one [`When`] stands for, as indexes into [`Times::claims`].
+#[derive(PartialEq)]
+struct Claims {
+    all: Vec<usize>,
+    ends: Vec<usize>,
+    /// They say when the work began, and not when it ended.
+    is_open: bool,
 }
 
 impl Times {
@@ -226,11 +243,14 @@ impl Times {
     /// unless they say only when the inspection ended.
     pub fn add(&mut self, line: usize, levels: &[&[Stated]]) -> Result<Option<When>, Error> {
         let (mut when, mut is_inherited) = (Vec::new(), true);
+        let (mut ends, mut has_begun) = (Vec::new(), false);
         for (depth, level) in levels.iter().enumerate() {
             let has_clock = when.iter().any(|&at: &usize| self.claims[at].written.clock.is_some());
             let mut has_start = false;
             for &stated in *level {
                 let at = self.claim(line, stated)?;
+                ends.extend(is_an_end(stated.0).then_some(at));
+                has_begun |= is_a_start(stated.0);
                 is_inherited &= depth > 0 || self.claims[at].written.clock.is_none();
                 has_start |= !self.claims[at].written.days.is_empty() && !is_an_end(stated.0);
                 if !(when.contains(&at) || has_clock && self.claims[at].written.days.is_empty()) {
@@ -244,6 +264,7 @@ impl Times {
         if when.is_empty() {
             return Ok(None);
         }
+        let when = Claims { all: when, is_open: has_begun && ends.is_empty(), ends };
         if self.whens.last() != Some(&when) {
             self.whens.push(when);
         }
@@ -286,10 +307,17 @@ impl Times {
         });
         let days = days.collect::<Result<Vec<_>, _>>()?;
         let dated = self.whens.iter().map(|when| {
-            let claims: Vec<_> = when.iter().map(|&at| (&self.claims[at], days[at])).collect();
+            let claims: Vec<_> = when.all.iter().map(|&at| (&self.claims[at], days[at])).collect();
             let text = claims.iter().map(|claim| &*claim.0.text).collect::<Vec<_>>().join(" ");
             let has_time_of_day = claims.iter().any(|it| it.0.written.clock.is_some_and(|it| it.0 != Time::midnight()));
-            Ok(Dated { text, at: earliest(&claims, options)?.map(|instant| instant.to_string()), has_time_of_day })
+            let (at, are_ends) =
+                (earliest(&claims, options)?, Vec::from_iter(when.all.iter().map(|it| when.ends.contains(it))));
+            let until = match at {
+                None => None,
+                Some(_) if when.is_open => Some("unknown".to_owned()),
+                Some(at) => latest(&claims, &are_ends, options)?.filter(|&it| it > at).map(|it| it.to_string()),
+            };
+            Ok(Dated { text, at: at.map(|instant| instant.to_string()), until, has_time_of_day })
         });
         dated.collect::<Result<_, _>>().map(Settled)
     }
@@ -329,6 +357,37 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
         instants.push(instant);
     }
     Ok(instants.into_iter().min())
+}
+
+/// `are_ends` says of each claim whether it is a time of ending.
+fn latest(claims: &[(&Claim, Option<Date>)], are_ends: &[bool], options: &Options) -> Result<Option<Timestamp>, Error> {
+    let all = || claims.iter().zip(are_ends).map(|(&(claim, day), &is_an_end)| (claim, day, is_an_end));
+    let mut instants = Vec::new();
+    for (claim, day, is_an_end) in all() {
+        let Some(day) = day else { continue };
+        // A bare day takes each `Time` beside it, but the day of ending takes only a time of ending.
+        let beside = all().filter(|it| it.1.is_none() && (it.2 || !is_an_end)).map(|it| (&it.0.written, it.2));
+        let has_its_own = claim.written.clock.is_some_and(|it| it.0 != Time::midnight());
+        let mut clocks = Vec::from_iter(beside.filter(|_| !has_its_own));
+        clocks.extend(clocks.is_empty().then_some((&claim.written, false)));
+        for (written, ends) in clocks {
+            let (time, offset) = written.clock.unwrap_or(FILLER);
+            let lasts_ms = match written.has_seconds {
+                _ if time == Time::midnight() => 86_399_999,
+                false => 59_999,
+                true => 0,
+            };
+            // From 22:00 to 02:00 is until the next day.
+            let is_overnight = ends && !is_an_end && all().any(|it| it.0.written.clock.is_some_and(|it| it.0 > time));
+            let later =
+                SignedDuration::from_millis(lasts_ms) + SignedDuration::from_hours(24 * i64::from(is_overnight));
+            let last = day.to_datetime(time).saturating_add(later);
+            instants.extend(
+                zone_of(claim, offset, options)?.and_then(|zone| zone.to_ambiguous_timestamp(last).later().ok()),
+            );
+        }
+    }
+    Ok(instants.into_iter().max())
 }
 
 pub(crate) struct Settled(Vec<Dated>);

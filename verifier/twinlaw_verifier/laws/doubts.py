@@ -11,7 +11,7 @@ from ..format.records import Taken
 from ..format.runs import Entry
 from .bags import Bag, Bags
 from .calls import is_late
-from .gauges import BEHIND, UNDATED
+from .gauges import BEHIND, UNDATED, span_marks
 
 UNSURE = b"\xfd" * 32
 STAMPED = b"\xfc" * 32
@@ -89,7 +89,7 @@ def pool(copies: Sequence[Entry], resolutions: Resolutions) -> Pooled:
     ]
     sights = [frozenset[Id]().union(*(copy.seen for copy in group)) for group in groups]
     seen = frozenset.union(*sights)
-    sure = frozenset.intersection(*sights) | (seen & {UNDATED, BEHIND})
+    sure = frozenset.intersection(*sights) | (seen & {UNDATED, BEHIND}) | span_marks(seen)
     unsure = (it.seen for group in groups for it in group if UNSURE in it.seen)
     possible = seen.union(*(map(_complement, ids) for ids in unsure))
     said = {id: resolutions.of(copies, id) for id in possible - sure}

@@ -15,6 +15,11 @@ from .bags import Bag, Bags, keep_if
 RECALLS = "twinlaw/recalls"
 UNDATED = b"\xff" * 32
 BEHIND = b"\xfb" * 32
+SPAN = b"\xfa" * 24
+
+
+def span_marks(seen: Iterable[Id]) -> set[Id]:
+    return {id for id in seen if id.startswith(SPAN)}
 
 
 def label(of: str | Fields) -> str:
@@ -62,6 +67,7 @@ class Voiding(NamedTuple):
     cut_off: int | None
     text: str
     older: tuple[tuple[int, "Voiding | None"], ...] = ()
+    heeds_spans: bool = False
 
     @property
     def since(self) -> int | None:
@@ -72,8 +78,10 @@ class Voiding(NamedTuple):
         return self.ends_to_see | ({self.mark} if self.mark is not None else set())
 
     def strikes(self, seen: frozenset[Id], at: int) -> bool:
+        marks = span_marks(seen) if self.older and self.heeds_spans else set()
+        latest = at + int.from_bytes(max(marks, default=SPAN)[len(SPAN) :], "big")
         for since, rest in self.older:
-            if at < since and BEHIND not in seen:
+            if latest < since and BEHIND not in seen:
                 return rest is not None and rest.strikes(seen, at)
         unseen = not self.demanded <= seen or (self.strikes_undated and UNDATED in seen)
         return unseen or self.recalled or (self.cut_off is not None and at < self.cut_off)
@@ -113,7 +121,7 @@ class Gauges:
             sparing = {recall for recall, times in bounds.items() if min(times) >= since}
             rest = [copy for copy in voids if copy[1].recall not in sparing]
             older.append((since, self._sum(rest, laws) if rest else None))
-        return self._sum(voids, laws)._replace(older=tuple(older))
+        return self._sum(voids, laws)._replace(older=tuple(older), heeds_spans=laws >= 5)
 
     @staticmethod
     def _sum(voids: Collection[tuple[Id, Void, int, int]], laws: int) -> Voiding:

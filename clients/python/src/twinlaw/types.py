@@ -19,6 +19,7 @@ class Patch(TypedDict, total=False):
     part: Required[str]
     by: str
     at: str
+    until: str
     source: str
     fields: dict[str, str]
     further: Literal["gauge", "value"]

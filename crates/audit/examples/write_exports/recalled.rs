@@ -61,7 +61,12 @@ pub fn export(seed: u64) -> Vec<u8> {
                 rng.bool().then(|| life.learn(plant));
                 life.ahead_ms = [0, 0, -3_600_000, 60_000][rng.usize(..4)];
                 let is_keyed = rng.u8(..3) == 0;
-                let more = if is_keyed { json!({}) } else { json!({"at": date, "fields": rng.bool().then_some(lot)}) };
+                let until = [None, DATES.last(), Some(&"unknown")][usize::from(turn) % 3].filter(|_| date.is_some());
+                let more = if is_keyed {
+                    json!({})
+                } else {
+                    json!({"at": date, "until": until, "fields": rng.bool().then_some(lot)})
+                };
                 life.record_call(&value(more), is_keyed.then_some(*b"some key"));
                 whole.learn(&life);
                 lives.push(life);

@@ -26,6 +26,7 @@ mod releases;
 mod remarks;
 mod shop;
 mod sorting;
+mod spans;
 mod ties;
 mod tracing;
 mod understood;

@@ -1,6 +1,6 @@
 use super::object::{Object, Value, quoted};
 use super::ties::{UNPLACED, tie_results};
-use super::timing::{Recalled, Taken};
+use super::timing::{Recalled, Taken, Until};
 use super::{BadInput, Fault, Heard, Place, without_byte_order_mark};
 use crate::state::CallMark;
 use crate::{Laws, State};
@@ -13,7 +13,10 @@ use twinlaw_history::{Domain, PhotoId};
 
 const COMMON: &[&str] = &["kind", "part", "by", "at", "source", "fields"];
 const KINDS: &[(&str, &[&str])] = &[
-    ("measure", &["characteristic", "value", "verdict", "sample", "unit", "gauge", "lower", "upper", "further"]),
+    (
+        "measure",
+        &["characteristic", "value", "verdict", "sample", "unit", "gauge", "lower", "upper", "further", "until"],
+    ),
     ("flag", &["code", "text", "ref", "severity", "characteristic", "attachment"]),
     ("note", &["text", "attachment"]),
     ("tag", &["tag"]),
@@ -33,6 +36,8 @@ pub struct Draft {
     /// As an entry, but for a default time, an `untag`'s adds and a fix's number.
     pub(super) encoded: Vec<u8>,
     pub(super) taken: Taken,
+    /// It may have been taken at any time from its date until this.
+    pub(super) until: Option<Until>,
     /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next two.
     pub(super) is_ahead: bool,
     /// The tablet's time, if that will date it.
@@ -93,6 +98,12 @@ impl Draft {
         };
         let taken = o.optional("at", |value| value.parsed("time", time))?.unwrap_or(Taken::Now);
         let at = if let Taken::At(at) = taken { at } else { Time::default() };
+        let until = match (o.optional("until", |value| value.parsed("time", time))?, taken) {
+            (None, _) => None,
+            (Some(Taken::At(until)), Taken::At(at)) if at <= until => Some(Until::Time(until)),
+            (Some(Taken::Unknown), Taken::At(_)) => Some(Until::Saving),
+            _ => return Err("\"until\" needs a time in \"at\", and must be \"unknown\" or no earlier than that".into()),
+        };
         let (by, source) = (o.optional("by", Value::label)?, o.optional("source", Value::label)?);
         let reads_state = matches!(body, Body::Untag { .. } | Body::Correct(_));
         let is_further = matches!(body, Body::Measure(Measure { tie: Some(_), .. }));
@@ -106,6 +117,7 @@ impl Draft {
             photo,
             encoded,
             taken,
+            until,
             is_ahead: false,
             clock: None,
             recalled: None,

@@ -3,7 +3,9 @@
 use super::Draft;
 use super::timing::Sight;
 use crate::State;
-use crate::state::{BEHIND, CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, ascending};
+use crate::state::{
+    BEHIND, CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, ascending, longest_span_ms,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::entry::{Body, Time};
@@ -65,6 +67,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     seen.extend((first.follows_no_end() && first.is_by_a_gauge()).then_some(UNDATED));
     seen.extend(first.is_stamped(state).then_some(STAMPED));
     seen.extend(first.is_behind(state).then_some(BEHIND));
+    seen.extend(first.span_mark(state));
     seen.extend(first.call.map(CallMark::id));
     ascending(seen).collect()
 }
@@ -104,7 +107,8 @@ impl Draft {
         let is_dated_alike = self.follows_no_end() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
         is_dated_alike
             && if self.is_stamped(state) { has(&STAMPED) } else { !has(&STAMPED) || !self.is_dated() }
-            && (self.is_behind(state) == has(&BEHIND) || !self.is_by_a_gauge())
+            && ((self.is_behind(state), self.span_ms(state)) == (has(&BEHIND), longest_span_ms(seen))
+                || !self.is_by_a_gauge())
             && follows.iter().all(has)
             && !barred.iter().any(has)
             && !is_needlessly_long(follows.len())

@@ -7,7 +7,7 @@
 
 use super::heard::{Sequence, second};
 use super::{Draft, Heard, News};
-use crate::state::{GaugeVoids, Span, UNSURE, ascending, complement, covers};
+use crate::state::{GaugeVoids, Span, UNSURE, ascending, complement, covers, span_mark};
 use crate::{Laws, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +16,9 @@ use twinlaw_history::entry::{Body, Correction, Measure, Time};
 
 /// How far the clock of an instrument or a plant may be ahead of the tablet's. Past that, one of the two is wrong.
 const AHEAD_MS_MAX: i64 = 5 * 60_000;
+
+/// A span that ends with its saving is rounded up to this, so that values of about one age share a run.
+const OPEN_SPAN_STEP_MS: u64 = 3_600_000;
 
 /// What a patch says of when it was taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,6 +30,13 @@ pub(super) enum Taken {
     Unknown,
     /// The same, but it is after the reworks that its tablet holds.
     AfterRework,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Until {
+    Time(Time),
+    /// Only its start is known.
+    Saving,
 }
 
 /// What a tablet knows of one gauge's recalls from the lane [`RECALLS`](crate::RECALLS).
@@ -77,6 +87,11 @@ pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: &Heard, now: T
     let (mut gauges, has_recalls) = (BTreeMap::<String, _>::new(), recalls.recalls().next().is_some());
     for draft in drafts {
         draft.is_ahead = matches!(draft.taken, Taken::At(at) if at.unix_ms() - now.unix_ms() > AHEAD_MS_MAX);
+        if let (Taken::At(at), Some(Until::Saving)) = (draft.taken, draft.until) {
+            let span_ms = now.max(at).unix_ms().abs_diff(at.unix_ms()).next_multiple_of(OPEN_SPAN_STEP_MS);
+            draft.until =
+                Some(Until::Time(Time::saturating_from_unix_ms(at.unix_ms().saturating_add_unsigned(span_ms))));
+        }
         draft.clock = (!matches!(draft.taken, Taken::At(_))).then_some(now);
         if has_recalls && let Body::Measure(Measure { gauge: Some(gauge), .. }) = draft.decoded().body {
             let of_gauge = || Recalled::of(gauge, recalls, heard).map(Arc::new);
@@ -151,6 +166,19 @@ impl Draft {
                 || self.recalled.as_ref().is_some_and(|recalled| Some(clock) < recalled.since)
         };
         self.clock.is_some_and(is_slow) && state.laws() >= Laws::Four && self.is_by_a_gauge()
+    }
+
+    /// How long after its date it may have been taken. That matters only to a gauge's recall.
+    pub(super) fn span_ms(&self, state: &State) -> u64 {
+        match (self.taken, self.until.filter(|_| state.laws() >= Laws::Five && self.is_by_a_gauge())) {
+            (Taken::At(at), Some(Until::Time(until))) => until.unix_ms().abs_diff(at.unix_ms()),
+            (_, Some(_)) => u64::MAX,
+            (_, None) => 0,
+        }
+    }
+
+    pub(super) fn span_mark(&self, state: &State) -> Option<EffectId> {
+        Some(self.span_ms(state)).filter(|span_ms| *span_ms > 0).map(span_mark)
     }
 
     /// Whether its date is held against those of the lane's values.
@@ -298,7 +326,7 @@ impl Draft {
     /// Whether a measurement that was saved at `at`, in a run with `seen`, is void, or will be once a plant has it.
     pub(super) fn was_struck(&self, gauge: &str, state: &State, (at, seen): (Time, &[EffectId])) -> bool {
         let mut spans = self.recalled.iter().flat_map(|recalled| &recalled.spans);
-        state.decisions.voids(gauge, seen, at) || spans.any(|(id, span)| covers(id, *span, at, seen))
+        state.decisions.voids(gauge, seen, at) || spans.any(|(id, span)| covers(state.laws(), id, *span, at, seen))
     }
 
     /// Whether its own date is before a recall's `since`, and nothing else strikes it.
@@ -306,7 +334,8 @@ impl Draft {
         let (Taken::At(at), Some(gauge), Some(recalled)) = (self.when(), measure.gauge, &self.recalled) else {
             return false;
         };
-        let seen = || Vec::from_iter(ascending(self.sight(measure, state).follows));
+        let seen =
+            || Vec::from_iter(ascending(self.sight(measure, state).follows.into_iter().chain(self.span_mark(state))));
         Some(at) < recalled.since && !self.follows_no_end() && !self.was_struck(gauge, state, (at, &seen()))
     }
 

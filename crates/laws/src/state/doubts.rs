@@ -5,7 +5,7 @@
 
 use super::decisions::{Decisions, Stance};
 use super::evidence::{Evidence, NONE, Row, Subject};
-use super::{BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement};
+use super::{BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement, span_ms};
 use crate::Laws;
 use crate::input::second;
 use std::borrow::Cow;
@@ -120,7 +120,9 @@ impl Evidence {
         let seen = Vec::from_iter(ascending(heeded().flat_map(|copy| self.seen_by(copy)).copied()));
         let unsure = heeded().filter(|copy| has(*copy, &UNSURE)).flat_map(|copy| self.seen_by(copy)).map(complement);
         let is_sure = |id: &EffectId| {
-            [UNDATED, BEHIND].contains(id) || originals.iter().all(|it| alike(*it).any(|copy| has(copy, id)))
+            [UNDATED, BEHIND].contains(id)
+                || span_ms(id).is_some()
+                || originals.iter().all(|it| alike(*it).any(|copy| has(copy, id)))
         };
         let sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
         let ids = Vec::from_iter(copies.iter().map(|copy| self.origin(*copy).0.id));

@@ -2,7 +2,7 @@
 
 use super::calls::Marked;
 use super::patches::RunHead;
-use super::{BEHIND, GaugeVoids, Moved, STAMPED, State, UNDATED, UNSURE, ascending, complement};
+use super::{BEHIND, GaugeVoids, Moved, STAMPED, State, UNDATED, UNSURE, ascending, complement, span_ms};
 use twinlaw_history::entry::{Body, Correction, Entry, Measure, Patch};
 use twinlaw_history::{EffectId, EntryId, Run};
 
@@ -36,7 +36,9 @@ impl State {
                 || Moved::of_mark(id).is_some()
                 || self.evidence.fixes.contains_key(&EntryId(id.0))
         };
-        let is_mark = |id: &EffectId| [UNDATED, UNSURE, STAMPED, BEHIND].contains(id) || is_known(&complement(id));
+        let is_mark = |id: &EffectId| {
+            [UNDATED, UNSURE, STAMPED, BEHIND].contains(id) || span_ms(id).is_some() || is_known(&complement(id))
+        };
         seen.iter().filter(|id| has_value && !is_known(id) && !is_mark(id)).copied().collect()
     }
 }

@@ -16,6 +16,22 @@ pub(crate) const STAMPED: EffectId = EffectId([0xfc; 32]);
 /// Their tablet dated them by a clock that the orders which it held show to be slow. So they are not known to be older than anything.
 pub(crate) const BEHIND: EffectId = EffectId([0xfb; 32]);
 
+const SPAN_START: [u8; 24] = [0xfa; 24];
+
+/// They may have been taken up to this long after their dates, as one with only a day may.
+pub(crate) fn span_mark(span_ms: u64) -> EffectId {
+    EffectId([&SPAN_START[..], &span_ms.to_be_bytes()].concat().try_into().expect("these are 32 bytes"))
+}
+
+pub(crate) fn span_ms(mark: &EffectId) -> Option<u64> {
+    Some(u64::from_be_bytes(mark.0.strip_prefix(&SPAN_START)?.try_into().ok()?))
+}
+
+/// That of the greatest [`span_mark`] among these ascending ids, or 0.
+pub(crate) fn longest_span_ms(seen: &[EffectId]) -> u64 {
+    seen[..seen.partition_point(|id| id.0[..SPAN_START.len()] <= SPAN_START[..])].last().and_then(span_ms).unwrap_or(0)
+}
+
 pub(crate) fn complement(id: &EffectId) -> EffectId {
     EffectId(id.0.map(|byte| !byte))
 }

@@ -11,7 +11,7 @@ pub(super) use lots::HeldLots;
 use super::decisions::update;
 use super::evidence::NONE;
 use super::register::unite;
-use super::{BEHIND, Effect, Set, SortedMap, SortedSet, State, UNDATED, complement};
+use super::{BEHIND, Effect, Set, SortedMap, SortedSet, State, UNDATED, complement, longest_span_ms};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, Fields, RecallEnd, Suspect, Time, Voided};
@@ -40,14 +40,16 @@ pub struct Recall<'a> {
 pub(crate) type Span = (Option<Time>, Option<RecallEnd>);
 
 /// Whether a value with this date, in a run with `seen`, is known to be older than `since`.
-pub(super) fn is_older(at: Time, seen: &[EffectId], since: Time) -> bool {
+pub(super) fn is_older(laws: Laws, at: Time, seen: &[EffectId], since: Time) -> bool {
+    let span_ms = if laws >= Laws::Five { longest_span_ms(seen) } else { 0 };
+    let at = Time::saturating_from_unix_ms(at.unix_ms().saturating_add_unsigned(span_ms));
     at < since && seen.binary_search(&BEHIND).is_err()
 }
 
 /// Whether a gauge's recall voids such a value.
-pub(crate) fn covers(recall: &EffectId, (since, end): Span, at: Time, seen: &[EffectId]) -> bool {
+pub(crate) fn covers(laws: Laws, recall: &EffectId, (since, end): Span, at: Time, seen: &[EffectId]) -> bool {
     let saw = |id: &EffectId| seen.binary_search(id).is_ok();
-    !since.is_some_and(|since| is_older(at, seen, since))
+    !since.is_some_and(|since| is_older(laws, at, seen, since))
         && end.is_none_or(|end| at < end.at || saw(&UNDATED) || (end.must_be_seen && !saw(recall)))
 }
 
@@ -269,7 +271,7 @@ impl State {
 impl Recall<'_> {
     /// Whether it voids a value of its gauge that has this date, in a run with `seen`.
     pub fn covers(&self, at: Time, seen: &[EffectId]) -> bool {
-        covers(&self.id, (self.since, self.end), at, seen)
+        covers(Laws::NEWEST, &self.id, (self.since, self.end), at, seen)
     }
 
     /// What carries it into a lane.

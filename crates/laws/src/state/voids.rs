@@ -112,10 +112,12 @@ impl GaugeVoids {
     #[inline]
     pub fn strike(&self, laws: Laws, seen: &[EffectId], at: Time) -> bool {
         let missed = |id: EffectId| seen.binary_search(&id).is_err();
-        if laws >= Laws::Four && !self.bounds.is_empty() && self.bounds.values().any(|since| is_older(at, seen, *since))
+        if laws >= Laws::Four
+            && !self.bounds.is_empty()
+            && self.bounds.values().any(|since| is_older(laws, at, seen, *since))
         {
             return self.firm_mark.is_some_and(|(mark, voided_at)| at < voided_at || missed(mark))
-                || self.recalls().any(|(id, span, _)| covers(&id, span, at, seen));
+                || self.recalls().any(|(id, span, _)| covers(laws, &id, span, at, seen));
         }
         self.is_recalled()
             || Some(at) < self.before(laws)

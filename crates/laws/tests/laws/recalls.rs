@@ -452,3 +452,14 @@ fn a_value_that_a_slow_tablet_dated_is_not_known_to_be_older_than_a_recalls_sinc
     plant.accept(json!({"kind": "void", "gauge": "G", "text": "dropped"}));
     assert_eq!(counting(&plant), 0);
 }
+
+#[test]
+fn a_value_is_older_than_a_recall_only_if_its_whole_span_is_and_laws_4_go_by_its_start() {
+    for (until, count) in [("2027-01-15T07:29:59.999Z", 1), ("2027-01-15T07:30:00Z", 0), ("unknown", 0)] {
+        let mut plant = revised();
+        plant.patch(with(with(by_gauge(), "at", "2027-01-15T06:00:00Z"), "until", until));
+        plant.accept(with(recall("recall"), "since", "2027-01-15T07:30:00Z"));
+        settle(&mut plant);
+        assert_eq!([counting(&plant), counting(&by_laws(Laws::Four, &plant))], [count, 1], "{until}");
+    }
+}
