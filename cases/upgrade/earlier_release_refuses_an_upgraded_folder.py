@@ -16,8 +16,10 @@ from entries import hold
 from nodes import serve
 
 
-def contents(node: twin.Node) -> dict[str, bytes]:
-    return {file.name: file.read_bytes() for file in node.data.glob("store/*")}
+def contents(node: twin.Node, earlier: Release) -> dict[str, bytes]:
+    """Whenever b026280d fails to start, it frees its reserve, which has no data."""
+    files = [file for file in node.data.glob("store/*") if (earlier, file.name) != (_upgrade.FOURTH, "reserve")]
+    return {file.name: file.read_bytes() for file in files}
 
 
 def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
@@ -32,12 +34,12 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
                 yield f"{node.data.name} does not start: {words}"
                 continue
             stop(node)
-        before = contents(node)
+        before = contents(node, earlier)
         with earlier.running():
             words = serve(node)
         if CONTROL != (words is None) or (words and "format" not in words):
             yield f"the earlier release says {words!r} of {node.data.name}"
-        if words and contents(node) != before:
+        if words and contents(node, earlier) != before:
             yield f"the earlier release has changed the store of {node.data.name}"
 
 

@@ -49,6 +49,8 @@ pub(crate) enum Message {
     Plants(Vec<(WriterId, String)>),
     /// The same for a tablet, with how far each is from the sender.
     Neighbours(crate::dial::Neighbours),
+    /// From a plant to a tablet: why its disk has not taken history that another node has, or none once it has.
+    UnsavedHistory(Option<String>),
     /// Starts another comparison, unless the history hashes are equal.
     Probe(Hash),
     Compare {
@@ -211,6 +213,7 @@ cbor_enum!(Message, "a kind of message" {
     52 => Referral { mate, address },
     53 => Load(load),
     56 => Neighbours(neighbours),
+    57 => UnsavedHistory(reason),
     19 => Level { entries, problem, tips },
     20 => Ready(tips),
     21 => Vouches,

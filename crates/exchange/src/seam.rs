@@ -41,8 +41,12 @@ pub trait Host: Send + Sync {
     fn on_rest_fetched(&self, _list: &Arc<WorkList>, _rest: &WorkList) -> bool {
         false
     }
+    /// The same, if that node is a plant which lacks no history that it knows of.
+    fn on_served_by_plant(&self, _lanes: &Arc<WorkList>) -> bool {
+        false
+    }
     fn save_list_fetched(&self) {}
-    /// False if a node that follows everything is known to show every part.
+    /// False if it is known to show every part that has been served.
     fn may_withhold(&self) -> bool {
         false
     }

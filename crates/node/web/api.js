@@ -42,7 +42,7 @@ export const status = (signal) => json("status", signal);
 /** @type {(signal: AbortSignal) => Promise<Writers>} */
 export const writers = (signal) => json("writers", signal);
 
-/** @type {(signal: AbortSignal) => Promise<{parts?: string[]}>} */
+/** @type {(signal: AbortSignal) => Promise<{parts?: string[], unsynced?: string[]}>} */
 export const workList = (signal) => json("worklist", signal);
 
 const query = (/** @type {Record<string, string>} */ fields) =>

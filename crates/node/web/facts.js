@@ -56,18 +56,13 @@ const told = ({ part, status }) => `component ${clipped(part, 80)} is ${status ?
 const tone = (status) => STATUSES.get(status ?? "")?.[0] ?? "plain";
 
 /**
- * With a bad component, it names that and is never green or blue. Nor is a part that is not followed.
- * @type {(status: string, component?: Component, isFollowed?: boolean) => HTMLElement}
+ * With a bad component, it names that and is never green or blue. Nor is a stale part.
+ * @type {(status: string, component?: Component, stale?: import("./reach.js").Staleness) => HTMLElement}
  */
-export function statusPill(status, component, isFollowed = true) {
+export function statusPill(status, component, stale) {
   const isBad = tone(status) === "bad" || (component && tone(component.status) === "bad");
-  const words = joined(
-    ", ",
-    status,
-    component && `but ${told(component)}`,
-    !isFollowed && "as last known: not followed here",
-  );
-  return pill(isBad ? "bad" : component || !isFollowed ? "warn" : tone(status), words);
+  const words = joined(", ", status, component && `but ${told(component)}`, stale && `as last known: ${stale.brief}`);
+  return pill(isBad ? "bad" : component || stale ? "warn" : tone(status), words);
 }
 
 /**

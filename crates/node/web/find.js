@@ -70,7 +70,8 @@ export function findPage(main, asked, page) {
   const list = async (/** @type {AbortSignal} */ signal) => {
     const [filters, from] = [wanted(), starts.at(-1)?.from ?? ""];
     statuses.show(filters);
-    const [listing, node] = await Promise.all([api.parts(signal, filters, from, PARTS_SHOWN), reach(signal)]);
+    const node = await reach(signal);
+    const listing = await api.parts(signal, filters, from, PARTS_SHOWN);
     const { parts, withheld = [] } = listing;
     /** @type {(name: string, state: HTMLElement) => HTMLElement} */
     const row = (name, state) => el("a", { href: partLink(name) }, el("bdi", "", name), state);
@@ -80,7 +81,7 @@ export function findPage(main, asked, page) {
         (fieldName.value || fieldText.value) &&
         el("p", "empty", "A field needs both its name and its text."),
       ...withheld.slice(0, from ? 0 : PARTS_SHOWN).map((name) => row(name, el("span", "quiet", "waits for a sync"))),
-      ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, node.follows(it.part)))),
+      ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, node.staleness(it.part)))),
       parts.length + withheld.length === 0 && el("p", "empty", "No part held here matches. Capitals and spaces count."),
       pager(listing, starts, search),
     ];

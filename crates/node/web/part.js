@@ -18,18 +18,17 @@ import { groundsCard } from "./grounds.js";
 import { historyCard } from "./history.js";
 import { measurementsCard } from "./measurements.js";
 import { partLink, place, position } from "./place.js";
-import { reach, UNFOLLOWED, warning } from "./reach.js";
+import { reach, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
 import { joined, label, number, shortId, time } from "./words.js";
 
 /** @import { Entry, Position, Reading, Step } from "./shapes.js" */
 
-/** @typedef {Reading & {isUnfollowed?: boolean}} Shown */
+/** @typedef {Reading & {stale?: import("./reach.js").Staleness}} Shown */
 
-const standing = (/** @type {Shown} */ reading) =>
-  statusPill(reading.status, badComponents(reading)[0], !reading.isUnfollowed);
+const standing = (/** @type {Shown} */ reading) => statusPill(reading.status, badComponents(reading)[0], reading.stale);
 
-const gist = (/** @type {Shown} */ { basis, inside, isUnfollowed }) => JSON.stringify([basis, inside, isUnfollowed]);
+const gist = (/** @type {Shown} */ { basis, inside, stale }) => JSON.stringify([basis, inside, stale]);
 
 /**
  * The entry at a position, after its submission if it is a receipt.
@@ -98,11 +97,7 @@ function heading(reading, page) {
     { className: "card heading", ariaLabel: "Part" },
     el("div", "name", el("h1", "", part), standing(reading)),
     el("div", "actions", save, el("label", "quiet", photos, "with photos")),
-    el(
-      "p",
-      "",
-      joined(" ", open && `It has ${open}.`, !reading.isUnfollowed && meaning(reading), otherComponents(reading)),
-    ),
+    el("p", "", joined(" ", open && `It has ${open}.`, !reading.stale && meaning(reading), otherComponents(reading))),
     identity(reading),
   );
 }
@@ -123,10 +118,11 @@ export function partPage(main, part, page) {
 
   /** @type {(signal: AbortSignal) => Promise<Shown>} */
   const readLatest = async (signal) => {
-    const [reading, node] = await Promise.all([api.reading(signal, part), reach(signal)]);
-    const isUnfollowed = !node.follows(part);
-    refill(doubts, warning(isUnfollowed ? UNFOLLOWED : node.isolation));
-    return { ...reading, isUnfollowed };
+    // This comes first, since a sync may end during the read. Its notice also belongs beside a read that fails.
+    const node = await reach(signal);
+    const stale = node.staleness(part);
+    refill(doubts, warning(stale?.notice ?? node.isolation));
+    return { ...(await api.reading(signal, part)), stale };
   };
 
   /** @type {(now: Reading, entry: Position | null) => void} */
@@ -151,7 +147,7 @@ export function partPage(main, part, page) {
     const [then, entries] = entry
       ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
       : [now, null];
-    const reading = { ...then, isUnfollowed: now.isUnfollowed };
+    const reading = { ...then, stale: now.stale };
     if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
     latest = now;
     fill(news);

@@ -6,7 +6,16 @@ import { clipped } from "./words.js";
 
 /** @import { Status } from "./shapes.js" */
 
-export const UNFOLLOWED = "This tablet does not follow the part, so no sync brings what others have written";
+/** @typedef {{brief: string, notice: string}} Staleness Why what a tablet holds of a part may be of any age. */
+
+const UNFOLLOWED = {
+  brief: "not followed here",
+  notice: "This tablet does not follow the part, so no sync brings what others have written",
+};
+const UNSYNCED = {
+  brief: "not synced with a plant",
+  notice: "The part has joined this tablet's list since its last sync with a plant, so its history may be old",
+};
 
 /** @param {string | false} words */
 export const warning = (words) => words && el("p", "notice warn", `${words}.`);
@@ -35,5 +44,8 @@ export async function reach(signal) {
   const status = await api.status(signal);
   const list = status.role === "tablet" ? await api.workList(signal) : {};
   const followed = list.parts && new Set(list.parts);
-  return { isolation: isolation(status), follows: (/** @type {string} */ part) => followed?.has(part) ?? true };
+  const unsynced = new Set(list.unsynced);
+  /** @type {(part: string) => Staleness | undefined} */
+  const staleness = (part) => (followed?.has(part) === false ? UNFOLLOWED : unsynced.has(part) ? UNSYNCED : undefined);
+  return { isolation: isolation(status), staleness };
 }

@@ -32,6 +32,7 @@ pub use replica::{
     unused_revocation,
 };
 pub use tablet::budget::{TABLET_BUDGET_BYTES, TABLET_BUDGET_BYTES_MIN};
+pub use tablet::withheld::Showing;
 pub use tablet::{
     Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, WORK_LIST_PARTS_MAX, Work, WorkPage, WorkQuery,
 };

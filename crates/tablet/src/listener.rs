@@ -19,7 +19,7 @@ const REST_MAX: Duration = Duration::from_millis(500);
 /// They must not wait for a thread that is stopping the tablet or replacing its listener.
 #[uniffi::export(callback_interface)]
 pub trait Listener: Send + Sync {
-    /// These parts have new entries, from this tablet or from a peer. A part may be named again with nothing new.
+    /// These parts have new entries, from this tablet or from a peer, or have become stale or current. A part may be named again with nothing new.
     fn parts_changed(&self, changes: Vec<Change>);
     /// The first call gives the status as it is.
     fn status_changed(&self, status: Status);
@@ -31,6 +31,8 @@ pub struct Change {
     pub status: PartStatus,
     /// For a released assembly, its worst component that is not released.
     pub unreleased_component: Option<Component>,
+    /// It is not followed, or has joined the list since the last sync with a plant. So its status may be of any age.
+    pub stale: bool,
 }
 
 /// Wakes the listener's thread, if there is one.
@@ -51,7 +53,7 @@ impl Bell {
                 Vec::from_iter(status.peers.into_iter().map(|it| (it.name, it.connected, it.level, it.problem)));
             let store = core.replica().store();
             let disk = (store.snapshot().log_bytes(), store.damage().len(), store.losses_found());
-            let now = Some((peers, status.delivered, status.problem, status.shelved, disk));
+            let now = Some((peers, status.delivered, status.problem, status.shelved, disk, core.replica().turn()));
             if now != shown {
                 shown = now;
                 bell.ring();
@@ -116,6 +118,7 @@ impl Telling {
                 part: it.part,
                 status: it.status,
                 unreleased_component: it.unreleased_component,
+                stale: it.stale,
             }));
             if !changes.is_empty() {
                 self.tell(|listener| listener.parts_changed(changes));

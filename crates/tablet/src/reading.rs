@@ -262,11 +262,12 @@ impl Tablet {
     #[uniffi::method(default(basis))]
     pub fn reading(&self, part: &str, basis: Option<String>) -> Result<Reading, TabletError> {
         let at = basis.map_or(Ok(At::Latest), |basis| basis.parse().map(At::Basis)).map_err(bad("the basis"))?;
+        let is_stale = self.host.call(|open| Ok(open.runtime.replica().is_stale(part)))?;
         let mut reading: Reading = typed(&self.host.call(|open| open.runtime.replica().reading(part, &at))?)?;
         for Revision { characteristics, .. } in &mut reading.revisions {
             characteristics.sort_by(|a, b| plan_order(a.place(), b.place()));
         }
-        reading.stale = self.host.call(|open| Ok(open.runtime.replica().is_stale(part)))?;
+        reading.stale = is_stale;
         if at == At::Latest && !reading.components.is_empty() {
             reading.unreleased_component = self.work(part.to_owned())?.unreleased_component;
         }

@@ -32,9 +32,11 @@ pub struct Export {
 
 impl Export {
     pub fn run(self) -> Result<()> {
+        let staleness = self.at.staleness()?;
         let answer = progress::here(|_| self.at.post("/v1/export", json!({ "photos": self.photos })))?;
         self.at.target.format.save(&self.output, answer)?;
-        self.at.warn_if_unfollowed()
+        output::warn(staleness);
+        Ok(())
     }
 }
 
@@ -154,9 +156,11 @@ pub struct Why {
 
 impl Why {
     pub fn run(self) -> Result<()> {
+        let staleness = self.at.staleness()?;
         let dossier = progress::here(|_| dossier_in(self.at.post("/v1/export", json!({}))))?;
         output::lines(dossier.as_exported().why().lines())?;
-        self.at.warn_if_unfollowed()
+        output::warn(staleness);
+        Ok(())
     }
 }
 

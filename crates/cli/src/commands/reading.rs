@@ -52,11 +52,11 @@ impl PartAt {
         })
     }
 
-    /// For every command that shows a part. At a basis or a frontier, what it showed does not claim to be current.
-    pub fn warn_if_unfollowed(&self) -> Result<()> {
-        let PartAt { target, part, basis: None, frontier: None } = self else { return Ok(()) };
+    /// For every command that shows a part. At a basis or a frontier, what it shows does not claim to be current.
+    pub fn staleness(&self) -> Result<Vec<String>> {
+        let PartAt { target, part, basis: None, frontier: None } = self else { return Ok(Vec::new()) };
         let node = target.connect()?;
-        recalls::warn_of_unfollowed(&node, || {
+        recalls::staleness(&recalls::work_list(&node)?, || {
             // Where the components cannot be read, no view has shown them as sound.
             let deep = node.post_json("/v1/reading", &json!({ "part": part, "deep": true })).and_then(Answer::json);
             let deep = deep.unwrap_or_default();
@@ -93,10 +93,12 @@ pub struct Read {
 
 impl Read {
     pub fn run(self) -> Result<()> {
+        let staleness = self.at.staleness()?;
         let asked = json!({ "deep": self.deep, "laws": self.laws.map(Laws::number) });
         if self.at.target.format.json {
             output::exact(&self.at.post("/v1/reading", asked)?.text()?)?;
-            return self.at.warn_if_unfollowed();
+            output::warn(staleness);
+            return Ok(());
         }
         output::lines(if self.deep {
             describe_deep(&self.at.post("/v1/reading", asked)?.json()?)
@@ -104,7 +106,8 @@ impl Read {
             let (reading, deep) = self.at.read_with_components(self.laws)?;
             describe_reading(&reading, &deep)
         })?;
-        self.at.warn_if_unfollowed()
+        output::warn(staleness);
+        Ok(())
     }
 }
 
@@ -198,6 +201,7 @@ pub struct Trail {
 
 impl Trail {
     pub fn run(self) -> Result<()> {
+        let staleness = self.at.staleness()?;
         let names = if self.at.target.format.json { BTreeMap::new() } else { writers_names(&self.at.target)? };
         let mut lines = BufReader::new(self.at.post("/v1/trail", json!({}))?.reader()).lines().peekable();
         while lines.peek().is_some() {
@@ -210,7 +214,8 @@ impl Trail {
                 output::lines(entries.collect::<Result<Vec<_>, _>>()?)?;
             }
         }
-        self.at.warn_if_unfollowed()
+        output::warn(staleness);
+        Ok(())
     }
 }
 
@@ -304,12 +309,13 @@ pub struct Form3 {
 
 impl Form3 {
     pub fn run(self) -> Result<()> {
+        let staleness = self.at.staleness()?;
         let (reading, deep) = self.at.read_with_components(None)?;
         let (basis, components) = (Some(words(&reading["basis"])), grounds::components(&reading, &deep));
         let status = grounds::status(&reading, &components);
         let components: Vec<_> =
             components.iter().map(|(status, part)| (&**part, grounds::standing(*status))).collect();
-        self.at.warn_if_unfollowed()?;
+        output::warn(staleness);
         let at = PartAt { basis, frontier: None, ..self.at };
         let [trail, values] = ["/v1/trail", "/v1/values"].map(|path| at.post(path, json!({}))?.text());
         output::exact(&twinlaw_files::form3(

@@ -21,7 +21,7 @@ struct Destination {
 }
 
 impl Destination {
-    fn give(&self, answer: &Value) -> Result<()> {
+    fn give(&self, list: &Value, answer: &Value) -> Result<()> {
         let describe = |answer: &Value| {
             let row = |part: &Value| {
                 let above = Some(words(&part["installed_in"])).filter(|above| !above.is_empty());
@@ -37,7 +37,7 @@ impl Destination {
         };
         let listed =
             || Ok(items(&answer["parts"]).iter().filter_map(|it| it["part"].as_str().map(String::from)).collect());
-        warn_of_unfollowed(&self.target.connect()?, listed)?;
+        output::warn(staleness(list, listed)?);
         let Some(path) = &self.output else { return self.target.format.print(answer, describe) };
         output::save(path, format!("{answer}\n").as_bytes())?;
         self.target.format.print_saved(path, answer, describe)
@@ -52,26 +52,30 @@ pub fn describe_status(part: &Value) -> String {
     standing(part) + &inside.unwrap_or_default()
 }
 
-/// What a tablet holds of a part that it does not follow may be of any age. `parts` is called only at such a tablet.
-pub fn warn_of_unfollowed(node: &Client, parts: impl FnOnce() -> Result<BTreeSet<String>>) -> Result<()> {
-    let list = node.get("/v1/worklist")?.json()?;
+/// Take it before reading any part, since a sync may end meanwhile.
+pub fn work_list(node: &Client) -> Result<Value> {
+    node.get("/v1/worklist")?.json()
+}
+
+/// Warnings of the parts that are stale by this [`work_list`]. `parts` is called only if any may be.
+pub fn staleness(list: &Value, parts: impl FnOnce() -> Result<BTreeSet<String>>) -> Result<Vec<String>> {
     let (followed, unsynced) = (list["parts"].as_array(), items(&list["unsynced"]));
     if followed.is_none() && unsynced.is_empty() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let mut parts = parts()?;
-    output::warn(unsynced.iter().filter_map(Value::as_str).find(|part| parts.contains(*part)).map(|first| {
+    let mut warnings = Vec::from_iter(unsynced.iter().filter_map(Value::as_str).find(|part| parts.contains(*part)).map(|first| {
         format!(
             "{first:?} has joined the work list since this tablet last synced with a plant, so its history may be old"
         )
     }));
-    let Some(followed) = followed else { return Ok(()) };
+    let Some(followed) = followed else { return Ok(warnings) };
     followed.iter().filter_map(Value::as_str).for_each(|part| _ = parts.remove(part));
     let others = if parts.len() > 1 { format!(" and {} more of these parts", parts.len() - 1) } else { String::new() };
-    output::warn(parts.first().map(|first| {
+    warnings.extend(parts.first().map(|first| {
         format!("this tablet does not follow {first:?}{others}, so no sync brings what others have written")
     }));
-    Ok(())
+    Ok(warnings)
 }
 
 /// List the parts that meet every filter given
@@ -102,6 +106,7 @@ pub struct Parts {
 impl Parts {
     /// It prints nothing until it has every page, so a list is never cut short unnoticed.
     pub fn run(self) -> Result<()> {
+        let list = work_list(&self.to.target.connect()?)?;
         let Parts { to, statuses, prefix, tag, gauge, writer, fields } = self;
         let (node, status) = (to.target.connect()?, (!statuses.is_empty()).then(|| statuses.join(",")));
         let filters = [("status", status), ("prefix", prefix), ("tag", tag), ("gauge", gauge), ("writer", writer)];
@@ -127,7 +132,7 @@ impl Parts {
             let parts = counted(withheld.len() as u64, "part", "parts");
             format!("this leaves out {parts}, such as {first}, whose status this tablet knows only after a sync")
         }));
-        to.give(&answer)
+        to.give(&list, &answer)
     }
 }
 
@@ -146,11 +151,12 @@ pub struct Uses {
 
 impl Uses {
     pub fn run(self) -> Result<()> {
+        let list = work_list(&self.to.target.connect()?)?;
         let mut parts = self.parts.as_deref().map(read_parts).transpose()?.unwrap_or_default();
         parts.extend(self.names);
         let node = self.to.target.connect()?;
         let answer = progress::here(|_| node.post_json("/v1/uses", &json!({ "parts": parts })));
-        self.to.give(&self.to.target.format.checked(answer)?.json()?)
+        self.to.give(&list, &self.to.target.format.checked(answer)?.json()?)
     }
 }
 

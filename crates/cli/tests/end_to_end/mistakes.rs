@@ -32,6 +32,8 @@ fn a_tablet_says_when_it_reads_a_part_that_it_does_not_follow() {
     tablet.record(&[note("P", "seen")]);
     assert!(site.run("read --data bay-1 P").stderr.contains("does not follow"));
     site.run("follow --data bay-1 P").ok();
+    assert!(site.run("read --data bay-1 P").stderr.contains("since this tablet last synced with a plant"));
+    tablet.sync(&site.plant("lyon", &[])).json();
     assert_eq!(site.run("read --data bay-1 P").stderr, "");
 }
 

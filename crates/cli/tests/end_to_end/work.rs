@@ -116,7 +116,7 @@ fn each_part_shows_what_is_unsent_also_when_that_is_sealed_carried_or_off_the_li
         let listed = site.run(&format!("work --json --data {name}")).json();
         listed["parts"].as_array().unwrap().iter().map(|it| json!([it["part"], it["unsent"], it["stale"]])).collect()
     };
-    assert_eq!(unsent("bay"), json!([["A", 3, false], ["B", 1, true], ["C", 0, false]]));
+    assert_eq!(unsent("bay"), json!([["A", 3, true], ["B", 1, true], ["C", 0, true]]));
     let page = |after: &str| tablet.get(&format!("/v1/work?limit=1&after={after}")).json();
     assert_eq!(
         [page("")["next"].take(), page("A")["next"].take(), page("B")["next"].take()],
@@ -124,7 +124,7 @@ fn each_part_shows_what_is_unsent_also_when_that_is_sealed_carried_or_off_the_li
     );
 
     tablet.sync(&carrier).json();
-    assert_eq!(unsent("bay"), json!([["A", 3, false], ["B", 1, true], ["C", 0, false]]));
+    assert_eq!(unsent("bay"), json!([["A", 3, true], ["B", 1, true], ["C", 0, true]]));
     assert_eq!(unsent("van"), json!([["A", 3, true], ["B", 1, true]]));
     tablet.sync(&plant).json();
     assert_eq!(unsent("bay"), json!([["A", 0, false], ["C", 0, false]]));

@@ -75,7 +75,8 @@ pub(crate) struct Fallback {
 
 /// One of a name's addresses leads to the plant that the name does, and that plant may be slow to refuse a second time.
 fn cannot_save(node: &Node, link: &Link) -> bool {
-    link.cannot_save || node.links().values().any(|other| other.cannot_save && other.peer.id() == link.peer.id())
+    let has_said_so = |link: &Link| link.cannot_save || link.unsaved_history.is_some();
+    has_said_so(link) || node.links().values().any(|other| has_said_so(other) && other.peer.id() == link.peer.id())
 }
 
 fn serves(node: &Node, link: &Link) -> bool {

@@ -103,7 +103,13 @@ impl Follower {
         let is_early = !(nothing_to_hand || packs_done);
         // But a new list is much to fetch, and comes down from a plant while they go up.
         let may_be_early = is_plant && !opening.followed && self.is_new_to(peer, node.list());
-        if is_due && rests.is_resting(node, Cargo::Lanes, id) {
+        // Each question would hand a plant that cannot save the lanes that it lacks, all over again.
+        let is_spared = opening.followed
+            && link.unsaved_history.is_some()
+            && node.links().values().any(|other| !other.once && other.greeted && is_sound_plant(other));
+        if is_due && is_spared {
+            self.ask_at(id, now_ms + node.tuning().list_retry_ms);
+        } else if is_due && rests.is_resting(node, Cargo::Lanes, id) {
             // Nothing else may stir a link that has just opened.
             self.ask_at(id, rests.until_ms(Cargo::Lanes));
         } else if is_due
@@ -264,8 +270,8 @@ impl Follower {
     }
 
     /// A whole-history node has brought this list up to date.
-    pub fn on_level_with_whole(&mut self, node: &mut Node, list: &Arc<WorkList>) {
-        if node.host().on_list_fetched(list) {
+    pub fn on_level_with_whole(&mut self, node: &mut Node, id: LinkId, list: &Arc<WorkList>) {
+        if node.host().on_list_fetched(list) | note_served(node, id, list) {
             node.job(Class::Bulk, |host| host.save_list_fetched(), |_: &mut Self, _, ()| {});
         }
     }
@@ -366,7 +372,7 @@ impl Follower {
         let halved = fetch.filter(|it| Arc::ptr_eq(&it.list, node.list())).and_then(|it| it.halved.clone());
         if let Some((rest, refusal)) = fetch.and_then(|it| Some((&it.list, it.refusal.as_ref()?)))
             && matches!(ending, Ending::Level(_))
-            && node.host().on_rest_fetched(&refusal.of, rest)
+            && (node.host().on_rest_fetched(&refusal.of, rest) | note_served(node, id, rest))
         {
             node.job(Class::Bulk, |host| host.save_list_fetched(), |_: &mut Self, _, ()| {});
         }
@@ -379,7 +385,7 @@ impl Follower {
             node.link_ids(|_| true).into_iter().for_each(|link| self.end_back_off(link, first_ms));
             if node.link(id).is_some_and(|link| link.peer_whole || link.peer.role() == Role::Plant) {
                 self.note_closed(&list);
-                self.on_level_with_whole(node, &list);
+                self.on_level_with_whole(node, id, &list);
                 self.on_earlier_list_served(node, &list);
                 is_overtaken = !self.is_last_asked(&list) || !Arc::ptr_eq(node.list(), &node.host().work_list());
             }
@@ -430,6 +436,15 @@ impl Follower {
             self.ask_at(id, node.now_ms() + first_ms);
         }
     }
+}
+
+/// The peer has brought these lanes up to date. True if the host has news to save.
+fn note_served(node: &Node, id: LinkId, lanes: &Arc<WorkList>) -> bool {
+    node.link(id).is_some_and(is_sound_plant) && node.host().on_served_by_plant(lanes)
+}
+
+fn is_sound_plant(link: &Link) -> bool {
+    link.peer.role() == Role::Plant && link.unsaved_history.is_none()
 }
 
 fn link_ended() -> Problem {

@@ -81,6 +81,8 @@ pub(crate) struct Link {
     pub is_stale: bool,
     /// The peer's disk did not take what it was last handed.
     pub cannot_save: bool,
+    /// Between a plant and a tablet, the last [`Message::UnsavedHistory`].
+    pub unsaved_history: Option<String>,
     /// The digest of the list of plants that a tablet has.
     pub neighbours: u32,
     /// What a tablet has sent ahead of its offer.
@@ -121,6 +123,7 @@ impl Link {
             is_refused: false,
             is_stale: false,
             cannot_save: false,
+            unsaved_history: None,
             neighbours: 0,
             enclosed: None,
             vouch: Vouch::default(),
@@ -128,6 +131,13 @@ impl Link {
     }
 
     /// Takes in what the peer's hello says of it. This node has the role `own`.
+    /// Why a tablet that has all of this plant's history may still lack a hold.
+    pub fn lack(&self) -> Option<crate::Problem> {
+        let (plant, reason) = (self.peer.name(), self.unsaved_history.as_ref()?);
+        let detail = format!("{plant} cannot save what other nodes have, so it may lack a hold: {reason}");
+        (self.peer.role() == Role::Plant).then(|| crate::Problem::deferred(detail))
+    }
+
     pub fn on_hello(&mut self, hello: &Hello, own: Role, now_ms: u64) {
         (self.greeted, self.greeted_ms, self.peer_start) = (true, now_ms, hello.start);
         (self.peer_ready, self.peer_whole, self.vouch.theirs) =

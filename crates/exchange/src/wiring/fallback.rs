@@ -2,7 +2,7 @@
 
 use crate::dial::{Neighbour, Neighbours};
 use crate::message::Message;
-use crate::{AddressNews, Exchange, LinkId};
+use crate::{AddressNews, Exchange, LinkId, WorkList};
 use std::collections::BTreeMap;
 use twinlaw_history::Role;
 
@@ -38,6 +38,44 @@ impl Exchange {
                 self.node.send(id, &Message::Neighbours(neighbours.clone()));
             }
         }
+    }
+
+    /// A tablet with nothing to hand over would not otherwise learn that its plant has fallen behind the fleet.
+    pub(super) fn tell_of_unsaved_history(&mut self, links: impl IntoIterator<Item = LinkId>) {
+        for id in links.into_iter().filter(|_| self.node.role == Role::Plant).collect::<Vec<_>>() {
+            let link = self.node.links.get_mut(&id).filter(|link| link.peer.role() == Role::Tablet);
+            if let Some(link) = link.filter(|link| link.unsaved_history != self.told_unsaved_history) {
+                link.unsaved_history.clone_from(&self.told_unsaved_history);
+                self.node.send(id, &Message::UnsavedHistory(self.told_unsaved_history.clone()));
+            }
+        }
+    }
+
+    pub(super) fn renew_word_of_unsaved_history(&mut self) {
+        if self.unsaved_history().is_some() != self.told_unsaved_history.is_some() {
+            self.told_unsaved_history = self.unsaved_history().map(ToString::to_string);
+            self.tell_of_unsaved_history(self.node.link_ids(|link| link.greeted && !link.mesh));
+        }
+    }
+
+    pub(super) fn on_unsaved_history(&mut self, id: LinkId, reason: Option<String>) -> Result<(), &'static str> {
+        let link = self.node.links.get_mut(&id).expect("the caller found the link");
+        if (self.node.role, link.peer.role()) != (Role::Tablet, Role::Plant) {
+            return Err("only a plant tells a tablet of history that it cannot save");
+        }
+        link.unsaved_history = reason;
+        // What the plant served until now has made no part current.
+        match (&link.unsaved_history, &*self.node.list) {
+            (None, WorkList::Parts(_)) => {
+                link.opening.followed &= !link.once;
+                self.follower.on_changed(&mut self.node, id);
+            }
+            (None, WorkList::All) if !link.once => {
+                self.hang_up(id, "the plant has caught up, so the exchange begins again")
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     pub(super) fn sweep_fallback(&mut self) {

@@ -102,6 +102,7 @@ impl Exchange {
         }
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         self.take_enclosed(id);
+        self.tell_of_unsaved_history([id]);
         if hello.neighbours.is_some() {
             self.tell_neighbours([id]);
         }

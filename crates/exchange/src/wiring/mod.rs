@@ -56,6 +56,8 @@ pub struct Exchange {
     dialler: dial::Dialler,
     fallback: dial::Fallback,
     told_neighbours_ms: u64,
+    /// What a plant tells its tablets of [`Exchange::unsaved_history`].
+    told_unsaved_history: Option<String>,
     owed: level::Owed,
     syncs: level::Syncs,
     fetch: fetch::Fetch,
@@ -110,6 +112,7 @@ impl Exchange {
             dialler: dial::Dialler::new(host, &node.config),
             fallback: dial::Fallback::new(host, now.steady_ms),
             told_neighbours_ms: now.steady_ms,
+            told_unsaved_history: None,
             owed: Default::default(),
             syncs: Default::default(),
             fetch: Default::default(),

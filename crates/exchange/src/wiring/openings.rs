@@ -24,7 +24,7 @@ impl Exchange {
             self.catch_ups.note(self.node.now.steady_ms - link.opened_ms);
             if link.peer_whole && self.node.is_whole() {
                 let list = self.node.list.clone();
-                self.follower.on_level_with_whole(&mut self.node, &list);
+                self.follower.on_level_with_whole(&mut self.node, id, &list);
             }
         }
     }
@@ -43,6 +43,7 @@ impl Exchange {
     }
 
     pub(super) fn advance_openings(&mut self) {
+        self.renew_word_of_unsaved_history();
         self.answer_postponed();
         while let Some(id) = self.node.stirred.pop_first() {
             if self.node.links.get(&id).is_some_and(|link| !link.spoke) && self.can_speak() {
@@ -94,7 +95,10 @@ impl Exchange {
         self.time_catch_up(id);
         let link = self.node.links.get_mut(&id).expect("sending leaves the link open");
         let Some((sync, sent)) = link.opening.end_sync(link.peer.name()) else { return };
-        let outcome = sent.map(|sent| Synced {
+        // A tablet that follows only the recalls shows no part as current.
+        let only_delivers = matches!(&*self.node.list, crate::WorkList::Parts(lanes) if lanes.len() <= 1);
+        let lack = link.lack().filter(|_| !only_delivers);
+        let outcome = sent.and_then(|sent| lack.map_or(Ok(sent), Err)).map(|sent| Synced {
             peer: link.peer.name().to_owned(),
             sent,
             received: link.opening.entries,
@@ -103,7 +107,7 @@ impl Exchange {
             round_trips: link.hops.div_ceil(2),
             saved_ms: sync.saved_ms.unwrap_or(self.node.now.steady_ms) - sync.called_ms,
         });
-        let may_be_behind = whole && link.peer_whole && outcome.is_ok() && self.node.host.may_withhold();
+        let may_be_behind = link.peer_whole && outcome.is_ok() && self.node.host.may_withhold();
         self.hang_up(id, "the exchange is over");
         if !may_be_behind {
             return self.end_sync(id, sync, outcome);

@@ -56,13 +56,14 @@ impl Exchange {
                 connected: true,
                 level: link.opening.level_sent
                     && !link.is_stale
+                    && link.lack().is_none()
                     && !(lacks_packs || self.follower.has_failed_on(**id))
                     && link.is_responsive(now_ms)
                     && (link.mesh || link.peer_ready)
                     && peer.behind_since_ms.is_none(),
                 round_trip_ms: link.pulse.round_trip_ms(),
                 silent_ms: Some(now_ms - link.pulse.heard_ms()),
-                problem: link.opening.problem.as_ref().map(ToString::to_string),
+                problem: link.lack().as_ref().or(link.opening.problem.as_ref()).map(ToString::to_string),
                 ..peer
             }
         });

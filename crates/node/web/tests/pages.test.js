@@ -529,6 +529,26 @@ test("a tablet never shows green for a part that it does not follow", async () =
   await visit(partLink("flap-pin"), use, bay, bay.token);
 });
 
+test("a part that is followed again is not green until a plant has served it", async () => {
+  await lyon.order("aileron", ...RELEASED);
+  await bay.sync(lyon, "aileron");
+  await bay.call("PATCH", "worklist", JSON.stringify({ drop: ["aileron"] }));
+  await lyon.order("aileron", { kind: "hold", ref: "H-1", text: "cracked" });
+  await bay.sync(lyon);
+  await bay.call("PATCH", "worklist", JSON.stringify({ add: ["aileron", "aileron-tab"] }));
+  const use = async (/** @type {Page} */ page) => {
+    await hasStatus(page, "released, as last known: not synced with a plant");
+    assert.doesNotMatch(await card(page, "Part").innerText(), /nothing is open/i);
+    await page.goto(bay.url + findLink("aileron"));
+    await page.getByRole("link", { name: /^aileron .*not synced/ }).waitFor();
+    assert.equal(await page.locator(".good").count(), 0);
+    await page.goto(bay.url + partLink("aileron-tab"));
+    await page.getByText("has no history here").waitFor();
+    await page.getByText("not linked to a plant").waitFor();
+  };
+  await visit(partLink("aileron"), use, bay, bay.token);
+});
+
 test("a part that a tablet withholds shows its own patches, and no status", async () => {
   await lyon.order("spar", ...RELEASED);
   await bay.sync(lyon, "spar");

@@ -104,16 +104,24 @@ impl twinlaw_exchange::Host for Host {
         self.0.on_list_fetched(list)
     }
 
+    fn on_served_by_plant(&self, lanes: &Arc<WorkList>) -> bool {
+        self.0.on_served_by_plant(lanes)
+    }
+
     fn on_rest_fetched(&self, list: &Arc<WorkList>, rest: &WorkList) -> bool {
         self.0.on_rest_fetched(list, rest)
     }
 
     fn may_withhold(&self) -> bool {
-        self.0.tablet.is_some() && !self.0.is_known_to_have_all_packs()
+        match *self.0.work_list() {
+            WorkList::All => self.0.tablet.is_some() && !self.0.is_known_to_have_all_packs(),
+            WorkList::Parts(_) => self.0.store().snapshot().succeeded_at().is_some(),
+        }
     }
 
     fn require_all_shown(&self) -> Result<(), Deferral> {
-        Ok(self.0.require_all_shown()?)
+        // A part that has joined a list during the sync may still wait.
+        Ok(if *self.0.work_list() == WorkList::All { self.0.require_all_shown() } else { self.0.require_none_gone() }?)
     }
 
     fn save_list_fetched(&self) {

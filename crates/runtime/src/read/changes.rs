@@ -3,7 +3,7 @@
 use super::archived::Place;
 use super::{Reader, no_such_part};
 use crate::driver::pool::lower_priority;
-use crate::{At, Code, Component, Error, Replica, Result};
+use crate::{At, Code, Component, Error, Replica, Result, Showing};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_laws::{Laws, Status};
@@ -31,6 +31,9 @@ pub struct PartStatus {
     /// Only for a released part, and only in the feed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
+    /// At a tablet, what is held of it may be of any age.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
     #[serde(skip)]
     has_components: bool,
 }
@@ -56,7 +59,9 @@ pub(crate) fn yielding<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 
 impl Reader<'_> {
     fn status(&self, part: &str) -> Result<Option<PartStatus>> {
+        let stale = self.following.as_ref().is_some_and(|following| following.is_stale(part));
         self.state(part, None, |state, heads| PartStatus {
+            stale,
             part: part.to_owned(),
             basis: heads.to_string(),
             status: state.status(),
@@ -74,7 +79,9 @@ impl Reader<'_> {
     /// The journal's writes count from the start of a life, so a tablet's cursor names that. A later life must be able to
     /// tell whether it still has the journal's patches. So while there are any, a cursor also has the number of all entries.
     fn cursor(&self, stored: Place, write: u64) -> String {
-        let stored = format!("{}{UNDER_LAWS}{stored}", Laws::NEWEST.number());
+        let turn = self.following.as_ref().and_then(|following| self.replica.turn_of(following));
+        let turn = turn.map(|turn| format!("{turn:x}{UNDER_LAWS}")).unwrap_or_default();
+        let stored = format!("{}{UNDER_LAWS}{turn}{stored}", Laws::NEWEST.number());
         let Some(journal) = self.journal() else { return stored };
         let cursor = format!("{stored}~{}~{write}", self.replica.life());
         if journal.unsealed.lanes.is_empty() {
@@ -86,8 +93,9 @@ impl Reader<'_> {
 
     /// Where the feed goes on from what is shown now. That leaves out any withheld part, so after a wait it starts again.
     pub(crate) fn cursor_at_end(&self) -> Result<String> {
+        let withheld = self.withheld()?;
         let end = self.cursor(Place::end(&self.snapshot), self.writes());
-        Ok(if self.withheld()?.is_waiting() { format!("{end}{OWED}{}", Cursor::default()) } else { end })
+        Ok(if withheld.is_waiting() { format!("{end}{OWED}{}", Cursor::default()) } else { end })
     }
 
     /// The store's cursor, and the journal's last write that the caller has seen.
@@ -123,6 +131,12 @@ fn place_in(cursor: &str) -> Option<Place> {
     Place::parse(cursor.split('~').next()?.rsplit(UNDER_LAWS).next()?)
 }
 
+/// A tablet's cursor has its [turn](Replica::turn) between the laws and the place.
+fn turn_in(cursor: &str) -> Option<u64> {
+    let [_, turn, _] = Vec::from_iter(cursor.split('~').next()?.split(UNDER_LAWS))[..] else { return None };
+    u64::from_str_radix(turn, 16).ok()
+}
+
 /// The store's share of a cursor.
 pub(crate) fn place_in_log(cursor: &str) -> Option<Cursor> {
     place_in(cursor).map(|place| place.stored)
@@ -147,6 +161,7 @@ impl Replica {
         self.require_ready()?;
         let reader = self.reader();
         let withheld = reader.withheld()?;
+        let latest = after;
         let (after, mut owed) = match after.and_then(|text| text.split_once(OWED)) {
             None => (after, None),
             Some((after, owed)) if withheld.is_waiting() => (Some(after), Some(owed)),
@@ -158,14 +173,17 @@ impl Replica {
         if after == Some("now") {
             return Ok(ChangesPage { changes: Vec::new(), cursor: reader.cursor_at_end()?, more: false });
         }
-        let mut page = self.page_of_changes(reader, after, limit)?;
+        // A feed that goes back has also heard how parts stood since.
+        let since = |cursor: Option<&str>| self.turned(turn_in(cursor?), reader.following.as_ref());
+        let turned = since(after).zip(since(latest)).map(|(first, then)| [first, then].concat());
+        let mut page = self.page_of_changes(reader, after, turned, limit)?;
         let start = Cursor::default().to_string();
         // The wait may also have begun while the page was made.
         if !page.changes.is_empty() && (withheld.is_waiting() || self.reader().withheld()?.is_waiting()) {
             owed = owed.or(after).or(Some(&start));
         }
         for change in std::mem::take(&mut page.changes) {
-            if !withheld.has(&change.part)? {
+            if withheld.showing(&change.part)? != Showing::Withheld {
                 page.changes.push(change);
             }
         }
@@ -173,12 +191,17 @@ impl Replica {
         Ok(page)
     }
 
-    fn page_of_changes(&self, reader: Reader<'_>, after: Option<&str>, limit: usize) -> Result<ChangesPage> {
+    /// It starts again if the parts that have `turned` are not known.
+    fn page_of_changes(
+        &self,
+        reader: Reader<'_>,
+        after: Option<&str>,
+        turned: Option<Vec<String>>,
+        limit: usize,
+    ) -> Result<ChangesPage> {
         let end = reader.snapshot.cursor();
-        let (after, mut write) = match after {
-            None => (Place::default(), 0),
-            Some(text) => reader.parse_cursor(text)?,
-        };
+        let from = after.map(|text| reader.parse_cursor(text)).transpose()?;
+        let (after, mut write) = from.filter(|_| turned.is_some()).unwrap_or_default();
         // A tablet's reader holds the journal's lock, which must not wait for spare time.
         let yields =
             self.tablet.is_none() && after.stored.position().0.saturating_add(PROMPT_BYTES_MAX) < end.position().0;
@@ -190,6 +213,7 @@ impl Replica {
             parts.extend(reader.unsealed_parts(write).map(str::to_owned));
             write = reader.writes();
         }
+        parts.extend(turned.into_iter().flatten());
         parts.sort_unstable();
         parts.dedup();
         let cursor = reader.cursor(next, write);

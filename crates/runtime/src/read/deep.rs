@@ -81,17 +81,6 @@ impl Links {
 }
 
 impl Replica {
-    /// No sync has brought a later hold on a part that is not followed, or was not at the last one. So as a component it
-    /// counts as not held, unless what is held of it already counts against it.
-    pub(crate) fn is_stale_release(&self, part: &str, status: Status) -> bool {
-        status == Status::Released && self.is_stale(part)
-    }
-
-    /// Whether the part is not followed, or was not at the last sync with a plant.
-    pub fn is_stale(&self, part: &str) -> bool {
-        !self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.held.contains(part))
-    }
-
     /// The worst status among a part and its components, with the basis of each, as JSON.
     ///
     /// A basis is of the assembly's lane alone. Components are then read as the receipts under it saw them.
@@ -148,7 +137,7 @@ impl Replica {
         let mut status = deep.status;
         if *at == At::Latest {
             let is_stale =
-                |name: &str, standing: &mut Standing| name != part && self.is_stale_release(name, standing.status);
+                |name: &str, standing: &mut Standing| name != part && withheld.is_stale_release(name, standing.status);
             for (name, standing) in &mut parts {
                 if standing.take_if(|standing| is_stale(name, standing)).is_some() {
                     status = status.min(Status::InWork);

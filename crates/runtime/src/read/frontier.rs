@@ -52,8 +52,7 @@ impl Replica {
         };
         let mut reader = self.reader();
         let history_hash = self.name_frontier(&mut reader)?;
-        let only = reader.withheld()?.old_list().cloned();
-        let (chains, lanes): (BTreeMap<_, _>, _);
+        let (chains, lanes): (BTreeMap<_, _>, BTreeMap<_, _>);
         if *self.work_list() == WorkList::All {
             chains = reader.snapshot.all_tips().filter(|(_, tips)| !tips.is_empty()).collect();
             lanes = self.beyond_chains(&reader)?.into_iter().map(|(part, ends)| (part, ends.to_string())).collect();
@@ -63,6 +62,7 @@ impl Replica {
             lanes = parts.map(|part| Ok((part.to_owned(), reader.heads(part)?.to_string()))).collect::<Result<_>>()?;
             chains = BTreeMap::new();
         }
+        let only = reader.withheld()?.only_shown(lanes.keys())?;
         let photos_missing =
             reader.snapshot.wanted_photos(PhotoId::default()).take_while(|_| !chains.is_empty()).collect();
         let mut earlier = BTreeMap::new();

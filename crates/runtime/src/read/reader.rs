@@ -14,6 +14,8 @@ use twinlaw_store::Snapshot;
 
 pub(crate) struct Reader<'a> {
     pub replica: &'a Replica,
+    /// A tablet's, from just before the snapshot. So a sync that ends during a read cannot make an old lane pass for current.
+    pub following: Option<crate::tablet::turns::Following>,
     pub snapshot: Snapshot,
     /// Held so that no patch is seen before it is durable, and none moves to the store meanwhile.
     journal: Option<MutexGuard<'a, Journal>>,
@@ -36,7 +38,8 @@ enum Found<T> {
 impl Replica {
     pub(crate) fn reader(&self) -> Reader<'_> {
         let journal = self.tablet.as_ref().map(|tablet| tablet.journal.lock());
-        Reader { replica: self, journal, snapshot: self.store().snapshot(), exact: false, passing: false }
+        let following = self.tablet.as_ref().map(|_| self.following());
+        Reader { replica: self, journal, following, snapshot: self.store().snapshot(), exact: false, passing: false }
     }
 }
 

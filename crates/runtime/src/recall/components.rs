@@ -41,7 +41,7 @@ impl Moment<'_> {
                 waiting.extend(met.insert(component.clone()).then(|| component.clone()));
                 above.entry(component).or_default().push(part.clone());
             }
-            let status = status.filter(|status| !self.replica.is_stale_release(&part, *status));
+            let status = status.filter(|status| !self.withheld.is_stale_release(&part, *status));
             unreleased.extend((status != Some(Status::Released)).then_some(Component { part, status }));
         }
         let edges = above.iter().flat_map(|(below, above)| above.iter().map(move |above| (&**above, &**below)));

@@ -96,6 +96,10 @@ impl Replica {
             let enrolment = |id| moment.snapshot.enrolment(id).or(own.filter(|own| own.id() == id));
             let mut done = Surveyed { parts: 0, entries: 0 };
             while let Some(part) = parts.get(done.parts).filter(|_| done.entries < entries_max) {
+                if moment.withheld.has(part)? {
+                    done.parts += 1;
+                    continue;
+                }
                 let is_latest = survey.at == At::Latest || moment.is_all_before(part, survey.all_before)?;
                 let lane = moment.lane(part, if is_latest { &At::Latest } else { &survey.at })?;
                 visit(&Replayed::new(part, &lane, &|id| enrolment(id).map(Enrolment::name), |state, held| {

@@ -38,7 +38,7 @@ impl Replica {
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
         let _same_floor = self.floor_lock.read();
-        let (list, joined) = (self.work_list(), self.joined());
+        let following = self.following();
         let (shelved, reader) = (self.store.shelf().list(), self.reader());
         let (journal, snapshot) =
             (reader.journal().map(|journal| journal.copy()).transpose()?, reader.snapshot.clone());
@@ -54,7 +54,7 @@ impl Replica {
             0,
             Options { cache_bytes: 0, ..self.options.clone() },
         )?;
-        copy.copy_work_list(&list, joined)?;
+        copy.copy_work_list(&following)?;
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;

@@ -1,5 +1,7 @@
 //! What has joined a tablet's work list since it last fetched that list from a whole-history node.
 
+use super::served::Served;
+use super::turns::Following;
 use crate::{Replica, Result, WorkList};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_history::cbor::Codec;
 use twinlaw_store::{Disk, Snapshot, read_file, replace_file};
 
-/// It is written before the list, and is there only while something has joined.
+/// It is written before the list, and is there only while something has joined, or a plant has not [served](Served) all.
 const FILE: &str = "work-list-joined";
 
 /// None if nothing has.
@@ -25,31 +27,31 @@ pub(crate) struct Growth {
     was_level: AtomicBool,
 }
 
+/// `held`, `settled` and `may_be_halved`. An earlier release's file has only this.
+type StoredGrowth = ((Vec<String>, Vec<String>), bool);
+
 /// Without a readable file, any part may have joined. If the log cannot be read either, each listed part may have a lane.
-pub(super) fn read(disk: &dyn Disk, log: &Snapshot, list: &WorkList) -> Joined {
-    let bytes = read_file(disk, FILE).transpose()?;
-    let parts = bytes.ok().and_then(|bytes| <((Vec<String>, Vec<String>), bool)>::from_cbor(&bytes).ok());
+pub(super) fn read(disk: &dyn Disk, log: &Snapshot, list: &WorkList) -> (Joined, Served) {
+    let Some(bytes) = read_file(disk, FILE).transpose() else { return Default::default() };
+    let bytes = bytes.unwrap_or_default();
     let listed = |_| if let WorkList::Parts(parts) = list { parts.iter().cloned().collect() } else { Vec::new() };
-    let ((held, settled), may_be_halved) =
-        parts.unwrap_or_else(|| ((log.all_parts().unwrap_or_else(listed), Vec::new()), false));
-    Some(Arc::new(Growth {
-        held: held.into_iter().collect(),
-        settled: settled.into_iter().collect(),
-        may_be_halved,
-        ..Growth::default()
-    }))
+    let unknown = |_| ((log.all_parts().unwrap_or_else(listed), Vec::new()), false);
+    let (growth, served) = <(Option<StoredGrowth>, Option<Vec<String>>)>::from_cbor(&bytes)
+        .unwrap_or_else(|_| (Some(StoredGrowth::from_cbor(&bytes).unwrap_or_else(unknown)), Some(Vec::new())));
+    let joined = growth.map(|((held, settled), may_be_halved)| {
+        let [held, settled] = [held, settled].map(BTreeSet::from_iter);
+        Arc::new(Growth { held, settled, may_be_halved, ..Growth::default() })
+    });
+    (joined, served.map(Served::only).unwrap_or_default())
 }
 
-pub(super) fn write(disk: &dyn Disk, joined: &Joined) -> Result<()> {
+pub(super) fn write(disk: &dyn Disk, joined: &Joined, served: &Served) -> Result<()> {
     let listed = |parts: &BTreeSet<String>| Vec::from_iter(parts.iter().cloned());
-    match joined {
-        Some(growth) => replace_file(
-            disk,
-            FILE,
-            &((listed(&growth.held), listed(&growth.settled)), growth.may_be_halved).to_cbor(),
-        )?,
+    let growth = joined.as_ref().map(|it| ((listed(&it.held), listed(&it.settled)), it.may_be_halved));
+    match (growth, served.0.as_deref().map(listed)) {
         // A file that stays only makes the next start doubt those parts again.
-        None => _ = disk.remove(FILE),
+        (None, None) => _ = disk.remove(FILE),
+        stored => replace_file(disk, FILE, &stored.to_cbor())?,
     }
     Ok(())
 }
@@ -94,11 +96,19 @@ impl Replica {
         self.tablet.as_ref()?.joined.lock().clone()
     }
 
-    /// The parts on the work list whose lanes are from before they joined it. A sync with a plant ends that.
-    pub fn unsynced_parts(&self) -> Vec<String> {
+    /// The parts on the work list that are stale, and of which it holds something. A sync with a plant ends that.
+    pub fn unsynced_parts(&self) -> Result<Vec<String>> {
         self.look_for_runs_without_packs();
-        let (list, joined) = (self.work_list(), self.joined().unwrap_or_default());
-        joined.held.iter().filter(|part| list.follows(part)).cloned().collect()
+        let reader = self.reader();
+        let Following { list, served: served @ Served(Some(_)), .. } = self.following() else { return Ok(Vec::new()) };
+        let mut held = BTreeSet::from_iter(reader.unsealed_parts(0).map(str::to_owned));
+        let log = reader.snapshot.clone();
+        drop(reader);
+        match &*list {
+            WorkList::All => held.extend(log.all_parts()?),
+            WorkList::Parts(parts) => held.extend(parts.iter().filter(|part| !log.holds_lane(part).is_no()).cloned()),
+        }
+        Ok(held.into_iter().filter(|part| list.follows(part) && served.is_stale(&list, part)).collect())
     }
 
     fn look_for_runs_without_packs(&self) {
@@ -151,12 +161,13 @@ impl Replica {
         self.look_for_runs_without_packs();
         let _turn = tablet.following.lock();
         // What stays on the disk only makes the next start doubt more parts.
-        let _ = write(&*self.disk, &self.joined());
+        let Following { joined, served, .. } = self.following();
+        let _ = write(&*self.disk, &joined, &served);
     }
 
     /// Gives a new backup this node's list, and what had joined it.
-    pub(crate) fn copy_work_list(&self, list: &WorkList, joined: Joined) -> Result<()> {
-        self.set_work_list(list.clone())?;
-        write(&*self.disk, &joined)
+    pub(crate) fn copy_work_list(&self, Following { list, joined, served }: &Following) -> Result<()> {
+        self.set_work_list(WorkList::clone(list))?;
+        write(&*self.disk, joined, served)
     }
 }

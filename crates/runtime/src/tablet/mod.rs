@@ -17,7 +17,9 @@ mod report;
 mod rescue;
 mod reserve;
 mod seal;
+mod served;
 mod stage;
+pub(crate) mod turns;
 mod unproved;
 mod unsealed;
 mod unsent;
@@ -65,6 +67,9 @@ pub(crate) struct Tablet {
     following: Mutex<()>,
     /// Its lock is held while the list in memory is replaced.
     joined: Mutex<joined::Joined>,
+    /// It changes only under that lock.
+    served: Mutex<served::Served>,
+    turns: Mutex<turns::Turns>,
 }
 
 /// What a tablet does with its shelf, before it reads its journal.
@@ -86,7 +91,7 @@ impl Tablet {
         // The causes of a patch may be among what has not been rescued yet.
         let (journal, mut changes) = Journal::open(disk.clone(), identity, store, unrescued.is_none())?;
         let snapshot = store.snapshot();
-        let joined = Mutex::new(joined::read(&*disk, &snapshot, list));
+        let (joined, served) = joined::read(&*disk, &snapshot, list);
         // With no loss, the shelf has only whole shifts of another life, which travel from there.
         let is_cut = Loss::all(&*disk)?.iter().any(|loss| loss.place() == "log");
         changes.extend(unrescued.filter(|_| is_cut));
@@ -104,7 +109,9 @@ impl Tablet {
             budget: Default::default(),
             connected: AtomicBool::new(false),
             following: Mutex::default(),
-            joined,
+            joined: Mutex::new(joined),
+            served: Mutex::new(served),
+            turns: Mutex::default(),
         })
     }
 

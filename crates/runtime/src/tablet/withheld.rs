@@ -3,21 +3,33 @@
 //! A fetched run does not say where else its tick or shift writes. The parts of one list were fetched together, so they agree. But
 //! the whole history comes as packs from anywhere, and any other part may lack the rest of that run until its pack has come.
 //!
-//! A part that has joined a list is in the same doubt until it is served. If others have written to it, it is shown as old, with
-//! a warning. If it has only the tablet's own patches, it would pass for a new part, so it is withheld.
+//! A part that has joined a list is in the same doubt until it is served. If others have written to it, it is shown as
+//! stale. If it has only the tablet's own patches, it would pass for a new part, so it is withheld.
 //! So is a part that the tablet has let go of for its [budget](super::budget).
 
 use super::joined::Growth;
+use super::turns::Following;
 use crate::read::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use twinlaw_laws::RECALLS;
+use twinlaw_laws::{RECALLS, Status};
 use twinlaw_store::Snapshot;
+
+/// How a node shows a part. Every view goes by this.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Showing {
+    /// This is a plant, or one has served the part since it last joined the work list.
+    Current,
+    /// What is held may be of any age, so it is never shown as plainly good.
+    Stale,
+    /// What is held may be a piece, so it is shown neither as whole nor as absent.
+    Withheld,
+}
 
 /// As of one snapshot.
 #[derive(Default)]
-pub(crate) struct Withheld(Option<Wait>, super::budget::Gone);
+pub(crate) struct Withheld(Option<Wait>, super::budget::Gone, Option<Following>);
 
 struct Wait {
     list: Arc<WorkList>,
@@ -35,6 +47,34 @@ fn has_joined(list: &WorkList, growth: &Growth, part: &str) -> bool {
 }
 
 impl Withheld {
+    pub fn showing(&self, part: &str) -> Result<Showing> {
+        Ok(match (self.has(part)?, self.is_stale(part)) {
+            (true, _) => Showing::Withheld,
+            (false, true) => Showing::Stale,
+            (false, false) => Showing::Current,
+        })
+    }
+
+    fn is_stale(&self, part: &str) -> bool {
+        self.2.as_ref().is_some_and(|following| following.is_stale(part))
+    }
+
+    /// No sync has brought a later hold on a stale part. So as a component it counts as not held, unless what is held of it
+    /// already counts against it.
+    pub fn is_stale_release(&self, part: &str, status: Status) -> bool {
+        status == Status::Released && self.is_stale(part)
+    }
+
+    /// The only ones of these that a frontier can name, unless it can name all.
+    pub fn only_shown<'a>(&self, parts: impl Iterator<Item = &'a String>) -> Result<Option<BTreeSet<String>>> {
+        let (mut shown, mut gone) = (BTreeSet::new(), BTreeSet::new());
+        for part in parts {
+            if self.1.loads(part)?.is_some() { &mut gone } else { &mut shown }.insert(part.clone());
+        }
+        // While it waits, only the settled parts are known to agree with each other.
+        Ok(self.0.as_ref().map(|wait| &wait.growth.settled - &gone).or((!gone.is_empty()).then_some(shown)))
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.0.is_some()
     }
@@ -42,11 +82,6 @@ impl Withheld {
     /// Whether the wait is for every part that has joined.
     pub fn is_of_all_joined(&self) -> bool {
         self.0.as_ref().is_some_and(|wait| wait.log.is_some())
-    }
-
-    /// While it waits, the parts that are known to agree with each other.
-    pub fn old_list(&self) -> Option<&BTreeSet<String>> {
-        self.0.as_ref().map(|wait| &wait.growth.settled)
     }
 
     pub fn has(&self, part: &str) -> Result<bool> {
@@ -98,16 +133,12 @@ impl Reader<'_> {
     }
 
     fn withheld_among(&self, only: Option<&str>) -> Result<Withheld> {
-        Ok(Withheld(self.wait_among(only)?, self.replica.gone(&self.snapshot)))
+        Ok(Withheld(self.wait_among(only)?, self.replica.gone(&self.snapshot), self.following.clone()))
     }
 
     fn wait_among(&self, only: Option<&str>) -> Result<Option<Wait>> {
         let replica = self.replica;
-        let Some(tablet) = &replica.tablet else { return Ok(None) };
-        let (growth, list) = {
-            let joined = tablet.joined.lock();
-            (joined.clone(), replica.work_list())
-        };
+        let Some(Following { joined: growth, list, .. }) = self.following.clone() else { return Ok(None) };
         let is_whole = *list == WorkList::All;
         let cause = if is_whole { replica.part_without_pack(self)? } else { None };
         let Some(growth) = growth.or_else(|| cause.is_some().then(Default::default)) else { return Ok(None) };
@@ -152,9 +183,32 @@ impl Reader<'_> {
 }
 
 impl Replica {
+    pub fn showing(&self, part: &str) -> Result<Showing> {
+        self.reader().withheld_among(Some(part))?.showing(part)
+    }
+
+    /// Ask before reading the part, since a sync may end meanwhile.
+    pub fn is_stale(&self, part: &str) -> bool {
+        self.tablet.is_some() && self.following().is_stale(part)
+    }
+
     /// Fails if it does not show some part that it follows.
     pub fn require_all_shown(&self) -> Result<()> {
         let withheld = self.reader().withheld()?;
-        withheld.left_out("")?.iter().try_for_each(|part| withheld.refuse(part))
+        withheld.left_out("")?.iter().try_for_each(|part| withheld.refuse(part))?;
+        self.require_none_gone()
+    }
+
+    /// Fails if a node has served a part that this tablet had let go of, and lacked some of what the tablet once had.
+    pub(crate) fn require_none_gone(&self) -> Result<()> {
+        // The log must have all that was fetched before the parts were settled, so it is taken after them.
+        let Following { list, joined, .. } = self.following();
+        let (WorkList::Parts(parts), gone) = (&*list, self.gone(&self.store().snapshot())) else { return Ok(()) };
+        let latest = self.work_list();
+        let is_settled = |part: &&String| joined.as_ref().is_none_or(|growth| growth.settled.contains(*part));
+        parts
+            .iter()
+            .filter(|part| is_settled(part) && latest.follows(part))
+            .try_for_each(|it| gone.refuse(it, "show it"))
     }
 }

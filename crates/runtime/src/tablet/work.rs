@@ -1,6 +1,6 @@
 //! The work list as an inspector needs it: how each part stands, what is still to measure, and what is still to send.
 
-use crate::{Component, Replica, Result, WorkList};
+use crate::{Component, Replica, Result, Showing, WorkList};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -25,7 +25,7 @@ pub struct Work {
     /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
-    /// It is not followed, or has joined the list since the last sync with a plant. So what is shown may be of any age.
+    /// It is not followed, is withheld, or has joined the list since the last sync with a plant. So what is shown may be of any age.
     pub stale: bool,
     /// The names of those in force. With none, the tablet does not know what to measure.
     pub revisions: Vec<String>,
@@ -55,7 +55,7 @@ fn of_state(state: &State) -> (Work, bool) {
 
 impl Replica {
     /// Each part is shown as it stands when its turn comes, so that a long list holds up no recording.
-    pub(crate) fn work(&self, delivered: &Delivered, query: &WorkQuery) -> Result<WorkPage> {
+    pub fn work(&self, delivered: &Delivered, query: &WorkQuery) -> Result<WorkPage> {
         self.tablet("a plant holds every part: only a tablet has a work list")?;
         let mut names = self.names_for(delivered, query)?;
         let has_more = names.len() > query.limit;
@@ -65,11 +65,14 @@ impl Replica {
         for part in names {
             let mut reader = self.reader();
             reader.passing = true;
-            let shown =
-                if withheld.has(&part)? { None } else { reader.state(&part, None, |state, _| of_state(state))? };
+            let showing = withheld.showing(&part)?;
+            let shown = match showing {
+                Showing::Withheld => None,
+                _ => reader.state(&part, None, |state, _| of_state(state))?,
+            };
             let (work, is_assembly) = shown.unwrap_or_default();
             assemblies.extend(is_assembly.then(|| part.clone()));
-            parts.push(Work { stale: self.is_stale(&part), part, ..work });
+            parts.push(Work { stale: showing != Showing::Current, part, ..work });
         }
         let mut worst = if assemblies.is_empty() { BTreeMap::new() } else { self.worst_components(assemblies)? };
         for work in &mut parts {
@@ -85,6 +88,15 @@ impl Replica {
         Ok(WorkPage { next: parts.last().filter(|_| has_more).map(|last| last.part.clone()), parts })
     }
 
+    fn held_parts_after(&self, after: &str, limit: usize) -> Result<BTreeSet<String>> {
+        let reader = self.reader();
+        let (mut held, log) = (Vec::from_iter(reader.unsealed_parts(0).map(str::to_owned)), reader.snapshot.clone());
+        drop(reader);
+        held.extend(log.all_parts()?);
+        held.retain(|part| part.as_str() > after && part != twinlaw_laws::RECALLS);
+        Ok(BTreeSet::from_iter(held).into_iter().take(limit).collect())
+    }
+
     /// Ascending, and more than the limit if there is another page.
     fn names_for(&self, delivered: &Delivered, WorkQuery { parts, after, limit }: &WorkQuery) -> Result<Vec<String>> {
         let page_of = |parts: &BTreeSet<String>| {
@@ -94,7 +106,7 @@ impl Replica {
         let mut names = match (parts, &*self.work_list()) {
             (Some(parts), _) => return Ok(page_of(parts)),
             (None, WorkList::Parts(parts)) => BTreeSet::from_iter(page_of(parts)),
-            (None, WorkList::All) => BTreeSet::new(),
+            (None, WorkList::All) => self.held_parts_after(after, limit.saturating_add(1))?,
         };
         self.unsent_by_part(delivered, |part, _| _ = names.insert(part.to_owned()))?;
         Ok(page_of(&names))

@@ -75,7 +75,8 @@ impl Replica {
             after.map(|after| (before, after))
         };
         let (mut before, mut joined) = grow()?;
-        joined::write(&*self.disk, &joined)?;
+        let served = || self.served().after(&self.work_list(), &list);
+        joined::write(&*self.disk, &joined, &served())?;
         replace_file(&*self.disk, FILE, &bytes)?;
         self.store().set_holding(holding(&list));
         let mut known = tablet.joined.lock();
@@ -84,6 +85,8 @@ impl Replica {
             let Ok(grown) = MutexGuard::unlocked(&mut known, grow) else { break };
             (before, joined) = grown;
         }
+        let served = served();
+        *tablet.served.lock() = served;
         (*known, *self.work_list.lock()) = (joined, Arc::new(list));
         Ok(())
     }
@@ -133,12 +136,27 @@ mod tests {
     }
 
     #[test]
-    fn a_part_that_is_served_while_the_next_list_is_written_stays_served() {
+    fn a_reader_keeps_a_part_stale_that_a_plant_serves_meanwhile() {
+        let tablet = tablet_on(Arc::new(MemoryDisk::new(1)));
+        tablet.set_work_list(WorkList::Parts(["A".to_owned()].into())).unwrap();
+        let reader = tablet.reader();
+        assert!(tablet.on_served_by_plant(&tablet.followed()));
+        assert_eq!(reader.withheld().unwrap().showing("A").unwrap(), crate::Showing::Stale);
+        drop(reader);
+        assert_eq!(tablet.showing("A").unwrap(), crate::Showing::Current);
+    }
+
+    fn tablet_on(disk: Arc<dyn Disk>) -> Replica {
         let root = Identity::found(SecretKey::from_seed([1; 32]));
         let identity = root.enrol_with_secret(SecretKey::from_seed([2; 32]), "tablet", Role::Tablet).unwrap();
-        let (disk, options) =
-            (Arc::new(Served(MemoryDisk::new(1), OnceLock::new())), crate::Options::new(&identity, 1));
-        let tablet = Arc::new(Replica::open(disk.clone(), identity, 1, options).unwrap());
+        let options = crate::Options::new(&identity, 1);
+        Replica::open(disk, identity, 1, options).unwrap()
+    }
+
+    #[test]
+    fn a_part_that_is_served_while_the_next_list_is_written_stays_served() {
+        let disk = Arc::new(Served(MemoryDisk::new(1), OnceLock::new()));
+        let tablet = Arc::new(tablet_on(disk.clone()));
         disk.1.set(Arc::downgrade(&tablet)).unwrap();
         for parts in [&["A"][..], &["A", "B"]] {
             tablet.set_work_list(WorkList::Parts(parts.iter().map(|it| it.to_string()).collect())).unwrap();

@@ -31,6 +31,7 @@ mod resting;
 mod scripted;
 mod seeds;
 mod shelves;
+mod showing;
 mod sites;
 mod slow_disk;
 mod slow_keepers;

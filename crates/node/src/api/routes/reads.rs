@@ -168,8 +168,9 @@ async fn changes(State(api): State<Api>, Query(asked): Query<Changes>) -> Answer
         let is_flood = after.as_deref() != Some("now") && api.pace.turn(api.runtime.replica(), deadline).await;
         let limit = if is_flood { 1 } else { limit };
         // Taken first, so that an entry that comes while the page is made ends the wait.
-        let (entries, page) = (api.reads)
-            .read(move |runtime| Ok((runtime.replica().entries(), runtime.replica().changes(after.as_deref(), limit)?)))
+        let shown = |replica: &twinlaw_runtime::Replica| (replica.entries(), replica.turn());
+        let (before, page) = (api.reads)
+            .read(move |runtime| Ok((shown(runtime.replica()), runtime.replica().changes(after.as_deref(), limit)?)))
             .await?;
         if !page.changes.is_empty() && !page.more {
             api.pace.gather();
@@ -178,7 +179,7 @@ async fn changes(State(api): State<Api>, Query(asked): Query<Changes>) -> Answer
             return Ok(Json(page));
         }
         if !page.more {
-            api.waiting.until(deadline, None, move |replica| replica.entries() != entries).await?;
+            api.waiting.until(deadline, None, move |replica| shown(replica) != before).await?;
         }
         after = Some(page.cursor);
     }

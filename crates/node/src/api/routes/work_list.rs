@@ -38,7 +38,7 @@ async fn show(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
             WorkList::All => json!({ "all": true }),
             WorkList::Parts(parts) => json!({ "parts": parts }),
         };
-        let unsynced = runtime.replica().unsynced_parts();
+        let unsynced = runtime.replica().unsynced_parts()?;
         if !unsynced.is_empty() {
             shown["unsynced"] = unsynced.into();
         }

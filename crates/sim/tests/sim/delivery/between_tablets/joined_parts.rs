@@ -35,14 +35,14 @@ fn only_the_parts_that_a_deferred_shift_writes_to_wait() {
     world.follow(tablet, &["A"]).unwrap();
     // The plant cannot add that shift's run on X, whose parent it lacks.
     world.follow(tablet, &["A", "B", "C", "X"]).unwrap();
-    assert_eq!(world.replica(tablet).unsynced_parts(), ["C"]);
+    assert_eq!(world.replica(tablet).unsynced_parts().unwrap(), ["C"]);
     for _ in 0..2 {
         assert_eq!(world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
         assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
         assert!(["B", "X"].iter().all(|part| world.read(tablet, part).is_err()), "it would show half of the shift");
         world.run_for(1_000);
         world.restart(tablet);
-        assert!(world.replica(tablet).unsynced_parts().is_empty());
+        assert!(world.replica(tablet).unsynced_parts().unwrap().is_empty());
     }
 }
 
