@@ -70,11 +70,13 @@ impl Archive {
         places
     }
 
-    /// Returns once enough places have given the very bytes back. So writing an object again mends it.
+    /// Returns once enough places have the very bytes durably, and have given them back. So writing an object again mends it.
     pub(crate) fn put(&self, bytes: Bytes) -> Result<Hash> {
         self.require_wanted()?;
         let object = hash(&bytes);
-        let put = |place: &Arc<Watched>| place.get(object).map(drop).or_else(|_| place.put(object, &bytes));
+        let put = |place: &Arc<Watched>| {
+            place.get(object).and_then(|_| place.settle(&name_of(object))).or_else(|_| place.put(object, &bytes))
+        };
         self.require_enough(self.places.iter().map(put))?;
         self.written.iter().for_each(|written| _ = written.lock().insert(object, bytes.len() as u64));
         Ok(object)

@@ -61,7 +61,8 @@ class Cursor:
 
     def _change(self, entry: Entry, sign: int) -> None:
         if (receipt := accepted_receipt(entry)) is not None:
-            for copy in copies(receipt):
+            # A receipt follows its submission, which has the height 1 if it has no parents.
+            for copy in copies(receipt, is_blind=entry.height == 2):
                 self._change_copy(copy, sign)
         elif isinstance(entry.body, Patch):
             if sign > 0:

@@ -45,18 +45,19 @@ NEEDS_ANSWER = {Disposition.REWORK, Disposition.REPAIR}
 
 
 class Copy(NamedTuple):
-    """`at` and `laws` are its receipt's."""
+    """`at` and `laws` are its receipt's. A blind one's submission has no parents."""
 
     step: Step
     outcome: Outcome
     at: int
     laws: int
+    is_blind: bool = False
 
 
-def copies(receipt: Receipt) -> list[Copy]:
+def copies(receipt: Receipt, *, is_blind: bool = False) -> list[Copy]:
     """The steps that have outcomes. In a rejected order, those are the first few."""
     passed = zip(receipt.submission.steps, receipt.outcomes, strict=False)
-    return [Copy(step, outcome, receipt.at, receipt.laws) for step, outcome in passed]
+    return [Copy(step, outcome, receipt.at, receipt.laws, is_blind) for step, outcome in passed]
 
 
 @dataclass(frozen=True)
@@ -99,7 +100,7 @@ class Effects:
         self._pieces = Bag[Piece]()
         self.cleared = Bag[Id]()
         self._dispositions = defaultdict[Id, Register[Disposition]](Register)
-        self._holds = Bags[Id, tuple[Hold, Held]]()
+        self._holds = Bags[Id, tuple[Hold, Held, int | None]]()
         self._ended_recalls = Bag[Id]()
         self._lifts = Bags[Id, Id]()
         self._lifted = Bags[Id, Id]()
@@ -108,22 +109,25 @@ class Effects:
         self._open_holds: dict[Id, tuple[str, str]] = {}
         self._open_by_ref = Bags[str, Id]()
         self._ended = Bag[Id]()
+        self._released_at = Bags[Id, int]()
+        self._ended_at = Bags[Id, int]()
         self._covered = Bag[Id]()
         self._uncovered: set[Id] = set()
 
     def change(self, copy: Copy, sign: int) -> None:
         step, action, outcome = copy.step, copy.step.action, copy.outcome
+        blind_at = copy.at if copy.is_blind else None
         if step.fields is not None and step.part == self.part:
             self._fields.change(step.id, step.fields, sign)
         if isinstance(action, Revise) and isinstance(outcome, Revised):
             self.revisions.change(step.id, (action.revision, action.plan), outcome.replaces, sign)
             self.revised_at.change(step.id, copy.at, sign)
-            self._count_as_change(step.id, outcome.ends, sign)
+            self._count_as_change(copy, outcome.ends, sign)
         elif isinstance(action, Hold) and isinstance(outcome, Held):
-            self._holds.change(step.id, (action, outcome), sign)
+            self._holds.change(step.id, (action, outcome, blind_at), sign)
             self._settle_hold(step.id)
         elif isinstance(action, LotHold) and isinstance(outcome, Held):
-            self._hold_lot(action, outcome, sign)
+            self._hold_lot(action, outcome, blind_at, sign)
         elif isinstance(outcome, Lifted):
             self._lifts.change(outcome.hold, step.id, sign)
             self._lifted.change(step.id, outcome.hold, sign)
@@ -137,7 +141,7 @@ class Effects:
                 self.scrapped.change([outcome.finding], sign)
             if action.verdict in NEEDS_ANSWER:
                 self.needs_answer.change([step.id], sign)
-                self._count_as_change(step.id, outcome.ends, sign)
+                self._count_as_change(copy, outcome.ends, sign)
         elif isinstance(action, Void):
             self.voided.change(action.measurements or (), sign)
             self.gauges.void((step.id, action, copy.at, copy.laws), sign)
@@ -145,6 +149,7 @@ class Effects:
                 self.gauges.put_back(action, sign)
         elif isinstance(action, Release) and isinstance(outcome, Released):
             self.releases.change(step.id, (action, outcome), outcome.replaces, sign)
+            self._released_at.change(step.id, copy.at, sign)
             self._covered.change(outcome.covers, sign)
             self._settle_changes(outcome.covers)
         elif isinstance(action, Piece):
@@ -161,17 +166,17 @@ class Effects:
         else:
             assert isinstance(action, Install | Remove) and isinstance(outcome, Moved)
             self._move(
-                step, action.assembly if isinstance(action, Install) else None, outcome, sign
+                copy, action.assembly if isinstance(action, Install) else None, outcome, sign
             )
 
-    def _hold_lot(self, hold: LotHold, outcome: Held, sign: int) -> None:
+    def _hold_lot(self, hold: LotHold, outcome: Held, blind_at: int | None, sign: int) -> None:
         id, ends = hold.recall, [] if hold.ended is None else [End(hold.ended, True)]
         if self.part == RECALLS:
             self.gauges.begin_recall(id, Recall(hold.having, hold.text), sign)
             for end in ends:
                 self.gauges.end_recalls([id], end, sign)
         else:
-            self._holds.change(id, (Hold(label(hold.having), hold.text), outcome), sign)
+            self._holds.change(id, (Hold(label(hold.having), hold.text), outcome, blind_at), sign)
             self._ended_recalls.change([id] * len(ends), sign)
             self._settle_hold(id)
 
@@ -181,7 +186,8 @@ class Effects:
         elif isinstance(outcome, EndResolved) and action.recall is not None:
             self.gauges.end_recalls([action.recall], End(outcome.ended, False, outcome.round), sign)
 
-    def _move(self, step: Step, assembly: str | None, outcome: Moved, sign: int) -> None:
+    def _move(self, copy: Copy, assembly: str | None, outcome: Moved, sign: int) -> None:
+        step = copy.step
         if step.part == self.part:
             self.placement.change(step.id, assembly, outcome.replaces, sign)
             return
@@ -190,9 +196,12 @@ class Effects:
         installs = [id for id in moves.standing if all(moves.copies[id])]
         keep_if(self.components, step.part, bool(installs))
         keep_if(self.doubtful_components, step.part, any(map(moves.is_replaced, installs)))
-        self._count_as_change(step.id, outcome.ends, sign)
+        self._count_as_change(copy, outcome.ends, sign)
 
-    def _count_as_change(self, effect: Id, ends: Iterable[Id], sign: int) -> None:
+    def _count_as_change(self, copy: Copy, ends: Collection[Id], sign: int) -> None:
+        effect = copy.step.id
+        for release in ends:
+            self._ended_at.change(release, copy.at, sign)
         self.changes.change([effect], sign)
         self._ended.change(ends, sign)
         self._settle_changes([effect])
@@ -209,7 +218,7 @@ class Effects:
             self._open_by_ref.change(self._open_holds[id][0], id, 1)
 
     def _hold(self, id: Id) -> tuple[str, str]:
-        return min((hold.ref, hold.text) for hold, _ in self._holds[id])
+        return min((hold.ref, hold.text) for hold, _, _ in self._holds[id])
 
     def _reopened(self, laws: int) -> dict[Id, tuple[str, str]]:
         """The holds whose lifts are all split."""
@@ -297,9 +306,19 @@ class Effects:
     def open_holds(self, laws: int) -> dict[Id, HoldValue]:
         holds = {}
         for id, (ref, text) in sorted((self._open_holds | self._reopened(laws)).items()):
-            saw = frozenset.intersection(*(frozenset(held.ended) for _, held in self._holds[id]))
-            holds[id] = HoldValue(ref, text, saw)
+            sights = (self._sight(held, blind_at, laws) for _, held, blind_at in self._holds[id])
+            holds[id] = HoldValue(ref, text, frozenset.intersection(*sights))
         return holds
+
+    def _sight(self, held: Held, blind_at: int | None, laws: int) -> frozenset[Id]:
+        """The releases that one copy of a hold saw end."""
+        if laws < 5 or blind_at is None or held.ended:
+            return frozenset(held.ended)
+        return frozenset(
+            id
+            for id in self.ended_releases()
+            if max(min(self._released_at[id]), min(self._ended_at[id])) < blind_at
+        )
 
     def open_holds_with_ref(self, ref: str, laws: int) -> list[Id]:
         reopened = (id for id, (its_ref, _) in self._reopened(laws).items() if its_ref == ref)

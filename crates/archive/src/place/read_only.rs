@@ -24,8 +24,8 @@ impl Place for ReadOnly {
         self.0.get_ranges(ranges)
     }
 
-    fn settle(&self, name: &str) -> io::Result<()> {
-        self.0.settle(name)
+    fn settle(&self, _: &str) -> io::Result<()> {
+        Ok(())
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {

@@ -29,6 +29,8 @@ pub(crate) struct Effect {
     pub at: Time,
     /// What it was judged by.
     pub laws: Laws,
+    /// Its submission has no parents, so its plant read nothing of the lane.
+    pub is_blind: bool,
 }
 
 impl Effect {
@@ -53,8 +55,23 @@ pub(crate) struct Revision {
 pub(crate) struct Hold {
     pub reference: String,
     pub text: String,
-    /// The releases that every copy saw had ended.
-    pub saw_ended: Vec<EffectId>,
+    sight: HoldSight,
+}
+
+/// What the copies of a hold say of the releases that had ended.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct HoldSight {
+    /// Those that every copy which is not blind saw had ended, if there is such a copy.
+    ended: Option<Vec<EffectId>>,
+    /// The time of the earliest blind copy.
+    blind_at: Option<Time>,
+}
+
+impl HoldSight {
+    fn of(copy: &Effect, ended: &[EffectId]) -> HoldSight {
+        let is_blind = copy.is_blind && ended.is_empty();
+        HoldSight { ended: (!is_blind).then(|| ended.to_vec()), blind_at: is_blind.then_some(copy.at) }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -97,8 +114,8 @@ pub(crate) struct Decisions {
 
     pub open_holds: SortedMap<EffectId, Hold>,
     pub holds_by_reference: SortedMap<String, SortedSet<EffectId>>,
-    /// How many open holds have each `saw_ended`.
-    pub holds_by_sight: SortedMap<Vec<EffectId>, u32>,
+    /// How many open holds have each sight.
+    pub holds_by_sight: SortedMap<HoldSight, u32>,
     /// Open or not.
     holds: Map<EffectId, Hold>,
     /// The lifts of each hold.
@@ -158,14 +175,17 @@ impl Decisions {
                 self.change(effect, ends);
             }
             (Action::Hold { reference, text }, Outcome::Held { ended }) => {
-                self.hold(id, Hold { reference: reference.clone(), text: text.clone(), saw_ended: ended.clone() });
+                self.hold(
+                    id,
+                    Hold { reference: reference.clone(), text: text.clone(), sight: HoldSight::of(effect, ended) },
+                );
             }
             (Action::HoldLot { lot, recall, ended, text }, Outcome::Held { ended: saw_ended }) => {
                 let (of, end) = (Suspect::Lot(lot.clone()), ended.map(|at| RecallEnd::new(at, true)));
                 if lane == RECALLS {
                     return self.recalls.put_back(*recall, of, (None, end), text);
                 }
-                let hold = Hold { reference: of.label(), text: text.clone(), saw_ended: saw_ended.clone() };
+                let hold = Hold { reference: of.label(), text: text.clone(), sight: HoldSight::of(effect, saw_ended) };
                 self.held_lots.add(*recall, of, end, text);
                 self.hold(*recall, hold);
             }
@@ -254,6 +274,14 @@ impl Decisions {
         self.ended_at.get(release).max(self.released_at.get(release)).copied()
     }
 
+    /// Whether a hold saw a release end. Under laws 5, a blind copy goes by its time.
+    pub fn saw_end(&self, sight: &HoldSight, release: &EffectId) -> bool {
+        let is_later = |at| self.laws >= Laws::Five && self.time_of_end(release).is_some_and(|end| end < at);
+        self.ended.contains(release)
+            && sight.ended.as_ref().is_none_or(|ended| ended.binary_search(release).is_ok())
+            && sight.blind_at.is_none_or(is_later)
+    }
+
     pub fn read_by(&mut self, laws: Laws) {
         self.laws = laws;
         self.split_lifts.clone().iter().for_each(|lift| self.review_lifted_by(lift));
@@ -284,14 +312,14 @@ impl Decisions {
             return;
         };
         update(&mut self.holds_by_reference, &hold.reference, |holds| holds.insert(id));
-        adjust(&mut self.holds_by_sight, hold.saw_ended.clone(), 1);
+        adjust(&mut self.holds_by_sight, hold.sight.clone(), 1);
         self.open_holds.insert(id, hold);
     }
 
     fn take_hold(&mut self, id: &EffectId) {
         let Some(hold) = self.open_holds.get(id).cloned() else { return };
         self.open_holds.remove(id);
-        adjust(&mut self.holds_by_sight, hold.saw_ended.clone(), -1);
+        adjust(&mut self.holds_by_sight, hold.sight.clone(), -1);
         if update(&mut self.holds_by_reference, &hold.reference, |holds| holds.remove(id) && holds.is_empty()) {
             self.holds_by_reference.remove(&hold.reference);
         }
@@ -412,7 +440,12 @@ impl Merge for Revision {
 
 impl Merge for Hold {
     fn merge(&mut self, other: Self) {
-        self.saw_ended.retain(|release| other.saw_ended.contains(release));
+        let both = |mut ended: Vec<EffectId>, other: Vec<EffectId>| {
+            ended.retain(|release| other.contains(release));
+            ended
+        };
+        self.sight.ended = self.sight.ended.take().into_iter().chain(other.sight.ended).reduce(both);
+        self.sight.blind_at = self.sight.blind_at.into_iter().chain(other.sight.blind_at).min();
         if (&other.reference, &other.text) < (&self.reference, &self.text) {
             (self.reference, self.text) = (other.reference, other.text);
         }

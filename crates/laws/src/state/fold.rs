@@ -88,7 +88,7 @@ fn effect(
         _ => None,
     };
     step.part.take_if(|part| part == lane);
-    Ok(Effect { id, step, outcome, plan, at, laws })
+    Ok(Effect { id, step, outcome, plan, at, laws, is_blind: false })
 }
 
 impl State {
@@ -137,6 +137,7 @@ impl State {
                     (receipt.at, Laws::of(run)),
                     plans,
                 )
+                .map(|effect| Effect { is_blind: run.parents().is_empty(), ..effect })
             });
             let effects = effects.collect::<Result<Vec<_>, _>>()?;
             effects.iter().for_each(|effect| self.apply(lane, effect));

@@ -58,7 +58,7 @@ impl State {
     }
 
     fn is_escape_by_orders(&self) -> bool {
-        let is_held_against = |id| self.decisions.holds_by_sight.keys().any(|saw| self.counts_against(id, saw));
+        let is_held_against = |id| self.decisions.holds_by_sight.keys().any(|sight| !self.decisions.saw_end(sight, id));
         self.decisions.releases.standing_ids().iter().any(|id| self.is_scrapped() || is_held_against(id))
     }
 
@@ -94,7 +94,7 @@ impl State {
         !self.decisions.scrapped.is_empty()
     }
 
-    /// Whether a hold or a finding whose writer saw `seen` makes a release an escape.
+    /// Whether a finding whose writer saw `seen` makes a release an escape.
     pub(super) fn counts_against(&self, release: &EffectId, seen: &[EffectId]) -> bool {
         !self.decisions.ended.contains(release) || seen.binary_search(release).is_err()
     }

@@ -18,6 +18,9 @@ pub(super) const FAULTS: &[Action] = &[
     ("fault: plant cut off from the archive", Run::cut_off_from_archive),
     ("fault: lying archive", Run::make_a_place_lie),
     ("fault: rot in an archive", Run::rot),
+    ("fault: share that is not mounted", Run::unmount),
+    ("fault: archive put back to its backup", Run::put_a_place_back),
+    ("fault: archive that cannot be synced", Run::fail_syncs),
     ("fault: absence beside a dead archive", Run::miss_eras_with_one_copy),
     ("fault: split with eras on both sides", Run::make_rival_lines),
 ];
@@ -181,7 +184,55 @@ impl Run {
     }
 
     fn whole_objects(&self, places: impl Iterator<Item = usize>) -> BTreeMap<String, Bytes> {
-        places.flat_map(|place| self.world.places()[place].objects()).filter(is_whole).collect()
+        let places = places.map(|place| &self.world.places()[place]);
+        let synced = places.flat_map(|place| place.objects().into_iter().filter(|(name, _)| place.is_synced(name)));
+        synced.filter(is_whole).collect()
+    }
+
+    /// A plant that has just seen enough copies cannot know that one is lost.
+    fn may_lose_a_copy(&self) -> Option<()> {
+        self.plants.iter().all(|plant| !self.world.may_be_dropping(*plant)).then_some(())
+    }
+
+    /// The path is an empty folder for a while. Mounting the share again hides what was written there.
+    fn unmount(&mut self) -> Option<()> {
+        let (place, outage_ms) = (self.rng.usize(..self.world.places().len()), self.draw_outage_ms());
+        let folder = Some(self.world.places()[place].clone()).filter(|it| it.objects().contains_key("eras/latest"))?;
+        self.may_lose_a_copy()?;
+        self.trouble_place_for(place, outage_ms + 1)?;
+        let share = folder.edit(std::mem::take);
+        self.later(outage_ms, move |_| folder.edit(|objects| *objects = share));
+        Some(())
+    }
+
+    fn put_a_place_back(&mut self) -> Option<()> {
+        let count = Some(self.world.places().len()).filter(|count| *count > 1)?;
+        let (place, age_ms) = (self.rng.usize(..count), self.draw_outage_ms());
+        self.trouble_place_for(place, age_ms + 1)?;
+        let backup = self.world.places()[place].objects();
+        self.later(age_ms, move |run| {
+            let elsewhere = run.whole_objects((0..count).filter(|it| *it != place));
+            if run.may_lose_a_copy().is_some() {
+                run.world.places()[place].edit(|objects| {
+                    let since = std::mem::replace(objects, backup).into_iter().filter(is_whole);
+                    objects.extend(since.filter(|(name, _)| !elsewhere.contains_key(name)));
+                });
+            }
+        });
+        Some(())
+    }
+
+    /// Each write fails after its object has got its name. In the end a power cut takes those names.
+    fn fail_syncs(&mut self) -> Option<()> {
+        let (place, outage_ms) = (self.rng.usize(..self.world.places().len()), self.draw_outage_ms());
+        self.trouble_place_for(place, outage_ms + 1)?;
+        let place = self.world.places()[place].clone();
+        place.fail_syncs(true);
+        self.later(outage_ms, move |_| {
+            place.cut_power();
+            place.fail_syncs(false);
+        });
+        Some(())
     }
 
     fn make_a_place_lie(&mut self) -> Option<()> {
@@ -194,10 +245,7 @@ impl Run {
 
     /// Some objects of one place go bad or missing, or all that it has.
     fn rot(&mut self) -> Option<()> {
-        // A plant that has just seen enough copies cannot know of this.
-        if self.plants.iter().any(|plant| self.world.may_be_dropping(*plant)) {
-            return None;
-        }
+        self.may_lose_a_copy()?;
         let (count, odds) = (self.world.places().len(), among(&mut self.rng, &[1, 3, 20]));
         let place = self.rng.usize(..count);
         self.trouble_place(place)?;
