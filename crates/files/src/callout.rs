@@ -431,13 +431,24 @@ pub(crate) fn check_names<'a>(
     options: &Options,
 ) -> Result<(), String> {
     let Some(value) = result.value.filter(|_| !result.fails()) else { return Ok(()) };
+    check_each(texts, options, |named| {
+        let is_in_another_unit = matches!(named, Named::Plain(it) if words::one_unit([it.unit, result.unit]).is_err());
+        named.may_fail(value, result.limits) || is_in_another_unit && result.limits.is_open()
+    })
+}
+
+/// Refuses the first text whose limits matter.
+pub(crate) fn check_each<'a>(
+    texts: impl IntoIterator<Item = &'a str>,
+    options: &Options,
+    matter: impl Fn(&Named) -> bool,
+) -> Result<(), String> {
     for text in texts.into_iter().filter(|text| !options.ignores(text)) {
         let numbers = |text: &str| Ok(number::parse(&text.replace(',', ".")));
         let Some(named) = Named::of(text, |is_requirement| read(text, is_requirement, &numbers, options)) else {
             continue;
         };
-        let is_in_another_unit = matches!(&named, Named::Plain(it) if words::one_unit([it.unit, result.unit]).is_err());
-        if named.may_fail(value, result.limits) || is_in_another_unit && result.limits.is_open() {
+        if matter(&named) {
             return Err(named.refusal(text));
         }
     }

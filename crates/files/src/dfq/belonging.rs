@@ -115,8 +115,12 @@ fn of(file: &File, value: &Value, taken: &[(u16, &str)], serial_keys: &[u16], op
     // Either may hold a name such as `Turning`. Two numbers have the same claim, so they must agree.
     let are_numbers = OPERATIONS.into_iter().all(|key| text(key).is_some_and(|it| it.contains(char::is_numeric)));
     let levelled = |kept: Kept| match kept.usual {
-        Some((kept::OPERATION, _)) if are_numbers => Kept { usual: Some((kept::OPERATION, 1)), ..kept },
+        Some((kept::OPERATION, _)) if are_numbers && kept.heading.is_none() => {
+            Kept { usual: Some((kept::OPERATION, 1)), ..kept }
+        }
+        // The shop's own `Revision` has the same claim as K1004.
+        Some((kept::REVISION, 2)) if kept.heading.is_some() => Kept { usual: Some((kept::REVISION, 1)), ..kept },
         _ => kept,
     };
-    listed.map(levelled).chain(own).collect()
+    listed.chain(own).map(levelled).collect()
 }

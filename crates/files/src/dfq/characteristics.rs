@@ -23,6 +23,13 @@ pub(super) struct Characteristic {
     pub plausible: Limits,
 }
 
+impl Characteristic {
+    /// Whether any of its limits fail the number.
+    pub fn excludes(&self, number: Decimal) -> bool {
+        self.worded.iter().chain([&self.limits, &self.scrap]).any(|limits| limits.exclude(number))
+    }
+}
+
 pub(super) fn read(file: &File, options: &Options) -> Result<HashMap<usize, Characteristic>, Error> {
     let first_of = |keys: [u16; 2], index| keys.into_iter().find_map(|key| file.text(key, index));
     let mut name_counts: HashMap<_, usize> = HashMap::new();

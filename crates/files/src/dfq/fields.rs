@@ -160,6 +160,17 @@ impl<'a> File<'a> {
         match numbers.get(1) {
             Some(&index) => self.set(key, index, numbers.get(2).copied(), Field { line, text: text.trim() }),
             None => {
+                let is_said = filled(text).is_some() && !self.options.ignores(&keys::name(key));
+                if (1000..2000).contains(&key)
+                    && self.current_part > 1
+                    && is_said
+                    && !text.contains(NEXT_CHARACTERISTIC)
+                {
+                    let part = self.current_part;
+                    return Err(format!(
+                        "K{key} may be of the first part or of part {part}; key it, as in K{key}/{part}"
+                    ));
+                }
                 if matches!(key, VALUE | SUBGROUP_SIZE | DEFECTS) {
                     self.check_part_of_list(text)?;
                 }
@@ -226,7 +237,8 @@ impl<'a> File<'a> {
         }
         match key {
             _ if is_ignored => return Ok(()),
-            1000..2000 => self.current_part = index.max(1),
+            1000..2000 if index == 0 => {}
+            1000..2000 => self.current_part = index,
             2000..3000 if index > MAX_CHARACTERISTICS => {
                 return Err(format!("a file may have at most {MAX_CHARACTERISTICS} characteristics"));
             }

@@ -16,7 +16,7 @@ use keys::*;
 use tracing::{Trace, Tracing};
 
 use crate::free_text::Text;
-use crate::number::{self, Decimal, Limits};
+use crate::number::{self, Decimal};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
@@ -34,9 +34,10 @@ fn is_filler(value: &Value) -> bool {
 }
 
 /// Programs write 0 in an empty field. Another number that fails may be a result that somebody has struck out.
-fn check_filler(value: &Value, limits: Limits) -> Result<(), Error> {
+fn check_filler(value: &Value, required: &Characteristic) -> Result<(), Error> {
     let stated = |key| value.get(key).and_then(decimal).filter(|&it| number::sign(it).is_ne());
-    if stated(VALUE).is_some_and(|it| limits.exclude(it)) || stated(DEFECTS).is_some() {
+    let in_words = value.get(VALUE).is_some_and(trouble::is_adverse);
+    if in_words || stated(VALUE).is_some_and(|it| required.excludes(it)) || stated(DEFECTS).is_some() {
         let fix = "give it the attribute 0 if it was measured, or else the value 0";
         return Err(Error::at(value.line, format_args!("a value that is marked as empty fails; {fix}")));
     }
@@ -65,7 +66,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let part = characteristic.part;
         let (number, by) = (file.text(PART_NUMBER, part), file.text(INSPECTOR, part));
         if is_filler(value) {
-            check_filler(value, characteristic.limits)?;
+            check_filler(value, characteristic)?;
             tracing.pass_on(value);
             let kept = belonging.next(value, serial)?;
             if value.get(ATTRIBUTE) == Some("255") {
@@ -215,6 +216,12 @@ fn record(
             Some(sign) if sign.is_eq() => (!is_of_none).then_some(Verdict::Pass),
             _ => return unclear("is of an attribute check, but has no count of defects"),
         };
+        // Programs write 0 as the value of a count.
+        if verdict != Some(Verdict::Fail)
+            && text.and_then(decimal).is_some_and(|it| number::sign(it).is_ne() && required.excludes(it))
+        {
+            unclear("is outside its limits, but no defect is counted")?;
+        }
         return sheet.measure(origin, None, Measure { verdict, ..measure }).map(|_| true);
     }
     if matches!(file.text(TYPE, index), Some("3" | "4")) {

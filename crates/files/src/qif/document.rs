@@ -227,7 +227,7 @@ impl<'a> Element<'a> {
     fn by_id(self, id: &str) -> Result<Self, Error> {
         let node = self.document.by_id.get(id.trim());
         node.map(|&node| Self { node, ..self })
-            .ok_or_else(|| self.error(format_args!("nothing has the id {}", quoted(id))))
+            .ok_or_else(|| self.error(format_args!("nothing has the id {}; export the file again", quoted(id))))
     }
 
     /// The element that this reference names. With `xId`, the text names a file, and `xId` an element there.

@@ -31,6 +31,9 @@ impl<'a> Measurement<'a, '_> {
         let characteristic = required.characteristic.as_str();
         let segments = SEGMENTS.map(|(start, _)| element.children().find(|child| child.tag().starts_with(start)));
         let mut verdict = words::worse(self.status(element, sheet)?, self.verdict_in_words());
+        // As that of a thread's pitch diameter.
+        let inner = element.descendants().filter(|it| it.tag() == "CharacteristicStatusEnum").filter_map(Element::text);
+        verdict = words::worse(verdict, inner.filter_map(words::verdict).find(|&it| it == Verdict::Fail));
         let mut for_the_machine = required.for_the_machine.or(schema::MEASUREMENT.check(element, self.options)?);
         for (segment, (_, role)) in segments.into_iter().zip(SEGMENTS) {
             let Some(segment) = segment else { continue };

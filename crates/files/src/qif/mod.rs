@@ -33,7 +33,8 @@ pub(crate) fn results(text: &str, options: &Options, beside: Beside, sheet: &mut
 pub(crate) fn plan(text: &str, options: &Options, beside: Beside, warnings: &mut Warnings) -> Result<Stated, Error> {
     document::open(text, options, beside, |root| {
         check_nominals(root, options)?;
-        let (mut rows, mut revisions, of_document) = (Vec::new(), Vec::new(), belonging::of_document(root, options));
+        let of_document = [belonging::of_designs(root, options), belonging::of_document(root, options)].concat();
+        let (mut rows, mut revisions) = (Vec::new(), Vec::new());
         for item in root.list("Characteristics/CharacteristicItems") {
             let required = Requirement::of(item, options)?;
             let name = quoted(&required.characteristic);
@@ -41,6 +42,7 @@ pub(crate) fn plan(text: &str, options: &Options, beside: Beside, warnings: &mut
             if required.lacks_nominal {
                 return Err(item.error(format_args!("{name} has a tolerance, but no TargetValue to apply it to")));
             }
+            required.check_words_for_a_plan(options).map_err(|cause| item.error(cause))?;
             let zones = || required.zone.iter().chain(&required.further);
             if zones().any(|zone| zone.bonus_at.is_some()) {
                 warnings

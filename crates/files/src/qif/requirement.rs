@@ -3,7 +3,7 @@
 use super::document::Element;
 use super::zone::{OVERALL, SEGMENTS, Zone};
 use super::{belonging, schema};
-use crate::callout::{self, Callout};
+use crate::callout::{self, Callout, Named};
 use crate::gauges::GAUGES_MAX;
 use crate::kept::{self, Kept};
 use crate::number::{self, Decimal, Limits};
@@ -157,6 +157,17 @@ impl<'a> Requirement<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Refuses a name or a description that may fail a value which the plan's line would pass.
+    pub fn check_words_for_a_plan(&self, options: &Options) -> Result<(), String> {
+        let has_none = self.limits.is_open() && self.for_the_machine.is_none() && self.quantity != "Attribute";
+        let texts = self.descriptions.iter().copied().chain([&*self.characteristic]);
+        callout::check_each(texts, options, |named| match named {
+            Named::Possible(_) => false,
+            _ if self.limits.is_open() => has_none,
+            _ => named.narrows(self.limits),
+        })
     }
 
     fn fit_limits(&self, fit: Element<'a>) -> Result<Limits, Error> {

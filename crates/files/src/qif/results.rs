@@ -28,6 +28,7 @@ struct Reader<'a, 's, 'o> {
     root: Element<'a>,
     /// What the document says that all its values belong to.
     kept: Vec<Kept>,
+    of_designs: Vec<Kept>,
     only_model: Option<String>,
 }
 
@@ -59,8 +60,19 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
     root.documents().for_each(|root| sheet.parts.designs.extend(components::numbers(root)));
     let (kept, designs) = (belonging::of_document(root, options), &sheet.parts.designs);
     let only_model = designs.first().filter(|first| designs.iter().all(|it| it.1 == first.1)).map(|it| it.1.clone());
-    let mut reader =
-        Reader { sheet, options, requirements, components, said, measured, coverage, root, kept, only_model };
+    let mut reader = Reader {
+        sheet,
+        options,
+        requirements,
+        components,
+        said,
+        measured,
+        coverage,
+        root,
+        kept,
+        of_designs: belonging::of_designs(root, options),
+        only_model,
+    };
     let components: Vec<_> =
         members("Results/ActualComponentSets", "ActualComponentSet").flat_map(Element::children).collect();
     let only_component = if let [only] = components[..] { Some(only) } else { None };
@@ -84,7 +96,7 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
 impl<'a> Reader<'a, '_, '_> {
     /// What a component and its inspection belong to.
     fn kept(&self, component: Option<Element>, inspection: &[Kept]) -> Vec<Kept> {
-        let own = belonging::of_component(component, self.only_model.as_deref(), self.options);
+        let own = belonging::of_component(component, (&self.of_designs, self.only_model.as_deref()), self.options);
         [&own, inspection, &self.kept].concat()
     }
 
@@ -125,7 +137,9 @@ impl<'a> Reader<'a, '_, '_> {
         }
         let inspection = Inspection::of(self.root, results, traces, self.options)?;
         let owners = [Some(results)].into_iter().chain(traces).flatten();
-        let of_inspection = Vec::from_iter(owners.flat_map(|it| belonging::of(it, self.options)));
+        let of_inspection = Vec::from_iter(
+            owners.flat_map(|it| belonging::of(it, self.options)).chain(belonging::within(results, self.options)),
+        );
         let (mut previous, mut of_components) = (None, HashMap::new());
         self.said.inspection += 1;
         for measurement in measurements() {
@@ -231,7 +245,8 @@ impl<'a> Reader<'a, '_, '_> {
         };
         // By the standard, a file with no units is in metres and radians. Many programs just leave them out.
         let is_in_doubt = |value: Element| value.unit(required.quantity).is_some() != required.unit.is_some();
-        if element.has_other_units_than(item, required.quantity)
+        if (element.has_other_units_than(item, required.quantity)
+            || required.unit.or(item.unit(required.quantity)).is_none())
             && !required.limits.is_open()
             && !matches!(Status::of(element.at("Status")), Status::Judged(_))
             && element.at("Value").is_some_and(is_in_doubt)

@@ -130,3 +130,21 @@ fn a_unit_in_a_name_a_heading_or_a_nominal_is_kept() {
         assert_eq!(fields(&convert("a", format!("Char,Value\n{name},4\n"), &for_part("P")), "unit"), ["_"], "{name}");
     }
 }
+
+#[test]
+fn qif_drops_no_limit_unit_or_status_of_a_characteristic() {
+    for definition in
+        ["<Description>10 +0.1</Description>", &format!("<Description>10.1 ±0.01</Description>{}", qif::OFFSETS)]
+    {
+        let file = qif::file("Diameter", definition, "");
+        let plan = twinlaw_files::plan("p", file.as_bytes(), &Options::default(), &alone);
+        assert!(plan.is_err_and(|error| error.cause.contains("may give limits")), "{definition}");
+    }
+    let in_inches = qif::measurement("NOT_ANALYZED", "<Value linearUnit='inch'>10.1</Value>");
+    let file =
+        qif::file("Diameter", qif::OFFSETS, &in_inches).replace("<LinearUnit><UnitName>mm</UnitName></LinearUnit>", "");
+    assert_refused("a", file, &for_part("S1"), "has a unit");
+    let inner =
+        "<PitchDiameter><Status><CharacteristicStatusEnum>@</CharacteristicStatusEnum></Status></PitchDiameter>";
+    crate::assert_twins("a", &qif::file("Thread", "", &qif::measurement("PASS", inner)), "FAIL", "PASS");
+}

@@ -194,3 +194,53 @@ fn only_the_parts_own_revision_and_operation_keep_a_value_from_its_plan() {
         assert_eq!(shop.is_released("S1"), is_released, "{text}");
     }
 }
+
+#[test]
+fn a_heat_on_any_element_of_a_qif_file_is_kept_or_the_file_is_refused() {
+    let sections = "<Header></Header><Product><PartSet><Part id='20'><ModelNumber>PN1</ModelNumber></Part></PartSet></Product>\
+        <ManufacturingProcessTraceabilities><ManufacturingProcessTraceability id='29'></ManufacturingProcessTraceability>\
+        <ManufacturingProcessTraceability id='30'></ManufacturingProcessTraceability><ManufacturingProcessTraceability id='31'>\
+        <PreviousOperationId>30</PreviousOperationId></ManufacturingProcessTraceability></ManufacturingProcessTraceabilities>\
+        <Features><FeatureItems><PlaneFeatureItem id='40'></PlaneFeatureItem></FeatureItems></Features>";
+    let feature = "<MeasuredFeatures><PlaneFeatureMeasurement id='41'></PlaneFeatureMeasurement></MeasuredFeatures>";
+    let file = shop::qif(sections, "S1", "10.01")
+        .replace("<MeasuredCharacteristics>", &format!("{feature}<MeasuredCharacteristics>"))
+        .replace(
+            "</ActualComponent>",
+            "<Traceability><ManufacturingProcessId>31</ManufacturingProcessId></Traceability></ActualComponent>",
+        );
+    let with = |at: usize, name: &str, text: &str| {
+        format!("{}<Attributes><AttributeStr name='{name}' value='{text}'/></Attributes>{}", &file[..at], &file[at..])
+    };
+    let ends = file.match_indices("></").map(|(at, _)| at + 1);
+    let loaded = ends.filter(|&at| is_kept(&with(at, "Heat", "H-9"), &["S1"], ("heat", "H-9"), &Options::default()));
+    assert!(loaded.count() > 15);
+    for end in ["</Part>", "</Header>"] {
+        let file = with(file.find(end).unwrap(), "Revision", "B");
+        assert!(is_kept(&file, &["S1"], ("revision", "B"), &Options::default()));
+        let plan = twinlaw_files::plan("p", file.as_bytes(), &Options::default(), &alone).unwrap();
+        assert!(plan.step("S1", "C", false).is_err_and(|error| error.cause.contains("revision \"B\"")));
+    }
+}
+
+#[test]
+fn a_dfq_file_moves_no_failure_to_another_part_and_drops_none() {
+    let second = "K0100 2\nK1014/1 S1\nK2001/1 C1\nK1014/2 S2\n@\nK2001/2 C2\nK0001/1 9\nK0001/2 11\n";
+    assert_eq!(fields(&convert("a", second.replace('@', "K1222/0 ana"), &Options::default()), "part"), ["S1", "S2"]);
+    assert_refused(
+        "a",
+        second.replace('@', "K1900 cracked"),
+        &Options::default(),
+        "line 5: K1900 may be of the first part",
+    );
+    let file = |rest| format!("K0100 1\nK1014 S1\nK2001/1 C1\n{rest}");
+    for (rest, cause) in [
+        ("K2115/1 10.1\nK0001/1 11\nK0002/1 255\n", "marked as empty fails"),
+        ("K0001/1 NOK\nK0002/1 255\n", "marked as empty fails"),
+        ("K1004 B\nK1800 Revision\nK1802 C\nK0001/1 5\n", "the revision is both"),
+    ] {
+        assert_refused("a", file(rest), &Options::default(), cause);
+    }
+    let counted = file("K2004/1 1\nK2110/1 9.9\nK2111/1 10.1\nK0001/1 @\nK0020/1 1\nK0021/1 0\n");
+    ["10", "0"].into_iter().for_each(|good| crate::assert_twins("a", &counted, "11", good));
+}
