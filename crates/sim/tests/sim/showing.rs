@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_runtime::{At, Code, Filter, Showing, Work, WorkList, WorkQuery};
+use twinlaw_runtime::{Code, Filter, Showing, Work, WorkList, WorkQuery};
 use twinlaw_sim::{NodeId, Site, World};
 
 fn fleet(seed: u64) -> (World, Vec<NodeId>, [NodeId; 2]) {
@@ -204,7 +204,7 @@ fn check(world: &mut World, tablet: NodeId, feed: &mut Subscriber, when: &str) -
     let readings = PARTS.map(|part| world.read(tablet, part));
     let replica = world.replica(tablet);
     let listed = replica.parts(&Filter::default(), None, 100).unwrap().parts;
-    let (unsynced, frontier) = (replica.unsynced_parts().unwrap(), At::Frontier(replica.frontier().unwrap()));
+    let (unsynced, frontier) = (replica.unsynced_parts().unwrap(), replica.frontier().unwrap());
     std::array::from_fn(|index| {
         let (part, work, reading) = (PARTS[index], &work[index], &readings[index]);
         let showing = replica.showing(part).unwrap();
@@ -214,7 +214,8 @@ fn check(world: &mut World, tablet: NodeId, feed: &mut Subscriber, when: &str) -
         assert_eq!(is_refused, showing == Showing::Withheld, "{about}");
         assert_eq!((work.status.map(|it| it.to_string()), work.stale), (status.clone(), showing != Showing::Current));
         assert_eq!(listed.iter().find(|it| it.part == part).map(|it| it.status.to_string()), status, "{about}");
-        assert!(status.is_some() || replica.reading(part, &frontier).is_err(), "{about}: the frontier");
+        let is_named = frontier.lanes.contains_key(part) && frontier.only.as_ref().is_none_or(|it| it.contains(part));
+        assert!(status.is_some() || !is_named, "{about}: the frontier");
         assert!(status.is_some() || !tabled.iter().any(|it| it == part), "{about}: the table");
         if let Some(status) = status {
             let is_warned_of = !replica.work_list().follows(part) || unsynced.iter().any(|it| it == part);
