@@ -12,6 +12,12 @@ pub(crate) fn grow_file_table() {
     let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as i32);
 }
 
+/// The files that this process may open, less those that the API's clients may take.
+pub(crate) fn left_by_clients() -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    limit.map_or(usize::MAX, |files| files as usize - crate::api::connections_max())
+}
+
 /// Lifts the limit on open files as far as this process may. The usual 1,024 is too few for a plant's tablets.
 pub(crate) fn raise_file_limit() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

@@ -30,6 +30,35 @@ fn named_tokens_come_and_go_while_the_node_runs() {
     assert_eq!(site.run("token list --data lyon").ok(), "dashboard  read-only\n");
 }
 
+#[test]
+fn a_token_that_can_read_may_ask_for_some_of_the_work() {
+    let site = Site::new();
+    let tablet = site.tablet("bay", &[]);
+    let bearer = format!("Bearer {}", site.run("token add --data bay screen --read-only").ok().trim());
+    let work = tablet.call_with("POST", "/v1/work", &[("Authorization", &bearer)], br#"{"parts":["P"]}"#);
+    assert_eq!(work.json()["parts"][0]["part"], "P");
+}
+
+#[test]
+fn removing_a_token_frees_the_places_of_its_stalled_tables() {
+    let site = Site::new();
+    let tablet = site.tablet("bay", &[]);
+    let flag = |n| json!({ "kind": "flag", "part": format!("P{n}"), "code": "burr", "text": "x".repeat(2_000) });
+    tablet.record(&Vec::from_iter((0..20_000).map(flag)));
+    let token = site.run("token add --data bay analyst --read-only").ok();
+    let _stalled = [(); 4].map(|()| {
+        let mut socket = TcpStream::connect(&tablet.api).unwrap();
+        let call = "GET /v1/table?table=findings&format=csv HTTP/1.1";
+        write!(socket, "{call}\r\nAuthorization: Bearer {}\r\n\r\n", token.trim()).unwrap();
+        socket.read_exact(&mut [0; 12]).unwrap();
+        socket
+    });
+    let status = || tablet.get("/v1/table?table=findings&format=csv&prefix=Q").status;
+    assert_eq!(status(), 503);
+    site.run("token remove --data bay analyst").ok();
+    eventually("a place is free", || (status() == 200).then_some(()));
+}
+
 /// Sends a call's head, and returns once the node has taken its token and asks for the body.
 fn begin(node: &Node, token: &str, call: &str, body: &str) -> TcpStream {
     let mut socket = TcpStream::connect(&node.api).unwrap();

@@ -12,7 +12,7 @@ use axum::response::Response;
 use twinlaw_runtime::{Authority, Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
-const POSTED_READS: [&str; 9] = [
+const POSTED_READS: [&str; 10] = [
     "/v1/dry-run",
     "/v1/export",
     "/v1/graph",
@@ -22,6 +22,7 @@ const POSTED_READS: [&str; 9] = [
     "/v1/trail",
     "/v1/uses",
     "/v1/values",
+    "/v1/work",
 ];
 /// It changes nothing, but only a token that may write can have the whole history in one file.
 const SEND: &str = "/v1/send";

@@ -21,7 +21,7 @@ mod waiting;
 mod work;
 
 pub use certificate::ApiSecurity;
-pub(crate) use server::Server;
+pub(crate) use server::{Server, connections_max};
 pub use work::Progress;
 
 use crate::tokens::Tokens;
@@ -70,7 +70,7 @@ impl Shared {
             tokens,
             metrics: metrics::Metrics::new(traffic),
             body_bytes: Arc::new(Semaphore::new(limits::BODIES_BYTES)),
-            crowding: crowding::Crowding::new(server::connections_max()),
+            crowding: crowding::Crowding::new(connections_max()),
             reads: Pool::new(&runtime, limits::READ_THREADS),
             recalls: Pool::new(&runtime, limits::RECALL_THREADS),
             tables: table::Tables::new(&runtime),

@@ -47,7 +47,7 @@ struct Connections {
 }
 
 /// Clients must leave files for peers and for the store.
-pub(super) fn connections_max() -> usize {
+pub(crate) fn connections_max() -> usize {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
     files.map_or(limits::CONNECTIONS, |files| limits::CONNECTIONS.min(files as usize / 2))
 }

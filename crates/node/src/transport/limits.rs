@@ -2,6 +2,26 @@
 
 use std::time::Duration;
 
+/// Open files that neither peers nor clients may take: those of the store, and the links that the node dials.
+const OWN_FILES: usize = 192;
+
+/// [`SILENT_CONNECTIONS`], [`HANDSHAKES`] and [`LINKS_ACCEPTED`], or fewer if the process may open few files.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Sockets {
+    pub silent: usize,
+    pub handshakes: usize,
+    pub links: usize,
+}
+
+impl Sockets {
+    /// `files` is what the API's clients leave.
+    pub fn within(files: usize) -> Sockets {
+        let files = files.saturating_sub(OWN_FILES).max(32);
+        let (silent, handshakes) = (SILENT_CONNECTIONS.min(files / 5), HANDSHAKES.min(files / 10));
+        Sockets { silent, handshakes, links: LINKS_ACCEPTED.min(files - silent - handshakes) }
+    }
+}
+
 /// Links that peers have opened.
 pub const LINKS_ACCEPTED: usize = 16_384;
 /// Those of them that one key has opened.
@@ -32,3 +52,18 @@ pub const SOCKET_UNHANDLED_BYTES: usize = 16 << 20;
 pub const NODE_UNHANDLED_BYTES: usize = 256 << 20;
 /// The most nodes behind one balancer that a plant can join through.
 pub const BALANCED_NODES: usize = 128;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_leave_the_node_its_own_files_and_lose_nothing_under_the_sample_units_limit() {
+        for files in [512, 2_048, 11_808] {
+            let Sockets { silent, handshakes, links } = Sockets::within(files);
+            assert!(silent + handshakes + links + OWN_FILES <= files && links > files / 3);
+        }
+        let most = Sockets { silent: SILENT_CONNECTIONS, handshakes: HANDSHAKES, links: LINKS_ACCEPTED };
+        assert_eq!(Sockets::within(65_536 - 8_192), most);
+    }
+}

@@ -126,6 +126,7 @@ struct Context {
     halves: handshake::Halves,
     unhandled: Arc<Semaphore>,
     accepted: Semaphore,
+    accepted_max: usize,
     shares: Shares,
     silent: Arc<Semaphore>,
     handshakes: Semaphore,
@@ -211,6 +212,7 @@ impl Driver {
     /// Dials and accepts until it is dropped. Links that are up live on until [`Transport::end`].
     pub async fn run(self, events: impl Events, listener: Option<TcpListener>) {
         let Driver { transport, mut dials, tls, me, role, traffic, outpost } = self;
+        let sockets = limits::Sockets::within(crate::open_files::left_by_clients());
         let context = Arc::new(Context {
             transport,
             events: Box::new(events),
@@ -220,10 +222,11 @@ impl Driver {
             traffic,
             halves: Mutex::default(),
             unhandled: Arc::new(Semaphore::new(limits::NODE_UNHANDLED_BYTES)),
-            accepted: Semaphore::new(limits::LINKS_ACCEPTED),
+            accepted: Semaphore::new(sockets.links),
+            accepted_max: sockets.links,
             shares: Shares::default(),
-            silent: Arc::new(Semaphore::new(limits::SILENT_CONNECTIONS)),
-            handshakes: Semaphore::new(limits::HANDSHAKES),
+            silent: Arc::new(Semaphore::new(sockets.silent)),
+            handshakes: Semaphore::new(sockets.handshakes),
             lookups: Default::default(),
             outpost,
             switchboard: Default::default(),
@@ -315,7 +318,7 @@ impl Context {
                 }
                 None => format!("{:?} has its limit of {} links", connected.peer.name(), limits::LINKS_PER_PEER),
             },
-            (Ok(Some(_)), Err(_)) => format!("this node has its limit of {} links", limits::LINKS_ACCEPTED),
+            (Ok(Some(_)), Err(_)) => format!("this node has its limit of {} links", self.accepted_max),
             (Err(reason), _) => reason,
         };
         // Anyone can connect, so ever fewer failures are logged. All are counted.
