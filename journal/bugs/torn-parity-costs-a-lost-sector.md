@@ -14,5 +14,9 @@ The trace did not show the torn slot. A test of just those steps gives the same 
 **A second form.** A commit reads only the pages that it extends. If an earlier page of the same slot was lost and nothing had read it since, a torn slot made that wider damage too.
 A head now has two places for each slot, and a new slot replaces the one that covers less. The test is `a_lost_sector_that_nothing_has_read_outlives_a_power_loss_that_tears_its_slot`.
 
-**What is left (open).** Plain files, which tablets have, still overwrite their slots. The loss is reported. A spare could lie where the next stripe's slot will be, with no change of format.
-But that takes 35 KB more for each file, on a disk that must seal when it is full.
+**Plain files.** Tablets have those, and they overwrote their slots too. A slot's second place is now where the next stripe's slot will be, so the format is the same.
+The test is `a_lost_sector_of_a_journal_outlives_a_power_loss_that_tears_its_slot`, in the store's `parity.rs`.
+
+**Cost.** 35 KB for each plain file, and two more syncs whenever a stripe of 2 MiB fills over several batches. A disk with under 1 MiB free makes no new second place, since a full tablet must still seal.
+
+**A changed test.** `a_last_batch_that_had_no_room_for_its_parity_is_not_lost_in_silence` now starts with little room. Otherwise the second place had made room for the batch's parity, and the batch was restored. Its assertion is the same.

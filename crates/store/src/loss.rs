@@ -54,6 +54,7 @@ impl Loss {
         if disk.is_overlay() {
             return Err(Error::Lost(self.clone()));
         }
+        disk.check_losses()?;
         disk.open(&self.file).or_else(|_| disk.create(&self.file))?;
         Ok(disk.sync_folder()?)
     }

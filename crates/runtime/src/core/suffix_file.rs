@@ -22,11 +22,12 @@ pub enum Contents {
 }
 
 impl Replica {
-    /// Returns the suffix's size in bytes. A tablet seals its patches first.
+    /// Returns the suffix's size in bytes. A tablet seals its patches first. Nothing is dropped or let go of meanwhile.
     pub fn write_suffix(self: &Arc<Self>, contents: &Contents, out: &mut dyn Write) -> Result<u64> {
         if self.role() == Role::Tablet {
             self.seal(Vec::new())?;
         }
+        let _same_floor = self.floor_lock.read();
         let theirs = match contents {
             Contents::Everything => None,
             Contents::Beyond(frontier) => Some(frontier),

@@ -96,13 +96,20 @@ fn sample(seal: Option<Tip>) -> String {
     hex::encode(&seal.map_or([0; 32], |seal| seal.id.0)[..SAMPLE_BYTES])
 }
 
-/// They stop at the floor. A branch that parts below it is sent from its start.
+/// They stop at the floor, so that a frontier needs no archive.
 fn samples(log: &Snapshot, writer: WriterId, tip: Tip) -> Result<String> {
     let is_logged = |number: &SealNumber| log.dropped_tips(writer).iter().all(|dropped| dropped.number < *number);
     sampled(tip).take_while(is_logged).map(|number| Ok(sample(log.ancestor(writer, tip, number)?))).collect()
 }
 
 impl FrontierFile {
+    /// All that a plant holds, with only what reading at it needs.
+    pub(crate) fn of_chains(log: &Snapshot, history_hash: Hash) -> FrontierFile {
+        let (fleet, chains) = (log.fleet(), log.all_tips().collect());
+        let (lanes, photos_missing, earlier, beyond_tips, stale, unheard, only) = Default::default();
+        FrontierFile { fleet, history_hash, chains, lanes, photos_missing, earlier, beyond_tips, stale, unheard, only }
+    }
+
     /// The latest seals of a chain in this log that its node is known to have had.
     pub(crate) fn shared_with(&self, log: &Snapshot, writer: WriterId) -> Result<Vec<Tip>> {
         let theirs = self.chains.get(&writer).map_or(&[][..], Vec::as_slice);
@@ -121,10 +128,23 @@ impl FrontierFile {
         Ok(shared)
     }
 
-    /// A guess at the same, for an earlier release's frontier, which has no samples. A node that is further on most likely has
-    /// all of the chain. This stops before its last shift or tick, so that a fork fails `receive` and is not passed over.
+    /// Whether its node had dropped this seal's part of the chain, on every branch, and so gave no sample from there.
+    fn stops_short_of(&self, writer: WriterId, seal: Tip) -> bool {
+        let tips = self.chains.get(&writer).into_iter().flatten();
+        tips.zip(self.earlier.get(&writer).into_iter().flatten()).all(|(tip, samples)| {
+            let mut numbers = sampled(*tip);
+            let lowest = numbers.by_ref().take(samples.len() / (2 * SAMPLE_BYTES)).last().unwrap_or(tip.number);
+            lowest > seal.number && numbers.next().is_some()
+        })
+    }
+
+    /// A guess at the same, where the samples stop short, or where an earlier release gave none. A node that is further on most
+    /// likely has all of the chain. This stops before its last shift or tick, so that a fork fails `receive` and is not passed over.
     pub(crate) fn likely_shared_with(&self, log: &Snapshot, writer: WriterId) -> Result<Option<Tip>> {
-        let (&[ours], false) = (&log.tips(writer)[..], self.earlier.contains_key(&writer)) else { return Ok(None) };
+        let ours = match log.tips(writer)[..] {
+            [ours] if self.stops_short_of(writer, ours) => ours,
+            _ => return Ok(None),
+        };
         if self.chains.get(&writer).into_iter().flatten().all(|theirs| theirs.number <= ours.number) {
             return Ok(None);
         }

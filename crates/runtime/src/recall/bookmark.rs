@@ -2,10 +2,10 @@
 
 use super::Moment;
 use crate::read::place_in_log;
-use crate::{Code, Error, Replica, Result};
+use crate::{At, Code, Error, FrontierFile, Replica, Result};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, cbor_struct};
-use twinlaw_store::Cursor;
+use twinlaw_store::{Cursor, LogPosition};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What a pass through the parts carries from page to page.
@@ -38,7 +38,30 @@ impl Bookmark {
     }
 }
 
+/// Where a table or a dry run began. It names that by its chains too, so the answer can go on once the log there is dropped.
+pub(super) struct Anchor {
+    bookmark: String,
+    pub position: LogPosition,
+    /// None at a tablet, which cannot read what it has let go of.
+    chains: Option<At>,
+}
+
+impl Anchor {
+    pub fn new(Moment { replica, snapshot, end, .. }: &Moment<'_>, bookmark: &Bookmark) -> Anchor {
+        let chains = replica.archive().map(|_| At::Frontier(FrontierFile::of_chains(snapshot, bookmark.frontier)));
+        Anchor { bookmark: bookmark.text(), position: *end, chains }
+    }
+}
+
 impl Replica {
+    /// A moment that holds the anchor's history, and the frontier at which to read that moment's lanes.
+    pub(super) fn return_to<'a>(&self, anchor: &'a Anchor) -> Result<(Moment<'_>, &'a At)> {
+        match (self.resume(Some(&anchor.bookmark)), &anchor.chains) {
+            (Err(error), Some(chains)) if error.kind() == Code::StaleCursor => Ok((self.moment()?.0, chains)),
+            (resumed, _) => Ok((resumed?.0, &At::Latest)),
+        }
+    }
+
     /// With no bookmark, it begins at all that is held now.
     pub(super) fn resume(&self, next: Option<&str>) -> Result<(Moment<'_>, Bookmark)> {
         let (mut moment, frontier, cursor) = self.moment()?;

@@ -2,6 +2,7 @@
 
 use super::Moment;
 use super::archived::BATCH_PARTS;
+use super::bookmark::Anchor;
 use super::layers::Clue;
 use super::sweep::clue_of;
 use crate::plant::voids::voids_owed;
@@ -48,7 +49,8 @@ pub struct StatusChange {
 /// The parts that a dry run of a recall has yet to look at.
 #[derive(Clone)]
 pub struct DryRunRest {
-    bookmark: String,
+    anchor: Arc<Anchor>,
+    from: String,
     recalling: Arc<Recalling>,
 }
 
@@ -159,27 +161,31 @@ impl Replica {
             let after = state.once_paid(&part, owed.unwrap_or_default(), at);
             reached.add(part.clone(), lanes.before.get(&part), &after);
         }
-        let rest = recalling.map(|recalling| DryRunRest { bookmark: bookmark.text(), recalling });
+        let rest = recalling.map(|recalling| DryRunRest {
+            anchor: Arc::new(Anchor::new(&moment, &bookmark)),
+            from: String::new(),
+            recalling,
+        });
         Ok((DryRun::new(bookmark.frontier, Vec::new()).with([reached]), rest))
     }
 
     /// Finds the next parts that a recall may reach, and the rest after those.
     pub fn share_dry_run(&self, rest: &DryRunRest) -> Result<(DryRunShare, Option<DryRunRest>)> {
-        let ((moment, bookmark), clue) = (self.resume(Some(&rest.bookmark))?, &rest.recalling.clue);
+        let ((moment, _), clue) = (self.return_to(&rest.anchor)?, &rest.recalling.clue);
         let (parts, next) = self.mending_catalogue(|| {
-            moment.names((&moment.layers()?.0, clue, clue.archived()), ("", &bookmark.from), BATCH_PARTS)
+            moment.names((&moment.layers()?.0, clue, clue.archived()), ("", &rest.from), BATCH_PARTS)
         })?;
-        let later = |from| DryRunRest { bookmark: bookmark.text_from(from), recalling: rest.recalling.clone() };
+        let later = |from| DryRunRest { from, ..rest.clone() };
         Ok((DryRunShare { of: rest.clone(), parts }, next.map(later)))
     }
 
     /// Looks at those parts. After an error it can be called again.
     pub fn continue_dry_run(&self, DryRunShare { of, parts }: &DryRunShare) -> Result<Reached> {
-        let ((moment, _), Recalling { recalls, named, at, .. }) = (self.resume(Some(&of.bookmark))?, &*of.recalling);
+        let ((moment, began), Recalling { recalls, named, at, .. }) = (self.return_to(&of.anchor)?, &*of.recalling);
         self.touch_lanes(&moment.snapshot, parts.iter().map(String::as_str).filter(|part| !self.is_folded(part)))?;
         let mut reached = Reached::default();
         for part in parts.iter().filter(|part| !named.contains(*part) && *part != RECALLS) {
-            let Some(before) = moment.state(part, State::clone)? else { continue };
+            let Some(before) = moment.state_at(part, began)? else { continue };
             let owed = moment.steps_owed(recalls, part, &before, &[])?;
             if !owed.is_empty() {
                 let after = before.clone().once_paid(part, owed, *at);

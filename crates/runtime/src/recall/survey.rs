@@ -1,13 +1,15 @@
 //! Replaying many lanes by name at one frontier, for a table. Any number of threads can each take some of the names.
 
 use super::Moment;
+use super::bookmark::Anchor;
 use super::layers::Clue;
 use super::row::{Kind, Row, field_terms};
 use crate::read::yielding;
+use crate::replica::View;
 use crate::{At, Code, Error, FrontierFile, Replica, Result};
 use twinlaw_history::{Enrolment, Hash, Lane};
 use twinlaw_laws::rows::{Replayed, Selection};
-use twinlaw_laws::{RECALLS, Status};
+use twinlaw_laws::{RECALLS, State, Status};
 use twinlaw_store::LogPosition;
 
 /// The most names that one call finds.
@@ -18,10 +20,8 @@ pub struct Survey {
     pub frontier: Hash,
     pub selection: Selection,
     prefix: String,
-    bookmark: String,
+    anchor: Anchor,
     at: At,
-    /// The log's end when it began.
-    began: LogPosition,
     /// It shows each run of the log before this position.
     all_before: LogPosition,
 }
@@ -51,16 +51,15 @@ impl Replica {
             frontier,
             selection: selection.clone(),
             prefix: prefix.to_owned(),
-            bookmark: bookmark.text(),
+            anchor: Anchor::new(&moment, &bookmark),
             at,
-            began: moment.end,
             all_before,
         })
     }
 
     /// Some of the parts from `from` on that may have a selected row, and where the others begin.
     pub fn survey_names(&self, survey: &Survey, from: &str) -> Result<(Vec<String>, Option<String>)> {
-        let (Survey { selection, prefix, .. }, (moment, _)) = (survey, self.resume(Some(&survey.bookmark))?);
+        let (Survey { selection, prefix, .. }, (moment, _)) = (survey, self.return_to(&survey.anchor)?);
         self.mending_catalogue(|| {
             let (layers, _) = moment.layers()?;
             let by_gauge = selection.gauge.iter().map(|gauge| vec![Kind::Gauge.term(gauge)]);
@@ -87,7 +86,7 @@ impl Replica {
         entries_max: u64,
         mut visit: impl FnMut(&Replayed<'_>) + Send,
     ) -> Result<Surveyed> {
-        let (moment, _) = self.resume(Some(&survey.bookmark))?;
+        let (moment, began) = self.return_to(&survey.anchor)?;
         if moment.snapshot.floor().is_some() {
             self.touch_lanes(&moment.snapshot, parts.iter().map(String::as_str))?;
         }
@@ -101,7 +100,7 @@ impl Replica {
                     continue;
                 }
                 let is_latest = survey.at == At::Latest || moment.is_all_before(part, survey.all_before)?;
-                let lane = moment.lane(part, if is_latest { &At::Latest } else { &survey.at })?;
+                let lane = moment.lane(part, if is_latest { began } else { &survey.at })?;
                 visit(&Replayed::new(part, &lane, &|id| enrolment(id).map(Enrolment::name), |state, held| {
                     self.fold(state, held)
                 })?);
@@ -116,7 +115,7 @@ impl Replica {
     /// Does some of a survey's work. That gives way to orders and imports once the plant has had any since the survey
     /// began. Until then, and at a tablet, it would give way only to other programs.
     pub fn work_for<T: Send>(&self, survey: &Survey, work: impl FnOnce() -> T + Send) -> T {
-        let is_busy = self.tablet.is_none() && self.store().snapshot().position() != survey.began;
+        let is_busy = self.tablet.is_none() && self.store().snapshot().position() != survey.anchor.position;
         if is_busy { yielding(work) } else { work() }
     }
 }
@@ -125,6 +124,15 @@ impl Moment<'_> {
     /// Whether all of a part's runs came before a position that is still in the log.
     fn is_all_before(&self, part: &str, end: LogPosition) -> Result<bool> {
         Ok(self.snapshot.floor_position() < end && self.snapshot.lane(part, end)?.is_empty())
+    }
+
+    /// As [`Moment::state`], at a frontier that this moment holds.
+    pub(super) fn state_at(&self, part: &str, at: &At) -> Result<Option<State>> {
+        if *at == At::Latest {
+            return self.state(part, State::clone);
+        }
+        let mut view = View::from(self.lane(part, at)?);
+        Ok(Some(view.state(self.replica, None)?).filter(|state| state.entries() > 0).cloned())
     }
 
     /// A copy of a part's lane at this moment, or at a frontier that this moment holds.

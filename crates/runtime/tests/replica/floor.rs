@@ -135,16 +135,20 @@ fn drop_all(plant: &Replica, archive: &Archive, era: &Manifest) -> bool {
 }
 
 fn archiving(site: &Site, archive: &Archive) -> Node {
-    site.node(Role::Plant, |options| (options.archive, options.store.checkpoint_bytes) = (Some(archive.clone()), 256))
+    site.node(Role::Plant, |options| (options.archive, options.store.checkpoint_bytes) = (Some(archive.clone()), 64))
 }
 
-/// Makes the plant's log the era after its floor's, and drops it.
-fn archive_and_drop(plant: &Replica, archive: &Archive) -> Manifest {
+/// Makes the plant's log the era after its floor's.
+fn next_era(plant: &Replica, archive: &Archive) -> Manifest {
     let (held, options, scratch) =
         (plant.store().snapshot(), plant.store().options().clone(), Arc::new(MemoryDisk::new(1)));
     let previous = held.floor().map(|(_, era)| era);
     let new = NewEra { archive, previous, shape: Shape::default(), source: Source::Own, scratch, options };
-    let era = new.write(held.packs_between(held.floor_position()..held.position()).map(|pack| Ok(pack?.1))).unwrap();
+    new.write(held.packs_between(held.floor_position()..held.position()).map(|pack| Ok(pack?.1))).unwrap()
+}
+
+fn archive_and_drop(plant: &Replica, archive: &Archive) -> Manifest {
+    let era = next_era(plant, archive);
     assert!(drop_all(plant, archive, &era));
     era
 }
@@ -298,4 +302,77 @@ fn the_feed_gives_the_parts_of_rival_eras_after_a_leap() {
         while subscriber.turn_page(&east, &archive) {}
         assert_eq!(Vec::from_iter(subscriber.bases.keys()), ["A", "B", "C", "D", "E"]);
     }
+}
+
+#[test]
+fn a_table_and_a_dry_run_keep_their_frontier_when_the_log_there_is_dropped() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let (plant, tablet) = (archiving(&site, &archive), site.tablet());
+    let take = |part, gauge| {
+        let mut value = measure(part, "1.5");
+        value["gauge"] = json!(gauge);
+        record(&tablet, &[value]);
+        send(&tablet, &plant);
+    };
+    [("A", "G"), ("B", "other")].into_iter().for_each(|(part, gauge)| take(part, gauge));
+    let (selection, recall) = (Selection::default(), json!({ "kind": "recall", "gauge": "G", "text": "worn" }));
+    let (order, survey) = (keyed("dry", &[recall]), plant.begin_survey("", &selection, None).unwrap());
+    let (expected, (run, rest)) =
+        (plant.dry_run(&order, NOW_MS).unwrap(), plant.begin_dry_run(&order, NOW_MS).unwrap());
+    ["A", "B", "C"].into_iter().for_each(|part| take(part, "G"));
+    archive_and_drop(&plant, &archive);
+
+    let (parts, _) = warm(&plant, &archive, || plant.survey_names(&survey, ""));
+    let rows = warm(&plant, &archive, || {
+        let mut rows = Vec::new();
+        plant.survey(&survey, &parts, u64::MAX, |lane| {
+            lane.measurements(&selection, |row| rows.push(row.part.to_owned()))
+        })?;
+        Ok(rows)
+    });
+    assert_eq!(rows, ["A", "B"]);
+    let (share, _) = warm(&plant, &archive, || plant.share_dry_run(rest.as_ref().unwrap()));
+    assert_eq!(run.with([warm(&plant, &archive, || plant.continue_dry_run(&share))]), expected);
+}
+
+/// Does something before it takes each piece.
+struct Meanwhile<F>(F);
+
+impl<F: FnMut()> std::io::Write for Meanwhile<F> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_drop_waits_for_a_file_that_is_being_written() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let plant = Arc::new(archiving(&site, &archive).replica);
+    site.accept(&plant, &[hold("A", "H")]);
+    archive_and_drop(&plant, &archive);
+    for part in PARTS {
+        decide(&plant, &archive, part, &[hold(part, "H")]);
+    }
+    let era = next_era(&plant, &archive);
+    let write = |out: &mut dyn std::io::Write| plant.write_suffix(&Contents::Everything, out).unwrap();
+    assert_eq!(write(&mut Vec::new()), write(&mut Meanwhile(|| _ = drop_all(&plant, &archive, &era))));
+    assert!(drop_all(&plant, &archive, &era));
+}
+
+#[test]
+fn a_file_does_not_repeat_what_its_receiver_has_dropped() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let (main, far) = (archiving(&site, &archive), Arc::new(site.plant().replica));
+    for number in 0..60 {
+        site.accept(&main, &[hold(&format!("P{number}"), "H")]);
+        (number == 40).then(|| send(&main, &far));
+    }
+    archive_and_drop(&main, &archive);
+    let size = |contents| far.write_suffix(&contents, &mut Vec::new()).unwrap();
+    assert!(size(Contents::Beyond(main.frontier().unwrap())) * 10 < size(Contents::Everything));
 }

@@ -56,6 +56,11 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
+    /// Fails if a sector has been taken for lost, though the whole disk may only have stopped reading. Nothing may be given up then.
+    fn check_losses(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Keeps this much room from all other use, also by other programs, in place of what was kept before. If there is
     /// not enough, it keeps what there is and fails. A disk that cannot keep room does nothing.
     fn reserve(&self, _size_bytes: u64) -> io::Result<()> {

@@ -98,6 +98,10 @@ impl Disk for StandIn {
         Ok(())
     }
 
+    fn check_losses(&self) -> io::Result<()> {
+        self.below.check_losses()
+    }
+
     fn check_names(&self) -> io::Result<()> {
         self.below.check_names()
     }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 const MAX_OPEN_FILES: usize = 64;
-/// A disk with less room gets no new head, so that whatever a log can do in little room needs none for that.
-const HEAD_ROOM_BYTES_MIN: u64 = 1 << 20;
+/// A disk with less room gets no new head and no second place for a slot, so that what a log can do in little room needs neither.
+const SPARE_ROOM_BYTES_MIN: u64 = 1 << 20;
 
 /// By first position.
 pub(super) type Files = BTreeMap<u64, Listed>;
@@ -151,8 +151,11 @@ impl Log {
 
     /// Whether a file that is begun now is to have a head.
     pub fn wants_head(&self) -> bool {
-        self.listed_layout().is_some_and(|layout| layout.has_heads)
-            && self.disk.free_bytes().is_none_or(|free| free >= HEAD_ROOM_BYTES_MIN)
+        self.listed_layout().is_some_and(|layout| layout.has_heads) && self.has_spare_room()
+    }
+
+    pub(super) fn has_spare_room(&self) -> bool {
+        self.disk.free_bytes().is_none_or(|free| free >= SPARE_ROOM_BYTES_MIN)
     }
 
     pub fn extent(&self) -> Extent {

@@ -207,6 +207,10 @@ impl Log {
     /// Copies what follows the last commit, in place of any earlier such copy, and returns its size. A full disk
     /// must not stop a recovery, so the copy may fail.
     pub fn keep_tail(&self, last: End) -> Result<u64> {
+        if self.has_unknown_end {
+            // The note of the end may be among what cannot be read.
+            self.disk.check_losses()?;
+        }
         let (name, tail) = (format!("torn-{}", self.name), last.position..u64::MAX);
         let written_bytes = self.size_of(tail.clone())? - self.room_bytes(tail.clone())?;
         let size_bytes = written_bytes.saturating_sub(Header::MARK.record_bytes());

@@ -8,6 +8,8 @@
 //! that is torn is made again. It covers only committed bytes, which never change.
 //!
 //! The slots are in a file beside it. But if the file has a [`Head`], that has the slots of its last stripe until the stripe is full.
+//! A slot that is still growing has two places, which it uses in turn, so that a power loss never tears its only copy. With
+//! no head, the second is where the next stripe's slot will be.
 
 use super::head::{Head, SIDES};
 use super::tail::Stretch;
@@ -92,6 +94,11 @@ impl Slot {
         Some((number, Slot::decode(bytes, number)?))
     }
 
+    /// Whether it covers all of its blocks, and so will not grow.
+    fn is_full(&self, number: u64) -> bool {
+        blocks_in(number).last().is_some_and(|block| self.end >= (block + 1) * BLOCK_BYTES)
+    }
+
     /// Whether a block starts with what was covered of it.
     fn agrees(&self, block: u64, bytes: &[u8]) -> bool {
         let covered = &bytes[..length_before(block, self.end)];
@@ -116,6 +123,8 @@ impl Remade {
 /// What [`Parity::extend`] works with.
 pub(super) struct Extension<'a> {
     pub place: Place,
+    /// Whether the disk can spare the room for a slot's second place.
+    pub has_room: &'a dyn Fn() -> bool,
     /// Those of the file's bytes that are still in memory, by their offsets.
     pub written: &'a [Stretch],
     /// Durably puts a block in its place.
@@ -152,7 +161,7 @@ fn read_padded(file: &dyn File, offset: u64, size_bytes: usize) -> io::Result<(V
     Ok((bytes, has_holes))
 }
 
-/// What a head has for one group: each side's slot with its number, if that is sound.
+/// What there is for one group: each side's slot with its number, if that is sound.
 #[derive(Default)]
 struct Sides([Option<(u64, Slot)>; SIDES]);
 
@@ -177,26 +186,38 @@ impl Parity {
         Ok(Sides([(); SIDES].map(|()| Slot::decode_in_head(sides.next()?, number % GROUPS))))
     }
 
-    fn slot_beside(&self, number: u64) -> io::Result<Option<Slot>> {
-        let Some(file) = &self.beside else { return Ok(None) };
-        Ok(Slot::decode(&read_padded(&**file, number * SLOT_BYTES, SLOT_BYTES as usize)?.0, number))
+    fn sides_beside(&self, number: u64) -> io::Result<Sides> {
+        let Some(file) = &self.beside else { return Ok(Sides::default()) };
+        let read = |side| {
+            let (bytes, _) = read_padded(&**file, Self::offset_beside(number, side), SLOT_BYTES as usize)?;
+            io::Result::Ok(Slot::decode(&bytes, number))
+        };
+        let first = read(0)?;
+        let has_second = self.head.is_none() && !first.as_ref().is_some_and(|slot| slot.is_full(number));
+        let second = if has_second { read(1)? } else { None };
+        Ok(Sides([first, second].map(|slot| Some((number, slot?)))))
     }
 
     /// The one that covers most, and its place if it has one.
-    fn find_slot(&self, number: u64, sides: Sides) -> io::Result<(Slot, Option<Place>)> {
-        let in_head = sides.holding(number).map(|(_, slot)| (slot, Some(Place::Head)));
-        let found = self.slot_beside(number)?.map(|slot| (slot, Some(Place::Beside))).into_iter().chain(in_head);
-        Ok(found.max_by_key(|(slot, _)| slot.end).unwrap_or_else(|| (Slot::empty(), None)))
+    fn fullest(number: u64, in_head: Sides, beside: Sides) -> (Slot, Option<Place>) {
+        let placed = |sides: Sides, place| sides.holding(number).map(move |(_, slot)| (slot, Some(place)));
+        let found = placed(beside, Place::Beside).chain(placed(in_head, Place::Head));
+        found.max_by_key(|(slot, _)| slot.end).unwrap_or_else(|| (Slot::empty(), None))
     }
 
     fn slot(&self, number: u64) -> io::Result<Slot> {
-        Ok(self.find_slot(number, self.sides(number)?)?.0)
+        Ok(Self::fullest(number, self.sides(number)?, self.sides_beside(number)?).0)
+    }
+
+    /// Where a side of a slot is in the file of slots.
+    fn offset_beside(number: u64, side: usize) -> u64 {
+        (number + side as u64 * GROUPS) * SLOT_BYTES
     }
 
     fn write_slot(&self, place: Place, side: usize, number: u64, slot: &Slot) -> io::Result<()> {
         match (place, &self.head, &self.beside) {
             (Place::Head, Some(head), _) => head.write_slot(number % GROUPS, side, &slot.encode(number)),
-            (Place::Beside, _, Some(file)) => file.write_at(number * SLOT_BYTES, &slot.encode(number)),
+            (Place::Beside, _, Some(file)) => file.write_at(Self::offset_beside(number, side), &slot.encode(number)),
             _ => unreachable!("a place is made before a slot is put there"),
         }
     }
@@ -232,7 +253,7 @@ impl Parity {
     pub fn end_beside(&self) -> io::Result<u64> {
         let size_bytes = self.beside.as_ref().map_or(Ok(0), |file| file.size_bytes())?;
         for stripe in (0..size_bytes.div_ceil(GROUPS * SLOT_BYTES)).rev() {
-            let end_of = |number| Ok(self.slot_beside(number)?.map_or(0, |slot| slot.end));
+            let end_of = |number| Ok(Self::fullest(number, Sides::default(), self.sides_beside(number)?).0.end);
             let ends = (stripe * GROUPS..(stripe + 1) * GROUPS).map(end_of);
             if let Some(end @ 1..) = ends.collect::<io::Result<Vec<_>>>()?.into_iter().max() {
                 return Ok(end);
@@ -260,17 +281,37 @@ impl Parity {
         }
         for stripe in bytes.start / STRIPE_BYTES..bytes.end.div_ceil(STRIPE_BYTES) {
             let in_stripe = blocks.start.max(stripe * STRIPE_BLOCKS)..blocks.end.min((stripe + 1) * STRIPE_BLOCKS);
+            let mut filled = Vec::new();
             for block in in_stripe.take(GROUPS as usize) {
-                has_written |= self.extend_slot(slot_of(block), bytes.end, how)?;
+                has_written |= self.extend_slot(slot_of(block), bytes.end, how, &mut filled)?;
             }
+            self.vacate_second_places(&filled)?;
         }
         Ok(has_written)
     }
 
-    fn extend_slot(&self, number: u64, end: u64, how: &Extension<'_>) -> io::Result<bool> {
-        let Extension { place, written, write_back } = *how;
-        let sides = self.sides(number)?;
-        let (spare, (mut slot, found_in)) = (sides.spare(), self.find_slot(number, sides)?);
+    /// Leaves each of these full slots durable in its first place, before the next stripe takes its second.
+    fn vacate_second_places(&self, numbers: &[u64]) -> io::Result<()> {
+        let Some(file) = self.beside.as_ref().filter(|_| !numbers.is_empty()) else { return Ok(()) };
+        file.sync()?;
+        // One that is there already gets the bytes that it has, so a torn write cannot harm it.
+        numbers.iter().try_for_each(|number| self.write_slot(Place::Beside, 0, *number, &self.slot(*number)?))?;
+        file.sync()
+    }
+
+    /// Adds the slot's number to `filled` if it has become full, and has used its second place beside the file.
+    fn extend_slot(&self, number: u64, end: u64, how: &Extension<'_>, filled: &mut Vec<u64>) -> io::Result<bool> {
+        let Extension { place, has_room, written, write_back } = *how;
+        let (in_head, beside) = (self.sides(number)?, self.sides_beside(number)?);
+        let [first, second] = beside.0.each_ref().map(|side| side.as_ref().map(|(_, slot)| slot.is_full(number)));
+        // A slot of an earlier stripe may be made again.
+        let is_free = || self.slot(number + GROUPS).map(|next| next.end == 0 && has_room());
+        let spare = match place {
+            Place::Head => in_head.spare(),
+            Place::Beside if self.head.is_none() && (second.is_some() || is_free()?) => beside.spare(),
+            Place::Beside => 0,
+        };
+        let (mut slot, found_in) = Self::fullest(number, in_head, beside);
         let covered = slot.end;
         for block in blocks_in(number).filter(|block| length_before(*block, covered) < length_before(*block, end)) {
             let mut bytes = self.block_as(written, block, end)?;
@@ -290,6 +331,9 @@ impl Parity {
         let is_due = slot.end > covered || (found_in, place) == (Some(Place::Head), Place::Beside);
         if is_due {
             self.write_slot(place, spare, number, &slot)?;
+        }
+        if slot.is_full(number) && first != Some(true) && place == Place::Beside && (second.is_some() || spare > 0) {
+            filled.push(number);
         }
         Ok(is_due)
     }
@@ -320,7 +364,9 @@ impl Parity {
             for (side, _) in self.sides(number)?.holding(number) {
                 self.write_slot(Place::Head, side, number, &slot)?;
             }
-            self.slot_beside(number)?.map_or(Ok(()), |_| self.write_slot(Place::Beside, 0, number, &slot))?;
+            for (side, _) in self.sides_beside(number)?.holding(number) {
+                self.write_slot(Place::Beside, side, number, &slot)?;
+            }
             has_written = true;
         }
         Ok(has_written)
@@ -328,7 +374,7 @@ impl Parity {
 
     /// Whether the disk cannot read a sector among the slots of the stripes that hold these bytes.
     pub fn has_bad_slot(&self, bytes: Range<u64>) -> bool {
-        let mut numbers = bytes.start / STRIPE_BYTES * GROUPS..bytes.end.div_ceil(STRIPE_BYTES) * GROUPS;
+        let mut numbers = bytes.start / STRIPE_BYTES * GROUPS..(bytes.end.div_ceil(STRIPE_BYTES) + 1) * GROUPS;
         let is_bad = |file: &dyn File, number| {
             matches!(read_padded(file, number * SLOT_BYTES, SLOT_BYTES as usize), Ok((_, true)))
         };

@@ -198,7 +198,8 @@ impl Log {
             let mut written = adopted.get(&start).map(|staged| staged.rest.clone()).unwrap_or_default();
             written.extend(self.tail.starting_in(start..start + to).into_iter().map(|(at, bytes)| (at - start, bytes)));
             let write_back = &|block| self.write_back(start, block).map_err(io::Error::other);
-            let extended = parity.extend(from..to, &Extension { place, written: &written, write_back });
+            let has_room = &|| self.has_spare_room();
+            let extended = parity.extend(from..to, &Extension { place, has_room, written: &written, write_back });
             drop(adopted);
             match (extended, place) {
                 (Ok(true), Place::Beside) => parity.beside.iter().try_for_each(|file| file.sync())?,

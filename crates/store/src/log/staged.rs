@@ -106,7 +106,8 @@ impl StagedParity {
         if full_bytes > self.covered_bytes {
             let slots = self.slots.take().map_or_else(|| beside.another(), Ok)?;
             let parity = Parity { data: data.clone(), head: None, beside: Some(self.slots.insert(slots).file.clone()) };
-            let how = Extension { place: Place::Beside, written: &self.rest, write_back: &|_| Ok(()) };
+            let how =
+                Extension { place: Place::Beside, has_room: &|| false, written: &self.rest, write_back: &|_| Ok(()) };
             parity.extend(self.covered_bytes..full_bytes, &how)?;
             self.covered_bytes = full_bytes;
             self.rest.retain(|(offset, bytes)| offset + bytes.len() as u64 > full_bytes);

@@ -40,6 +40,7 @@ impl Log {
         {
             return Ok(());
         }
+        self.disk.check_losses()?;
         // The next start removes a draft.
         let draft = format!("{}{name}", disk::TEMPORARY_PREFIX);
         let kept = format!("{PREFIX}{name}-{:012x}", damage.start);

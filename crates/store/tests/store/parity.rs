@@ -204,6 +204,8 @@ fn a_last_batch_that_had_no_room_for_its_parity_is_not_lost_in_silence() {
     let (sound, _) = written(&[100]);
     for _ in 0..20 {
         let disk = sound.snapshot();
+        // With more room, the first slot's second place would leave room for the next slot too.
+        disk.set_capacity(Some(disk.used_bytes() + 100_000));
         let mut opened = journal(&disk).0;
         // The first batch fills the page whose slot is there.
         opened.append(&[[1; 3916]]).unwrap();
@@ -342,5 +344,34 @@ fn a_lost_sector_among_the_zeros_ahead_fails_no_batch() {
         opened.append(&records[3..]).unwrap();
         disk.power_loss();
         assert_whole(&disk, &records);
+    }
+}
+
+#[test]
+fn a_lost_sector_of_a_journal_outlives_a_power_loss_that_tears_its_slot() {
+    const STRIPE: usize = 2 << 20;
+    // The last batch extends the first page's slot. In a long journal it fills that slot, and goes on into the next stripe.
+    let (short, long) = ([&[33_500][..], &[33_000, 500]], [&[STRIPE - 40_000][..], &[9_000, STRIPE - 50_000]]);
+    for (sizes, last) in short.map(|it| (it, 700)).into_iter().chain(long.map(|it| (it, 60_000))) {
+        let (sound, open) =
+            (MemoryDisk::new(1), |disk: &MemoryDisk| RecordFile::open(Arc::new(disk.clone()), "journal"));
+        let (mut journal, _) = open(&sound).unwrap();
+        sizes.iter().for_each(|size| journal.append(&[vec![7; *size]]).unwrap());
+        let (mut operations, mut rounds) = (0, 0);
+        while rounds < if last < PAGE { 10 } else { 2 } {
+            let disk = sound.snapshot();
+            let (mut journal, _) = open(&disk).unwrap();
+            disk.lose(&names(&disk, "journal.v")[0], 512..1024, false);
+            disk.fail_after(operations);
+            let (before, is_saved) = (disk.operations(), journal.append(&[vec![8; last]]).is_ok());
+            let has_failed = disk.operations() - before > operations;
+            disk.power_loss();
+            let (journal, records) = open(&disk).unwrap();
+            assert!(
+                journal.gaps().is_empty() && records.len() >= sizes.len() + usize::from(is_saved),
+                "{sizes:?} {operations}"
+            );
+            (operations, rounds) = if has_failed { (operations + 1, rounds) } else { (0, rounds + 1) };
+        }
     }
 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -20,10 +21,19 @@ pub(super) struct Shared {
     pub names: Names,
     /// When each file last lost a sector.
     pub lost_at: Mutex<BTreeMap<FileId, Instant>>,
+    /// A sector was lost on a file system where only the cache may have said that the disk still reads.
+    pub has_unsure_loss: AtomicBool,
     pub guest: Option<Guest>,
 }
 
 impl Shared {
+    pub fn require_sure_losses(&self) -> io::Result<()> {
+        let detail = "some reads fail, and this file system cannot show whether sectors are lost or the disk has stopped \
+                      reading, so nothing was given up. Start the node again. If that fails too, copy its folder with zeros \
+                      for what cannot be read, as ddrescue does, and start the copy in its place";
+        if self.has_unsure_loss.load(SeqCst) { Err(io::Error::other(detail)) } else { Ok(()) }
+    }
+
     pub fn require_running(&self) -> io::Result<()> {
         self.guest.as_ref().map_or(Ok(()), Guest::require_running)
     }
@@ -72,6 +82,7 @@ impl File for RealFile {
     }
 
     fn note_lost_sector(&self) {
+        self.shared.has_unsure_loss.fetch_or(read_past_cache(&self.file, 0, &mut [0]).is_none(), SeqCst);
         self.shared.lost_at.lock().insert(self.id, Instant::now());
     }
 

@@ -68,7 +68,12 @@ impl RealDisk {
         let take = if is_writable { FileLock::exclusive } else { FileLock::shared };
         let lock = lock.map(|file| take(file)?.ok_or_else(|| Error::Locked(path.clone()))).transpose()?;
         let folder = fs::File::open(&path)?;
-        let shared = Arc::new(Shared { names: Names::new(&path, &folder)?, lost_at: Default::default(), guest });
+        let shared = Arc::new(Shared {
+            names: Names::new(&path, &folder)?,
+            lost_at: Default::default(),
+            has_unsure_loss: false.into(),
+            guest,
+        });
         Ok(RealDisk { folder, path, is_writable, _lock: lock, shared })
     }
 
@@ -137,6 +142,10 @@ impl Disk for RealDisk {
 
     fn check_names(&self) -> io::Result<()> {
         self.shared.names.check_all()
+    }
+
+    fn check_losses(&self) -> io::Result<()> {
+        self.shared.require_sure_losses()
     }
 
     fn park(&self, limit: std::time::Duration) {
