@@ -6,7 +6,7 @@
 
 **Cause.** The failed manifest listed a new file, and could not be put back. The undoing then changed nothing in memory, so it wrote nothing, and removed that file.
 
-**Fix.** After a failed write, the next change to the manifest is written even if it changes nothing.
+**Fix.** After a failed write, the next change to the manifest is written even if it changes nothing. That write may fail if the file already reads as it should. A first version lacked this, and a full tablet could no longer seal in memory.
 
 **Test.** `a_change_that_could_not_be_undone_is_written_over_by_the_next`, in the store's `manifest.rs`.
 

@@ -87,8 +87,12 @@ impl DataFolder {
         let (names, mut files) = (walk(&copy.path, Path::new(""))?, BTreeMap::new());
         for name in &names {
             report("reading the copy", files.len() as u64, names.len() as u64);
-            files.insert(name.clone(), copy_hashing(&copy.path.join(name), None)?);
+            // A store leaves unsynced what a start can do without, but the hash covers that too.
+            let path = copy.path.join(name);
+            File::open(&path).and_then(|file| file.sync_all()).map_err(FolderError::at(&path))?;
+            files.insert(name.clone(), copy_hashing(&path, None)?);
         }
+        files::sync_folder(&copy.store_path())?;
         let name = replica.identity().enrolment().name().to_owned();
         Ok(Manifest { name, entries: held.entries, history_hash: held.history_hash, files })
     }

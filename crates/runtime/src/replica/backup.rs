@@ -38,8 +38,8 @@ impl Replica {
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
         let _same_floor = self.floor_lock.read();
-        let following = self.following();
-        let (shelved, reader) = (self.store.shelf().list(), self.reader());
+        let shelved = self.store.shelf().list();
+        let (mut following, reader) = self.under_one_list(|| (self.following(), self.reader()));
         let (journal, snapshot) =
             (reader.journal().map(|journal| journal.copy()).transpose()?, reader.snapshot.clone());
         // The target may stall, and the reader keeps a tablet from recording.
@@ -54,7 +54,6 @@ impl Replica {
             0,
             Options { cache_bytes: 0, ..self.options.clone() },
         )?;
-        copy.copy_work_list(&following)?;
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
@@ -66,8 +65,13 @@ impl Replica {
             has_moved |= !copy.store.shelf().copy_from(self.store.shelf(), suffix.id)?;
         }
         // What left the shelf meanwhile is in the log, after the snapshot.
+        let mut now = snapshot.clone();
         if has_moved {
-            let (now, mut spool) = (self.store.snapshot(), copy.store.spool());
+            (following, now) = self.under_one_list(|| (self.following(), self.store.snapshot()));
+        }
+        copy.copy_work_list(&following)?;
+        if has_moved {
+            let mut spool = copy.store.spool();
             now.packs_between(snapshot.position()..now.position()).try_for_each(|pack| spool.append_pack(&pack?.1))?;
             if !spool.is_empty() {
                 let moved = Arc::new(copy.store.verify(spool, Source::Own)?);
@@ -79,6 +83,16 @@ impl Replica {
         }
         target.reserve(0).map_err(twinlaw_store::Error::from)?;
         Ok(BackedUp { entries: copy.entries(), history_hash: copy.history_hash()? })
+    }
+
+    /// Takes a view while the work list stays the same. A log could show half an order under another list than its own.
+    fn under_one_list<T>(&self, view: impl Fn() -> T) -> T {
+        loop {
+            let (list, viewed) = (self.work_list(), view());
+            if Arc::ptr_eq(&list, &self.work_list()) {
+                return viewed;
+            }
+        }
     }
 
     /// The copy has no index, so opening it reads every record.

@@ -25,6 +25,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+const OPEN_FILES_MIN: usize = 64;
+
 /// A folder. Creating, renaming and removing are each atomic, but none is durable, and they may reach the disk in any
 /// order, until [`Disk::sync_folder`] returns.
 pub trait Disk: Send + Sync {
@@ -70,6 +72,11 @@ pub trait Disk: Send + Sync {
     /// The room that is left for this folder, if the disk can tell.
     fn free_bytes(&self) -> Option<u64> {
         None
+    }
+
+    /// How many files one log may keep open.
+    fn open_files_max(&self) -> usize {
+        OPEN_FILES_MIN
     }
 
     /// The bytes of a file that will never be written again, without reading them in advance where the disk can.

@@ -143,10 +143,13 @@ impl Floor {
         read_and_mend(disk, id).map(drop)
     }
 
-    /// Copies the log up to `end`, with the floor that it names. That is not a snapshot's own while a floor is rising.
-    pub fn copy_log(log: &Log, end: End, blocks: &Arc<Blocks>, target: &dyn Disk) -> Result<()> {
+    /// Copies a snapshot's log, with the floor that the log names. That is not the snapshot's own while a floor is rising.
+    pub fn copy_log(held: &Snapshot, target: &dyn Disk) -> Result<()> {
+        let (log, end) = (&*held.shared.packs.log, held.state().commit);
         let before = log.floor();
-        if let Some(floor) = Floor::load(log, blocks)? {
+        // Another program may have removed the floor's files.
+        let own = held.floor.clone().filter(|floor| floor.end == before);
+        if let Some(floor) = own.map_or_else(|| Floor::load(log, &held.shared.blocks), |own| Ok(Some(own)))? {
             floor.footing.save(floor.eras.manifest(), floor.end, target)?;
         }
         log.copy_to(target, end)?;

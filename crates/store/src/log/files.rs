@@ -11,7 +11,6 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-const MAX_OPEN_FILES: usize = 64;
 /// A disk with less room gets no new head and no second place for a slot, so that what a log can do in little room needs neither.
 const SPARE_ROOM_BYTES_MIN: u64 = 1 << 20;
 
@@ -74,15 +73,16 @@ impl Log {
         self.files.read().first_key_value().map_or(self.floor_position.load(SeqCst), |(&start, _)| start)
     }
 
-    /// Whether it [reaches](Log::reaches) `end`, with no file missing or short between the floor and there.
+    /// Whether it [reaches](Log::reaches) `end`, with no file missing or short between the floor and there. The files stay open,
+    /// so a backup can read them even if another program removes them.
     pub fn has_files_up_to(&self, end: End) -> Result<bool> {
         let mut reached = self.floor().position;
         for start in self.starts() {
             if reached < start.min(end.position) {
                 return Ok(false);
             }
-            let file = LogFile::new(self.disk.open(&self.file_name(start))?, self.has_head(start));
-            reached = start + file.records.size_bytes()?;
+            let (_, file) = self.file_at(start)?.expect("it was listed");
+            reached = start + file.size_bytes()?;
         }
         self.reaches(end)
     }
@@ -136,7 +136,7 @@ impl Log {
         files.insert(start, Listed { has_head: file.head.is_some(), open: Some(file) });
         opened.retain(|other| *other != start);
         opened.push_back(start);
-        if opened.len() > MAX_OPEN_FILES {
+        if opened.len() > self.disk.open_files_max() {
             // The last stays open: only a handle that was open during a failed write-back is sure to report it.
             let is_last = files.last_key_value().is_some_and(|(last, _)| *last == opened[0]);
             let oldest = opened.remove(usize::from(is_last)).expect("there are many");

@@ -192,7 +192,9 @@ impl Manifest {
             _ if self.is_saved() => {
                 let written = self.write(&new);
                 *is_unsure = written.is_err();
-                written?
+                // Undoing a batch must not need room.
+                let is_there = || read_file(&*self.disk, FILE).is_ok_and(|found| found == Some(new.encode()));
+                written.or_else(|error| if new == *old && is_there() { Ok(()) } else { Err(error) })?
             }
             Err(Error::Full(_)) if (&new.logs, &new.notes) == (&old.logs, &old.notes) => {
                 upgrade::write_earlier_signs(&*self.disk, &old.signs, &new.signs)?

@@ -222,7 +222,7 @@ impl Snapshot {
 
     /// Copies the log as of this snapshot into an empty folder, while the store runs. The copy opens as a store.
     pub fn copy_to(&self, target: &dyn Disk) -> Result<()> {
-        Floor::copy_log(&self.shared.packs.log, self.state.commit, &self.shared.blocks, target)
+        Floor::copy_log(self, target)
     }
 
     /// Has the index rebuilt if `result` says that it is damaged, unless that has been done since this snapshot.

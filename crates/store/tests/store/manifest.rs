@@ -132,3 +132,11 @@ fn a_change_that_could_not_be_undone_is_written_over_by_the_next() {
         assert_eq!(read().notes(), notes(), "{operations}");
     }
 }
+
+#[test]
+fn a_change_of_nothing_needs_no_working_disk_after_one_that_left_no_trace() {
+    let (disk, store) = fresh();
+    disk.fail_after(0);
+    store.manifest().set_notes(&notes()).unwrap_err();
+    store.manifest().set_notes(&Notes::new()).unwrap();
+}

@@ -23,6 +23,8 @@ pub const LOCK_FILE: &str = "lock";
 const RESERVE_FILE: &str = "reserve";
 /// What cannot be reserved at once is reserved in pieces of this size.
 const RESERVE_PIECE_BYTES: usize = 16 << 10;
+/// A log keeps open up to this fraction of the files that the process may.
+const OPEN_FILES_FRACTION: u64 = 16;
 const UNMAPPED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
 /// A folder of the operating system's, locked against other processes for as long as this value lives.
@@ -154,6 +156,11 @@ impl Disk for RealDisk {
 
     fn free_bytes(&self) -> Option<u64> {
         rustix::fs::fstatvfs(&self.folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    fn open_files_max(&self) -> usize {
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+        usize::try_from(limit / OPEN_FILES_FRACTION).unwrap_or(usize::MAX).max(super::OPEN_FILES_MIN)
     }
 
     fn reserve(&self, size_bytes: u64) -> io::Result<()> {

@@ -92,3 +92,14 @@ fn a_store_with_no_floor_reports_a_lost_first_file_and_takes_its_packs_again() {
         assert_eq!(store.snapshot().all_parts().unwrap(), ["a", "b"]);
     }
 }
+
+#[test]
+fn a_store_whose_files_are_all_taken_away_while_it_runs_can_still_be_copied() {
+    let (Aging { disk, archive, .. }, _, ends) = partly_dropped();
+    let (disk, target) = (disk.snapshot(), MemoryDisk::new(2));
+    let store = open(&disk);
+    names(&disk, "").iter().for_each(|name| disk.take_away(name));
+    store.snapshot().copy_to(&target).unwrap();
+    let copy = open(&target);
+    assert_eq!(copy.warm(&archive, || lane(&copy.snapshot(), "a")).unwrap(), ends);
+}
