@@ -173,7 +173,8 @@ def test_the_api_speaks_tls_with_the_certificate_that_it_is_given(site: Path) ->
 
 
 @pytest.mark.parametrize("rest", [b"", b"\r\n{}\n", b"Content-Length: 6\r\n\r\n{}\n"])
-def test_an_answer_that_may_be_cut_is_an_error(rest: bytes) -> None:
+@pytest.mark.parametrize("is_table", [False, True])
+def test_an_answer_that_may_be_cut_is_an_error(rest: bytes, is_table: bool, tmp_path: Path) -> None:
     with socket.create_server(("127.0.0.1", 0)) as server:
 
         def answer() -> None:
@@ -184,8 +185,10 @@ def test_an_answer_that_may_be_cut_is_an_error(rest: bytes) -> None:
                     pass
 
         threading.Thread(target=answer).start()
+        client = Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token")
         with pytest.raises(ConnectionError, match="cut short"):
-            Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token").trail(PART)
+            _ = client.table("findings", tmp_path / "findings.csv") if is_table else client.trail(PART)
+        assert not list(tmp_path.iterdir())
 
 
 def test_a_problem_can_pass_between_processes() -> None:

@@ -27,6 +27,8 @@ fun main(args: Array<String>) {
         check(runCatching { tablet.reading("SN-1") }.exceptionOrNull() is TabletException.NoSuchPart)
         val refusal = runCatching { tablet.record(listOf(Patch.Measure("SN-1", "bore", "12,7"))) }.exceptionOrNull()
         check(refusal is TabletException.BadInput && "12,7" in refusal.message.orEmpty()) { "$refusal" }
+        val halved = runCatching { tablet.record(listOf(Patch.Note("SN-1", "📏".take(1)))) }.exceptionOrNull()
+        check(halved is TabletException.BadInput) { "$halved" }
 
         tablet.setListener(listener)
         tablet.follow(listOf("SN-1"))
@@ -41,7 +43,7 @@ fun main(args: Array<String>) {
         check(note.text == "Größe 📏" && note.at == time && note.fields == mapOf("lot" to "7")) { "$note" }
         check(tablet.photo(note.attachment!!.id).contentEquals(photo.content))
     }
-    // Closing has freed the folder.
+    // Closing has freed the folder, although that call never reached the library.
     Tablet(folder).close()
     println("done")
 }

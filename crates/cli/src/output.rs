@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use serde_json::Value;
 use std::fmt::Write as _;
-use std::io::{self, IsTerminal, Read, Write};
+use std::io::{self, BufRead, IsTerminal, Read, Write};
 use std::path::Path;
 
 /// Text wider than this does not widen its column for the other rows.
@@ -54,19 +54,38 @@ pub fn exact(text: &str) -> Result<()> {
     if io::stdout().is_terminal() { lines(text.lines()) } else { write(text.as_bytes()) }
 }
 
-/// Whether `path` is a device, a pipe or a link, such as /dev/stdout, which is written to and never replaced.
+/// Whether `path` is a device, a pipe or a link, which is written to and never replaced.
 pub fn is_stream(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|existing| !existing.is_file())
 }
 
-/// Writes a file that appears whole and durable, or leaves what was there. Returns its size.
+pub fn is_standard_output(path: &Path) -> bool {
+    ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"].iter().any(|name| path.as_os_str() == *name)
+}
+
+fn print_all(content: impl Read) -> Result<u64> {
+    let (mut content, mut size) = (io::BufReader::with_capacity(1 << 16, content), 0);
+    while let piece @ [_, ..] = content.fill_buf()? {
+        write(piece)?;
+        let len = piece.len();
+        content.consume(len);
+        size += len as u64;
+    }
+    Ok(size)
+}
+
+/// Writes a file that appears whole and durable, or leaves what was there. Returns its size. `-` is standard output.
 pub fn save(path: &Path, mut content: impl Read) -> Result<u64> {
+    if is_standard_output(path) {
+        return print_all(content);
+    }
     let mut saving = || {
         // What a link leads to is replaced like any other file, unless it is one that this process has open.
         let linked = path.canonicalize().ok().filter(|_| !path.starts_with("/dev") && !path.starts_with("/proc"));
         let path = linked.as_deref().unwrap_or(path);
         if is_stream(path) {
-            return Ok(io::copy(&mut content, &mut std::fs::File::create(path)?)?);
+            // Behind /dev/fd/3 may be a file that the shell has opened to append.
+            return Ok(io::copy(&mut content, &mut std::fs::File::options().append(true).create(true).open(path)?)?);
         }
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);

@@ -208,6 +208,9 @@ class Client:
             draft = Path(folder, "draft")
             with self._open("POST", "/v1/table", json.dumps(asked).encode()) as response, draft.open("wb") as file:
                 shutil.copyfileobj(response, file, 1 << 20)
+                # A read of a given size does not notice that a body is shorter than its Content-Length.
+                if response.length:
+                    raise IncompleteRead(b"", response.length)
             draft.replace(path)
         return str(response.getheader("Twinlaw-Frontier"))
 

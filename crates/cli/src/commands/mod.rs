@@ -83,7 +83,7 @@ impl Format {
 
     /// Tells of a file that was saved. One that may have gone to standard output must be all that is there.
     fn print_saved(&self, path: &Path, value: &Value, describe: impl FnOnce(&Value) -> Vec<String>) -> Result<()> {
-        if output::is_stream(path) && path.starts_with("/dev") {
+        if output::is_standard_output(path) || (output::is_stream(path) && path.starts_with("/dev")) {
             describe(value).iter().for_each(|line| output::tell(line));
             return Ok(());
         }

@@ -2,10 +2,10 @@
 
 use super::ordering::describe_receipt;
 use super::recalling::await_voids;
-use super::{No, Target};
+use super::{No, Target, short_ids};
 use crate::progress;
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 
 /// Say when a contested part's values were taken, or when a recall that is in doubt really ended
 #[derive(clap::Args)]
@@ -52,6 +52,7 @@ impl Resolve {
         let of_recall = |id| json!({ "kind": "resolve", "recall": id, "ended": ended, "text": text });
         let steps = Vec::from_iter(parts.iter().map(of_part).chain(recall.iter().map(of_recall)));
         let (node, order) = (target.connect()?, json!({ "key": key, "by": by, "steps": steps }));
+        let order: Value = serde_json::from_slice(&short_ids::in_order(&node, order.to_string().into_bytes())?)?;
         let answer = progress::of_step("waiting for the receipt", || node.post_json("/v1/orders", &order));
         let answer = target.format.print_answer(answer, describe_receipt)?;
         ensure!(answer["verdict"] == "accepted", No("the order was rejected".into()));

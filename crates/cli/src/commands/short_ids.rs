@@ -88,8 +88,8 @@ struct Citing<'a> {
     hold: Option<&'a RawValue>,
     finding: Option<&'a RawValue>,
     target: Option<&'a RawValue>,
-    #[serde(default)]
-    measurements: Vec<&'a RawValue>,
+    measurements: Option<Vec<&'a RawValue>>,
+    entries: Option<Vec<&'a RawValue>>,
 }
 
 /// `text` with the short ids of these steps or patches, which lie in it, made whole. All else stays as it was typed.
@@ -99,8 +99,12 @@ fn completed<'a>(
     citing: impl Iterator<Item = Citing<'a>>,
 ) -> Result<String> {
     let mut wanted = BTreeMap::<String, Vec<_>>::new();
-    for Citing { part, hold, finding, target, measurements } in citing {
-        let patches = [finding, target].into_iter().flatten().chain(measurements).map(|raw| (Kind::Patch, raw));
+    for Citing { part, hold, finding, target, measurements, entries } in citing {
+        let patches = [finding, target]
+            .into_iter()
+            .flatten()
+            .chain([measurements, entries].into_iter().flatten().flatten())
+            .map(|raw| (Kind::Patch, raw));
         for (kind, raw) in patches.chain(hold.map(|raw| (Kind::Hold, raw))) {
             if let (Some(part), true) = (&part, is_short(raw.get().trim_matches('"')) && raw.get().starts_with('"')) {
                 wanted.entry(part.clone()).or_default().push((kind, raw.get().trim_matches('"')));

@@ -72,7 +72,6 @@ impl Table {
             "a table is Parquet or CSV: end its name in .parquet or .csv, or give --format"
         );
         let is_csv = ends_in("csv") || output == *"-";
-        let output = if output == *"-" { PathBuf::from("/dev/stdout") } else { output };
         let (fields, frontier) = (Fields::parse_sought(&fields)?, frontier.as_deref().map(read_frontier).transpose()?);
         let asked = json!({
             "table": table, "format": format.as_deref().or(is_csv.then_some("csv")), "frontier": frontier,

@@ -229,3 +229,24 @@ fn a_listing_shows_a_cycle_that_no_single_lane_does() {
     let listed = lyon.get("/v1/parts?prefix=C").json();
     assert_eq!(listed["parts"][0]["unreleased_component"], json!({ "part": "A", "status": "contested" }));
 }
+
+#[test]
+fn a_file_for_standard_output_follows_what_is_there_and_resolve_takes_a_short_id() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    site.write("a.csv", "part,characteristic,value\nP,bore,10.0\n");
+    site.run("record --data bay a.csv").ok();
+    tablet.sync(&plant).json();
+    let all = site.path("all");
+    for (command, output) in [("table measurements", "-"), ("table measurements", "/dev/stdout"), ("frontier", "-")] {
+        site.write("all", "earlier\n");
+        let appended = std::fs::File::options().append(true).open(&all).unwrap();
+        let mut command = site.command(&format!("{command} --data lyon --output {output}"));
+        assert!(command.stdout(appended).status().unwrap().success());
+        assert!(std::fs::read(&all).unwrap().strip_prefix(b"earlier\n").is_some_and(|rest| rest.len() > 100));
+    }
+
+    let id = plant.get("/v1/values?part=P").json()["values"][0]["id"].as_str().unwrap().to_owned();
+    let resolve = |id| site.run(&format!("resolve --data lyon P --taken before --key k --by q --text t --entry {id}"));
+    assert_eq!(resolve(&id[..12]).stderr, resolve(&id).stderr);
+}

@@ -1,6 +1,6 @@
 //! The parts of a reading and of a trail that Form 3 shows. `docs/laws.md` has their schemas.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Deserialize;
 
@@ -111,31 +111,28 @@ pub(super) struct Entry {
     kind: String,
     pub sample: Option<String>,
     target: Option<String>,
-    order: Option<String>,
     #[serde(default)]
     steps: Vec<Step>,
-    #[serde(default)]
-    outcomes: Vec<Outcome>,
 }
 
 #[derive(Deserialize)]
 struct Step {
     id: String,
-    kind: String,
-    verdict: Option<String>,
 }
 
-#[derive(Deserialize)]
-struct Outcome {
-    finding: Option<String>,
-    #[serde(default)]
-    replaces: Vec<String>,
-}
-
-/// The measurements that the laws count.
+/// The measurements that the laws count, and the dispositions that they let stand.
 #[derive(Deserialize)]
 pub(super) struct Counting {
     values: Vec<Counted>,
+    #[serde(default)]
+    dispositions: Vec<Disposition>,
+}
+
+#[derive(Deserialize)]
+struct Disposition {
+    id: String,
+    finding: String,
+    verdict: String,
 }
 
 #[derive(Deserialize)]
@@ -151,6 +148,7 @@ pub(super) struct Trail {
     by_characteristic: HashMap<String, Vec<usize>>,
     /// The measurements that count, by their indexes.
     counting: HashMap<usize, Counted>,
+    dispositions: Vec<Disposition>,
 }
 
 impl Trail {
@@ -163,7 +161,13 @@ impl Trail {
             return Err(other_basis());
         }
         let indexes = entries.iter().enumerate().map(|(index, entry)| (entry.id.clone(), index)).collect();
-        let mut trail = Self { entries, indexes, by_characteristic: HashMap::new(), counting: HashMap::new() };
+        let steps = Vec::from_iter(entries.iter().flat_map(|entry| &entry.steps));
+        let first_places: HashMap<_, _> =
+            steps.iter().enumerate().rev().map(|(place, step)| (&step.id, place)).collect();
+        let mut dispositions = counting.dispositions;
+        dispositions.sort_by_key(|it| first_places.get(&it.id).copied());
+        let mut trail =
+            Self { entries, indexes, by_characteristic: HashMap::new(), counting: HashMap::new(), dispositions };
         let mut by_characteristic: HashMap<_, Vec<_>> = HashMap::new();
         for (index, name) in
             trail.entries.iter().enumerate().filter_map(|(at, it)| Some((at, trail.characteristic(it)?)))
@@ -199,7 +203,8 @@ impl Trail {
         own.filter(|at| self.counting.get(at).is_some_and(|it| it.mismatched)).count()
     }
 
-    /// A characteristic's measurements and their values, without those of a sample up to its finding in `reworked`.
+    /// A characteristic's measurements and their values, without those of a sample up to its finding in `reworked`. Values
+    /// with no sample may be of several features, so of those only the finding is left out.
     ///
     /// `None` if any is voided or corrected, since the trail does not show which of the rest a rework was for.
     pub fn since_rework(
@@ -215,33 +220,21 @@ impl Trail {
         }
         let own = Vec::from_iter(own.filter(|(index, _)| self.counting.contains_key(index)));
         let mut cuts = HashMap::new();
-        for finding in reworked.iter().filter(|finding| finding.kind == "measure") {
+        for finding in reworked.iter().filter(|finding| finding.kind == "measure" && finding.sample.is_some()) {
             let cut = cuts.entry(&finding.sample).or_default();
             *cut = self.indexes[&finding.id].max(*cut);
         }
         // An offline tablet's failure may stand before a rework that was never meant for it.
-        let stands = |entry: &Entry| findings.contains(&&*entry.id) && reworked.iter().all(|it| it.id != entry.id);
-        let current = own.iter().filter(|(index, it)| stands(it) || cuts.get(&it.sample).is_none_or(|cut| index > cut));
+        let is_reworked = |entry: &Entry| reworked.iter().any(|it| it.id == entry.id);
+        let is_cut = |index, entry: &Entry| cuts.get(&entry.sample).is_some_and(|cut| index <= *cut);
+        let current =
+            own.iter().filter(|(index, it)| !is_reworked(it) && (findings.contains(&&*it.id) || !is_cut(*index, it)));
         Some(current.map(|&(_, entry)| (entry, entry.value.as_deref())).collect())
     }
 
-    /// The dispositions that no other replaced, as a finding's id and a verdict, by position.
-    pub fn dispositions(&self) -> Vec<(&str, &str)> {
-        // A rejected order keeps the outcomes of the steps that passed, but they took no effect.
-        let accepted = self.entries.iter().filter(|entry| entry.verdict.as_deref() == Some("accepted"));
-        let outcomes = accepted.clone().flat_map(|receipt| &receipt.outcomes);
-        let mut done: HashSet<_> = outcomes.flat_map(|outcome| &outcome.replaces).collect();
-        let submissions = self.entries.iter().filter(|entry| !entry.steps.is_empty());
-        let steps: HashMap<_, _> = submissions.map(|submission| (&submission.order, &submission.steps)).collect();
-        let mut standing = Vec::new();
-        // A retried order has two receipts, but its steps have one id.
-        for receipt in accepted {
-            let steps = steps.get(&receipt.order).copied().into_iter().flatten().filter(|step| step.kind == "dispose");
-            let findings = receipt.outcomes.iter().filter_map(|outcome| outcome.finding.as_deref());
-            let new = steps.zip(findings).filter(|(step, _)| done.insert(&step.id));
-            standing.extend(new.map(|(step, finding)| (finding, step.verdict.as_deref().unwrap_or_default())));
-        }
-        standing
+    /// The dispositions that stand, as a finding's id and a verdict, by position.
+    pub fn dispositions(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.dispositions.iter().map(|it| (&*it.finding, &*it.verdict))
     }
 }
 

@@ -317,3 +317,60 @@ fn a_characteristic_that_is_incomplete_for_no_stated_cause_is_not_measured_in_fu
     reading["measurements"]["C2"]["incomplete"] = true.into();
     assert!(says_so(&reading));
 }
+
+#[test]
+fn a_rework_of_a_value_with_no_sample_leaves_the_others_among_the_results() {
+    let mut part = planned();
+    part.record("char,value\nC2,7.95\n");
+    let id = part.record("char,value\nC2,8.2\n").remove(0);
+    assert!(part.order(vec![json!({"kind": "dispose", "finding": id, "verdict": "rework"})]));
+    part.record("char,value\nC2,8.0\n");
+    assert_eq!(part.table(&[4])[0], "min 7.95, max 8.0");
+}
+
+#[test]
+fn in_random_histories_the_form_has_each_finding_that_the_laws_have_with_its_standing_verdicts() {
+    let mut disposed = 0;
+    for seed in 0..400 {
+        let whole = twinlaw_laws::testing::History::rich(seed, 80).whole;
+        for part in whole.parts() {
+            let (state, lane) = (whole.state(part), twinlaw_laws::Archive::lane(&whole, part).unwrap());
+            let texts = [
+                twinlaw_laws::reading(&state, part, &lane.heads()),
+                twinlaw_laws::trail(&lane),
+                state.counting_values(),
+            ];
+            let [reading, trail, values] = texts.map(|bytes| String::from_utf8(bytes).unwrap());
+            let form = twinlaw_files::form3(&reading, &trail, &values, None).unwrap();
+            let fold =
+                |state: &mut State, held: &_| state.fold_next(held, &|id: &_| twinlaw_laws::Archive::plan(&whole, id));
+            let replayed = twinlaw_laws::rows::Replayed::new(part, &lane, &|_| None, fold).unwrap();
+            replayed.findings(&Default::default(), |finding| {
+                let reference = match &finding.patch.body {
+                    twinlaw_history::entry::Body::Flag(flag) => flag.reference.map(str::to_owned),
+                    _ => None,
+                };
+                let number = reference.unwrap_or_else(|| finding.id.to_string());
+                let shows =
+                    |row: &str| row.contains(&number) && finding.verdicts.iter().all(|it| row.contains(it.name()));
+                assert!(form.split("\r\n").any(shows), "seed {seed}: {number} is not in {form}");
+                disposed += finding.verdicts.len();
+            });
+        }
+    }
+    assert!(disposed > 100, "{disposed}");
+}
+
+#[test]
+fn dispositions_that_replace_each_other_both_stand() {
+    let [mut one, mut other] = [1, 2].map(|it| twinlaw_laws::testing::Site::new(WriterId([it; 32])));
+    let id = one.record(r#"{"kind": "measure", "part": "P", "characteristic": "C1", "verdict": "fail"}"#)[0];
+    other.learn(&one);
+    let step = json!({"kind": "dispose", "part": "P", "finding": id, "verdict": "use-as-is"});
+    for (site, keys) in [(&mut one, ["a", "b"]), (&mut other, ["b", "a"])] {
+        keys.iter().for_each(|key| _ = site.order(&json!({"key": key, "by": "q", "steps": [step]}).to_string()));
+    }
+    one.learn(&other);
+    let part = Part { lane: Lane::clone(&twinlaw_laws::Archive::lane(&one, "P").unwrap()), ..Part::default() };
+    assert_eq!(part.table(&[4, 6, 7]), [format!("fail|{id}|not in the plan; finding 1 (fail): use-as-is, use-as-is")]);
+}

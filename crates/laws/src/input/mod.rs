@@ -19,7 +19,7 @@ pub use order::Order;
 pub use patch::{Draft, instant, parse_patches};
 pub use seen::{mark_as_keyed, mark_as_loaded, seen_for};
 pub use timing::meet_recalls;
-pub use verdict::{Concern, Verdict};
+pub use verdict::{Concern, Verdict, Verdicts};
 pub use warning::Warning;
 
 /// Why input was refused.

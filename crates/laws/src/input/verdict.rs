@@ -1,18 +1,19 @@
-//! What a value comes to as it is recorded, for a program. A [`Warning`] says the same in words.
+//! What a value comes to once it is recorded, for a program. A [`Warning`] says the same in words.
 
 use super::warning::fixed;
 use super::{Draft, Warning};
 use crate::State;
-use crate::state::{Trial, breaks};
+use crate::state::{Examiner, Subject, Trial, breaks};
 use serde::{Deserialize, Serialize};
-use twinlaw_history::entry::{Body, Correction, Decimal};
+use twinlaw_history::EntryId;
+use twinlaw_history::entry::{Action, Body, Decimal, Time};
 
 /// The first that applies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Verdict {
     Fail,
-    /// It does not count: its gauge is voided or recalled, or it corrects a value that does not count.
+    /// It does not count: one of its gauges is voided or recalled, it was withdrawn, or it corrects a value that does not count.
     Void,
     /// It states another text for a field than the plan demands.
     Mismatched,
@@ -53,35 +54,57 @@ pub struct Concern {
     pub detail: String,
 }
 
-fn of_a_fix(fix: &Correction<'_>, state: &State) -> Verdict {
-    let evidence = &*state.evidence;
-    let Some((index, measure)) = evidence.row_of(&fix.target).zip(fixed(fix, state)) else { return Verdict::Unjudged };
-    let (row, mut examiner) = (evidence.standing(state.laws(), evidence.row(index)), state.examiner());
-    // A corrected value is also held to the plans that its target saw.
-    match Verdict::of(examiner.examine(row, measure.value, measure.verdict, row.view), state) {
-        _ if !examiner.counts(row) => Verdict::Void,
-        Verdict::Fail => Verdict::Fail,
-        _ if state.decisions.mismatch(measure.characteristic, evidence.statements.get(row.fields)).is_some() => {
-            Verdict::Mismatched
-        }
-        verdict => verdict,
+/// Gives verdicts from a state into which their patches have been folded, so they cannot differ from its reading.
+pub struct Verdicts<'a>(&'a State, Examiner<'a>);
+
+impl State {
+    /// The state of `part` once a plant has voided in it what `recalls` cover.
+    pub fn once_voided(&self, part: &str, recalls: &State) -> State {
+        let owed = recalls.steps_owed(part, self).into_iter();
+        let voids = owed.filter(|(lane, step)| *lane == part && matches!(step, Action::Void { .. }));
+        self.clone().once_paid(part, voids.map(|(_, void)| void).collect(), Time::default())
+    }
+
+    pub fn verdicts(&self) -> Verdicts<'_> {
+        Verdicts(self, self.examiner())
+    }
+}
+
+impl Verdicts<'_> {
+    /// None unless it is a measurement or a fix. Only its `warning` tells that a value is early, since no reading does.
+    pub fn of(&mut self, id: &EntryId, warning: Option<&Warning>) -> Option<Verdict> {
+        let Verdicts(state, examiner) = self;
+        let (evidence, subject) = (examiner.evidence, examiner.evidence.subject(id)?);
+        let fails = match subject {
+            Subject::Flag(_) => return None,
+            Subject::Fix(index) => {
+                let fix = &evidence.fixes[index as usize];
+                (fix.value.is_some() || fix.verdict.is_some()).then(|| examiner.is_finding(subject))?
+            }
+            Subject::Measurement(_) => examiner.is_finding(subject),
+        };
+        let Some(row) = evidence.measurement(subject).map(|row| evidence.standing(state.laws(), row)) else {
+            return Some(if fails { Verdict::Fail } else { Verdict::Unjudged });
+        };
+        let stated = evidence.statements.get(row.fields);
+        let trial = match subject {
+            Subject::Fix(index) => {
+                let fix = &evidence.fixes[index as usize];
+                examiner.examine(row, fix.value.or(evidence.corrected(state.laws(), row).0), fix.verdict, row.view)
+            }
+            _ => examiner.examine(row, row.value, row.verdict, row.view),
+        };
+        Some(match Verdict::of(trial, state) {
+            _ if fails || trial.fails => Verdict::Fail,
+            _ if !examiner.counts(row) => Verdict::Void,
+            _ if state.decisions.mismatch(evidence.name(row.characteristic), stated).is_some() => Verdict::Mismatched,
+            _ if matches!(warning, Some(Warning::BeforeRework { .. })) => Verdict::Early,
+            verdict => verdict,
+        })
     }
 }
 
 impl Draft {
-    /// None unless it is a measurement or a fix. `warning` is from [`Draft::check`] or [`Draft::check_saved`].
-    pub fn verdict(&self, state: &State, warning: Option<&Warning>) -> Option<Verdict> {
-        Some(match (warning, self.decoded().body) {
-            (Some(Warning::Fails { .. }), _) => Verdict::Fail,
-            (Some(Warning::VoidedGauge { .. }), _) => Verdict::Void,
-            (Some(Warning::Mismatched { .. }), _) => Verdict::Mismatched,
-            (Some(Warning::BeforeRework { .. }), _) => Verdict::Early,
-            (_, Body::Measure(measure)) => Verdict::of(state.trial_of(&measure), state),
-            (_, Body::Correct(fix)) if !fix.is_withdrawal() => of_a_fix(&fix, state),
-            _ => return None,
-        })
-    }
-
     /// None unless its `verdict` gives the inspector a reason to act.
     pub fn concern(&self, state: &State, index: u32, verdict: Verdict, warning: Option<&Warning>) -> Option<Concern> {
         let fault = match verdict {
@@ -104,7 +127,13 @@ impl Draft {
             planned.filter(|_| !breaks_own).min_by_key(|(is_broken, _)| !is_broken).map_or(own, |(_, limits)| limits)
         });
         let ((lower, upper), text) = (limits.unwrap_or_default(), |it: Option<Decimal>| it.map(|it| it.to_string()));
-        let of_a_fix = || format!("part {:?}: the corrected value {fault}", self.part);
+        let what = if matches!(self.decoded().body, Body::Correct(_)) { "corrected value" } else { "value" };
+        let unwarned = || format!("part {:?}: the {what} {fault}", self.part);
+        let explains = |warning: &&Warning| match warning {
+            Warning::Fails { .. } => verdict == Verdict::Fail,
+            Warning::VoidedGauge { .. } | Warning::WithdrawnTarget { .. } => verdict == Verdict::Void,
+            _ => matches!(verdict, Verdict::Mismatched | Verdict::Early),
+        };
         Some(Concern {
             index,
             verdict,
@@ -114,7 +143,7 @@ impl Draft {
             value: text(measure.and_then(|it| it.value)),
             lower: text(lower),
             upper: text(upper),
-            detail: warning.map_or_else(of_a_fix, Warning::to_string),
+            detail: warning.filter(explains).map_or_else(unwarned, Warning::to_string),
         })
     }
 }

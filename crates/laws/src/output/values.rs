@@ -1,11 +1,12 @@
-//! Which measurements count, so that no view has to work that out from a trail.
+//! Which measurements count and which dispositions stand, so that no view has to work that out from a trail.
 
 use super::json::{Json, fields, list};
 use crate::State;
+use crate::state::ascending;
 
 impl State {
     /// Each measurement that counts, by position, with its value after any correction, and whether it states another
-    /// field than a plan in force demands. As JSON.
+    /// field than a plan in force demands. With them come the dispositions that stand, if there are any. As JSON.
     pub fn counting_values(&self) -> Vec<u8> {
         let (evidence, examiner) = (&**self.evidence, self.examiner());
         let mut rows = Vec::from_iter(evidence.rows.iter().filter(|row| examiner.counts(row)));
@@ -19,7 +20,17 @@ impl State {
             }
         });
         let mut out = Vec::new();
-        Json::Object(fields! { "values": list(shown) }).write(&mut out);
+        let mut all = fields! { "values": list(shown) };
+        let registers = self.decisions.dispositions.iter().filter(|(finding, _)| evidence.subject(finding).is_some());
+        let standing = registers.flat_map(|(finding, register)| {
+            register.groups().flatten().map(|(id, verdict)| (id, *finding, verdict.name()))
+        });
+        let standing = ascending(standing)
+            .map(|(id, finding, verdict)| fields! { "finding": finding, "id": id, "verdict": verdict });
+        if standing.len() > 0 {
+            all.extend(fields! { "dispositions": list(standing) });
+        }
+        Json::Object(all).write(&mut out);
         out
     }
 }

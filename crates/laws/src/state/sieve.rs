@@ -71,6 +71,8 @@ impl Mesh<'_> {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Passed {
     lines: Vec<(Arc<Plan>, Vec<bool>)>,
+    /// The characteristics of which a bare value was kept while there was no revision. One shows as much as all.
+    bare: IndexSet<Box<[u8]>>,
     /// How far the patches of each keyed call have come.
     calls: IndexMap<Call, u64>,
     /// Whether the runs of each writer and nonce have call marks.
@@ -102,9 +104,14 @@ impl Passed {
         {
             return false;
         }
-        // With no revision in the lane, nothing asks what was measured.
+        // With no revision in the lane, nothing asks what was measured, but a bare value is unjudged.
         if places.is_empty() {
-            return true;
+            let is_plain = mesh.decisions.voided_gauges.is_empty() && !measure.sample.is_some_and(is_companion);
+            let is_shown = measure.judges_itself || self.bare.contains(measure.characteristic);
+            if is_plain && !is_shown {
+                self.bare.insert(measure.characteristic.into());
+            }
+            return is_shown;
         }
         let mut shipped = mesh
             .shipped
@@ -174,7 +181,7 @@ impl Sifted {
     pub fn size_bytes(&self) -> usize {
         1024 + self.evidence.size_bytes()
             + (self.evidence.passed.calls.len() + self.evidence.passed.lives.len()) * 80
-            + self.evidence.passed.marked.len() * 32
+            + (self.evidence.passed.marked.len() + self.evidence.passed.bare.len()) * 32
             + self.derived.assessment.get().map_or(0, Assessment::size_bytes)
     }
 

@@ -11,8 +11,8 @@ use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Receipt, Share, 
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
 use twinlaw_laws::testing::{History, doubting};
 use twinlaw_laws::{
-    Archive, Lack, Lanes, Laws, Order, Past, Since, Stamp, State, ToDo, judge_by, parse_patches, reading, replay,
-    replay_at, since, trail,
+    Archive, Lack, Lanes, Laws, Order, Past, Since, Stamp, State, ToDo, judge_by, reading, replay, replay_at, since,
+    trail,
 };
 
 /// `LAWS_SEEDS=20000 cargo test --release` tries more.
@@ -473,9 +473,8 @@ fn a_value_that_passes_ends_its_to_do_and_each_verdict_is_the_readings() {
                     "kind": "measure", "part": part, "characteristic": characteristic, "sample": sample,
                     "value": lower.unwrap_or("1"), "verdict": "pass",
                 });
-                let (state, drafts) = (whole.state(&part), parse_patches(line.to_string().as_bytes()).unwrap());
-                let verdict = drafts[0].verdict(&state, drafts[0].check(&state).unwrap().as_ref());
-                whole.record(&line.to_string());
+                let ids = whole.record(&line.to_string());
+                let verdict = whole.state(&part).verdicts().of(&ids[0], None);
                 let result = &whole.reading(&part)["measurements"][&characteristic]["result"];
                 assert_eq!(*result, serde_json::json!(verdict), "seed {seed}: {line}");
                 if result == "pass" {

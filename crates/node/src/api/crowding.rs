@@ -47,7 +47,7 @@ impl Crowding {
         Arc::new(Crowding { slots, answer_bytes, full: Notify::new(), accepted: Notify::new() })
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.slots.available_permits() == 0
     }
 

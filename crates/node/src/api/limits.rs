@@ -13,8 +13,10 @@ pub const LOCAL_IDLE_TIME: Duration = Duration::from_secs(3600);
 pub const REMOTE_IDLE_TIME: Duration = Duration::from_secs(60);
 /// For the next bytes of a body, and for a TLS handshake.
 pub const STALL_TIME: Duration = Duration::from_secs(30);
-/// For requests in progress when the node stops, and for a client to finish sending a body that was refused.
+/// For requests in progress when the node stops, and for the next bytes of a body that was refused.
 pub const FINISHING_TIME: Duration = Duration::from_secs(5);
+/// For all of a body that was refused.
+pub const REFUSED_BODY_TIME: Duration = Duration::from_secs(3600);
 
 /// A work list or a frontier. Patches and orders have the runtime's limits, and a suffix goes to disk as it comes.
 pub const JSON_BYTES: usize = 64 << 20;

@@ -19,7 +19,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
@@ -166,11 +166,27 @@ impl Connections {
         };
         // A client may still be sending a body that was refused. Closing now would reset it before it reads why.
         let lingering = async {
-            let _ = stream.write_all(refusal.unwrap_or_default().as_bytes()).await;
-            let _ = stream.shutdown().await;
-            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+            let refusing = async {
+                let _ = stream.write_all(refusal.unwrap_or_default().as_bytes()).await;
+                stream.shutdown().await
+            };
+            let _ = timeout(limits::FINISHING_TIME, refusing).await;
+            self.discard(&mut stream).await;
         };
-        tokio::select! { _ = timeout(limits::FINISHING_TIME, lingering) => {}, () = self.stopping.wait() => {} }
+        tokio::select! { _ = timeout(limits::REFUSED_BODY_TIME, lingering) => {}, () = self.stopping.wait() => {} }
+    }
+
+    /// Reads on for as long as bytes come at a fair pace, and nobody needs the connection's room.
+    async fn discard(&self, stream: &mut (impl AsyncRead + Unpin)) {
+        let least_bytes = limits::CROWDED_BODY_BYTES_A_SECOND * limits::FINISHING_TIME.as_secs();
+        loop {
+            let mut rest = (&mut *stream).take(u64::MAX);
+            let has_ended =
+                timeout(limits::FINISHING_TIME, tokio::io::copy(&mut rest, &mut tokio::io::sink())).await.is_ok();
+            if has_ended || u64::MAX - rest.limit() < least_bytes || self.crowding.is_full() {
+                return;
+            }
+        }
     }
 }
 
@@ -182,7 +198,6 @@ fn refuse_plain() -> Routes {
 mod tests {
     use super::*;
     use rustls::pki_types::{CertificateDer, pem::PemObject};
-    use tokio::io::AsyncReadExt;
     use twinlaw_history::{Identity, Role, SecretKey};
 
     async fn ask(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> String {
@@ -208,6 +223,28 @@ mod tests {
         tokio::select! {
             ended = timeout(Duration::from_secs(60), served.join_all()) => assert!(ended.is_ok()),
             () = server.crowding.keep_looking() => {}
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_sends_a_refused_body_for_a_minute_then_reads_why_unless_it_only_trickles() {
+        for (piece_bytes, is_heard) in [(64 << 10, true), (1, false)] {
+            let routes: Routes = Router::new().fallback(async || Problem::new(Code::TooLarge, "too large")).into();
+            let server = Connections { routes, tls: None, crowding: Crowding::new(1), stopping: SetOnce::new() };
+            let (mut client, served) = tokio::io::duplex(1 << 10);
+            tokio::spawn(
+                async move { server.speak_http(served, server.routes.clone(), limits::REMOTE_IDLE_TIME).await },
+            );
+            let sending = async {
+                client.write_all(b"POST / HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n").await?;
+                for _ in 0..60 {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    client.write_all(&vec![b' '; piece_bytes]).await?;
+                }
+                let mut answer = [0; 12];
+                client.read_exact(&mut answer).await.map(|_| answer)
+            };
+            assert_eq!(sending.await.ok(), is_heard.then_some(*b"HTTP/1.1 413"));
         }
     }
 

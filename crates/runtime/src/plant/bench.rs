@@ -4,6 +4,7 @@
 //! for long, readers never see an order that is not yet durable, and a tick that fails leaves nothing behind.
 
 mod recalled;
+mod stated;
 mod unsighted;
 
 use super::culprit::Grounds;
@@ -45,6 +46,7 @@ pub(super) struct Bench<'a> {
     unsighted: BTreeSet<String>,
     /// The lanes that have got such a hold. No later order of this tick reads them.
     closed: BTreeSet<String>,
+    provisional: Option<stated::Provisional>,
 }
 
 pub(super) enum Judged {
@@ -56,6 +58,7 @@ pub(super) enum Judged {
     },
 }
 
+#[derive(Clone)]
 struct OpenLane {
     settled: Standing,
     /// With the runs that are unsettled or deferred, if there are any.
@@ -116,6 +119,7 @@ impl<'a> Bench<'a> {
             runs: Vec::new(),
             unsighted: BTreeSet::new(),
             closed: BTreeSet::new(),
+            provisional: None,
         }
     }
 

@@ -100,7 +100,7 @@ impl Batch<'_> {
     fn answer(&mut self, waiting: &WaitingOrder) -> Pending {
         let answer = match waiting.lines().iter().any(|part| self.put_off.contains(part)) {
             true => Answer::Later,
-            false => match self.decide(waiting, None).or_else(|error| self.decide_unsighted(waiting, error)) {
+            false => match self.decide_sighted(waiting).or_else(|error| self.decide_unsighted(waiting, error)) {
                 Ok(Pending::Final(answer @ (Answer::Later | Answer::OutOfTouch | Answer::Waiting { .. }))) => answer,
                 Ok(pending) => return pending,
                 Err(error) if is_cold(&error) => Answer::Cold,
@@ -110,6 +110,12 @@ impl Batch<'_> {
         };
         self.put_off.extend(waiting.lines());
         Pending::Final(answer)
+    }
+
+    fn decide_sighted(&mut self, waiting: &WaitingOrder) -> Result<Pending> {
+        let decided = self.decide(waiting, None);
+        self.bench.undo_provisional();
+        decided
     }
 
     fn decide_unsighted(&mut self, waiting: &WaitingOrder, error: Error) -> Result<Pending> {
@@ -201,6 +207,7 @@ impl Batch<'_> {
             None => self.bench.write(order, judgement)?,
             Some(_) => self.bench.write_unsighted(nonce_after(self.previous), order, judgement)?,
         };
+        self.bench.settle_provisional();
         let sizes = runs.iter().map(|run| run.bytes().len()).chain(plans.iter().map(|(_, bytes)| bytes.len()));
         self.size_bytes += sizes.sum::<usize>();
         self.plans.extend(plans.into_iter().map(|(id, bytes)| (id, Item::Plan(bytes.into()))));

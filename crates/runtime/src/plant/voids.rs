@@ -61,7 +61,8 @@ impl WaitingOrder {
     /// Whether a plant made it to carry recalls into lanes. Nothing that a lane holds or lacks changes its receipt, and
     /// it is about many parts, so it waits for no history and no other order.
     pub(crate) fn is_voiding(&self) -> bool {
-        self.order.steps().all(|(_, step)| step.action.carried_recall().is_some())
+        self.order.key().starts_with(Occasion::Release.key_prefix())
+            || self.order.steps().all(|(_, step)| step.action.carried_recall().is_some())
     }
 
     /// The fields that its steps give each part.

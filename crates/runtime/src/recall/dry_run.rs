@@ -157,8 +157,8 @@ impl Replica {
         });
         let mut reached = Reached::default();
         for (part, state) in states {
-            let owed = recalling.as_ref().map(|it| moment.steps_owed(&it.recalls, &part, &state, &[])).transpose()?;
-            let after = state.once_paid(&part, owed.unwrap_or_default(), at);
+            let owed = moment.steps_owed(recalling.as_ref().map_or(&recalls, |it| &it.recalls), &part, &state, &[])?;
+            let after = state.once_paid(&part, owed, at);
             reached.add(part.clone(), lanes.before.get(&part), &after);
         }
         let rest = recalling.map(|recalling| DryRunRest {

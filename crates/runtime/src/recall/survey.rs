@@ -14,6 +14,8 @@ use twinlaw_store::LogPosition;
 
 /// The most names that one call finds.
 const NAMES: usize = 8_192;
+/// Few entries are longer.
+const ENTRY_BYTES: usize = 256;
 
 pub struct Survey {
     /// The history hash of what it shows.
@@ -29,6 +31,7 @@ pub struct Survey {
 /// What one call got through.
 pub struct Surveyed {
     pub parts: usize,
+    /// A long entry counts as several, since its row may be as long.
     pub entries: u64,
 }
 
@@ -104,7 +107,9 @@ impl Replica {
                 visit(&Replayed::new(part, &lane, &|id| enrolment(id).map(Enrolment::name), |state, held| {
                     self.fold(state, held)
                 })?);
-                done = Surveyed { parts: done.parts + 1, entries: done.entries + lane.entries() };
+                let size_bytes: usize = lane.runs().iter().map(|held| held.run.bytes().len()).sum();
+                let entries = lane.entries().max((size_bytes / ENTRY_BYTES) as u64);
+                done = Surveyed { parts: done.parts + 1, entries: done.entries + entries };
             }
             Ok(done)
         };

@@ -6,7 +6,7 @@ use crate::replica::View;
 use crate::{Replica, Result};
 use std::collections::BTreeSet;
 use twinlaw_history::entry::Patch;
-use twinlaw_history::{EffectId, Position};
+use twinlaw_history::{EffectId, Height, Position};
 use twinlaw_laws::{Draft, Life, State};
 use twinlaw_store::{RunPlace, Snapshot};
 
@@ -18,14 +18,15 @@ pub(super) struct Desk<'a> {
 
 enum Sheet<'a> {
     Whole(&'a mut View),
-    Brief(&'a Brief, State),
+    /// Of the lane's patches, the state has only those of this call. The last run of those began at this height.
+    Brief(&'a Brief, State, Height),
 }
 
 impl Desk<'_> {
     pub fn state(&self) -> &State {
         match &self.sheet {
             Sheet::Whole(view) => view.current(),
-            Sheet::Brief(_, state) => state,
+            Sheet::Brief(_, state, _) => state,
         }
     }
 
@@ -33,7 +34,7 @@ impl Desk<'_> {
     pub fn heads(&self, unsealed: &UnsealedLane) -> BTreeSet<Position> {
         let stored = match &self.sheet {
             Sheet::Whole(view) => view.lane().heads(),
-            Sheet::Brief(brief, _) => brief.heads(),
+            Sheet::Brief(brief, ..) => brief.heads(),
         };
         let mut heads: BTreeSet<_> = stored.positions().iter().copied().chain(unsealed.last).collect();
         unsealed.closed().flat_map(|run| run.parents()).for_each(|parent| _ = heads.remove(parent));
@@ -45,7 +46,12 @@ impl Desk<'_> {
     pub fn push(&mut self, life: &Life, seen: &[EffectId], position: Position, patch: Patch<'_>, begins_run: bool) {
         match &mut self.sheet {
             Sheet::Whole(view) => view.push(life, seen, position, patch, begins_run),
-            Sheet::Brief(_, state) => state.pass_over(1),
+            Sheet::Brief(_, state, first) => {
+                if begins_run || *first == Height(0) {
+                    *first = position.height;
+                }
+                state.fold_patches(life, seen, *first, [(position, patch)]);
+            }
         }
     }
 }
@@ -66,7 +72,7 @@ impl Replica {
             }
             let mut state = brief.state.clone();
             state.pass_over(unsealed.map_or(0, |_| 1));
-            write(Desk { stored_last: brief.last, sheet: Sheet::Brief(brief, state) }).map(|()| true)
+            write(Desk { stored_last: brief.last, sheet: Sheet::Brief(brief, state, Height(0)) }).map(|()| true)
         };
         if !is_read && self.with_brief(part, snapshot, on_brief)? {
             return Ok(());

@@ -21,15 +21,28 @@ impl Report {
         Report { verdicts: vec![None; patches], ..Report::default() }
     }
 
-    /// Notes the patch at `index` in the call, whose lane is in `state`.
-    pub fn add(&mut self, index: usize, draft: &Draft, state: &State, warning: Option<Warning>) -> Option<Verdict> {
-        let verdict = draft.verdict(state, warning.as_ref());
-        self.verdicts[index] = verdict;
-        self.concerns.extend(verdict.and_then(|verdict| draft.concern(state, index as u32, verdict, warning.as_ref())));
-        if let Some(warning) = warning {
-            self.warnings.entry(warning).or_insert(draft.line);
+    /// Notes one part's patches, each with its index in the call, which has saved `ids`. `state` has them all.
+    pub fn add<'a>(
+        &mut self,
+        (part, state): (&str, &State),
+        recalls: &State,
+        ids: &[EntryId],
+        patches: impl Iterator<Item = (&'a (usize, &'a Draft), Option<Warning>)>,
+    ) {
+        let state = state.once_voided(part, recalls);
+        let mut verdicts = state.verdicts();
+        for (&(index, draft), warning) in patches {
+            let verdict = verdicts.of(&ids[index], warning.as_ref());
+            self.verdicts[index] = verdict;
+            self.concerns.extend(verdict.and_then(|it| draft.concern(&state, index as u32, it, warning.as_ref())));
+            if let Some(warning) = warning {
+                self.warnings.entry(warning).or_insert(draft.line);
+            }
         }
-        verdict
+    }
+
+    pub fn passes(&self, index: usize) -> bool {
+        self.verdicts[index] == Some(Verdict::Pass)
     }
 
     pub fn finish(self, ids: Vec<EntryId>, repeated: bool) -> Recorded {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
 use twinlaw_history::{Basis, EntryId, Header, KeyId, Nonce, Position, limits};
-use twinlaw_laws::{Draft, Heard, RECALLS, Verdict, meet_recalls, place_in_call, seen_for};
+use twinlaw_laws::{Draft, Heard, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
 /// A call with more values than this does not wait for others to share its seal.
@@ -30,6 +30,8 @@ pub(super) struct Stage<'a> {
     replica: &'a Replica,
     snapshot: Snapshot,
     gone: Gone,
+    /// The fleet's, as the latest call found them.
+    recalls: State,
     saved: &'a Unsealed,
     change: Unsealed,
     records: Vec<Record>,
@@ -71,6 +73,7 @@ impl<'a> Stage<'a> {
         Stage {
             replica,
             gone: replica.gone(&snapshot),
+            recalls: State::default(),
             snapshot,
             saved,
             change: Unsealed::default(),
@@ -97,7 +100,7 @@ impl<'a> Stage<'a> {
     }
 
     /// Tells the drafts of the fleet's recalls, and of when this tablet heard of their lanes' orders.
-    fn brief_drafts(&self, Call { drafts, now, .. }: &mut Call) -> Result<()> {
+    fn brief_drafts(&mut self, Call { drafts, now, .. }: &mut Call) -> Result<()> {
         let (replica, now) = (self.replica, *now);
         // If the recalls cannot be read, no value says that it follows an end, and it is saved all the same.
         let (recalls, heard) = replica.heard(RECALLS, &self.snapshot, now).unwrap_or_else(|error| {
@@ -105,6 +108,7 @@ impl<'a> Stage<'a> {
             (Default::default(), Heard::all_at(now))
         });
         meet_recalls(drafts, &recalls, &heard, now);
+        self.recalls = recalls;
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
         for Draft { part, heard, .. } in drafts.iter_mut().filter(|draft| draft.is_dated()) {
             lanes.entry(&*part).or_default().push(heard);
@@ -213,11 +217,9 @@ impl<'a> Stage<'a> {
     ) -> Result<()> {
         let mut lane = self.lane(part).cloned().unwrap_or_default();
         let life = (self.replica.identity.id(), nonce);
+        let mut warnings = Vec::with_capacity(drafts.len());
         for (place, (index, draft)) in drafts.iter().enumerate() {
-            let verdict = share.report.add(*index, draft, desk.state(), draft.check(desk.state())?);
-            // A fix reads the state. Only a new value that passes gives nobody a reason to act.
-            let can_wait = verdict == Some(Verdict::Pass) && !draft.reads_state();
-            share.change.is_pressing |= !can_wait || share.ids.len() > WAITING_VALUES_MAX;
+            warnings.push(draft.check(desk.state())?);
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
             let goes_on = |open: &OpenRun| {
                 open.nonce == nonce && draft.is_next(&open.seen, open.count()) && draft.fits(desk.state(), &open.seen)
@@ -235,6 +237,10 @@ impl<'a> Stage<'a> {
             desk.push(&life, &lane.open.as_ref().expect("a run has begun").seen, last, patch, begins_run);
             share.add(*index, last, place > 0 && !begins_run);
         }
+        share.report.add((part, desk.state()), &self.recalls, &share.ids, drafts.iter().zip(warnings));
+        // A fix reads the state. Only a new value that passes gives nobody a reason to act.
+        let can_wait = drafts.iter().all(|(index, draft)| share.report.passes(*index) && !draft.reads_state());
+        share.change.is_pressing |= !can_wait || share.ids.len() > WAITING_VALUES_MAX;
         share.records.extend(lane.take_record(part));
         share.change.lanes.insert(part.to_owned(), lane);
         Ok(())
@@ -304,9 +310,8 @@ impl<'a> Stage<'a> {
         for (part, drafts) in parts {
             self.replica.with_passing_lane(part, &self.snapshot, |cached| {
                 let state = cached.all.state(self.replica, self.lane(part))?;
-                for (index, draft) in &drafts {
-                    report.add(*index, draft, state, draft.check_saved(state, &ids[*index]));
-                }
+                let warnings = drafts.iter().map(|(index, draft)| draft.check_saved(state, &ids[*index]));
+                report.add((part, state), &self.recalls, ids, drafts.iter().zip(warnings));
                 Ok(())
             })?;
         }

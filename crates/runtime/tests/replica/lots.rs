@@ -146,3 +146,56 @@ fn a_dry_run_gives_every_blocker_of_every_step_and_writes_nothing() {
     assert_eq!((again.would_be, again.repeated, again.changes), ("accepted", true, Vec::new()));
     assert_eq!(plant.dry_run(&keyed("once", &[release("A")]), NOW_MS).unwrap_err().kind(), Code::KeyReused);
 }
+
+#[test]
+fn a_lot_that_an_order_states_holds_its_part_only_if_that_is_accepted_as_its_dry_run_foretells() {
+    let site = Site::new();
+    let plant = site.plant();
+    deliver(&site, &plant, &["P", "A"].map(|part| measure(part, "1.5")));
+    site.accept(&plant, &[revise("P"), revise("A"), release("P")]);
+    site.accept(&plant, &[of_heat("recall")]);
+    let mistakes = [(); 2].map(|()| site.order(&[hot(install("P", "A")), release("A")]));
+    assert_eq!(gists(&tick(&plant, mistakes.into())), ["component-not-released"; 2]);
+    assert_eq!(statuses(&plant, ["P"]), ["released"]);
+
+    let order = site.order(&[hot(install("P", "A"))]);
+    let foretold = json!(plant.dry_run(&order, NOW_MS).unwrap().changes);
+    assert_eq!(foretold, json!([{ "part": "P", "from": "released", "to": "escape" }]));
+    tick(&plant, vec![order]);
+    assert_eq!(statuses(&plant, ["P"]), ["escape"]);
+    deliver(&site, &plant, &[measure("Q", "1.5")]);
+    site.accept(&plant, &[hot(revise("Q")), lift("Q", "heat=H-9"), release("Q")]);
+    assert_eq!(statuses(&plant, ["Q"]), ["released"]);
+    assert_sound(&plant);
+}
+
+#[test]
+fn a_dry_run_gives_the_same_blockers_before_and_after_its_part_is_read() {
+    let site = Site::new();
+    let plant = site.plant();
+    deliver(&site, &plant, &vec![measure("P", "1.5"); 3]);
+    let try_it = || plant.dry_run(&keyed("k", &[release("P")]), NOW_MS).unwrap();
+    let first = try_it();
+    assert_eq!(blockers(&first), [("P", "no-revision", 0), ("P", "unjudged-value", 1)]);
+    read(&plant, "P");
+    assert_eq!(try_it(), first);
+}
+
+#[test]
+fn a_value_and_its_companion_are_void_at_a_tablet_that_holds_the_recall_of_either_gauge() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    site.accept(&plant, &[revise("P")]);
+    site.accept(&plant, &[json!({ "kind": "recall", "gauge": "worn", "text": "worn" })]);
+    fetch(&tablet, &plant, &["P", twinlaw_laws::RECALLS]);
+    for is_read in [false, true] {
+        for (further, own, verdict) in [("worn", "good", "void"), ("good", "worn", "void"), ("good", "fine", "pass")] {
+            let [mut companion, mut value] = [(); 2].map(|()| measure("P", "1.5"));
+            (companion["further"], companion["gauge"], value["gauge"]) = ("gauge".into(), further.into(), own.into());
+            is_read.then(|| read(&tablet, "P"));
+            let recorded = tablet.record(&lines(&[companion, value]), None, NOW_MS).unwrap();
+            assert_eq!(json!(recorded.verdicts), json!([verdict, verdict]));
+            assert_eq!(recorded.concerns.len(), if verdict == "void" { 2 } else { 0 });
+        }
+    }
+}

@@ -28,34 +28,40 @@ impl Bench<'_> {
             let (admitted, held) = (lane.settled.state.clone(), lane.fullest().clone());
             let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
             let fields = if held.has_recalled_lots() { waiting.fields_by_part() } else { BTreeMap::new() };
-            let mut owed = self.owed(&admitted, &judgement.read, &fields);
+            let mut owed = self.owed(&admitted, &judgement.read, &BTreeMap::new());
             if owed.is_empty() {
                 owed = self.owed_for_old_ends(&admitted, &judgement.read)?;
             }
-            if owed.is_empty() {
-                // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
-                let mut awaited = BTreeSet::new();
-                for part in judgement.read.iter().filter(|_| !deferred.is_empty()) {
-                    if is_unknown || !self.owed(&held, std::slice::from_ref(part), &fields).is_empty() {
-                        awaited.extend(deferred.iter().filter(|it| !self.lanes[part].settled.state.has_cleared(it)));
-                    }
-                }
-                let waits = judgement.answer.is_accepted()
-                    && (!awaited.is_empty() || self.awaits_a_revocation(&judgement.read)?);
-                return Ok(if waits {
-                    Judged::Waits { unsettled: Vec::new(), deferred: Vec::from_iter(awaited) }
-                } else {
-                    judged
-                });
+            if !owed.is_empty() {
+                self.write_voids(&owed)?;
+                continue;
             }
-            for voids in owed.chunks(ORDER_VOIDS_MAX) {
-                let voiding = self.moment.replica.voiding_order(Occasion::Release, voids);
-                match self.judge(&voiding)? {
-                    Judged::Now(judgement) => _ = self.write(&voiding.order, judgement)?,
-                    waits => return Ok(waits),
+            let stated = self.owed(&admitted, &Vec::from_iter(fields.keys().map(|part| (*part).to_owned())), &fields);
+            let judged = if stated.is_empty() { judged } else { self.judge_after_stated(waiting, &stated)? };
+            let Judged::Now(judgement) = &judged else { return Ok(judged) };
+            // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
+            let mut awaited = BTreeSet::new();
+            for part in judgement.read.iter().filter(|_| !deferred.is_empty()) {
+                if is_unknown || !self.owed(&held, std::slice::from_ref(part), &fields).is_empty() {
+                    awaited.extend(deferred.iter().filter(|it| !self.lanes[part].settled.state.has_cleared(it)));
                 }
             }
+            let waits =
+                judgement.answer.is_accepted() && (!awaited.is_empty() || self.awaits_a_revocation(&judgement.read)?);
+            return Ok(if waits {
+                Judged::Waits { unsettled: Vec::new(), deferred: Vec::from_iter(awaited) }
+            } else {
+                judged
+            });
         }
+    }
+
+    pub(super) fn write_voids(&mut self, owed: &[Void]) -> Result<()> {
+        owed.chunks(ORDER_VOIDS_MAX).try_for_each(|voids| {
+            let voiding = self.moment.replica.voiding_order(Occasion::Release, voids);
+            let Judged::Now(judgement) = self.judge(&voiding)? else { unreachable!("voids wait for nothing") };
+            self.write(&voiding.order, judgement).map(drop)
+        })
     }
 
     fn awaits_a_revocation(&self, parts: &[String]) -> Result<bool> {
