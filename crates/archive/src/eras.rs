@@ -7,7 +7,7 @@ use crate::memo::{Found, Memo};
 use crate::names::{Name, Serials};
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
 use crate::table::Table;
-use crate::terms::{self, Term};
+use crate::terms::{self, ANY_PART, Term, TermKind};
 use crate::{Blocks, BookRun, Chain, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, gather};
 use bytes::Bytes;
 use std::cmp::Ordering;
@@ -210,14 +210,24 @@ impl Eras {
     /// no later than the era `after`.
     pub fn parts(&self, terms: &[Term], from: &str, after: u32, limit: usize) -> Result<BTreeSet<String>> {
         let spans = self.spans().iter().filter(|span| span.last_era > after);
-        let lists = spans.flat_map(|span| terms.iter().map(move |term| (span, term))).map(|(span, term)| {
+        let mut sought = Vec::from_iter(spans.flat_map(|span| terms.iter().map(|term| (span.directory, *term))));
+        if terms.contains(&TermKind::AnyField.term("")) {
+            sought.extend(self.exact_directories()?.into_iter().map(|directory| (directory, ANY_PART)));
+        }
+        let lists = sought.iter().map(|(directory, term)| {
             let mut names = Vec::new();
-            self.table(&span.directory)
-                .some((&terms::prefix(*term), from.as_bytes()), limit, &mut names)
-                .map(|()| names)
+            self.table(directory).some((&terms::prefix(*term), from.as_bytes()), limit, &mut names).map(|()| names)
         });
         let names = BTreeSet::from_iter(flattened(gather(lists)?)).into_iter().take(limit);
         names.map(|name| String::from_utf8(name).map_err(|_| inconsistent())).collect()
+    }
+
+    /// The directories of just the eras whose terms are [exact](crate::Indexing::Exact), even if those have been merged with later
+    /// ones. Any part in them may have any field.
+    fn exact_directories(&self) -> Result<Vec<BlockRef>> {
+        let find = |table: Table<'_>| table.first((&[topic::OLD_DIRECTORIES], &[]), |_, row| Ok(Vec::from_cbor(row)?));
+        let first = self.directories().find_map(|table| find(table).transpose());
+        first.unwrap_or_else(|| Ok(self.spans().iter().map(|span| span.directory).collect()))
     }
 
     /// Cold until it can tell whether it has any plan, as far as each directory has at most `limit`.

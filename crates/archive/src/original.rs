@@ -7,10 +7,11 @@
 use crate::block::{Block, BlockRef, hash};
 use crate::cold::{ColdBlock, Use};
 use crate::manifest::Span;
-use crate::rows::{PageRow, topic};
+use crate::rows::{PageRow, key, topic};
 use crate::{Archive, Blocks, Eras, Manifest, Result, gather};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use twinlaw_history::PlanId;
 use twinlaw_history::cbor::Codec;
 
 const CACHE_BYTES: usize = 16 << 20;
@@ -67,6 +68,15 @@ impl Original {
 
     pub fn side_table(&self) -> Result<BlockRef> {
         Ok(self.warm(|| self.eras.era(self.eras.manifest().era()))?.side_table)
+    }
+
+    /// The plans whose lines have no terms, ascending. None if its terms are [exact](crate::Indexing::Exact).
+    pub fn unread_plans(&self) -> Result<Option<Vec<PlanId>>> {
+        let era = self.eras.manifest().era();
+        let directory = self.eras.directory_of(era)?;
+        let row = |key: &[u8]| self.warm(|| directory.first((key, &[]), |_, row| Ok(row.to_vec())));
+        let unread = row(&key(topic::UNREAD_PLANS, &[&era.to_be_bytes()]))?.map(|row| Vec::from_cbor(&row)).transpose()?;
+        Ok(row(&[topic::OLD_DIRECTORIES])?.map(|_| unread.unwrap_or_default()))
     }
 
     pub fn volume(&self) -> Result<Pattern> {

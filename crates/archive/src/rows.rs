@@ -15,8 +15,10 @@ pub(crate) mod topic {
     pub const PHOTO: u8 = b'f';
     pub const ORDER: u8 = b'k';
     pub const LANE: u8 = b'l';
+    pub const OLD_DIRECTORIES: u8 = b'o';
     pub const PLAN: u8 = b'p';
     pub const SEAL: u8 = b's';
+    pub const UNREAD_PLANS: u8 = b'u';
     pub const VOLUME: u8 = b'v';
     pub const WITNESS: u8 = b'w';
     pub const TERM: u8 = b'x';
@@ -118,7 +120,8 @@ pub(crate) struct EraRow {
 }
 cbor_struct!(EraRow { side_table, packs, previous });
 
-/// The value of a key that two directories have. Of a plan or a photo, the first copy will do.
+/// The value of a key that two directories have. Of a plan or a photo, the first copy will do. The old directories
+/// must be those that the first era gave.
 pub(crate) fn combine(key: &[u8], older: &[u8], newer: &[u8]) -> Result<Vec<u8>> {
     if key[0] != topic::LANE {
         return Ok(older.to_vec());

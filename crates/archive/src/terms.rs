@@ -5,8 +5,10 @@ use crate::rows::{key, topic};
 use foldhash::{HashMap, HashSet};
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
+use std::sync::Arc;
+use twinlaw_history::PlanId;
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Action, Body, Disposition, Entry, FieldsRef, Sketch, Submission};
+use twinlaw_history::entry::{Action, Body, Disposition, Entry, Fields, FieldsRef, PlainField, Sketch, Submission};
 
 /// Stands for a gauge, tag, writer, field or step. Two are equal by a chance of 2^-64, which could add a part to a listing and
 /// never take one away.
@@ -27,12 +29,28 @@ pub enum TermKind {
     Hold,
     Release,
     Scrap,
-    /// A patch or an accepted step about the part has it. See [`field_term`].
+    /// These two are of [`Indexing::Exact`], and nothing seeks them.
+    ExactField,
+    VariedExactField,
+    /// The lane has a hold for the recall with this id.
+    Recall,
+    /// A patch has it, or an accepted step about the part, or a line of such a step's plan. See [`field_terms`].
     Field,
     /// A run gives the field with this name too many texts to have a term for each.
     VariedField,
-    /// The lane has a hold for the recall with this id.
-    Recall,
+    /// It has no name. The part may have any field, since one of its plans could not be read.
+    AnyField,
+}
+
+/// Gives the fields of a plan's lines, or none if that plan is not at hand.
+pub type LineFields<'a> = &'a dyn Fn(PlanId) -> Option<Arc<[Fields]>>;
+
+/// Which terms fields get.
+#[derive(Clone, Copy)]
+pub enum Indexing<'a> {
+    /// As in the first eras, which must be written again to the byte: one for each spelling, and none for a plan's lines.
+    Exact,
+    Plain(LineFields<'a>),
 }
 
 /// What a term is the hash of.
@@ -42,8 +60,10 @@ fn field_name((name, text): (&str, &str)) -> Vec<u8> {
     [name.as_bytes(), &[0xff], text.trim_ascii().as_bytes()].concat()
 }
 
-pub fn field_term(field: (&str, &str)) -> Term {
-    TermKind::Field.term(field_name(field))
+/// A part with this field, in any spelling, has one of these. The first proves it.
+pub fn field_terms(field: (&str, &str)) -> [Term; 3] {
+    let PlainField { name, text } = PlainField::of(field);
+    [TermKind::Field.term(field_name((&name, &text))), TermKind::VariedField.term(name), TermKind::AnyField.term("")]
 }
 
 impl TermKind {
@@ -54,7 +74,7 @@ impl TermKind {
 }
 
 /// Adds all but the writer of a run, whose entries were checked when it was admitted.
-pub fn note_terms<'a>(entries: &'a [u8], names: &mut HashSet<TermName<'a>>) {
+pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut HashSet<TermName<'a>>) {
     let (mut r, mut stated) = (Reader::new(entries), Stated::default());
     let decode = |r: &mut Reader<'a>| Entry::decode(r).expect("history holds checked entries");
     while !r.is_done() {
@@ -74,16 +94,18 @@ pub fn note_terms<'a>(entries: &'a [u8], names: &mut HashSet<TermName<'a>>) {
                 return note_order(
                     &order,
                     || matches!(decode(&mut r), Entry::Receipt(it) if it.rejection.is_none()),
+                    indexing,
                     names,
                 );
             }
             _ => break,
         }
     }
-    stated.note(names);
+    stated.note(indexing, names);
 }
 
-fn note_order(order: &Submission, is_accepted: impl FnOnce() -> bool, names: &mut HashSet<TermName<'_>>) {
+fn note_order(order: &Submission, is_accepted: impl FnOnce() -> bool, indexing: Indexing<'_>, names: &mut HashSet<TermName<'_>>) {
+    let mut planned = Vec::new();
     let mut stated = Stated::default();
     for step in &order.steps {
         let kind = match step.action {
@@ -99,10 +121,16 @@ fn note_order(order: &Submission, is_accepted: impl FnOnce() -> bool, names: &mu
         names.extend(kind.map(|kind| (kind, Cow::default())));
         if step.part.is_none() {
             stated.add(step.fields.borrowed());
+            if let (Action::Revise { plan, .. }, Indexing::Plain(line_fields)) = (&step.action, indexing) {
+                planned.push(line_fields(*plan));
+            }
         }
     }
-    if !stated.texts.is_empty() && is_accepted() {
-        stated.note(names);
+    planned.iter().flatten().flat_map(|sets| sets.iter()).for_each(|set| stated.add(set.borrowed()));
+    let lacks_a_plan = planned.contains(&None);
+    if (lacks_a_plan || !stated.texts.is_empty()) && is_accepted() {
+        names.extend(lacks_a_plan.then_some((TermKind::AnyField, Cow::default())));
+        stated.note(indexing, names);
     }
 }
 
@@ -128,12 +156,21 @@ impl<'a> Stated<'a> {
         }
     }
 
-    fn note(self, names: &mut HashSet<TermName<'_>>) {
+    fn note(self, indexing: Indexing<'_>, names: &mut HashSet<TermName<'_>>) {
+        let (one, varied) = match indexing {
+            Indexing::Exact => (TermKind::ExactField, TermKind::VariedExactField),
+            Indexing::Plain(_) => (TermKind::Field, TermKind::VariedField),
+        };
+        let spell = |name: &str, text: &str| match indexing {
+            Indexing::Exact => PlainField { name: name.into(), text: text.into() },
+            Indexing::Plain(_) => PlainField::of((name, text)),
+        };
         for (name, texts) in self.texts {
             if texts.len() > FIELD_TEXTS_MAX {
-                names.insert((TermKind::VariedField, name.as_bytes().to_vec().into()));
+                names.insert((varied, spell(name, "").name.into_bytes().into()));
             } else {
-                names.extend(texts.into_iter().map(|text| (TermKind::Field, field_name((name, text)).into())));
+                let fields = texts.into_iter().map(|text| spell(name, text));
+                names.extend(fields.map(|it| (one, field_name((&it.name, &it.text)).into())));
             }
         }
     }
@@ -152,11 +189,11 @@ pub(crate) struct Terms {
 
 impl Terms {
     /// The lanes ascend by part.
-    pub fn of<'a>(lanes: impl Iterator<Item = &'a [BookRun]>) -> Terms {
+    pub fn of<'a>(lanes: impl Iterator<Item = &'a [BookRun]>, indexing: Indexing<'_>) -> Terms {
         let (mut parts, mut pairs) = (Vec::new(), Vec::new());
         let (mut names, mut hashed, mut writers) = (HashSet::default(), HashMap::default(), HashMap::default());
         for lane in lanes {
-            lane.iter().for_each(|it| note_terms(it.run.entry_bytes(), &mut names));
+            lane.iter().for_each(|it| note_terms(it.run.entry_bytes(), indexing, &mut names));
             let named = names.drain().map(|it| *hashed.entry(it).or_insert_with_key(|(kind, name)| kind.term(name)));
             let written = lane.iter().map(|it| it.run.writer());
             let written = written.map(|it| *writers.entry(it).or_insert_with(|| TermKind::Writer.term(it.0)));

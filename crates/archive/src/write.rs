@@ -4,9 +4,10 @@ use crate::block::{BlockRef, ObjectWriter};
 use crate::eras::adopted_order;
 use crate::manifest::{Content, Span};
 use crate::original::{Original, Pattern};
+use crate::plans::PlansFields;
 use crate::rows::{self, EraRow, ORDER_KEY_BYTES, PageRow, key, lane_key, topic};
 use crate::table::{self, TableWriter};
-use crate::terms::Terms;
+use crate::terms::{Indexing, Terms};
 use crate::volume::Packs;
 use crate::{
     Archive, Blocks, BookRun, Eras, Error, Heads, ItemAt, Manifest, PackAt, Page, Result, Shape, Standing, book, names,
@@ -38,6 +39,7 @@ pub struct EraWriter<'a> {
     /// Each block with its first and last pack.
     volume: ObjectWriter<(u32, u32)>,
     runs: Vec<BookRun>,
+    plans: PlansFields,
     adopted: BTreeSet<Nonce>,
     block_start: u32,
     directory: Rows,
@@ -63,6 +65,7 @@ impl<'a> EraWriter<'a> {
             suffix,
             volume,
             runs,
+            plans: PlansFields::default(),
             adopted: BTreeSet::new(),
             block_start,
             directory,
@@ -129,7 +132,10 @@ impl<'a> EraWriter<'a> {
         self.adopted.extend(adopted_order(item));
         let mut first_copy = |topic, id: [u8; 32]| _ = self.directory.entry(key(topic, &[&id])).or_insert(at.to_cbor());
         match item {
-            Item::Plan(bytes) => first_copy(topic::PLAN, Domain::Plan.hash(bytes)),
+            Item::Plan(bytes) => {
+ first_copy(topic::PLAN, Domain::Plan.hash(bytes));
+ self.plans.add(bytes);
+}
             Item::Photo(bytes) => first_copy(topic::PHOTO, Domain::Photo.hash(bytes)),
             Item::Foreign { run, .. } => {
                 self.directory.insert(key(topic::ADOPTION, &[&run.writer().0, &at.key()]), Vec::new());
@@ -186,7 +192,31 @@ impl<'a> EraWriter<'a> {
             self.directory.insert(lane_key(lane[0].run.part()), heads.to_cbor());
         }
         let names = names::rows(lanes(&runs).map(|lane| lane[0].run.part()));
-        Ok((self.table_of_span([self.next.era; 2], |span| span.names)?.write(names)?, Terms::of(lanes(&runs))))
+        let terms = self.terms(&runs)?;
+        Ok((self.table_of_span([self.next.era; 2], |span| span.names)?.write(names)?, terms))
+    }
+
+    /// A lost plan must not stop all later eras. So an era says which plans its writer could not read, and whoever writes it
+    /// again leaves out just those.
+    fn terms(&mut self, runs: &[BookRun]) -> Result<Terms> {
+        let mut cited = BTreeSet::from_iter(runs.iter().flat_map(|it| &it.run.summary().plans).copied());
+        let mut sought = self.plans.lacking(&cited);
+        if let Some(original) = &self.original {
+            let Some(unread) = original.unread_plans()? else { return Ok(Terms::of(lanes(runs), Indexing::Exact)) };
+            sought.retain(|plan| unread.binary_search(plan).is_err());
+        }
+        let fetched = self.previous.map_or(Ok(()), |previous| self.plans.fetch(&self.archive, previous, &sought));
+        if self.original.is_some() {
+            fetched?;
+        }
+        cited.retain(|plan| self.plans.get(*plan).is_none());
+        if !cited.is_empty() {
+            let key = key(topic::UNREAD_PLANS, &[&self.next.era.to_be_bytes()]);
+            self.directory.insert(key, Vec::from_iter(cited).to_cbor());
+        }
+        let earlier = self.previous.iter().flat_map(|previous| &previous.content.spans).map(|span| span.directory);
+        self.directory.insert(vec![topic::OLD_DIRECTORIES], Vec::from_iter(earlier).to_cbor());
+        Ok(Terms::of(lanes(runs), Indexing::Plain(&|plan| self.plans.get(plan))))
     }
 
     fn note_page(&mut self, runs: &[BookRun], page: BlockRef) {

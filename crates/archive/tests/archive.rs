@@ -332,3 +332,50 @@ fn check_sample(path: &Path, name: &str, packs: &[Pack]) {
     }
     assert_eq!(write_again(&sample, &manifest, packs).unwrap().id(), id);
 }
+
+fn parts_by_heat(archive: &Archive, manifest: &Manifest, heat: &str) -> Vec<String> {
+    let (blocks, eras) = reader(manifest);
+    Vec::from_iter(blocks.warm(archive, || eras.parts(&field_terms(("heat", heat)), "", 0, 100)).unwrap())
+}
+
+#[test]
+fn a_search_by_a_field_takes_every_part_of_an_earlier_releases_eras_also_once_they_are_merged() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sample");
+    let copy = tempfile::tempdir().unwrap();
+    assert!(std::process::Command::new("cp").arg("-rT").args([&path, copy.path()]).status().unwrap().success());
+    let archive = Archive::new(vec![Arc::new(Folder::new(copy.path()))]);
+    let id = std::fs::read_to_string(path.join("manifest-of-format-1")).unwrap().trim_end().parse().unwrap();
+    let old = archive.manifest(id).unwrap();
+    let runs = volume(&archive, &old).into_iter().flat_map(|pack| pack.items().unwrap()).filter_map(Item::into_run);
+    let parts = Vec::from_iter(std::collections::BTreeSet::from_iter(runs.map(|run| run.part().to_owned())));
+    assert_eq!(parts_by_heat(&archive, &old, "H-9"), parts);
+    let mut line = Line { manifest: Some(old), ..Line::new(Shape::default()) };
+    (0..10).for_each(|_| assert_eq!(parts_by_heat(&archive, &line.add(&archive), "H-9"), parts));
+    assert!(line.manifest.unwrap().directories() < 11);
+}
+
+#[test]
+fn a_part_is_found_by_the_line_of_a_plan_in_an_earlier_era_and_by_any_field_if_that_is_lost() {
+    let (place, mut plant) = (Arc::new(MemoryPlace::new(1)), Author::new(Role::Plant, 1));
+    let fields = entry::Fields::new([("Heat", "h-9")]).unwrap();
+    let plan = entry::Plan::new(vec![entry::Characteristic { name: "C1".into(), fields, ..<_>::default() }]).unwrap();
+    let archive = Archive::new(vec![place.clone()]);
+    let mut add = |previous: Option<&Manifest>, part: &str| {
+        let bytes = previous.is_none().then(|| Item::Plan(cbor::Codec::to_cbor(&plan).into()));
+        let run = Item::Run(plant.order(part, part, &[], Some(plan.id()), Vec::new()));
+        let mut era = EraWriter::new(&archive, root().fleet(), previous, Shape::default());
+        era.push(&plant.seal_items(bytes.into_iter().chain([run]), false), 0).unwrap();
+        era.finish(Standing::default()).unwrap()
+    };
+    let first = add(None, "A");
+    let second = add(Some(&first), "B");
+    let all = place.objects();
+    place.edit(|all| all.clear());
+    let third = add(Some(&second), "C");
+    place.edit(|left| left.extend(all));
+    assert_eq!(parts_by_heat(&archive, &third, "H-9"), ["A", "B", "C"]);
+    assert_eq!(parts_by_heat(&archive, &third, "H-10"), ["C"]);
+    for manifest in [second, third] {
+        assert_eq!(write_again(&archive, &manifest, &volume(&archive, &manifest)).unwrap().id(), manifest.id());
+    }
+}

@@ -17,13 +17,37 @@ import { number } from "./words.js";
  */
 
 const PARTS_SHOWN = 50;
+const FILLING_MS = 1000;
 const TYPING_PAUSE_MS = 120;
 
-/** @type {(listing: Parts, typed: string) => string | undefined} The part with just that name, or else the only one. */
-function meant({ parts, next, withheld = [] }, typed) {
-  const names = [...withheld, ...parts.map((it) => it.part)];
-  if (names.includes(typed)) return typed;
-  return names.length === 1 && !next ? names[0] : undefined;
+const namesIn = (/** @type {Parts} */ { parts, withheld = [] }) => [...withheld, ...parts.map((it) => it.part)];
+
+/**
+ * The part with just the name that was typed, whatever the filters are, or else the only one that they leave.
+ * @type {(signal: AbortSignal, filters: Search) => Promise<string | undefined>}
+ */
+async function meant(signal, filters) {
+  const { prefix } = filters;
+  if (namesIn(await api.parts(signal, { prefix, status: "", field: "" }, "", 1)).includes(prefix)) return prefix;
+  const listing = await api.parts(signal, filters, "", 2);
+  const names = namesIn(listing);
+  return names.length === 1 && !listing.next ? names[0] : undefined;
+}
+
+/**
+ * A plant with an archive ends its pages early. This asks on until the page is full, or has taken too long.
+ * @type {(signal: AbortSignal, filters: Search, from: string) => Promise<Parts>}
+ */
+async function fullPage(signal, filters, from) {
+  const deadline = performance.now() + FILLING_MS;
+  const listing = await api.parts(signal, filters, from, PARTS_SHOWN);
+  const { parts } = listing;
+  while (listing.next && parts.length < PARTS_SHOWN && performance.now() < deadline) {
+    const more = await api.parts(signal, filters, `${parts.at(-1)?.part}\0`, PARTS_SHOWN - parts.length);
+    parts.push(...more.parts);
+    listing.next = more.next;
+  }
+  return listing;
 }
 
 /** @type {(listing: Parts, starts: Start[], go: (starts: Start[]) => void) => HTMLElement | null} */
@@ -39,6 +63,7 @@ function pager({ parts, next }, starts, go) {
     "div",
     "pager",
     parts.length > 0 && el("span", "", `${number(skipped + 1)}–${number(later.skipped)}`),
+    next && el("span", "", "More may follow"),
     button("Previous page", "‹", starts.slice(0, -1), starts.length === 0),
     button("Next page", "›", [...starts, later], !next),
   );
@@ -71,10 +96,12 @@ export function findPage(main, asked, page) {
     const [filters, from] = [wanted(), starts.at(-1)?.from ?? ""];
     statuses.show(filters);
     const node = await reach(signal);
-    const listing = await api.parts(signal, filters, from, PARTS_SHOWN);
+    const listing = await fullPage(signal, filters, from);
     const { parts, withheld = [] } = listing;
+    // The second click on "Next page" may land on a row of that page.
+    const onclick = (/** @type {MouseEvent} */ event) => event.detail < 2;
     /** @type {(name: string, state: HTMLElement) => HTMLElement} */
-    const row = (name, state) => el("a", { href: partLink(name) }, el("bdi", "", name), state);
+    const row = (name, state) => el("a", { href: partLink(name), onclick }, el("bdi", "", name), state);
     refill(doubts, warning(node.isolation));
     return [
       !filters.field &&
@@ -82,7 +109,7 @@ export function findPage(main, asked, page) {
         el("p", "empty", "A field needs both its name and its text."),
       ...withheld.slice(0, from ? 0 : PARTS_SHOWN).map((name) => row(name, el("span", "quiet", "waits for a sync"))),
       ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, node.staleness(it.part)))),
-      parts.length + withheld.length === 0 && el("p", "empty", "No part held here matches. Capitals and spaces count."),
+      parts.length + withheld.length === 0 && el("p", "empty", "No part held here matches. Capitals and spaces count in a part's name."),
       pager(listing, starts, search),
     ];
   };
@@ -113,8 +140,7 @@ export function findPage(main, asked, page) {
     event.preventDefault();
     search();
     const [before, filters] = [searches, wanted()];
-    const listing = await api.parts(page, filters, "", 2).catch(() => null);
-    const one = listing ? meant(listing, filters.prefix) : filters.prefix;
+    const one = await meant(page, filters).catch(() => filters.prefix);
     if (one && before === searches && !page.aborted) location.hash = partLink(one);
   };
   const form = el(

@@ -297,7 +297,8 @@ def _in_base64(file: Path) -> str:
 
 
 def _pairs(fields: Mapping[str, str] | None) -> list[str]:
-    return [f"{name}={text}" for name, text in (fields or {}).items()]
+    # A search takes `=` and `_` in a name alike.
+    return [f"{name.replace('=', '_')}={text}" for name, text in (fields or {}).items()]
 
 
 def _given(**fields: object) -> dict[str, object]:

@@ -137,8 +137,8 @@ pub fn doubt_of(node: &Client, suspect: &Suspect) -> Option<String> {
             format!("this plant has no measurement by gauge {gauge:?}: check its name")
         }
         Suspect::Lot(lot) => {
-            query.extend_pairs(lot.iter().map(|(name, text)| ("field", format!("{name}={text}"))));
-            format!("this plant has no part with {:?}: check its spelling and its case", suspect.label())
+            query.extend_pairs(lot.iter().map(|(name, text)| ("field", format!("{}={text}", name.replace('=', "_")))));
+            format!("this plant has no part with {:?}: check its spelling", suspect.label())
         }
     };
     let page = node.get(&format!("/v1/parts?limit=1&{}", query.finish())).and_then(|answer| answer.json()).ok()?;

@@ -139,7 +139,8 @@ fn a_lot_is_listed_tried_recalled_and_cleared() {
     assert_eq!(tried["changes"], json!([{ "part": "A", "from": "released", "to": "escape" }]));
     assert!(site.run("recall --data lyon --field heat=H-9 --dry-run").ok().contains("released to escape  1 part"));
     assert_eq!(listed(), json!([{ "part": "A", "status": "released" }]));
-    assert!(site.run("recall --data lyon --field heat=h-9 --dry-run").stderr.contains("no part with"));
+    assert!(site.run("recall --data lyon --field heat=h-9 --dry-run").ok().contains("released to escape  1 part"));
+    assert!(site.run("recall --data lyon --field heat=H-09 --dry-run").stderr.contains("no part with"));
     site.run("recall --data lyon --field heat= --dry-run").fails(&["has no text"]);
 
     assert_eq!(site.run("recall --data lyon --field heat=H-9 --key R-1 --by ana --text brittle").stderr, "");

@@ -2,6 +2,7 @@
 
 use super::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
 use super::record::Field;
+use super::spelling::{plain_name, plain_text};
 use crate::cbor::{Malformed, Reader, Writer};
 
 /// It holds its own CBOR, which is well formed, or no bytes if it is empty. So equal maps have equal bytes.
@@ -109,9 +110,18 @@ impl<'a> FieldsRef<'a> {
         self.iter().find_map(|(own, text)| (own == name).then_some(text))
     }
 
-    /// Whether it has this field with this text, once both texts are trimmed.
+    /// Whether it has a field of this name, however that is [spelled](super::PlainField).
+    pub fn names(self, name: &str) -> bool {
+        self.texts_of(name).next().is_some()
+    }
+
+    /// Whether it has this field with this text, however they are spelled.
     pub fn states(self, (name, text): (&str, &str)) -> bool {
-        self.get(name).is_some_and(|own| own.trim_ascii() == text.trim_ascii())
+        self.texts_of(name).any(|own| own == text || plain_text(own).eq(plain_text(text)))
+    }
+
+    fn texts_of(self, name: &str) -> impl Iterator<Item = &'a str> {
+        self.iter().filter(move |(own, _)| *own == name || plain_name(own).eq(plain_name(name))).map(|(_, text)| text)
     }
 
     #[inline(never)]

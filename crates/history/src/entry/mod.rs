@@ -16,6 +16,7 @@ mod scan;
 mod shape;
 mod sketch;
 pub(crate) mod skim;
+mod spelling;
 mod submission;
 mod suspect;
 #[cfg(test)]
@@ -26,6 +27,7 @@ mod words;
 
 pub use decimal::{BadDecimal, Decimal};
 pub use fields::{BadFields, Fields, FieldsRef};
+pub use spelling::PlainField;
 pub use marked_value::MarkedValue;
 pub use order::{Action, RecallEnd, Resolved, Step, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};

@@ -5,7 +5,9 @@ use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{Domain, PlanId};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 /// Starts a plan that has demands of its own. Any other is the bare list of its lines.
 const WITH_DEMANDS: u64 = 4;
@@ -19,6 +21,7 @@ pub struct Plan {
     /// Indexes into `lines`. Each measurement is looked up.
     by_name: HashTable<u32>,
     has_demanding_lines: bool,
+    line_fields: Arc<[Fields]>,
 }
 
 impl PartialEq for Plan {
@@ -78,7 +81,9 @@ impl Plan {
         let mut by_name = HashTable::with_capacity(characteristics.len());
         (0..characteristics.len() as u32).for_each(|index| _ = by_name.insert_unique(hash(&index), index, hash));
         let has_demanding_lines = characteristics.iter().any(|line| !line.demands.is_empty());
-        Ok(Plan { lines: characteristics, demands: Fields::default(), by_name, has_demanding_lines })
+        let stated = characteristics.iter().map(|line| &line.fields).filter(|fields| !fields.is_empty());
+        let line_fields = BTreeSet::from_iter(stated).into_iter().cloned().collect();
+        Ok(Plan { lines: characteristics, demands: Fields::default(), by_name, has_demanding_lines, line_fields })
     }
 
     pub fn demanding(self, demands: Fields) -> Plan {
@@ -93,6 +98,11 @@ impl Plan {
     /// If not, it demands the same of every value.
     pub fn has_demanding_lines(&self) -> bool {
         self.has_demanding_lines
+    }
+
+    /// The fields of its lines, each set once.
+    pub fn line_fields(&self) -> &Arc<[Fields]> {
+        &self.line_fields
     }
 
     pub fn characteristics(&self) -> &[Characteristic] {

@@ -65,7 +65,7 @@ impl<'a> Replayed<'a> {
 impl<'a> Mesh<'a> {
     /// None if no row of the part can match. The state may be a sifted one.
     fn new(selection: &'a Selection, state: &State) -> Option<Mesh<'a>> {
-        let has = |field| state.field_sets().any(|set| set.borrowed().states(field));
+        let has = |field| state.sought_field_sets().any(|set| set.borrowed().states(field));
         selection.fields.iter().all(has).then_some(Mesh(selection))
     }
 
@@ -78,7 +78,7 @@ impl<'a> Mesh<'a> {
             && is_wanted(&selection.gauge, gauge)
             && selection.since.is_none_or(|since| at >= since)
             && selection.until.is_none_or(|until| at < until)
-            && (fields.is_empty() || selection.fields.iter().all(|it| fields.get(it.0).is_none() || fields.states(it)))
+            && (fields.is_empty() || selection.fields.iter().all(|it| fields.states(it) || !fields.names(it.0)))
     }
 }
 

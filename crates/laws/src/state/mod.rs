@@ -159,9 +159,9 @@ impl State {
         texts
     }
 
-    /// Whether [`State::fields`] has each of these.
+    /// Whether it has each of these in some spelling, among [`State::fields`] or on the lines of its plans.
     pub fn has_fields(&self, sought: &Fields) -> bool {
-        sought.iter().all(|field| self.sifted().field_sets().any(|set| set.borrowed().states(field)))
+        sought.iter().all(|field| self.sifted().sought_field_sets().any(|set| set.borrowed().states(field)))
     }
 
     pub(crate) fn field_sets(&self) -> impl Iterator<Item = &Fields> {

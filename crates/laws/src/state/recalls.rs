@@ -73,8 +73,7 @@ pub(crate) struct Recalls {
     begun: SortedMap<EffectId, (Suspect, Option<Time>, String)>,
     /// Those that renew another, with that one.
     renewed: SortedMap<EffectId, EffectId>,
-    /// By the name and the trimmed text of each field of any copy.
-    by_field: SortedMap<String, SortedMap<String, SortedSet<EffectId>>>,
+    lots: lots::RecalledLots,
     /// By the gauge of any copy.
     by_gauge: SortedMap<String, SortedSet<EffectId>>,
     ends: SortedMap<EffectId, RecallEnd>,
@@ -100,12 +99,7 @@ impl Recalls {
     pub fn begin(&mut self, id: EffectId, of: Suspect, since: Option<Time>, text: &str) {
         match &of {
             Suspect::Gauge(gauge) => update(&mut self.by_gauge, gauge, |ids| ids.insert(id)),
-            Suspect::Lot(lot) => lot.iter().for_each(|(name, text)| {
-                let add = |texts: &mut SortedMap<_, SortedSet<_>>| {
-                    update(texts, &text.trim_ascii().to_owned(), |ids| ids.insert(id))
-                };
-                update(&mut self.by_field, &name.to_owned(), add);
-            }),
+            Suspect::Lot(lot) => self.lots.begin(id, lot, !self.ends.contains_key(&id)),
         }
         let new = (of, since, text.to_owned());
         if self.begun.get(&id).is_none_or(|known| new < *known) {
@@ -123,6 +117,7 @@ impl Recalls {
         if !end.must_be_seen {
             self.ended_by_date.insert(id);
         }
+        self.begun.get(&id).and_then(|(of, ..)| of.lot()).into_iter().for_each(|lot| self.lots.end(&id, lot));
         self.ends.insert(id, join(Some(end), self.ends.get(&id).copied()).unwrap_or(end));
     }
 
@@ -197,7 +192,7 @@ impl State {
         match of {
             Suspect::Gauge(gauge) => self.recalls_of(gauge).collect(),
             Suspect::Lot(lot) => {
-                lot.iter().take(1).flat_map(|field| self.recalls_with(field)).filter(|it| it.of == of).collect()
+                self.decisions.recalls.lots.of(lot).filter_map(|id| self.recall(&id)).filter(|it| it.of == of).collect()
             }
         }
     }

@@ -781,3 +781,33 @@ test("a minus sign stays before its number beside right-to-left text", async () 
   };
   await visit(partLink("hebrew"), use, bay, bay.token);
 });
+
+test("Enter opens the part that was typed whatever the filters are, and a field is found as its part's page spells it", async () => {
+  await lyon.order("X-7", { kind: "hold", ref: "H-1", text: "crack" });
+  await lyon.order("X-70", { ...revise("A"), fields: { work_order: "WO-70" } });
+  await visit(findLink("", { status: "in-work", field: "work order=WO-70" }), async (page) => {
+    await page.getByRole("link", { name: "X-70 in-work" }).waitFor();
+    await page.getByRole("searchbox").fill("X-7");
+    await page.keyboard.press("Enter");
+    await hasStatus(page, "held");
+  });
+});
+
+test("a list is filled from short pages and says if more follows, and a second click opens no part", async () => {
+  await lyon.order("", ...Array.from({ length: 60 }, (_, index) => ({ ...revise("A"), part: `ROW/${10 + index}` })));
+  await visit(FLEET, async (page) => {
+    await page.route(/v1\/parts/, (route) => {
+      const url = route.request().url();
+      return route.continue({ url: url.replace(/limit=\d\d/, "limit=7") });
+    });
+    await page.goto(lyon.url + findLink("ROW/"));
+    await page.getByText("1–50").waitFor();
+    await page.getByText("More may follow").waitFor();
+    await page.getByRole("button", { name: "Next page" }).click();
+    await page.getByRole("link", { name: "ROW/69" }).hover();
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+    assert.match(await page.evaluate(() => location.hash), /^#find/);
+    assert.equal(await page.getByText("More may follow").count(), 0);
+  });
+});

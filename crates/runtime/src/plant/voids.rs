@@ -65,11 +65,15 @@ impl WaitingOrder {
             || self.order.steps().all(|(_, step)| step.action.carried_recall().is_some())
     }
 
-    /// The fields that its steps give each part.
+    /// The fields that its steps and their plans' lines give each part.
     pub(crate) fn fields_by_part(&self) -> BTreeMap<&str, Vec<&Fields>> {
-        let mut fields = BTreeMap::<_, Vec<_>>::new();
-        for (part, step) in self.order.steps().filter(|(_, step)| !step.fields.is_empty()) {
-            fields.entry(part).or_default().push(&step.fields);
+        let (mut fields, plans) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::from_iter(self.order.plans()));
+        for (part, step) in self.order.steps() {
+            let plan = if let Action::Revise { plan, .. } = &step.action { plans.get(plan) } else { None };
+            let planned = plan.into_iter().flat_map(|plan| plan.line_fields().iter());
+            for set in planned.chain([&step.fields]).filter(|set| !set.is_empty()) {
+                fields.entry(part).or_default().push(set);
+            }
         }
         fields
     }

@@ -65,11 +65,11 @@ impl Moment<'_> {
             |row: &Option<Row>| row.as_ref().is_some_and(|it| will_do(it) && it.folded_at(self.end).is_some());
         let unsettled = names.iter().zip(&rows).filter(|(part, row)| !is_settled(row) && !self.replica.is_folded(part));
         self.replica.touch_lanes(snapshot, unsettled.map(|(part, _)| part.as_str()))?;
-        let mut found = Vec::new();
+        let (mut found, plans) = (Vec::new(), |plan| self.replica.line_fields(plan));
         for (part, mut row) in names.into_iter().zip(rows) {
             if !row.as_ref().is_some_and(will_do) {
                 snapshot.visit_dropped(&part, |run| {
-                    let share = Row::of_run(LogPosition(0), run.writer(), run.entry_bytes());
+                    let share = Row::of_run(LogPosition(0), run.writer(), run.entry_bytes(), &plans);
                     row.get_or_insert_with(|| share.clone()).absorb(&share);
                 })?;
             }

@@ -5,6 +5,7 @@ use super::row::Row;
 use super::segment::{self, Info, Segment};
 use crate::Result;
 use std::sync::Arc;
+use twinlaw_archive::LineFields;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Pack, cbor_struct};
 use twinlaw_laws::Laws;
@@ -12,7 +13,7 @@ use twinlaw_store::{Cursor, Disk, Error as StoreError, LogPosition, Snapshot, re
 
 const FILE: &str = "catalogue";
 /// Covers the segments too. A catalogue of another version, or by other laws, is made again.
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 /// One step skims about this much log: some tens of milliseconds.
 const STEP_BYTES: u64 = 1 << 20;
 /// The most log that a restart skims again, apart from one step.
@@ -86,7 +87,7 @@ impl Catalogue {
     }
 
     /// Skims one step of the log. Afterwards it may be further than `snapshot`, if it was before.
-    pub(super) fn follow(&mut self, snapshot: &Snapshot) -> Result<()> {
+    pub(super) fn follow(&mut self, snapshot: &Snapshot, plans: LineFields<'_>) -> Result<()> {
         if !std::mem::replace(&mut self.is_open, true)
             && let Some(saved) = self.read(snapshot)
         {
@@ -108,7 +109,7 @@ impl Catalogue {
             }
             // After an error some of the pack is in, and adding it again changes nothing.
             Pack::parse(bytes, snapshot.fleet())?
-                .skim(|writer, part, entries| self.add(part, Row::of_run(position, writer, entries)))?;
+                .skim(|writer, part, entries| self.add(part, Row::of_run(position, writer, entries, plans)))?;
         }
         if start < end {
             self.cursor = snapshot.cursor();

@@ -31,7 +31,7 @@ pub struct Filter {
     pub gauge: Option<String>,
     /// It has an entry by the node with this id, or by any with this name.
     pub writer: Option<String>,
-    /// It has each of these, on a patch or on an accepted step.
+    /// It has each of these, in any spelling: on a patch, an accepted step or a line of one of its plans.
     pub fields: Fields,
 }
 
@@ -108,9 +108,9 @@ impl Moment<'_> {
 
     /// The catalogue with every run of this moment, and how far it is settled.
     pub(super) fn layers(&self) -> Result<(Layers, u64)> {
-        let mut catalogue = self.replica.catalogue.lock();
+        let (mut catalogue, plans) = (self.replica.catalogue.lock(), |plan| self.replica.line_fields(plan));
         while {
-            catalogue.follow(&self.replica.store().snapshot())?;
+            catalogue.follow(&self.replica.store().snapshot(), &plans)?;
             catalogue.position() < self.end
         } {
             MutexGuard::bump(&mut catalogue);
@@ -124,7 +124,7 @@ impl Moment<'_> {
         // stands for them.
         let mut unsealed = Rows::new();
         for (part, run) in self.unsealed.iter().flat_map(|(part, runs)| runs.iter().map(move |run| (part, run))) {
-            let share = Row { last: u64::MAX, ..Row::of_run(Default::default(), run.writer(), run.entry_bytes()) };
+            let share = Row { last: u64::MAX, ..Row::of_run(Default::default(), run.writer(), run.entry_bytes(), &plans) };
             unsealed.entry(part.clone()).and_modify(|row| row.absorb(&share)).or_insert(share);
         }
         layers.memory.push(unsealed.into());

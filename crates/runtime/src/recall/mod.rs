@@ -43,7 +43,8 @@ use crate::tablet::withheld::Withheld;
 use crate::{Replica, Result};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::{Hash, Run};
+use twinlaw_history::entry::Fields;
+use twinlaw_history::{Hash, PlanId, Run};
 use twinlaw_laws::State;
 use twinlaw_store::{LogPosition, Snapshot};
 
@@ -67,6 +68,11 @@ impl Replica {
         let frontier = self.name_frontier(&mut reader)?;
         let changes = reader.cursor_at_end()?;
         Ok((reader.moment()?, frontier, changes))
+    }
+
+    /// The fields of a plan's lines. None if it cannot be read without a fetch, and then it may have any.
+    fn line_fields(&self, plan: PlanId) -> Option<Arc<[Fields]>> {
+        Some(twinlaw_archive::noting(|| self.plan(plan)).0.ok()??.line_fields().clone())
     }
 }
 

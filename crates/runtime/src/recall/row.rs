@@ -1,19 +1,15 @@
 //! What the catalogue knows of one part.
 
+use twinlaw_archive::{Indexing, LineFields};
 use twinlaw_history::entry::Suspect;
 use twinlaw_history::{WriterId, cbor_struct};
 use twinlaw_laws::{Recall, State, Status};
 use twinlaw_store::LogPosition;
 
-pub(super) use twinlaw_archive::{Term, TermKind as Kind};
+pub(super) use twinlaw_archive::{Term, TermKind as Kind, field_terms};
 
 pub(super) fn status_term(status: Status) -> Term {
     status as Term
-}
-
-/// A part with this field has one of these. The first proves it.
-pub(super) fn field_terms(field: (&str, &str)) -> [Term; 2] {
-    [twinlaw_archive::field_term(field), Kind::VariedField.term(field.0)]
 }
 
 /// A lane that this recall calls for a step in has one of these.
@@ -61,9 +57,9 @@ impl Folded {
 
 impl Row {
     /// For a run whose entries were checked when it was admitted.
-    pub fn of_run(position: LogPosition, writer: WriterId, entries: &[u8]) -> Row {
+    pub fn of_run(position: LogPosition, writer: WriterId, entries: &[u8], plans: LineFields<'_>) -> Row {
         let mut names = foldhash::HashSet::default();
-        twinlaw_archive::note_terms(entries, &mut names);
+        twinlaw_archive::note_terms(entries, Indexing::Plain(plans), &mut names);
         let terms = names.into_iter().map(|(kind, name)| kind.term(name)).chain([Kind::Writer.term(writer.0)]);
         let mut terms: Vec<_> = terms.map(|term| (term, position.0)).collect();
         terms.sort_unstable();
@@ -124,9 +120,9 @@ mod tests {
     #[test]
     fn a_run_that_is_sealed_during_a_listing_still_counts_as_unsealed() {
         let (writer, end) = (WriterId([1; 32]), 100);
-        let mut row = Row::of_run(LogPosition(end), writer, &[]);
+        let mut row = Row::of_run(LogPosition(end), writer, &[], &|_| None);
         assert!(!row.had(Kind::Writer.term(writer.0), end));
-        row.absorb(&Row::of_run(LogPosition(0), writer, &[]));
+        row.absorb(&Row::of_run(LogPosition(0), writer, &[], &|_| None));
         assert_eq!(row.terms, [(Kind::Writer.term(writer.0), 0)]);
     }
 }

@@ -11,9 +11,9 @@ use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, is_of_a_sweep, voids_
 use crate::{Code, Error, Replica, Result, WaitingOrder};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use twinlaw_history::cbor::{Codec, Reader};
-use twinlaw_history::entry::{Entry, FieldsRef, Sketch, Step};
-use twinlaw_history::{EffectId, Pack, Role, WriterId, cbor_struct};
+use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
+use twinlaw_history::entry::{Action, Entry, Fields, FieldsRef, Sketch, Step};
+use twinlaw_history::{EffectId, Pack, PlanId, Role, WriterId, cbor_struct};
 use twinlaw_laws::{RECALLS, Recall, State};
 use twinlaw_store::{Cursor, LogPosition, Snapshot};
 
@@ -31,14 +31,42 @@ const OWN_ORDER_VOIDS_MAX: usize = 1024;
 /// With this many lanes set aside, the trouble is the plant's own, and the sweep waits for it to pass.
 const STALLED_LANES_MAX: usize = 1024;
 
-/// Before the name at which a listing goes on, it says that the log's lanes are done and the archive's are next.
-const IN_ARCHIVE: &str = "\0";
+/// The name at which a listing goes on. The log's lanes come first, and then the archive's.
+#[derive(Clone, Default)]
+struct Onward {
+    is_in_archive: bool,
+    from: String,
+}
+
+impl Onward {
+    /// None if nothing has been dropped.
+    fn to_archive(snapshot: &Snapshot) -> Option<Onward> {
+        snapshot.floor().map(|_| Onward { is_in_archive: true, from: String::new() })
+    }
+}
+
+impl Codec for Onward {
+    fn encode(&self, w: &mut Writer<'_>) {
+        w.put(&(self.is_in_archive, self.from.clone()));
+    }
+
+    /// An earlier release wrote a bare text, which does not say where it was. That listing starts again.
+    fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        if r.clone().text().is_ok() {
+            return r.text().map(|_| Onward::default());
+        }
+        Codec::decode(r).map(|(is_in_archive, from)| Onward { is_in_archive, from })
+    }
+}
 
 /// A recall as it stands, in few bytes. When it ends, each of its lanes is owed a second void.
 type Stage = u64;
 
+/// Stands for no end. Earlier releases had 0 here and passed over some lanes, so what they listed is listed again.
+const OPEN: i64 = 2;
+
 fn stage(recall: &Recall<'_>) -> Stage {
-    let end = recall.end.map_or(0, |end| end.at.unix_ms() << 2 | i64::from(end.must_be_seen) << 1 | 1);
+    let end = recall.end.map_or(OPEN, |end| end.at.unix_ms() << 2 | i64::from(end.must_be_seen) << 1 | 1);
     let round = recall.end.map_or(0, |end| u64::from(end.round).reverse_bits());
     u64::from_be_bytes(*recall.id.0.first_chunk().expect("8 of 32 bytes")) ^ end.cast_unsigned() ^ round
 }
@@ -66,7 +94,7 @@ struct Passed {
     /// Ascending.
     listed: Vec<Stage>,
     /// The recalls whose lanes are being listed, ascending, and where that goes on.
-    listing: Option<(Vec<Stage>, String)>,
+    listing: Option<(Vec<Stage>, Onward)>,
     /// But for these lanes, which were set aside.
     stalled: Vec<String>,
     /// And for the packs at these positions, which were damaged.
@@ -122,7 +150,7 @@ pub struct Sweep {
     saved_position: u64,
     /// Lanes from the catalogue, with their recalls and where the listing goes on after them.
     early: VecDeque<String>,
-    page: Option<(Vec<Stage>, Option<String>)>,
+    page: Option<(Vec<Stage>, Option<Onward>)>,
     /// Lanes that could not be read, were in an order that failed, or are owed more than fits in one. Each gets its voids
     /// in orders of its own, when no other lane is owed any.
     stalled: VecDeque<String>,
@@ -166,7 +194,7 @@ impl Sweep {
             Err(error) if error.kind() == Code::Damaged => {
                 tracing::warn!(%error, "looking through all of the log for values of recalled gauges");
                 self.page =
-                    Some((stages_of(recalls.recalls()), moment.snapshot.floor().map(|_| IN_ARCHIVE.to_owned())));
+                    Some((stages_of(recalls.recalls()), Onward::to_archive(&moment.snapshot)));
                 self.go_back(&moment, moment.snapshot.floor_position());
             }
             Err(error) if error.unfetched().is_some() => {}
@@ -288,6 +316,12 @@ impl Sweep {
     fn skim(&mut self, moment: &Moment<'_>, recalls: &State) -> Result<()> {
         let (start, snapshot) = (self.skimmed.position(), &moment.snapshot);
         let (mut parts, mut end) = (BTreeSet::new(), snapshot.cursor());
+        let mut plans = BTreeMap::new();
+        let mut has_recalled_line = |plan| {
+            let is_recalled = |sets: &[Fields]| sets.iter().any(|set| recalls.recalls_any_of(set.borrowed()));
+            let look = || moment.replica.line_fields(plan).as_deref().is_none_or(is_recalled);
+            recalls.has_recalled_lots() && *plans.entry(plan).or_insert_with(look)
+        };
         for pack in snapshot.packs_between(start..moment.end) {
             let (position, bytes) = match pack {
                 Err(twinlaw_store::Error::Damaged(damage)) => {
@@ -303,7 +337,7 @@ impl Sweep {
                 break;
             }
             Pack::parse(bytes, snapshot.fleet())?.skim_with_headers(|_, header, entries| {
-                if may_be_owed(entries, &header.seen, recalls) {
+                if may_be_owed(entries, &header.seen, recalls, &mut has_recalled_line) {
                     parts.insert(header.part.clone());
                 }
             })?;
@@ -328,23 +362,19 @@ impl Sweep {
         let begun = begun.filter(goes_on);
         unlisted.retain(|recall| begun.is_none_or(|(stages, _)| is_among(stages, recall)));
         let clue = clue_of(&unlisted);
-        let from = begun.map_or("", |(_, from)| from);
-        let (parts, next) = match from.strip_prefix(IN_ARCHIVE) {
-            None => {
-                let parts: Vec<_> = moment.replica.mending_catalogue(|| {
-                    moment.layers()?.0.search(from, &clue).take(LISTED_LANES).map(|found| Ok(found?.0)).collect()
-                })?;
-                let next = parts.get(LISTED_LANES - 1).map(|last| after(last));
-                (parts, next.or(moment.snapshot.floor().map(|_| IN_ARCHIVE.to_owned())))
-            }
-            Some(from) => {
-                let parts = Vec::from_iter(moment.snapshot.old_parts(clue.archived(), from, 0, LISTED_LANES)?);
-                let next = parts.get(LISTED_LANES - 1).map(|last| format!("{IN_ARCHIVE}{}", after(last)));
-                self.lacks_archive = false;
-                (parts, next)
-            }
+        let Onward { is_in_archive, from } = begun.map(|(_, onward)| onward.clone()).unwrap_or_default();
+        let parts: Vec<_> = if is_in_archive {
+            let parts = moment.snapshot.old_parts(clue.archived(), &from, 0, LISTED_LANES)?;
+            self.lacks_archive = false;
+            parts.into_iter().collect()
+        } else {
+            moment.replica.mending_catalogue(|| {
+                moment.layers()?.0.search(&from, &clue).take(LISTED_LANES).map(|found| Ok(found?.0)).collect()
+            })?
         };
-        (self.page, self.is_in_archive) = (Some((stages_of(unlisted.into_iter()), next)), from.starts_with(IN_ARCHIVE));
+        let next = parts.get(LISTED_LANES - 1).map(|last| Onward { is_in_archive, from: after(last) });
+        let next = next.or(Onward::to_archive(&moment.snapshot).filter(|_| !is_in_archive));
+        (self.page, self.is_in_archive) = (Some((stages_of(unlisted.into_iter()), next)), is_in_archive);
         self.early = parts.into();
         Ok(())
     }
@@ -383,7 +413,7 @@ impl Sweep {
 
 /// Whether a run, whose entries were checked when it was admitted, has a value or a field that a recall covers, or a void that
 /// says more or less of a recall than this plant knows, or whose end goes by its date.
-fn may_be_owed<'a>(entries: &'a [u8], seen: &[EffectId], recalls: &State) -> bool {
+fn may_be_owed<'a>(entries: &'a [u8], seen: &[EffectId], recalls: &State, has_recalled_line: &mut impl FnMut(PlanId) -> bool) -> bool {
     let is_recalled = |value: Sketch<'_>| {
         let gauge = value.gauge.map(String::from_utf8_lossy);
         gauge.is_some_and(|gauge| recalls.recalls_of(&gauge).any(|recall| recall.covers(value.at(), seen)))
@@ -392,7 +422,7 @@ fn may_be_owed<'a>(entries: &'a [u8], seen: &[EffectId], recalls: &State) -> boo
         Some((recall, end)) => {
             recalls.recall(&recall).is_none_or(|known| known.end != end || end.is_some_and(|it| !it.must_be_seen))
         }
-        None => recalls.recalls_any_of(step.fields.borrowed()),
+        None => recalls.recalls_any_of(step.fields.borrowed()) || matches!(step.action, Action::Revise { plan, .. } if has_recalled_line(plan)),
     };
     let mut last = FieldsRef::default();
     let mut is_of_a_lot = |fields: FieldsRef<'a>| {

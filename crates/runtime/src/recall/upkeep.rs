@@ -28,7 +28,7 @@ impl Replica {
         self.mending_catalogue(|| {
             let mut catalogue = self.catalogue.lock();
             let snapshot = self.store().snapshot();
-            catalogue.follow(&snapshot)?;
+            catalogue.follow(&snapshot, &|plan| self.line_fields(plan))?;
             let upkeep = if catalogue.position() < snapshot.position() { Upkeep::More } else { Upkeep::Done };
             MutexGuard::unlock_fair(catalogue);
             Ok(upkeep)
@@ -40,7 +40,7 @@ impl Replica {
         self.mending_catalogue(|| {
             let mut catalogue = self.catalogue.lock();
             let snapshot = self.store().snapshot();
-            catalogue.follow(&snapshot)?;
+            catalogue.follow(&snapshot, &|plan| self.line_fields(plan))?;
             let end = snapshot.position();
             if catalogue.position() < end {
                 MutexGuard::unlock_fair(catalogue);

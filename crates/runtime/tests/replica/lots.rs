@@ -199,3 +199,50 @@ fn a_value_and_its_companion_are_void_at_a_tablet_that_holds_the_recall_of_eithe
         }
     }
 }
+
+/// A revision whose first line states the heat.
+fn planned_hot(part: &str) -> Value {
+    let mut step = revise(part);
+    step["characteristics"][0]["fields"] = json!({ "heat": "H-9" });
+    step
+}
+
+fn listed_by_heat(plant: &Replica) -> Vec<String> {
+    let fields = twinlaw_history::entry::Fields::parse_sought(&["heat=H-9"]).unwrap();
+    let page = plant.parts(&Filter { fields, ..Filter::default() }, None, 10_000).unwrap();
+    page.parts.into_iter().map(|it| it.part).collect()
+}
+
+#[test]
+fn a_recall_and_a_listing_reach_every_spelling_and_the_lines_of_a_plan() {
+    let site = Site::new();
+    let plant = site.plant();
+    let spellings = [json!({ "heat": "h-9" }), json!({ "heat": "H-9\u{a0}" }), json!({ "Heat ": "H\u{2011}9" })];
+    let write = |[planned, spelled @ ..]: [&str; 4]| {
+        site.accept(&plant, &[planned_hot(planned)]);
+        let patches = spelled.iter().zip(&spellings).map(|(part, fields)| with_fields(count(part), fields.clone()));
+        deliver(&site, &plant, &Vec::from_iter(patches));
+    };
+    let (early, late) = (["a", "b", "c", "d"], ["e", "f", "g", "h"]);
+    write(early);
+    deliver(&site, &plant, &[with_fields(count("other"), json!({ "heat": "H-90" })), measure("own", "1.5")]);
+    site.accept(&plant, &[of_heat("recall")]);
+    assert_eq!(statuses(&plant, early), ["held"; 4]);
+    write(late);
+    assert_eq!(statuses(&plant, late), ["held"; 4]);
+    assert_eq!(statuses(&plant, ["other"]), ["in-work"]);
+    assert_eq!(listed_by_heat(&plant), [early, late].concat());
+    assert_eq!(gists(&tick(&plant, vec![site.order(&[planned_hot("own"), release("own")])])), ["open-hold"]);
+    site.accept(&plant, &[of_heat("end-recall")]);
+    assert_eq!(statuses(&plant, early), ["in-work"; 4]);
+}
+
+#[test]
+fn a_recall_goes_on_past_a_page_that_ends_at_a_name_that_starts_with_nul() {
+    let site = Site::new();
+    let plant = site.plant();
+    let parts = (0..4100).map(|it| format!("\0{it}")).chain(["plain".into()]);
+    deliver(&site, &plant, &Vec::from_iter(parts.map(|part| hot(count(&part)))));
+    site.accept(&plant, &[of_heat("recall")]);
+    assert_eq!(statuses(&plant, ["plain"]), ["held"]);
+}

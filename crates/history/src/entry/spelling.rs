@@ -1,0 +1,55 @@
+//! The spellings of a field that a recall or a search takes for one. A reading shows each as it was written.
+//!
+//! Archives list parts under the hash of a [`PlainField`], so these rules are part of their format.
+
+use icu_normalizer::DecomposingNormalizerBorrowed;
+
+/// A field's name and text, less all that its spellings can differ in.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PlainField {
+    pub name: String,
+    pub text: String,
+}
+
+impl PlainField {
+    pub fn of((name, text): (&str, &str)) -> PlainField {
+        PlainField { name: plain_name(name).collect(), text: plain_text(text).collect() }
+    }
+}
+
+/// Spaces, controls, the soft hyphen, and the marks of width, direction and variation.
+fn is_unseen(c: char) -> bool {
+    c.is_whitespace()
+        || c.is_control()
+        || matches!(c, '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{180e}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}')
+        || matches!(c, '\u{2060}'..='\u{206f}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}')
+}
+
+pub(super) fn plain_text(text: &str) -> impl Iterator<Item = char> {
+    let seen = DecomposingNormalizerBorrowed::new_nfkd().normalize_iter(text.chars()).filter(|c| !is_unseen(*c));
+    let dashed = seen.map(|c| if matches!(c, '\u{2010}'..='\u{2015}' | '\u{2212}') { '-' } else { c });
+    dashed.flat_map(char::to_uppercase).flat_map(char::to_lowercase)
+}
+
+/// With no `=`, any name can be sought as `NAME=TEXT`.
+pub(super) fn plain_name(name: &str) -> impl Iterator<Item = char> {
+    plain_text(name).filter(|c| !matches!(c, '_' | '-' | '='))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spellings_are_one_field_and_other_lots_are_not() {
+        let plain = PlainField { name: "heatno".into(), text: "h-9".into() };
+        for text in ["H-9", "h-9", "H-9\u{a0}", "\u{feff}H\u{2011}9", "H \u{2013} 9", "Ｈ－９", "\0H-9\u{200b}"] {
+            for name in ["heat_no", "Heat No ", "HEAT-NO", "heat=no"] {
+                assert_eq!(PlainField::of((name, text)), plain);
+            }
+        }
+        for other in ["H-90", "H-09", "H9", "H_9", "Ĥ-9"] {
+            assert_ne!(PlainField::of(("heat_no", other)), plain);
+        }
+    }
+}
