@@ -75,7 +75,8 @@ impl Original {
         let era = self.eras.manifest().era();
         let directory = self.eras.directory_of(era)?;
         let row = |key: &[u8]| self.warm(|| directory.first((key, &[]), |_, row| Ok(row.to_vec())));
-        let unread = row(&key(topic::UNREAD_PLANS, &[&era.to_be_bytes()]))?.map(|row| Vec::from_cbor(&row)).transpose()?;
+        let unread =
+            row(&key(topic::UNREAD_PLANS, &[&era.to_be_bytes()]))?.map(|row| Vec::from_cbor(&row)).transpose()?;
         Ok(row(&[topic::OLD_DIRECTORIES])?.map(|_| unread.unwrap_or_default()))
     }
 

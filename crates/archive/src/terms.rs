@@ -104,7 +104,12 @@ pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut Has
     stated.note(indexing, names);
 }
 
-fn note_order(order: &Submission, is_accepted: impl FnOnce() -> bool, indexing: Indexing<'_>, names: &mut HashSet<TermName<'_>>) {
+fn note_order(
+    order: &Submission,
+    is_accepted: impl FnOnce() -> bool,
+    indexing: Indexing<'_>,
+    names: &mut HashSet<TermName<'_>>,
+) {
     let mut planned = Vec::new();
     let mut stated = Stated::default();
     for step in &order.steps {

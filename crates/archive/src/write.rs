@@ -133,9 +133,9 @@ impl<'a> EraWriter<'a> {
         let mut first_copy = |topic, id: [u8; 32]| _ = self.directory.entry(key(topic, &[&id])).or_insert(at.to_cbor());
         match item {
             Item::Plan(bytes) => {
- first_copy(topic::PLAN, Domain::Plan.hash(bytes));
- self.plans.add(bytes);
-}
+                first_copy(topic::PLAN, Domain::Plan.hash(bytes));
+                self.plans.add(bytes);
+            }
             Item::Photo(bytes) => first_copy(topic::PHOTO, Domain::Photo.hash(bytes)),
             Item::Foreign { run, .. } => {
                 self.directory.insert(key(topic::ADOPTION, &[&run.writer().0, &at.key()]), Vec::new());

@@ -77,3 +77,17 @@ pub(crate) fn walk<T, E>(
     }
     Ok(visited)
 }
+
+impl Status {
+    /// Whether it outranks `nonconforming`, and yet may mean no more than paperwork.
+    pub fn may_hide_a_finding(self) -> bool {
+        matches!(self, Status::Contested | Status::Held)
+    }
+}
+
+impl State {
+    /// Whether it has an open finding that [its status hides](Status::may_hide_a_finding).
+    pub fn hides_a_finding(&self) -> bool {
+        self.status().may_hide_a_finding() && !self.sifted().assessment().open.is_empty()
+    }
+}

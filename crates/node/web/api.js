@@ -39,6 +39,9 @@ const json = async (...request) => (await call(...request)).json();
 /** @type {(signal: AbortSignal) => Promise<Status>} */
 export const status = (signal) => json("status", signal);
 
+/** @type {(signal: AbortSignal) => Promise<{recalls: {applied: boolean}[]}>} */
+export const recalls = (signal) => json("recalls", signal);
+
 /** @type {(signal: AbortSignal) => Promise<Writers>} */
 export const writers = (signal) => json("writers", signal);
 
@@ -60,19 +63,34 @@ export const counts = (signal, search) => json(`counts?${query({ ...search, stat
  * @type {(signal: AbortSignal, part: string, basis?: string) => Promise<Reading>}
  */
 export async function reading(signal, part, basis) {
+  let recalled = false;
+  const read = async (/** @type {boolean} */ deep) => {
+    const response = await call("reading", signal, { part, basis, deep });
+    recalled = response.headers.has("Twinlaw-Recalled");
+    return response.json();
+  };
   /** @type {Reading} */
-  const own = await json("reading", signal, { part, basis });
-  if (own.components.length === 0) return { ...own, inside: [] };
+  const own = await read(false);
+  if (own.components.length === 0) return { ...own, recalled, inside: [] };
   /** @type {Deep | null} A tablet may hold too little of a component to read it at this basis. */
-  const deep = await json("reading", signal, { part, basis, deep: true }).catch((error) => {
+  const deep = await read(true).catch((error) => {
     if (basis === undefined) throw error;
     return null;
   });
   if (!deep) return { ...own, inside: own.components.map((part) => ({ part, status: null })) };
-  const all = Object.entries(deep.parts).map(([part, held]) => ({ part, status: held?.status ?? null }));
+  const all = Object.entries(deep.parts).map(([part, held]) => ({
+    part,
+    status: held?.status ?? null,
+    open_finding: held?.open_finding,
+  }));
   const inside = all.filter((it) => it.part !== part);
   const direct = deep.reading.components;
-  return { ...deep.reading, cycle: deep.cycle, inside: basis ? inside : await marked(signal, inside, direct) };
+  return {
+    ...deep.reading,
+    recalled,
+    cycle: deep.cycle,
+    inside: basis ? inside : await marked(signal, inside, direct),
+  };
 }
 
 /**

@@ -36,7 +36,12 @@ const UNKNOWN = "not held here, or not followed";
 const rank = (/** @type {string | null} */ status) => [...STATUSES.keys()].indexOf(status ?? "in-work");
 
 const worstFirst = (/** @type {Reading} */ { inside }) =>
-  inside.toSorted((a, b) => rank(a.status) - rank(b.status) || Number(!a.status) - Number(!b.status));
+  inside.toSorted(
+    (a, b) =>
+      rank(a.status) - rank(b.status) ||
+      Number(!a.open_finding) - Number(!b.open_finding) ||
+      Number(!a.status) - Number(!b.status),
+  );
 
 /**
  * The components that any view of the part must name, worst first. A bad one always counts, and one that is in work or
@@ -50,7 +55,12 @@ export const badComponents = (reading) =>
 const isSound = ({ status, unreleased_component }) => status === "released" && !unreleased_component;
 
 /** @type {(component: Component) => string} */
-const told = ({ part, status }) => `component ${clipped(part, 80)} is ${status ?? UNKNOWN}`;
+const told = ({ part, status, open_finding, open_finding_in: faulty = open_finding ? part : undefined }) =>
+  joined(
+    " and ",
+    `component ${clipped(part, 80)} is ${status ?? UNKNOWN}`,
+    faulty && joined(" ", faulty !== part && clipped(faulty, 80), "has an open finding"),
+  );
 
 /** @type {(status: string | null) => Tone} */
 const tone = (status) => STATUSES.get(status ?? "")?.[0] ?? "plain";
@@ -60,7 +70,9 @@ const tone = (status) => STATUSES.get(status ?? "")?.[0] ?? "plain";
  * @type {(status: string, component?: Component, stale?: import("./reach.js").Staleness) => HTMLElement}
  */
 export function statusPill(status, component, stale) {
-  const isBad = tone(status) === "bad" || (component && tone(component.status) === "bad");
+  const isBad =
+    tone(status) === "bad" ||
+    (component && (tone(component.status) === "bad" || component.open_finding || component.open_finding_in));
   const words = joined(", ", status, component && `but ${told(component)}`, stale && `as last known: ${stale.brief}`);
   return pill(isBad ? "bad" : component || stale ? "warn" : tone(status), words);
 }
@@ -201,10 +213,15 @@ export function componentsCard(reading, isPast) {
   const shown = worstFirst(reading).filter(({ part, status }) => direct.has(part) || status !== "released");
   shown.sort((a, b) => Number(isSound(a)) - Number(isSound(b)));
   /** @type {(component: Component) => Child[]} */
-  const cells = ({ part, status, unreleased_component }) => [
+  const cells = ({ part, status, open_finding, unreleased_component }) => [
     el("div", "", link(part), !direct.has(part) && el("small", "", "inside another component")),
     status && !isPast
-      ? statusPill(status, unreleased_component)
+      ? el(
+          "span",
+          "listed",
+          statusPill(status, unreleased_component),
+          open_finding && pill("bad", "has an open finding"),
+        )
       : pill(status ? "plain" : "warn", status ? `was ${status}` : UNKNOWN),
   ];
   const shape = {

@@ -5,7 +5,7 @@ import { statusButtons } from "./counts.js";
 import { el, fill, loader, refill } from "./dom.js";
 import { statusPill } from "./facts.js";
 import { findLink, partLink } from "./place.js";
-import { reach, warning } from "./reach.js";
+import { RECALLING, reach, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
 import { number } from "./words.js";
 
@@ -96,20 +96,24 @@ export function findPage(main, asked, page) {
     const [filters, from] = [wanted(), starts.at(-1)?.from ?? ""];
     statuses.show(filters);
     const node = await reach(signal);
+    const isRecalling = node.isPlant && (await api.recalls(signal)).recalls.some((it) => !it.applied);
     const listing = await fullPage(signal, filters, from);
     const { parts, withheld = [] } = listing;
     // The second click on "Next page" may land on a row of that page.
     const onclick = (/** @type {MouseEvent} */ event) => event.detail < 2;
     /** @type {(name: string, state: HTMLElement) => HTMLElement} */
     const row = (name, state) => el("a", { href: partLink(name), onclick }, el("bdi", "", name), state);
-    refill(doubts, warning(node.isolation));
+    /** @type {(it: Parts["parts"][number]) => import("./reach.js").Staleness | undefined} */
+    const doubt = (it) => node.staleness(it.part) ?? (isRecalling && it.status === "released" ? RECALLING : undefined);
+    refill(doubts, warning(node.isolation), warning(isRecalling && RECALLING.notice));
     return [
       !filters.field &&
         (fieldName.value || fieldText.value) &&
         el("p", "empty", "A field needs both its name and its text."),
       ...withheld.slice(0, from ? 0 : PARTS_SHOWN).map((name) => row(name, el("span", "quiet", "waits for a sync"))),
-      ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, node.staleness(it.part)))),
-      parts.length + withheld.length === 0 && el("p", "empty", "No part held here matches. Capitals and spaces count in a part's name."),
+      ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, doubt(it)))),
+      parts.length + withheld.length === 0 &&
+        el("p", "empty", "No part held here matches. Capitals and spaces count in a part's name."),
       pager(listing, starts, search),
     ];
   };

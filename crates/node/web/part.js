@@ -18,7 +18,7 @@ import { groundsCard } from "./grounds.js";
 import { historyCard } from "./history.js";
 import { measurementsCard } from "./measurements.js";
 import { partLink, place, position } from "./place.js";
-import { reach, warning } from "./reach.js";
+import { RECALLED, reach, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
 import { joined, label, number, shortId, time } from "./words.js";
 
@@ -114,15 +114,20 @@ export function partPage(main, part, page) {
   let latest = null;
   /** @type {(ReturnType<typeof historyCard> & {basis: string}) | null} */
   let history = null;
-  let hasFailed = false;
+  let [hasFailed, isRecalled] = [false, false];
 
   /** @type {(signal: AbortSignal) => Promise<Shown>} */
   const readLatest = async (signal) => {
     // This comes first, since a sync may end during the read. Its notice also belongs beside a read that fails.
     const node = await reach(signal);
     const stale = node.staleness(part);
-    refill(doubts, warning(stale?.notice ?? node.isolation));
-    return { ...(await api.reading(signal, part)), stale };
+    const notice = stale?.notice ?? node.isolation;
+    const showDoubts = () => refill(doubts, warning(isRecalled && RECALLED.notice), warning(notice));
+    showDoubts();
+    const reading = await api.reading(signal, part);
+    isRecalled = reading.recalled ?? false;
+    showDoubts();
+    return { ...reading, stale: isRecalled ? RECALLED : stale };
   };
 
   /** @type {(now: Reading, entry: Position | null) => void} */

@@ -6,7 +6,7 @@ import { clipped } from "./words.js";
 
 /** @import { Status } from "./shapes.js" */
 
-/** @typedef {{brief: string, notice: string}} Staleness Why what a tablet holds of a part may be of any age. */
+/** @typedef {{brief: string, notice: string}} Staleness Why a part may be worse than the node's history of it shows. */
 
 const UNFOLLOWED = {
   brief: "not followed here",
@@ -15,6 +15,14 @@ const UNFOLLOWED = {
 const UNSYNCED = {
   brief: "not synced with a plant",
   notice: "The part has joined this tablet's list since its last sync with a plant, so its history may be old",
+};
+export const RECALLED = {
+  brief: "now recalled",
+  notice: "A recall covers this part or a component, and is not yet in its history, so it is worse than shown",
+};
+export const RECALLING = {
+  brief: "a recall is under way",
+  notice: "A recall has not reached all of its parts yet, so some may be worse than listed",
 };
 
 /** @param {string | false} words */
@@ -47,5 +55,5 @@ export async function reach(signal) {
   const unsynced = new Set(list.unsynced);
   /** @type {(part: string) => Staleness | undefined} */
   const staleness = (part) => (followed?.has(part) === false ? UNFOLLOWED : unsynced.has(part) ? UNSYNCED : undefined);
-  return { isolation: isolation(status), staleness };
+  return { isolation: isolation(status), staleness, isPlant: status.role === "plant" };
 }

@@ -37,9 +37,19 @@ export type Finding = Entry & {
   breaks?: Texts<"lower" | "upper" | "unit" | "plan">[];
 };
 
-export type Component = { part: string; status: string | null; unreleased_component?: Component };
+export type Component = {
+  part: string;
+  status: string | null;
+  open_finding?: boolean;
+  open_finding_in?: string;
+  unreleased_component?: Component;
+};
 
-export type Deep = { reading: Reading; cycle: string[]; parts: Record<string, { status: string } | null> };
+export type Deep = {
+  reading: Reading;
+  cycle: string[];
+  parts: Record<string, { status: string; open_finding?: boolean } | null>;
+};
 
 export type Reading = {
   part: string;
@@ -67,6 +77,7 @@ export type Reading = {
   pieces: { writer: string }[];
   /** The pages add this, from a deep reading. */
   inside: Component[];
+  recalled?: boolean;
   cycle?: string[];
 };
 

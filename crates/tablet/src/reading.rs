@@ -26,7 +26,8 @@ records! {
         /// A bad component at any depth. Show it with the status. A reading at a basis has none.
         #[serde(skip)]
         pub unreleased_component: Option<Component>,
-        /// The part is not followed, or has joined the list since the last sync. So the reading may be of any age.
+        /// The part is not followed, or has joined the list since the last sync. So the reading may be of any age. Or
+        /// else this tablet holds a recall that will make the status worse, once a plant has written it into the part.
         #[serde(skip)]
         pub stale: bool,
         /// Names the entries that were read. Any node gives the same reading at it.
@@ -262,7 +263,10 @@ impl Tablet {
     #[uniffi::method(default(basis))]
     pub fn reading(&self, part: &str, basis: Option<String>) -> Result<Reading, TabletError> {
         let at = basis.map_or(Ok(At::Latest), |basis| basis.parse().map(At::Basis)).map_err(bad("the basis"))?;
-        let is_stale = self.host.call(|open| Ok(open.runtime.replica().is_stale(part)))?;
+        let is_stale = self.host.call(|open| {
+            let replica = open.runtime.replica();
+            Ok(replica.is_stale(part) || (at == At::Latest && replica.awaits_a_recall(part, true)))
+        })?;
         let mut reading: Reading = typed(&self.host.call(|open| open.runtime.replica().reading(part, &at))?)?;
         for Revision { characteristics, .. } in &mut reading.revisions {
             characteristics.sort_by(|a, b| plan_order(a.place(), b.place()));

@@ -26,6 +26,9 @@ pub struct Component {
     pub part: String,
     /// None if the tablet does not hold it, or if its release may be out of date.
     pub status: Option<PartStatus>,
+    /// If that is held or contested, a component that has an open finding.
+    #[uniffi(default)]
+    pub open_finding_in: Option<String>,
 }
 
 /// Why a value is wanted.

@@ -6,6 +6,7 @@ import json
 import shutil
 import ssl
 import tempfile
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
@@ -154,8 +155,12 @@ class Client:
         return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer)))
 
     def reading(self, part: str, *, basis: str | None = None, wait_ms: int = 0, laws: int | None = None) -> Reading:
+        """It warns if the node holds a recall that will make the status worse, and is not yet in the part's history."""
         asked = _given(part=part, basis=basis, wait_ms=wait_ms, laws=laws)
-        return cast(Reading, self._json("POST", "/v1/reading", asked))
+        with self._open("POST", "/v1/reading", json.dumps(asked).encode()) as response:
+            if response.getheader("Twinlaw-Recalled"):
+                warnings.warn(f"a recall covers part {part!r}, and its reading does not show that yet", stacklevel=2)
+            return cast(Reading, json.loads(response.read()))
 
     def trail(self, part: str, *, basis: str | None = None) -> list[dict[str, Any]]:
         lines = self.call("POST", "/v1/trail", json.dumps(_given(part=part, basis=basis)).encode())

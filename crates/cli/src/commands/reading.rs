@@ -70,7 +70,14 @@ impl PartAt {
         asked["part"] = json!(self.part);
         asked["basis"] = json!(self.basis);
         asked["frontier"] = json!(frontier);
-        self.target.format.checked(self.target.connect()?.post_json(path, &asked))
+        let answer = self.target.format.checked(self.target.connect()?.post_json(path, &asked))?;
+        if answer.headers.contains_key("twinlaw-recalled") {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            let warning =
+                "a recall covers this part or a component, and is not yet in its history: it is worse than shown";
+            WARNING.call_once(|| output::warn([warning]));
+        }
+        Ok(answer)
     }
 }
 

@@ -38,6 +38,11 @@ impl Destination {
         let listed =
             || Ok(items(&answer["parts"]).iter().filter_map(|it| it["part"].as_str().map(String::from)).collect());
         output::warn(staleness(list, listed)?);
+        // A tablet lists no recalls.
+        let recalls = self.target.connect()?.get("/v1/recalls").and_then(|answer| answer.json()).unwrap_or_default();
+        if items(&recalls["recalls"]).iter().any(|recall| recall["applied"] == false) {
+            output::warn(["a recall has not reached all of its parts yet, so some may be worse than listed"]);
+        }
         let Some(path) = &self.output else { return self.target.format.print(answer, describe) };
         output::save(path, format!("{answer}\n").as_bytes())?;
         self.target.format.print_saved(path, answer, describe)
@@ -49,6 +54,9 @@ pub fn describe_status(part: &Value) -> String {
     let standing = |part: &Value| part["status"].as_str().unwrap_or("not held").to_owned();
     let inside = part.get("unreleased_component");
     let inside = inside.map(|it| format!(", but component {} is {}", words(&it["part"]), standing(it)));
+    let finding = part["unreleased_component"]["open_finding_in"].as_str();
+    let inside =
+        inside.map(|it| it + &finding.map(|part| format!(", and {part} has an open finding")).unwrap_or_default());
     standing(part) + &inside.unwrap_or_default()
 }
 

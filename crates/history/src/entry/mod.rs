@@ -27,7 +27,6 @@ mod words;
 
 pub use decimal::{BadDecimal, Decimal};
 pub use fields::{BadFields, Fields, FieldsRef};
-pub use spelling::PlainField;
 pub use marked_value::MarkedValue;
 pub use order::{Action, RecallEnd, Resolved, Step, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};
@@ -36,6 +35,7 @@ pub use receipt::{Blocker, Doubt, Named, Outcome, Receipt, Rejection};
 pub use scan::{Law, Summary, scan};
 pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
+pub use spelling::PlainField;
 pub use submission::{Share, Submission};
 pub use suspect::Suspect;
 pub use tie::Tie;

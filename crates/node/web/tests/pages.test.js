@@ -811,3 +811,33 @@ test("a list is filled from short pages and says if more follows, and a second c
     assert.equal(await page.getByText("More may follow").count(), 0);
   });
 });
+
+test("a hold on a cracked component, or on its sub-assembly, hides no crack from the assembly", async () => {
+  await lyon.order("vane-pin", revise("A"), { kind: "install", assembly: "vane-arm" });
+  await lyon.order("vane-arm", revise("A"), { kind: "install", assembly: "vane" });
+  await crack("vane-pin");
+  await lyon.order("vane-arm", { kind: "hold", ref: "H-1", text: "paperwork" });
+  await visit(findLink("vane"), async (page) => {
+    const name = "vane in-work, but component vane-arm is held and vane-pin has an open finding";
+    await page.getByRole("link", { name }).locator(".pill.bad").waitFor();
+    await lyon.order("vane-pin", { kind: "hold", ref: "H-2", text: "paperwork" });
+    await page.goto(lyon.url + partLink("vane"));
+    await hasStatus(page, "in-work, but component vane-pin is held and has an open finding");
+    await hasRow(page, "Components", "inside another component", "has an open finding");
+  });
+});
+
+test("a part is not green at a node that holds its recall, although no plant has written its hold", async (context) => {
+  const tablet = await site.enrol("tablet", "foundry");
+  context.after(() => tablet.stop());
+  await lyon.order("bar", { kind: "revise", revision: "A", characteristics: [] }, { kind: "release" });
+  await lyon.order("", { kind: "recall", part: undefined, having: { melt: "M-1" }, text: "inclusions" });
+  await tablet.sync(lyon, "bar");
+  await tablet.record("bar", [{ kind: "note", text: "stamp", fields: { melt: "M-1" } }]);
+  const use = async (/** @type {Page} */ page) => {
+    await hasStatus(page, "released, as last known: now recalled");
+    await page.getByText("A recall covers this part").waitFor();
+    assert.equal(await card(page, "Part").locator(".pill.good").count(), 0);
+  };
+  await visit(partLink("bar"), use, tablet, tablet.token);
+});

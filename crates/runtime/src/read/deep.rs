@@ -35,6 +35,9 @@ impl DeepReading<'_> {
 #[derive(Serialize)]
 struct Standing {
     basis: String,
+    /// It has an open finding, which its status does not show.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    open_finding: bool,
     status: Status,
 }
 
@@ -117,8 +120,11 @@ impl Replica {
                 let own = (name == part).then(|| twinlaw_laws::reading(&state, part, heads));
                 (state, heads.clone(), own)
             })?;
-            let standing =
-                found.as_ref().map(|(state, heads, _)| Standing { basis: heads.to_string(), status: state.status() });
+            let standing = found.as_ref().map(|(state, heads, _)| Standing {
+                basis: heads.to_string(),
+                open_finding: state.hides_a_finding(),
+                status: state.status(),
+            });
             parts.insert(name.to_owned(), standing);
             let Some((state, heads, own)) = found else { return Ok(None) };
             self.touch_lanes(&reader.snapshot, state.components().filter(|it| !self.is_folded(it)))?;

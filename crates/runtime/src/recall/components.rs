@@ -12,6 +12,9 @@ pub struct Component {
     pub part: String,
     /// None if its lane is not held here, or shows a release and is no longer followed.
     pub status: Option<Status>,
+    /// If that is held or contested, a component that has an open finding. It may be the same one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub open_finding_in: Option<String>,
 }
 
 impl Component {
@@ -33,29 +36,60 @@ impl Moment<'_> {
     pub(super) fn worst_components(&self, assemblies: BTreeSet<String>) -> Result<BTreeMap<String, Component>> {
         let (mut waiting, mut met) = (Vec::from_iter(assemblies.clone()), assemblies);
         let (mut above, mut unreleased) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut faulty = BTreeSet::new();
         while let Some(part) = waiting.pop() {
             self.replica.touch_with(&self.snapshot, &part, waiting.iter().rev())?;
-            let show = |state: &State| (state.status(), state.components().map(str::to_owned).collect::<Vec<_>>());
-            let (status, components) = self.state(&part, show)?.unzip();
+            let show = |state: &State| {
+                let has_finding = state.status() == Status::Nonconforming || state.hides_a_finding();
+                ((state.status(), has_finding), state.components().map(str::to_owned).collect::<Vec<_>>())
+            };
+            let (standing, components) = self.state(&part, show)?.unzip();
+            let (status, has_finding) = standing.unzip();
+            faulty.extend((has_finding == Some(true)).then(|| part.clone()));
             for component in components.into_iter().flatten() {
                 waiting.extend(met.insert(component.clone()).then(|| component.clone()));
                 above.entry(component).or_default().push(part.clone());
             }
             let status = status.filter(|status| !self.withheld.is_stale_release(&part, *status));
-            unreleased.extend((status != Some(Status::Released)).then_some(Component { part, status }));
+            unreleased.extend((status != Some(Status::Released)).then_some(Component {
+                part,
+                status,
+                open_finding_in: None,
+            }));
         }
         let edges = above.iter().flat_map(|(below, above)| above.iter().map(move |above| (&**above, &**below)));
         let cycle = Deep::on_cycles(edges.collect());
-        unreleased.extend(cycle.into_iter().map(|part| Component { part, status: Some(Status::Contested) }));
+        unreleased.extend(cycle.into_iter().map(|part| Component {
+            part,
+            status: Some(Status::Contested),
+            open_finding_in: None,
+        }));
         unreleased.sort_by_cached_key(|it| (it.status.unwrap_or(Status::InWork), it.part.clone()));
-        let mut worst = BTreeMap::new();
-        for component in unreleased {
-            let mut reached = above.remove(&component.part).unwrap_or_default();
-            while let Some(assembly) = reached.pop() {
-                reached.extend(above.remove(&assembly).unwrap_or_default());
-                worst.entry(assembly).or_insert_with(|| component.clone());
-            }
+        let mut findings =
+            if faulty.is_empty() { BTreeMap::new() } else { first_inside(above.clone(), faulty, |part| part) };
+        let mut worst = first_inside(above, unreleased, |component| &component.part);
+        for (assembly, component) in
+            worst.iter_mut().filter(|(_, it)| it.status.is_some_and(Status::may_hide_a_finding))
+        {
+            component.open_finding_in = findings.remove(assembly);
         }
         Ok(worst)
     }
+}
+
+/// For each assembly, the first of these components that is in it at any depth. `above` has the assemblies of each part.
+fn first_inside<T: Clone>(
+    mut above: BTreeMap<String, Vec<String>>,
+    components: impl IntoIterator<Item = T>,
+    part_of: impl Fn(&T) -> &str,
+) -> BTreeMap<String, T> {
+    let mut firsts = BTreeMap::new();
+    for component in components {
+        let mut reached = above.remove(part_of(&component)).unwrap_or_default();
+        while let Some(assembly) = reached.pop() {
+            reached.extend(above.remove(&assembly).unwrap_or_default());
+            firsts.entry(assembly).or_insert_with(|| component.clone());
+        }
+    }
+    firsts
 }

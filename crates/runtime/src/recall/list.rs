@@ -124,7 +124,8 @@ impl Moment<'_> {
         // stands for them.
         let mut unsealed = Rows::new();
         for (part, run) in self.unsealed.iter().flat_map(|(part, runs)| runs.iter().map(move |run| (part, run))) {
-            let share = Row { last: u64::MAX, ..Row::of_run(Default::default(), run.writer(), run.entry_bytes(), &plans) };
+            let share =
+                Row { last: u64::MAX, ..Row::of_run(Default::default(), run.writer(), run.entry_bytes(), &plans) };
             unsealed.entry(part.clone()).and_modify(|row| row.absorb(&share)).or_insert(share);
         }
         layers.memory.push(unsealed.into());

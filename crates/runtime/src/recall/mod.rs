@@ -8,6 +8,7 @@
 
 mod archived;
 mod arrivals;
+mod awaited;
 mod bookmark;
 mod catalogue;
 mod components;

@@ -193,8 +193,7 @@ impl Sweep {
             // The catalogue cannot pass a damaged pack, so the whole log is searched instead.
             Err(error) if error.kind() == Code::Damaged => {
                 tracing::warn!(%error, "looking through all of the log for values of recalled gauges");
-                self.page =
-                    Some((stages_of(recalls.recalls()), Onward::to_archive(&moment.snapshot)));
+                self.page = Some((stages_of(recalls.recalls()), Onward::to_archive(&moment.snapshot)));
                 self.go_back(&moment, moment.snapshot.floor_position());
             }
             Err(error) if error.unfetched().is_some() => {}
@@ -413,7 +412,12 @@ impl Sweep {
 
 /// Whether a run, whose entries were checked when it was admitted, has a value or a field that a recall covers, or a void that
 /// says more or less of a recall than this plant knows, or whose end goes by its date.
-fn may_be_owed<'a>(entries: &'a [u8], seen: &[EffectId], recalls: &State, has_recalled_line: &mut impl FnMut(PlanId) -> bool) -> bool {
+fn may_be_owed<'a>(
+    entries: &'a [u8],
+    seen: &[EffectId],
+    recalls: &State,
+    has_recalled_line: &mut impl FnMut(PlanId) -> bool,
+) -> bool {
     let is_recalled = |value: Sketch<'_>| {
         let gauge = value.gauge.map(String::from_utf8_lossy);
         gauge.is_some_and(|gauge| recalls.recalls_of(&gauge).any(|recall| recall.covers(value.at(), seen)))
@@ -422,7 +426,10 @@ fn may_be_owed<'a>(entries: &'a [u8], seen: &[EffectId], recalls: &State, has_re
         Some((recall, end)) => {
             recalls.recall(&recall).is_none_or(|known| known.end != end || end.is_some_and(|it| !it.must_be_seen))
         }
-        None => recalls.recalls_any_of(step.fields.borrowed()) || matches!(step.action, Action::Revise { plan, .. } if has_recalled_line(plan)),
+        None => {
+            recalls.recalls_any_of(step.fields.borrowed())
+                || matches!(step.action, Action::Revise { plan, .. } if has_recalled_line(plan))
+        }
     };
     let mut last = FieldsRef::default();
     let mut is_of_a_lot = |fields: FieldsRef<'a>| {

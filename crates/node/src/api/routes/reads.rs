@@ -82,7 +82,11 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
             let laws = asked.laws.map_or(Ok(Laws::NEWEST), Laws::from_number);
             let laws = laws.map_err(|unknown| Problem::bad_input(unknown.to_string()))?;
             let read = if deep { Replica::deep_reading_by } else { Replica::reading_by };
-            fetch_once_held(&api, asked, move |replica, part, at| read(replica, laws, part, at)).await.map(json)
+            let read = move |replica: &Replica, part: &str, at: &At| {
+                Ok((*at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, laws, part, at)?))
+            };
+            let (is_recalled, reading) = fetch_once_held(&api, asked, read).await?;
+            Ok((is_recalled.then_some([("twinlaw-recalled", "true")]), json(reading)).into_response())
         }
         View::Values => fetch_once_held(&api, asked, Replica::counting_values).await.map(json),
         View::Graph => {

@@ -1,0 +1,36 @@
+//! Recalls that a node holds, and that a part's lane does not have yet. A reading goes by the lane alone, so views say this beside it.
+
+use crate::{Replica, Result};
+use std::collections::BTreeSet;
+use twinlaw_history::entry::Time;
+use twinlaw_laws::{RECALLS, State};
+
+impl Replica {
+    /// Whether the holds and voids that plants have yet to write will make the status of this part worse, or if `deep`, that of any
+    /// of its components. Ask before reading the part, since they may be written at any time. A lane that cannot be read without a
+    /// fetch is passed over, so ask again whenever that read is tried again.
+    pub fn awaits_a_recall(&self, part: &str, deep: bool) -> bool {
+        twinlaw_archive::noting(|| self.find_awaited(part, deep)).0.unwrap_or(false)
+    }
+
+    fn find_awaited(&self, part: &str, deep: bool) -> Result<bool> {
+        let reader = self.reader();
+        let Some(recalls) = reader.state(RECALLS, None, |state, _| state.clone())? else { return Ok(false) };
+        let (mut waiting, mut met) = (vec![part.to_owned()], BTreeSet::new());
+        while let Some(part) = waiting.pop() {
+            let look = |state: &State, _: &_| {
+                let owed = recalls.steps_owed(&part, state).into_iter().filter(|(lane, _)| *lane == part);
+                let owed = Vec::from_iter(owed.map(|(_, step)| step));
+                let is_worse =
+                    !owed.is_empty() && state.clone().once_paid(&part, owed, Time::default()).status() < state.status();
+                (is_worse, Vec::from_iter(state.components().take_while(|_| deep).map(str::to_owned)))
+            };
+            let (is_worse, components) = reader.state(&part, None, look).ok().flatten().unwrap_or_default();
+            if is_worse {
+                return Ok(true);
+            }
+            waiting.extend(components.into_iter().filter(|it| met.insert(it.clone())));
+        }
+        Ok(false)
+    }
+}
