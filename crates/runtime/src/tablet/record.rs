@@ -10,7 +10,7 @@ use parking_lot::MutexGuard;
 use serde::Serialize;
 use std::sync::atomic::Ordering;
 use twinlaw_history::entry::Time;
-use twinlaw_history::{EntryId, Nonce};
+use twinlaw_history::{EffectId, EntryId, Nonce};
 use twinlaw_laws::{Concern, Draft, Verdict, mark_as_keyed, parse_patches};
 
 /// The most bytes of JSON Lines in one call.
@@ -38,6 +38,8 @@ pub(super) struct Call {
     pub key: Option<Key>,
     /// The nonce of the file's load that the drafts are marked as.
     pub load: Option<Nonce>,
+    /// Each of its runs has these in its `seen`.
+    pub marks: Vec<EffectId>,
     pub now: Time,
     /// It only asks whether its key is known.
     pub is_a_question: bool,
@@ -48,7 +50,12 @@ pub(super) struct Call {
 impl Call {
     /// For a call that has a write to itself.
     pub fn of_drafts(drafts: Vec<Draft>, load: Option<Nonce>, now: Time) -> Call {
-        Call { drafts, key: None, load, now, is_a_question: false, size_bytes: 0 }
+        Call { drafts, key: None, load, marks: Vec::new(), now, is_a_question: false, size_bytes: 0 }
+    }
+
+    pub fn marked(mut self, mark: Option<EffectId>) -> Call {
+        self.marks.extend(mark);
+        self
     }
 }
 
@@ -101,7 +108,7 @@ impl Replica {
         let key = key.map(|key| Key::new(key, json_lines)).transpose()?;
         let now = Time::saturating_from_unix_ms(now_ms);
         key.iter().for_each(|key| mark_as_keyed(&mut drafts, key.mark(), self.generation(), now));
-        let call = Call { drafts, key, load: None, now, is_a_question, size_bytes: json_lines.len() };
+        let call = Call { key, is_a_question, size_bytes: json_lines.len(), ..Call::of_drafts(drafts, None, now) };
         let write = |calls| writes(calls).into_iter().flat_map(|calls| self.write(tablet, calls)).collect();
         let recorded = tablet.calls.submit(call, write)?;
         if !recorded.repeated {

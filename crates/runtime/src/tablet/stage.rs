@@ -12,7 +12,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
-use twinlaw_history::{Basis, EntryId, Header, KeyId, Nonce, Position, limits};
+use twinlaw_history::{Basis, EffectId, EntryId, Header, KeyId, Nonce, Position, limits};
 use twinlaw_laws::{Draft, Heard, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
@@ -156,7 +156,7 @@ impl<'a> Stage<'a> {
             }
             self.require_what_they_change(part, &drafts)?;
             self.replica.with_desk((part, self.lane(part)), &self.snapshot, &drafts, |desk| {
-                self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now))
+                self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now), &call.marks)
             })?;
         }
         if call.is_a_question && !is_repeat {
@@ -177,6 +177,14 @@ impl<'a> Stage<'a> {
             self.add_memo(key.id, &Memo { content: key.content, spans: share.spans, verdicts });
         }
         Ok(recorded)
+    }
+
+    /// Answers a call whose drafts were saved before, under these ids.
+    pub fn answer_again(&mut self, mut call: Call, ids: Vec<EntryId>) -> Result<Recorded> {
+        self.brief_drafts(&mut call)?;
+        let mut report = Report::new(ids.len());
+        self.warn_of_saved(by_part(&call.drafts), &ids, &mut report)?;
+        self.keep_lost_photos(&mut call.drafts).map(|()| report.finish(ids, true))
     }
 
     fn is_any_gone(&self, drafts: &[Draft]) -> Result<bool> {
@@ -214,6 +222,7 @@ impl<'a> Stage<'a> {
         part: &str,
         drafts: &[(usize, &Draft)],
         (nonce, now): (Nonce, Time),
+        marks: &[EffectId],
     ) -> Result<()> {
         let mut lane = self.lane(part).cloned().unwrap_or_default();
         let life = (self.replica.identity.id(), nonce);
@@ -222,14 +231,20 @@ impl<'a> Stage<'a> {
             warnings.push(draft.check(desk.state())?);
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
             let goes_on = |open: &OpenRun| {
-                open.nonce == nonce && draft.is_next(&open.seen, open.count()) && draft.fits(desk.state(), &open.seen)
+                open.nonce == nonce
+                    && marks.iter().all(|mark| open.seen.binary_search(mark).is_ok())
+                    && draft.is_next(&open.seen, open.count())
+                    && draft.fits(desk.state(), &open.seen)
             };
             if open.is_none_or(|open| !goes_on(open) || open.is_full()) {
                 let is_current = open.is_some();
                 share.records.extend(lane.take_record(part));
                 lane.close()?;
                 let parents = if is_current { lane.last.into_iter().collect() } else { parents(&desk, &lane) };
-                let seen = seen_for(desk.state(), drafts[place..].iter().map(|(_, draft)| *draft));
+                let mut seen = seen_for(desk.state(), drafts[place..].iter().map(|(_, draft)| *draft));
+                seen.extend(marks);
+                seen.sort_unstable();
+                seen.dedup();
                 lane.begin(life.0, Header { part: part.to_owned(), nonce, parents, seen }, desk.stored_last);
             }
             let (begins_run, patch) = (lane.is_at_start(), draft.patch(desk.state(), now));

@@ -78,6 +78,7 @@ pub(super) struct Known {
     pub names: Vec<KeyId>,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Memory<'a> {
     pub unsealed: &'a Unsealed,
     pub snapshot: &'a Snapshot,

@@ -6,6 +6,7 @@
 mod compare;
 mod file;
 mod held;
+mod keyed;
 mod marks;
 mod memory;
 mod raw;
@@ -24,13 +25,15 @@ use crate::{Code, Error, Replica, Result};
 use compare::{Comparison, Findings, Nonces};
 use file::File;
 use held::{REPLACED, Unmarked, nonce_of};
+use keyed::{Manner, Saved};
 use memory::{Known, Log, Memory};
 use refusal::Doubt;
 use serde::{Deserialize, Serialize};
-use twinlaw_files::Outline;
+use std::collections::BTreeMap;
+use twinlaw_files::{Clock, Outline};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce};
-use twinlaw_laws::{Draft, mark_as_loaded, parse_patches};
+use twinlaw_laws::{Draft, mark_as_keyed, mark_as_loaded, parse_patches};
 
 pub use raw::RawFile;
 pub(crate) use subjects::Subjects;
@@ -117,33 +120,40 @@ impl Transaction<'_> {
         let file = File { outline, drafts: &drafts };
         let text = outline.text.as_deref().unwrap_or(json_lines);
         let known = self.memory.look_up(text, &file.as_read(), load.written_at_ns)?;
-        if let Some(key) = &load.key {
-            let key = Key::new(key, &known.print.name("call", &[load.mode as u8]).0)?;
-            if key.memo(self.memory.unsealed, self.memory.snapshot)?.is_some() {
-                return Ok(Loaded::of(Recorded::default(), drafts.len(), Vec::new()));
-            }
-            stage.add_memo(key.id, &Memo { content: key.content, ..Memo::default() });
+        let content = known.print.name("call", &[load.mode as u8]);
+        let key = load.key.as_ref().map(|key| Key::new(key, &content.0)).transpose()?;
+        let memo = key.map(|key| key.memo(self.memory.unsealed, self.memory.snapshot)).transpose()?.flatten();
+        // The memo of a file has no spans, and nor has one that an earlier release kept for events.
+        if load.are_events && memo.as_ref().is_none_or(|memo| !memo.spans.is_empty()) {
+            return self.save_events(stage, drafts, key, memo.is_some());
         }
-        if load.are_events {
-            self.check_events(&file)?;
-            self.settle_times(&mut drafts, &[]);
-            return Ok(Loaded::of(stage.add(Call::of_drafts(drafts, None, now))?, 0, Vec::new()));
+        if let Some(key) = &key {
+            let saved = self.find_saved(&file, key)?;
+            if memo.is_none() {
+                stage.add_memo(key.id, &Memo { content: key.content, ..Memo::default() });
+            }
+            if memo.is_some() || !saved.is_empty() {
+                return self.repeat(stage, drafts, (key, memo.is_some()), &known, &saved);
+            }
         }
         let nonces = self.nonces(&known);
         let found = self.compare(file, &known, &nonces)?;
         found.doubts.check(outline)?;
         let replaced = self.replaced_log(&found)?;
-        let (nonce, is_shared) = self.choose_nonce(&found, &known, &nonces)?;
+        let (nonce, is_shared) = self.choose_nonce(&drafts, key, &found, &known, &nonces)?;
         let loaded = memory::Loaded { log: replaced.or(continued_log(&found)).unwrap_or(nonce), at: now };
 
         let lacking = replaced.and_then(|log| found.lacking.get(&Some(log))).map_or(&[][..], Vec::as_slice);
-        stage.add(Call::of_drafts(self.withdrawals(lacking)?, None, now))?;
-        mark_as_loaded(&mut drafts, nonce, is_shared, self.replica.generation(), now);
-        if !self.repeats_a_load_as_new(&found, &known) {
-            found.marks.iter().for_each(|(index, mark)| drafts[*index].set_row_mark(*mark));
-        }
+        let manner = Manner {
+            is_whole: found.old.is_empty(),
+            has_row_marks: !self.repeats_a_load_as_new(&found, &known),
+            is_in_vain: load.mode == Mode::Replace && replaced.is_none(),
+        };
+        let mark = key.map(|key| keyed::mark(&key, manner));
+        stage.add(Call::of_drafts(self.withdrawals(lacking)?, None, now).marked(mark))?;
+        self.mark(&mut drafts, (nonce, is_shared), manner, &found);
         let (new, mut old) = self.settle(drafts, &found)?;
-        let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now))?;
+        let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark))?;
         stage.keep_lost_photos(&mut old)?;
         for name in known.names.iter().copied().chain((!recorded.ids.is_empty()).then(|| Memory::name_of_load(&nonce)))
         {
@@ -151,9 +161,92 @@ impl Transaction<'_> {
                 stage.add_memo(name, &loaded.to_memo());
             }
         }
-        let is_in_vain = load.mode == Mode::Replace && replaced.is_none() && !recorded.ids.is_empty();
+        let is_in_vain = manner.is_in_vain && !recorded.ids.is_empty();
         recorded.warnings.extend(is_in_vain.then(|| NOTHING_TO_REPLACE.to_owned()));
         Ok(Loaded::of(recorded, old.len(), lacking.iter().flat_map(|(_, targets)| targets.iter().copied()).collect()))
+    }
+
+    /// With a key, they are saved as any keyed call is.
+    fn save_events(
+        &self,
+        stage: &mut Stage<'_>,
+        mut drafts: Vec<Draft>,
+        key: Option<Key>,
+        is_known: bool,
+    ) -> Result<Loaded> {
+        let count = drafts.len();
+        if !is_known {
+            self.check_events(&File { outline: self.outline, drafts: &drafts }, key)?;
+        }
+        self.settle_times(&mut drafts, &[]);
+        key.iter().for_each(|key| mark_as_keyed(&mut drafts, key.mark(), self.replica.generation(), self.now));
+        let mut call = Call::of_drafts(drafts, None, self.now);
+        call.key = key;
+        let recorded = stage.add(call)?;
+        Ok(if recorded.repeated { Loaded::of_repeat(recorded, count) } else { Loaded::of(recorded, 0, Vec::new()) })
+    }
+
+    /// What the file's parts have of a load with this key.
+    fn find_saved(&self, file: &File<'_>, key: &Key) -> Result<BTreeMap<String, Saved>> {
+        let (writer, mut saved) = (self.replica.identity.id(), BTreeMap::new());
+        for part in file.shares().into_keys() {
+            let found = self.replica.with_passing_lane(part, self.memory.snapshot, |cached| {
+                keyed::find(&*extended(cached.all.lane(), self.memory.unsealed.lanes.get(part))?, writer, key)
+            })?;
+            saved.extend(found.map(|found| (part.to_owned(), found)));
+        }
+        Ok(saved)
+    }
+
+    /// Answers for a load that some life of this tablet has saved. Its client may never have seen the first answer's warnings.
+    ///
+    /// Unless the key `is_remembered`, a lane that lacks the load may have lost it for good. It gets its rows again if the
+    /// load is known to have saved them all, since the laws then count both copies once.
+    fn repeat(
+        &self,
+        stage: &mut Stage<'_>,
+        mut drafts: Vec<Draft>,
+        (key, is_remembered): (&Key, bool),
+        known: &Known,
+        saved: &BTreeMap<String, Saved>,
+    ) -> Result<Loaded> {
+        let (file, count) = (File { outline: self.outline, drafts: &drafts }, drafts.len());
+        let first = saved.values().find_map(|it| Some((it.nonce?, it.manner)));
+        let first = first.filter(|(_, manner)| manner.is_whole && !is_remembered);
+        let (gone, mut ids) = (self.replica.gone(self.memory.snapshot), vec![None; count]);
+        for (part, share) in file.shares() {
+            let unknown = (first.is_none() && gone.loads(part)?.is_some()).then(EntryId::default);
+            for (place, index) in (0..).zip(share.patches) {
+                ids[index] = saved.get(part).map_or(unknown, |it| it.ids.get(&place).copied());
+            }
+        }
+        if let Some((nonce, manner)) = first {
+            let (nonces, again) = (self.nonces(known), Load { mode: Mode::Again, ..self.load.clone() });
+            let found = Transaction { load: &again, ..*self }.compare(file, known, &nonces)?;
+            self.mark(&mut drafts, (nonce, nonce == nonces.shared), manner, &found);
+            self.settle_times(&mut drafts, &found.early);
+        } else {
+            self.settle_times(&mut drafts, &[]);
+        }
+        let mut is_held = ids.iter().map(Option::is_some);
+        let (held, mut others): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_held.next() == Some(true));
+        let mut judged = Vec::from_iter(held.into_iter().zip(ids.into_iter().flatten()));
+        if let Some((nonce, manner)) = first {
+            let call = Call::of_drafts(others.clone(), Some(nonce), self.now).marked(Some(keyed::mark(key, manner)));
+            judged.extend(others.drain(..).zip(stage.add(call)?.ids));
+            judged.sort_by_key(|(draft, _)| draft.line);
+        }
+        stage.keep_lost_photos(&mut others)?;
+        let (drafts, ids) = judged.into_iter().unzip();
+        let mut recorded = stage.answer_again(Call::of_drafts(drafts, None, self.now), ids)?;
+        recorded.warnings.extend(saved.values().any(|it| it.manner.is_in_vain).then(|| NOTHING_TO_REPLACE.to_owned()));
+        Ok(Loaded::of_repeat(recorded, count))
+    }
+
+    fn mark(&self, drafts: &mut [Draft], (nonce, is_shared): (Nonce, bool), manner: Manner, found: &Findings) {
+        mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
+        let marks = found.marks.iter().filter(|_| manner.has_row_marks);
+        marks.for_each(|(index, mark)| drafts[*index].set_row_mark(*mark));
     }
 
     fn nonces(&self, known: &Known) -> Nonces {
@@ -171,9 +264,19 @@ impl Transaction<'_> {
     }
 
     /// Loads with one nonce are copies, so rows that the user says are new must not get that of their earlier load.
-    fn choose_nonce(&self, found: &Findings, known: &Known, nonces: &Nonces) -> Result<(Nonce, bool)> {
+    fn choose_nonce(
+        &self,
+        drafts: &[Draft],
+        key: Option<Key>,
+        found: &Findings,
+        known: &Known,
+        nonces: &Nonces,
+    ) -> Result<(Nonce, bool)> {
+        // Another life of this tablet may hold other plans. They count only where nothing else could make two loads copies.
+        let is_named = nonces.written.is_some() || key.is_some();
+        let may_harm = found.has_untimed_harm || (is_named && self.needs_a_plan(drafts));
         let is_said_to_be_new = matches!(self.load.mode, Mode::Again | Mode::Replace);
-        match (found.has_untimed, found.has_untimed_harm, nonces.written) {
+        match (found.has_untimed, may_harm, nonces.written) {
             (false, ..) if !self.repeats_a_load_as_new(found, known) => {
                 return Ok((nonces.shared, true));
             }
@@ -182,12 +285,23 @@ impl Transaction<'_> {
             (_, true, Some(written)) => return Ok((written, false)),
             (_, true, None) => {}
         }
+        if let Some(key) = key {
+            return Ok((nonce_of(memory::name("keyed nonce", &[&key.id.0, &key.content.0])), false));
+        }
         let of_this_call = [self.replica.nonce, self.now.unix_ms().to_be_bytes()].concat();
         let mut nonce = nonce_of(known.print.name("new nonce", &of_this_call));
         while self.memory.load(&nonce)?.is_some() {
             nonce = nonce_of(known.print.name("new nonce", &nonce));
         }
         Ok((nonce, false))
+    }
+
+    /// Whether a plan could make a row with no time of day fail.
+    fn needs_a_plan(&self, drafts: &[Draft]) -> bool {
+        drafts.iter().zip(&self.outline.places).any(|(draft, place)| {
+            (draft.given_date().is_none() || place.clock == Clock::None)
+                && row::measure(&draft.given()).is_some_and(|it| it.value.is_some())
+        })
     }
 
     fn compare(&self, file: File<'_>, known: &Known, nonces: &Nonces) -> Result<Findings> {
@@ -222,9 +336,14 @@ impl Transaction<'_> {
     }
 
     /// An old file that is piped in looks like a script's events, so a value that its part has had answers no rework.
-    fn check_events(&self, file: &File<'_>) -> Result<()> {
+    fn check_events(&self, file: &File<'_>, key: Option<Key>) -> Result<()> {
         let mut doubts = refusal::Doubts::default();
         for (part, share) in file.shares().iter().filter(|_| self.load.mode != Mode::Again) {
+            if let Some(key) = key
+                && self.replica.with_brief(part, self.memory.snapshot, |brief| Ok(brief.has_own_run(&key.mark())))?
+            {
+                continue;
+            }
             self.with_part(part, Unmarked::All, |held, state| {
                 let contents = foldhash::HashSet::from_iter(held.iter().map(|it| &it.content));
                 for row in file.rows(share) {
@@ -297,6 +416,11 @@ fn continued_log(found: &Findings) -> Option<Log> {
 }
 
 impl Loaded {
+    /// It has the warnings and concerns of the first answer, and no ids.
+    fn of_repeat(recorded: Recorded, patches: usize) -> Loaded {
+        Loaded::of(Recorded { ids: Vec::new(), verdicts: Vec::new(), ..recorded }, patches, Vec::new())
+    }
+
     fn of(recorded: Recorded, left_out: usize, withdrawn: Vec<EntryId>) -> Loaded {
         let repeated = recorded.ids.is_empty() && withdrawn.is_empty();
         Loaded { recorded: Recorded { repeated, ..recorded }, left_out, withdrawn }

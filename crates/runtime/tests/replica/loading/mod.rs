@@ -2,6 +2,7 @@
 
 mod earlier;
 mod grown;
+mod keyed;
 mod options;
 mod other_files;
 mod other_tablets;
