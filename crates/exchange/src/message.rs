@@ -176,6 +176,8 @@ pub(crate) enum Message {
     AreAssured {
         number: u64,
         things: Vec<crate::Thing>,
+        /// Those that the tablet knows.
+        plants: Vec<WriterId>,
     },
     Assured {
         number: u64,
@@ -208,7 +210,7 @@ cbor_enum!(Message, "a kind of message" {
     51 => Response(response),
     54 => HowLong(runs),
     55 => Ages(ages),
-    90 => AreAssured { number, things },
+    90 => AreAssured { number, things, plants },
     91 => Assured { number, answers },
     52 => Referral { mate, address },
     53 => Load(load),

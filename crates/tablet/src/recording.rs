@@ -5,7 +5,7 @@ use crate::{Result, Tablet, TabletError};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde::{Serialize, Serializer};
 use std::collections::{BTreeMap, HashMap};
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 pub use twinlaw_runtime::{Concern, Verdict};
 
 /// Gives each kind its own fields, and then those that all have. A field that is absent is left out of the JSON, since a key
@@ -105,6 +105,12 @@ pub enum Taken {
 impl Serialize for Taken {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match *self {
+            // The bindings pass signed seconds and unsigned nanoseconds, so the second before 1970 arrives as the one after.
+            Taken::At { time }
+                if time.duration_since(UNIX_EPOCH).is_ok_and(|it| it.as_secs() == 0 && !it.is_zero()) =>
+            {
+                Err(serde::ser::Error::custom("a time within a second of the start of 1970 must be a whole second"))
+            }
             Taken::At { time } => to.collect_str(&jiff::Timestamp::try_from(time).map_err(serde::ser::Error::custom)?),
             Taken::Unknown => to.serialize_str("unknown"),
             Taken::AfterRework => to.serialize_str("after-rework"),

@@ -129,3 +129,15 @@ fn the_types_hold_every_field_of_each_reading_among_the_vectors() {
     }
     assert!(counts.0 > 10 && counts.1 > 100, "{counts:?}");
 }
+
+#[test]
+fn a_time_whose_sign_the_bindings_lose_is_refused() {
+    let (_site, [tablet, _]) = tablets();
+    let record_at = |ms| {
+        let taken = Some(Taken::At { time: std::time::UNIX_EPOCH + Duration::from_millis(ms) });
+        let (part, counter) = ("A".into(), "cycles".into());
+        tablet.record(vec![Patch::Count { part, counter, delta: 1, by: None, taken, source: None, fields: None }], None)
+    };
+    assert!(matches!(record_at(500), Err(TabletError::BadInput(_))));
+    assert!(record_at(0).is_ok() && record_at(1_000).is_ok());
+}

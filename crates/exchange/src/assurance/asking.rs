@@ -1,9 +1,11 @@
 //! A tablet's side. It asks on the links to plants that it has anyway, and opens none.
 
 use super::{QUESTION_THINGS_MAX, Thing};
-use crate::message::Message;
+use crate::message::{ChainTip, Message};
+use crate::tablet::Carrier;
 use crate::{LinkId, Node, Notice};
-use twinlaw_history::Role;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::{Role, WriterId};
 
 /// Until some are assured, a question has only so many. In a fleet of one plant none ever is.
 const TRIAL_THINGS: usize = 64;
@@ -12,9 +14,22 @@ const SYNC_QUESTIONS_MAX: u32 = 3;
 /// What was not assured is asked about again after this long, and after twice as long each time that nothing comes of it.
 const AGAIN_MS: u64 = 1_000;
 const DOUBLINGS_MAX: u32 = 6;
+const UNASKED: &str = "an assurance came unasked";
+/// The numbers of a question for the budget, and of one about carried shifts.
+const OF_BUDGET: u64 = 0;
+const OF_CARRIED: u64 = 1;
+
+/// The carried shifts that one link's plant has called safe. They are let go once it has assured the tablet of them too.
+#[derive(Default)]
+struct Carried {
+    due: BTreeSet<ChainTip>,
+    /// None for one that a photo has overtaken.
+    asked: Vec<Option<ChainTip>>,
+}
 
 #[derive(Default)]
 pub(crate) struct Asking {
+    carried: BTreeMap<LinkId, Carried>,
     due: Vec<Thing>,
     /// They are due again once no others are.
     denied: Vec<Thing>,
@@ -34,8 +49,34 @@ impl Asking {
         self.sweep(node);
     }
 
+    pub fn on_safe(&mut self, id: LinkId, carried: ChainTip) {
+        self.carried.entry(id).or_default().due.insert(carried);
+    }
+
+    /// What plants have called safe of this chain was without them.
+    pub fn on_photos_came(&mut self, writer: WriterId) {
+        for Carried { due, asked } in self.carried.values_mut() {
+            due.retain(|(of, _)| *of != writer);
+            asked.iter_mut().for_each(|asked| _ = asked.take_if(|(of, _)| *of == writer));
+        }
+    }
+
     /// Asks the peer, if that is a plant and a question is due. Returns whether the link has one open.
-    pub fn ask(&mut self, node: &mut Node, id: LinkId) -> bool {
+    pub fn ask(&mut self, node: &mut Node, carrier: &Carrier, id: LinkId) -> bool {
+        self.ask_about_carried(node, carrier, id) | self.ask_for_budget(node, carrier, id)
+    }
+
+    fn ask_about_carried(&mut self, node: &mut Node, carrier: &Carrier, id: LinkId) -> bool {
+        let Some(Carried { due, asked }) = self.carried.get_mut(&id) else { return false };
+        if asked.is_empty() && !due.is_empty() {
+            asked.extend(std::iter::from_fn(|| due.pop_first()).take(QUESTION_THINGS_MAX).map(Some));
+            let things = asked.iter().flatten().map(|&(writer, tip)| Thing::Seal { writer, tip }).collect();
+            node.send(id, &Message::AreAssured { number: OF_CARRIED, things, plants: carrier.known_plants(node) });
+        }
+        !asked.is_empty()
+    }
+
+    fn ask_for_budget(&mut self, node: &mut Node, carrier: &Carrier, id: LinkId) -> bool {
         let Some(link) = node.link(id).filter(|link| link.peer.role() == Role::Plant) else { return false };
         let count = self.asked_on.filter(|(asked, _)| *asked == id && link.once).map_or(0, |(_, count)| count);
         if self.is_due(node) && count < SYNC_QUESTIONS_MAX {
@@ -44,7 +85,10 @@ impl Asking {
             }
             let most = if self.was_assured { QUESTION_THINGS_MAX } else { TRIAL_THINGS };
             let things = self.due.split_off(self.due.len().saturating_sub(most));
-            node.send(id, &Message::AreAssured { number: 0, things: things.clone() });
+            node.send(
+                id,
+                &Message::AreAssured { number: OF_BUDGET, things: things.clone(), plants: carrier.known_plants(node) },
+            );
             (self.question, self.asked_on) = (Some((id, things)), Some((id, count + 1)));
         }
         self.question.as_ref().is_some_and(|(asked, _)| *asked == id)
@@ -54,10 +98,32 @@ impl Asking {
         self.question.is_none() && node.now_ms() >= self.rested_ms && self.due.len() + self.denied.len() > 0
     }
 
-    pub fn on_answer(&mut self, node: &mut Node, id: LinkId, answers: &[bool]) -> Result<(), &'static str> {
+    /// Returns the seals through which carried chains may be let go.
+    pub fn on_answer(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        number: u64,
+        answers: &[bool],
+    ) -> Result<Vec<ChainTip>, &'static str> {
+        if number == OF_BUDGET {
+            return self.on_answer_for_budget(node, id, answers).map(|()| Vec::new());
+        }
+        let carried = self.carried.get_mut(&id).filter(|it| it.asked.len() == answers.len()).ok_or(UNASKED)?;
+        node.stir(id);
+        Ok(carried
+            .asked
+            .drain(..)
+            .zip(answers)
+            .filter(|(_, is_assured)| **is_assured)
+            .filter_map(|(tip, _)| tip)
+            .collect())
+    }
+
+    fn on_answer_for_budget(&mut self, node: &mut Node, id: LinkId, answers: &[bool]) -> Result<(), &'static str> {
         let question = self.question.take_if(|(asked, things)| *asked == id && things.len() == answers.len());
         let mut assured = Vec::new();
-        for (thing, is_assured) in question.ok_or("an assurance came unasked")?.1.into_iter().zip(answers) {
+        for (thing, is_assured) in question.ok_or(UNASKED)?.1.into_iter().zip(answers) {
             if *is_assured { &mut assured } else { &mut self.denied }.push(thing);
         }
         self.was_assured = !assured.is_empty();
@@ -73,6 +139,7 @@ impl Asking {
     }
 
     pub fn sweep(&mut self, node: &mut Node) {
+        self.carried.retain(|id, _| node.link(*id).is_some());
         let unanswered = self.question.take_if(|(id, _)| node.link(*id).is_none());
         self.due.extend(unanswered.into_iter().flat_map(|(_, things)| things));
         if self.is_due(node) {

@@ -1,9 +1,12 @@
 //! A plant's side. To another plant it answers for its own log, and to a tablet for those of its *sureties* too.
 
-use super::{QUESTION_THINGS_MAX, Thing};
+use super::{QUESTION_PLANTS_MAX, QUESTION_THINGS_MAX, Thing};
+use crate::held::Held;
 use crate::message::Message;
+use crate::roster::Roster;
 use crate::{Class, Host, LinkId, Node, Notice, Patience};
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::WriterId;
 
 /// A tablet whose plant has not heard all sureties by then is assured of nothing.
 const WAIT_MS: u64 = 2_000;
@@ -27,7 +30,8 @@ pub(crate) struct Telling {
     open: BTreeMap<u64, Question>,
 }
 
-fn look_up(host: &dyn Host, things: &[Thing]) -> Vec<bool> {
+/// The log has all the runs of the `adopted` seals, though it may never have those.
+fn look_up(host: &dyn Host, things: &[Thing], adopted: &BTreeSet<Thing>) -> Vec<bool> {
     let log = host.store().snapshot();
     let holds = |thing: &Thing| match *thing {
         Thing::Seal { writer, tip } => log.holds_seal(writer, tip),
@@ -35,23 +39,32 @@ fn look_up(host: &dyn Host, things: &[Thing]) -> Vec<bool> {
     };
     // The index still lists what damage has taken.
     let is_sound = host.store().damage().is_empty();
-    things.iter().map(|thing| is_sound && holds(thing).is_yes()).collect()
+    things.iter().map(|thing| is_sound && (adopted.contains(thing) || holds(thing).is_yes())).collect()
 }
 
 impl Telling {
     pub fn on_question(
         &mut self,
         node: &mut Node,
+        (roster, held): (&Roster, &Held),
         link: LinkId,
         number: u64,
         things: Vec<Thing>,
+        plants: &[WriterId],
     ) -> Result<(), &'static str> {
         let is_tablets = node.tablet_at(link).is_some();
-        if things.len() > QUESTION_THINGS_MAX || (is_tablets && self.open.values().any(|it| it.link == link)) {
+        let is_open = || self.open.values().any(|it| it.link == link && (it.number == 0) == (number == 0));
+        if things.len() > QUESTION_THINGS_MAX || plants.len() > QUESTION_PLANTS_MAX || (is_tablets && is_open()) {
             return Err("too much was to be assured at once");
         }
+        // A plant at a site with no link is in no roster.
+        let is_known = |id: &WriterId| {
+            *id == node.me() || roster.name(*id).is_some() || node.is_plant(*id) || node.view().is_revoked(*id)
+        };
+        let is_adopted = |it: &Thing| matches!(*it, Thing::Seal { writer, tip } if held.is_adopted((writer, tip)));
+        let (knows_all, adopted) = (plants.iter().all(is_known), things.iter().copied().filter(is_adopted).collect());
         self.begun += 1;
-        let (own, unsent, held) = (self.begun, is_tablets.then(|| things.clone()), vec![true; things.len()]);
+        let (own, unsent, held) = (self.begun, is_tablets.then(|| things.clone()), vec![knows_all; things.len()]);
         let until_ms = node.now_ms() + WAIT_MS;
         self.open.insert(own, Question { link, number, unsent, held, awaited: [None].into(), until_ms });
         if is_tablets {
@@ -59,7 +72,7 @@ impl Telling {
         }
         node.read_within(
             (Class::Bulk, Patience::Short),
-            move |host| look_up(host, &things),
+            move |host| look_up(host, &things, &adopted),
             move |telling: &mut Self, node, held| telling.on_answer(node, None, own, &held),
         );
         Ok(())
@@ -71,7 +84,7 @@ impl Telling {
             let Some(things) = question.unsent.take() else { continue };
             question.held.iter_mut().for_each(|is_held| *is_held &= !sureties.is_empty());
             question.awaited.extend(sureties.iter().copied().map(Some));
-            let message = Message::AreAssured { number: *number, things };
+            let message = Message::AreAssured { number: *number, things, plants: Vec::new() };
             sureties.iter().for_each(|link| node.send(*link, &message));
         }
         self.sweep(node);

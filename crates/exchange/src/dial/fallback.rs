@@ -89,6 +89,10 @@ impl Fallback {
         Fallback { known: note::read(host, NOTE).unwrap_or_default(), served_ms: now_ms, ..Fallback::default() }
     }
 
+    pub fn plants(&self) -> impl Iterator<Item = WriterId> {
+        self.known.plants.iter().map(|it| it.plant)
+    }
+
     pub fn digest(&self) -> u32 {
         self.known.digest
     }

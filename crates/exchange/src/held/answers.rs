@@ -97,7 +97,9 @@ impl Held {
         };
         let is_unasked = |it: &Waiting| it.lacks_support() && it.is_unasked(link, 0);
         let has_lost_some = is_after_gap || line().any(Waiting::lacks_support);
-        let is_over = line().all(Waiting::is_given_up) || (has_lost_some && node.role() == Role::Tablet);
+        // Its gap is gone for good, so it will be adopted as those before it were.
+        let is_next = room.follows_adoption((writer, tip)) && line().all(|it| it.is_shelved() && !it.lacks_support());
+        let is_over = is_next || line().all(Waiting::is_given_up) || (has_lost_some && node.role() == Role::Tablet);
         Some(if line().any(is_unasked) {
             // This is put off until the tablet has been asked for the causes, and then worked out again.
             Outcome::Shelved(Some(problem))

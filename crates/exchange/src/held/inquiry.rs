@@ -72,6 +72,10 @@ impl Inquiry {
         matches!(self.doubts.get(lack), Some(Doubt::Gone(_)))
     }
 
+    pub fn is_denied_by_writer(&self, lack: &Lack) -> bool {
+        self.doubts.get(lack).is_some_and(|doubt| *doubt != Doubt::Writer)
+    }
+
     /// Another plant asks about these, so their writers have denied them.
     pub fn on_asked(&mut self, packs: &[(WriterId, Missing)]) {
         if self.heard.len() > HEARD_MAX {

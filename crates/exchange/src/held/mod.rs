@@ -142,6 +142,11 @@ impl Held {
         self.room.missing(writer, tip)
     }
 
+    /// Whether the log has all the runs of the suffix that ends with this seal, and of each that it waits behind.
+    pub fn is_adopted(&self, key: ChainTip) -> bool {
+        self.room.is_adopted(key.0, key.1) && self.room.follows_adoption(key)
+    }
+
     /// How many suffixes wait in memory only.
     pub fn in_memory(&self) -> usize {
         self.room.unshelved().len()

@@ -7,7 +7,7 @@
 use super::copies::Listed;
 use super::resting::resting_on;
 use super::room::{Stage, Waiting, key_of, name_of};
-use super::survey::{Finding, despite_rises, is_loose, survey};
+use super::survey::{Finding, Lack, despite_rises, is_loose, survey};
 use super::{Event, Held};
 use crate::fetch::Fetch;
 use crate::message::ChainTip;
@@ -15,7 +15,7 @@ use crate::roster::Roster;
 use crate::{Class, Host, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Position, Role, SealNumber, WriterId};
+use twinlaw_history::{Hash, Position, Role, WriterId};
 use twinlaw_store::{Error, LogPosition, Missing, Verified};
 
 #[derive(Default)]
@@ -92,21 +92,29 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> 
 /// The writers of some sealed suffixes, and the parts of the shelved ticks among them.
 #[derive(Default)]
 pub(super) struct Unlisted {
-    /// With the lowest number of a pack whose runs they may have.
-    writers: BTreeMap<WriterId, SealNumber>,
+    /// A tick may adopt the runs of any earlier one.
+    writers: BTreeSet<WriterId>,
     parts: BTreeSet<String>,
+    /// The suffixes of tablets, each with whether it only goes on from one that is listed. Their writers are not in `writers`.
+    shifts: Vec<(Arc<Verified>, bool)>,
 }
 
 impl Unlisted {
     /// A missing entry is put down to whoever built on it, and may be in any plant's tick.
     pub fn may_have(&self, writer: WriterId, what: &Missing) -> bool {
-        let lowest = self.writers.get(&writer);
-        match what {
-            // A tablet's later packs do not count, or one that goes on working would never be adopted.
-            Missing::Seal { tip, .. } => lowest.is_some_and(|lowest| *lowest <= tip.number),
-            Missing::Entry { part, .. } => lowest.is_some() || self.parts.contains(part),
-            _ => lowest.is_some(),
-        }
+        // A tablet's new work does not count, or one that goes on working would never be adopted.
+        let in_shift = |(shift, goes_on): &(Arc<Verified>, bool)| {
+            let mut numbers = shift.seals().iter().filter(|seal| seal.writer == writer).map(|seal| seal.tip.number);
+            match what {
+                // A restored tablet seals its journal first, so that pack may be a twin of the lost one.
+                Missing::Seal { tip, .. } => numbers.any(|it| it == tip.number || (it < tip.number && !goes_on)),
+                Missing::Entry { part, position } => shift.may_have(part, *position),
+                _ => numbers.next().is_some(),
+            }
+        };
+        self.writers.contains(&writer)
+            || matches!(what, Missing::Entry { part, .. } if self.parts.contains(part))
+            || self.shifts.iter().any(in_shift)
     }
 }
 
@@ -153,16 +161,13 @@ impl Held {
         // Any suffix may then be merely waiting for the archive, and have an entry that another lacks.
         let has_cold = self.room.heads().any(|(_, waiting)| waiting.is_cold());
         let is_listed = |it: &Verified| self.stuck.ids.contains(&it.id()) && listed.contains(&name_of(it));
-        for (_, waiting) in self.room.all().filter(|(_, it)| it.stage() != Stage::Adopted && !is_listed(it.suffix())) {
+        for (key, waiting) in self.room.all().filter(|(_, it)| it.stage() != Stage::Adopted && !is_listed(it.suffix()))
+        {
             let suffix = waiting.suffix();
-            for seal in suffix.seals() {
-                // A tick may adopt the runs of any earlier one.
-                let number = if seal.role == Role::Tablet { seal.tip.number } else { SealNumber(0) };
-                unlisted
-                    .writers
-                    .entry(seal.writer)
-                    .and_modify(|lowest| *lowest = number.min(*lowest))
-                    .or_insert(number);
+            if suffix.seals().iter().all(|seal| seal.role == Role::Tablet) {
+                unlisted.shifts.push((suffix.clone(), self.room.line(*key).any(|it| is_listed(it.suffix()))));
+            } else {
+                unlisted.writers.extend(suffix.seals().iter().map(|seal| seal.writer));
             }
             if has_cold || (waiting.is_shelved() && suffix.seals().iter().any(|seal| seal.role == Role::Plant)) {
                 unlisted.parts.extend(suffix.parts().map(str::to_owned));
@@ -236,7 +241,24 @@ impl Held {
         );
     }
 
-    fn on_survey(&mut self, node: &Node, suffixes: Vec<Arc<Verified>>, ids: BTreeSet<Hash>, findings: Vec<Finding>) {
+    fn on_survey(
+        &mut self,
+        node: &Node,
+        suffixes: Vec<Arc<Verified>>,
+        ids: BTreeSet<Hash>,
+        mut findings: Vec<Finding>,
+    ) {
+        // The survey has not seen the adopted suffixes. Their writer still has those, and could deny only the gap before them.
+        let past_adopted = |mut lack: Lack| {
+            if let Missing::Seal { writer, tip } = &mut lack.what {
+                *tip =
+                    self.room.gap_before((*writer, *tip)).filter(|(of, _)| of == writer).map_or(*tip, |(_, gap)| gap);
+            }
+            lack
+        };
+        for Finding { lacks, .. } in &mut findings {
+            *lacks = std::mem::take(lacks).into_iter().map(past_adopted).collect();
+        }
         let (now_ms, held) = (node.now_ms(), &mut *self);
         let is_bare = resting_on(&findings, |finding| !finding.bare_parts.is_empty());
         let is_known =
@@ -255,7 +277,11 @@ impl Held {
             held.stuck.is_stale = true;
             return held.stuck.look_at_once();
         }
-        held.inquiry.set_lacks(findings.iter().flat_map(|finding| &finding.lacks));
+        // A writer denies a gap once, or each of its later shifts would wait for another sync.
+        let gaps = held.room.heads().filter(|(_, it)| it.is_adopted());
+        let gaps = gaps.map(|((writer, _), it)| Lack { writer: *writer, is_plants: false, what: it.missing().clone() });
+        let gone = Vec::from_iter(gaps.filter(|gap| held.inquiry.is_denied_by_writer(gap)));
+        held.inquiry.set_lacks(findings.iter().flat_map(|finding| &finding.lacks).chain(&gone));
         held.copies.set_stuck(suffixes.iter().map(|suffix| Listed::of(suffix)));
         held.vigil.on_survey();
         let stuck = &mut held.stuck;

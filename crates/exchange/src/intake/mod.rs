@@ -149,6 +149,11 @@ impl Intake {
         gathered_ms.into_iter().chain(grouped_ms).chain(self.commits.wake_ms()).min()
     }
 
+    /// Whether some transfer, file or shelved suffix has yet to be dealt with.
+    pub fn is_busy(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
     /// None once everything from this source has been dealt with.
     pub fn backlog_bytes(&self, source: Source) -> Option<u64> {
         self.queues.get(&source).map(|queue| queue.bytes)

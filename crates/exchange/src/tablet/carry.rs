@@ -2,13 +2,14 @@
 
 use super::Enclosed;
 use super::marks::{Delivered, Marks, Reached, Stretch, is_tablet, lower, raise};
+use crate::assurance::QUESTION_PLANTS_MAX;
 use crate::held::Held;
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
 use crate::note::Hint;
 use crate::{Commit, Host, LinkId, Node, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Hash, Role, SealNumber, Tip, WriterId};
+use twinlaw_history::{Hash, PhotoId, Role, SealNumber, Tip, WriterId};
 use twinlaw_store::{SealFacts, Snapshot, Verified};
 
 const NOTE: &str = "marks";
@@ -19,12 +20,21 @@ fn is_passed_on(node: &Node, seal: &SealFacts) -> bool {
     node.role() == Role::Tablet && seal.role == Role::Tablet && seal.writer != node.me()
 }
 
+fn shelf_of(host: &dyn Host) -> BTreeSet<Hash> {
+    host.store().shelf().list().iter().map(|shelved| shelved.id).collect()
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Carrier {
     me: WriterId,
     marks: Marks,
     /// Where each commit of other tablets' packs starts, until it is known whether it came from a plant.
     unsorted: BTreeMap<Hash, u64>,
+    /// The photos that packs from other tablets came without, each with the seal that its shift ends with.
+    coming: BTreeMap<(WriterId, PhotoId), Tip>,
+    is_importing: bool,
+    /// The marks were last saved during an import, so a start would doubt more than it need.
+    was_importing: bool,
     /// The tip whose next outcome on each link says nothing of its photos.
     photos_awaited: BTreeMap<LinkId, ChainTip>,
     /// The tips whose photos a plant is asking for. True if one has come since, of which its answer says nothing.
@@ -53,7 +63,8 @@ impl Carrier {
             return Carrier::default();
         }
         let note = host.note(NOTE);
-        let mut carrier = Carrier { me, marks: Marks::load(note.as_deref(), me, &log), ..Carrier::default() };
+        let mut carrier =
+            Carrier { me, marks: Marks::load(note.as_deref(), me, &log, &shelf_of(host)), ..Carrier::default() };
         if host.store().shelf().list().is_empty() {
             carrier.marks.delivered.shelved.clear();
         }
@@ -62,6 +73,8 @@ impl Carrier {
         {
             carrier.note.on_changed();
         }
+        // The marks have just taken all of that into account.
+        (carrier.marks.sorted, carrier.marks.sorted_shelf) = (log.position().0, shelf_of(host));
         carrier
     }
 
@@ -109,18 +122,49 @@ impl Carrier {
     }
 
     /// A photo that this writer's packs cite has come from a tablet, by itself.
-    pub fn on_photo_fetched(&mut self, node: &Node, writer: WriterId) {
+    pub fn on_photo_fetched(&mut self, node: &Node, writer: WriterId, suffix: &Verified) {
         self.on_photos_came(writer, SealNumber(0));
-        let (tips, Marks { safe, delivered, .. }) = (node.snapshot().tips(writer), &mut self.marks);
-        // A plant that is offered any pack of the chain asks for all its photos.
-        let is_delivered =
-            delivered.logged.get(&writer).is_none_or(|it| tips.iter().all(|tip| it.photos.contains(tip)));
-        if node.role() == Role::Tablet && !tips.is_empty() && is_delivered {
-            delivered.logged.insert(writer, Reached { packs: tips, photos: Vec::new() });
-            safe.retain(|(of, _)| *of != writer || writer == self.me);
-            self.note.on_changed();
-            self.rested_ms = 0;
+        let (log, reached) = (node.snapshot(), self.marks.delivered.logged.get(&writer));
+        let is_unmarked =
+            |tip| reached.is_some_and(|it| it.photos.iter().all(|mark| log.descends(writer, *mark, tip).is_no()));
+        let mut photos = suffix.brought_photos().into_iter();
+        let is_counted = photos.all(|photo| self.coming.remove(&(writer, photo)).is_some_and(is_unmarked));
+        if node.role() == Role::Tablet && !is_counted {
+            self.marks.doubt_photos(writer, &log, self.me);
+            self.save_soon();
         }
+    }
+
+    /// A file has brought photos that none of its packs cite.
+    pub fn on_stray_photos(&mut self, node: &Node) {
+        if node.role() == Role::Tablet {
+            self.photos_asked.values_mut().for_each(|is_outdated| *is_outdated = true);
+            self.marks.doubt_all_photos(&node.snapshot(), self.me);
+            self.save_soon();
+        }
+    }
+
+    pub fn meet(&mut self, plants: impl IntoIterator<Item = WriterId>) {
+        for plant in plants {
+            if self.marks.plants.len() < QUESTION_PLANTS_MAX && self.marks.plants.insert(plant) {
+                self.note.on_changed();
+            }
+        }
+    }
+
+    /// Those that are not known to be revoked.
+    pub fn known_plants(&self, node: &Node) -> Vec<WriterId> {
+        self.marks.plants.iter().copied().filter(|plant| !node.view().is_revoked(*plant)).collect()
+    }
+
+    pub fn save_soon(&mut self) {
+        self.note.on_changed();
+        self.rested_ms = 0;
+    }
+
+    /// Says whether a suffix may be on the disk of which this part has yet to hear.
+    pub fn set_importing(&mut self, is_importing: bool) {
+        self.is_importing = is_importing;
     }
 
     pub fn problem(&self) -> Option<&Problem> {
@@ -152,6 +196,9 @@ impl Carrier {
         if commit.suffix.seals().iter().any(|seal| seal.role == Role::Root) && self.marks.forget_revoked(node.view()) {
             self.note.on_changed();
         }
+        if node.role() == Role::Tablet && commit.suffix.photo_indexes().next().is_some() {
+            self.note.on_changed();
+        }
         if commit.suffix.seals().iter().any(|seal| is_passed_on(node, seal)) {
             self.unsorted.insert(commit.suffix.id(), commit.range.start.0);
         }
@@ -161,11 +208,13 @@ impl Carrier {
     pub fn on_admitted(&mut self, node: &Node, suffix: &Verified, is_from_plant: bool, link: Option<LinkId>) {
         let (log, Delivered { logged, shelved }) = (node.snapshot(), &mut self.marks.delivered);
         for seal in suffix.seals().iter().filter(|seal| seal.role == Role::Tablet) {
-            let (tip, previous) = ((seal.writer, seal.tip), Vec::from_iter(seal.previous));
+            let tip = (seal.writer, seal.tip);
             if is_from_plant {
                 self.note.on_changed();
                 let Some(reached) = logged.get_mut(&seal.writer) else { continue };
                 raise(&mut reached.packs, tip, &log);
+                let plant = link.and_then(|link| node.link(link)).map_or(seal.writer, |link| link.peer.id());
+                self.marks.answered_by.insert((seal.writer, plant));
                 match seal.previous.zip(link) {
                     Some((previous, _)) if reached.photos.contains(&previous) => {
                         _ = raise(&mut reached.photos, tip, &log)
@@ -178,8 +227,9 @@ impl Carrier {
                     None => {}
                 }
             } else if is_passed_on(node, seal) {
-                let reached =
-                    logged.entry(seal.writer).or_insert(Reached { packs: previous.clone(), photos: previous });
+                // Plants have each other branch of a chain that has no marks.
+                let all = || Reached { packs: log.tips(seal.writer), photos: log.tips(seal.writer) };
+                let reached = logged.entry(seal.writer).or_insert_with(all);
                 // A later pack may have been heard of first.
                 lower(&mut reached.packs, tip, seal.previous, &log);
                 lower(&mut reached.photos, tip, seal.previous, &log);
@@ -195,6 +245,11 @@ impl Carrier {
                 }
             }
             self.note.on_changed();
+        }
+        if let Some(seal) = suffix.seals().last().filter(|_| !is_from_plant && link.is_some()) {
+            for photo in suffix.absent_photos() {
+                self.coming.entry((seal.writer, photo)).or_insert(seal.tip);
+            }
         }
         self.unsorted.remove(&suffix.id());
     }
@@ -269,10 +324,13 @@ impl Carrier {
                 _ => None,
             };
         }
+        let (plant, Delivered { logged, shelved }) = (node.links()[&link].peer.id(), &self.marks.delivered);
+        let is_marked =
+            logged.contains_key(&writer) || shelved.contains_key(&writer) || held.shelf().is_shelved(writer, tip);
+        let last = self.fetched.get(&(link, writer)).filter(|(first, _)| *first == tip).map_or(tip, |(_, last)| *last);
         if let Some(Reached { packs, photos }) = self.marks.delivered.logged.get_mut(&writer).filter(|_| is_logged) {
             is_changed |= is_saved && raise(packs, (writer, tip), &log);
-            let fetched = self.fetched.get(&(link, writer)).filter(|(first, _)| *first == tip);
-            is_changed |= has_photos && raise(photos, (writer, fetched.map_or(tip, |(_, last)| *last)), &log);
+            is_changed |= has_photos && raise(photos, (writer, last), &log);
         }
         if is_saved && held.shelf().is_shelved(writer, tip) {
             let floor = if matches!(outcome, Outcome::Held { .. }) { None } else { held.shelf().floor(writer, tip) };
@@ -284,9 +342,11 @@ impl Carrier {
             // The plants that had it may have lost it, so it is offered again until two have it once more.
             _ => self.marks.safe.extract_if(.., |safe| *safe == (writer, tip)).count() > 0,
         };
-        let (plant, Delivered { logged, shelved }) = (node.links()[&link].peer.id(), &self.marks.delivered);
-        if is_saved && (logged.contains_key(&writer) || shelved.contains_key(&writer)) {
-            is_changed |= self.marks.answered_by.insert(writer, plant) != Some(plant);
+        if is_saved && is_marked {
+            let tips = if has_photos { vec![tip, last] } else { Vec::new() };
+            is_changed |= self.marks.on_word(plant, writer, &tips, &log);
+        } else if is_marked {
+            is_changed |= self.marks.on_denied(plant, (writer, tip), &log);
         }
         if is_changed {
             self.note.on_changed();
@@ -326,13 +386,17 @@ impl Carrier {
     }
 
     fn marks_to_save(&mut self, node: &Node) -> impl Codec + use<> {
-        self.marks.sorted = self.unsorted.values().copied().fold(node.view().position().0, u64::min);
+        self.was_importing = self.is_importing;
+        if !self.is_importing {
+            self.marks.sorted = self.unsorted.values().copied().fold(node.view().position().0, u64::min);
+            self.marks.sorted_shelf = shelf_of(&**node.host());
+        }
         self.marks.to_save()
     }
 
     /// It blocks. No job may be running.
     pub fn save_now(&mut self, node: &Node) {
-        if !self.note.is_saved()
+        if (!self.note.is_saved() || self.was_importing)
             && let Err(error) = node.host().set_note(NOTE, &self.marks_to_save(node).to_cbor())
         {
             tracing::warn!(%error, "could not save what this tablet has delivered");
@@ -346,6 +410,12 @@ impl Carrier {
         self.offered_back.retain(|(link, _)| node.link(*link).is_some());
         self.fetched.retain(|(link, _), _| node.link(*link).is_some());
         self.photos_asked.retain(|(link, _), _| node.link(*link).is_some());
+        if node.links().is_empty() && !self.is_importing {
+            self.coming.clear();
+        }
+        if self.was_importing && !self.is_importing {
+            self.note.on_changed();
+        }
         if self.note.is_due() && (now_ms >= self.rested_ms || node.links().is_empty()) {
             self.rested_ms = now_ms + node.tuning().delivered_save_ms;
             let marks = self.marks_to_save(node);

@@ -91,14 +91,21 @@ pub(crate) fn chains(
     let is_past = move |pack: &LoggedPack| last.is_some_and(|it| pack.position > it);
     let shifts = shifts(snapshot.clone(), chains, move || host.store().snapshot());
     let shifts = shifts.take_while(move |pack| !pack.as_ref().is_ok_and(is_past));
-    chains_with(snapshot, shifts, extras, |_| true)
+    // A writer's enrolment is in its first pack, of which a tablet may have let go.
+    let has_stump =
+        |writer| snapshot.tips(writer).into_iter().any(|tip| snapshot.let_go_through(writer, tip).is_some());
+    let unknown =
+        chains.iter().filter(|(writer, locator)| locator.is_empty() && has_stump(*writer)).map(|it| it.0).collect();
+    chains_with(snapshot, shifts, extras, unknown, |_| true)
 }
 
 /// As [`chains`], with only those photos for which `is_due` says so, each time that a pack cites one.
+/// The shifts of `unknown` writers come with their enrolments.
 fn chains_with(
     snapshot: Snapshot,
     shifts: impl Iterator<Item = Result<LoggedPack, Error>> + Send + 'static,
     extras: Extras,
+    unknown: BTreeSet<WriterId>,
     mut is_due: impl FnMut(&PhotoId) -> bool + Send + 'static,
 ) -> Pieces {
     let (fleet, mut introduced) = (snapshot.fleet(), false);
@@ -116,12 +123,15 @@ fn chains_with(
         let own = framed(pack.bytes.clone(), !pack.more && end.is_none()).into_iter();
         let uncited = uncited.into_iter().filter(&mut is_due).collect();
         let own = own.chain(photos(snapshot.clone(), fleet, uncited, false)).chain(end);
-        if extras == Extras::UncitedPhotos {
+        if extras == Extras::UncitedPhotos && !unknown.contains(&pack.writer) {
             return Box::new(own);
         }
         let enrolment = snapshot.enrolment(pack.writer).filter(|_| !std::mem::replace(&mut introduced, pack.more));
         let enrolment =
             enrolment.map(|enrolment| fallible(unsealed(fleet, &Item::Enrolment((*enrolment).clone()), false)));
+        if extras == Extras::UncitedPhotos {
+            return Box::new(enrolment.into_iter().flatten().chain(own));
+        }
         let snapshot = snapshot.clone();
         let items = Pack::parse(pack.bytes, fleet).and_then(|pack| pack.items()).map_err(Error::from);
         let due = items.map(|items| cited_photos(&items).into_iter().filter(&mut is_due).collect());
@@ -353,7 +363,8 @@ pub fn write_suffix(
     // A later snapshot's packs could rest on chains that the file leaves out.
     let same = snapshot.clone();
     let shifts = shifts(snapshot.clone(), &wanted, move || same.clone());
-    let mut logged = chains_with(snapshot.clone(), shifts, Extras::All, move |photo| written.insert(*photo));
+    let mut logged =
+        chains_with(snapshot.clone(), shifts, Extras::All, BTreeSet::new(), move |photo| written.insert(*photo));
     let in_order: Pieces = if is_plant {
         let lacked = Vec::from_iter(&lacked - &shelved);
         // The shelf may have these too, and sorting leaves one copy.

@@ -18,7 +18,14 @@ impl Exchange {
         let plants = Vec::from_iter(links.iter().map(|id| self.node.links[id].peer.id()));
         let link_to = |surety: WriterId| Some(links[plants.iter().position(|plant| *plant == surety)?]);
         let sureties = Option::<Vec<_>>::from_iter(choose(&plants).into_iter().map(link_to));
-        self.assuring.ask(&mut self.node, &sureties.unwrap_or_default());
+        // The others may retire a plant that is cut off, and go on without what it holds.
+        let is_in_touch = self.touch_lease().is_some_and(|lease| lease.covers(self.node.now_ms()));
+        self.assuring.ask(&mut self.node, &sureties.filter(|_| is_in_touch).unwrap_or_default());
+    }
+
+    /// How many shifts the shelf has. None while some are leaving the disk.
+    pub fn shelved_shifts(&self) -> Option<usize> {
+        Some(self.held.shelf()).filter(|shelf| !shelf.is_letting_go()).map(|shelf| shelf.len())
     }
 
     /// Names the plants at other sites than this one's, and those of which that is not known.
@@ -42,6 +49,7 @@ impl Exchange {
         self.is_silent = false;
         self.take_commits();
         self.take_work_list();
+        self.carrier.save_soon();
         self.follower.reset();
         self.follower.load_tokens(&mut self.node);
         self.held.reload(&mut self.node);

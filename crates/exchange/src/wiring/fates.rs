@@ -60,7 +60,11 @@ impl Exchange {
                 if let Some(Source::Transfer(transfer)) = source
                     && let Some(writer) = self.photos.writer_of(transfer)
                 {
-                    self.carrier.on_photo_fetched(&self.node, writer);
+                    self.carrier.on_photo_fetched(&self.node, writer, &suffix);
+                    self.seeking.on_photos_came(writer);
+                }
+                if matches!(source, Some(Source::File(_))) && suffix.has_uncited_photos() {
+                    self.carrier.on_stray_photos(&self.node);
                 }
                 Ok(Imported { outcome: "admitted", entries })
             }
@@ -75,16 +79,13 @@ impl Exchange {
                     writers.into_iter().for_each(|writer| self.settle_owed(writer));
                     self.follower.follow_carried(&mut self.node, parcel, *is_read, origin.link);
                     self.carrier.on_carried(origin.link.is_some());
-                    if let Some(seal) = parcel.seals().first().filter(|_| source != Some(Source::Shelf))
-                        && parcel.photo_indexes().next().is_some()
-                    {
-                        self.carrier.on_photos_came(seal.writer, seal.tip.number);
-                    }
+                    self.on_shelved_photos(parcel, source);
                     self.witnesses.note(&mut self.node, parcel, origin);
                 }
                 Ok(Imported { outcome: "carried", entries: parcels.iter().map(|(parcel, _)| parcel.entries()).sum() })
             }
             Fate::Deferred { suffix, missing, shelved } => {
+                self.on_shelved_photos(&suffix, source);
                 let problem = Problem::missing(&missing);
                 let key = suffix.seals().last().map(|seal| (seal.writer, seal.tip)).filter(|_| shelved);
                 let has_room = self.held.defer(&self.node, suffix, missing, origin, shelved);
@@ -106,6 +107,16 @@ impl Exchange {
                 self.on_failed(&problem, origin, source);
                 Err(problem)
             }
+        }
+    }
+
+    /// A plant that has answered for these packs may lack the photos that have now come with them.
+    fn on_shelved_photos(&mut self, suffix: &Verified, source: Option<Source>) {
+        if let Some(seal) = suffix.seals().first().filter(|_| source.is_some_and(|it| it != Source::Shelf))
+            && suffix.photo_indexes().next().is_some()
+        {
+            self.carrier.on_photos_came(seal.writer, seal.tip.number);
+            self.seeking.on_photos_came(seal.writer);
         }
     }
 

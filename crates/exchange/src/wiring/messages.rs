@@ -107,6 +107,7 @@ impl Exchange {
             }
             Message::Plants(addresses) => self.dialler.on_plants(&self.node, id, addresses),
             Message::Neighbours(told) if (self.node.role, link.peer.role()) == (Role::Tablet, Role::Plant) => {
+                self.carrier.meet(self.fallback.plants().chain(told.plants.iter().map(|it| it.plant)));
                 self.fallback.on_neighbours(&mut self.node, id, told)
             }
             Message::Neighbours(_) => return Err("only a plant tells a tablet of its neighbours"),
@@ -193,11 +194,16 @@ impl Exchange {
             Message::HowLong(runs) => self.telling.on_question(&mut self.node, id, runs)?,
             Message::Ages(ages) => self.asking.on_answer(&mut self.node, id, ages)?,
             Message::AreAssured { .. } if self.node.role != Role::Plant => return Err("only a plant gives assurance"),
-            Message::AreAssured { number, things } => self.assuring.on_question(&mut self.node, id, number, things)?,
+            Message::AreAssured { number, things, plants } => {
+                self.assuring.on_question(&mut self.node, (&self.roster, &self.held), id, number, things, &plants)?
+            }
             Message::Assured { number, answers } if link.mesh => {
                 self.assuring.on_answer(&mut self.node, Some(id), number, &answers)
             }
-            Message::Assured { answers, .. } => self.seeking.on_answer(&mut self.node, id, &answers)?,
+            Message::Assured { number, answers } => {
+                let carried = self.seeking.on_answer(&mut self.node, id, number, &answers)?;
+                carried.into_iter().for_each(|(writer, safe)| self.held.release(writer, safe));
+            }
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,
             Message::Credit { transfer, bytes } => self.uploads.on_credit(id, transfer, bytes),

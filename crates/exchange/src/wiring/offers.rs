@@ -158,11 +158,12 @@ impl Exchange {
         if !durable {
             self.carrier.on_news();
         }
-        if self.node.role == Role::Tablet
-            && from_plant
-            && let Some(safe) = self.carrier.on_plant_outcome(&self.node, &self.held, id, (writer, tip), &outcome)
-        {
-            self.held.release(writer, safe);
+        if self.node.role == Role::Tablet && from_plant {
+            self.carrier.meet([peer]);
+            let safe = self.carrier.on_plant_outcome(&self.node, &self.held, id, (writer, tip), &outcome);
+            if let Some(safe) = safe.filter(|safe| self.held.shelf().is_shelved(writer, *safe)) {
+                self.seeking.on_safe(id, (writer, safe));
+            }
         }
     }
 }

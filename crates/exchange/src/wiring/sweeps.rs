@@ -89,6 +89,7 @@ impl Exchange {
         self.sweep_gates();
         self.sweep_referrals();
         self.sweep_downloads();
+        self.carrier.set_importing(self.intake.is_busy());
         self.carrier.sweep(&mut self.node, || self.held.shelf().offers());
         self.sweep_photos();
         self.seeking.sweep(&mut self.node);

@@ -22,6 +22,7 @@ impl Exchange {
 
     /// Saves what would otherwise wait for a job. It blocks, and is for a node that has stopped all its jobs.
     pub fn stop(&mut self) {
+        self.carrier.set_importing(self.intake.is_busy());
         self.carrier.save_now(&self.node);
         self.node.host.save_list_fetched();
     }

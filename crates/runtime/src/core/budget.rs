@@ -28,6 +28,8 @@ pub(super) struct Budget {
     pub assured: Vec<Thing>,
     /// The log's end and the work list at that time. None if a look is due whatever they are.
     looked: Option<(u64, Arc<WorkList>)>,
+    /// The most suffixes that the shelf has had since then. Each keeps its lanes from going.
+    most_shelved: usize,
     has_asked: bool,
     is_in_job: bool,
     /// It waits for the syncs that are under way.
@@ -62,9 +64,12 @@ impl Core {
         let (budget, end, list) =
             (&mut self.budget, self.replica.store().snapshot().position().0, self.replica.work_list());
         let is_same = |(at, of): &(u64, _)| end < at + budget_bytes / LOOKS_IN_A_BUDGET && Arc::ptr_eq(of, &list);
-        let has_news = !budget.looked.as_ref().is_some_and(is_same) || !budget.assured.is_empty();
+        let shelved = self.exchange.shelved_shifts().unwrap_or(budget.most_shelved);
+        budget.most_shelved = shelved.max(budget.most_shelved);
+        let has_news =
+            !budget.looked.as_ref().is_some_and(is_same) || !budget.assured.is_empty() || shelved < budget.most_shelved;
         if has_news && budget.draft.is_none() && began_ms >= budget.rested_ms {
-            (budget.looked, budget.is_in_job) = (Some((end, list)), true);
+            (budget.looked, budget.most_shelved, budget.is_in_job) = (Some((end, list)), shelved, true);
             let (assured, is_first) = (std::mem::take(&mut budget.assured), !budget.has_asked);
             let look = move |replica: &crate::Replica| replica.look_at_budget(budget_bytes, &assured, is_first);
             self.job(Class::Upkeep, look, move |core, look| core.on_looked(look, began_ms));

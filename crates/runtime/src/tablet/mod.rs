@@ -44,6 +44,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_history::Identity;
 use twinlaw_store::{Disk, Loss, Store};
 
+/// Other programs free less than this all the time.
+const GAINED_BYTES_MIN: u64 = 1 << 20;
+
 /// What a tablet has and a plant does not.
 pub(crate) struct Tablet {
     pub journal: Mutex<Journal>,
@@ -51,6 +54,8 @@ pub(crate) struct Tablet {
     changes: Vec<String>,
     /// Whether the journal's file may have a batch that was refused. It is read without the journal's lock.
     has_refused_batch: Arc<AtomicBool>,
+    /// The disk's free bytes just after the latest write, if that found no room.
+    full_at_bytes: Mutex<Option<u64>>,
     calls: group::Group<record::Call, Result<Recorded>>,
     /// Its lock is taken before the journal's.
     backlog: Mutex<unsent::Backlog>,
@@ -103,6 +108,7 @@ impl Tablet {
             has_refused_batch: journal.file.has_refused_batch(),
             journal: Mutex::new(journal),
             changes,
+            full_at_bytes: Mutex::default(),
             calls: group::Group::new(),
             backlog: Mutex::default(),
             ages: Mutex::default(),
@@ -154,6 +160,13 @@ impl Replica {
         let lost = self.losses()?.into_iter().filter(|loss| loss.place() == "journal");
         let changes = self.tablet.iter().flat_map(|tablet| tablet.changes.clone());
         Ok(lost.map(|loss| crate::replica::describe_loss(&loss)).chain(changes).collect())
+    }
+
+    /// From a write that found no room, until another finds some or the disk has gained some.
+    pub(crate) fn tablets_want_of_room(&self) -> Option<String> {
+        let full_at_bytes = (*self.tablet.as_ref()?.full_at_bytes.lock())?;
+        let has_gained = self.disk.free_bytes().is_some_and(|free| free > full_at_bytes + GAINED_BYTES_MIN);
+        (!has_gained).then(|| "the disk is full, so the latest patches were refused".to_owned())
     }
 
     pub fn unsealed_entries(&self) -> u64 {

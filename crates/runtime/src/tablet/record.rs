@@ -137,6 +137,10 @@ impl Replica {
             .has_only_passes
             .store(!was_pressing && !change.is_pressing && change.photos.is_empty(), Ordering::Release);
         let saved = journal.append(change, &records);
+        if !records.is_empty() {
+            let is_full = saved.as_ref().is_err_and(|error| error.kind() == Code::DiskFull);
+            *tablet.full_at_bytes.lock() = is_full.then(|| self.disk.free_bytes().unwrap_or(0));
+        }
         tablet.needs_seal.fetch_or(!journal.unsealed.is_empty(), Ordering::Release);
         tablet.is_unrested.store(journal.is_worth_sealing_early(self.options.journal_bytes), Ordering::Release);
         self.seal_at_limit(tablet, &mut journal);

@@ -4,7 +4,7 @@ use crate::{Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{Delivered, Reached, uncited_photos};
 use twinlaw_history::{Domain, Hash, Item, Pack, PhotoId, Role, Run, Tip, WriterId};
-use twinlaw_store::{Snapshot, Spool, Store};
+use twinlaw_store::{LogPosition, Snapshot, Spool, Store};
 
 /// The sealed entries and photos that no plant is known to have saved. It is kept, so that a status reads only the packs
 /// that are new since the last.
@@ -12,6 +12,32 @@ use twinlaw_store::{Snapshot, Spool, Store};
 pub(super) struct Backlog {
     chains: BTreeMap<WriterId, Chain>,
     shelf: BTreeMap<Hash, Suffix>,
+    citations: Citations,
+}
+
+/// What the log's runs cite. It is kept only while a repeated call's photo is unsent, since no pack of this life cites that.
+#[derive(Default)]
+struct Citations {
+    through: LogPosition,
+    cited: BTreeSet<Cited>,
+}
+
+impl Citations {
+    /// Adds the parts of those photos that have none.
+    fn complete(&mut self, photos: &mut BTreeSet<Cited>, log: &Snapshot) -> Result<()> {
+        let placed = BTreeSet::from_iter(photos.iter().filter(|(_, part)| part.is_some()).map(|(id, _)| *id));
+        let sought = BTreeSet::from_iter(photos.iter().map(|(id, _)| *id).filter(|id| !placed.contains(id)));
+        if sought.is_empty() {
+            *self = Citations::default();
+            return Ok(());
+        }
+        for pack in log.packs_between(self.through.max(log.floor_position())..log.position()) {
+            self.cited.extend(cited_in(&Pack::parse(pack?.1, log.fleet())?.items()?));
+        }
+        self.through = log.position();
+        photos.extend(self.cited.iter().filter(|(id, _)| sought.contains(id)).cloned());
+        Ok(())
+    }
 }
 
 type ByPart = BTreeMap<String, u64>;
@@ -115,6 +141,7 @@ impl Suffix {
 impl Backlog {
     fn follow(&mut self, delivered: &Delivered, store: &Store, shelved: &[Hash], snapshot: &Snapshot) -> Result<()> {
         let mut earlier = std::mem::take(self);
+        self.citations = earlier.citations;
         for (writer, reached) in &delivered.logged {
             let known = earlier.chains.remove(writer).filter(|known| known.reached == *reached);
             let known = known.unwrap_or_else(|| Chain { reached: reached.clone(), ..Chain::default() });
@@ -140,14 +167,16 @@ impl Backlog {
         }
         let mut entries = Vec::from_iter(self.chains.values().map(|chain| &chain.entries));
         let mut cited = BTreeSet::from_iter(self.chains.values().flat_map(|chain| &chain.photos));
+        let brought = BTreeSet::from_iter(self.shelf.values().flat_map(|it| &it.photos));
         for (name @ (writer, tip), pack) in packs {
-            if !snapshot.holds_seal(*writer, *tip).known()? && saved.get(name) != Some(&true) {
-                entries.extend((!saved.contains_key(name)).then_some(&pack.entries));
-                cited.extend(&pack.photos);
+            if saved.get(name) != Some(&true) {
+                // A pack in the log is counted there, but without the photos that only the shelf has.
+                let is_logged = snapshot.holds_seal(*writer, *tip).known()?;
+                entries.extend((!is_logged && !saved.contains_key(name)).then_some(&pack.entries));
+                cited.extend(pack.photos.iter().filter(|(id, _)| !is_logged || brought.contains(id)));
             }
         }
-        let (brought, mut photos) =
-            (BTreeSet::from_iter(self.shelf.values().flat_map(|it| &it.photos)), BTreeSet::new());
+        let mut photos = BTreeSet::new();
         for (id, part) in cited {
             // A pack may cite a photo whose bytes were never here.
             photos.extend((brought.contains(id) || snapshot.holds_photo(*id).known()?).then(|| (*id, part.clone())));
@@ -165,11 +194,15 @@ impl Replica {
     /// How many of the entries and photos that a tablet has recorded or carries no plant is known to have saved. A
     /// suffix that cannot be read just now counts as one.
     pub(crate) fn unsent(&self, delivered: &Delivered) -> Result<u64> {
-        self.unsent_by_part(delivered, |_, _| {})
+        self.count_unsent(delivered, false, |_, _| {})
     }
 
     /// The same, which also tells `add` of each part's share, in pieces. A photo counts for each part that cites it.
-    pub(super) fn unsent_by_part(&self, delivered: &Delivered, mut add: impl FnMut(&str, u64)) -> Result<u64> {
+    pub fn unsent_by_part(&self, delivered: &Delivered, add: impl FnMut(&str, u64)) -> Result<u64> {
+        self.count_unsent(delivered, true, add)
+    }
+
+    fn count_unsent(&self, delivered: &Delivered, is_by_part: bool, mut add: impl FnMut(&str, u64)) -> Result<u64> {
         let Some(tablet) = &self.tablet else { return Ok(0) };
         // Taken first, so that each caller has a later snapshot than the last.
         let mut backlog = tablet.backlog.lock();
@@ -189,8 +222,12 @@ impl Replica {
         let entries = entries.into_iter().flatten().inspect(|(part, count)| add(part, **count));
         let entries: u64 = entries.map(|(_, count)| count).sum();
         photos.append(&mut cited);
+        photos.extend(unsealed_photos.into_iter().map(|id| (id, None)));
+        if is_by_part {
+            backlog.citations.complete(&mut photos, &snapshot.for_one_pass())?;
+        }
         photos.iter().filter_map(|(_, part)| part.as_deref()).for_each(|part| add(part, 1));
-        let photos = BTreeSet::from_iter(photos.into_iter().map(|(id, _)| id).chain(unsealed_photos));
+        let photos = BTreeSet::from_iter(photos.into_iter().map(|(id, _)| id));
         let unread =
             shelved.iter().filter(|id| !backlog.shelf.contains_key(*id) && self.store().shelf().contains(**id));
         Ok(unsealed + entries + (photos.len() + unread.count()) as u64)

@@ -1,5 +1,8 @@
 //! A tablet stays within its disk budget, and loses, repeats and hides nothing for it.
 
+mod gaps;
+mod trust;
+
 use crate::split_fleet::hold;
 use serde_json::json;
 use twinlaw_runtime::{Archiving, At, Code, Mode, WorkList};

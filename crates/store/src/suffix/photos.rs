@@ -17,6 +17,10 @@ impl Verified {
         !brought.is_subset(&cited)
     }
 
+    pub fn brought_photos(&self) -> BTreeSet<PhotoId> {
+        self.photos().1
+    }
+
     fn photos(&self) -> (BTreeSet<PhotoId>, BTreeSet<PhotoId>) {
         let (mut cited, mut brought) = (BTreeSet::new(), BTreeSet::new());
         for (_, mention) in self.facts().packs.iter().flat_map(|pack| &pack.mentions) {

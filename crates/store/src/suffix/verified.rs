@@ -182,6 +182,15 @@ impl Verified {
         self.facts().lane(part).iter().any(|run| self.facts().part(run) == part)
     }
 
+    /// False if it surely lacks this entry.
+    pub fn may_have(&self, part: &str, entry: twinlaw_history::Position) -> bool {
+        let (height, print) = (entry.height.0, self.facts().keys.print(&entry.id.0));
+        self.facts().lane(part).iter().map(|run| run.row).any(|row| {
+            (row.first_height()..row.number()).contains(&height)
+                || (row.number() == height && crate::index::Keys::same_id(row.print(), print))
+        })
+    }
+
     /// False if no entry or plan of `earlier` can be a direct cause of this suffix.
     pub fn may_build_on(&self, earlier: &Verified) -> bool {
         let brings = |plan| earlier.mentions().any(|mention| matches!(mention, Mention::Plan(it) if it == plan));

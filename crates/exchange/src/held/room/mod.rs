@@ -51,7 +51,12 @@ pub(crate) struct Room {
 
 impl Room {
     pub fn can_shelve_for(&self, tablet: WriterId) -> bool {
-        self.bytes < ALL_BYTES_MAX && self.tablets_bytes.get(&tablet).is_none_or(|bytes| *bytes < TABLET_BYTES_MAX)
+        // After a gap that nobody can fill, each of a tablet's shifts is adopted, and stays here.
+        let adopted =
+            self.of(tablet).map(|(_, it)| it).filter(|it| it.is_adopted() && it.origin.tablet == Some(tablet));
+        let bytes = self.tablets_bytes.get(&tablet).copied().unwrap_or(0);
+        self.bytes < ALL_BYTES_MAX
+            && (bytes < TABLET_BYTES_MAX || bytes < TABLET_BYTES_MAX + adopted.map(Waiting::size_bytes).sum::<u64>())
     }
 
     /// The memory and disk that all of them take.
@@ -109,6 +114,16 @@ impl Room {
     /// Whether the suffix that ends with `tip` has been adopted, and so has each that it waits behind.
     pub fn is_adopted(&self, writer: WriterId, tip: Tip) -> bool {
         self.get(&(writer, tip)).is_some() && self.line((writer, tip)).all(Waiting::is_adopted)
+    }
+
+    /// Whether a suffix, or one that it waits behind, has runs that were adopted.
+    pub fn follows_adoption(&self, key: ChainTip) -> bool {
+        self.line(key).any(|it| it.is_adopted() && it.suffix.entries() > 0)
+    }
+
+    /// The seal that is really missing, if this one is of an adopted suffix after a gap.
+    pub fn gap_before(&self, key: ChainTip) -> Option<ChainTip> {
+        self.line(key).last().filter(|_| self.is_adopted(key.0, key.1))?.awaited()
     }
 
     /// Moves a suffix on between the stages after [`Stage::InMemory`]. One in memory is only dropped once it is adopted.

@@ -55,10 +55,17 @@ impl Doubts {
     }
 }
 
+/// An assurance does not say which plants gave it, so none outlasts a revocation.
+pub(super) fn revocations(log: &Snapshot) -> u64 {
+    log.revoked().count() as u64
+}
+
 impl Claims {
     pub fn load(disk: &dyn Disk, log: &Snapshot) -> Claims {
         let saved = || {
-            let (cursor, open) = <(String, Vec<(Thing, Span)>)>::from_cbor(&read_file(disk, FILE).ok()??).ok()?;
+            let ((cursor, revoked), open) =
+                <((String, u64), Vec<(Thing, Span)>)>::from_cbor(&read_file(disk, FILE).ok()??).ok()?;
+            (revoked == revocations(log)).then_some(())?;
             let cursor = cursor.parse::<Cursor>().ok().filter(|it| log.continues(it).unwrap_or(false))?;
             Some(Claims { read: cursor.position(), open: BTreeMap::from_iter(open) })
         };
@@ -66,7 +73,7 @@ impl Claims {
     }
 
     pub fn save(&self, disk: &dyn Disk, log: &Snapshot) -> Result<()> {
-        let saved = (log.cursor_at(self.read).to_string(), Vec::from_iter(self.open.clone()));
+        let saved = ((log.cursor_at(self.read).to_string(), revocations(log)), Vec::from_iter(self.open.clone()));
         Ok(replace_file(disk, FILE, &saved.to_cbor())?)
     }
 

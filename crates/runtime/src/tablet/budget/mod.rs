@@ -51,7 +51,7 @@ pub(crate) enum Obstacle {
     FollowsAll,
     #[error(
         "no plant has told it that plants at two sites, or two plants in a fleet of one site, have its older history. Sync with \
-         a plant that can reach such another"
+         a plant that can reach such another, is in touch with a majority, and knows each plant that this tablet has met"
     )]
     Unassured,
     #[error(
@@ -73,6 +73,7 @@ pub(crate) struct Draft {
     successor: Successor,
     carried: Carried,
     end: LogPosition,
+    revocations: u64,
 }
 
 /// What one look at the budget has come to.
@@ -174,11 +175,11 @@ impl Replica {
         while successor.store().needs_maintenance() {
             successor.store().maintain()?;
         }
-        Ok(Ok(Box::new(Draft { successor, carried, end })))
+        Ok(Ok(Box::new(Draft { successor, carried, end, revocations: claims::revocations(log) })))
     }
 
     /// Adds to a draft all that has come or is needed since, and makes it the log. Calls wait meanwhile.
-    pub(crate) fn go_on_in(&self, Draft { successor, mut carried, end }: Draft) -> Result<()> {
+    pub(crate) fn go_on_in(&self, Draft { successor, mut carried, end, revocations }: Draft) -> Result<()> {
         let tablet = self.tablet("only a tablet lets go of lanes")?;
         let put_off = |why| Error::new(Code::Deferred, why);
         let _no_backup = self.floor_lock.try_write().ok_or_else(|| put_off("a backup is being made"))?;
@@ -187,6 +188,9 @@ impl Replica {
         // A start tells the journal's sealed records from the others by finding them in the log.
         if self.store().has_unsaved() || !journal.has_only_unsealed() {
             return Err(put_off("the journal has records that are sealed already"));
+        }
+        if revocations != claims::revocations(&self.store().snapshot()) {
+            return Err(put_off("a plant that assured it may have been revoked"));
         }
         let mut needed = self.parts_in_use(&journal).ok_or_else(|| put_off("it now follows the whole history"))?;
         let (list, gone, timeline) = (self.followed(), self.gone(&self.store().snapshot()), self.timeline_so_far());

@@ -381,3 +381,17 @@ fn a_branch_that_a_carrier_is_letting_go_is_not_unsent_again() {
     _ = world.sync(carrier, plant);
     assert_eq!((carried(&world, carrier), unsent(&mut world, carrier)), (2, 0));
 }
+
+#[test]
+fn a_new_branch_from_a_tablet_does_not_make_the_branch_from_a_plant_unsent() {
+    let (mut world, [plant]) = fleet();
+    let [writer, whole] = tablets(&mut world);
+    world.set_work_list(whole, WorkList::All).unwrap();
+    world.record(writer, COUNT).unwrap();
+    world.sync(writer, plant).and_then(|_| world.sync(whole, plant)).unwrap();
+    world.wipe(writer);
+    world.start(writer).unwrap();
+    world.record(writer, COUNT).unwrap();
+    world.sync(writer, whole).unwrap();
+    assert_eq!(unsent(&mut world, whole), 1);
+}

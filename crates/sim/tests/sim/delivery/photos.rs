@@ -280,3 +280,47 @@ fn a_lost_photo_of_a_deferred_shift_costs_each_sync_one_short_question_until_it_
     world.sync(writer, plant).unwrap();
     assert!(has_photo(&world, plant, photo));
 }
+
+#[test]
+fn a_photo_that_came_after_its_pack_is_unsent_though_the_tablet_is_killed_at_once() {
+    for (follows_all, was_whole, is_by_file) in
+        [(true, true, false), (true, true, true), (false, true, true), (false, false, false), (false, false, true)]
+    {
+        let (mut world, [plant]) = fleet();
+        let [writer, carrier] = tablets(&mut world);
+        let photo = photograph(&mut world, writer, 1);
+        let file = everything(&world, writer);
+        was_whole.then(|| world.set_work_list(carrier, WorkList::All).unwrap());
+        world.import(carrier, &without_photos(&file)).unwrap();
+        world.sync(carrier, plant).unwrap();
+        (!follows_all).then(|| world.follow(carrier, &["B"]).unwrap());
+        world.run_until_quiet();
+        let marks = world.replica(carrier).note("marks").unwrap();
+        if is_by_file {
+            world.import(carrier, &file).unwrap();
+        } else {
+            world.sync(writer, carrier).unwrap();
+        }
+        world.run_until_quiet();
+        world.replica(carrier).set_note("marks", Some(&marks)).unwrap();
+        world.crash(carrier);
+        world.start(carrier).unwrap();
+        assert_eq!(unsent(&mut world, carrier), 1, "{follows_all} {was_whole} {is_by_file}");
+        world.sync(carrier, plant).unwrap();
+        assert!(has_photo(&world, plant, photo) && unsent(&mut world, carrier) == 0);
+    }
+}
+
+#[test]
+fn a_repeated_calls_photo_is_unsent_for_its_part() {
+    let (mut world, [plant]) = fleet();
+    let [writer] = tablets(&mut world);
+    lose_a_photo(&mut world, writer, plant);
+    repeat(&mut world, writer);
+    for _ in 0..2 {
+        let (delivered, mut parts) = (world.status(writer).unwrap().exchange.delivered, Vec::new());
+        world.replica(writer).unsent_by_part(&delivered, |part, count| parts.push((part.to_owned(), count))).unwrap();
+        assert_eq!(parts, [("A".to_owned(), 1)]);
+        world.replica(writer).seal(Vec::new()).unwrap();
+    }
+}

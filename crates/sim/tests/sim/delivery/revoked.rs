@@ -102,3 +102,21 @@ fn a_tablet_fetches_a_revocation_that_it_could_only_carry() {
     assert_eq!(decrees(&world), 1);
     assert!(!was_fooled, "it syncs with a revoked plant");
 }
+
+#[test]
+fn a_photo_at_a_revoked_plant_is_unsent_wherever_a_sync_with_another_broke() {
+    for after_ms in (0..1_500).step_by(100) {
+        let (mut world, [good, revoked]) = fleet();
+        world.cut(good, revoked);
+        let [writer] = tablets(&mut world);
+        let photo = photograph(&mut world, writer, 1);
+        world.sync(writer, revoked).unwrap();
+        world.set_distance(writer, good, 100);
+        let sync = world.begin_sync(writer, good);
+        world.run_for(after_ms);
+        world.cut(writer, good);
+        let _ = world.wait(sync);
+        revoke(&mut world, writer, revoked);
+        assert!(has_photo(&world, good, photo) || unsent(&mut world, writer) > 0, "it broke after {after_ms} ms");
+    }
+}
