@@ -256,8 +256,16 @@ class State:
             revisions[copy["id"]].update(copy["out"]["revisions"])
         self.shipped = {release["id"]: self.named(revisions[release["id"]]) for release in self.releases}
 
-    def generation(self, line: Json) -> int:
-        return min((int(id_[32:36], 16) for id_ in self.lane.seen[line["id"]] if id_[48:56] == "0" * 8), default=0)
+    def stated(self, line: Json, byte: str) -> int:
+        return max((int(id_[50:], 16) for id_ in self.lane.seen[line["id"]] if id_.startswith(byte * 25)), default=0)
+
+    def round(self, line: Json) -> int:
+        return self.stated(line, "f9")
+
+    def generation(self, line: Json) -> tuple[int, int]:
+        """With its birth first."""
+        marks = [id_ for id_ in self.lane.seen[line["id"]] if id_[48:56] == "0" * 8]
+        return self.stated(line, "f8") if marks else 0, min((int(id_[32:36], 16) for id_ in marks), default=0)
 
     def timely(self, line: Json) -> list[Json]:
         """Those of its copies that are not late."""
@@ -292,7 +300,7 @@ class State:
                 withdrawn.add(fix["target"])
             else:
                 fixes[self.own[fix["target"]]["source"]].append(fix)
-        fixed = {id_: m for id_, m in self.own.items() if m is self.timely(m)[0]}
+        fixed = {id_: m for id_, m in self.own.items() if m is min(self.timely(m), key=self.round)}
         for id_, m in fixed.items():
             for fix in self.in_turn(fixes[m["source"]]) if m["source"] in fixes else []:
                 fixed[id_] = m = m | {"value": fix.get("value", m.get("value")), "verdict": fix.get("verdict")}
@@ -537,7 +545,7 @@ class State:
         counters, measured = Counter[str](), Json()
         for line in {line["source"]: line for line in self.patches["count"]}.values():
             counters[line["counter"]] += line["delta"]
-        for m in self.counting:
+        for m in sorted(self.counting, key=self.round):
             count, _, _, failing = measured.get(m["characteristic"], [0, 0, 0, 0])
             measured[m["characteristic"]] = [count + 1, m["id"][:12], m.get("value"), failing + self.fails(m, m)]
         return {

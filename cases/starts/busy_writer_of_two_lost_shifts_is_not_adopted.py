@@ -6,8 +6,6 @@ restored. It gets its values back from the second, starts with `--peer`, and rec
 Right: within 25 s a plant shows them. With CONTROL=1 only one shift is lost.
 """
 
-# expect: fail at times
-
 import shutil
 import time
 

@@ -1,13 +1,15 @@
 """Patches that were saved more than once: laws.md, "Repeated calls"."""
 
 from collections.abc import Hashable, Iterable
+from functools import lru_cache
 
-from ..format.fields import Id
+from ..format.fields import Id, Position
 from ..format.patches import Correct, Flag, Measure, Note, Patch, Untag, is_fix
 from ..format.runs import Entry
 from .bags import Bags
 
 KEYED, SHARED_LOAD = 0, 1
+BIRTH, ROUND = 248, 249
 
 
 def _content(entry: Entry) -> Hashable:
@@ -21,9 +23,22 @@ def _content(entry: Entry) -> Hashable:
     return patch.tag if isinstance(patch, Untag) else None if isinstance(patch, Note) else patch
 
 
-def saving(entry: Entry) -> bytes:
-    """Its generation in two bytes, and then its time of saving."""
-    return (entry.call_mark or bytes(32))[16:24]
+@lru_cache(maxsize=256)
+def _stated(seen: frozenset[Id], byte: int) -> bytes:
+    start = bytes([byte] * 25)
+    return max((id[25:] for id in seen if id.startswith(start)), default=bytes(7))
+
+
+def rank_of(entry: Entry, laws: int) -> tuple[bytes, Position]:
+    """Its round, and then its position."""
+    return _stated(entry.seen, ROUND) if laws >= 5 else b"", entry.position
+
+
+def saving(entry: Entry, laws: int) -> bytes:
+    """Its birth in seven bytes, its generation in two, and then its time of saving."""
+    is_own = entry.call_mark and entry.call_mark[27] != SHARED_LOAD
+    birth = _stated(entry.seen, BIRTH) if laws >= 5 and is_own else bytes(7)
+    return birth + (entry.call_mark or bytes(32))[16:24]
 
 
 def _row_mark(entry: Entry) -> int | None:
@@ -31,16 +46,20 @@ def _row_mark(entry: Entry) -> int | None:
     return entry.body.row_mark
 
 
-def _generation(entry: Entry) -> bytes:
-    return bytes(2) if _row_mark(entry) else saving(entry)[:2]
+def is_late(entry: Entry, copies: Iterable[Entry], laws: int) -> bool:
+    def generation(of: Entry) -> bytes:
+        return bytes(9) if _row_mark(of) else saving(of, laws)[:9]
 
-
-def is_late(entry: Entry, copies: Iterable[Entry]) -> bool:
     def date(of: Entry) -> int:
         assert isinstance(of.body, Patch)
         return of.body.at
 
-    return any(_generation(it) < _generation(entry) and date(it) <= date(entry) for it in copies)
+    return any(generation(it) < generation(entry) and date(it) <= date(entry) for it in copies)
+
+
+def is_passed_over(entry: Entry, copies: Iterable[Entry], laws: int) -> bool:
+    own = (_stated(it.seen, BIRTH) for it in copies if it.writer == entry.writer)
+    return laws >= 5 and min(own) < _stated(entry.seen, BIRTH)
 
 
 def first_life(entry: Entry) -> Hashable:
@@ -76,6 +95,14 @@ def spot(entry: Entry, distance: int = 0) -> Hashable:
     if (mark := entry.call_mark) is None:
         return first_life(entry), first_height(entry) + distance
     return _call(entry, mark), _place(entry, mark) + distance
+
+
+def in_chain(entry: Entry, laws: int) -> list[tuple[Hashable, int]]:
+    """Each chain in which a `tag` patch follows others, and its height or place there."""
+    if (mark := entry.call_mark) and entry.schema >= 5:
+        return [((entry.writer, _call(entry, mark)), _place(entry, mark))]
+    own, first = ("own", entry.writer, entry.nonce), ("first", first_life(entry))
+    return [(own, entry.height), (first, first_height(entry))][: 2 if laws >= 3 else 1]
 
 
 def _is_of_a_load(entry: Entry) -> bool:

@@ -11,7 +11,7 @@ from ..format.patches import Correct, Flag, Measure, Patch, Tag, is_fix
 from ..format.plans import Line
 from ..format.records import Decimal, Taken, Verdict
 from ..format.runs import Entry
-from .calls import first_height, is_late
+from .calls import first_height, is_late, rank_of
 from .cursors import Cursor
 from .demands import Mismatch, mismatches
 from .doubts import UNSURE, Pooled, Stance, pool
@@ -110,9 +110,10 @@ class Evidence:
         return [id, *(copy.id for entry, _ in found for copy in self.copies(entry))]
 
     def _originals(self, entry: Entry) -> list[Entry]:
-        """Its copies that are not late, by position."""
+        """Its copies that are not late. Of a measurement's, the first stands for all."""
         copies = self.copies(entry)
-        return sorted((it for it in copies if not is_late(it, copies)), key=lambda it: it.position)
+        timely, laws = [it for it in copies if not is_late(it, copies, self._laws)], self._laws
+        return sorted(timely, key=lambda it: (is_passed_over(it, timely, laws), rank_of(it, laws)))
 
     def _fixes(self, entry: Entry) -> list[Correct]:
         """Those of a measurement and of its copies, each once and in their order."""
@@ -153,7 +154,7 @@ class Evidence:
             return None
         copies = self.copies(entry)
         is_plain = len(copies) == 1 and UNSURE not in entry.seen
-        return None if is_plain else pool(copies, self._effects.resolutions)
+        return None if is_plain else pool(copies, self._effects.resolutions, self._laws)
 
     def _demanded(self, entry: Entry) -> frozenset[Id]:
         """What the voids of its gauge demand that it has seen."""
@@ -367,7 +368,7 @@ class Evidence:
             fate
             for copy, measure in patches_of(copies, Measure)
             if (fate := self._fate(copy, measure)) is not Fate.VOIDED_BY_GAUGE
-            or not is_late(copy, copies)
+            or not is_late(copy, copies, self._laws)
         )
         return min(fates, key=lambda fate: fate.value)
 
@@ -557,7 +558,7 @@ class Evidence:
         entry, disposed = self._cursor.patches[id], self._effects.standing_dispositions
         copies = self.copies(entry)
         return not disposed(id) and (
-            is_late(entry, copies)
+            is_late(entry, copies, self._laws)
             or any(disposed(copy.id) for copy in copies)
             or any(
                 it.position < entry.position and self._finding(it) for it in self._originals(entry)

@@ -10,7 +10,7 @@ from ..format.patches import Correct, Count, Flag, Patch, Tag, Untag
 from ..format.records import Fields
 from ..format.runs import Entry
 from . import canonical
-from .calls import first_height, first_life, saving
+from .calls import in_chain, rank_of, saving
 from .demands import texts
 from .evidence import Finding, patches_of
 from .measurements import Measurement
@@ -152,7 +152,7 @@ def _release(state: State, id: Id) -> dict[str, object]:
 
 
 def _summary(state: State, measurements: list[Measurement]) -> dict[str, object]:
-    last = measurements[-1]
+    last = max(measurements, key=lambda each: rank_of(each.entry, state.laws))
     values = [measurement.value for measurement in measurements if measurement.value is not None]
     values.sort(key=lambda value: (value.number, value.scale))
     shown: dict[str, object] = {
@@ -209,7 +209,7 @@ def _listed(state: State, untag: Entry) -> set[tuple[str, Id]]:
     """What all of its copies that were saved first list, under one id or another."""
     lists = defaultdict[bytes, list[set[tuple[str, Id]]]](list)
     for copy, patch in patches_of(state.evidence.copies(untag), Untag):
-        lists[saving(copy)].append({(patch.tag, id) for id in patch.adds})
+        lists[saving(copy, state.laws)].append({(patch.tag, id) for id in patch.adds})
     earliest = lists[min(lists)]
     return {
         (tag, id)
@@ -223,22 +223,16 @@ def _listed(state: State, untag: Entry) -> set[tuple[str, Id]]:
 def _tags(state: State) -> list[str]:
     listed = {it for entry, _ in patches_of(state.entries, Untag) for it in _listed(state, entry)}
     adds = [(patch.tag, entry) for entry, patch in patches_of(state.entries, Tag)]
-    highest_listed = {
-        (tag, entry.writer, entry.nonce): entry.height
-        for tag, entry in adds
-        if state.laws >= 2 and (tag, entry.id) in listed
-    }
-    highest_first = defaultdict[Hashable, int](int)
+    highest = defaultdict[Hashable, int](int)
     for tag, entry in adds:
-        if state.laws >= 3 and (tag, entry.id) in listed:
-            life = tag, first_life(entry)
-            highest_first[life] = max(highest_first[life], first_height(entry))
+        for chain, height in in_chain(entry, state.laws):
+            if state.laws >= 2 and (tag, entry.id) in listed:
+                highest[tag, chain] = max(highest[tag, chain], height)
     removed = {
         entry.id
         for tag, entry in adds
         if (tag, entry.id) in listed
-        or entry.height < highest_listed.get((tag, entry.writer, entry.nonce), 0)
-        or first_height(entry) < highest_first[tag, first_life(entry)]
+        or any(height < highest[tag, chain] for chain, height in in_chain(entry, state.laws))
     }
     present = {
         tag

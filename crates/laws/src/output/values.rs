@@ -5,12 +5,12 @@ use crate::State;
 use crate::state::ascending;
 
 impl State {
-    /// Each measurement that counts, by position, with its value after any correction, and whether it states another
+    /// Each measurement that counts, by round and position, with its value after any correction, and whether it states another
     /// field than a plan in force demands. With them come the dispositions that stand, if there are any. As JSON.
     pub fn counting_values(&self) -> Vec<u8> {
         let (evidence, examiner) = (&**self.evidence, self.examiner());
         let mut rows = Vec::from_iter(evidence.rows.iter().filter(|row| examiner.counts(row)));
-        rows.sort_unstable_by_key(|row| row.position);
+        rows.sort_unstable_by_key(|row| evidence.rank(self.laws(), row));
         let shown = rows.into_iter().map(|row| {
             let stated = evidence.statements.get(row.fields);
             fields! {

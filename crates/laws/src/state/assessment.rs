@@ -8,6 +8,7 @@ use super::examiner::{Examiner, Fate};
 use super::samples::{self, Counts, Samples};
 use super::values::{Values, moved_limits};
 use super::{Key, SortedMap, SortedSet, adjust};
+use crate::Laws;
 use std::sync::Arc;
 use twinlaw_history::entry::{Characteristic, Decimal};
 use twinlaw_history::{EffectId, EntryId};
@@ -62,8 +63,9 @@ pub(crate) struct Shown {
 
 impl Shown {
     #[inline]
-    fn add(&mut self, evidence: &Evidence, index: u32, value: Option<Decimal>) {
-        if self.last.is_none_or(|last| evidence.row(last).position < evidence.row(index).position) {
+    fn add(&mut self, laws: Laws, evidence: &Evidence, index: u32, value: Option<Decimal>) {
+        let rank = |index| evidence.rank(laws, evidence.row(index));
+        if self.last.is_none_or(|last| rank(last) < rank(index)) {
             self.last = Some(index);
         }
         if let Some(value) = value {
@@ -139,7 +141,7 @@ impl Assessment {
             count(&mut self.unjudged, examined.is_unjudged(laws));
             count(&mut tally.failing, examined.fails);
             match share {
-                Share::Add => tally.shown.add(evidence, index, value),
+                Share::Add => tally.shown.add(laws, evidence, index, value),
                 Share::Remove if tally.counts.counting == 0 => (tally.shown, tally.stale) = Default::default(),
                 Share::Remove => tally.stale |= tally.shown.rests_on(index, value),
             }
@@ -238,7 +240,12 @@ impl Assessment {
         }
         let mut shown = Shown::default();
         for index in evidence.rows_of(characteristic).filter(|index| examiner.counts(evidence.row(*index))) {
-            shown.add(evidence, index, evidence.corrected(examiner.decisions.laws, evidence.row(index)).0);
+            shown.add(
+                examiner.decisions.laws,
+                evidence,
+                index,
+                evidence.corrected(examiner.decisions.laws, evidence.row(index)).0,
+            );
         }
         shown
     }

@@ -14,6 +14,7 @@
 
 use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
 use super::moved::Moved;
+use super::numbers::Birth;
 use super::patches::RunHead;
 use super::tags::Life;
 use crate::Laws;
@@ -38,6 +39,8 @@ pub(crate) enum CallKind {
 /// When a tablet saved a call. The copies of one call are in this order.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Saving {
+    /// It has a mark of its own.
+    birth: Birth,
     /// How many backups lie between the tablet's first folder and this one.
     pub generation: u16,
     /// By the tablet's clock, or zero.
@@ -47,7 +50,16 @@ pub(crate) struct Saving {
 impl Saving {
     pub fn new(generation: u16, at: Option<Time>) -> Saving {
         let unix_ms = at.map_or(0, |at| at.unix_ms().max(0)).to_be_bytes();
-        Saving { generation, unix_ms: *unix_ms.last_chunk().expect("6 of 8 bytes") }
+        Saving { birth: Birth::default(), generation, unix_ms: *unix_ms.last_chunk().expect("6 of 8 bytes") }
+    }
+
+    pub fn under(self, laws: Laws) -> Saving {
+        if laws >= Laws::Five { self } else { Saving { birth: Birth::default(), ..self } }
+    }
+
+    /// What orders the folders that copies were saved in.
+    fn folder(self) -> (Birth, u16) {
+        (self.birth, self.generation)
     }
 }
 
@@ -63,7 +75,7 @@ pub(crate) struct CallMark {
 
 impl CallMark {
     pub fn id(self) -> EffectId {
-        let CallMark { nonce, digest, saving: Saving { generation, unix_ms }, kind, place } = self;
+        let CallMark { nonce, digest, saving: Saving { generation, unix_ms, .. }, kind, place } = self;
         let fields = [
             &nonce[..],
             &digest,
@@ -108,8 +120,10 @@ impl Marked {
         let mut candidates = seen.iter().enumerate().filter(|(_, id)| id.0[..8] == nonce);
         let (index, kind) = candidates.find_map(|(index, id)| Some((index, kind_of(id)?)))?;
         let (call, rest) = seen[index].0.split_first_chunk()?;
+        // The births of two tablets do not say which was first.
+        let birth = if kind == CallKind::SharedLoad { Birth::default() } else { Birth::of(seen) };
         let (generation, rest) = rest.split_first_chunk()?;
-        let saving = Saving { generation: u16::from_be_bytes(*generation), unix_ms: *rest.first_chunk()? };
+        let saving = Saving { birth, generation: u16::from_be_bytes(*generation), unix_ms: *rest.first_chunk()? };
         let call = ((kind != CallKind::SharedLoad).then_some(writer), kind, *call);
         Some(Marked { index, call, saving, place: u32::from_be_bytes(*rest.last_chunk()?).into() })
     }
@@ -196,6 +210,11 @@ impl Placed {
         self.call.is_some()
     }
 
+    /// The index of the run's call, and the place there of its patch at `position`.
+    pub fn in_call(&self, position: Position) -> Option<(u32, u64)> {
+        Some((self.call?, self.place + (position.height.0 - self.height.0)))
+    }
+
     #[inline]
     pub fn spot(&self, position: Position, row_mark: u64) -> Spot {
         if row_mark != 0 {
@@ -260,8 +279,8 @@ pub(crate) struct Calls {
     copies: IndexMap<Slot, Vec<Saved>>,
     /// The index among those of each subject and tag.
     by_id: IndexMap<EntryId, u32>,
-    /// Of each subject whose generation is not 0.
-    generations: IndexMap<EntryId, u16>,
+    /// Of each subject whose birth or generation is not 0.
+    generations: IndexMap<EntryId, Saving>,
     /// It grows whenever those change, and is 0 if there have been none.
     repeats: usize,
 }
@@ -327,8 +346,8 @@ impl Evidence {
             return self.fill(patch.marked_value().map_or(other, Slot::MarkedValue), new);
         }
         let place = run.place + (position.height.0 - run.height.0);
-        if run.saving.generation > 0 && new.subject().is_some() {
-            self.calls.generations.insert(position.id, run.saving.generation);
+        if run.saving.folder() != Default::default() && new.subject().is_some() {
+            self.calls.generations.insert(position.id, run.saving);
         }
         let Some(life) = run.life else {
             return self.fill(Slot::of_call(run.call.expect("a load is a call"), place, new), new);
@@ -429,8 +448,8 @@ impl Calls {
         self.copies.iter().filter(move |(slot, _)| self.is_known(laws, slot)).map(|(_, copies)| copies)
     }
 
-    pub(super) fn generation(&self, id: &EntryId) -> u16 {
-        self.generations.get(id).copied().unwrap_or(0)
+    pub(super) fn generation(&self, laws: Laws, id: &EntryId) -> (Birth, u16) {
+        self.generations.get(id).copied().unwrap_or_default().under(laws).folder()
     }
 
     /// The counts that add nothing: of each set of copies, all but the least.
@@ -460,7 +479,7 @@ impl Calls {
             + self.contents.len() * 160
             + self.counters.len() * 64
             + self.firsts.len() * 96
-            + self.generations.len() * 56
+            + self.generations.len() * 72
             + self.repeats * 192
     }
 }

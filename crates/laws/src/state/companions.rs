@@ -49,7 +49,7 @@ impl Companions {
         size_of_val(&self.writers[..]) + self.rows.len() * 72
     }
 
-    fn writer_of(&self, row: u32) -> WriterId {
+    pub(super) fn writer_of(&self, row: u32) -> WriterId {
         self.writers[self.writers.partition_point(|(first, _)| *first <= row) - 1].1
     }
 

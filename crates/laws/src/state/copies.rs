@@ -5,6 +5,7 @@
 
 use super::calls::Saved;
 use super::evidence::{Evidence, Row, Subject};
+use super::numbers::Birth;
 use crate::Laws;
 use twinlaw_history::EntryId;
 use twinlaw_history::entry::Time;
@@ -28,9 +29,9 @@ impl Evidence {
     }
 
     pub fn is_late(&self, laws: Laws, subject: Subject) -> bool {
-        let generation = |subject| self.calls.generation(&self.origin(subject).0.id);
+        let generation = |subject| self.calls.generation(laws, &self.origin(subject).0.id);
         let is_earlier = |copy| generation(copy) < generation(subject) && self.date(copy) <= self.date(subject);
-        generation(subject) > 0 && self.copies(laws, &self.origin(subject).0.id).any(is_earlier)
+        generation(subject) != Default::default() && self.copies(laws, &self.origin(subject).0.id).any(is_earlier)
     }
 
     pub fn date(&self, subject: Subject) -> Time {
@@ -47,8 +48,23 @@ impl Evidence {
         if self.calls.repeats() == 0 {
             return row;
         }
-        let originals = self.originals(laws, &row.position.id).filter_map(|copy| self.measurement(copy));
-        originals.min_by_key(|copy| copy.position).unwrap_or(row)
+        let index = |copy| if let Subject::Measurement(index) = copy { Some(index) } else { None };
+        let originals = self.originals(laws, &row.position.id).filter_map(index);
+        // No copy of a row that any tablet may load is late, but those of one tablet have an order.
+        let (birth, writer) =
+            (|it| Birth::of(&self.views[self.row(it).view as usize]), |it| self.companions.writer_of(it));
+        let is_repeat = |copy| {
+            let mut others = originals.clone();
+            laws >= Laws::Five
+                && birth(copy).0 > 0
+                && others.any(|it| birth(it) < birth(copy) && writer(it) == writer(copy))
+        };
+        originals
+            .clone()
+            .filter(|copy| !is_repeat(*copy))
+            .map(|copy| self.row(copy))
+            .min_by_key(|copy| self.rank(laws, copy))
+            .unwrap_or(row)
     }
 
     /// The view that says which ends of releases a subject follows. A fix is about the part as it was when its target was

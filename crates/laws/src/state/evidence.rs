@@ -3,6 +3,7 @@
 use super::calls::{Calls, Marked, Placed, Saved, Spot};
 use super::companions::Companions;
 use super::fixes::LastFixes;
+use super::numbers::Round;
 use super::patches::RunHead;
 use super::sieve::Passed;
 use super::statements::Statements;
@@ -129,6 +130,8 @@ pub(crate) struct Evidence {
     pub mentioned: IndexSet<EffectId>,
     /// That has [`UNSURE`](super::UNSURE).
     pub is_unsure: bool,
+    /// The greatest of any view.
+    pub round: Round,
 
     pub fixes: IndexMap<EntryId, Fix>,
     /// By target, whether or not the target is here.
@@ -178,6 +181,7 @@ impl Evidence {
             self.other_bytes += 64 + size_of_val(seen);
             self.mentioned.extend(seen);
             self.is_unsure |= seen.contains(&super::UNSURE);
+            self.round = self.round.max(Round::of(seen));
             self.views.insert_full(seen.into()).0
         }) as u32
     }
@@ -200,7 +204,10 @@ impl Evidence {
                 if let Some(nonce) = origin.placed.moved_from {
                     self.tags.note_moved(position.id, &(origin.life.0, nonce), origin.placed.first_height(position));
                 }
-                Saved::Tag(self.tags.add(tag, &origin.life, position), position.id)
+                // The copies of a call lie at different heights.
+                let (call, place) = origin.placed.in_call(position).filter(|_| origin.schema >= 5).unzip();
+                let height = place.map_or(position.height, Height);
+                Saved::Tag(self.tags.add(tag, (origin.life, call), Position { height, ..position }), position.id)
             }
             Body::Untag { tag, adds } => Saved::Untag(self.tags.remove(tag, origin.placed.saving, adds)),
             Body::Count { counter, delta } => {
@@ -362,6 +369,13 @@ impl Evidence {
         }
     }
 
+    /// What orders the measurements of a characteristic.
+    #[inline]
+    pub fn rank(&self, laws: Laws, row: &Row) -> (Round, Position) {
+        let has_rounds = self.round.0 > 0 && laws >= Laws::Five;
+        (if has_rounds { Round::of(&self.views[row.view as usize]) } else { Round::default() }, row.position)
+    }
+
     /// A subject's own.
     pub fn fields_of(&self, subject: Subject) -> FieldsRef<'_> {
         self.statements.get(match subject {
@@ -406,7 +420,7 @@ impl Evidence {
             return Cow::Borrowed(&self.tags);
         }
         let copies = |add: &EntryId| self.calls.copies_of(laws, add).iter().filter_map(|it| it.tag_id()).collect();
-        Cow::Owned(self.tags.with_each_once(&repeated, copies))
+        Cow::Owned(self.tags.with_each_once(laws, &repeated, copies))
     }
 
     pub fn name(&self, characteristic: u32) -> &str {

@@ -22,7 +22,8 @@ const LISTED_IN_FULL_MAX: usize = 32;
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Tags {
     names: IndexSet<Box<str>>,
-    lives: IndexSet<Life>,
+    /// With the index of a call, if its adds go by their places there and not by their heights.
+    lives: IndexSet<(Life, Option<u32>)>,
     /// By tag: how many of its adds are `unlisted`. A tag with none is left out.
     unlisted_counts: BTreeMap<u32, u32>,
     /// The adds that no `untag` lists, each with its life and height.
@@ -45,8 +46,8 @@ const LOWEST: Position = Position { height: Height(0), id: EntryId([0; 32]) };
 
 impl Tags {
     /// Returns the tag's index.
-    pub fn add(&mut self, name: &str, life: &Life, position: Position) -> u32 {
-        let (tag, life) = (self.intern(name), self.lives.insert_full(*life).0 as u32);
+    pub fn add(&mut self, name: &str, life: (Life, Option<u32>), position: Position) -> u32 {
+        let (tag, life) = (self.intern(name), self.lives.insert_full(life).0 as u32);
         self.adds.push((tag, life, position));
         self.insert(tag, life, position);
         tag
@@ -64,7 +65,7 @@ impl Tags {
     }
 
     pub fn note_moved(&mut self, add: EntryId, life: &Life, height: Height) {
-        self.moved.insert(add, (self.lives.insert_full(*life).0 as u32, height));
+        self.moved.insert(add, (self.lives.insert_full((*life, None)).0 as u32, height));
     }
 
     /// The adds that are removed under laws 3, copies aside. A listed add also speaks for those below where it was first saved.
@@ -101,15 +102,22 @@ impl Tags {
 
     /// The same, where each of these sets of `untag`s is one. A repeat may list adds that came after the call, so a set lists
     /// only what all the copies that were saved first do, under that id or one of the add's `other_ids`.
-    pub fn with_each_once(&self, repeated: &[Vec<u32>], other_ids: impl Fn(&EntryId) -> Vec<EntryId>) -> Tags {
+    pub fn with_each_once(
+        &self,
+        laws: Laws,
+        repeated: &[Vec<u32>],
+        other_ids: impl Fn(&EntryId) -> Vec<EntryId>,
+    ) -> Tags {
         let mut once =
             Tags { names: self.names.clone(), adds: self.adds.clone(), moved: self.moved.clone(), ..Tags::default() };
         self.adds.iter().for_each(|(tag, life, position)| once.insert(*tag, *life, *position));
         let mut untags = Vec::from_iter(self.untags.iter().map(Some));
         for set in repeated {
             let mut copies = Vec::from_iter(set.iter().filter_map(|index| untags[*index as usize].take()));
-            let Some((tag, first, _)) = copies.iter().min_by_key(|(_, saving, _)| *saving).copied() else { continue };
-            copies.retain(|(_, saving, _)| saving == first);
+            let Some((tag, first, _)) = copies.iter().min_by_key(|(_, saving, _)| saving.under(laws)).copied() else {
+                continue;
+            };
+            copies.retain(|(_, saving, _)| saving.under(laws) == first.under(laws));
             let is_agreed = |add: &EntryId| {
                 let others = other_ids(add);
                 let lists = |adds: &[EntryId]| others.iter().chain([add]).any(|id| adds.binary_search(id).is_ok());

@@ -45,7 +45,7 @@ impl Births {
         Some(Births { folder_ns: changed_ns.try_into().ok()?, copied_file_ns: 0 })
     }
 
-    /// At a plant's `first_start` the store is new, and no copy.
+    /// At a node's `first_start` the store is new, and no copy. A tablet's store that is new at a later start has been wiped.
     pub fn distrust_if_new(self, replica: &Replica, first_start: bool) -> Result<()> {
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
@@ -53,7 +53,8 @@ impl Births {
             if !is_tablet && (!first_start || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }
-            let raised = if is_tablet && noted.is_some() { replica.raise_generation(1) } else { Ok(()) };
+            let raised =
+                if is_tablet && (noted.is_some() || !first_start) { replica.raise_generation(1) } else { Ok(()) };
             match raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))) {
                 // A tablet must deliver whatever is wrong with its disk.
                 Err(error) if is_tablet => tracing::warn!(%error, "cannot note which copy of the folder this is"),

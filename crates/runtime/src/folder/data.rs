@@ -73,7 +73,7 @@ impl DataFolder {
         if !path.join(API_TOKEN).exists() {
             files::write_hex(&path.join(API_TOKEN), &files::random_bytes())?;
         }
-        if enrolment.role() == Role::Plant && is_first {
+        if enrolment.role() == Role::Tablet || is_first {
             mark::leave(path)?;
         } else if mark::read(path)?.is_some() {
             // An enrolment that failed here has left it.

@@ -271,3 +271,38 @@ fn a_folder_that_was_begun_no_further_than_its_key_gets_a_token() {
     let enrolment = fleet.enrol(DataFolder::awaited_key(&data).unwrap().unwrap(), "lyon", Role::Plant).unwrap();
     assert_eq!(DataFolder::finish(&data, &enrolment, true).unwrap().api_token().unwrap().len(), 64);
 }
+
+#[test]
+fn a_repeat_changes_no_reading_whatever_wipes_and_restores_came_before_it() {
+    let (scratch, fleet) = founded();
+    let at = |name: &str| scratch.path().join(name);
+    let data = fleet.enrol_node(&at("data"), key(1), "bay", Role::Tablet).unwrap();
+    let plant = fleet.enrol_node(&at("plant"), key(2), "lyon", Role::Plant).unwrap().open_replica().unwrap();
+    plant.set_ready(true);
+    let shown = |tablet: crate::Replica| {
+        let mut file = Vec::new();
+        std::sync::Arc::new(tablet).write_suffix(&crate::Contents::Everything, &mut file).unwrap();
+        let suffix = plant.store().verify(file.into(), twinlaw_store::Source::Peer).unwrap();
+        plant.admit(&[suffix.into()]).unwrap();
+        let reading: serde_json::Value =
+            serde_json::from_slice(&plant.reading("A", &crate::At::Latest).unwrap()).unwrap();
+        (reading["tags"].to_string(), reading["measurements"]["C"]["value"].to_string())
+    };
+    let measure = |value| {
+        format!(r#"{{"kind":"measure","part":"A","characteristic":"C","value":"{value}","at":"1970-01-01T00:00:00Z"}}"#)
+    };
+    let tag = |kind| format!(r#"{{"kind":"{kind}","part":"A","tag":"t"}}"#);
+    let (tablet, call) = (data.open_replica().unwrap(), [tag("untag"), measure(2)].join("\n"));
+    tablet.make_later_than_its_folder().unwrap();
+    tablet.record([tag("tag"), tag("tag"), measure(1)].join("\n").as_bytes(), None, 1).unwrap();
+    tablet.record(call.as_bytes(), Some("key"), 2).unwrap();
+    let first = shown(tablet);
+    assert_eq!(first, ("[]".to_owned(), r#""2""#.to_owned()));
+    for (now_ms, is_restored) in [(3, false), (4, true)] {
+        std::fs::remove_dir_all(data.store_path()).unwrap();
+        let tablet = data.open_replica().unwrap();
+        is_restored.then(|| tablet.raise_generation(63).unwrap());
+        tablet.record(call.as_bytes(), Some("key"), now_ms).unwrap();
+        assert_eq!(shown(tablet), first);
+    }
+}

@@ -13,7 +13,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use twinlaw_history::entry::Law;
 use twinlaw_history::{Basis, LaneRun, Nonce, Position, Run};
-use twinlaw_laws::State;
+use twinlaw_laws::{Round, State};
 use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// The brief of a lane with fewer entries is made again in about the time that saving a patch takes.
@@ -31,6 +31,8 @@ pub(crate) struct Brief {
     pub state: State,
     /// Where each of its [turning points](State::turning_points) first is in the log.
     pub arrivals: Arc<Arrivals>,
+    /// The greatest of any run.
+    pub round: Round,
     /// The nonces of this tablet's own runs, from any of its lives.
     own_nonces: HashSet<Nonce>,
 }
@@ -76,6 +78,7 @@ impl Brief {
         self.last = Some(place);
         self.own_nonces.extend((run.writer() == replica.identity.id()).then(|| run.header().nonce));
         if run.summary().law == Law::Merge {
+            self.round = self.round.max(Round::of(&run.header().seen));
             self.state.pass_over(run.count().into());
             return Ok(());
         }

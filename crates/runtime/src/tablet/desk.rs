@@ -7,7 +7,7 @@ use crate::{Replica, Result};
 use std::collections::BTreeSet;
 use twinlaw_history::entry::Patch;
 use twinlaw_history::{EffectId, Height, Position};
-use twinlaw_laws::{Draft, Life, State};
+use twinlaw_laws::{Draft, Life, Round, State};
 use twinlaw_store::{RunPlace, Snapshot};
 
 pub(super) struct Desk<'a> {
@@ -28,6 +28,16 @@ impl Desk<'_> {
             Sheet::Whole(view) => view.current(),
             Sheet::Brief(_, state, _) => state,
         }
+    }
+
+    /// The greatest in the stored lane, or in the tablet's last unsealed run.
+    pub fn round(&self, unsealed: &UnsealedLane) -> Round {
+        let stored = match &self.sheet {
+            Sheet::Whole(view) => view.current().round(),
+            Sheet::Brief(brief, _) => brief.round,
+        };
+        let closed = || unsealed.closed().next_back().map(|run| &run.header().seen);
+        unsealed.open.as_ref().map(|open| &open.seen).or_else(closed).map_or(stored, |seen| stored.max(Round::of(seen)))
     }
 
     /// The heads of the stored lane together with the tablet's unsealed runs, whose open one must be closed.

@@ -1,6 +1,7 @@
 //! The merge runtime: a tablet saves patches in its journal, and seals them into packs for an exchange.
 
 mod ages;
+mod birth;
 mod brief;
 pub(crate) mod budget;
 mod desk;

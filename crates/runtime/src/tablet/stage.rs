@@ -12,7 +12,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
-use twinlaw_history::{Basis, EffectId, EntryId, Header, KeyId, Nonce, Position, limits};
+use twinlaw_history::{Basis, Domain, EffectId, EntryId, Header, KeyId, Nonce, Position, limits};
 use twinlaw_laws::{Draft, Heard, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
@@ -132,6 +132,9 @@ impl<'a> Stage<'a> {
             };
             return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
+        if (call.key.is_some() || call.load.is_some()) && !call.is_a_question {
+            call.marks.extend(self.replica.birth(call.now).mark());
+        }
         let (parts, mark) = (by_part(&call.drafts), call.key.map(|key| key.mark()));
         if parts.len() > CALL_PARTS_MAX {
             let detail =
@@ -225,8 +228,15 @@ impl<'a> Stage<'a> {
         marks: &[EffectId],
     ) -> Result<()> {
         let mut lane = self.lane(part).cloned().unwrap_or_default();
-        let life = (self.replica.identity.id(), nonce);
         let mut warnings = Vec::with_capacity(drafts.len());
+        let round = desk.round(&lane).max(self.gone.least_round(part)?);
+        // The laws take a life's nonce to name one chain in a lane.
+        let is_of_life = nonce == self.replica.nonce && round.0 > 0;
+        let of_round =
+            || *Domain::Key.hash(&[nonce, round.0.to_be_bytes()].concat()).first_chunk().expect("8 of 32 bytes");
+        let nonce = if is_of_life { of_round() } else { nonce };
+        let (life, marks) =
+            ((self.replica.identity.id(), nonce), Vec::from_iter(marks.iter().copied().chain(round.mark())));
         for (place, (index, draft)) in drafts.iter().enumerate() {
             warnings.push(draft.check(desk.state())?);
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
@@ -242,7 +252,7 @@ impl<'a> Stage<'a> {
                 lane.close()?;
                 let parents = if is_current { lane.last.into_iter().collect() } else { parents(&desk, &lane) };
                 let mut seen = seen_for(desk.state(), drafts[place..].iter().map(|(_, draft)| *draft));
-                seen.extend(marks);
+                seen.extend(&marks);
                 seen.sort_unstable();
                 seen.dedup();
                 lane.begin(life.0, Header { part: part.to_owned(), nonce, parents, seen }, desk.stored_last);

@@ -1,6 +1,7 @@
 //! A tablet stays within its disk budget, and loses, repeats and hides nothing for it.
 
 mod gaps;
+mod rounds;
 mod trust;
 
 use crate::split_fleet::hold;
@@ -341,4 +342,40 @@ fn a_crash_or_a_full_disk_at_any_step_loses_nothing() {
             world.disk(tablet).set_capacity(Some(world.disk(tablet).used_bytes() + step * 8_000))
         });
     }
+}
+
+#[test]
+fn a_log_that_passed_goes_on_growing_after_its_first_part_has_gone() {
+    let (mut world, plants, tablet) = fleet(13);
+    let plan = json!([{"characteristic": "C1", "lower": "0", "upper": "2"}]);
+    let step = json!({"kind": "revise", "part": "old", "revision": "A", "characteristics": plan});
+    world.order(plants[0], &json!({"key": "plan", "by": "quality", "steps": [step]}).to_string()).unwrap();
+    bring_back_old(&mut world, tablet, plants[0]);
+    let mut log = "part,characteristic,value\nold,C1,1.0\n".to_owned();
+    world.load(tablet, "a.csv", &log, Mode::Plain).unwrap();
+    let_go_of_old(&mut world, tablet, plants[0]);
+    log += "new,C1,1.1\n";
+    assert_eq!(world.load(tablet, "a.csv", &log, Mode::Plain).unwrap().left_out, 1);
+}
+
+#[test]
+fn a_carrier_frees_the_lanes_that_a_delivered_shift_has_kept() {
+    let (mut world, plants, carrier) = fleet(14);
+    let writer = world.add_tablet("writer", &[]);
+    world
+        .record(writer, &Vec::from_iter((0..50).map(|it| COUNT.replace("old", &format!("P{it}")))).join("\n"))
+        .unwrap();
+    let parts = (0..50).map(|it| format!("P{it}")).collect();
+    world.set_work_list(carrier, WorkList::Parts(parts)).unwrap();
+    work(&mut world, carrier, plants[0], 0..53);
+    let idle =
+        |world: &mut World| (0..3).for_each(|_| (world.sync(carrier, plants[0]).unwrap(), world.run_for(70_000)).1);
+    idle(&mut world);
+    let mut file = Vec::new();
+    world.replica(writer).write_suffix(&twinlaw_runtime::Contents::Everything, &mut file).unwrap();
+    world.import(carrier, &file).and_then(|_| world.follow(carrier, &[])).unwrap();
+    world.run_for(3_000);
+    assert_ne!(over(&mut world, carrier), "");
+    idle(&mut world);
+    assert_eq!(over(&mut world, carrier), "");
 }

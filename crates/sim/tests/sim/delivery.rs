@@ -437,3 +437,14 @@ fn a_running_plant_gets_a_damaged_photo_back_from_a_peer() {
     world.restart(hurt);
     assert!(world.run_until(60_000, |world| has_photo(world, hurt, photo)));
 }
+
+#[test]
+fn a_tablets_status_tells_of_a_full_disk_until_there_is_room() {
+    let (mut world, [_]) = fleet();
+    let [tablet] = tablets(&mut world);
+    world.disk(tablet).set_capacity(Some(world.disk(tablet).used_bytes()));
+    world.record(tablet, &photo_patch(1).0).unwrap_err();
+    assert!(world.status(tablet).unwrap().disk_problem.unwrap().contains("full"));
+    world.disk(tablet).set_capacity(Some(1 << 30));
+    assert_eq!(world.status(tablet).unwrap().disk_problem, None);
+}

@@ -6,6 +6,7 @@ use super::names::{Loads, Names, Trace};
 use crate::tablet::joined::Joined;
 use crate::{Code, Error, Replica, Result, WorkList};
 use std::sync::Arc;
+use twinlaw_laws::Round;
 use twinlaw_store::Snapshot;
 
 pub(super) fn served_key(part: &str) -> Vec<u8> {
@@ -33,6 +34,14 @@ impl Gone {
         let Some((names, log, ..)) = &self.0 else { return Ok(None) };
         let Some(trace) = names.get(log, part)? else { return Ok(None) };
         Ok(log.memo(&served_key(part))?.is_none().then_some(trace))
+    }
+
+    /// A new patch on a part that is gone cannot build on what went, so its round must be above all of that.
+    pub fn least_round(&self, part: &str) -> twinlaw_store::Result<Round> {
+        match &self.0 {
+            Some((_, log, ..)) if self.trace(part)?.is_some() => Ok(super::names::greatest_round(log)?.next(0)),
+            _ => Ok(Round::default()),
+        }
     }
 
     /// Fails if the part is gone. `what` is what the tablet then cannot do.

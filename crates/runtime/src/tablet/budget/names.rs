@@ -9,12 +9,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::{Codec, Reader};
+use twinlaw_laws::{Round, Stated};
 use twinlaw_store::{Error, LogPosition, Result, Snapshot, Writer};
 
 /// Before the first name of a page, it is the key of that page.
 pub(super) const KEY: &[u8] = b"the parts that were let go of, from ";
 /// The key of the memo with those first names. No name is such a byte.
 const FIRSTS_KEY: &[u8] = b"the parts that were let go of, from \xff";
+/// The key of the memo with the greatest round in any lane that went.
+const ROUND_KEY: &[u8] = b"the parts that were let go of, from \xfe";
 const PAGE_NAMES: usize = 2_048;
 /// So many names are gathered before they are put into their pages.
 const WAITING_NAMES_MAX: usize = 32_768;
@@ -92,6 +95,10 @@ fn firsts(log: &Snapshot) -> Result<Vec<String>> {
     log.memo(FIRSTS_KEY)?.map_or(Ok(Vec::from_iter(lost)), |bytes| Vec::from_cbor(&bytes).map_err(|_| damaged()))
 }
 
+pub(super) fn greatest_round(log: &Snapshot) -> Result<Round> {
+    log.memo(ROUND_KEY)?.map_or(Ok(0), |bytes| u64::from_cbor(&bytes).map_err(|_| damaged())).map(Stated)
+}
+
 /// Looks names up. It keeps the page that it read last, since calls name their parts in order.
 #[derive(Default)]
 pub(super) struct Names(Mutex<Option<Read>>);
@@ -158,13 +165,14 @@ pub(super) struct Growing<'a> {
     /// By first name. None for one that is as it was.
     pages: BTreeMap<String, Option<Bytes>>,
     waiting: BTreeMap<String, Loads>,
+    round: Round,
 }
 
 impl<'a> Growing<'a> {
     pub fn new(old: &'a Snapshot) -> Result<Self> {
         let mut pages = BTreeMap::from_iter(firsts(old)?.into_iter().map(|first| (first, None)));
         pages.entry(String::new()).or_insert(Some(encode(&[])?));
-        Ok(Growing { old, pages, waiting: BTreeMap::new() })
+        Ok(Growing { old, pages, waiting: BTreeMap::new(), round: greatest_round(old)? })
     }
 
     pub fn add(&mut self, part: &str, loads: Loads) {
@@ -191,6 +199,7 @@ impl<'a> Growing<'a> {
             let mut names = BTreeMap::from_iter(page);
             for (name, loads) in new {
                 let lane = prints::lane(self.old, &name)?;
+                self.round = lane.runs().iter().map(|it| Round::of(&it.run.header().seen)).fold(self.round, Round::max);
                 let known =
                     names.entry(name).or_insert(Trace { loads, subjects: Subjects::none(), prints: Vec::new() });
                 let is_whole = prints::lacked(&lane, &known.prints).is_empty();
@@ -214,6 +223,7 @@ impl<'a> Growing<'a> {
             writer.memo(&[KEY, first.as_bytes()].concat(), &page)?;
             super::carry::commit_if_large(writer)?;
         }
+        writer.memo(ROUND_KEY, &self.round.0.to_cbor())?;
         writer.memo(FIRSTS_KEY, &Vec::from_iter(self.pages.into_keys()).to_cbor())
     }
 }

@@ -130,7 +130,12 @@ impl<'a> Comparison<'a> {
         let samples = renumber(&rows, &twins, held);
         let mut marks = Marks::new(&share.patches, held, self.file.outline.text.is_none(), self.mode == Mode::Again);
         for (index, row) in rows.iter().enumerate() {
-            let bearing = bearings[index];
+            let has_passed = gone.is_some()
+                && skipped[index]
+                && row.clock == Clock::None
+                && is_in(self.known.rows.filter(|it| it.loaded.was_harmless), row.line);
+            let bearing =
+                if has_passed && bearings[index] == Bearing::Unknown { Bearing::Harmless } else { bearings[index] };
             found.has_untimed |= row.clock == Clock::None;
             found.has_untimed_harm |= row.clock == Clock::None && bearing != Bearing::Harmless;
             let twin = twins.of(index);

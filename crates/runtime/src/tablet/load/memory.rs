@@ -22,17 +22,23 @@ pub(super) type Log = Nonce;
 pub(super) struct Loaded {
     pub log: Log,
     pub at: Time,
+    /// Each of its rows with no time of day was known to be harmless. The plans that showed it may be let go of.
+    pub was_harmless: bool,
 }
 
 impl Loaded {
     pub fn to_memo(self) -> Memo {
-        let content = [&self.log[..], &self.at.unix_ms().to_be_bytes(), &[0; 16]].concat();
+        let content = [&self.log[..], &self.at.unix_ms().to_be_bytes(), &[self.was_harmless.into()], &[0; 15]].concat();
         Memo { content: Hash(content.try_into().expect("these are 32 bytes")), ..Memo::default() }
     }
 
     fn of_memo(Memo { content: Hash(content), .. }: Memo) -> Loaded {
         let eight = |from: usize| *content[from..].first_chunk().expect("8 of 32 bytes");
-        Loaded { log: eight(0), at: Time::saturating_from_unix_ms(i64::from_be_bytes(eight(8))) }
+        Loaded {
+            log: eight(0),
+            at: Time::saturating_from_unix_ms(i64::from_be_bytes(eight(8))),
+            was_harmless: content[16] == 1,
+        }
     }
 }
 

@@ -141,7 +141,11 @@ impl Transaction<'_> {
         found.doubts.check(outline)?;
         let replaced = self.replaced_log(&found)?;
         let (nonce, is_shared) = self.choose_nonce(&drafts, key, &found, &known, &nonces)?;
-        let loaded = memory::Loaded { log: replaced.or(continued_log(&found)).unwrap_or(nonce), at: now };
+        let loaded = memory::Loaded {
+            log: replaced.or(continued_log(&found)).unwrap_or(nonce),
+            at: now,
+            was_harmless: !found.has_untimed_harm,
+        };
 
         let lacking = replaced.and_then(|log| found.lacking.get(&Some(log))).map_or(&[][..], Vec::as_slice);
         let manner = Manner {
