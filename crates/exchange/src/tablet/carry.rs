@@ -35,6 +35,8 @@ pub(crate) struct Carrier {
     is_importing: bool,
     /// The marks were last saved during an import, so a start would doubt more than it need.
     was_importing: bool,
+    /// A link has been open since the shelf was last compared with the marks. It may have brought loose lanes.
+    was_linked: bool,
     /// The tip whose next outcome on each link says nothing of its photos.
     photos_awaited: BTreeMap<LinkId, ChainTip>,
     /// The tips whose photos a plant is asking for. True if one has come since, of which its answer says nothing.
@@ -184,6 +186,9 @@ impl Carrier {
     pub fn on_carried(&mut self, is_from_peer: bool) {
         if is_from_peer {
             self.offered_ms = 0;
+        }
+        if self.marks.trusts_shelf() {
+            self.note.on_changed();
         }
         self.on_news();
     }
@@ -412,7 +417,14 @@ impl Carrier {
         self.photos_asked.retain(|(link, _), _| node.link(*link).is_some());
         if node.links().is_empty() && !self.is_importing {
             self.coming.clear();
+            if std::mem::take(&mut self.was_linked)
+                && self.marks.trusts_shelf()
+                && !shelf_of(&**node.host()).is_subset(&self.marks.sorted_shelf)
+            {
+                self.note.on_changed();
+            }
         }
+        self.was_linked |= !node.links().is_empty();
         if self.was_importing && !self.is_importing {
             self.note.on_changed();
         }

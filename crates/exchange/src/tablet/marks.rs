@@ -212,6 +212,11 @@ impl Marks {
         self.doubt_shelved_photos();
     }
 
+    /// Whether a start that found more on the shelf would have anything to doubt.
+    pub fn trusts_shelf(&self) -> bool {
+        self.delivered.shelved.values().flatten().any(|mark| mark.has_photos)
+    }
+
     fn doubt_shelved_photos(&mut self) {
         self.delivered.shelved.values_mut().flatten().for_each(|mark| mark.has_photos = false);
     }

@@ -23,11 +23,6 @@ impl Exchange {
         self.assuring.ask(&mut self.node, &sureties.filter(|_| is_in_touch).unwrap_or_default());
     }
 
-    /// How many shifts the shelf has. None while some are leaving the disk.
-    pub fn shelved_shifts(&self) -> Option<usize> {
-        Some(self.held.shelf()).filter(|shelf| !shelf.is_letting_go()).map(|shelf| shelf.len())
-    }
-
     /// Names the plants at other sites than this one's, and those of which that is not known.
     pub fn set_plants_elsewhere(&mut self, apart: BTreeSet<WriterId>, unplaced: BTreeSet<WriterId>) {
         self.photos.set_elsewhere(apart, unplaced);

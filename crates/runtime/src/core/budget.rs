@@ -6,7 +6,7 @@ use crate::{Result, TABLET_BUDGET_BYTES, WorkList};
 use serde::Serialize;
 use std::sync::Arc;
 use twinlaw_exchange::{Class, Thing};
-use twinlaw_history::Role;
+use twinlaw_history::{Hash, Role};
 
 /// After a failure, it waits this long, and twice as long after each further one.
 const RETRY_MS: u64 = 1_000;
@@ -28,8 +28,8 @@ pub(super) struct Budget {
     pub assured: Vec<Thing>,
     /// The log's end and the work list at that time. None if a look is due whatever they are.
     looked: Option<(u64, Arc<WorkList>)>,
-    /// The most suffixes that the shelf has had since then. Each keeps its lanes from going.
-    most_shelved: usize,
+    /// The suffixes on the shelf at that time. Each keeps its lanes from going.
+    shelved: Vec<Hash>,
     has_asked: bool,
     is_in_job: bool,
     /// It waits for the syncs that are under way.
@@ -64,12 +64,12 @@ impl Core {
         let (budget, end, list) =
             (&mut self.budget, self.replica.store().snapshot().position().0, self.replica.work_list());
         let is_same = |(at, of): &(u64, _)| end < at + budget_bytes / LOOKS_IN_A_BUDGET && Arc::ptr_eq(of, &list);
-        let shelved = self.exchange.shelved_shifts().unwrap_or(budget.most_shelved);
-        budget.most_shelved = shelved.max(budget.most_shelved);
-        let has_news =
-            !budget.looked.as_ref().is_some_and(is_same) || !budget.assured.is_empty() || shelved < budget.most_shelved;
+        let shelf = self.replica.store().shelf();
+        let has_shrunk = budget.obstacle.is_some() && !budget.shelved.iter().all(|id| shelf.contains(*id));
+        let has_news = !budget.looked.as_ref().is_some_and(is_same) || !budget.assured.is_empty() || has_shrunk;
         if has_news && budget.draft.is_none() && began_ms >= budget.rested_ms {
-            (budget.looked, budget.most_shelved, budget.is_in_job) = (Some((end, list)), shelved, true);
+            (budget.looked, budget.is_in_job) = (Some((end, list)), true);
+            budget.shelved = shelf.list().iter().map(|it| it.id).collect();
             let (assured, is_first) = (std::mem::take(&mut budget.assured), !budget.has_asked);
             let look = move |replica: &crate::Replica| replica.look_at_budget(budget_bytes, &assured, is_first);
             self.job(Class::Upkeep, look, move |core, look| core.on_looked(look, began_ms));
