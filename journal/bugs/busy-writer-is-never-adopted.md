@@ -12,7 +12,6 @@
 
 **Cost.** None.
 
-**What stays.** Where only an entry is known to be missing, nothing says which pack it was in. Any new suffix of the tablet that built on it still leaves doubt, so that shift is called stranded only once the tablet pauses. That was not tried on real nodes.
-
-**What is left (open).** Another tester, a model, found that a writer which builds on two lost shifts, or on one with a much higher number, is still adopted only once it pauses.
-`cases/starts/busy_writer_of_two_lost_shifts_is_not_adopted.py` is marked for that. No fix was tried.
+**The same again.** Another tester, a model, found that a writer which builds on two lost shifts, or on one with a much higher number, was still adopted only once it paused.
+Where only an entry was known to be missing, any new suffix of the tablet left doubt. Now a tablet's suffix leaves doubt about an entry only if one of its runs could hold that entry.
+One that goes on from a listed suffix is no twin, and leaves doubt only about its own numbers. `cases/starts/busy_writer_of_two_lost_shifts_is_not_adopted.py` shows it.

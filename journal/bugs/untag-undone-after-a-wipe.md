@@ -1,11 +1,13 @@
-# An `untag` that is repeated after a restore and a wipe brings the tag back
+# A repeat after a wipe passed for the first copy of its call
 
-**Not fixed.** The outside checker found it. Release 7f7db13 has it too.
+**Found by** the outside checker, and by a model that tested `b026280d`.
 
-**How it shows.** A tablet that was once restored saves a keyed `untag`. Its store is wiped, and the call is repeated before the tablet has the add again. The tag comes back everywhere.
+**How it showed.** A keyed call was repeated after a wipe, before a sync. An older value was shown again. If the tablet had once been restored, an `untag` or a correction was undone too.
 
-**Cause.** [The copy with the least saving decides](untag-repeated-without-its-add.md), and a wipe sets the generation back to 0. The test for a late copy also goes by generation, so it cannot find such a repeat of a fix, measurement or finding late. That was read in the code, and not run.
+**Cause.** The copy with the least generation decides, and a wipe set the generation back to 0. Two restores of one backup also gave equal generations.
 
-**What would not work.** Going by time alone would let a restored tablet with a slow clock undo an `untag`, which `an_untag_with_its_own_date_removes_what_its_first_copy_did` forbids.
+**Fix.** Enrolment leaves its mark in a tablet's folder too, so a later start knows that an empty store was wiped. A wiped, restored or copied folder takes a [birth](../rounds-and-births.md), and laws 5 go by that first.
 
-**Not tried.** Keep the generation beside the key as well, and start a wiped store above it.
+**Test.** `folder::tests::a_repeat_changes_no_reading_whatever_wipes_and_restores_came_before_it`, and the verifier's `test_repeats.py`.
+
+**Cost.** 32 bytes before compression in each keyed or loaded run of such a folder.

@@ -18,6 +18,8 @@ pub(super) const KEY: &[u8] = b"the parts that were let go of, from ";
 const FIRSTS_KEY: &[u8] = b"the parts that were let go of, from \xff";
 /// The key of the memo with the greatest round in any lane that went.
 const ROUND_KEY: &[u8] = b"the parts that were let go of, from \xfe";
+/// A page starts with this. One of an earlier release starts with its Zstandard frame, and has no subjects.
+const PAGE_VERSION: u8 = 2;
 const PAGE_NAMES: usize = 2_048;
 /// So many names are gathered before they are put into their pages.
 const WAITING_NAMES_MAX: usize = 32_768;
@@ -61,22 +63,26 @@ fn encode(page: &[(String, Trace)]) -> Result<Bytes> {
         raw.extend(if number == new { subjects.to_cbor() } else { Vec::new() });
         before = name.as_bytes();
     }
-    Ok(Bytes::copy_from_slice(&zstd::bulk::compress(&raw, 0)?))
+    Ok([&[PAGE_VERSION][..], &zstd::bulk::compress(&raw, 0)?].concat().into())
 }
 
 fn decode(bytes: &[u8]) -> Option<Page> {
-    let (raw, mut name, mut page) = (zstd::decode_all(bytes).ok()?, Vec::new(), Page::new());
+    let frame = bytes.strip_prefix(&[PAGE_VERSION]);
+    let (raw, mut name, mut page) = (zstd::decode_all(frame.unwrap_or(bytes)).ok()?, Vec::new(), Page::new());
     let (mut r, mut all_subjects) = (Reader::new(&raw), Vec::new());
     while !r.rest().is_empty() {
         let (head, rest) = <(u64, Bytes)>::decode(&mut r).ok()?;
         name.truncate(head as usize / 3);
         name.extend(rest);
         let loads = [Loads::None, Loads::Marked, Loads::Unmarked][head as usize % 3];
-        let (prints, number) = (r.bytes().ok()?.as_chunks().0.into(), r.uint().ok()? as usize);
-        if number == all_subjects.len() {
-            all_subjects.push(Subjects::decode(&mut r).ok()?);
+        let (prints, mut subjects) = (r.bytes().ok()?.as_chunks().0.into(), Subjects::UNKNOWN);
+        if frame.is_some() {
+            let number = r.uint().ok()? as usize;
+            if number == all_subjects.len() {
+                all_subjects.push(Subjects::decode(&mut r).ok()?);
+            }
+            subjects = all_subjects.get(number)?.clone();
         }
-        let subjects = all_subjects.get(number)?.clone();
         page.push((str::from_utf8(&name).ok()?.to_owned(), Trace { loads, subjects, prints }));
     }
     Some(page)
@@ -232,6 +238,17 @@ impl<'a> Growing<'a> {
 mod tests {
     use super::*;
     use twinlaw_store::{MemoryDisk, Options, Store};
+
+    #[test]
+    fn a_page_with_no_version_has_its_names_and_prints() {
+        let raw = b"\x82\x01\x44SN-1\x44abcd\x82\x09\x412\x44efgh";
+        let page = decode(&zstd::bulk::compress(raw, 0).unwrap()).unwrap();
+        for page in [decode(&encode(&page).unwrap()).unwrap(), page] {
+            let read = Vec::from_iter(page.iter().map(|(name, it)| (&**name, it.loads, it.prints[0])));
+            assert_eq!(read, [("SN-1", Loads::Marked, *b"abcd"), ("SN-2", Loads::None, *b"efgh")]);
+            assert!(page.iter().all(|(_, it)| it.subjects == Subjects::UNKNOWN));
+        }
+    }
 
     #[test]
     fn it_has_exactly_the_names_that_were_added_over_many_logs() {
