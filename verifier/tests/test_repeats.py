@@ -14,6 +14,8 @@ def _stated(byte: int, number: int) -> list[bytes]:
 
 
 def _call(generation: int = 0, place: int = 0, birth: int = 0, kind: int = 0) -> list[bytes]:
+    """A load that any tablet may make has generation 0."""
+    generation = 0 if kind == 1 else generation
     mark = NONCE + bytes(8) + generation.to_bytes(2, "big") + bytes(9) + bytes([kind])
     return [mark + place.to_bytes(4, "big"), *_stated(248, birth)]
 

@@ -11,7 +11,7 @@ from ..format.patches import Correct, Flag, Measure, Patch, Tag, is_fix
 from ..format.plans import Line
 from ..format.records import Decimal, Taken, Verdict
 from ..format.runs import Entry
-from .calls import first_height, is_late, rank_of
+from .calls import first_height, is_late, is_passed_over, rank_of
 from .cursors import Cursor
 from .demands import Mismatch, mismatches
 from .doubts import UNSURE, Pooled, Stance, pool
