@@ -3,8 +3,8 @@
 import pytest
 
 from .product import Twinlaw
-from .sketches import Sketch
-from .test_laws_2 import NOTE, PASS, _measure, _read
+from .sketches import NOTE, Sketch
+from .test_laws_2 import PASS, _measure, _read
 
 NONCE = bytes([7] * 8)
 

@@ -1,6 +1,6 @@
 """Patches that were saved more than once: laws.md, "Repeated calls"."""
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Sequence
 from functools import lru_cache
 
 from ..format.fields import Id, Position
@@ -97,7 +97,7 @@ def spot(entry: Entry, distance: int = 0) -> Hashable:
     return _call(entry, mark), _place(entry, mark) + distance
 
 
-def in_chain(entry: Entry, laws: int) -> list[tuple[Hashable, int]]:
+def in_chain(entry: Entry, laws: int) -> Sequence[tuple[Hashable, int]]:
     """Each chain in which a `tag` patch follows others, and its height or place there."""
     if (mark := entry.call_mark) and entry.schema >= 5:
         return [((entry.writer, _call(entry, mark)), _place(entry, mark))]

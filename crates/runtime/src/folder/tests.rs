@@ -282,7 +282,7 @@ fn a_repeat_changes_no_reading_whatever_wipes_and_restores_came_before_it() {
     let shown = |tablet: crate::Replica| {
         let mut file = Vec::new();
         std::sync::Arc::new(tablet).write_suffix(&crate::Contents::Everything, &mut file).unwrap();
-        let suffix = plant.store().verify(file.into(), twinlaw_store::Source::Peer).unwrap();
+        let suffix = plant.store().verify(twinlaw_store::Spool::from(file), twinlaw_store::Source::Peer).unwrap();
         plant.admit(&[suffix.into()]).unwrap();
         let reading: serde_json::Value =
             serde_json::from_slice(&plant.reading("A", &crate::At::Latest).unwrap()).unwrap();

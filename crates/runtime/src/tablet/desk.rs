@@ -34,7 +34,7 @@ impl Desk<'_> {
     pub fn round(&self, unsealed: &UnsealedLane) -> Round {
         let stored = match &self.sheet {
             Sheet::Whole(view) => view.current().round(),
-            Sheet::Brief(brief, _) => brief.round,
+            Sheet::Brief(brief, ..) => brief.round,
         };
         let closed = || unsealed.closed().next_back().map(|run| &run.header().seen);
         unsealed.open.as_ref().map(|open| &open.seen).or_else(closed).map_or(stored, |seen| stored.max(Round::of(seen)))
