@@ -60,6 +60,7 @@ macro_rules! in_each_kind_of_place {
 
 in_each_kind_of_place!(
     a_race_for_a_name_has_one_winner,
+    a_place_passes_only_if_it_gives_the_latest_era_by_itself,
     a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other,
     an_archive_is_listed_verified_mended_and_exported_from_with_no_node
 );
@@ -198,4 +199,44 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
         eventually("eras went on", || (plant.status()["archive"]["era"].as_u64() > era).then_some(()));
     }
     assert!(run(format!("verify {new} --from 2 --to 3")).ok().contains("eras 2 to 3 are whole"));
+}
+
+fn a_place_passes_only_if_it_gives_the_latest_era_by_itself(new_places: NewPlaces) {
+    let mut site = Site::new();
+    let names = new_places(&mut site);
+    let [a, b, new] = names.each_ref().map(|name| format!("--archive {name}"));
+    let [first, second, _] = names.each_ref().map(|name| open(&site, name));
+    site.run("enrol fleet --role plant --name lyon --data lyon").ok();
+    let bay = site.tablet("bay", &[]);
+    for (seeds, places) in [(0..2, format!("{a} {b}")), (2..4, a.clone())] {
+        let lyon = site.serve("lyon", &format!("{places} --disk-budget 32MiB --start-alone"));
+        for seed in seeds {
+            let before = first.get("eras/latest").ok();
+            add_photo(&bay, &lyon, seed);
+            eventually("an era was published", || first.get("eras/latest").ok().filter(|it| Some(it) != before.as_ref()));
+        }
+    }
+    drop(bay);
+    let run = |words: String| site.run(&format!("archive {words} --fleet {}", site.fleet_id));
+    let finds = |words: String, problem: &str| {
+        let ran = run(words);
+        assert!(ran.code == Some(3) && ran.stdout.contains(problem), "{ran:?}");
+    };
+    finds(format!("verify {a} {b} --to 1"), "has no certificate after era");
+    run(format!("mend {a} {b} --from 2")).ok();
+    let latest = |place: &str| run(format!("list {place} --json")).json()["latest"].as_u64().unwrap();
+    assert_eq!(latest(&b), latest(&a));
+
+    site.run(&format!("archive export {a} {new} --data bay SN-2 --output part")).fails(&[&names[2], "later eras"]);
+    finds(format!("mend {a} {new} --to 1"), "has no certificate");
+    run(format!("mend {a} {new} --from 2")).ok();
+    assert_eq!(latest(&new), latest(&a));
+    finds(format!("mend {a} {a}/"), "same id");
+
+    for name in ["eras/latest".to_owned(), format!("eras/{:010}", latest(&a)), format!("eras/{:010}", 1)] {
+        second.put(&name, "damaged".into()).unwrap();
+        finds(format!("verify {b}"), &format!("damaged certificate, {name}"));
+        run(format!("mend {a} {b}")).ok();
+    }
+    run(format!("verify {a} {b} {new}")).ok();
 }

@@ -115,6 +115,7 @@ pub(super) fn is_owed_an_order(snapshot: &Snapshot, parts: BTreeSet<&str>) -> Re
 /// In some lanes, or in all.
 fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>>) -> RevocationOrders {
     let (mut found, ends) = (RevocationOrders::default(), OnceCell::new());
+    let mut writers = BTreeSet::new();
     let in_lanes = parts.map(|parts| {
         let revoked = BTreeSet::from_iter(decrees.iter().filter_map(Decree::revoked));
         let mut runs = Vec::new();
@@ -122,6 +123,7 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
             for place in snapshot.lane(part, Default::default())? {
                 let run =
                     snapshot.load_proven(part, &[place])?.pop().filter(|(run, _)| revoked.contains(&run.writer()));
+                writers.extend(run.as_ref().map(|(run, _)| run.writer()));
                 if let Some((run, Some(proof))) = run
                     && snapshot.holds_seal(run.writer(), proof.seal.tip()).known()?
                 {
@@ -136,7 +138,9 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
         Err(error) => return RevocationOrders { trouble: Some(error), ..Default::default() },
     };
     let latest: BTreeMap<_, _> = decrees.iter().filter_map(Decree::revocation).collect();
-    for (writer, trusted) in decrees.iter().filter_map(Decree::revocation) {
+    // What another writer was trusted with may be only in the archive.
+    let is_concerned = |writer: &WriterId| parts.is_none() || writers.contains(writer);
+    for (writer, trusted) in decrees.iter().filter_map(Decree::revocation).filter(|(it, _)| is_concerned(it)) {
         let trust = match Trust::new(snapshot, writer, &trusted) {
             Ok(trust) => trust,
             Err(error) => {
