@@ -213,7 +213,9 @@ fn a_place_passes_only_if_it_gives_the_latest_era_by_itself(new_places: NewPlace
         for seed in seeds {
             let before = first.get("eras/latest").ok();
             add_photo(&bay, &lyon, seed);
-            eventually("an era was published", || first.get("eras/latest").ok().filter(|it| Some(it) != before.as_ref()));
+            eventually("an era was published", || {
+                first.get("eras/latest").ok().filter(|it| Some(it) != before.as_ref())
+            });
         }
     }
     drop(bay);

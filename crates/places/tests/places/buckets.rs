@@ -119,3 +119,17 @@ fn a_server_can_neither_send_a_plant_elsewhere_nor_fill_its_memory() {
     let endless = Server::new(|_| answer(200, "", "").replace("Length: 0", "Length: 1000000000000"));
     assert_eq!(bucket(&endless).get("a").unwrap_err().kind(), ErrorKind::FileTooLarge);
 }
+
+#[test]
+fn a_listing_that_is_refused_differs_from_one_that_fails() {
+    let object = "<Key>some/eras/eras/7</Key><Size>1</Size><LastModified>2024-01-01T00:00:00Z</LastModified>";
+    let list = |status, body: String| bucket(&Server::new(move |_| answer(status, "", &body))).list("eras", "5");
+    assert_eq!(
+        list(200, format!("<ListBucketResult><Contents>{object}</Contents></ListBucketResult>")).unwrap(),
+        ["7"]
+    );
+    for (status, code, kind) in [(403, "AccessDenied", ErrorKind::Unsupported), (404, "NoSuchBucket", ErrorKind::Other)]
+    {
+        assert_eq!(list(status, format!("<Error><Code>{code}</Code></Error>")).unwrap_err().kind(), kind);
+    }
+}

@@ -458,3 +458,26 @@ fn a_hold_with_expect_is_told_that_one_without_needs_no_archive() {
     let error = aged.world.order(aged.plants[0], &hold).unwrap_err();
     assert!(error.kind() == Code::ArchiveStalled && error.to_string().contains("`expect`"), "{error}");
 }
+
+#[test]
+fn neither_a_release_after_an_old_revocation_nor_a_new_revocation_needs_the_archive() {
+    for disk_bytes in [0, 256 << 10] {
+        let mut aged = Aged::new(disk_bytes);
+        let (plant, writer) = (aged.plants[0], aged.world.identity(aged.tablet).id());
+        let revocation =
+            crate::hard_cases::decree(aged.world.root(), twinlaw_history::Decree::Revoke { writer, last: None });
+        aged.world.import(plant, &revocation).unwrap();
+        aged.age();
+        aged.world.order(plant, &order("r", "revise", "new")).unwrap();
+        aged.world.restart(plant);
+        // With no cache on disk, it needs the archive until it has the name sets.
+        let has_names = |world: &World| world.replica(plant).store().snapshot().touch_names().is_ok();
+        assert!(aged.world.run_until(5_000, has_names));
+        aged.set_archive_dead(true);
+        aged.world.run_for(5_000);
+        aged.spread_ms(plant, &order("s", "release", "new"));
+        for other in aged.plants.into_iter().filter(|_| disk_bytes > 0) {
+            aged.world.replica(plant).all_held_of(aged.world.identity(other).id()).unwrap();
+        }
+    }
+}
