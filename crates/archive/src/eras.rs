@@ -330,6 +330,15 @@ impl Eras {
         if let Some(listed) = &self.manifest.adopted {
             return Ok(listed.clone());
         }
+        self.read_adopted_orders(of)
+    }
+
+    /// Cold until the adopted runs of any writer can be read.
+    pub fn touch_adoptions(&self) -> Result<()> {
+        self.read_adopted_orders(None).map(drop)
+    }
+
+    fn read_adopted_orders(&self, of: Option<WriterId>) -> Result<Arc<Vec<Nonce>>> {
         let prefix = of.map_or(vec![topic::ADOPTION], |writer| key(topic::ADOPTION, &[&writer.0]));
         let runs = flattened(gather(self.directories().map(|table| table.all((&prefix, &[]), &item_in)))?);
         let mut nonces = BTreeSet::new();

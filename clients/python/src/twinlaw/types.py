@@ -401,6 +401,7 @@ class Archive(TypedDict):
     unarchived_bytes: int
     bad_copies: int
     mended_copies: int
+    reused_keys: list[str]
     stalled: str | None
 
 

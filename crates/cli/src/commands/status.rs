@@ -101,6 +101,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("over budget", words(&budget["over"])),
         ("archive", describe_archive(archive)),
         ("archive stalled", words(&archive["stalled"])),
+        ("keys used twice", words(&archive["reused_keys"])),
         (
             "bad copies in archives",
             archive["bad_copies"].as_u64().filter(|it| *it > 0).map(|it| it.to_string()).unwrap_or_default(),

@@ -65,6 +65,9 @@ impl Replica {
     pub(super) fn secure_for_leap(&self, archive: &Archive, latest: &Manifest, depth: Depth) -> Result<()> {
         let held = self.store().snapshot();
         let mut numbers = held.compare(archive, Some(latest))?.eras_with_log()?;
+        // An era often ends amid a shift's photos, which no seal covers.
+        let beside = Vec::from_iter(numbers.iter().flat_map(|number| [number - 1, number + 1]));
+        numbers.extend(beside.into_iter().filter(|number| (1..latest.era()).contains(number)));
         let first_rival = self.store().rival_eras(archive, latest)?.first().map(Manifest::era);
         numbers.extend(first_rival.unwrap_or(latest.era())..=latest.era());
         for number in numbers {

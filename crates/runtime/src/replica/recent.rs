@@ -105,8 +105,12 @@ impl Replica {
 
     /// What the work on any part may need.
     fn take_shared(&self, next: &Snapshot, kept: &mut Kept) -> Result<()> {
-        let touches: [fn(&Snapshot) -> _; 3] =
-            [Snapshot::touch_for_ticks, |it| it.touch_lanes([twinlaw_laws::RECALLS]), Snapshot::touch_plans];
+        let touches: [fn(&Snapshot) -> _; 4] = [
+            Snapshot::touch_for_ticks,
+            |it| it.touch_lanes([twinlaw_laws::RECALLS]),
+            Snapshot::touch_plans,
+            Snapshot::touch_adoptions,
+        ];
         self.listing(&touches, |touch| touch(next))?.into_iter().for_each(|((), used)| _ = kept.take(used));
         self.take_plans(next, kept, self.cached_plans())
     }

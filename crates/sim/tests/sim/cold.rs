@@ -460,24 +460,43 @@ fn a_hold_with_expect_is_told_that_one_without_needs_no_archive() {
 }
 
 #[test]
-fn neither_a_release_after_an_old_revocation_nor_a_new_revocation_needs_the_archive() {
-    for disk_bytes in [0, 256 << 10] {
-        let mut aged = Aged::new(disk_bytes);
-        let (plant, writer) = (aged.plants[0], aged.world.identity(aged.tablet).id());
-        let revocation =
-            crate::hard_cases::decree(aged.world.root(), twinlaw_history::Decree::Revoke { writer, last: None });
-        aged.world.import(plant, &revocation).unwrap();
-        aged.age();
-        aged.world.order(plant, &order("r", "revise", "new")).unwrap();
-        aged.world.restart(plant);
-        // With no cache on disk, it needs the archive until it has the name sets.
-        let has_names = |world: &World| world.replica(plant).store().snapshot().touch_names().is_ok();
-        assert!(aged.world.run_until(5_000, has_names));
+fn a_release_of_a_new_part_needs_no_archive_after_an_old_revocation() {
+    let mut aged = Aged::new(0);
+    let (plant, writer) = (aged.plants[0], aged.world.identity(aged.tablet).id());
+    let revocation =
+        crate::hard_cases::decree(aged.world.root(), twinlaw_history::Decree::Revoke { writer, last: None });
+    aged.world.import(plant, &revocation).unwrap();
+    aged.age();
+    let new_plan = r#"[{"characteristic":"C","required":false}]"#;
+    aged.world.order(plant, &order("r", "revise", "new").replace("[]", new_plan)).unwrap();
+    aged.world.restart(plant);
+    // With no cache on disk, it needs the archive until it has the name sets.
+    let has_names = |world: &World| world.replica(plant).store().snapshot().touch_names().is_ok();
+    assert!(aged.world.run_until(5_000, has_names));
+    aged.set_archive_dead(true);
+    aged.world.run_for(5_000);
+    aged.spread_ms(plant, &order("s", "release", "new"));
+}
+
+#[test]
+fn all_that_is_held_of_a_tablet_is_listed_with_no_archive() {
+    let mut aged = Aged::new(256 << 10);
+    aged.restart();
+    aged.set_archive_dead(true);
+    let held = aged.world.replica(aged.plants[0]).all_held_of(aged.world.identity(aged.tablet).id());
+    assert!(held.unwrap().loose_runs.is_empty());
+}
+
+#[test]
+fn a_key_that_a_hold_took_again_with_a_dead_archive_is_reported_and_a_retrys_is_not() {
+    for (text, reused) in [("check", &[][..]), ("another reason", &["first"])] {
+        let mut aged = Aged::new(0);
+        aged.restart();
         aged.set_archive_dead(true);
-        aged.world.run_for(5_000);
-        aged.spread_ms(plant, &order("s", "release", "new"));
-        for other in aged.plants.into_iter().filter(|_| disk_bytes > 0) {
-            aged.world.replica(plant).all_held_of(aged.world.identity(other).id()).unwrap();
-        }
+        aged.spread_ms(aged.plants[2], &order("first", "hold", "other").replace("check", text));
+        aged.world.run_for(60_000);
+        aged.set_archive_dead(false);
+        aged.world.run_for(10_000);
+        assert_eq!(aged.world.status(aged.plants[2]).unwrap().archive.unwrap().reused_keys, reused);
     }
 }

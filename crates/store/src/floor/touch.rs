@@ -103,6 +103,11 @@ impl Snapshot {
         self.below().map_or(Ok(()), |floor| Ok(floor.eras.touch_plans(PLANS_MAX)?))
     }
 
+    /// Cold until all that is held of any writer can be listed, as a revocation does.
+    pub fn touch_adoptions(&self) -> Result<()> {
+        self.below().map_or(Ok(()), |floor| Ok(floor.eras.touch_adoptions()?))
+    }
+
     /// The last seal below the floor on each branch of a chain that has any there.
     pub fn dropped_tips(&self, writer: WriterId) -> Vec<Tip> {
         (0..).map_while(|branch| self.dropped_tip(writer, branch)).collect()

@@ -8,10 +8,12 @@
 //! | `load` | how busy this plant is |
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
+//! | `keys` | looking up the keys of holds that did without the archive |
 //! | `start` | what a start waits for |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
+mod keys;
 mod leaps;
 mod load;
 mod merges;
@@ -55,6 +57,7 @@ pub(super) struct Eras {
     leaps: leaps::Leaps,
     load: load::Load,
     merges: merges::Merges,
+    keys: keys::Keys,
     /// What the other plants have been told.
     said: Option<Word>,
     due_ms: u64,
@@ -92,6 +95,7 @@ impl Eras {
             leaps: Default::default(),
             load: Default::default(),
             merges: Default::default(),
+            keys: Default::default(),
             said: None,
             due_ms: now_ms,
             making: None,
@@ -217,6 +221,7 @@ impl Core {
         }
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
         self.tend_archive(&mut eras, errand);
+        self.check_a_key(&mut eras.keys);
         self.eras = Some(eras);
     }
 

@@ -1,0 +1,11 @@
+# Revocations needed the archive
+
+A model that tested `f2223b22` found it. With the archives away, an old revocation stopped the release of a new part, and no stolen tablet could be revoked.
+
+**Cause.** Both looked up a writer's adopted runs in every directory.
+
+**Fix.** A release looks only at revoked writers that have a run in its lanes. The cache on disk keeps all adopted runs.
+
+**Test.** `cold::a_release_of_a_new_part_needs_no_archive_after_an_old_revocation`, `cold::all_that_is_held_of_a_tablet_is_listed_with_no_archive`.
+
+**Cost.** A few blocks of each directory stay in the cache.
