@@ -100,6 +100,21 @@ fn folders_of_every_release_go_on_into_an_archive_and_read_the_same() {
 }
 
 #[test]
+fn a_tablet_whose_shifts_were_dropped_is_revoked_while_the_archives_are_away() {
+    let site = Site::new();
+    make_archives(&site);
+    site.run("enrol fleet --role plant --name lyon --data lyon").ok();
+    let (lyon, stolen) = (site.serve("lyon", ARCHIVES), site.tablet("stolen", &[]));
+    stolen.record(&[json!({"kind": "note", "part": "old", "text": "seen"})]);
+    stolen.sync(&lyon).json();
+    age(&lyon, &site.tablet("bay", &[]));
+    lyon.stop();
+    ["east", "west"].into_iter().for_each(|name| fs::remove_dir_all(site.path(name)).unwrap());
+    let _lyon = site.serve("lyon", ARCHIVES);
+    site.run("revoke fleet --name stolen --data lyon").ok();
+}
+
+#[test]
 fn options_that_cannot_work_are_refused() {
     let site = Site::new();
     site.run("enrol fleet --role tablet --name bay --data bay").ok();

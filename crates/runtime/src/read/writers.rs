@@ -34,6 +34,11 @@ pub struct Delivery {
 impl Replica {
     /// Every plant and tablet whose enrolment is held here, by role and name.
     pub fn writers(&self) -> Result<Vec<WriterStatus>> {
+        self.writers_with(true)
+    }
+
+    /// Without `witnesses`, it needs no archive.
+    pub fn writers_with(&self, witnesses: bool) -> Result<Vec<WriterStatus>> {
         let snapshot = self.store().snapshot();
         let revoked: BTreeSet<_> = snapshot.revoked().collect();
         let describe = |enrolment: &Enrolment| {
@@ -41,7 +46,7 @@ impl Replica {
             let tips = snapshot.tips(writer);
             let seals = tips.last().map_or(0, |tip| tip.number.0);
             let mut deliveries = Vec::new();
-            for tip in tips.iter().filter(|_| role == Role::Tablet) {
+            for tip in tips.iter().filter(|_| witnesses && role == Role::Tablet) {
                 deliveries.extend(last_delivery(&snapshot, writer, *tip, tips.len() > 1)?);
             }
             let witness = deliveries.into_iter().max_by_key(|delivery| delivery.at_ms);

@@ -481,8 +481,10 @@ fn a_release_of_a_new_part_needs_no_archive_after_an_old_revocation() {
 #[test]
 fn all_that_is_held_of_a_tablet_is_listed_with_no_archive() {
     let mut aged = Aged::new(256 << 10);
-    aged.restart();
+    (0..4).for_each(|_| aged.age());
+    (1..=aged.fillers).for_each(|number| _ = aged.world.read(aged.plants[0], &format!("filler-{number}")).unwrap());
     aged.set_archive_dead(true);
+    aged.restart();
     let held = aged.world.replica(aged.plants[0]).all_held_of(aged.world.identity(aged.tablet).id());
     assert!(held.unwrap().loose_runs.is_empty());
 }

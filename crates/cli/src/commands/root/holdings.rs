@@ -50,7 +50,7 @@ impl Holdings<'_> {
     pub fn revocations(&self, writer: WriterId) -> Result<Vec<Trusted>> {
         let Holdings::Node(node) = self else { return Ok(Vec::new()) };
         let is_revoked = |known: &Value| known["writer"] == writer.to_string() && known["revoked"] == true;
-        let any = items(&node.get("/v1/writers")?.json()?["writers"]).iter().any(is_revoked);
+        let any = items(&node.get("/v1/writers?witnesses=false")?.json()?["writers"]).iter().any(is_revoked);
         Ok(if any { chain(node, writer, "")?.revocations } else { Vec::new() })
     }
 

@@ -100,7 +100,7 @@ impl Revoke {
     fn holdings<'a>(&self, herald: &'a Herald) -> Result<(Holdings<'a>, Vec<Known>)> {
         match (&herald.to, &self.frontier) {
             (Audience::Node(node), _) => {
-                let known = serde_json::from_value(node.get("/v1/writers")?.json()?["writers"].take())?;
+                let known = serde_json::from_value(node.get("/v1/writers?witnesses=false")?.json()?["writers"].take())?;
                 Ok((Holdings::Node(node), known))
             }
             (_, Some(path)) => {

@@ -1,7 +1,7 @@
 //! How the node is doing.
 
 use super::typed;
-use crate::api::input::NoQuery;
+use crate::api::input::{NoQuery, Query};
 use crate::api::problem::Answer;
 use crate::api::{Api, OPENAPI};
 use axum::extract::State;
@@ -29,8 +29,15 @@ async fn status(State(api): State<Api>, _: NoQuery) -> Answer<Json<Status>> {
     api.statuses.run(|runtime| Ok(Json(runtime.status()?))).await
 }
 
-async fn writers(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
-    api.writers.read(|runtime| Ok(Json(json!({ "writers": runtime.replica().writers()?, "now_ms": wall_ms() })))).await
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WritersWith {
+    witnesses: Option<bool>,
+}
+
+async fn writers(State(api): State<Api>, Query(query): Query<WritersWith>) -> Answer<Json<Value>> {
+    let list = move |runtime: &Runtime| runtime.replica().writers_with(query.witnesses.unwrap_or(true));
+    api.writers.read(move |runtime| Ok(Json(json!({ "writers": list(runtime)?, "now_ms": wall_ms() })))).await
 }
 
 async fn progress(State(api): State<Api>, _: NoQuery) -> Json<Value> {
