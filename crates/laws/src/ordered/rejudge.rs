@@ -12,6 +12,9 @@ use std::sync::Arc;
 use twinlaw_history::entry::{Plan, Receipt, Rejection, Submission};
 use twinlaw_history::{Basis, Lane, OrderId, PlanId, Run, WriterId};
 
+/// A release may read 100,000 components. Past this size, the short ones are folded again for each release.
+const COMPONENT_BYTES_MAX: usize = 64 << 20;
+
 /// The history that receipts are checked against.
 pub trait Archive {
     /// All that is held of a part's lane, with every run's ancestors. `None` if nothing is.
@@ -44,6 +47,8 @@ impl From<MissingPlan> for Check {
 #[derive(Default)]
 pub struct Rejudge {
     lanes: BTreeMap<String, Kept>,
+    /// Of the short lanes that are kept only as components, when each was first folded.
+    component_bytes: usize,
 }
 
 impl Rejudge {
@@ -218,9 +223,13 @@ impl<A: Archive> World for Retrial<'_, A> {
     fn state(&mut self, part: &str, need: Need) -> Result<State, Check> {
         let key = (part.to_owned(), need);
         if need == Need::Everything && !self.basis_of(part)?.1 {
-            // A release may read 100,000 components. Short lanes are cheap to fold again, so none of them is kept.
-            let state = self.load(part, need)?.state;
-            self.rejudge.lanes.extract_if(key.0.clone()..=key.0, |_, kept| kept.is_short()).for_each(drop);
+            let is_new = !self.rejudge.lanes.contains_key(part);
+            let (state, Rejudge { lanes, component_bytes }) = (self.load(part, need)?.state, &mut *self.rejudge);
+            match lanes.get(part).filter(|kept| is_new && kept.is_short()).map(Kept::size_bytes) {
+                Some(size_bytes) if *component_bytes < COMPONENT_BYTES_MAX => *component_bytes += size_bytes,
+                Some(_) => _ = lanes.remove(part),
+                None => {}
+            }
             return Ok(state);
         }
         if !self.open.contains_key(&key) {

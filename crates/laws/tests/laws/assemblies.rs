@@ -206,6 +206,19 @@ fn a_part_is_not_folded_again_for_each_assembly_that_it_was_released_in() {
     assert!(archive.1.get() < 300 * 24, "{}", archive.1.get());
 }
 
+#[test]
+fn a_component_is_not_folded_again_for_each_release_of_its_assembly() {
+    let mut site = site(1);
+    for part in (0..20).map(|n| format!("S{n}")) {
+        site.make(&part);
+        site.accept(install(&part, P));
+    }
+    (0..100).for_each(|_| _ = site.make(P));
+    let (archive, mut rejudge) = (Counting(&site, Cell::new(0)), Rejudge::default());
+    site.lane(P).unwrap().runs().iter().for_each(|held| assert_eq!(rejudge.check(&held.run, &archive), Check::True));
+    assert!(archive.1.get() < 100 * 10, "{}", archive.1.get());
+}
+
 /// Takes orders such as "X in A" under keys of the same words at two plants, which then meet.
 fn after_retries(lists: [&[&str]; 2]) -> Site {
     let [mut first, second] = [1, 2].map(|id| {

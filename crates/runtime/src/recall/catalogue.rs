@@ -86,6 +86,22 @@ impl Catalogue {
         ))
     }
 
+    /// Reads all of its files. If one is damaged or gone, it starts again from nothing.
+    pub(crate) fn check(&mut self) {
+        let is_sound = |info: &Info| {
+            let segment = Segment::open(&*self.disk, *info);
+            segment.is_ok_and(|it| it.blocks().all(|block| block.and_then(|block| block.rows()).is_ok()))
+        };
+        let saved = read_file(&*self.disk, FILE).map(|bytes| Saved::from_cbor(&bytes?).ok());
+        let current = saved.map(|saved| saved.filter(|it| it.version == (VERSION, Laws::NEWEST.number())));
+        if !current.is_ok_and(|saved| saved.is_none_or(|it| it.segments.iter().all(is_sound))) {
+            self.disk.note_mended(FILE);
+            // A list that stays is found out again when it is used.
+            let _ = self.disk.remove(FILE);
+            self.forget();
+        }
+    }
+
     /// Skims one step of the log. Afterwards it may be further than `snapshot`, if it was before.
     pub(super) fn follow(&mut self, snapshot: &Snapshot, plans: LineFields<'_>) -> Result<()> {
         if !std::mem::replace(&mut self.is_open, true)

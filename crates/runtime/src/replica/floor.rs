@@ -79,7 +79,7 @@ impl Replica {
     /// As [`Store::rise`](twinlaw_store::Store::rise). It does not wait for the archive.
     pub(crate) fn rise(&self, rise: Rise) -> Result<bool> {
         let Some(_no_backup) = self.floor_lock.try_write() else { return Ok(false) };
-        let has_risen = self.store.rise(rise).map_err(Into::into);
+        let has_risen = self.with_room_to_drop(|| self.store.rise(rise)).map_err(Into::into);
         // Also after an error, the ledger's snapshot may be of the old floor.
         self.set_memos(None::<(&[u8], &[u8])>)?;
         has_risen

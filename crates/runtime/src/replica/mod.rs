@@ -196,7 +196,7 @@ impl Replica {
             leap_failure,
             hold_reserve: match is_tablet {
                 true => room::HoldReserve::default(),
-                false => room::HoldReserve::take(&*disk, options.hold_reserve_bytes, snapshot.log_bytes()),
+                false => room::HoldReserve::take(&*disk, &options, &snapshot),
             },
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),

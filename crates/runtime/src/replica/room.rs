@@ -1,14 +1,16 @@
-//! The last of a plant's disk, which it keeps for holds, and how long the rest will last.
+//! The last of a plant's disk, which it keeps for holds and drops, and how long the rest will last.
 
-use super::Replica;
+use super::{Options, Replica};
 use crate::{Code, Error, Result};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use twinlaw_history::Role;
-use twinlaw_store::{Disk, Verified};
+use twinlaw_store::{Disk, Snapshot, Verified};
 
 /// On a small disk the reserve is at most this fraction of the room for the log.
 const RESERVE_FRACTION: u64 = 16;
+/// A drop has up to this many times the room of holds. Its floor and amendment list every writer five times over.
+const DROP_FACTOR: u64 = 4;
 /// A shorter time says nothing about a day.
 const FORECAST_AFTER_MS: u64 = 10_000;
 const DAY_MS: f64 = 86_400_000.0;
@@ -22,36 +24,68 @@ pub(crate) enum Room {
     OwnHolds,
 }
 
-/// Room that other programs cannot take either. It is given up when the disk is all but full.
+/// Room that other programs cannot take either. The share for holds is given up when the disk is all but full. The share for
+/// drops is only lent to one, since a drop must write its floor before it frees anything.
 #[derive(Default)]
 pub(super) struct HoldReserve {
     size_bytes: u64,
-    is_spent: Mutex<bool>,
+    drop_bytes: u64,
+    given: Mutex<Given>,
+}
+
+/// Which shares the file system has.
+#[derive(Default, Clone, Copy)]
+struct Given {
+    to_holds: bool,
+    to_a_drop: bool,
 }
 
 impl HoldReserve {
     /// An earlier start's reserve must have been given back.
-    pub fn take(disk: &dyn Disk, wanted_bytes: u64, log_bytes: u64) -> HoldReserve {
-        let share_bytes = disk.free_bytes().map_or(u64::MAX, |free| free.saturating_add(log_bytes) / RESERVE_FRACTION);
-        let reserve = HoldReserve { size_bytes: wanted_bytes.min(share_bytes), is_spent: Mutex::new(true) };
+    pub fn take(disk: &dyn Disk, options: &Options, held: &Snapshot) -> HoldReserve {
+        let share =
+            |log_bytes| disk.free_bytes().map_or(u64::MAX, |free| free.saturating_add(log_bytes) / RESERVE_FRACTION);
+        let drop_bytes =
+            (DROP_FACTOR * options.hold_reserve_bytes).min(share(held.position().0 - held.floor_position().0) / 2);
+        let reserve = HoldReserve {
+            size_bytes: options.hold_reserve_bytes.min(share(held.log_bytes())),
+            drop_bytes: options.archive.as_ref().map_or(0, |_| drop_bytes),
+            given: Mutex::new(Given { to_holds: true, to_a_drop: false }),
+        };
+        // If this fails, the disk's next write says why.
+        let _ = reserve.keep(disk, *reserve.given.lock());
         reserve.room(disk);
         reserve
+    }
+
+    fn keep(&self, disk: &dyn Disk, given: Given) -> std::io::Result<()> {
+        disk.reserve(self.size_bytes * u64::from(!given.to_holds) + self.drop_bytes * u64::from(!given.to_a_drop))
+    }
+
+    fn lend(&self, disk: &dyn Disk, to_a_drop: bool) {
+        let mut given = self.given.lock();
+        if std::mem::replace(&mut given.to_a_drop, to_a_drop) != to_a_drop {
+            let _ = self.keep(disk, *given);
+        }
     }
 
     fn room(&self, disk: &dyn Disk) -> Room {
         if self.size_bytes == 0 {
             return Room::All;
         }
-        let (mut is_spent, margin_bytes) = (self.is_spent.lock(), self.size_bytes / 4);
-        let mut free_bytes = disk.free_bytes().unwrap_or(u64::MAX);
-        if *is_spent && free_bytes >= self.size_bytes + 2 * margin_bytes {
-            // If this fails, the disk's next write says why.
-            let _ = disk.reserve(self.size_bytes);
-            *is_spent = false;
-        } else if !*is_spent && free_bytes < margin_bytes && disk.reserve(0).is_ok() {
-            (*is_spent, free_bytes) = (true, free_bytes + self.size_bytes);
+        let (mut given, margin_bytes) = (self.given.lock(), self.size_bytes / 4);
+        let lent_bytes = self.drop_bytes * u64::from(given.to_a_drop);
+        let mut free_bytes = disk.free_bytes().map_or(u64::MAX, |free| free.saturating_sub(lent_bytes));
+        if given.to_holds && free_bytes >= self.size_bytes + 2 * margin_bytes {
+            given.to_holds = false;
+            let _ = self.keep(disk, *given);
+        } else if !given.to_holds
+            && free_bytes < margin_bytes
+            && self.keep(disk, Given { to_holds: true, ..*given }).is_ok()
+        {
+            (given.to_holds, free_bytes) = (true, free_bytes + self.size_bytes);
         }
-        match *is_spent {
+        match given.to_holds {
             false => Room::All,
             true if free_bytes > self.size_bytes / 2 => Room::Ticks,
             true => Room::OwnHolds,
@@ -76,6 +110,15 @@ impl Room {
 impl Replica {
     pub(crate) fn room(&self) -> Room {
         self.hold_reserve.room(&*self.disk)
+    }
+
+    /// Only one drop may be under way.
+    pub(super) fn with_room_to_drop<T>(&self, drop: impl FnOnce() -> T) -> T {
+        let (reserve, disk) = (&self.hold_reserve, &*self.disk);
+        reserve.lend(disk, disk.free_bytes().is_some_and(|free| free < reserve.drop_bytes));
+        let dropped = drop();
+        reserve.lend(disk, false);
+        dropped
     }
 }
 

@@ -10,7 +10,7 @@ use twinlaw_history::Role;
 use twinlaw_laws::Status;
 use twinlaw_laws::rows::Selection;
 use twinlaw_runtime::*;
-use twinlaw_store::{LogPosition, MemoryDisk, NewEra, Source, Store};
+use twinlaw_store::{Disk, LogPosition, MemoryDisk, NewEra, Overlay, Source, Store};
 
 const PARTS: [&str; 7] = ["SN-1", "SN-10", "SN-2", "SN-3", "SN-4", "SN-5", "T"];
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
@@ -375,4 +375,52 @@ fn a_file_does_not_repeat_what_its_receiver_has_dropped() {
     archive_and_drop(&main, &archive);
     let size = |contents| far.write_suffix(&contents, &mut Vec::new()).unwrap();
     assert!(size(Contents::Beyond(main.frontier().unwrap())) * 10 < size(Contents::Everything));
+}
+
+#[test]
+fn a_plant_whose_holds_have_filled_its_disk_can_still_drop() {
+    for restarts in [false, true] {
+        let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+        let mut plant = archiving(&site, &archive);
+        PARTS.into_iter().for_each(|part| _ = site.accept(&plant, &[hold(part, "H")]));
+        let (era, end) = (next_era(&plant, &archive), plant.store().close().unwrap());
+        while plant.store().needs_maintenance() {
+            plant.store().maintain().unwrap();
+        }
+        // The first hold takes the reserve for holds, and the disk is then full again.
+        for part in ["first", "second"] {
+            plant.disk.set_capacity(Some(plant.disk.used_bytes()));
+            let _ = plant.tick(input(vec![site.order(&[hold(part, "H")])]));
+        }
+        if restarts {
+            plant = site.restart(plant);
+        }
+        assert!(plant.raise_floor(end, &era).unwrap());
+    }
+}
+
+#[test]
+fn a_check_that_changes_nothing_names_each_damaged_file_that_a_start_would_make_again() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let (plant, tablet) = (archiving(&site, &archive), site.tablet());
+    site.accept(&plant, &[hold("A", "H")]);
+    archive_and_drop(&plant, &archive);
+    record(&tablet, &[count("A")]);
+    twinlaw_store::replace_file(&plant.disk, "catalogue", &[]).unwrap();
+    for (node, prefix) in
+        [(&plant, "spare-floor."), (&plant, "catalogue"), (&plant, "log.v2"), (&tablet, "end-of-journal")]
+    {
+        let disk = node.disk.snapshot();
+        let mended = || {
+            let overlay = Arc::new(Overlay::new(Arc::new(disk.clone())));
+            assert_sound(&Replica::open(overlay.clone(), node.identity().clone(), 1, node.options.clone()).unwrap());
+            Vec::from_iter(overlay.mended())
+        };
+        assert!(mended().is_empty());
+        let name = disk.list().unwrap().into_iter().rfind(|name| name.starts_with(prefix)).unwrap();
+        disk.lose(&name, 0..8192, false);
+        assert_eq!(mended(), [name]);
+        assert_sound(&site.open(disk.clone(), node.identity().clone(), node.options.clone()));
+        assert!(mended().is_empty(), "{prefix}");
+    }
 }

@@ -54,6 +54,7 @@ use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
 const FILE_PREFIX: &str = "floor.";
 /// The same for a copy of that file. Nothing else says what the log's first packs follow.
 const SPARE_PREFIX: &str = "spare-floor.";
+const EARLY_SPARE_ROOM_BYTES: u64 = 64 << 20;
 
 /// What a floor's file has besides the era's manifest.
 #[derive(Clone)]
@@ -79,6 +80,10 @@ fn file_name(id: Hash) -> String {
     format!("{FILE_PREFIX}{id:.16}")
 }
 
+fn spare_name(id: Hash) -> String {
+    format!("{SPARE_PREFIX}{id:.16}")
+}
+
 /// Whether a file is of a floor other than the one that has this file.
 fn is_of_another_floor(name: &str, own: &str) -> bool {
     let id = [FILE_PREFIX, SPARE_PREFIX, marker::PREFIX].into_iter().find_map(|prefix| name.strip_prefix(prefix));
@@ -87,18 +92,16 @@ fn is_of_another_floor(name: &str, own: &str) -> bool {
 
 /// Reads a floor's file or else its spare, and writes whichever of the two is lacking.
 fn read_and_mend(disk: &dyn Disk, id: Hash) -> Result<Vec<u8>> {
-    let names = [file_name(id), format!("{SPARE_PREFIX}{id:.16}")];
+    let names = [file_name(id), spare_name(id)];
     let read = |name: &String| -> Result<_> {
         read_file(disk, name)?.filter(|bytes| id_of(bytes) == id).ok_or_else(|| Error::DamagedFile(name.clone()))
     };
     let (bytes, lacking) = match names.each_ref().map(read) {
         [Ok(bytes), Err(_)] => (bytes, &names[1]),
-        [Err(_), Ok(bytes)] => {
-            disk.note_mended(&names[0]);
-            (bytes, &names[0])
-        }
+        [Err(_), Ok(bytes)] => (bytes, &names[0]),
         [first, _] => return first,
     };
+    disk.note_mended(lacking);
     // A full disk must keep a plant neither from starting nor from dropping. The next start tries again.
     let _ = replace_file(disk, lacking, &bytes);
     Ok(bytes)
@@ -118,6 +121,10 @@ impl Footing {
         let bytes = [manifest.bytes().to_cbor(), self.to_cbor()].concat();
         replace_file(disk, &file_name(id_of(&bytes)), &bytes)?;
         marker::make(disk, id_of(&bytes), end)?;
+        // With less room the spare waits for the drop. A crash before then leaves none, which `verify` reports.
+        if disk.free_bytes().is_none_or(|free| free >= EARLY_SPARE_ROOM_BYTES) {
+            replace_file(disk, &spare_name(id_of(&bytes)), &bytes)?;
+        }
         Ok(Bytes::copy_from_slice(&id_of(&bytes).0))
     }
 }

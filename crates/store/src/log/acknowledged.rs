@@ -33,12 +33,18 @@ impl Note {
     pub fn read(disk: &dyn Disk, log: &str) -> Result<Note> {
         let mut bytes = [0; NOTE_BYTES];
         match disk.open(&file_name(log)).and_then(|file| read_or_zeros(&*file, 0, &mut bytes)) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {}
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+                return Ok(Note::default());
+            }
             read => drop(read?),
         }
         let position = u64::from_le_bytes(*bytes.first_chunk().expect("8 of 16 bytes"));
         let notes = [true, false].map(|is_synced| Note { position, is_synced });
-        Ok(notes.into_iter().find(|note| note.encode() == bytes).unwrap_or_default())
+        let note = notes.into_iter().find(|note| note.encode() == bytes);
+        if note.is_none() {
+            disk.note_mended(&file_name(log));
+        }
+        Ok(note.unwrap_or_default())
     }
 }
 
@@ -48,6 +54,9 @@ impl Log {
         let starts = self.starts();
         for &start in starts.iter().rev() {
             let Some(head) = self.whole_file_at(start)?.and_then(|(_, file)| file.head) else { break };
+            if start == self.last_start() && head.notes()?.contains(&None) {
+                self.disk.note_mended(&self.file_name(start));
+            }
             match head.noted_end()? {
                 noted if head.is_cut_short()? => {
                     return Ok(Note { position: noted.unwrap_or(0).max(start + 1), is_synced: false });

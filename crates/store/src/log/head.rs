@@ -96,11 +96,16 @@ impl Head {
 
     /// Nothing past this position was acknowledged. It is 0 if no batch in this file was, and none if both notes are lost.
     pub fn noted_end(&self) -> io::Result<Option<u64>> {
+        // They differ only if their sync never returned.
+        Ok(self.notes()?.into_iter().flatten().min())
+    }
+
+    /// Each is none if it is lost.
+    pub fn notes(&self) -> io::Result<[Option<u64>; 2]> {
         let decode =
             |bytes: Vec<u8>| Some(u64::from_le_bytes(*bytes.first_chunk()?)).filter(|end| encode_note(*end) == bytes);
         let [first, second] = NOTE_OFFSETS.map(|offset| self.read(offset, NOTE_BYTES).map(decode));
-        // They differ only if their sync never returned.
-        Ok(first?.into_iter().chain(second?).min())
+        Ok([first?, second?])
     }
 
     /// The log must be durable up to `end`.

@@ -183,6 +183,7 @@ impl Replica {
         {
             tracing::warn!(%error, "the parity of the log is not whole");
         }
+        self.catalogue.lock().check();
         for shelved in self.store.shelf().list() {
             report.unless_fault("the shelf", self.store.shelf().check(shelved.id).map_err(Into::into))?;
         }
