@@ -358,7 +358,20 @@ class State:
                 if m["characteristic"] not in plan and (m.get("verdict") or has_limits(m)):
                     samples = {c.get("sample") for c in matching if c["characteristic"] == m["characteristic"]}
                     lacking |= set() if m.get("sample") in samples else {m["characteristic"]}
+                if plan.get(m["characteristic"], {}).get("required", True) and self.is_the_only_pass(m):
+                    lacking.add(m["characteristic"])
         return lacking
+
+    def is_the_only_pass(self, m: Json) -> bool:
+        """All that counts of its sample has failed, and was said to be no defect."""
+
+        def is_dismissed(c: Json) -> bool:
+            disposed = stands([copy for copy in self.of["dispose"] if copy["out"]["finding"] == c["id"]])
+            return any(copy["verdict"] == "no-defect" for copy in disposed)
+
+        place = m["characteristic"], m.get("sample")
+        left = [c for c in self.counting if (c["characteristic"], c.get("sample")) == place]
+        return bool(left) and not self.fails(m, m) and all(self.fails(c, c) and is_dismissed(c) for c in left)
 
     def mismatched(self) -> list[list[str]]:
         found = set()

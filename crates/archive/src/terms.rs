@@ -8,7 +8,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use twinlaw_history::PlanId;
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Action, Body, Disposition, Entry, Fields, FieldsRef, PlainField, Sketch, Submission};
+use twinlaw_history::entry::{
+    Action, Body, Disposition, Entry, Fields, FieldsRef, PlainField, Sketch, Submission, plain_gauge,
+};
 
 /// Stands for a gauge, tag, writer, field or step. Two are equal by a chance of 2^-64, which could add a part to a listing and
 /// never take one away.
@@ -38,14 +40,17 @@ pub enum TermKind {
     Field,
     /// A run gives the field with this name too many texts to have a term for each.
     VariedField,
-    /// It has no name. The part may have any field, since one of its plans could not be read.
+    /// It has no name. The part may have any field, since one of its plans could not be read. Whoever seeks it
+    /// also gets every part of the eras whose terms are exact.
     AnyField,
+    /// The plain form of a gauge's name. See [`gauge_terms`].
+    PlainGauge,
 }
 
 /// Gives the fields of a plan's lines, or none if that plan is not at hand.
 pub type LineFields<'a> = &'a dyn Fn(PlanId) -> Option<Arc<[Fields]>>;
 
-/// Which terms fields get.
+/// Which terms fields and gauges get.
 #[derive(Clone, Copy)]
 pub enum Indexing<'a> {
     /// As in the first eras, which must be written again to the byte: one for each spelling, and none for a plan's lines.
@@ -66,6 +71,11 @@ pub fn field_terms(field: (&str, &str)) -> [Term; 3] {
     [TermKind::Field.term(field_name((&name, &text))), TermKind::VariedField.term(name), TermKind::AnyField.term("")]
 }
 
+/// A part that was measured with this gauge, in any spelling, has one of these.
+pub fn gauge_terms(gauge: &str) -> [Term; 2] {
+    [TermKind::PlainGauge.term(plain_gauge(gauge)), TermKind::AnyField.term("")]
+}
+
 impl TermKind {
     pub fn term(self, name: impl AsRef<[u8]>) -> Term {
         let hash = Sha256::new().chain_update([self as u8]).chain_update(name).finalize();
@@ -79,7 +89,12 @@ pub fn note_terms<'a>(entries: &'a [u8], indexing: Indexing<'_>, names: &mut Has
     let decode = |r: &mut Reader<'a>| Entry::decode(r).expect("history holds checked entries");
     while !r.is_done() {
         if let Some(measure) = Sketch::take(&mut r) {
-            names.extend(measure.gauge.map(|gauge| (TermKind::Gauge, gauge.into())));
+            if let Some(gauge) = measure.gauge
+                && names.insert((TermKind::Gauge, gauge.into()))
+                && matches!(indexing, Indexing::Plain(_))
+            {
+                names.insert((TermKind::PlainGauge, plain_gauge(&String::from_utf8_lossy(gauge)).into_bytes().into()));
+            }
             stated.add(measure.fields);
             continue;
         }

@@ -9,7 +9,7 @@ from typing import TypeVar
 from ..format.fields import Id
 from ..format.patches import Correct, Flag, Measure, Patch, Tag, is_fix
 from ..format.plans import Line
-from ..format.records import Decimal, Taken, Verdict
+from ..format.records import Decimal, Disposition, Taken, Verdict
 from ..format.runs import Entry
 from .calls import first_height, is_late, is_passed_over, rank_of
 from .cursors import Cursor
@@ -480,7 +480,25 @@ class Evidence:
             found.update(name for name, line in lines.items() if self._is_unmet(line, id))
             unplanned = self.voided.keys() - lines.keys() if self._laws >= 2 else ()
             found.update(name for name in unplanned if self._is_unreplaced(name, id))
+            found.update(it for it in self._unrefuted if it not in lines or lines[it].required)
         return found
+
+    @cached_property
+    def _unrefuted(self) -> set[str]:
+        """Where a gauge's void took a passing value, and left only dismissed failures."""
+        found = set[str]()
+        for name, voided in self.voided.items() if self._laws >= 5 else ():
+            counting = self.counting.get(name, [])
+            samples = {it.own.sample for it in counting}
+            samples -= {it.own.sample for it in counting if not self._is_dismissed(it)}
+            struck = (it for it in voided if it.fate is Fate.VOIDED_BY_GAUGE)
+            if any(it.own.sample in samples and self.passes(it) for it in struck):
+                found.add(name)
+        return found
+
+    def _is_dismissed(self, measurement: Measurement) -> bool:
+        verdicts = self._effects.standing_dispositions(measurement.entry.id).values()
+        return Disposition.NO_DEFECT in verdicts and not self.passes(measurement)
 
     def _matching(self, characteristic: str, revision: Id) -> list[Measurement]:
         counting = self.counting.get(characteristic, [])

@@ -323,13 +323,14 @@ impl Form3 {
         let components: Vec<_> =
             components.iter().map(|(status, part)| (&**part, grounds::standing(*status))).collect();
         output::warn(staleness);
+        let is_past = self.at.basis.is_some();
         let at = PartAt { basis, frontier: None, ..self.at };
         let [trail, values] = ["/v1/trail", "/v1/values"].map(|path| at.post(path, json!({}))?.text());
         output::exact(&twinlaw_files::form3(
             &reading.to_string(),
             &trail?,
             &values?,
-            Some(&Assembly { status: &status, components: &components }),
+            Some(&Assembly { status: &status, components: &components, is_past }),
         )?)
     }
 }

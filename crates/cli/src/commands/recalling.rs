@@ -19,7 +19,7 @@ const POLL: Duration = Duration::from_millis(50);
 pub struct Recall {
     #[command(flatten)]
     target: Target,
-    /// The gauge's exact name
+    /// The gauge's name. Case and spaces make no difference
     #[arg(long)]
     gauge: Option<String>,
     /// Spare the gauge's values that are known to be older than this: RFC 3339, or a day in UTC such as 2026-03-01

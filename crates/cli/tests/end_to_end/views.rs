@@ -71,6 +71,8 @@ fn a_held_or_unfinished_assembly_is_never_shown_without_its_bad_component() {
     let [door, hinge] = ["held", "in-work"].map(|own| format!("{own}, but component pin is nonconforming"));
     says(&site, "read --data lyon door", &[&door]);
     says(&site, "form3 --data lyon door", &[&door]);
+    let basis = plant.reading("door")["basis"].take();
+    says(&site, &format!("form3 --data lyon door --basis {}", basis.as_str().unwrap()), &["NOT CURRENT"]);
     says(&site, "why --data lyon door", &["But its component \"pin\" is nonconforming"]);
     says(&site, "parts --data lyon", &[&door, &hinge]);
     says(&site, "uses --data lyon pin", &[&door, &hinge]);

@@ -43,6 +43,8 @@ pub struct Assembly<'a> {
     pub status: &'a str,
     /// Each component at any depth, and its status.
     pub components: &'a [(&'a str, &'a str)],
+    /// The components are as the assembly's last install or release saw them, and may have gone bad since.
+    pub is_past: bool,
 }
 
 /// Makes the CSV from a part's reading, and its trail and counting values at the same basis. With no `assembly`,
@@ -51,7 +53,7 @@ pub fn form3(reading: &str, trail: &str, values: &str, assembly: Option<&Assembl
     let reading: Reading = serde_json::from_str(reading).map_err(|error| Error::new(error).in_file("the reading"))?;
     let values: Counting = serde_json::from_str(values).map_err(|error| Error::new(error).in_file("the values"))?;
     let unknown: Vec<_> = reading.components.iter().map(|part| (&**part, "unknown")).collect();
-    let alone = Assembly { status: &reading.status, components: &unknown };
+    let alone = Assembly { status: &reading.status, components: &unknown, is_past: false };
     let table =
         Trail::parse(trail, &reading, values).and_then(|trail| table(&reading, &trail, assembly.unwrap_or(&alone)));
     table.map_err(|error| error.in_file("the trail"))
@@ -98,7 +100,8 @@ fn table(reading: &Reading, trail: &Trail, assembly: &Assembly) -> Result<String
         csv.write_record(cells.iter().chain(&subject)).expect("each row has a cell for each heading");
     }
     for (part, status) in assembly.components {
-        let comment = if *status == "released" { "" } else { "COMPONENT NOT RELEASED" };
+        let past = assembly.is_past.then_some("as at the last install or release, and NOT CURRENT");
+        let comment = &*joined([(*status != "released").then_some("COMPONENT NOT RELEASED"), past], "; ");
         let cells = ["", "", "", &format!("component {part}"), status, "", "", comment].map(cell::text);
         csv.write_record(cells.iter().chain(&subject)).expect("each row has a cell for each heading");
     }

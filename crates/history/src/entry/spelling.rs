@@ -1,6 +1,6 @@
-//! The spellings of a field that a recall or a search takes for one. A reading shows each as it was written.
+//! The spellings of a field or a gauge that a recall or a search takes for one. A reading shows each as it was written.
 //!
-//! Archives list parts under the hash of a [`PlainField`], so these rules are part of their format.
+//! Archives list parts under the hashes of these plain forms, so these rules are part of their format.
 
 use icu_normalizer::DecomposingNormalizerBorrowed;
 
@@ -15,6 +15,11 @@ impl PlainField {
     pub fn of((name, text): (&str, &str)) -> PlainField {
         PlainField { name: plain_name(name).collect(), text: plain_text(text).collect() }
     }
+}
+
+/// A gauge's name, less all that its spellings can differ in.
+pub fn plain_gauge(gauge: &str) -> String {
+    plain_text(gauge).collect()
 }
 
 /// Spaces, controls, the soft hyphen, and the marks of width, direction and variation.

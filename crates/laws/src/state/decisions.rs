@@ -218,6 +218,7 @@ impl Decisions {
                 self.has_old_ends |= end.is_some_and(|end| end.is_in_doubt());
                 if lane == RECALLS && effect.laws >= Laws::Three {
                     self.recalls.put_back(*recall, Suspect::Gauge(gauge.clone()), (*since, *end), text);
+                    end.inspect(|_| self.recalls.note_end_under(effect.laws, *recall));
                 }
             }
             (Action::Recall { of, since, text }, _) => self.recalls.begin(id, of.clone(), *since, text),

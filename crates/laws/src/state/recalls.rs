@@ -14,7 +14,7 @@ use super::register::unite;
 use super::{BEHIND, Effect, Set, SortedMap, SortedSet, State, UNDATED, complement, longest_span_ms};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::{Action, Fields, RecallEnd, Suspect, Time, Voided};
+use twinlaw_history::entry::{Action, Fields, RecallEnd, Suspect, Time, Voided, plain_gauge};
 use twinlaw_history::{Domain, EffectId};
 
 /// The name of the lane that holds the fleet's recalls.
@@ -34,6 +34,9 @@ pub struct Recall<'a> {
     pub text: &'a str,
     /// `None` while it is open.
     pub end: Option<RecallEnd>,
+    /// It covers only its own spelling of a gauge, since it was ended before laws 5. Later values with another spelling were never
+    /// told to list its id, and are not void for lacking that.
+    pub is_exact: bool,
 }
 
 /// A recall's `since` and its end.
@@ -74,12 +77,13 @@ pub(crate) struct Recalls {
     /// Those that renew another, with that one.
     renewed: SortedMap<EffectId, EffectId>,
     lots: lots::RecalledLots,
-    /// By the gauge of any copy.
+    /// By the plain form of any copy's gauge.
     by_gauge: SortedMap<String, SortedSet<EffectId>>,
     ends: SortedMap<EffectId, RecallEnd>,
     /// Those that were ever given an end by its date alone.
     ended_by_date: Set<EffectId>,
-    /// The [`end_mark`]s of laws 3, by gauge.
+    ended_before_laws_5: Set<EffectId>,
+    /// The [`end_mark`]s of laws 3, by the plain form of their gauge.
     end_marks: SortedMap<String, SortedSet<EffectId>>,
     end_copies: SortedMap<EffectId, EndCopies>,
 }
@@ -98,7 +102,7 @@ struct EndCopies {
 impl Recalls {
     pub fn begin(&mut self, id: EffectId, of: Suspect, since: Option<Time>, text: &str) {
         match &of {
-            Suspect::Gauge(gauge) => update(&mut self.by_gauge, gauge, |ids| ids.insert(id)),
+            Suspect::Gauge(gauge) => update(&mut self.by_gauge, &plain_gauge(gauge), |ids| ids.insert(id)),
             Suspect::Lot(lot) => self.lots.begin(id, lot, !self.ends.contains_key(&id)),
         }
         let new = (of, since, text.to_owned());
@@ -121,12 +125,19 @@ impl Recalls {
         self.ends.insert(id, join(Some(end), self.ends.get(&id).copied()).unwrap_or(end));
     }
 
+    pub fn note_end_under(&mut self, laws: Laws, id: EffectId) {
+        if laws < Laws::Five {
+            self.ended_before_laws_5.insert(id);
+        }
+    }
+
     /// Takes in a copy of an `end-recall`. A recall that only some copies list may be one that the order never meant, and a
     /// retry ended. Lanes may have that end by now, and cannot lose it, so it is begun anew.
     pub fn compare_copy(&mut self, end: &Effect, recalls: &[EffectId], of: &Suspect, text: &str) {
+        recalls.iter().for_each(|id| self.note_end_under(end.laws, *id));
         let (pair, by_all) = ((of.clone(), text.to_owned()), recalls.to_vec());
         if let (Suspect::Gauge(gauge), true) = (of, end.laws >= Laws::Three) {
-            update(&mut self.end_marks, gauge, |marks| marks.insert(end_mark(end.id, end.at)));
+            update(&mut self.end_marks, &plain_gauge(gauge), |marks| marks.insert(end_mark(end.id, end.at)));
         }
         let first = || EndCopies { by_any: Vec::new(), by_all, least: pair.clone(), has_laws_3: false };
         let mut copies = self.end_copies.get(&end.id).cloned().unwrap_or_else(first);
@@ -146,7 +157,14 @@ impl Recalls {
         let ((of, _, text), end) = (self.begun.get(id)?, self.ends.get(id).copied());
         let first = std::iter::successors(Some(id), |id| self.renewed.get(id)).last()?;
         let since = self.begun.get(first).filter(|(own, ..)| own == of).and_then(|(_, since, _)| *since);
-        Some(Recall { id: *id, of, since, text, end })
+        Some(Recall {
+            id: *id,
+            of,
+            since,
+            text,
+            end,
+            is_exact: self.ended_before_laws_5.contains(id) || self.ended_by_date.contains(id),
+        })
     }
 
     fn has_old_ends(&self) -> bool {
@@ -160,7 +178,7 @@ impl Recalls {
     }
 
     pub fn end_marks(&self, gauge: &str) -> impl Iterator<Item = EffectId> {
-        self.end_marks.get(gauge).into_iter().flat_map(SortedSet::iter).copied()
+        self.end_marks.get(&plain_gauge(gauge)).into_iter().flat_map(SortedSet::iter).copied()
     }
 }
 
@@ -181,16 +199,17 @@ impl State {
             || recalls.end_marks.values().any(|marks| marks.contains(id))
     }
 
-    /// Those of one gauge, by id.
-    pub fn recalls_of<'a>(&'a self, gauge: &'a str) -> impl Iterator<Item = Recall<'a>> {
-        let ids = self.decisions.recalls.by_gauge.get(gauge).into_iter().flat_map(SortedSet::iter);
-        ids.filter_map(|id| self.recall(id)).filter(move |recall| recall.of.gauge() == Some(gauge))
+    /// Those that cover a gauge with this spelling, by id.
+    pub fn recalls_of<'a>(&'a self, gauge: &str) -> impl Iterator<Item = Recall<'a>> {
+        let by_gauge = Some(&self.decisions.recalls.by_gauge).filter(|all| !all.is_empty());
+        let ids = by_gauge.and_then(|all| all.get(&plain_gauge(gauge))).into_iter().flat_map(SortedSet::iter);
+        ids.filter_map(|id| self.recall(id)).filter(move |recall| recall.is_of(gauge))
     }
 
     /// Those of exactly this gauge or lot, by id.
     pub(crate) fn recalls_of_suspect<'a>(&'a self, of: &'a Suspect) -> Vec<Recall<'a>> {
         match of {
-            Suspect::Gauge(gauge) => self.recalls_of(gauge).collect(),
+            Suspect::Gauge(gauge) => self.recalls_of(gauge).filter(|it| it.of == of).collect(),
             Suspect::Lot(lot) => {
                 self.decisions.recalls.lots.of(lot).filter_map(|id| self.recall(&id)).filter(|it| it.of == of).collect()
             }
@@ -210,19 +229,24 @@ impl State {
         let mut owed = Vec::new();
         let mut compare = |carried: Recall<'_>| {
             let listed = self.recall(&carried.id);
+            // Each side keeps its own spelling of a gauge.
+            let same =
+                listed.filter(|it| it.of == carried.of || carried.of.gauge().is_some_and(|gauge| it.is_of(gauge)));
             if is_news(carried.end, listed.map(|listed| listed.end)) {
-                owed.push((RECALLS, carried.step()));
+                owed.push((RECALLS, Recall { of: same.unwrap_or(carried).of, ..carried }.step()));
             }
-            let behind = listed.filter(|listed| listed.of == carried.of && is_news(listed.end, Some(carried.end)));
-            owed.extend(behind.map(|listed| (part, listed.step())));
+            let behind = same.filter(|listed| is_news(listed.end, Some(carried.end)));
+            owed.extend(behind.map(|listed| (part, Recall { of: carried.of, ..listed }.step())));
         };
         for (gauge, voids) in lane.decisions.voided_gauges.iter() {
             let of = &Suspect::Gauge(gauge.clone());
-            voids.recalls().for_each(|(id, (since, end), text)| compare(Recall { id, of, since, text, end }));
+            voids
+                .recalls()
+                .for_each(|(id, (since, end), text)| compare(Recall { id, of, since, text, end, is_exact: false }));
         }
         lane.decisions.held_lots.iter().for_each(compare);
         if !self.decisions.recalls.by_gauge.is_empty() {
-            owed.extend(self.recalls_that_reach(lane).into_iter().map(|recall| (part, recall.step())));
+            owed.extend(self.voids_that_reach(lane).into_iter().map(|void| (part, void)));
         }
         if self.has_recalled_lots() && part != RECALLS {
             owed.extend(self.lots_that_reach(lane, fields).into_iter().map(|recall| (part, recall.step())));
@@ -230,8 +254,8 @@ impl State {
         owed
     }
 
-    /// The recalls that cover a value in `lane`, and that no void there names.
-    fn recalls_that_reach<'a>(&'a self, lane: &'a State) -> Vec<Recall<'a>> {
+    /// For each spelling of a gauge in `lane`, the voids of the recalls that cover a value of it, and that no void of it names.
+    fn voids_that_reach<'a>(&'a self, lane: &'a State) -> Vec<Action> {
         let evidence = &*lane.evidence;
         let unnamed = |gauge: &'a str| {
             let voids = lane.decisions.voided_gauges.get(gauge);
@@ -257,13 +281,20 @@ impl State {
                     None => earliest.is_some_and(|at| views.iter().any(|view| covers(at, *view))),
                 }
             };
-            unnamed(&evidence.gauges[gauge as usize]).filter(covers)
+            let spelled = &*evidence.gauges[gauge as usize];
+            unnamed(spelled)
+                .filter(covers)
+                .map(move |recall| Recall { of: &Suspect::Gauge(spelled.into()), ..recall }.step())
         });
         reached.collect()
     }
 }
 
 impl Recall<'_> {
+    fn is_of(&self, gauge: &str) -> bool {
+        self.of.gauge().is_some_and(|own| own == gauge || (!self.is_exact && plain_gauge(own) == plain_gauge(gauge)))
+    }
+
     /// Whether it voids a value of its gauge that has this date, in a run with `seen`.
     pub fn covers(&self, at: Time, seen: &[EffectId]) -> bool {
         covers(Laws::NEWEST, &self.id, (self.since, self.end), at, seen)

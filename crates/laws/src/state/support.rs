@@ -1,12 +1,15 @@
 //! Whether the measurements support a release: what is unmeasured, and what nothing has judged.
 
 use super::assessment::Tally;
+use super::evidence::NONE;
+use super::examiner::Fate;
 use super::samples::Demand;
 use super::trial::Trial;
-use super::{Release, State};
+use super::{Release, State, ascending};
 use crate::Laws;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::Plan;
+use twinlaw_history::entry::{Disposition, Plan};
 
 impl State {
     /// The characteristics that a release under `revisions` needs, and that lack a measurement. One may come more than once.
@@ -24,8 +27,47 @@ impl State {
         let may_have_lapsed =
             self.laws() > Laws::One && !(self.decisions.voided_gauges.is_empty() && self.evidence.ties.is_empty());
         let lapsed = may_have_lapsed.then(|| self.lapsed()).into_iter().flatten();
+        let is_needed = |name: &&str| plans.iter().any(|plan| plan.get(name).is_none_or(|line| line.required));
+        let unrefuted = Vec::from_iter(self.unrefuted().into_iter().map(|(name, _)| name).filter(is_needed));
         let unplanned = lapsed.filter(move |name| plans.iter().any(|plan| plan.get(name).is_none()));
-        unmet.map(|line| line.name.as_str()).chain(unplanned).chain(by_fields)
+        unmet.map(|line| line.name.as_str()).chain(unplanned).chain(by_fields).chain(unrefuted)
+    }
+
+    /// Each characteristic and sample that has lost a passing value to a gauge's void, and is left with only failures that were
+    /// said to be no defect. That value may have been the only ground for saying so.
+    pub(super) fn unrefuted(&self) -> Vec<(&str, Option<&str>)> {
+        let decisions = &self.decisions;
+        if self.laws() < Laws::Five || decisions.voided_gauges.is_empty() || decisions.dispositions.is_empty() {
+            return Vec::new();
+        }
+        let (evidence, assessment, mut examiner) = (&**self.evidence, self.assessment(), self.examiner());
+        let (mut dismissed, mut found) = (BTreeMap::<_, u32>::new(), BTreeSet::new());
+        for (finding, register) in decisions.dispositions.iter() {
+            if register.groups().flatten().any(|(_, verdict)| *verdict == Disposition::NoDefect)
+                && let Some(row) = evidence.row_of(finding).map(|index| evidence.row(index))
+                && examiner.counts(row)
+                && examiner.examine_corrected(row).fails
+            {
+                *dismissed.entry((row.characteristic, row.sample)).or_default() += 1;
+            }
+        }
+        dismissed.retain(|&(index, sample), count| match sample {
+            NONE => {
+                assessment.tally(index).with_no_sample.counting == *count
+                    && !evidence.passed.contains(evidence.name(index))
+            }
+            _ => assessment.samples.counting((index, sample)) == *count,
+        });
+        let indexes = ascending(dismissed.keys().map(|(index, _)| *index));
+        for row in indexes.flat_map(|index| evidence.rows_of(index)).map(|index| evidence.row(index)) {
+            if dismissed.contains_key(&(row.characteristic, row.sample))
+                && examiner.fate(row) == Fate::VoidedByGauge
+                && !examiner.examine_corrected(row).fails
+            {
+                found.insert((evidence.name(row.characteristic), evidence.label(row.sample)));
+            }
+        }
+        Vec::from_iter(found)
     }
 
     /// The characteristics that lost a measurement with its own verdict or limits to a gauge's void.

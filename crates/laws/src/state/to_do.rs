@@ -50,8 +50,10 @@ impl State {
         for (characteristic, sample) in self.assessment().awaited() {
             want(evidence.name(characteristic), sample.and_then(|sample| evidence.label(sample)), Lack::Rework);
         }
+        let unrefuted = self.unrefuted();
         for name in ascending(self.unmeasured(&self.decisions.revisions.standing_ids())) {
-            let (lost, is_mismatched) = self.lacks_of(name);
+            let (mut lost, is_mismatched) = self.lacks_of(name);
+            lost.extend(unrefuted.iter().filter(|(own, _)| *own == name).map(|(_, sample)| *sample));
             lost.iter().for_each(|sample| want(name, *sample, Lack::Voided));
             if lost.is_empty() {
                 want(name, None, if is_mismatched { Lack::Mismatched } else { Lack::Unmeasured });

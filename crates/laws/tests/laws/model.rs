@@ -479,7 +479,20 @@ impl<'a> Model<'a> {
             lines => *voided != [false; 2] && lines.iter().any(|line| line.required && !meets(line, same(m.sample))),
         };
         let plans = self.revisions(plans_of);
+        let is_unrefuted = |(event, m, voided): &(&Event<'a>, Measure<'a>, [bool; 2])| {
+            let left = counting.iter().filter(|(_, it)| (it.characteristic, it.sample) == (m.characteristic, m.sample));
+            let is_dismissed = |(event, it): &(&Event<'a>, Measure<'a>)| {
+                self.fails(it, event, view)
+                    && self.verdicts(view, event.position.id).values().any(|it| *it == Disposition::NoDefect)
+            };
+            *voided == [false, true]
+                && !self.fails(m, event, view)
+                && plans.values().any(|plan| plan.get(m.characteristic).is_none_or(|line| line.required))
+                && left.clone().count() > 0
+                && left.clone().all(is_dismissed)
+        };
         plans.values().flat_map(|plan| plan.characteristics()).any(|line| line.required && !meets(line, None))
+            || (self.laws >= Laws::Five && self.measurements(view).iter().any(is_unrefuted))
             || (self.laws > Laws::One && self.measurements(view).iter().any(is_lost))
     }
 

@@ -463,3 +463,33 @@ fn a_value_is_older_than_a_recall_only_if_its_whole_span_is_and_laws_4_go_by_its
         assert_eq!([counting(&plant), counting(&by_laws(Laws::Four, &plant))], [count, 1], "{until}");
     }
 }
+
+#[test]
+fn a_recall_that_ended_before_laws_5_covers_only_its_own_spelling() {
+    for (laws, count) in [(Laws::Four, 1), (Laws::Five, 0)] {
+        let mut then = by_laws(laws, &revised());
+        then.patch(with(by_gauge(), "gauge", "g"));
+        ["recall", "end-recall"].into_iter().for_each(|kind| then.accept(recall(kind)));
+        let mut plant = by_laws(Laws::Five, &then);
+        settle(&mut plant);
+        assert_eq!(counting(&plant), count);
+        plant.patch(with(by_gauge(), "gauge", "g"));
+        settle(&mut plant);
+        assert_eq!(counting(&plant), count + 1);
+    }
+}
+
+#[test]
+fn a_failure_that_was_no_defect_does_not_replace_the_passing_value_of_a_recalled_gauge() {
+    for (verdict, status) in [("no-defect", Status::Escape), ("use-as-is", Status::Released)] {
+        let mut plant = revised();
+        let failure = plant.patch(with(measure("9"), "gauge", "G-2"));
+        plant.patch(by_gauge());
+        [dispose(failure, verdict), release(), recall("recall")].into_iter().for_each(|step| plant.accept(step));
+        settle(&mut plant);
+        assert_eq!([plant.status(P), by_laws(Laws::Four, &plant).status(P)], [status, Status::Released]);
+        assert_eq!(plant.state(P).to_do().len(), usize::from(status == Status::Escape));
+        plant.patch(measure("1.5"));
+        assert_eq!(plant.status(P), Status::Released);
+    }
+}

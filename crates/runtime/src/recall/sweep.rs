@@ -418,9 +418,13 @@ fn may_be_owed<'a>(
     recalls: &State,
     has_recalled_line: &mut impl FnMut(PlanId) -> bool,
 ) -> bool {
-    let is_recalled = |value: Sketch<'_>| {
-        let gauge = value.gauge.map(String::from_utf8_lossy);
-        gauge.is_some_and(|gauge| recalls.recalls_of(&gauge).any(|recall| recall.covers(value.at(), seen)))
+    let (mut last_gauge, mut of_gauge) = (None, Vec::new());
+    let mut is_recalled = |value: Sketch<'a>| {
+        if std::mem::replace(&mut last_gauge, value.gauge) != value.gauge {
+            of_gauge =
+                value.gauge.map_or(Vec::new(), |gauge| recalls.recalls_of(&String::from_utf8_lossy(gauge)).collect());
+        }
+        of_gauge.iter().any(|recall| recall.covers(value.at(), seen))
     };
     let differs = |step: &Step| match step.action.carried_recall() {
         Some((recall, end)) => {

@@ -246,3 +246,24 @@ fn a_recall_goes_on_past_a_page_that_ends_at_a_name_that_starts_with_nul() {
     site.accept(&plant, &[of_heat("recall")]);
     assert_eq!(statuses(&plant, ["plain"]), ["held"]);
 }
+
+#[test]
+fn a_recall_of_a_gauge_and_its_end_reach_every_spelling() {
+    let site = Site::new();
+    let (plant, parts) = (site.plant(), ["G-7", "g-7", "G\u{2011}7\u{a0}", "G-70"]);
+    let value =
+        |part| json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": part });
+    site.accept(&plant, &parts.map(revise));
+    deliver(&site, &plant, &parts.map(value));
+    site.accept(&plant, &parts.map(release));
+    for kind in ["recall", "end-recall"] {
+        site.accept(&plant, &[json!({ "kind": kind, "gauge": "G-7", "text": "dropped" })]);
+        assert_eq!(statuses(&plant, parts), ["escape", "escape", "escape", "released"]);
+        deliver(&site, &plant, &[value("g - 7")]);
+        sweep(&plant, usize::MAX);
+        for part in ["g-7", "g - 7"] {
+            assert_eq!(read(&plant, part)["voided_gauges"][0]["recalled"], kind == "recall");
+        }
+    }
+    assert_sound(&plant);
+}

@@ -27,7 +27,14 @@ impl HeldLots {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Recall<'_>> {
-        self.0.iter().map(|(id, ((of, text), end))| Recall { id: *id, of, since: None, text, end: *end })
+        self.0.iter().map(|(id, ((of, text), end))| Recall {
+            id: *id,
+            of,
+            since: None,
+            text,
+            end: *end,
+            is_exact: false,
+        })
     }
 }
 
