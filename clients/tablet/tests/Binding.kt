@@ -32,7 +32,7 @@ fun main(args: Array<String>) {
 
         tablet.setListener(listener)
         tablet.follow(listOf("SN-1"))
-        check(heard.poll(2, TimeUnit.MINUTES) == Change("SN-1", PartStatus.HELD, null))
+        check(heard.poll(2, TimeUnit.MINUTES) == Change("SN-1", PartStatus.HELD, null, false))
         val (hold) = tablet.reading("SN-1").holds
         check(hold.reference == "NCR-1")
 
