@@ -8,7 +8,7 @@ Each view decided for itself whether a lane was whole and current, and most forg
 The first guess was to call a part stale until it is *settled*. But settled means that a list's lanes agree with each other, and
 any node with the whole history can bring that about. A tablet that has been offline for a week would then make an old release
 current. So the tablet writes down a second fact, `Served`: the parts that a plant has served since they joined. It shares the
-file `work-list-joined`, so a change of the list costs no further sync. An earlier release's file counts as "none served".
+file `work-list-joined`, so a change of the list costs no further sync. An earlier release's file, or none, counts as "none served", and so does a backup.
 
 ## What was tried and left
 
@@ -25,7 +25,9 @@ file `work-list-joined`, so a change of the list costs no further sync. An earli
 
 Two tests of the commands expected a followed part to be current at a tablet that had never met a plant:
 `a_tablet_says_when_it_reads_a_part_that_it_does_not_follow` and `each_part_shows_what_is_unsent_also_when_that_is_sealed_carried_or_off_the_list`.
-Each now demands stale before the first sync with a plant, and current after it.
+Each now demands stale before the first sync with a plant, and current after it. The simulator's
+`a_release_from_before_a_part_joined_the_list_counts_for_nothing_until_a_plant_is_met` expected a restored tablet's part to be current, and now demands the same.
+`what_only_revoked_plants_assured_it_of_stays_and_is_unsent` filled its tablet to within one block of letting go, which the file now takes. It revokes one shift earlier.
 
 ## Not done
 

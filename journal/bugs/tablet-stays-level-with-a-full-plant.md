@@ -6,8 +6,10 @@
 
 **Cause.** A tablet learned of a full disk only from the outcome of its own shift.
 
-**Fix.** A plant tells each tablet while it lacks history that its disk refused. The tablet then turns to another plant, is not level with this one, and takes no part for current on its word. A sync gets 503, unless the tablet follows nothing.
+**Fix.** A plant tells each tablet while it lacks history that another plant has and its disk refused. The tablet then turns to another plant, is not level with this one, and takes no part for current on its word. A sync gets 503, unless the tablet follows nothing.
 
-**Test.** `showing::an_idle_tablet_turns_from_a_plant_that_cannot_save_and_no_sync_with_that_succeeds` in the simulator.
+The first fix also counted a shift that only its tablet had. A model that tested it saw every sync fail for a minute after the disk had room again.
 
-**Cost.** Syncs with such a plant fail for as long as its `/health` does, though it has saved their patches. The peer protocol has one more message.
+**Test.** `showing::an_idle_tablet_turns_from_a_plant_that_cannot_save_and_no_sync_with_that_succeeds` in the simulator, and `a_shift_that_only_its_tablet_has_fails_no_other_sync` beside it.
+
+**Cost.** Syncs with such a plant fail until it has caught up, even if it has saved their patches. The peer protocol has one more message.

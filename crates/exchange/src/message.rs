@@ -49,7 +49,7 @@ pub(crate) enum Message {
     Plants(Vec<(WriterId, String)>),
     /// The same for a tablet, with how far each is from the sender.
     Neighbours(crate::dial::Neighbours),
-    /// From a plant to a tablet: why its disk has not taken history that another node has, or none once it has.
+    /// From a plant to a tablet: why its disk has not taken history that another plant has, or none once it has.
     UnsavedHistory(Option<String>),
     /// Starts another comparison, unless the history hashes are equal.
     Probe(Hash),

@@ -310,6 +310,7 @@ class Change(TypedDict):
     basis: str
     status: PartStatus
     unreleased_component: NotRequired[Component]
+    stale: NotRequired[bool]
     installed_in: NotRequired[list[str]]
 
 
@@ -323,6 +324,7 @@ class Listed(TypedDict):
     part: str
     status: PartStatus
     unreleased_component: NotRequired[Component]
+    stale: NotRequired[bool]
 
 
 class Listing(TypedDict):

@@ -73,6 +73,11 @@ impl Table {
         );
         let is_csv = ends_in("csv") || output == *"-";
         let (fields, frontier) = (Fields::parse_sought(&fields)?, frontier.as_deref().map(read_frontier).transpose()?);
+        let list = super::recalls::work_list(&target.connect()?)?;
+        output::warn((frontier.is_none() && (list["parts"].is_array() || list["unsynced"].is_array())).then_some(
+            "a tablet's rows may be old for each part that it does not follow, or has followed only since it last synced \
+             with a plant: `twinlaw parts --json` marks those as stale",
+        ));
         let asked = json!({
             "table": table, "format": format.as_deref().or(is_csv.then_some("csv")), "frontier": frontier,
             "prefix": prefix, "characteristic": characteristic, "gauge": gauge,

@@ -33,7 +33,11 @@ fn a_tablet_says_when_it_reads_a_part_that_it_does_not_follow() {
     assert!(site.run("read --data bay-1 P").stderr.contains("does not follow"));
     site.run("follow --data bay-1 P").ok();
     assert!(site.run("read --data bay-1 P").stderr.contains("since this tablet last synced with a plant"));
+    assert!(site.run("table --data bay-1 findings --output -").stderr.contains("may be old"));
+    let is_marked = || tablet.get("/v1/reading?part=P").headers.contains_key("twinlaw-stale");
+    assert!(is_marked());
     tablet.sync(&site.plant("lyon", &[])).json();
+    assert!(!is_marked());
     assert_eq!(site.run("read --data bay-1 P").stderr, "");
 }
 

@@ -134,7 +134,7 @@ impl Link {
     /// Why a tablet that has all of this plant's history may still lack a hold.
     pub fn lack(&self) -> Option<crate::Problem> {
         let (plant, reason) = (self.peer.name(), self.unsaved_history.as_ref()?);
-        let detail = format!("{plant} cannot save what other nodes have, so it may lack a hold: {reason}");
+        let detail = format!("{plant} cannot save what other plants have, so it may lack a hold: {reason}");
         (self.peer.role() == Role::Plant).then(|| crate::Problem::deferred(detail))
     }
 

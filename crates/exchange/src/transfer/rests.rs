@@ -25,6 +25,8 @@ struct Rest {
     tried_ms: u64,
     until_ms: u64,
     cause: Deferral,
+    /// A plant has what the disk did not take.
+    is_at_a_plant: bool,
 }
 
 #[derive(Debug, Default)]
@@ -43,10 +45,17 @@ impl Rests {
                 self.rests.retain(|_, rest| now_ms < rest.until_ms + 2 * REST_MS_MAX);
                 let since_ms = self.rests.get(&cargo).map_or(now_ms, |rest| rest.since_ms);
                 let until_ms = now_ms + (now_ms - since_ms).min(REST_MS_MAX);
-                self.rests.insert(cargo, Rest { since_ms, tried_ms: now_ms, until_ms, cause: cause.clone() });
+                let is_at_a_plant = self.rests.get(&cargo).is_some_and(|rest| rest.is_at_a_plant);
+                self.rests
+                    .insert(cargo, Rest { since_ms, tried_ms: now_ms, until_ms, cause: cause.clone(), is_at_a_plant });
             }
             Some(_) => {}
         }
+    }
+
+    /// The download that has just ended was from a plant.
+    pub fn on_plant_tried(&mut self, cargo: Cargo) {
+        self.rests.entry(cargo).and_modify(|rest| rest.is_at_a_plant = true);
     }
 
     /// A stream has ended without these tips, which are in order.
@@ -71,10 +80,17 @@ impl Rests {
 
     /// Why the disk has lately failed to take some packs, if it has not taken them since.
     pub fn lack_of_packs(&self, now_ms: u64) -> Option<&Deferral> {
-        let is_of_packs = |cargo: &Cargo| matches!(cargo, Cargo::Chain(_) | Cargo::Stream);
-        let lack =
-            self.rests.iter().find(|(cargo, rest)| is_of_packs(cargo) && now_ms < rest.until_ms + 2 * REST_MS_MAX);
-        lack.map(|(_, rest)| &rest.cause)
+        self.lacks(now_ms).next().map(|rest| &rest.cause)
+    }
+
+    /// The same for packs that a plant has.
+    pub fn lag_behind_plants(&self, now_ms: u64) -> Option<&Deferral> {
+        self.lacks(now_ms).find(|rest| rest.is_at_a_plant).map(|rest| &rest.cause)
+    }
+
+    fn lacks(&self, now_ms: u64) -> impl Iterator<Item = &Rest> {
+        let of_packs = self.rests.iter().filter(|(cargo, _)| matches!(cargo, Cargo::Chain(_) | Cargo::Stream));
+        of_packs.map(|(_, rest)| rest).filter(move |rest| now_ms < rest.until_ms + 2 * REST_MS_MAX)
     }
 
     pub fn until_ms(&self, cargo: Cargo) -> u64 {

@@ -52,8 +52,9 @@ impl Exchange {
     }
 
     pub(super) fn renew_word_of_unsaved_history(&mut self) {
-        if self.unsaved_history().is_some() != self.told_unsaved_history.is_some() {
-            self.told_unsaved_history = self.unsaved_history().map(ToString::to_string);
+        let lag = self.rests.lag_behind_plants(self.node.now_ms());
+        if lag.is_some() != self.told_unsaved_history.is_some() {
+            self.told_unsaved_history = lag.map(ToString::to_string);
             self.tell_of_unsaved_history(self.node.link_ids(|link| link.greeted && !link.mesh));
         }
     }

@@ -132,6 +132,9 @@ impl Exchange {
         let Ended { link, purpose, problem, trial } = ended;
         if let Some((cargo, problem)) = trial {
             self.rests.on_download_ended(cargo, problem.as_ref(), self.node.now_ms());
+            if self.node.link(link).is_some_and(|link| link.mesh) {
+                self.rests.on_plant_tried(cargo);
+            }
         }
         match purpose {
             Purpose::Chain { writer, tips, .. } => {

@@ -5,22 +5,13 @@ use std::time::Duration;
 /// Open files that neither peers nor clients may take: those of the store, and the links that the node dials.
 const OWN_FILES: usize = 192;
 
-/// [`SILENT_CONNECTIONS`], [`HANDSHAKES`] and [`LINKS_ACCEPTED`], or fewer if the process may open few files.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Sockets {
-    pub silent: usize,
-    pub handshakes: usize,
-    pub links: usize,
+/// The connections that peers may have open, silent ones and links together. `files` is what the API's clients leave.
+pub(super) fn sockets_within(files: usize) -> usize {
+    files.saturating_sub(OWN_FILES).clamp(32, SILENT_CONNECTIONS + HANDSHAKES + 2 * LINKS_ACCEPTED)
 }
 
-impl Sockets {
-    /// `files` is what the API's clients leave.
-    pub fn within(files: usize) -> Sockets {
-        let files = files.saturating_sub(OWN_FILES).max(32);
-        let (silent, handshakes) = (SILENT_CONNECTIONS.min(files / 5), HANDSHAKES.min(files / 10));
-        Sockets { silent, handshakes, links: LINKS_ACCEPTED.min(files - silent - handshakes) }
-    }
-}
+/// While those are at their limit, a connection that has been silent for this long makes room.
+pub const FEW_FILES_SILENT_TIME: Duration = Duration::from_millis(750);
 
 /// Links that peers have opened.
 pub const LINKS_ACCEPTED: usize = 16_384;
@@ -52,18 +43,3 @@ pub const SOCKET_UNHANDLED_BYTES: usize = 16 << 20;
 pub const NODE_UNHANDLED_BYTES: usize = 256 << 20;
 /// The most nodes behind one balancer that a plant can join through.
 pub const BALANCED_NODES: usize = 128;
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn peers_leave_the_node_its_own_files_and_lose_nothing_under_the_sample_units_limit() {
-        for files in [512, 2_048, 11_808] {
-            let Sockets { silent, handshakes, links } = Sockets::within(files);
-            assert!(silent + handshakes + links + OWN_FILES <= files && links > files / 3);
-        }
-        let most = Sockets { silent: SILENT_CONNECTIONS, handshakes: HANDSHAKES, links: LINKS_ACCEPTED };
-        assert_eq!(Sockets::within(65_536 - 8_192), most);
-    }
-}

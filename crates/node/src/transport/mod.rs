@@ -129,6 +129,7 @@ struct Context {
     accepted_max: usize,
     shares: Shares,
     silent: Arc<Semaphore>,
+    sockets: Arc<Semaphore>,
     handshakes: Semaphore,
     lookups: lookup::Lookups,
     outpost: broker::Outpost,
@@ -212,7 +213,8 @@ impl Driver {
     /// Dials and accepts until it is dropped. Links that are up live on until [`Transport::end`].
     pub async fn run(self, events: impl Events, listener: Option<TcpListener>) {
         let Driver { transport, mut dials, tls, me, role, traffic, outpost } = self;
-        let sockets = limits::Sockets::within(crate::open_files::left_by_clients());
+        let sockets = limits::sockets_within(crate::open_files::left_by_clients());
+        let links = limits::LINKS_ACCEPTED.min(sockets - sockets / 8);
         let context = Arc::new(Context {
             transport,
             events: Box::new(events),
@@ -222,11 +224,12 @@ impl Driver {
             traffic,
             halves: Mutex::default(),
             unhandled: Arc::new(Semaphore::new(limits::NODE_UNHANDLED_BYTES)),
-            accepted: Semaphore::new(sockets.links),
-            accepted_max: sockets.links,
+            accepted: Semaphore::new(links),
+            accepted_max: links,
             shares: Shares::default(),
-            silent: Arc::new(Semaphore::new(sockets.silent)),
-            handshakes: Semaphore::new(sockets.handshakes),
+            silent: Arc::new(Semaphore::new(limits::SILENT_CONNECTIONS)),
+            sockets: Arc::new(Semaphore::new(sockets)),
+            handshakes: Semaphore::new(limits::HANDSHAKES),
             lookups: Default::default(),
             outpost,
             switchboard: Default::default(),
@@ -238,8 +241,9 @@ impl Driver {
         };
         let accepting = async {
             while let Some(listener) = &listener {
-                let (socket, remote, slot) = listener::accept(listener, &context.silent).await;
-                context.transport.tasks.spawn(context.clone().accept(socket, remote, slot));
+                let slot = context.silent.clone().acquire_owned().await.expect("it is never closed");
+                let (socket, remote, file) = listener::accept(listener, &context.sockets).await;
+                context.transport.tasks.spawn(context.clone().accept(socket, remote, [slot, file]));
             }
         };
         tokio::join!(dialling, accepting, context.outpost.run(&context));
@@ -256,11 +260,15 @@ fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> impl Future<Out
 }
 
 /// Gives up a step that has had its time, if others wait for its place.
-async fn unless_crowded<T>(places: &Semaphore, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+async fn unless_crowded<T>(
+    places: &Semaphore,
+    time: std::time::Duration,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
     let crowded = async {
-        tokio::time::sleep(limits::CROWDED_TIME).await;
+        tokio::time::sleep(time).await;
         while places.available_permits() > 0 {
-            tokio::time::sleep(limits::CROWDED_TIME / 4).await;
+            tokio::time::sleep(time / 4).await;
         }
     };
     tokio::select! {
@@ -288,13 +296,16 @@ impl Context {
         }
     }
 
-    async fn accept(self: Arc<Self>, socket: TcpStream, remote: SocketAddr, slot: OwnedSemaphorePermit) {
+    async fn accept(self: Arc<Self>, socket: TcpStream, remote: SocketAddr, [slot, _file]: [OwnedSemaphorePermit; 2]) {
         let handshake = async {
             // A connection that says nothing costs little, and takes no handshake's place.
-            unless_crowded(&self.silent, socket.peek(&mut [0])).await?;
+            let mut first = [0];
+            let spoken = unless_crowded(&self.sockets, limits::FEW_FILES_SILENT_TIME, socket.peek(&mut first));
+            unless_crowded(&self.silent, limits::CROWDED_TIME, spoken).await?;
             let _turn = self.handshakes.acquire().await.expect("it is never closed");
             drop(slot);
-            unless_crowded(&self.handshakes, handshake::accept(&self, socket)).await
+            let shaken = unless_crowded(&self.sockets, limits::CROWDED_TIME, handshake::accept(&self, socket));
+            unless_crowded(&self.handshakes, limits::CROWDED_TIME, shaken).await
         };
         self.take_in(in_time(handshake).await, Some(remote)).await;
     }

@@ -49,6 +49,9 @@ pub struct Listed {
     /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
+    /// At a tablet, what is held of it may be of any age.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -201,7 +204,7 @@ impl Moment<'_> {
                     fold_count += 1 + folded.components as usize;
                     assemblies.insert(part.clone());
                 }
-                parts.push(Listed { part, status, unreleased_component: None });
+                parts.push(Listed { stale: self.withheld.is_stale(&part), part, status, unreleased_component: None });
             }
         }
         drop(layers);

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_history::cbor::Codec;
 use twinlaw_store::{Disk, Snapshot, read_file, replace_file};
 
-/// It is written before the list, and is there only while something has joined, or a plant has not [served](Served) all.
+/// It is written before the list. Without it nothing has joined, and no part is known to be [served](Served).
 const FILE: &str = "work-list-joined";
 
 /// None if nothing has.
@@ -32,7 +32,7 @@ type StoredGrowth = ((Vec<String>, Vec<String>), bool);
 
 /// Without a readable file, any part may have joined. If the log cannot be read either, each listed part may have a lane.
 pub(super) fn read(disk: &dyn Disk, log: &Snapshot, list: &WorkList) -> (Joined, Served) {
-    let Some(bytes) = read_file(disk, FILE).transpose() else { return Default::default() };
+    let Some(bytes) = read_file(disk, FILE).transpose() else { return (None, Served::only([])) };
     let bytes = bytes.unwrap_or_default();
     let listed = |_| if let WorkList::Parts(parts) = list { parts.iter().cloned().collect() } else { Vec::new() };
     let unknown = |_| ((log.all_parts().unwrap_or_else(listed), Vec::new()), false);
@@ -48,10 +48,10 @@ pub(super) fn read(disk: &dyn Disk, log: &Snapshot, list: &WorkList) -> (Joined,
 pub(super) fn write(disk: &dyn Disk, joined: &Joined, served: &Served) -> Result<()> {
     let listed = |parts: &BTreeSet<String>| Vec::from_iter(parts.iter().cloned());
     let growth = joined.as_ref().map(|it| ((listed(&it.held), listed(&it.settled)), it.may_be_halved));
-    match (growth, served.0.as_deref().map(listed)) {
-        // A file that stays only makes the next start doubt those parts again.
-        (None, None) => _ = disk.remove(FILE),
-        stored => replace_file(disk, FILE, &stored.to_cbor())?,
+    match replace_file(disk, FILE, &(growth, served.0.as_deref().map(listed)).to_cbor()) {
+        // This needs no room. A file that stays only makes the next start doubt those parts again.
+        Err(_) if joined.is_none() => _ = disk.remove(FILE),
+        written => written?,
     }
     Ok(())
 }
@@ -165,9 +165,9 @@ impl Replica {
         let _ = write(&*self.disk, &joined, &served);
     }
 
-    /// Gives a new backup this node's list, and what had joined it.
-    pub(crate) fn copy_work_list(&self, Following { list, joined, served }: &Following) -> Result<()> {
+    /// Gives a new backup this node's list, and what had joined it. The tablet may show a hold after this, so each part is stale in it.
+    pub(crate) fn copy_work_list(&self, Following { list, joined, .. }: &Following) -> Result<()> {
         self.set_work_list(WorkList::clone(list))?;
-        write(&*self.disk, joined, served)
+        write(&*self.disk, joined, &Served::only([]))
     }
 }

@@ -55,7 +55,8 @@ impl Withheld {
         })
     }
 
-    fn is_stale(&self, part: &str) -> bool {
+    /// Of a part that is not withheld.
+    pub fn is_stale(&self, part: &str) -> bool {
         self.2.as_ref().is_some_and(|following| following.is_stale(part))
     }
 

@@ -38,7 +38,7 @@ fn expected(survey: &BTreeMap<String, (Value, Vec<Value>)>, filter: &Filter) -> 
                 reading["fields"][name].as_array().is_some_and(|texts| texts.contains(&json!(text)))
             })
             && filter.writer.iter().all(|writer| trail.iter().any(|entry| entry["writer"] == *writer));
-        is_match.then(|| Listed { part: part.clone(), status, unreleased_component: None })
+        is_match.then(|| Listed { part: part.clone(), status, unreleased_component: None, stale: false })
     });
     matching.collect()
 }
@@ -122,7 +122,9 @@ impl Day {
     fn list_at_tablet(&mut self) {
         let filter = self.filter(self.tablets[0].identity().id().to_string());
         let page = self.tablets[0].parts(&filter, None, PARTS).unwrap();
-        assert_eq!(page.parts, expected(&survey(&self.tablets[0]), &filter), "{filter:?}");
+        // No plant has served it.
+        let stale = expected(&survey(&self.tablets[0]), &filter).into_iter().map(|it| Listed { stale: true, ..it });
+        assert_eq!(page.parts, Vec::from_iter(stale), "{filter:?}");
         assert_eq!(page.frontier, self.tablets[0].history_hash().unwrap());
     }
 

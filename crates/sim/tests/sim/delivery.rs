@@ -376,6 +376,8 @@ fn a_release_from_before_a_part_joined_the_list_counts_for_nothing_until_a_plant
         assert_eq!(status(&world), "released");
         world.restore(tablet, &backup);
         world.start(tablet).unwrap();
+        assert_eq!(status(&world), "in-work");
+        world.sync(tablet, plant).unwrap();
         assert_eq!(status(&world), "released");
     }
 }

@@ -4,6 +4,7 @@ use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_runtime::{Code, Filter, Showing, Work, WorkList, WorkQuery};
 use twinlaw_sim::{NodeId, Site, World};
+use twinlaw_store::Disk;
 
 fn fleet(seed: u64) -> (World, Vec<NodeId>, [NodeId; 2]) {
     let mut world = World::new(seed);
@@ -94,6 +95,37 @@ fn a_lane_from_any_other_tablet_is_stale_until_a_plant_serves_it_also_across_a_r
             assert_eq!(world.replica(tablet).showing("A").unwrap(), showing);
         }
     }
+}
+
+#[test]
+fn a_restored_or_upgraded_tablet_calls_no_part_current() {
+    let (mut world, plants, [_, tablet]) = fleet(1);
+    world.follow(tablet, &["A"]).unwrap();
+    for is_restored in [true, false] {
+        world.sync(tablet, plants[0]).unwrap();
+        world.run_for(1_000);
+        if is_restored {
+            let backup = world.run_backup(tablet);
+            world.restore(tablet, &backup);
+        } else {
+            world.kill(tablet);
+            // An earlier release had this file only while a part had joined.
+            world.disk(tablet).remove("work-list-joined").unwrap();
+        }
+        world.start(tablet).unwrap();
+        assert_eq!(world.replica(tablet).showing("A").unwrap(), Showing::Stale);
+    }
+}
+
+#[test]
+fn a_shift_that_only_its_tablet_has_fails_no_other_sync() {
+    let (mut world, plants, [tablet, colleague]) = fleet(1);
+    world.disk(plants[0]).fail_after(0);
+    world.record(colleague, &flag("B")).unwrap();
+    world.sync(colleague, plants[0]).unwrap_err();
+    world.heal_disk(plants[0]);
+    world.follow(tablet, &["A"]).unwrap();
+    world.sync(tablet, plants[0]).unwrap();
 }
 
 #[test]
@@ -219,7 +251,8 @@ fn check(world: &mut World, tablet: NodeId, feed: &mut Subscriber, when: &str) -
         assert!(status.is_some() || !tabled.iter().any(|it| it == part), "{about}: the table");
         if let Some(status) = status {
             let is_warned_of = !replica.work_list().follows(part) || unsynced.iter().any(|it| it == part);
-            assert_eq!(is_warned_of, showing == Showing::Stale, "{about}");
+            let is_marked = listed.iter().any(|it| it.part == part && it.stale);
+            assert_eq!([is_warned_of, is_marked], [showing == Showing::Stale; 2], "{about}");
             assert_eq!(feed.heard.get(part), Some(&(status, showing == Showing::Stale)), "{about}: the feed");
         }
         showing

@@ -83,10 +83,12 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
             let laws = laws.map_err(|unknown| Problem::bad_input(unknown.to_string()))?;
             let read = if deep { Replica::deep_reading_by } else { Replica::reading_by };
             let read = move |replica: &Replica, part: &str, at: &At| {
-                Ok((*at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, laws, part, at)?))
+                let is_stale = *at == At::Latest && replica.is_stale(part);
+                Ok((is_stale, *at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, laws, part, at)?))
             };
-            let (is_recalled, reading) = fetch_once_held(&api, asked, read).await?;
-            Ok((is_recalled.then_some([("twinlaw-recalled", "true")]), json(reading)).into_response())
+            let (is_stale, is_recalled, reading) = fetch_once_held(&api, asked, read).await?;
+            let flag = |is_set: bool, name: &'static str| is_set.then_some([(name, "true")]);
+            Ok((flag(is_stale, "twinlaw-stale"), flag(is_recalled, "twinlaw-recalled"), json(reading)).into_response())
         }
         View::Values => fetch_once_held(&api, asked, Replica::counting_values).await.map(json),
         View::Graph => {
