@@ -56,12 +56,12 @@ fn plants_that_have_forgotten_another_assure_of_nothing() {
 fn what_only_revoked_plants_assured_it_of_stays_and_is_unsent() {
     let (mut world, plants, tablet) = fleet_at(32, &[(Site(0), 2)]);
     world.record(tablet, COUNT).unwrap();
-    work(&mut world, tablet, plants[0], 0..13);
+    work(&mut world, tablet, plants[0], 0..14);
     assert!(!has_let_go(&world, tablet)[0]);
     let revoke = decree(world.root(), Decree::Revoke { writer: world.identity(plants[0]).id(), last: None });
     world.import(tablet, &revoke).unwrap();
-    assert_eq!(world.status(tablet).unwrap().unsent, 1 + 13 * 8);
-    for number in 13..30 {
+    assert_eq!(world.status(tablet).unwrap().unsent, 1 + 14 * 8);
+    for number in 14..30 {
         world.record(tablet, &shift(number)).unwrap();
         world.run_for(3_000);
     }
