@@ -213,6 +213,7 @@ class Story:
         is_fix = kind == 6 and own[2:] != [None, None]
         number = pick([None, None, 1, 1, 2]) if kind == 0 or is_fix else None
         row_mark = pick([None, 1, 2, 3]) if self.random.random() < self.keyed_chance / 2 else None
+        source = f"{source} (08:00)" if source and row_mark else source
         ties = [tie, number] if self.has_ties else [None, None]
         return [source, pick([None, None, *FIELDS]), *ties, row_mark]
 

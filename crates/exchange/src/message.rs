@@ -172,6 +172,8 @@ pub(crate) enum Message {
     HowLong(Vec<(String, twinlaw_history::Position)>),
     /// One for each of those, or none where the sender lacks the order.
     Ages(Vec<Option<crate::ages::Age>>),
+    /// The time by a plant's wall clock, in milliseconds, for a tablet.
+    Clock(i64),
     /// Asks a plant which of these it holds. A tablet is answered for that plant's sureties too.
     AreAssured {
         number: u64,
@@ -210,6 +212,7 @@ cbor_enum!(Message, "a kind of message" {
     51 => Response(response),
     54 => HowLong(runs),
     55 => Ages(ages),
+    58 => Clock(wall_ms),
     90 => AreAssured { number, things, plants },
     91 => Assured { number, answers },
     52 => Referral { mate, address },

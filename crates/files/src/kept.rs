@@ -201,13 +201,10 @@ pub(crate) fn fields(all: impl IntoIterator<Item = Kept>) -> Result<Fields, Stri
             None if stand_in.is_some() && usual == LOT && has_lots => {}
             None => add(&mut named, usual, kept.clone())?,
             Some(first) if first.text == kept.text || rank == LAST_RANK || is_further(&kept) => {}
-            Some(first) if first.usual == kept.usual && (DEMANDED.contains(&usual) || [LOT, HEAT].contains(&usual)) => {
-                let both = quoted(&format!("{}, {}", first.text, kept.text));
-                let list =
-                    RECALLED.contains(&usual).then(|| format!("if the part has both, write {both} in one cell; "));
+            Some(first) if first.usual == kept.usual && DEMANDED.contains(&usual) => {
                 let ignore = or_ignore(if first.is_mentioned { &first.title } else { &kept.title });
                 let (first, second) = (quoted(&first.text), quoted(&kept.text));
-                return Err(format!("the {usual} is both {first} and {second}; {}{ignore}", list.unwrap_or_default()));
+                return Err(format!("the {usual} is both {first} and {second}; {ignore}"));
             }
             Some(_) if stand_in.is_some() => {}
             Some(_) => add(&mut named, &kept.own_name(), kept.clone())?,

@@ -10,48 +10,58 @@ use crate::{Options, table, units};
 
 /// A heading, and a code after it.
 static MENTION: LazyLock<Regex> = LazyLock::new(|| {
-    let heading = r"lot|batch|heat|cavity|nest|work\s?order|wo|order|job|machine|operation|op|revision|rev|issue";
-    let gap = r"(?:[\s.:=#_-]|\b(?:no|nr|number)\b)*";
+    let heading =
+        r"lot|batch|heat|cavity|nest|work\s?order|wo|order|job|machine|operation|op|revision|rev|issue|iss|version";
+    let gap = r"(?:/(?:lot|heat|batch))?(?:[\s.:=#_-]|\bn[°º]|\b(?:no|nr|number|code|id)\b)*";
     let code = r"[\p{L}\p{N}]+(?:[./_-][\p{L}\p{N}]+)*";
-    let more = r"(?:(?:\s*[,&+]|\s+and)\s*\p{L}*-?\p{N}[\p{L}\p{N}-]*)*";
-    let pattern =
-        format!(r"(?i)(?:^|[^\p{{L}}\p{{N}}])(?<heading>{heading})s?(?<gap>{gap})(?<all>(?<code>{code}){more})");
+    let more = r"(?:(?:\s*[,&+/]|\s+and)\s*\p{L}*-?\p{N}[\p{L}\p{N}-]*)*";
+    let pattern = format!(
+        r"(?i)(?:^|[^\p{{L}}\p{{N}}])(?<heading>{heading})(?<plural>e?s)?(?<gap>{gap})(?<all>(?<code>{code}){more})"
+    );
     Regex::new(&pattern).expect("the pattern is fixed")
 });
 /// A revision after one of these is the design's.
 const DRAWINGS: &str = "drawing dwg drg print blueprint";
 const PARTS: &str = "part pn";
 /// After one of these, it is that document's own.
-const DOCUMENTS: &str = "form spec specification procedure instruction plan program routine software standard template \
-    method iso din en astm ams asme ansi mil nas sae as wi sop qf";
+const DOCUMENTS: &str =
+    "form spec specification procedure instruction plan program routine software standard template method";
+/// The same, unless they are a part of a drawing's number.
+const STANDARDS: &str = "iso din en astm ams asme ansi mil nas sae as wi sop qf";
 /// The same, if nothing but its number stands between them.
 const REPORTS: &str = "report sheet fair";
 
 /// The heading that a label would have for the revision that follows `before`. `None` if it is not the part's.
-fn heading_of_revision(before: &str, word: &str) -> Option<&'static str> {
-    let stem = |word: &String| word.trim_end_matches(char::is_numeric).to_owned();
-    let all = words::split(&before.to_lowercase().replace("as per", ""));
-    let mut stems = all.iter().rev().map(stem).filter(|it| !it.is_empty()).peekable();
-    if before.trim_end().ends_with(char::is_alphanumeric) && stems.peek().is_some_and(|it| listed(REPORTS, it)) {
-        return None;
-    }
-    match stems.find(|it| [DRAWINGS, PARTS, DOCUMENTS].iter().any(|list| listed(list, it))) {
-        Some(owner) if listed(DOCUMENTS, &owner) => None,
-        Some(owner) if listed(DRAWINGS, &owner) => Some("drawing rev"),
-        None if word == "issue" && before.trim_end().ends_with(char::is_alphanumeric) => None,
+fn heading_of_revision(before: &str, word: &str, is_a_name: bool) -> Option<&'static str> {
+    let all = words::split(before);
+    let is_a_word =
+        |at: usize| all[at] == "as" && !all.get(at + 1).is_some_and(|next| next.starts_with(char::is_numeric));
+    let stems = (0..all.len()).rev().filter(|&at| !is_a_word(at)).map(|at| all[at].trim_end_matches(char::is_numeric));
+    let stems = Vec::from_iter(stems.filter(|it| !it.is_empty()));
+    let last = stems.first().filter(|_| before.trim_end().ends_with(char::is_alphanumeric));
+    match stems.iter().find(|it| [DRAWINGS, PARTS, DOCUMENTS].iter().any(|list| listed(list, it))) {
+        Some(owner) if listed(DOCUMENTS, owner) => None,
+        Some(owner) if listed(DRAWINGS, owner) => Some("drawing rev"),
+        _ if stems.iter().any(|it| listed(STANDARDS, it)) || last.is_some_and(|it| listed(REPORTS, it)) => None,
+        _ if word == "version" || word.starts_with("iss") && last.is_some_and(|it| !listed("per to iaw", it)) => None,
+        None if is_a_name => None,
         _ => Some("rev"),
     }
 }
 
-/// What a text states. `label` is its own label, if it has one.
-fn all_in(label: &str, text: &str) -> Vec<Kept> {
+/// What a text states. A name comes with its `label`, which may be empty.
+fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
     let (mut all, mut from) = (Vec::new(), 0);
     while let Some(found) = MENTION.captures_at(text, from) {
         let [heading, code] = ["heading", "code"].map(|name| found.name(name).expect("it is in each match"));
         from = heading.end();
         let (word, after) = (heading.as_str().to_lowercase(), &text[code.end()..]);
         let is_a_code = match code.as_str() {
-            code if found["gap"].is_empty() => code.starts_with(char::is_numeric),
+            code if found["gap"].is_empty() => {
+                let is_a_capital =
+                    code.len() == 1 && code != code.to_lowercase() && heading.as_str().ends_with(char::is_lowercase);
+                code.starts_with(char::is_numeric) || is_a_capital
+            }
             code if code.contains(char::is_numeric) => true,
             code if code.len() == 1 => code != "a" || !after.trim_start().starts_with(char::is_alphabetic),
             code => code.len() == 2 && code == code.to_uppercase() && !listed("OK NO NR OF IS IN TO AT ON BY ID", code),
@@ -60,14 +70,19 @@ fn all_in(label: &str, text: &str) -> Vec<Kept> {
         let unit = units::among_words(after).next().filter(|(place, _)| after[..place.start].trim().is_empty());
         let heading = match &*word {
             _ if !is_a_code || unit.is_some_and(|it| it.1.is_some()) => None,
-            "rev" | "revision" | "issue" => {
-                heading_of_revision(&format!("{label} {}", &text[..heading.start()]), &word)
-            }
+            "rev" | "revision" | "issue" | "iss" | "version" => heading_of_revision(
+                &format!("{} {}", label.unwrap_or_default(), &text[..heading.start()]),
+                &word,
+                label.is_some(),
+            ),
             word => Some(word),
         };
         let Some((heading, usual)) = heading.and_then(|it| Some((it, table::usual_of(it)?))) else { continue };
-        let is_a_list = kept::RECALLED.contains(&usual.0) && kept::are_alike(&kept::pieces(&found["all"]));
+        let is_a_list = kept::RECALLED.contains(&usual.0)
+            && (found.name("plural").is_some() || kept::are_alike(&kept::pieces(&found["all"])));
         let code = if is_a_list { &found["all"] } else { code.as_str() };
+        // As in `Lot 4711/Heat H9`.
+        let code = code.split_once('/').filter(|it| table::usual_of(it.1).is_some()).map_or(code, |it| it.0);
         all.push(Kept { is_mentioned: true, ..Kept::new(heading, Some(usual), code).ignored_as(text) });
     }
     all
@@ -75,23 +90,23 @@ fn all_in(label: &str, text: &str) -> Vec<Kept> {
 
 /// A title or a remark states a field as a label does.
 pub(crate) fn in_remark(text: &str, options: &Options) -> Vec<Kept> {
-    let mut all = all_in("", text);
+    let mut all = all_in(None, text);
     all.retain(|it| !options.ignores(text) && !options.ignores(it.heading()));
     all
 }
 
 /// A name, such as a description or a material, may speak of another operation or of a cavity that is a feature. So it
-/// states a lot or a heat, and an operation or a revision only where nothing else does.
+/// states a lot or a heat, and a drawing's or a part's revision only where nothing else does.
 pub(crate) fn in_name(label: &str, text: &str, options: &Options) -> Vec<Kept> {
     let weighed = |kept: Kept| match kept.usual? {
         _ if options.ignores(text) || options.ignores(kept.heading()) => None,
         // `Lot: Lot 7` says it once.
         (name, _) if table::usual_of(label).is_some_and(|own| own.0 == name) => None,
         (kept::LOT | kept::HEAT, _) => Some(kept),
-        (name @ (kept::OPERATION | kept::REVISION), _) => Some(Kept { usual: Some((name, kept::LAST_RANK)), ..kept }),
+        (name @ kept::REVISION, _) => Some(Kept { usual: Some((name, kept::LAST_RANK)), ..kept }),
         _ => None,
     };
-    all_in(label, text).into_iter().filter_map(weighed).collect()
+    all_in(Some(label), text).into_iter().filter_map(weighed).collect()
 }
 
 /// For a field of no known meaning, whose revision may be that of anything.

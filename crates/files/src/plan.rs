@@ -84,9 +84,7 @@ impl Plan {
 
 /// Of what a file says that a line belongs to, that which the line demands of a value.
 pub(crate) fn demands_of_a_line(all: Vec<Kept>) -> Result<Fields, String> {
-    let mut demands = kept::fields(
-        all.into_iter().filter(|it| it.usual.is_some_and(|it| it.0 == kept::OPERATION && it.1 < kept::LAST_RANK)),
-    )?;
+    let mut demands = kept::fields(all.into_iter().filter(|it| it.usual.is_some_and(|it| it.0 == kept::OPERATION)))?;
     demands.retain(|name, _| name == kept::OPERATION);
     Ok(demands)
 }

@@ -232,6 +232,7 @@ struct Claims {
     ends: Vec<usize>,
     /// They say when the work began, and not when it ended.
     is_open: bool,
+    is_inherited: bool,
 }
 
 impl Times {
@@ -264,7 +265,7 @@ impl Times {
         if when.is_empty() {
             return Ok(None);
         }
-        let when = Claims { all: when, is_open: has_begun && ends.is_empty(), ends };
+        let when = Claims { all: when, is_open: has_begun && ends.is_empty(), ends, is_inherited };
         if self.whens.last() != Some(&when) {
             self.whens.push(when);
         }
@@ -306,16 +307,33 @@ impl Times {
             Ok(first)
         });
         let days = days.collect::<Result<Vec<_>, _>>()?;
-        let dated = self.whens.iter().map(|when| {
-            let claims: Vec<_> = when.all.iter().map(|&at| (&self.claims[at], days[at])).collect();
+        let claims_of = |when: &Claims| Vec::from_iter(when.all.iter().map(|&at| (&self.claims[at], days[at])));
+        let day_of = |when: &Claims| when.all.iter().copied().find(|&at| days[at].is_some());
+        // For each day's text: the last time of day below it, whether one has gone back, and the latest instant.
+        let (mut runs, mut lasts) = (HashMap::<_, (Option<Time>, bool, Option<Timestamp>)>::new(), Vec::new());
+        for when in &self.whens {
+            let (claims, are_ends) =
+                (claims_of(when), Vec::from_iter(when.all.iter().map(|it| when.ends.contains(it))));
+            let (above, has_gone_back, of_all) = runs.entry(day_of(when)).or_default();
+            let clocks = || claims.iter().filter_map(|(claim, day)| Some((claim.written.clock?.0, *day)));
+            if let Some((own, _)) = clocks().find(|it| it.1.is_none()).filter(|_| !when.is_inherited) {
+                *has_gone_back |= above.replace(own) > Some(own) || clocks().any(|it| it.1.is_some() && it.0 > own);
+            }
+            let a_day = SignedDuration::from_hours(if *has_gone_back { 25 } else { 0 });
+            let last = latest(&claims, &are_ends, options)?.map(|it| it + a_day);
+            *of_all = last.max(*of_all);
+            lasts.push(last);
+        }
+        let dated = self.whens.iter().zip(lasts).map(|(when, last)| {
+            // A row with no time of its own may be as late as any other.
+            let (claims, last) = (claims_of(when), if when.is_inherited { runs[&day_of(when)].2 } else { last });
             let text = claims.iter().map(|claim| &*claim.0.text).collect::<Vec<_>>().join(" ");
             let has_time_of_day = claims.iter().any(|it| it.0.written.clock.is_some_and(|it| it.0 != Time::midnight()));
-            let (at, are_ends) =
-                (earliest(&claims, options)?, Vec::from_iter(when.all.iter().map(|it| when.ends.contains(it))));
+            let at = earliest(&claims, options)?;
             let until = match at {
                 None => None,
                 Some(_) if when.is_open => Some("unknown".to_owned()),
-                Some(at) => latest(&claims, &are_ends, options)?.filter(|&it| it > at).map(|it| it.to_string()),
+                Some(at) => last.filter(|&it| it > at).map(|it| it.to_string()),
             };
             Ok(Dated { text, at: at.map(|instant| instant.to_string()), until, has_time_of_day })
         });
@@ -368,8 +386,8 @@ fn latest(claims: &[(&Claim, Option<Date>)], are_ends: &[bool], options: &Option
         // A bare day takes each `Time` beside it, but the day of ending takes only a time of ending.
         let beside = all().filter(|it| it.1.is_none() && (it.2 || !is_an_end)).map(|it| (&it.0.written, it.2));
         let has_its_own = claim.written.clock.is_some_and(|it| it.0 != Time::midnight());
-        let mut clocks = Vec::from_iter(beside.filter(|_| !has_its_own));
-        clocks.extend(clocks.is_empty().then_some((&claim.written, false)));
+        let mut clocks = Vec::from_iter(beside);
+        clocks.extend((has_its_own || clocks.is_empty()).then_some((&claim.written, false)));
         for (written, ends) in clocks {
             let (time, offset) = written.clock.unwrap_or(FILLER);
             let lasts_ms = match written.has_seconds {

@@ -8,7 +8,7 @@ use regex::Regex;
 use crate::words::{self, listed};
 
 /// Units whose spellings the laws do not know. Each is followed by its spellings, without case, spaces and signs.
-const FURTHER: [(&str, &str); 32] = [
+const FURTHER: [(&str, &str); 37] = [
     ("Nm", "nm"),
     ("Ncm", "ncm"),
     ("in-lb", "inlb inlbs inlbf lbin lbfin"),
@@ -23,9 +23,13 @@ const FURTHER: [(&str, &str); 32] = [
     ("N/mm²", "n/mm² n/mm2"),
     ("mbar", "mbar"),
     ("ksi", "ksi"),
-    ("°C", "°c degc"),
+    ("°C", "°c degc ℃"),
     ("°F", "°f degf"),
-    ("HB", "hb"),
+    ("HB", "hb bhn"),
+    ("HV1", "hv1"),
+    ("HV10", "hv10"),
+    ("daNm", "danm"),
+    ("mm²", "mm² mm2"),
     ("HBW", "hbw"),
     ("HRA", "hra"),
     ("HRB", "rockwellb"),
@@ -40,6 +44,7 @@ const FURTHER: [(&str, &str); 32] = [
     ("ohm", "ohm ohms ω"),
     ("ml", "ml"),
     ("ppm", "ppm"),
+    ("%IACS", "%iacs"),
     ("h", "hr hrs hours"),
 ];
 /// These may also be a datum or a modifier, so their case counts.
@@ -49,8 +54,9 @@ const WORDS_TOO: &str = "in bar mil rad";
 
 /// A word, with those that a sign joins to it.
 static WORD: LazyLock<Regex> = LazyLock::new(|| {
-    let of_two = r"(?i:(?:shore|rockwell) [a-d]|(?:°|deg) ?[cf]|(?:in|ft)\.? lb[sf]?|(?-i:N m))\b";
-    Regex::new(&format!(r#"{of_two}|\p{{L}}[\p{{L}}\p{{N}}]*(?:[·⋅*./-]\p{{L}}[\p{{L}}\p{{N}}]*)*|[°%"]"#))
+    let of_two =
+        r"(?i:(?:shore|rockwell) [a-d]|% ?iacs|(?:°|deg) ?[cf]|(?:in|ft)\.? lb[sf]?|lbf? (?:in|ft)$|(?-i:N m))\b";
+    Regex::new(&format!(r#"{of_two}|\p{{L}}[\p{{L}}\p{{N}}]*(?:[·⋅*./-]\p{{L}}[\p{{L}}\p{{N}}]*)*|[°℃%"]"#))
         .expect("the pattern is fixed")
 });
 
@@ -77,12 +83,14 @@ pub(crate) fn among_words(text: &str) -> impl Iterator<Item = (Range<usize>, Opt
 
 fn is_bracketed(text: &str, place: &Range<usize>) -> bool {
     let before = text[..place.start].trim_end();
-    before.strip_suffix("in").unwrap_or(before).ends_with(['(', '['])
+    // `Hole(s)` and `Corner (RAD)` have none.
+    !matches!(&text[place.clone()], "s" | "RAD" | "Rad")
+        && before.strip_suffix("in").unwrap_or(before).ends_with(['(', '['])
         && text[place.end..].trim_start_matches([' ', '.']).starts_with([')', ']'])
 }
 
 fn follows_a_number(text: &str, place: &Range<usize>) -> bool {
-    let last = text[..place.start].trim_end().rsplit(|c: char| !c.is_ascii_alphanumeric()).next();
+    let last = text[..place.start].trim_end_matches([' ', '-']).rsplit(|c: char| !c.is_ascii_alphanumeric()).next();
     last.is_some_and(|it| it.trim_start_matches(['R', 'x', 'X']).parse::<u128>().is_ok())
 }
 
@@ -99,6 +107,14 @@ fn unit_at(text: &str, place: Range<usize>) -> Option<&'static str> {
     };
     let is_one = match &*word.to_lowercase() {
         _ if is_a_letter && crate::callout::names_a_zone(text) => false,
+        // As in `V groove`, `lead in` and `tie bar`.
+        _ if is_a_letter && words::split(after).first().is_some_and(|next| crate::wording::is_a_feature(next)) => false,
+        "in" | "bar"
+            if !before.ends_with(['(', '['])
+                && words::split(before).last().is_some_and(|it| listed("lead run tie", it)) =>
+        {
+            false
+        }
         _ if follows_digits || is_bracketed(text, &place) => true,
         "\"" | "rad" => false,
         _ if is_a_letter => follows_a_limit(),

@@ -107,12 +107,14 @@ pub(crate) fn has_name(text: &str, name: &str) -> bool {
 /// Whether the text stands for another cell's, as `"`, `-do-` and `same as above` do.
 pub(crate) fn is_ditto(text: &str) -> bool {
     let words = split(text);
-    let is_pointer = |word: &String| listed("above same ditto dito dto do idem previous prev before oben", word);
+    let is_pointer = |word: &String| listed("above same ditto dito dto do idem previous prev before oben saa", word);
     match &words[..] {
-        [] => text.contains(['"', '\'', '“', '”', '„', '〃', '″', '^', '↑', ',']),
+        _ if matches!(text, "//" | "s.o." | "s. o.") => true,
+        [] => text.contains(['↓', '|', '"', '\'', '“', '”', '„', '〃', '″', '^', '↑', ',']),
         [first, second, ..] if first == "same" && second == "as" => true,
         _ => {
-            let is_filler = |word: &String| listed("as see like the row line gauge gage wie siehe", word);
+            let is_filler =
+                |word: &String| listed("as see like the row line gauge gage lot heat batch wie siehe", word);
             words.iter().any(is_pointer) && words.iter().all(|word| is_pointer(word) || is_filler(word))
         }
     }

@@ -67,6 +67,9 @@ pub fn export(seed: u64) -> Vec<u8> {
                 } else {
                     json!({"at": date, "until": until, "fields": rng.bool().then_some(lot)})
                 };
+                // As one row of a file, which tablets read with different dates.
+                life.row_mark = u64::from(seed % 2 == 1 && !is_keyed && date.is_some());
+                let more = with(more, json!({"source": (turn % 4 > 0).then_some("a.csv:2 (08:00)")}));
                 life.record_call(&value(more), is_keyed.then_some(*b"some key"));
                 whole.learn(&life);
                 lives.push(life);

@@ -2,12 +2,20 @@
 
 use super::{Age, OrderRun, QUESTION_RUNS_MAX};
 use crate::message::Message;
-use crate::{Class, Commit, Given, LinkId, Node};
+use crate::{Class, Commit, Exchange, Given, LinkId, Node};
 use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::Role;
 
 /// Of more orders than this, it asks about the latest. The others are dated by when it heard of them.
 const UNASKED_MAX: usize = 65_536;
+
+/// A tablet's clock is slow if it is further behind a plant's than this.
+const CLOCK_LAG_MS_MAX: i64 = 5 * 60_000;
+
+impl Exchange {
+    /// A tablet's note of this name is not empty if its clock was slow when it last met a plant.
+    pub const SLOW_CLOCK_NOTE: &str = "slow clock";
+}
 
 enum Question {
     /// At this time by the tablet's own clock.
@@ -20,6 +28,8 @@ enum Question {
 pub(crate) struct Asking {
     unasked: VecDeque<OrderRun>,
     questions: BTreeMap<LinkId, Question>,
+    /// How many jobs are saving [`Exchange::SLOW_CLOCK_NOTE`].
+    noting: usize,
 }
 
 impl Asking {
@@ -37,7 +47,31 @@ impl Asking {
         }
     }
 
-    /// Asks the peer, if that is a plant and there is anything to ask. Returns whether the link has a question open.
+    /// Holds this tablet's clock against a plant's.
+    pub fn check_clock(&mut self, node: &mut Node, link: LinkId, plant_ms: i64) {
+        if node.role() != Role::Tablet || node.link(link).is_none_or(|link| link.peer.role() != Role::Plant) {
+            return;
+        }
+        let is_slow = plant_ms.saturating_sub(node.wall_ms()) > CLOCK_LAG_MS_MAX;
+        if is_slow == node.host().note(Exchange::SLOW_CLOCK_NOTE).is_some_and(|note| !note.is_empty()) {
+            return;
+        }
+        self.noting += 1;
+        node.job(
+            Class::Commit,
+            move |host| host.set_note(Exchange::SLOW_CLOCK_NOTE, if is_slow { &[1] } else { &[] }),
+            |asking: &mut Asking, node, saved| {
+                if let Err(error) = saved {
+                    tracing::warn!(reason = error.reason, "cannot note whether the clock is slow");
+                }
+                asking.noting -= 1;
+                node.link_ids(|_| true).into_iter().for_each(|link| node.stir(link));
+            },
+        );
+    }
+
+    /// Asks the peer, if that is a plant and there is anything to ask. Returns whether the link has a question open,
+    /// or waits for a note.
     pub fn ask(&mut self, node: &mut Node, link: LinkId) -> bool {
         let is_plant = node.link(link).is_some_and(|link| link.peer.role() == Role::Plant);
         if is_plant && !self.unasked.is_empty() && !self.questions.contains_key(&link) {
@@ -45,7 +79,7 @@ impl Asking {
             node.send(link, &Message::HowLong(runs.clone()));
             self.questions.insert(link, Question::Sent(node.wall_ms(), runs));
         }
-        self.questions.contains_key(&link)
+        self.questions.contains_key(&link) || self.noting > 0
     }
 
     /// The plant read its clock between the question and now, so each bound errs by that while, and outwards.

@@ -71,6 +71,9 @@ impl Exchange {
         link.opening.comparing = both_whole.is_some();
         let is_gated = self.node.role == Role::Plant && link.peer.role() == Role::Tablet && !self.node.host.is_ready();
         link.opening.gate = is_gated.then(|| Gate::new(&hello, self.node.now.steady_ms));
+        // A sync that brings nothing must stay small. Only then does a tablet not ask for neighbours.
+        let is_empty = link.once && !hello.is_new && hello.neighbours.is_none();
+        let tells_the_time = self.node.role == Role::Plant && link.peer.role() == Role::Tablet && !is_empty;
         let (listener, mesh) = (!link.spoke, link.mesh);
         if link.peer.id() == self.node.me && hello.start == self.node.start {
             return self.close(id, crate::dial::OWN_ADDRESS);
@@ -79,6 +82,9 @@ impl Exchange {
             self.send_hello(id, &hello.offers);
         } else {
             self.dialler.on_greeted(id, hello.start);
+        }
+        if tells_the_time {
+            self.node.send(id, &Message::Clock(self.node.wall_ms()));
         }
         if mesh {
             if let Some(spare) = self.spare_link(id) {

@@ -95,7 +95,19 @@ fn no_limit_is_taken_from_a_requirement_with_a_word_or_a_sign_that_is_not_known(
 
 #[test]
 fn a_point_that_may_be_the_words_or_the_numbers_and_a_least_defect_are_refused() {
-    for text in ["max.5", "Wall min.25", "Thk.2 MIN", "Pores ≥ 0.5 mm", "0.5 mm/s MAX"] {
+    for text in [
+        "max.5",
+        "Wall min.25",
+        "Thk.2 MIN",
+        "Pores ≥ 0.5 mm",
+        "0.5 mm/s MAX",
+        "Force in N: 0.5-1.0",
+        "0.5-1.0 A",
+        "Flatness 5 u",
+        "Wall thickness -2.5 min",
+        "w/o gaps ≥ 0.5",
+        "Inspect for undercut ≥ 0.5",
+    ] {
         assert_refused("a", format!("Char\tRequirement\tValue\n1\t{text}\t0.9\n"), &for_part("P"), "cannot be read");
     }
 }
@@ -126,7 +138,18 @@ fn a_unit_in_a_name_a_heading_or_a_nominal_is_kept() {
     let dfq = "K0100 1\nK2001/1 C1\nK2002/1 Runout (mm)\nK0001/1 0.004\n";
     assert_eq!(fields(&convert("a", dfq, &for_part("P")), "unit"), ["mm"]);
     assert_refused("a", qif::ordinary().replace("R&amp;1", "Bore (in)"), &for_part("S1"), "different units");
-    for name in ["Depth of the 5 mm hole", "Chamfer 45°", "Position (M)", "Lead in", "Tie bar"] {
+    for name in [
+        "Depth of the 5 mm hole",
+        "Chamfer 45°",
+        "Position (M)",
+        "Lead in",
+        "Tie bar",
+        "Hole(s) dia",
+        "Corner (RAD)",
+        "45-degree chamfer",
+        "4 ±0.5 lead in",
+        "4 ±0.5 V groove",
+    ] {
         assert_eq!(fields(&convert("a", format!("Char,Value\n{name},4\n"), &for_part("P")), "unit"), ["_"], "{name}");
     }
 }

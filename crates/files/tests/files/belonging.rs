@@ -68,7 +68,7 @@ fn a_label_holds_until_the_next_and_a_part_keeps_its_lot_in_every_row() {
 }
 
 #[test]
-fn two_texts_for_one_name_are_both_kept_unless_a_plan_or_a_recall_goes_by_it() {
+fn two_texts_for_one_name_are_both_kept_unless_a_plan_goes_by_it() {
     let file = "Machine: M-1\nSerial,Batch,Lot,Drawing Rev,Rev,Machine,Char,Value\nS1,B,L,D,R,M-2,C1,5\n";
     let expected =
         json!({"lot": "L", "batch": "B", "revision": "R", "drawing_rev": "D", "machine": "M-2", "machine_2": "M-1"});
@@ -76,7 +76,7 @@ fn two_texts_for_one_name_are_both_kept_unless_a_plan_or_a_recall_goes_by_it() {
     let file = "Operation: 20\nSerial,Op,Char,Value\nS1,60,C1,5\n";
     assert_refused("a", file, &Options::default(), "the operation is both \"60\" and \"20\"");
     let file = "Serial,Heat,Heat No,Char,Value\nS1,H1,H2,C1,5\n";
-    assert_refused("a", file, &Options::default(), "the heat is both \"H1\" and \"H2\"");
+    assert_eq!(each(file, "heat"), ["H1", "H2"]);
 }
 
 #[test]

@@ -103,6 +103,16 @@ fn a_lot_or_a_heat_in_any_name_is_kept() {
 }
 
 #[test]
+fn free_text_may_give_several_lots() {
+    for text in
+        ["Lot code 12", "Lot N° 12", "Lot 11 / 12", "Lots 9, 12", "Batches 11 and 12", "Lot 12/Heat H9", "Lot/Heat 12"]
+    {
+        let file = format!("Material: {text}\nSerial;Char;Value\nS1;C1;5\n");
+        assert!(is_kept(&file, &["S1"], ("lot", "12"), &Options::default()), "{text}");
+    }
+}
+
+#[test]
 fn a_field_in_a_column_reaches_each_part_or_the_file_is_refused_with_an_option_that_does_that() {
     for seed in 0..ROUNDS {
         let rng = &mut Rng::with_seed(seed);
@@ -179,6 +189,12 @@ fn only_the_parts_own_revision_and_operation_keep_a_value_from_its_plan() {
         ("Comment: per drawing rev B", false),
         ("Comment: op 20", false),
         ("Drawing: 4711 Rev B", false),
+        ("Drawing No: EN-4711 Sheet 2 Rev B", false),
+        ("Drawing: 4711_RevB", false),
+        ("Comment: measured as per issue B", false),
+        ("Comment: per drawing version B", false),
+        ("Material: 7075 QQ-A-250/12 Rev F", true),
+        ("Description: Stock left for OP 30", true),
         ("Drawing rev C", true),
         ("Operation: 60\nComment: op 60", true),
         ("AS9102 Rev B", true),

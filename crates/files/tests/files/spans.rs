@@ -44,3 +44,16 @@ fn a_recall_spares_a_value_only_if_all_the_time_that_its_file_can_mean_is_earlie
         }
     }
 }
+
+#[test]
+fn a_row_of_a_night_shift_may_be_of_the_next_day_and_one_with_no_time_as_late_as_any() {
+    let options = twinlaw_files::Options { utc_offset: "+00:00".parse().ok(), ..crate::for_part("P") };
+    for (labels, rows, until) in [
+        ("Date: 2026-03-01", "1,5,22:30\n2,5,03:30", "2026-03-02T04:30:59.999Z"),
+        ("Date: 2026-03-01 22:00", "1,5,23:00\n2,5,23:30", "2026-03-01T23:30:59.999Z"),
+        ("Date: 2026-03-01\nTime: 08:00", "1,5,09:00\n2,5,\n3,5,15:00", "2026-03-01T15:00:59.999Z"),
+    ] {
+        let file = format!("Gauge: G-3\n{labels}\nChar,Value,Time\n{rows}\n");
+        assert_eq!(crate::fields(&crate::convert("a", &file, &options), "until")[1], until, "{file}");
+    }
+}

@@ -63,11 +63,15 @@ impl News {
 
 /// Gives the news of each of a lane's [turning points](State::turning_points).
 #[derive(Clone)]
-pub struct Heard(Arc<dyn Fn(&EffectId) -> News + Send + Sync>);
+pub struct Heard {
+    when: Arc<dyn Fn(&EffectId) -> News + Send + Sync>,
+    /// The last plant that the tablet met showed its clock to be slow.
+    pub is_by_a_slow_clock: bool,
+}
 
 impl Heard {
     pub fn new(when: impl Fn(&EffectId) -> News + Send + Sync + 'static) -> Heard {
-        Heard(Arc::new(when))
+        Heard { when: Arc::new(when), is_by_a_slow_clock: false }
     }
 
     /// Every order came at one time.
@@ -76,7 +80,7 @@ impl Heard {
     }
 
     pub fn of(&self, turning_point: &EffectId) -> News {
-        (self.0)(turning_point)
+        (self.when)(turning_point)
     }
 }
 

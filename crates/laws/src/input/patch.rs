@@ -38,10 +38,11 @@ pub struct Draft {
     pub(super) taken: Taken,
     /// It may have been taken at any time from its date until this.
     pub(super) until: Option<Until>,
-    /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next two.
+    /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next three.
     pub(super) is_ahead: bool,
     /// The tablet's time, if that will date it.
     pub(super) clock: Option<Time>,
+    pub(super) is_clock_slow: bool,
     pub(super) recalled: Option<Arc<Recalled>>,
     /// Of its own lane. With none, only the times of receipts are held against its date.
     pub heard: Option<Heard>,
@@ -120,6 +121,7 @@ impl Draft {
             until,
             is_ahead: false,
             clock: None,
+            is_clock_slow: false,
             recalled: None,
             heard: None,
             call: None,

@@ -93,6 +93,7 @@ pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: &Heard, now: T
                 Some(Until::Time(Time::saturating_from_unix_ms(at.unix_ms().saturating_add_unsigned(span_ms))));
         }
         draft.clock = (!matches!(draft.taken, Taken::At(_))).then_some(now);
+        draft.is_clock_slow = heard.is_by_a_slow_clock;
         if has_recalls && let Body::Measure(Measure { gauge: Some(gauge), .. }) = draft.decoded().body {
             let of_gauge = || Recalled::of(gauge, recalls, heard).map(Arc::new);
             draft.recalled = gauges.entry(gauge.to_owned()).or_insert_with(of_gauge).clone();
@@ -159,10 +160,11 @@ impl Draft {
         self.is_undated() || matches!(self.taken, Taken::At(at) if Some(at) < heard)
     }
 
-    /// Whether it has a gauge, and its tablet dates it before a time that is known to have come.
+    /// Whether it has a gauge, and its tablet dates it by a clock that a plant or an order has shown to be slow.
     pub(super) fn is_behind(&self, state: &State) -> bool {
         let is_slow = |clock: Time| {
-            state.decisions.latest_at.is_some_and(|at| at.unix_ms() - clock.unix_ms() > AHEAD_MS_MAX)
+            self.is_clock_slow
+                || state.decisions.latest_at.is_some_and(|at| at.unix_ms() - clock.unix_ms() > AHEAD_MS_MAX)
                 || self.recalled.as_ref().is_some_and(|recalled| Some(clock) < recalled.since)
         };
         self.clock.is_some_and(is_slow) && state.laws() >= Laws::Four && self.is_by_a_gauge()

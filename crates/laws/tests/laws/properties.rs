@@ -447,7 +447,12 @@ fn rows_with_marks_are_sifted_only_while_none_has_a_copy() {
                     let value =
                         with(measure(["1.5", "1.50", "1.6", "2.5"][rng.usize(..4)]), "gauge", rng.choice(["G", "H"]));
                     tablet.row_mark = rng.u64(1..3);
-                    tablet.patch(with(value, "at", "2027-01-15T08:04:00Z"));
+                    let value = with(value, "source", ["a:2", "a:2 (08:04)", "b:3 (08:04)"][rng.usize(..3)]);
+                    tablet.patch(with(
+                        value,
+                        "at",
+                        ["2027-01-15T08:04:00Z", "2027-01-15T07:04:00Z"][rng.usize(..4) / 3],
+                    ));
                     plant.learn(tablet);
                 }
             }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use twinlaw_exchange::Given;
+use twinlaw_exchange::{Exchange, Given};
 use twinlaw_history::EntryId;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::Time;
@@ -156,7 +156,9 @@ impl Replica {
             let work_out = || arrivals.news(id, &heard_at, &given).unwrap_or(News::at(now));
             *known.lock().entry(*id).or_insert_with(work_out)
         };
-        Ok((state, Heard::new(when)))
+        let mut heard = Heard::new(when);
+        heard.is_by_a_slow_clock = self.note(Exchange::SLOW_CLOCK_NOTE).is_some_and(|note| !note.is_empty());
+        Ok((state, heard))
     }
 }
 

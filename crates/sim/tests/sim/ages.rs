@@ -243,3 +243,23 @@ fn an_order_that_was_dropped_before_a_plants_start_is_at_least_as_old_as_that() 
         assert_eq!(shop.status(), status);
     }
 }
+
+#[test]
+fn a_recall_spares_no_value_that_a_tablet_dated_after_a_sync_showed_its_clock_to_be_slow() {
+    for (slow_ms, is_spared) in [(30 * MINUTE_MS, false), (0, true)] {
+        let mut shop = Shop::new(WorkList::Parts(["P".to_owned()].into()));
+        shop.world.jump_clock(shop.tablet, -(slow_ms as i64));
+        shop.world.record(shop.tablet, &json!({"kind": "note", "part": "P", "text": "clean"}).to_string()).unwrap();
+        shop.world.sync(shop.tablet, shop.plant).unwrap();
+        shop.world.restart(shop.tablet);
+        let value = json!({"kind": "measure", "part": "Q", "characteristic": "C", "value": "9", "gauge": "G"});
+        shop.world.record(shop.tablet, &value.to_string()).unwrap();
+        shop.world.run_for(MINUTE_MS);
+        let since = time_text(Time::saturating_from_unix_ms(shop.world.wall_ms(shop.tablet)));
+        shop.world.run_for(MINUTE_MS);
+        shop.world.sync(shop.tablet, shop.plant).unwrap();
+        assert!(shop.order(json!({"kind": "recall", "gauge": "G", "since": since, "text": "dropped"})));
+        shop.world.run_for(MINUTE_MS);
+        assert_eq!(shop.world.read(shop.plant, "Q").unwrap()["measurements"]["C"].is_object(), is_spared);
+    }
+}

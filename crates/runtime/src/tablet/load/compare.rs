@@ -191,12 +191,12 @@ impl<'a> Comparison<'a> {
     }
 
     /// The logs that the file may be a version of, for one part: those whose text or values it repeats. A log with no value
-    /// for the part can show neither, so it is one if the file has none either, or is said to have only grown.
+    /// for the part can show neither, so it is one too, unless the file is a correction.
     fn logs_repeated(&self, rows: &[FileRow<'_>], twins: &Twins<'_, '_>, held: &[Held<'_>]) -> HashSet<Option<Log>> {
         let is_a_value = |it: &&Held<'_>| it.row.characteristic().is_some();
         let repeated = (0..rows.len()).filter_map(|index| twins.of(index)).filter(is_a_value).map(|it| it.log);
         let mut logs = HashSet::from_iter(repeated.chain(self.known.text.map(|start| Some(start.loaded.log))));
-        if self.mode != Mode::Replace || rows.iter().all(|it| it.row.characteristic().is_none()) {
+        if self.mode != Mode::Replace {
             let with_values = HashSet::from_iter(held.iter().filter(is_a_value).map(|it| it.log));
             logs.extend(held.iter().map(|it| it.log).filter(|log| !with_values.contains(log)));
         }

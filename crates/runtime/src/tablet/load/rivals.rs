@@ -155,6 +155,12 @@ impl<'t, 'a> Rivals<'t, 'a> {
     }
 }
 
+fn only_gains_fields(row: &FileRow<'_>, held: &Held<'_>) -> bool {
+    let ((by, _, fields), (held_by, _, held_fields)) = (row.row.details(false), held.row.details(false));
+    let has_more = held_fields.len() < fields.len() && held_fields.iter().all(|it| fields.contains(it));
+    row.content == held.content && by == held_by && has_more
+}
+
 /// What shows two rows with one value to be of one measurement.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Occasion<'a> {
@@ -164,6 +170,8 @@ enum Occasion<'a> {
     Written(&'a str),
     /// The row lies in the text that this log was loaded from.
     Text(Log),
+    /// The two have this day or none, and the row only has more fields.
+    Day(Option<&'a str>),
 }
 
 /// The recorded values that no row equals. A row may still be one of them, with other fields, limits or digits.
@@ -180,6 +188,7 @@ impl<'t, 'a> Restated<'t, 'a> {
                 Some(Occasion::Second(second)),
                 held.row.time_text().map(Occasion::Written),
                 held.log.map(Occasion::Text),
+                Some(Occasion::Day(held.row.time_text())),
             ];
             let signs = signs_of_held(held.values[0], false);
             for occasion in others.into_iter().flatten().chain(minutes) {
@@ -198,7 +207,13 @@ impl<'t, 'a> Restated<'t, 'a> {
             occasions.extend((second % 60 == 0).then_some(Occasion::Minute(second / 60)));
             occasions.extend(row.row.time_text().map(Occasion::Written));
         }
-        signs_of_row(row)
-            .find_map(|sign| occasions.iter().find_map(|&it| self.0.get(&(characteristic, it, sign)).copied()))
+        signs_of_row(row).find_map(|sign| {
+            let held = |occasion| self.0.get(&(characteristic, occasion, sign)).copied();
+            let of_its_day = || {
+                held(Occasion::Day(row.row.time_text()))
+                    .filter(|it| row.clock == Clock::None && only_gains_fields(row, it))
+            };
+            occasions.iter().copied().find_map(held).or_else(of_its_day)
+        })
     }
 }

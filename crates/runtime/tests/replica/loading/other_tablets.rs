@@ -153,3 +153,21 @@ fn a_corrected_log_replaces_rows_that_another_tablet_loaded_from_an_earlier_vers
         assert_eq!(shop.counting("S1", "C1").0, 2);
     }
 }
+
+#[test]
+fn a_row_counts_once_in_any_zone_and_spelling_and_is_as_late_as_its_latest_reading() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    let file = |day| {
+        format!("Serial,Char,Value,Gauge,Timestamp\nS1,C1,10.01,G,{day} 08:00:17\nS1,C1,10.01,G,{day} 19:00:17\n")
+    };
+    for (offset, day) in [("+02:00", "02.03.2026"), ("+00:00", "2026-03-02"), ("+02:00", "2026-03-02")] {
+        shop.options.utc_offset = offset.parse().ok();
+        assert_eq!(shop.load("a.csv", &file(day)), 2);
+        shop.change_tablet();
+    }
+    shop.sync();
+    assert_eq!(shop.counting("S1", "C1").0, 2);
+    shop.accept(json!({"kind": "recall", "gauge": "G", "since": "2026-03-02T07:00:00Z", "text": "dropped"}));
+    assert_eq!(shop.order(release("S1")), "missing-measurement");
+    assert_eq!(shop.counting("S1", "C1").0, 0);
+}

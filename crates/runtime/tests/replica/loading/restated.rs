@@ -67,3 +67,21 @@ fn a_file_that_was_replaced_is_not_said_to_be_recorded() {
     shop.refuses("a.csv", &first, &["has replaced it", "--replace"]);
     assert_eq!([shop.load_with("a.csv", &first, Mode::Replace), shop.load("a.csv", &first)], [1, 0]);
 }
+
+#[test]
+fn a_corrected_sheet_keeps_a_flag_that_is_all_it_has_for_a_part() {
+    let shop = Shop::with_plans(&["P", "Q"]);
+    let sheet = |day, rows| text(&format!("Inspection Date: 2026-03-{day}\n{VALUES}"), rows);
+    shop.load("first.csv", &sheet("02", "P,C1,ERR"));
+    shop.dispose("P", "no-defect");
+    shop.load("final.csv", &sheet("09", "Q,C1,10.01"));
+    shop.load_with("final.csv", &sheet("09", "P,C1,ERR;Q,C1,10.01"), Mode::Replace);
+    assert_eq!(shop.open_findings("P"), 1);
+}
+
+#[test]
+fn only_new_does_not_double_an_undated_row_below_a_new_label() {
+    let (shop, sheet) = (Shop::with_plans(&["P"]), text(VALUES, "P,C1,10.01"));
+    shop.load("a.csv", &sheet);
+    shop.refuses_with("a.csv", &format!("Lot: 4711\n{sheet}"), Mode::OnlyNew, &["Give --replace"]);
+}
