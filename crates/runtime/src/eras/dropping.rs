@@ -32,13 +32,14 @@ impl Replica {
 
     /// Checks a rise with the oldest era that will do, up to `last`. Then it reads, from every place, each era that the floor would come
     /// to rest on, and mends what is lacking there. So whatever others have seen, this plant has seen enough copies.
-    /// The floor may have to be higher than was asked, up to `limit`.
+    /// The floor may have to be higher than was asked, up to `limit`. If that is too low, `twin` gets the pack that it must pass.
     pub(super) fn plan_drop(
         &self,
         archive: &Archive,
         (attested, last): (&Manifest, u32),
         mut floor: LogPosition,
         limit: LogPosition,
+        twin: &mut Option<LogPosition>,
     ) -> Result<Option<Rise>> {
         let held = self.store().snapshot();
         let present = held.floor().map_or(0, |(_, era)| era.era());
@@ -56,7 +57,10 @@ impl Replica {
                 }
                 Err(twins @ Error::Twins { staying, .. }) => {
                     let mut ends = self.store().closed().into_iter().map(|stretch| stretch.end);
-                    floor = ends.find(|end| staying < *end && *end <= limit).ok_or(twins)?;
+                    floor = ends
+                        .find(|end| staying < *end && *end <= limit)
+                        .ok_or(twins)
+                        .inspect_err(|_| *twin = Some(staying))?;
                     continue;
                 }
                 planned => planned?,

@@ -49,6 +49,8 @@ pub(crate) struct Report {
     pub covered: Option<(Option<EraId>, LogPosition)>,
     /// Packs that this plant has left for the next era.
     pub left: Option<Hash>,
+    /// The floor cannot rise until it can pass this pack too.
+    pub twin: Option<LogPosition>,
     /// A leap is due, and safe.
     pub must_leap: bool,
     pub problem: Option<String>,
@@ -111,7 +113,7 @@ impl Tender {
         unsettled: LogPosition,
     ) -> Option<Rise> {
         let was_to_leap = std::mem::take(&mut self.report.must_leap);
-        (self.seed, self.report.is_filling) = (self.seed.wrapping_add(1), false);
+        (self.seed, self.report.is_filling, self.report.twin) = (self.seed.wrapping_add(1), false, None);
         replica.retire_lanes();
         let seed = errand.is_founding.then_some(self.seed);
         self.report.places = replica.survey_places(archive, &self.report.places, errand.search, seed);
@@ -247,7 +249,9 @@ impl Tender {
             self.publish(all, certificate, &attested)?;
         }
         let copies = &self.report.places.copies(all, self.config.copies_min)?;
-        let Some(rise) = replica.plan_drop(copies, (&attested, errand.unrivalled), floor, limit)? else {
+        let Some(rise) =
+            replica.plan_drop(copies, (&attested, errand.unrivalled), floor, limit, &mut self.report.twin)?
+        else {
             return Ok(None);
         };
         Ok(self.report.places.still_keep(all, &attested)?.then_some(rise))

@@ -317,12 +317,6 @@ impl Run {
         let is_old = |stretch: &&std::ops::Range<twinlaw_store::LogPosition>| stretch.end.0 + slack_bytes < end;
         let has_old =
             store.closed().iter().filter(is_old).any(|it| store.snapshot().packs_between(it.clone()).next().is_some());
-        let twin = archive.stalled.as_ref().filter(|it| it.contains("the other way round"));
-        let twin = twin.and_then(|it| it.rsplit(' ').next()?.parse::<u64>().ok());
-        if twin.is_some_and(|twin| store.closed().iter().filter(is_old).all(|stretch| stretch.end.0 <= twin)) {
-            self.check.tally.add("excused: floors that wait for a twin in the last stretches", 1);
-            return None;
-        }
         // A plant does not listen to its clone, and two that both have one may each be linked with the other's.
         let agrees = |other: &NodeId| {
             [plant, *other].iter().all(|it| self.check.has_clone(*it))

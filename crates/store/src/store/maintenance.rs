@@ -186,6 +186,15 @@ impl Store {
         if self.shelf.needs_compaction() { self.shelf.compact().and(surveyed) } else { surveyed }
     }
 
+    /// [Closes](Store::close) the log's last stretch, and has the next maintenance save a checkpoint that covers it. A floor can
+    /// then pass all that is logged now.
+    pub fn close_for_floor(&self) -> Result<()> {
+        let (end, mut maintainer) = (self.close()?, self.maintainer.lock());
+        self.require_one_log()?;
+        let is_due = self.replayed_from() < end && !self.latest.read().shared.index_damaged.load(Relaxed);
+        if is_due { maintainer.flush(&mut |change| self.edit(change)) } else { Ok(()) }
+    }
+
     fn rebuild(&self, maintainer: &mut Maintainer) -> Result<()> {
         let _no_commits = self.between_commits();
         let old = self.snapshot();

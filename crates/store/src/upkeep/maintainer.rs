@@ -162,7 +162,7 @@ impl Maintainer {
         Ok(())
     }
 
-    fn flush(&mut self, edit: Edit<'_>) -> Result<()> {
+    pub fn flush(&mut self, edit: Edit<'_>) -> Result<()> {
         let mut frozen = edit(&|state| state.index.frozen = state.index.memory.len()).state().clone();
         let layers = std::mem::take(&mut frozen.index.memory);
         let mut rows: Vec<Row> = layers.iter().map(|layer| &layer.rows[..]).collect::<Vec<_>>().concat();

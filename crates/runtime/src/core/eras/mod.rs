@@ -35,7 +35,7 @@ use turns::{Facts, STALE_TURNS, Task, Turns, number};
 use twinlaw_archive::{Archive, Attestation, Certificate, EraId, Search};
 use twinlaw_exchange::{Class, PlantStart};
 use twinlaw_history::cbor::Codec;
-use twinlaw_store::Rise;
+use twinlaw_store::{LogPosition, Rise};
 use words::Word;
 
 /// A starting plant fetches up to this many of the largest eras from its peers, which takes seconds.
@@ -198,7 +198,10 @@ impl Core {
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
             // One pack that no era has keeps all of the log after it, however little is new at the writer.
             let (config, unarchived_bytes) = (&self.config.archiving, report.unarchived_bytes(facts.position));
-            own.era_bytes = if unarchived_bytes < config.late_bytes() { config.era_bytes() } else { 0 };
+            let twins_end = report.twin.and_then(|twin| self.end_of_stretch(twin));
+            let is_in_the_way = twins_end > report.covered.map(|(_, covered)| covered);
+            own.era_bytes =
+                if unarchived_bytes < config.late_bytes() && !is_in_the_way { config.era_bytes() } else { 0 };
             if self.judges_eras() {
                 eras.turns.count(facts);
             }
@@ -347,7 +350,20 @@ impl Core {
         self.job(self.class_for(eras), tend, |core, (rise, tender)| core.on_tended(tender, rise));
     }
 
+    /// None while the log's stretch with this position is open.
+    fn end_of_stretch(&self, position: LogPosition) -> Option<LogPosition> {
+        self.replica.store().closed().into_iter().map(|stretch| stretch.end).find(|end| position < *end)
+    }
+
     fn on_tended(&mut self, mut tender: Tender, rise: Option<Rise>) {
+        // At a quiet plant, nothing else would free that stretch. If this fails, the next round tries again.
+        if tender
+            .report
+            .twin
+            .is_some_and(|twin| self.end_of_stretch(twin).is_none_or(|end| end > self.replica.store().replayed_from()))
+        {
+            self.job(Class::Commit, |replica| drop(replica.store().close_for_floor()), |_, ()| {});
+        }
         let Some(rise) = rise else { return self.end_round(tender, false) };
         // It takes the commit lock, so it must not wait for the processor.
         self.job(

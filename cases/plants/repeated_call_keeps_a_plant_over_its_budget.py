@@ -10,7 +10,6 @@ It needs one of the three to write the era, and the last log file to stay open.
 Right: the fourth plant comes within its budget, and is not stalled. With CONTROL=1 the call is not repeated.
 """
 
-# expect: fail at times
 # run: by hand
 
 import json
