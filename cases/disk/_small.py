@@ -1,4 +1,4 @@
-"""A tablet on a small disk of its own. It needs the right to mount a tmpfs."""
+"""A node on a small disk of its own. It needs the right to mount a tmpfs."""
 
 import contextlib
 from collections.abc import Iterator
@@ -8,15 +8,22 @@ from mounts import small_disk
 
 
 @contextlib.contextmanager
-def small_tablet(fleet: twin.Fleet, size: str = "24m", inodes: int = 10_000) -> Iterator[twin.Node]:
+def small_node(fleet: twin.Fleet, role: str, size: str, inodes: int = 10_000) -> Iterator[twin.Node]:
+    """It is enrolled, and not yet started."""
     with small_disk(fleet.root / "disk", size, inodes) as disk:
-        tablet = twin.Node(disk / "small")
+        node = twin.Node(disk / "small")
         try:
-            twin.cli("enrol", fleet.root / "fleet", "--role", "tablet", "--name", "small", "--data", tablet.data)
+            twin.cli("enrol", fleet.root / "fleet", "--role", role, "--name", "small", "--data", node.data)
             (disk / "small.log").symlink_to(fleet.root / "small.log")
-            yield tablet.start()
+            yield node
         finally:
-            tablet.kill()
+            node.kill()
+
+
+@contextlib.contextmanager
+def small_tablet(fleet: twin.Fleet, size: str = "24m", inodes: int = 10_000) -> Iterator[twin.Node]:
+    with small_node(fleet, "tablet", size, inodes) as tablet:
+        yield tablet.start()
 
 
 def fill(tablet: twin.Node) -> None:

@@ -144,6 +144,7 @@ fn a_restore_does_not_bring_back_the_owners_token() {
     let site = Site::new();
     site.run("enrol fleet --role tablet --name bay-1 --data bay-1").ok();
     site.run("backup --data bay-1 --output monday").ok();
+    assert!(site.path("monday/data/key").exists() && !site.path("monday/data/api-token").exists());
     let restored = site.run("restore monday --data again");
     let tablet = site.serve("again", "");
     let call = |folder: &str| {

@@ -73,13 +73,14 @@ impl DataFolder {
         let held = replica.backup(Arc::new(RealDisk::open(&copy.store_path())?))?;
         // Another reader may have found damage meanwhile.
         replica.require_whole()?;
-        for setting in SETTINGS {
+        // A restore makes a new owner's token, so whoever reads the backup need not get the live one.
+        for setting in SETTINGS.into_iter().filter(|setting| *setting != API_TOKEN) {
             for name in walk(&self.path, Path::new(setting))? {
                 copy_hashing(&self.path.join(&name), Some(&copy.path.join(&name)))?;
             }
         }
         // This folder may be running on spare copies, which a backup does not take.
-        copy.identity().and(copy.api_token())?;
+        copy.identity()?;
         if let Some(name) = API_PEMS.iter().find(|name| spare::is_lost(&fs::read(copy.path.join(name)))) {
             let cause = "the disk has lost it. Start the node again, which mends that";
             return Err(FolderError::damaged(&self.path.join(name), cause).into());

@@ -176,7 +176,8 @@ fn a_node_starts_though_the_sector_of_its_key_enrolment_or_token_is_lost() {
         assert_eq!(data.path().join("spare").join(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
         std::fs::write(&file, vec![0; sound.len()]).unwrap();
         let backup = data.back_up(&replica, &scratch.path().join("backup"), &|_, _, _| {});
-        assert_eq!(backup.unwrap_err().kind(), Code::Damaged, "it could not be restored");
+        let refusal = (name != "api-token").then_some(Code::Damaged);
+        assert_eq!(backup.err().map(|error| error.kind()), refusal, "a restore needs all but the token");
         drop(replica);
 
         let data = DataFolder::open(data.path()).unwrap();
