@@ -213,7 +213,11 @@ impl Driver {
     /// Dials and accepts until it is dropped. Links that are up live on until [`Transport::end`].
     pub async fn run(self, events: impl Events, listener: Option<TcpListener>) {
         let Driver { transport, mut dials, tls, me, role, traffic, outpost } = self;
+        #[cfg(feature = "server")]
         let sockets = limits::sockets_within(crate::open_files::left_by_clients());
+        // An app's files are its own concern.
+        #[cfg(not(feature = "server"))]
+        let sockets = limits::sockets_within(usize::MAX);
         let links = limits::LINKS_ACCEPTED.min(sockets - sockets / 8);
         let context = Arc::new(Context {
             transport,
