@@ -22,7 +22,7 @@ const SILENT_TIME: Duration = Duration::from_secs(30);
 #[error("{} ({code})", output::safe(detail))]
 pub struct Problem {
     pub code: String,
-    detail: String,
+    pub detail: String,
     /// As it came.
     #[serde(skip)]
     pub text: String,

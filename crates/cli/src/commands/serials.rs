@@ -26,6 +26,11 @@ impl Tablet {
         if self.followed.contains(part) {
             return Ok(true);
         }
+        let is_gone = |it: &Problem| it.code == "deferred" && it.detail.starts_with("this tablet has let go of");
+        let shown = self.node.post_json("/v1/trail", &serde_json::json!({ "part": part }));
+        if shown.is_err_and(|error| error.downcast_ref().is_some_and(is_gone)) {
+            return Ok(true);
+        }
         let trail = match self.node.read_held("/v1/trail", part) {
             Err(error) if error.downcast_ref().is_some_and(|it: &Problem| it.code == "no-such-part") => {
                 return Ok(false);

@@ -53,8 +53,11 @@ impl Births {
             if !is_tablet && (!first_start || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }
-            let raised =
-                if is_tablet && (noted.is_some() || !first_start) { replica.raise_generation(1) } else { Ok(()) };
+            let raised = if is_tablet && (noted.is_some() || (!first_start && replica.generation() == 0)) {
+                replica.raise_generation(1)
+            } else {
+                Ok(())
+            };
             match raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))) {
                 // A tablet must deliver whatever is wrong with its disk.
                 Err(error) if is_tablet => tracing::warn!(%error, "cannot note which copy of the folder this is"),

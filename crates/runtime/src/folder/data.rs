@@ -140,12 +140,17 @@ impl DataFolder {
         let (identity, seed, mut options) = self.new_life()?;
         change(&mut options);
         let disk = Arc::new(RealDisk::open_as(&self.store_path(), fuse.map(Fuse::guest))?);
+        let was_wiped =
+            spare::exists(&self.path) && twinlaw_store::Disk::list(&*disk).is_ok_and(|files| files.is_empty());
         let of_a_tablet = || Births::by_lock_file(&self.store_path()).filter(|_| identity.role() == Role::Tablet);
         let births = Births::of(&self.store_path()).or_else(of_a_tablet);
         let replica = Replica::start(disk, identity, seed, options)?;
         spare::keep(&self.path);
         let mark = mark::read(&self.path)?;
         replica.settle_provenance(mark)?;
+        if was_wiped {
+            replica.note_wipe();
+        }
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)

@@ -12,6 +12,11 @@ fn spare_of(path: &Path) -> PathBuf {
     parent(path).join(SPARE).join(path.file_name().unwrap_or_default())
 }
 
+/// Whether a node has ever been started in this folder.
+pub(super) fn exists(folder: &Path) -> bool {
+    folder.join(SPARE).exists()
+}
+
 /// These files are text. One that is missing or has been edited is somebody's doing, and no copy overrules that.
 pub(super) fn is_lost(read: &io::Result<Vec<u8>>) -> bool {
     read.as_ref()

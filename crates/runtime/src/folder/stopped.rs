@@ -21,10 +21,11 @@ impl DataFolder {
         let has_files = |disk: &RealDisk| !disk.list().is_ok_and(|files| files.is_empty());
         let disk: Arc<dyn Disk> = match RealDisk::open_to_read(&store)?.filter(has_files) {
             Some(disk) => Arc::new(disk),
-            None if mark.is_none() && self.identity()?.role() == Role::Plant => {
+            None if mark.is_none() && (self.identity()?.role() == Role::Plant || super::spare::exists(&self.path)) => {
                 let detail = format!(
-                    "{} is missing or empty: this plant has lost its history, or has none yet",
-                    store.display()
+                    "{} is missing or empty: this {} has lost its history, or has none yet",
+                    store.display(),
+                    self.identity()?.role()
                 );
                 return Err(Error::new(Code::Damaged, detail));
             }

@@ -307,3 +307,18 @@ fn a_repeat_changes_no_reading_whatever_wipes_and_restores_came_before_it() {
         assert_eq!(shown(tablet), first);
     }
 }
+
+#[test]
+fn a_tablet_that_has_lost_its_store_gives_no_empty_backup() {
+    let (scratch, fleet) = founded();
+    let data = fleet.enrol_node(&scratch.path().join("data"), key(1), "bay", Role::Tablet).unwrap();
+    let backs_up = |name: &str| data.back_up_stopped(&scratch.path().join(name), &mut |_, _, _| {}).is_ok();
+    drop(data.open_replica().unwrap());
+    assert!(backs_up("unused"));
+    std::fs::remove_dir_all(data.store_path()).unwrap();
+    assert!(!backs_up("wiped"));
+    drop(data.open_replica().unwrap());
+    assert!(!backs_up("started"));
+    data.open_replica().unwrap().record(br#"{"kind":"tag","part":"A","tag":"t"}"#, None, 0).unwrap();
+    assert!(backs_up("used"));
+}

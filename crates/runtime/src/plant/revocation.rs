@@ -5,6 +5,7 @@
 //! effect once. A release waits for those of the lanes that it reads.
 
 mod remedies;
+mod restated;
 
 use super::{Decision, WaitingOrder};
 use crate::replica::possible_twins;
@@ -162,7 +163,7 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
             if let Some(seal) = seal.filter(|_| awaits_a_seal && parts.is_some()) {
                 trust.require_known(run, seal)?;
             }
-            trust.orders(run, seal, has_branches, ends)
+            trust.orders(run, seal, has_branches, decrees, ends)
         };
         if let Some(runs) = &in_lanes {
             runs.iter()
@@ -296,6 +297,7 @@ impl<'a> Trust<'a> {
         run: &Run,
         seal: Option<Tip>,
         may_have_twins: bool,
+        decrees: &[Decree],
         ends: impl Fn() -> Result<&'e TrustedEnds>,
     ) -> Result<Vec<WaitingOrder>> {
         let is_below = |number: Option<SealNumber>| seal.is_some_and(|seal| Some(seal.number) < number);
@@ -303,7 +305,9 @@ impl<'a> Trust<'a> {
             return Ok(Vec::new());
         }
         let (trusted, mut orders) = (if may_have_twins { self.shared_entries(run)? } else { 0 }, Vec::new());
-        for order in orders_about(run, trusted, is_below(self.loose), ends)? {
+        for order in
+            orders_about(run, trusted, &restated::restated(self.snapshot, decrees, run)?, is_below(self.loose), ends)?
+        {
             if self.snapshot.orders(order.order.key_id(), order.order.parts())?.is_empty() {
                 orders.push(order);
             }

@@ -129,7 +129,7 @@ impl Replica {
         if let Some(loss) = self.losses()?.iter().find(|loss| loss.place() != "notes") {
             return lacks(Code::Damaged, describe_loss(loss));
         }
-        if self.provenance() == Provenance::Lost && !self.is_ready() {
+        if (self.provenance() == Provenance::Lost && !self.is_ready()) || self.is_empty_since_a_wipe() {
             return lacks(
                 Code::CatchingUp,
                 "it has an empty store in place of a lost one, and has not caught up".into(),

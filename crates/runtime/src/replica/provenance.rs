@@ -11,6 +11,8 @@ const NEW_NOTE: &str = "new";
 const COPIED_NOTE: &str = "copied";
 /// It was made at a later one, and the plant has not been ready since.
 const LOST_NOTE: &str = "lost";
+/// A tablet has started with an empty store in place of a lost one.
+const WIPED_NOTE: &str = "wiped";
 /// The notes that are true only of the very disk that they were written on.
 pub(crate) const UNCOPIED_NOTES: [&str; 2] = [STANDING_NOTE, NEW_NOTE];
 
@@ -29,6 +31,17 @@ impl Replica {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A tablet must start whatever is wrong with its disk.
+    pub(crate) fn note_wipe(&self) {
+        if let Some(Err(error)) = (self.role() == Role::Tablet).then(|| self.set_note(WIPED_NOTE, Some(&[]))) {
+            tracing::warn!(%error, "cannot note that this tablet has lost its store");
+        }
+    }
+
+    pub(crate) fn is_empty_since_a_wipe(&self) -> bool {
+        self.note(WIPED_NOTE).is_some() && self.entries() == 0 && self.store.shelf().list().is_empty()
     }
 
     pub(crate) fn provenance(&self) -> Provenance {

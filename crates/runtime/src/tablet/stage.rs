@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
 use twinlaw_history::{Basis, Domain, EffectId, EntryId, Header, KeyId, Nonce, Position, limits};
-use twinlaw_laws::{Draft, Heard, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
+use twinlaw_laws::{Concern, Draft, Heard, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
 /// A call with more values than this does not wait for others to share its seal.
@@ -24,6 +24,8 @@ const CALL_PARTS_MAX: usize = 200_000;
 
 const IDS_ARE_GONE: &str = "this call was saved before, and plants have its patches. Their ids are not given, since this tablet has let go of \
                             some of its parts to stay within its disk budget";
+
+const DID_NOT_PASS: &str = "this value did not pass when it was saved";
 
 /// The calls of one write.
 pub(super) struct Stage<'a> {
@@ -126,7 +128,9 @@ impl<'a> Stage<'a> {
             && let Some(memo) = self.memo(key)?
         {
             let recorded = match memo.spans.is_empty() {
-                _ if !memo.verdicts.is_empty() && self.is_any_gone(&call.drafts)? => repeat_by_memo(&call.drafts, memo),
+                _ if !memo.verdicts.is_empty() && self.is_any_gone(&call.drafts)? => {
+                    self.repeat_by_memo(&call.drafts, memo)?
+                }
                 true => self.repeat_by_mark(&call.drafts, key.mark())?,
                 false => self.repeat(&call.drafts, memo)?,
             };
@@ -295,7 +299,26 @@ impl<'a> Stage<'a> {
         Ok(report.finish(ids, true))
     }
 
-    /// The same for a call whose lanes were let go of. The ids can be told only if all of those are back.
+    /// The same for a short call whose lanes were let go of. A concern names a plan's limits only if that is still held.
+    fn repeat_by_memo(&self, drafts: &[Draft], Memo { spans, verdicts, .. }: Memo) -> Result<Recorded> {
+        let mut ids = vec![EntryId::default(); drafts.len()];
+        by_part(drafts).into_values().flatten().zip(spans).for_each(|((index, _), span)| ids[index] = span.last.id);
+        let (mut concerns, mut warnings) = (Vec::new(), Vec::new());
+        for (index, (draft, verdict)) in (0..).zip(drafts.iter().zip(&verdicts)) {
+            let Some(verdict) = verdict.filter(|it| !matches!(it, Verdict::Pass | Verdict::Reference)) else {
+                continue;
+            };
+            let concern = self.replica.with_brief(&draft.part, &self.snapshot, |brief| {
+                Ok(draft.concern(&brief.state, index, verdict, None))
+            })?;
+            concerns
+                .extend(concern.map(|it| Concern { detail: format!("part {:?}: {DID_NOT_PASS}", draft.part), ..it }));
+            warnings.push(format!("line {}: {DID_NOT_PASS}", draft.line));
+        }
+        Ok(Recorded { ids, verdicts, concerns, warnings, repeated: true })
+    }
+
+    /// The same for a longer one. The ids can be told only if all of those are back.
     fn repeat_by_mark(&self, drafts: &[Draft], mark: Nonce) -> Result<Recorded> {
         let mut share = Share { ids: vec![EntryId::default(); drafts.len()], ..Share::default() };
         for (part, drafts) in by_part(drafts) {
@@ -367,16 +390,6 @@ impl<'a> Stage<'a> {
             Ok(())
         })
     }
-}
-
-/// Answers a short call again with no look at its lanes.
-fn repeat_by_memo(drafts: &[Draft], Memo { spans, verdicts, .. }: Memo) -> Recorded {
-    let mut ids = vec![EntryId::default(); drafts.len()];
-    by_part(drafts).into_values().flatten().zip(spans).for_each(|((index, _), span)| ids[index] = span.last.id);
-    let bad =
-        drafts.iter().zip(&verdicts).filter(|(_, it)| !matches!(it, None | Some(Verdict::Pass | Verdict::Reference)));
-    let warn = |(draft, _): (&Draft, _)| format!("line {}: this value did not pass when it was saved", draft.line);
-    Recorded { ids, warnings: bad.map(warn).collect(), verdicts, concerns: Vec::new(), repeated: true }
 }
 
 /// They may still arrive, from the shelf or from a plant, so saving them again here could count them twice.

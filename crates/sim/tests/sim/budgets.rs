@@ -167,7 +167,7 @@ fn a_call_and_a_file_count_once_after_their_part_was_let_go_also_from_a_backup()
     for (call, key, first) in [(COUNT, "key", &first), (&values, "values", &of_values)] {
         let again = world.record_with_key(tablet, call, Some(key)).unwrap();
         assert!(again.repeated && (&again.ids, &again.verdicts) == (&first.ids, &first.verdicts), "{again:?}");
-        assert_eq!(again.warnings.len(), usize::from(key == "values"));
+        assert_eq!([again.warnings.len(), again.concerns.len()], [usize::from(key == "values"); 2]);
     }
     let again = world.record_with_key(tablet, &long, Some("long")).unwrap();
     assert!(again.repeated && again.ids.is_empty() && again.warnings[0].contains("let go"));
@@ -371,9 +371,7 @@ fn a_carrier_frees_the_lanes_that_a_delivered_shift_has_kept() {
     let idle =
         |world: &mut World| (0..3).for_each(|_| (world.sync(carrier, plants[0]).unwrap(), world.run_for(70_000)).1);
     idle(&mut world);
-    let mut file = Vec::new();
-    world.replica(writer).write_suffix(&twinlaw_runtime::Contents::Everything, &mut file).unwrap();
-    world.import(carrier, &file).and_then(|_| world.follow(carrier, &[])).unwrap();
+    world.sync(writer, carrier).and_then(|_| world.follow(carrier, &[])).unwrap();
     world.run_for(3_000);
     assert_ne!(over(&mut world, carrier), "");
     idle(&mut world);

@@ -40,7 +40,7 @@ fn loads_of(run: &Run) -> Loads {
 }
 
 impl Choice {
-    /// Besides these `lanes`, it keeps each that has something in doubt, or a run at or after `recent`.
+    /// Besides these `lanes`, it keeps each that has something in doubt, or a run of its own at or after `recent`.
     pub fn new(
         log: &Snapshot,
         me: WriterId,
@@ -53,10 +53,12 @@ impl Choice {
         choice.keep_chains(log)?;
         for pack in log.scan() {
             let (at, pack) = pack.and_then(|(at, bytes)| Ok((at, Pack::parse(bytes, log.fleet())?)))?;
-            let is_kept = at >= recent || choice.keeps_whole(&pack, at);
-            if is_kept || (pack.seal().is_none() && choice.doubts.has_any_writer(at)) {
+            let (is_kept, is_recent) = (choice.keeps_whole(&pack, at), at >= recent);
+            if is_kept || is_recent || (pack.seal().is_none() && choice.doubts.has_any_writer(at)) {
                 pack.skim(|writer, part, _| {
-                    if (is_kept || choice.doubts.has_writer(writer, at)) && !choice.lanes.contains(part) {
+                    if (is_kept || (is_recent && writer == me) || choice.doubts.has_writer(writer, at))
+                        && !choice.lanes.contains(part)
+                    {
                         choice.lanes.insert(part.to_owned());
                     }
                 })?;

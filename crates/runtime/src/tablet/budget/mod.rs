@@ -113,7 +113,9 @@ impl Replica {
         }
         let mut claims = Claims::load(&*self.disk, &log);
         claims.close(assured);
-        let has_grown = log.position().0 - claims.read.0 >= budget_bytes / LOOKS_IN_A_BUDGET;
+        // A few unread runs can keep large lanes.
+        let least_bytes = if used_bytes > budget_bytes { 1 } else { budget_bytes / LOOKS_IN_A_BUDGET };
+        let has_grown = log.position().0 - claims.read.0 >= least_bytes;
         if has_grown {
             claims.read_on(&log)?;
         }

@@ -171,3 +171,19 @@ fn a_row_counts_once_in_any_zone_and_spelling_and_is_as_late_as_its_latest_readi
     assert_eq!(shop.order(release("S1")), "missing-measurement");
     assert_eq!(shop.counting("S1", "C1").0, 0);
 }
+
+#[test]
+fn a_revocation_voids_only_the_rows_that_no_trusted_tablet_has_loaded() {
+    let mut shop = Shop::with_plans(&["A"]);
+    let (lost, row) = (shop.site.tablet(), "A,C1,10.01,2026-01-05T10:00:00Z");
+    send(&shop.plant, &lost);
+    shop.load("a.csv", &text(TIMED_VALUES, row));
+    shop.sync();
+    shop.tablet = lost;
+    shop.load("a.csv", &text(TIMED_VALUES, &format!("{row};A,C1,10.02,2026-01-05T10:01:00Z")));
+    shop.sync();
+    let decree = twinlaw_history::Decree::Revoke { writer: shop.tablet.identity().id(), last: None };
+    assert_eq!(gists(&tick(&shop.plant, shop.plant.revocation_orders(&[decree]).orders)), ["accepted"]);
+    let counting = &read(&shop.plant, "A")["measurements"]["C1"];
+    assert_eq!((&counting["count"], &counting["value"]), (&json!(1), &json!("10.01")));
+}
