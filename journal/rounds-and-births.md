@@ -29,3 +29,4 @@ A tablet's first folder has no birth, so its runs are as before. The order is wr
 A snapshot of a whole disk gives no sign, so its copies tie as they did.
 
 The outside checker's own laws were taught both numbers.
+`cases/laws/repeat_after_a_second_restore_makes_an_escape.py` demanded a contest where two restores tied. It now demands no change there, and the same contest after a snapshot.

@@ -2,9 +2,10 @@
 
 P is reworked, and Q's gauge is voided. One keyed call measures both again, and both are released. The tablet came
 from a backup that is older than those orders. That is restored once more, and the client repeats the call offline. The new copies saw
-neither order, and have the same generation.
+neither order.
 
-Right: if the values have an `at`, both parts stay released. With none they read `contested`, until one `resolve` makes them released.
+Right: both parts stay released, since the second restore has the later birth. A snapshot of the disk gives no such sign. After one,
+values with no `at` make the parts read `contested`, until one `resolve` makes them released.
 """
 
 from datetime import UTC, datetime
@@ -16,7 +17,7 @@ from entries import release
 from outcome import given, verdict
 
 
-def statuses(is_dated: bool) -> list[str]:
+def statuses(is_dated: bool, is_snapshot: bool) -> list[str]:
     with twin.fleet() as fleet:
         plant, tablet = fleet.lone_plant(), fleet.tablet()
         plant.order(*map(twin.plan, "PQ"))
@@ -25,8 +26,13 @@ def statuses(is_dated: bool) -> list[str]:
         good = [twin.measure(part, "C1", "10.00") | {"gauge": "G"} for part in "PQ"]
         finding, _ = tablet.record([twin.measure("P", "C1", "11"), good[1]])
         tablet.sync(plant)
-        copy = backup(tablet)
-        restore(tablet, copy)
+        copy, store = backup(tablet), tablet.data / "store"
+        tablet.kill()
+        snapshot = {file: file.read_bytes() for file in store.iterdir()}
+        if is_snapshot:
+            tablet.start()
+        else:
+            restore(tablet, copy)
         plant.order(
             {"kind": "dispose", "part": "P", "finding": finding, "verdict": "rework"},
             {"kind": "void", "part": "Q", "gauge": "G", "text": "dropped"},
@@ -37,7 +43,16 @@ def statuses(is_dated: bool) -> list[str]:
         tablet.sync(plant)
         given(plant.order(*map(release, "PQ"))["verdict"] == "accepted", "they were not released")
 
-        restore(tablet, copy)
+        if is_snapshot:
+            tablet.kill()
+            for file in set(store.iterdir()) - snapshot.keys():
+                file.unlink()
+            for file, content in snapshot.items():
+                if file.name != "lock":
+                    file.write_bytes(content)
+            tablet.start()
+        else:
+            restore(tablet, copy)
         given("ids" in call(tablet, "again", *again), "the repeat failed")
         tablet.sync(plant)
         found = [agreed(plant, part)["status"] for part in "PQ"]
@@ -60,8 +75,9 @@ def statuses(is_dated: bool) -> list[str]:
         return found
 
 
-dated, undated = statuses(True), statuses(False)
+restored = statuses(True, False) + statuses(False, False)
+dated, undated = statuses(True, True), statuses(False, True)
 verdict(
-    (dated, undated) == (["released"] * 2, ["contested"] * 2 + ["released"] * 2),
-    f"after the repeat, P and Q read {dated} with dates, and {undated} with none",
+    (restored + dated, undated) == (["released"] * 6, ["contested"] * 2 + ["released"] * 2),
+    f"P and Q read {restored} after restores. After a snapshot, they read {dated} with dates, and {undated} with none",
 )

@@ -56,12 +56,17 @@ fn plants_that_have_forgotten_another_assure_of_nothing() {
 fn what_only_revoked_plants_assured_it_of_stays_and_is_unsent() {
     let (mut world, plants, tablet) = fleet_at(32, &[(Site(0), 2)]);
     world.record(tablet, COUNT).unwrap();
-    work(&mut world, tablet, plants[0], 0..14);
+    // It asks from a quarter of its budget on, and lets go at half.
+    let mut shifts = 0;
+    while world.replica(tablet).used_bytes().unwrap() < BUDGET_BYTES * 44 / 100 {
+        work(&mut world, tablet, plants[0], shifts..shifts + 1);
+        shifts += 1;
+    }
     assert!(!has_let_go(&world, tablet)[0]);
     let revoke = decree(world.root(), Decree::Revoke { writer: world.identity(plants[0]).id(), last: None });
     world.import(tablet, &revoke).unwrap();
-    assert_eq!(world.status(tablet).unwrap().unsent, 1 + 14 * 8);
-    for number in 14..30 {
+    assert_eq!(world.status(tablet).unwrap().unsent, 1 + shifts * 8);
+    for number in shifts..30 {
         world.record(tablet, &shift(number)).unwrap();
         world.run_for(3_000);
     }
