@@ -312,7 +312,7 @@ fn a_repeat_changes_no_reading_whatever_wipes_and_restores_came_before_it() {
 fn a_tablet_that_has_lost_its_store_gives_no_empty_backup() {
     let (scratch, fleet) = founded();
     let data = fleet.enrol_node(&scratch.path().join("data"), key(1), "bay", Role::Tablet).unwrap();
-    let backs_up = |name: &str| data.back_up_stopped(&scratch.path().join(name), &mut |_, _, _| {}).is_ok();
+    let backs_up = |name: &str| data.back_up_stopped(&scratch.path().join(name), &|_, _, _| {}).is_ok();
     drop(data.open_replica().unwrap());
     assert!(backs_up("unused"));
     std::fs::remove_dir_all(data.store_path()).unwrap();

@@ -52,23 +52,23 @@ fn plants_that_have_forgotten_another_assure_of_nothing() {
     assert_eq!(has_let_go(&world, tablet), [true; 2]);
 }
 
+/// The tablet is assured under a large budget, and then starts with a small one.
 #[test]
 fn what_only_revoked_plants_assured_it_of_stays_and_is_unsent() {
-    let (mut world, plants, tablet) = fleet_at(32, &[(Site(0), 2)]);
-    world.record(tablet, COUNT).unwrap();
-    // It asks from a quarter of its budget on, and lets go at half.
-    let mut shifts = 0;
-    while world.replica(tablet).used_bytes().unwrap() < BUDGET_BYTES * 44 / 100 {
-        work(&mut world, tablet, plants[0], shifts..shifts + 1);
-        shifts += 1;
+    for is_revoked in [false, true] {
+        let (mut world, plants, tablet) = fleet_at(32, &[(Site(0), 2)]);
+        world.config(tablet).disk_budget_bytes = Some(3 * BUDGET_BYTES);
+        world.restart(tablet);
+        world.record(tablet, COUNT).unwrap();
+        work(&mut world, tablet, plants[0], 0..35);
+        if is_revoked {
+            let revoke = decree(world.root(), Decree::Revoke { writer: world.identity(plants[0]).id(), last: None });
+            world.import(tablet, &revoke).unwrap();
+        }
+        world.config(tablet).disk_budget_bytes = Some(BUDGET_BYTES);
+        world.restart(tablet);
+        world.run_for(10_000);
+        assert_eq!(has_let_go(&world, tablet)[0], !is_revoked);
+        assert_eq!(world.status(tablet).unwrap().unsent, if is_revoked { 1 + 35 * 8 } else { 0 });
     }
-    assert!(!has_let_go(&world, tablet)[0]);
-    let revoke = decree(world.root(), Decree::Revoke { writer: world.identity(plants[0]).id(), last: None });
-    world.import(tablet, &revoke).unwrap();
-    assert_eq!(world.status(tablet).unwrap().unsent, 1 + shifts * 8);
-    for number in shifts..30 {
-        world.record(tablet, &shift(number)).unwrap();
-        world.run_for(3_000);
-    }
-    assert!(!has_let_go(&world, tablet)[0]);
 }
