@@ -27,6 +27,7 @@ Two tests of the commands expected a followed part to be current at a tablet tha
 `a_tablet_says_when_it_reads_a_part_that_it_does_not_follow` and `each_part_shows_what_is_unsent_also_when_that_is_sealed_carried_or_off_the_list`.
 Each now demands stale before the first sync with a plant, and current after it. The simulator's
 `a_release_from_before_a_part_joined_the_list_counts_for_nothing_until_a_plant_is_met` expected a restored tablet's part to be current, and now demands the same.
+`cases/upgrade/folders_read_the_same.py` now demands that an upgraded tablet's deep reading has its released component as not held. Readings and trails keep their bytes.
 
 ## Not done
 

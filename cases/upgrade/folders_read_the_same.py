@@ -17,6 +17,13 @@ from nodes import mesh, start_all
 from outcome import within
 
 
+def until_synced(read: dict[str, object]) -> dict[str, object]:
+    """An earlier tablet's folder does not say whether a plant has served it, so its released component counts as not held."""
+    deep = read["deep reading of assembly"]
+    assert isinstance(deep, dict) and deep["parts"]["good"]["status"] == deep["status"] == "released"
+    return read | {"deep reading of assembly": deep | {"parts": deep["parts"] | {"good": None}, "status": "in-work"}}
+
+
 def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
     with earlier.running():
         plants = mesh(fleet, 4)
@@ -46,7 +53,8 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         tablet.start()
     start_all(plants, plants)
     for node, (read, status) in before.items():
-        yield from differences(node.data.name, read, readings(node, PARTS, laws=str(earlier.laws)))
+        expected = until_synced(read) if node in tablets else read
+        yield from differences(node.data.name, expected, readings(node, PARTS, laws=str(earlier.laws)))
         yield from troubles(node)
         now = node.status()
         for name in ("entries", "history_hash"):
