@@ -287,6 +287,7 @@ class Reading(TypedDict):
 class Component(TypedDict):
     part: str
     status: PartStatus | None
+    open_finding_in: NotRequired[str]
 
 
 class ToDo(TypedDict):

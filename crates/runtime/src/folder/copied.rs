@@ -50,6 +50,7 @@ impl Births {
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
             let is_tablet = replica.role() == Role::Tablet;
+            replica.forget_served();
             if !is_tablet && (!first_start || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }

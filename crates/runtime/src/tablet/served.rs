@@ -39,6 +39,17 @@ impl Replica {
         self.tablet.as_ref().map(|tablet| tablet.served.lock().clone()).unwrap_or_default()
     }
 
+    /// The folder is a copy, and its original may have shown a hold since.
+    pub(crate) fn forget_served(&self) {
+        let Some(tablet) = &self.tablet else { return };
+        let (same_list, mut served) = (tablet.joined.lock(), tablet.served.lock());
+        let before = std::mem::replace(&mut *served, Served::only([]));
+        drop((same_list, served));
+        if before.0.is_none_or(|parts| !parts.is_empty()) {
+            self.save_joined();
+        }
+    }
+
     /// A plant that lacks no history has brought these lanes up to date. It never waits for the disk, and is true if
     /// [`Replica::save_joined`] is due.
     pub(crate) fn on_served_by_plant(&self, lanes: &Arc<WorkList>) -> bool {
