@@ -2,22 +2,29 @@
 
 import pytest
 
+from twinlaw_verifier.laws.effects import BLIND
+
+from .drafts import Tree
+from .plant import record
 from .product import Twinlaw
 from .sketches import EMPTY_PLAN_ID, HELD, HOLD, Sketch, effect
 from .test_laws_2 import _read, _revise
 
 
+@pytest.mark.parametrize("is_blind", [True, False])
 @pytest.mark.parametrize(
     ("released_at", "ended_at", "status"),
     [(1, 4, "held"), (1, 5, "escape"), (5, 1, "escape"), (1, None, "escape")],
 )
 def test_a_blind_hold_saw_the_releases_that_ended_before_it(
-    twinlaw: Twinlaw, released_at: int, ended_at: int | None, status: str
+    twinlaw: Twinlaw, released_at: int, ended_at: int | None, status: str, is_blind: bool
 ) -> None:
     sketch = Sketch(laws=4)
     first = _revise(sketch, [], [], [])
     release = effect(sketch.order("A", [[5]], [[5, [], first, first, 1]], at=released_at))
     if ended_at is not None:
         sketch.order("A", [[0, "B", EMPTY_PLAN_ID]], [[0, first, [release]]], at=ended_at)
-    sketch.order("A", [HOLD], [HELD], parents=(), at=5)
-    assert [_read(twinlaw, sketch, laws)["status"] for laws in (4, 5)] == ["escape", status]
+    order: Tree = [[7, "key", "quality", [HOLD]], record(8, 5, "test", [HELD])]
+    sketch.write(sketch.plant, "A", order, (), schema=4, seen=[BLIND] * is_blind)
+    statuses = [_read(twinlaw, sketch, laws)["status"] for laws in (4, 5)]
+    assert statuses == ["escape", status if is_blind else "escape"]

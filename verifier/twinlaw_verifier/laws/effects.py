@@ -41,11 +41,12 @@ from .doubts import Resolutions
 from .gauges import RECALLS, End, Gauges, label
 from .registers import Register
 
+BLIND = bytes([249]) * 32
 NEEDS_ANSWER = {Disposition.REWORK, Disposition.REPAIR}
 
 
 class Copy(NamedTuple):
-    """`at` and `laws` are its receipt's. A blind one's submission has no parents."""
+    """`at` and `laws` are its receipt's. A blind one's run has the blind mark."""
 
     step: Step
     outcome: Outcome

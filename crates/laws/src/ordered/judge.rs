@@ -75,6 +75,8 @@ pub struct LaneWrite {
     pub receipt: Receipt,
     /// What it was judged by.
     pub laws: Laws,
+    /// The plant could not read the lane, and gave it as empty.
+    pub is_blind: bool,
 }
 
 impl Judgement {
@@ -98,7 +100,12 @@ impl LaneWrite {
         let mut run = RunBuilder::in_schema(
             self.laws.number(),
             writer,
-            &Header { part: self.part, nonce, parents: self.parents, seen: Vec::new() },
+            &Header {
+                part: self.part,
+                nonce,
+                parents: self.parents,
+                seen: Vec::from_iter(self.is_blind.then_some(crate::state::BLIND)),
+            },
         );
         run.push(&Entry::Submission(Box::new(self.submission)));
         run.push(&Entry::Receipt(Box::new(self.receipt)));
@@ -182,6 +189,7 @@ pub fn judge_by<L: Lanes>(
             parents: heads(&part),
             part,
             laws,
+            is_blind: false,
             submission: Submission {
                 key: order.key().to_owned(),
                 by: order.by().to_owned(),

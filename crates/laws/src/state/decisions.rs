@@ -29,7 +29,7 @@ pub(crate) struct Effect {
     pub at: Time,
     /// What it was judged by.
     pub laws: Laws,
-    /// Its submission has no parents, so its plant read nothing of the lane.
+    /// Its run has the [blind mark](super::BLIND).
     pub is_blind: bool,
 }
 

@@ -137,7 +137,7 @@ impl State {
                     (receipt.at, Laws::of(run)),
                     plans,
                 )
-                .map(|effect| Effect { is_blind: run.parents().is_empty(), ..effect })
+                .map(|effect| Effect { is_blind: run.header().seen.contains(&super::BLIND), ..effect })
             });
             let effects = effects.collect::<Result<Vec<_>, _>>()?;
             effects.iter().for_each(|effect| self.apply(lane, effect));

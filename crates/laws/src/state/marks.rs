@@ -16,6 +16,9 @@ pub(crate) const STAMPED: EffectId = EffectId([0xfc; 32]);
 /// Their tablet dated them by a clock that the orders which it held show to be slow. So they are not known to be older than anything.
 pub(crate) const BEHIND: EffectId = EffectId([0xfb; 32]);
 
+/// In a plant's run: the lane was only in an archive that did not answer, so the order was judged on none of it.
+pub(crate) const BLIND: EffectId = EffectId([0xf9; 32]);
+
 const SPAN_START: [u8; 24] = [0xfa; 24];
 
 /// They may have been taken up to this long after their dates, as one with only a day may.

@@ -17,6 +17,8 @@ pub struct Site {
     pub generation: u16,
     /// How far its clock is ahead.
     pub ahead_ms: i64,
+    /// Its orders have the blind mark.
+    pub is_blind: bool,
     /// When it heard of orders. With none, it heard of each at once.
     pub heard: Option<Heard>,
     /// What it reads and judges by. It must be set before the site holds anything.
@@ -114,7 +116,8 @@ impl Site {
         let stamp = Stamp { at: self.now(), token: "test", root: None };
         let judgement = judge_by(self.laws, order, &stamp, &mut &*self).expect("any expected basis is held");
         self.plans.extend(order.plans().map(|(id, plan)| (*id, plan.clone())));
-        for write in judgement.writes {
+        for mut write in judgement.writes {
+            write.is_blind = self.is_blind;
             self.admit(Arc::new(write.into_run(self.writer, self.nonce).expect("a run within the limits")));
         }
         judgement.answer

@@ -546,20 +546,6 @@ impl<'a> Model<'a> {
         kinds.into_iter().filter_map(|(kind, applies)| applies.then_some(kind)).collect()
     }
 
-    /// For a copy of a hold with this past.
-    fn holds_after_end(&self, hold: EffectId, past: &View, release: EffectId, view: &View) -> bool {
-        let is_blind = |past: &View| past.iter().all(|index| self.events[*index].position.height.0 <= 2);
-        if !is_blind(past) || self.laws < Laws::Five {
-            return self.releases(past).get(&release) == Some(&true);
-        }
-        let steps = || view.iter().map(|index| &self.events[*index]).filter_map(|it| Some((it, it.step.as_ref()?)));
-        let at = steps().filter(|(it, step)| step.0 == hold && is_blind(&it.past)).map(|(it, _)| it.at).min();
-        let earlier = || steps().filter(|(it, _)| Some(it.at) < at);
-        earlier().any(|(_, step)| step.0 == release)
-            && earlier()
-                .any(|(it, step)| is_change(&step.1, &step.2) && self.releases(&it.past).get(&release) == Some(&false))
-    }
-
     fn status(&self, view: &View) -> &'static str {
         let (findings, holds, releases) = (self.open_findings(view), self.holds(view), self.releases(view));
         let scrapped = !self.scrapped(view).is_empty();
@@ -574,7 +560,7 @@ impl<'a> Model<'a> {
                                 && !self.follows_end(event, copy.0, view)
                         }))
                     || findings.iter().any(|(event, _)| !self.follows_end(event, copy.0, view))
-                    || holds.iter().any(|hold| !self.holds_after_end(hold.0, hold.3, copy.0, view))
+                    || holds.iter().any(|hold| self.releases(hold.3).get(&copy.0) != Some(&true))
             });
         let statuses = [
             ("escape", escape),

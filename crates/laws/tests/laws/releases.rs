@@ -88,14 +88,17 @@ fn an_ended_release_counts_against_what_did_not_see_it_end() {
 
 #[test]
 fn a_hold_that_read_nothing_of_its_lane_goes_by_its_time() {
-    for (has_ended, ahead_ms, status) in
-        [(true, 60_000, Status::Held), (true, 0, Status::Escape), (false, 60_000, Status::Escape)]
-    {
+    for (is_blind, has_ended, ahead_ms, status) in [
+        (true, true, 60_000, Status::Held),
+        (true, true, 0, Status::Escape),
+        (true, false, 60_000, Status::Escape),
+        (false, true, 60_000, Status::Escape),
+    ] {
         let (mut plant, mut blind) = (released(), site(2));
         if has_ended {
             plant.accept(revise("3"));
         }
-        blind.ahead_ms = ahead_ms;
+        (blind.is_blind, blind.ahead_ms) = (is_blind, ahead_ms);
         blind.accept(hold("H"));
         plant.learn(&blind);
         assert_eq!([plant.status(P), by_laws(Laws::Four, &plant).status(P)], [status, Status::Escape]);

@@ -27,7 +27,7 @@ struct Surveyed {
     name: String,
     /// Or why what it has is unknown.
     record: Result<Record, String>,
-    /// This plant has found an id there before, or has lost the store that would say so.
+    /// This plant has used an archive before, under any name, or has lost the store that would say so.
     may_have_been_archive: bool,
     /// Why it lacks eras that it should have.
     lag: Option<String>,
@@ -112,11 +112,11 @@ impl Places {
 
     /// A place that may have eras which no certificate here shows, and why.
     pub fn unknown(&self) -> Option<String> {
-        let is_all_bare = self.records().all(|it| it.id.is_none() && it.latest().is_none());
+        let is_all_empty = self.records().all(|it| it.latest().is_none());
         self.0.iter().find_map(|place| {
             let why = match &place.record {
                 Err(error) => error,
-                Ok(_) if is_all_bare && place.may_have_been_archive => BARE,
+                Ok(Record { id: None, .. }) if is_all_empty && place.may_have_been_archive => BARE,
                 Ok(record) => record.doubt_among(self.records())?,
             };
             Some(format!("{}: {why}", place.name))
@@ -190,7 +190,7 @@ impl Replica {
         let floor = self.store().snapshot().floor().map_or(0, |(_, era)| era.era());
         let survey = |(index, name): (usize, String)| {
             let record = archive.survey(index, fleet, search).map_err(|error| error.to_string());
-            let may_have_been_archive = known.contains(&name) || self.provenance() == Provenance::Lost || floor > 0;
+            let may_have_been_archive = !known.is_empty() || self.provenance() == Provenance::Lost || floor > 0;
             let lag = record.as_ref().ok().and_then(|it| lag(it.eras(), floor));
             Surveyed { name, record, may_have_been_archive, lag }
         };

@@ -191,8 +191,8 @@ fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
         let (era, mut word) = (EraId::from(&manifest), Vec::new());
         let signed = Certificate { era, attestations: vec![Attestation::new(world.identity(rogue), era); 3] };
         let (mut w, none) = (Writer::new(&mut word), None::<u64>);
-        w.array(11).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
-        w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none);
+        w.array(12).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
+        w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none).put(&true);
         world.begin::<()>(rogue, |core, _| core.exchange().say_of_eras(word.into()));
         world.run_for(100_000);
         assert_eq!(archive(&mut world, plant).manifest, is_attested.then_some(manifest.id()));
@@ -562,4 +562,32 @@ fn eras_that_only_a_lost_place_had_are_written_again_from_the_logs() {
     run_for(&mut world, 60_000);
     work(&mut world, plants[0], "C", 20);
     assert_level(&mut world, &plants, &["A-0", "B-0", "C-0"]);
+}
+
+#[test]
+fn a_rebuilt_plant_that_has_not_heard_a_place_vouches_for_no_new_one() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 10);
+    world.places()[1].edit(std::mem::take);
+    rebuild(&mut world, plant);
+    await_ready(&mut world, plant);
+    let new = world.enrol("new", Role::Plant);
+    world.give_archive(new, &[0, 1], Archiving::default());
+    world.set_peers(new, &[plant]);
+    world.start(new).unwrap();
+    await_ready(&mut world, new);
+    world.run_for(5_000);
+    let release = r#"{"key":"s","by":"q","steps":[{"kind":"release","part":"P"}]}"#;
+    assert!(world.order(new, release).unwrap_err().to_string().contains("archive-1"));
+}
+
+#[test]
+fn a_rebuilt_plant_waits_for_a_bare_folder_beside_a_place_with_no_era() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 10);
+    world.places()[0].edit(std::mem::take);
+    world.places()[1].edit(|objects| objects.retain(|name, _| name == "id"));
+    rebuild(&mut world, plant);
+    run_for(&mut world, 60_000);
+    assert_waits(&mut world, plant, "archive-0");
 }

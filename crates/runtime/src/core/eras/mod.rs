@@ -194,7 +194,7 @@ impl Core {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
             own.load = eras.load.class(facts.now_ms, facts.turn_ms);
-            own.must_leap = report.must_leap;
+            (own.must_leap, own.is_sure) = (report.must_leap, self.replica.is_ready() && !eras.is_in_doubt);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
             // One pack that no era has keeps all of the log after it, however little is new at the writer.
             let (config, unarchived_bytes) = (&self.config.archiving, report.unarchived_bytes(facts.position));

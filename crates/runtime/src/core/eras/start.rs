@@ -13,7 +13,7 @@ impl Core {
     /// Whether this plant has never been ready with its disk, and no plant has shown what that disk lacks.
     pub(super) fn relies_on_archive(&self) -> bool {
         match self.replica.provenance() {
-            Provenance::New => !self.exchange.is_established() && !self.has_met_ready_plant(),
+            Provenance::New => !self.exchange.is_established() && !self.has_met_sure_plant(),
             _ => self.is_unvouched(),
         }
     }
@@ -58,8 +58,10 @@ impl Core {
         Err(Error::new(Code::ArchiveStalled, detail))
     }
 
-    fn has_met_ready_plant(&self) -> bool {
-        self.exchange.plants().any(|plant| plant.caught_up && plant.ready)
+    fn has_met_sure_plant(&self) -> bool {
+        let is_sure =
+            |plant| self.eras.iter().any(|eras| eras.turns.words.others.get(&plant).is_some_and(|it| it.is_sure));
+        self.exchange.plants().any(|plant| plant.caught_up && is_sure((plant.enrolment.id(), plant.start)))
     }
 
     /// All that a start waits for, given its reason to wait for `plants`. A plant that answers is not to blame if its history
@@ -88,7 +90,7 @@ impl Core {
         let (report, relies_on_archive) = (&eras.report, self.relies_on_archive());
         if !eras.has_looked {
             // A snapshot leaves no trace, so even a plain restart looks, unless a running plant has done that.
-            let is_curious = !self.exchange.is_established() || !self.has_met_ready_plant();
+            let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant();
             let is_looking = relies_on_archive || (is_curious && now_ms < eras.started_ms + turn_ms);
             return is_looking.then(|| "looking for later history in the archive".to_owned());
         }

@@ -32,8 +32,23 @@ pub(super) struct Word {
     pub must_leap: bool,
     /// The plant whose turn it takes that to be.
     pub leaper: Option<WriterId>,
+    /// It is ready, and was not rebuilt without a place that it has yet to hear.
+    pub is_sure: bool,
 }
-cbor_struct!(Word { attested, signed, held, has_floor, is_able, is_writer, era_bytes, left, load, must_leap, leaper });
+cbor_struct!(Word {
+    attested,
+    signed,
+    held,
+    has_floor,
+    is_able,
+    is_writer,
+    era_bytes,
+    left,
+    load,
+    must_leap,
+    leaper,
+    is_sure
+});
 
 impl Word {
     /// The least goes first. A plant that `has_the_work` keeps it until it is two classes busier than another.

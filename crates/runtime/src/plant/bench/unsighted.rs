@@ -66,7 +66,10 @@ impl Bench<'_> {
             unsighted.extend((!is_readable).then(|| part.to_owned()));
         }
         self.unsighted = unsighted;
-        let judged = self.judge(hold);
+        let mut judged = self.judge(hold);
+        if let Ok(Judged::Now(judgement)) = &mut judged {
+            judgement.writes.iter_mut().for_each(|write| write.is_blind = self.unsighted.contains(&write.part));
+        }
         self.unsighted.clear();
         judged.map(Some)
     }
