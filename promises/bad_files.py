@@ -6,6 +6,7 @@ from functools import partial
 
 import seals
 from nodes import Fleet, Node, within
+from parts import LAWS
 
 
 def hand(plant: Node, case: str, body: bytes, sound: bool = False) -> int:
@@ -28,7 +29,7 @@ def offer(fleet: Fleet, rng: random.Random) -> None:
     pack = partial(seals.pack, key, ids[0], ids[1], ids[2])
     unsent = seals.file(pack(2, "FORGED/changed"))
     hand(plant, "unknown schema", seals.file(pack(2, "FORGED/schema", schema=2)))
-    hand(plant, "unknown schema", seals.file(pack(2, "FORGED/schema", schema=5)))
+    hand(plant, "unknown schema", seals.file(pack(2, "FORGED/schema", schema=LAWS + 1)))
     hand(plant, "unknown kind", seals.file(pack(2, "FORGED/kind", kind=23)))
     hand(
         plant, "sound pack, then unknown schema", seals.file(pack(2, "FORGED/half"), pack(2, "FORGED/schema", schema=2))

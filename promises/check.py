@@ -9,6 +9,7 @@ from pathlib import Path
 
 import check_aged
 import check_end
+import check_equals
 import check_fresh
 import check_lots
 import check_members
@@ -16,6 +17,7 @@ import check_orders
 import check_reads
 import check_saved
 import check_service
+import check_shown
 import check_tables
 from checking import Judge
 from record import Record, load
@@ -23,11 +25,15 @@ from record import Record, load
 CHECKS: list[Callable[[Judge], None]] = [
     check_saved.patches,
     check_saved.orders,
+    check_saved.answers,
     check_saved.half_moves,
     check_saved.keys,
     check_saved.pieces,
+    check_equals.equal_patches,
+    check_shown.shown,
     check_reads.positions,
     check_reads.readings,
+    check_reads.denials,
     check_reads.deep_reads,
     check_reads.deep_again,
     check_reads.pages,
@@ -56,6 +62,7 @@ CHECKS: list[Callable[[Judge], None]] = [
     check_end.files,
     check_end.costs,
     check_end.searches,
+    check_end.feeds,
     check_end.forks,
     check_service.errors,
     check_service.asked_again,

@@ -78,11 +78,13 @@ def budgets(judge: Judge) -> None:
     for load in judge.record.of("load"):
         loads[load["part"]].append(load)
     for part, calls in loads.items():
-        rows = Counter(line["characteristic"] for line in judge.lanes[part].lines)
+        lane = judge.lanes[part]  # It may also have a plant's piece, void or hold.
+        rows = Counter(line.get("characteristic") for line in lane.among(lane.kinds["patch"]))
+        is_sent = rows.keys() <= {f"R{n}" for n in range(max(call["rows"] for call in calls))}
         due = max((it["rows"] for it in calls if it["code"] == 200 and not judge.losses.shift(it)), default=0)
         is_once = max(rows.values(), default=0) <= len({call["life"] for call in calls})
         is_whole = all(rows[f"R{n}"] for n in range(due))
-        judge.demand("files count once", is_once and is_whole, f"{part} has {dict(rows)}, of {due} rows")
+        judge.demand("files count once", is_sent and is_once and is_whole, f"{part} has {dict(rows)}, of {due} rows")
     if loads:
         refused = {
             it["node"]

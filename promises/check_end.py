@@ -22,6 +22,9 @@ def agreement(judge: Judge) -> None:
                 if node in others or node["ids"][part] == list(judge.lanes[part].index):  # Otherwise `tablets` fails.
                     told = f"{kind} of {part}: {node['node']} and {first['node']} differ"
                     judge.demand("P2 identical", digest and digest == first[kind][part], told)
+    for node in others:
+        differing = [photo for photo, digest in first["photos"].items() if node["photos"].get(photo) != digest]
+        judge.demand("P1 photos", not differing, f"{node['node']} and {first['node']} differ on photos {differing[:2]}")
     readings = {node["node"]: node["readings"] for node in judge.record.of("final")}
     for node in judge.record.of("final") + judge.record.of("verified"):
         verify = node["verify"]
@@ -42,18 +45,11 @@ def agreement(judge: Judge) -> None:
 
 def tablets(judge: Judge) -> None:
     """At rest, after a sync that succeeded, a tablet and the plants have the same entries of each part on its list."""
-    acknowledged = {id_ for shift in judge.record.answered("record") for id_ in shift["ids"]}
-    acknowledged |= {
-        id_
-        for order in judge.record.answered("order")
-        for basis in order["answer"]["bases"].values()
-        for id_ in heads(basis)
-    }
     for tablet in judge.finals("tablet"):
         for part, ids in tablet["ids"].items():
             plants, where = judge.lanes[part].index.keys(), f"{part} at {tablet['node']}"
             lacking, extra = plants - ids, set(ids) - plants
-            saved = extra & acknowledged
+            saved = extra & judge.acknowledged
             if part not in tablet["dropped"]:
                 judge.demand("P8 tablets caught up", not lacking, f"{where} lacks {len(lacking)} entries")
             judge.demand(
@@ -132,16 +128,38 @@ def searches(judge: Judge) -> None:
     for uses in judge.record.of("uses"):
         is_right = uses["parts"] is not None and set(uses["parts"]) == reach(above, [uses["part"]])
         judge.demand("uses", is_right, str(uses))
-    feeds = {feed["node"]: feed["last"] for feed in judge.record.of("feed")}
+
+
+def changed_since_listing(judge: Judge, node: str) -> set[str]:
+    """The parts that surely changed at the node after its feed's last listing, so that the feed must give them."""
+    record = judge.record
+    refused = max((it["t1"] for it in record.of("stale") if it["node"] == node), default=0)
+    pages = (it["t0"] for it in record.of("changes") if it["node"] == node and it["t0"] > refused)
+    listed, calls = min(pages, default=0), record.of("order") + record.of("record")
+    names = [(call.get("key") or call["name"], call["t0"] > listed) for call in calls]
+    later = {name for name, is_later in names if is_later} - {name for name, is_later in names if not is_later}
+    lines = (line for trail in record.trails.values() for line in trail)
+    changed = {it["part"] for it in lines if (it.get("key") or it.get("source", "").split("#")[0]) in later}
+    for read in record.answered("read"):
+        if read["node"] == node and read["latest"] and read["t0"] > listed and read["part"] not in changed:
+            lane = judge.lanes[read["part"]]
+            changed |= {lane.part} if lane.under(heads(read["basis"])) != lane.all else set()
+    return changed
+
+
+def feeds(judge: Judge) -> None:
+    lasts = {feed["node"]: feed["last"] for feed in judge.record.of("feed")}
     watched = [tablet for tablet in judge.finals("tablet") if tablet["node"] in WATCHED_TABLETS]
     for final in judge.finals("plant") + watched:
+        changed = changed_since_listing(judge, final["node"])
         for part in final["readings"]:
             node, state = final["node"], judge.last[part]
-            row = feeds.get(node, {}).get(part, {})
+            row = lasts.get(node, {}).get(part, {})
             if part == RECALLS and state.status == "in-work" and not row:  # The first listing leaves it out.
                 continue
-            is_named = part in spoiled and state.status == "released"  # The feed names a component only for those.
-            is_last = "basis" not in row or state.lane.under(heads(row["basis"])) == state.entries
+            # The feed names a component only for a released assembly.
+            is_named = state.status == "released" and state.components and is_spoiled(judge, part)
+            is_last = state.lane.under(heads(row["basis"])) == state.entries if "basis" in row else part not in changed
             right = is_last and row.get("status") == state.status and (not is_named or "unreleased_component" in row)
             judge.demand("feed", right, f"{part} ends {state.status}, and the feed of {node} last gave {row}")
 

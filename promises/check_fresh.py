@@ -6,9 +6,8 @@ from functools import reduce
 from itertools import combinations
 from typing import NamedTuple
 
-from checking import Judge, place, releases, true_time
+from checking import Judge, parts_of, place, releases, true_time
 from lane import Lane, bits, heads
-from losses import STAMP_S
 from parts import CHANGING_LISTS, FOLLOWED
 from record import Json
 
@@ -35,6 +34,8 @@ def sights(judge: Judge) -> Iterator[tuple[Lane, Json, int]]:
         for read in judge.record.of("read")
         if read["latest"] and read["code"] in (200, 404)
     ]
+    for deep in (deep for deep in judge.record.of("deep") if deep["node"].startswith("plant")):
+        shown += [(part, deep, heads(it["basis"]) if it else []) for part, it in deep["answer"]["parts"].items()]
     for order in judge.record.answered("order"):
         shown += [(part, order, heads(basis)) for part, basis in order["answer"]["bases"].items()]
     given: set[str] = set()
@@ -85,10 +86,31 @@ def is_followed(judge: Judge, node: str, part: str, since: float, until: float) 
     return not is_lost and all(it["dropped"] is not None and part not in it["dropped"] for it in lists)
 
 
+def is_current(judge: Judge, call: Json, part: str) -> bool:
+    """The node's list never lacked the part, or a plant has served the part since it last joined the list."""
+    if not call["node"].startswith(CHANGING_LISTS):  # A clone begins with the lanes that its origin had dropped.
+        return True
+    syncs = (
+        it for it in judge.losses.syncs if (it["is"], it["node"], it["life"]) == ("sync", call["node"], call["life"])
+    )
+    served = [it["t0"] for it in syncs if it["peer"].startswith("plant") and it["t1"] < call["t0"]]
+    return bool(served) and is_followed(judge, call["node"], part, max(served), call["t1"])
+
+
+def lettings_go(judge: Judge) -> Iterator[Json]:
+    """Those in the tablets' logs, those that a kill kept from a log, and those that a restored copy may have caught."""
+
+    def logged(node: str, since: float, until: float) -> int:
+        return sum(it["node"] == node and since < it["t"] < until for it in judge.record.of("let-go"))
+
+    yield from judge.record.of("let-go")
+    yield from (it for it in judge.record.of("halt") if it["new_stores"] > logged(it["node"], it["started"], it["t"]))
+    yield from (it for it in judge.losses.lost if logged(it["node"], it.get("kept_before") or it["t"], it["t"]))
+
+
 def of_budgets(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
-    """A tablet that lets go owes nothing more of the parts that it does not follow. A kill may keep that from its log."""
-    spenders = {it["node"] for it in judge.record.of("let-go")}
-    events = judge.record.of("let-go") + [it for it in judge.record.of("serving") if it["node"] in spenders]
+    """A tablet that lets go owes nothing more of the parts that it does not follow."""
+    events = list(lettings_go(judge))
     for part, timeline in timelines.items():
         nodes = {moment.call["node"] for moment in timeline if not moment.promise}
         for event in (it for it in events if it["node"] in nodes):
@@ -125,10 +147,11 @@ def of_answers(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
             timeline.append(Moment(call["t1"], ("P8 own orders", node), entries, call))
         if copied or node.startswith("plant") and not losses.shown(call):
             timeline.append(Moment(losses.spread_by(call["t1"]), ("P8 caught up", "plant"), entries, call))
-        if node not in CHANGING_LISTS:
+        if is_current(judge, call, lane.part):
             new, shown[node, life, lane.part] = entries & ~shown[node, life, lane.part], entries
             for other, m in (sibling for n in bits(new) for sibling in others[lane.part].get(n, [])):
-                timelines[other.part].append(Moment(call["t1"], ("P3 whole ticks", node, life), 1 << m, call))
+                if is_current(judge, call, other.part):
+                    timelines[other.part].append(Moment(call["t1"], ("P3 whole ticks", node, life), 1 << m, call))
     for read in judge.record.of("read"):
         if read["code"] == 409 and read["asked"] and (state := judge.state(read["part"], read["asked"])):
             timelines[read["part"]].append(Moment(read["t0"], None, state.entries, read))
@@ -183,6 +206,8 @@ def freshness(judge: Judge) -> None:
     of_syncs(judge, timelines)
     of_restores(judge, timelines)
     of_budgets(judge, timelines)
+    latest = (read for read in reversed(judge.record.answered("read")) if read["latest"])
+    ready = {(read["node"], read["life"]): read["t1"] for read in latest}
     for part, timeline in timelines.items():
         lane, owed = judge.lanes[part], defaultdict[Promise | None, int](int)
         letting_go: dict[str, float] = {}
@@ -195,11 +220,14 @@ def freshness(judge: Judge) -> None:
             elif promise:
                 owed[promise] |= entries | owed[source]
             elif call["code"] == 409:
-                unshown = entries & ~owed["P1 durable", call["node"], call["life"]]
+                # A plant that is still catching up may deny whatever its new disk has not shown.
+                life = call["node"], call["life"]
+                bounds = binding(call) if ready.get(life, time) < time else [("P1 durable", *life)]
+                unshown = entries & ~reduce(int.__or__, (owed[bound] for bound in bounds))
                 if not unshown and any(c["t"] < call["t0"] < c["ready"] for c in judge.losses.cuts(call["node"])):
                     judge.notes["bases denied by a plant that had cut its damaged log, and was not ready"] += 1
                 else:
-                    judge.demand("P1 durable", unshown, f"{place(call)} denies a basis that it has shown")
+                    judge.demand("P1 durable", unshown, f"{place(call)} denies a basis that it must hold")
             else:
                 for bound in binding(call):
                     lacking = owed[bound] & ~entries & must_build_on(lane, call)
@@ -252,23 +280,20 @@ def needs_touch(order: Json) -> bool:
 def is_in_the_way(judge: Judge, release: Json) -> bool:
     """docs/api.md: another kind of order has waited 1 s behind it, or behind a release that waits behind it."""
 
-    def parts(order: Json) -> set[str]:
-        return {step[field] for step in order["steps"] for field in ("part", "assembly") if field in step}
-
     def has_waited(order: Json) -> bool:
         is_behind = judge.losses.arrived_by(order) > release["t0"]
         # Only a hold stays in the queue after its call has hung up.
         stays = not order["code"] and all(step["kind"] == "hold" for step in order["steps"])
-        is_there = stays or order["t1"] > release["t1"] - STAMP_S
+        is_there = stays or judge.losses.left_by(order) > release["t1"]
         return bool(is_behind and is_there and max(order["t0"], release["t0"]) + BEHIND_S < release["t1"])
 
     there = (it for it in judge.record.of("order") if (it["node"], it["life"]) == (release["node"], release["life"]))
     waiting = filter(has_waited, (it for it in there if it["t0"] < release["t1"]))
-    blocked = parts(release)
-    for order in (it for it in sorted(waiting, key=lambda it: it["t0"]) if parts(it) & blocked):
+    blocked = parts_of(release)
+    for order in (it for it in sorted(waiting, key=lambda it: it["t0"]) if parts_of(it) & blocked):
         if not needs_touch(order):
             return True
-        blocked |= parts(order)
+        blocked |= parts_of(order)
     return False
 
 

@@ -7,7 +7,7 @@ from check_fresh import is_release, sights
 from checking import Judge, place
 from lane import Lane, heads
 from laws import State, instant, renewals
-from parts import RECALLS
+from parts import GAUGED, RECALLS
 from record import Json
 
 BUSY_RECEIPTS = 150  # Of a long lane's receipts only a sample is judged, and each accepted release.
@@ -110,6 +110,11 @@ def judge_receipt(judge: Judge, lane: Lane, n: int) -> None:
 
 def receipts(judge: Judge) -> None:
     for lane in list(judge.lanes.values()):
+        # A verdict that rests on a lost basis is not judged, and only a piece may have one.
+        for receipt in lane.among(lane.kinds["receipt"] & ~lane.pieces):
+            for named in receipt["named"]:
+                is_there = judge.lanes[named["part"]].under(heads(named["basis"])) is not None
+                judge.demand("P3 causes", is_there, f"{lane.part}: {receipt['key']} rests on a lost basis: {named}")
         every = 1 + len(lane.steps) // BUSY_RECEIPTS if lane.part.startswith("BUSY") else 1
         for count, (n, steps) in enumerate(lane.steps.items()):
             if count % every == 0 or any(step["kind"] == "release" and step["out"] is not None for step in steps):
@@ -155,7 +160,7 @@ def recalls(judge: Judge) -> None:
         for step in (step for step in lane.effects(entries) if step["kind"] == "recall" and "gauge" in step):
             heard[call["node"], call["life"]].setdefault(step["gauge"], call["t1"])
     for order, own, n in judge.decided():
-        if is_release(order) and own.part == order["steps"][-1]["part"] and own.part.startswith("SHOP"):
+        if is_release(order) and own.part == order["steps"][-1]["part"] and own.part.startswith(GAUGED):
             below = [it for it in own.lines[n]["named"] if not it["written"]]
             states = [State(own, own.pasts[n]), *(judge.state(it["part"], it["basis"]) for it in below)]
             for gauge in (gauge for gauge, time in heard[order["node"], order["life"]].items() if time < order["t0"]):
@@ -174,7 +179,7 @@ def recalls(judge: Judge) -> None:
     for recall in {step["id"]: step for step in begun}.values():
         ends = [instant(step["at"]) for step in effects if recall["id"] in step["out"].get("recalls", [])]
         ends += [instant(step["before"]) for step in effects if step.get("recall") == recall["id"] and "before" in step]
-        for part, state in (item for item in judge.last.items() if item[0].startswith("SHOP")):
+        for part, state in (item for item in judge.last.items() if item[0].startswith(GAUGED)):
             left = [
                 m["source"]
                 for m in relying(judge, state, recall["gauge"], math.inf)

@@ -1,9 +1,8 @@
-"""P1, P2, P4, P6 and the laws: each answer during the run, against the final history."""
+"""P2, P4, P6 and the laws: each answer during the run, against the final history."""
 
 import hashlib
 
 from checking import Judge, place
-from lane import heads
 from laws import WORST_FIRST, reach
 from parts import CHANGING_LISTS, LAWS, SHOP
 from record import Json
@@ -29,12 +28,6 @@ def readings(judge: Judge) -> None:
         where, key = place(read), (read["part"], read["basis"], read["laws"])
         judge.demand("P4 basis", read["asked"] in (None, read["basis"]), f"{where} names another basis")
         judge.demand("P4 basis", read["laws"] == read["asked_laws"], f"{where} goes by laws {read['laws']}")
-        if all(head in judge.lanes[read["part"]].index for head in heads(read["basis"])):
-            judge.demand("P1 shown", True, where)
-        elif judge.losses.shown(read):
-            judge.notes["readings with a head that was later destroyed"] += 1
-        else:
-            judge.demand("P1 shown", False, f"{where} showed an entry that no plant has in the end")
         if key in seen:
             judge.demand("P2 same basis", seen[key] == read["sha"], where)
             continue
@@ -52,6 +45,20 @@ def readings(judge: Judge) -> None:
         if read["wait_ms"] and read["code"] in (200, 409):
             waited = read["code"] == 200 or read["t1"] - read["t0"] > read["wait_ms"] / 1000 - 0.01
             judge.demand("read your write", waited, f"{place(read)} did not wait")
+
+
+def denials(judge: Judge) -> None:
+    """An unheld basis gets 409. A part is absent from a frontier at every plant or at none."""
+    first: dict[tuple[str, str], Json] = {}
+    for read in judge.record.of("read"):
+        if read["asked"]:
+            judge.demand("P4 basis", read["code"] != 404, f"{place(read)} denies the part, at one of its bases")
+        if "frontier" in read and read["code"] in (200, 404):
+            due = first.setdefault((read["part"], read["frontier"]), read)
+            judge.demand("P2 same frontier", read.get("sha") == due.get("sha"), f"{place(read)} and {place(due)}")
+    for call in judge.record.of("absent"):
+        is_due = call["node"].startswith("plant") and judge.losses.spread_by(judge.began) < call["t0"]
+        judge.demand("P8 caught up", not is_due, f"{call['path']} denies {place(call)}, which every plant has had")
 
 
 def ever_installed(judge: Judge, assembly: str) -> set[str]:

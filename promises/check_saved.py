@@ -4,8 +4,9 @@ import math
 import re
 from collections import Counter, defaultdict
 
-from checking import Judge, place, true_time
-from lane import bits
+from check_shown import WRITES_NOTHING
+from checking import Judge, parts_of, place, true_time
+from lane import bits, heads
 from record import Json
 
 HALF_MOVE = "adoption/move/"
@@ -21,9 +22,10 @@ def photo(judge: Judge, shift: Json, patch: Json) -> None:
     lacking = [
         plant["node"] for plant in judge.finals("plant") if plant["photos"].get(patch["photo"]) != patch["photo"]
     ]
-    if lacking and shift["node"] in judge.losses.revoked:
+    losses, is_gone = judge.losses, not any(plant["photos"].get(patch["photo"]) for plant in judge.finals("plant"))
+    if is_gone and shift["node"] in losses.revoked and losses.handed_on(shift, judge.record.answered("sync")):
         judge.notes["photos of a revoked tablet"] += 1
-    elif lacking and judge.losses.shift(shift) and not judge.losses.carriers(shift):
+    elif is_gone and losses.shift(shift) and not losses.carriers(shift):
         judge.notes["photos whose promised copies were all destroyed"] += 1
     else:
         judge.demand("P1 photos", not lacking, f"{patch['source']}: no photo at {lacking}")
@@ -118,28 +120,42 @@ def orders(judge: Judge) -> None:
             is_own = is_own or key.startswith(HALF_MOVE)  # `half_moves` judges those.
             judge.demand("P8 once", key in calls or is_own, f"{part} has order {key}, which nobody sent")
     for key, tries in calls.items():
-        parts = {step[field] for step in tries[0]["steps"] for field in ("part", "assembly") if field in step}
+        parts = parts_of(tries[0])
         lanes = [receipts[key, part] for part in parts]
         told = f"order {key} has {[len(lane) for lane in lanes]} receipts in its lanes"
         copies = Counter((receipt["writer"], receipt["at"]) for lane in lanes for receipt in lane)
         partial = [r for lane in lanes for r in lane if copies[r["writer"], r["at"]] != len(parts)]
         judge.demand("P3 whole", all(judge.lanes[r["part"]].is_piece(r["id"]) for r in partial), told)
         judge.demand("P8 once", len(copies) <= len({(call["node"], call["life"]) for call in tries}), told)
-        if all(
-            call.get("problem") in ("out-of-touch", "deferred", "busy", "catching-up", "archive-stalled")
-            for call in tries
-        ):
+        if all(call.get("problem") in WRITES_NOTHING for call in tries):
             judge.demand("nothing written", not copies, f"{told}, but got only {tries[0]['problem']}")
         for call in (call for call in tries if call["answer"]):
             answer = call["answer"]
             kept = all(
                 any((r["order"], r["verdict"]) == (answer["order"], answer["verdict"]) for r in lane) for lane in lanes
             )
+            kept = kept and all(judge.lanes[part].under(heads(basis)) for part, basis in answer["bases"].items())
             if not kept and judge.losses.order(call):
                 judge.notes[f"orders with copies {answer['copies']}, all destroyed"] += 1
             else:
                 judge.demand("P1 orders", kept, f"{told}, but {call['node']} answered with copies {answer['copies']}")
             judge.demand("copies", answer["copies"] >= call.get("min_copies", 1), place(call))
+
+
+def answers(judge: Judge) -> None:
+    """Each basis of an answer is one receipt, and the answer says what that receipt says."""
+    for call in judge.record.answered("order"):
+        answer = call["answer"] | {"key": call["key"]}
+        judge.demand("an answer is its receipt", answer["bases"], f"{place(call)} has no basis")
+        for part, basis in answer["bases"].items():
+            lane, ids = judge.lanes[part], heads(basis)
+            if lane.under(ids):  # Otherwise `orders` judges the loss.
+                receipt = lane.lines[lane.index[ids[0]]]
+                pairs = {it: (answer[it], receipt.get(it)) for it in ("key", "order", "verdict", "reason", "step")}
+                wrong = {field: pair for field, pair in pairs.items() if pair[0] != pair[1]}
+                is_whole = parts_of(call) <= answer["bases"].keys() or lane.is_piece(ids[0])
+                told = f"{place(call)} has bases for {list(answer['bases'])}, and (said, written) {wrong}"
+                judge.demand("an answer is its receipt", len(ids) == 1 and is_whole and not wrong, told)
 
 
 def saved_only_where_lacking(judge: Judge, again: Json) -> None:

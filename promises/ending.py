@@ -16,7 +16,7 @@ import tables
 from calls import order
 from laws import WORST_FIRST
 from nodes import Fleet, Node, cli, now, sha, within
-from parts import BUSY, FOLLOWED, RECALLS, SHARED, SHOP
+from parts import BUILT, BUSY, FOLLOWED, RECALLS, SHARED, SHOP
 from record import Json
 from watchers import listing
 
@@ -91,14 +91,14 @@ class Asker:
         return [row for page in pages for row in page["parts"]] if stamp["code"] == 200 else None
 
 
-def searches(fleet: Fleet, asker: Asker) -> None:
+def searches(fleet: Fleet, asker: Asker, parts: list[str]) -> None:
     queries = [{"status": status} for status in WORST_FIRST] + [{"tag": "red"}, {"writer": fleet.tablets[1].writer}]
-    queries += [{"gauge": f"G-{n}"} for n in range(3)] + [{"gauge": "G-1", "status": "escape"}]
+    queries += [{"gauge": f"G-{n}"} for n in (0, 1, 2, 8, 14)] + [{"gauge": "G-1", "status": "escape"}]
     queries += [{"field": field} for field in ("lot=L-7", "heat=H-0-1", "heat=H-1-2")]
     plant = asker.node
     for query in queries:
         fleet.events.append({"is": "search", "node": plant.name, "query": query, "rows": asker.rows(**query)})
-    for part in SHOP[-8:]:
+    for part in SHOP[-8:] + [part for part in parts if part.startswith(BUILT)][:12]:
         stamp, body = asker.get("uses", part=part)
         found = [row["part"] for row in json.loads(body)["parts"]] if stamp["code"] == 200 else None
         fleet.events.append({"is": "uses", "node": plant.name, "part": part, "parts": found})
@@ -185,7 +185,7 @@ def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
         jobs = [pool.submit(read_back, fleet, askers[plant], parts, photos) for plant in fleet.plants]
         jobs += [pool.submit(read_back, fleet, askers[tablet], FOLLOWED, []) for tablet in trusted(fleet)]
         jobs += [pool.submit(tables.whole, plant) for plant in fleet.plants if not askers[plant].left]
-        jobs += [pool.submit(searches, fleet, askers[plant]) for plant in fleet.plants]
+        jobs += [pool.submit(searches, fleet, askers[plant], parts) for plant in fleet.plants]
     for job in jobs:
         job.result()
     if fleet.archives:

@@ -43,12 +43,19 @@ class Losses:
         pauses = (it for it in self.pauses if it["node"] == call["node"] and it["t"] < call["t0"] + STAMP_S)
         return float(max([call["t0"], *(pause["until"] for pause in pauses)]) + STAMP_S)
 
+    def left_by(self, call: Json) -> float:
+        """A paused node learns that a client has hung up only once it is woken."""
+        pauses = (it for it in self.pauses if it["node"] == call["node"] and it["t"] < call["t1"] + STAMP_S)
+        return float(max([call["t1"], *(pause["until"] for pause in pauses if not call["code"])]) + STAMP_S)
+
     def spread_by(self, time: float) -> float:
         return float(next((barrier["t1"] for barrier in self.barriers if barrier["t0"] > time), math.inf))
 
     def plants_lost(self, call: Json) -> set[str]:
+        """Those that lost what they held at the call's end, before that had spread."""
         end = self.spread_by(call["t1"])
-        return {loss["node"] for loss in self.lost if call["t0"] < loss["t"] < end and loss["node"].startswith("plant")}
+        lost = (it for it in self.lost if call["t0"] < it["t"] < end and it.get("kept_before", 0) <= call["t1"])
+        return {loss["node"] for loss in lost if loss["node"].startswith("plant")}
 
     def own_copy_lost(self, call: Json, before: float = math.inf) -> bool:
         return any(
@@ -82,13 +89,18 @@ class Losses:
     def after(self, shift: Json, calls: list[Json]) -> list[Json]:
         return [c for c in calls if (c["node"], c["life"]) == (shift["node"], shift["life"]) and c["t0"] > shift["t1"]]
 
-    def shift(self, shift: Json) -> bool:
+    def handed_on(self, call: Json, syncs: list[Json]) -> bool:
+        """The node lost what it showed, and so did each plant that one of these syncs gave it to."""
+
         def is_lost(sync: Json) -> bool:
             return bool({sync["peer"], f"{sync['peer']}-clone"} & self.plants_lost(sync))
 
-        handed = [sync for sync in self.after(shift, self.syncs) if sync["peer"].startswith("plant")]
+        handed = (sync for sync in self.after(call, syncs) if sync["peer"].startswith("plant"))
+        return self.shown(call) and all(map(is_lost, handed))
+
+    def shift(self, shift: Json) -> bool:
         said_so = [status | {"t0": shift["t0"]} for status in self.after(shift, self.delivered)[:1]]
-        return self.shown(shift) and all(map(is_lost, handed)) and all(map(self.plants_lost, said_so))
+        return self.handed_on(shift, self.syncs) and all(map(self.plants_lost, said_so))
 
     def carriers(self, shift: Json) -> list[str]:
         """The tablets that took a shift and kept their disks, unless two plants, which end their duty, lost theirs."""

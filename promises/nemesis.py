@@ -11,6 +11,7 @@ from pathlib import Path
 
 import power
 from archives import Archives
+from ending import Asker
 from nodes import Fleet, Node, cli, now, within
 from parts import SHARED
 from record import Json
@@ -252,8 +253,8 @@ class Nemesis:
 
         held = within(RECOVERY_S, lambda: all(is_back(plant.status()) for plant in plants))
         began = now()
-        frontiers = [plant.get("frontier") for plant in plants]
-        held = held and all(stamp["code"] == 200 for stamp, _ in frontiers)
+        frontiers = [Asker(plant).get("frontier") for plant in plants]
+        held = held and all(stamp["code"] == 200 for stamp, _ in frontiers) and now() < healed + RECOVERY_S
         asks = [
             (plant, {"part": SHARED[0], "frontier": json.loads(body)})
             for _, body in frontiers

@@ -13,7 +13,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from urllib.parse import urlencode
+from urllib.parse import parse_qsl, urlencode, urlsplit
 
 import power
 from launcher import NodeProcess
@@ -27,6 +27,7 @@ from themes import Theme
 BINARY = os.environ.get("TWINLAW", "twinlaw")
 PORT_RANGE = range(*map(int, os.environ.get("PROMISES_PORTS", "10000-30000").split("-")))
 PORTS = iter(random.SystemRandom().sample(PORT_RANGE, len(PORT_RANGE)))
+SUCCESSOR_GAP_BYTES = 512 << 20
 now = time.time  # The clock of the receipts, which P9 is judged by.
 
 
@@ -68,7 +69,7 @@ class Node:
         self.peers: list[Node] = []
         self.life, self.boot = 0, (0, 0)
         self.process: NodeProcess | None = None
-        self.started = 0.0
+        self.started, self.first_store = 0.0, 0
         self.local = threading.local()
         self.dropped: tuple[str, ...] | None = None  # What a tablet's list lacks, or None if that is not known.
         self.listing = threading.Lock()
@@ -105,9 +106,16 @@ class Node:
         if self.fleet.theme.power or self.fleet.theme.clocks:
             env |= {"LD_PRELOAD": str(self.fleet.root / "machine.so"), "MACHINE": str(self.machine)}
             env |= {"STORE": str(self.data / "store")} if self.fleet.theme.power else {}
-        self.started = now()
+        self.started, self.first_store = now(), min(self.stores())
         self.process = NodeProcess([BINARY], self.data, command, Path(f"{self.data}.log"), env)
         self.fleet.net.tell("pid", self.name, self.process.pid)
+
+    def stores(self) -> set[int]:
+        """The numbers of the stores on its disk. Each time that a tablet lets go, it writes the next one."""
+        logs = (file.name for name in ("log.v*", "successor.log.v*") for file in self.data.glob(f"store/{name}"))
+        return {int(place, 16) // SUCCESSOR_GAP_BYTES for log in logs for place in re.findall("[0-9a-f]{12}", log)} or {
+            0
+        }
 
     def kill(self, gently: bool = False) -> None:
         if self.process:
@@ -120,6 +128,9 @@ class Node:
                     self.process.wait(2)
             self.process.crash()
             self.process = None
+            if self.fleet.theme.budgets and self.role == "tablet":
+                stores = {"started": self.started, "new_stores": max(self.stores()) - self.first_store}
+                self.events.append({"is": "halt", "node": self.name, "t": now()} | stores)
             if self.fleet.theme.power and random.random() < 0.7:
                 undone = power.cut(self.data / "store", self.machine, random.Random())
                 self.events.append({"is": "power", "node": self.name, "t": now(), "undone": undone})
@@ -155,6 +166,10 @@ class Node:
         if response.will_close:
             self.local.boot = None
         self.fleet.inspect(method, url.split("?")[0], stamp, response, answer)
+        if stamp.get("problem") == "no-such-part":
+            asked = body if isinstance(body, dict) else dict(parse_qsl(urlsplit(url).query))
+            if asked.get("part") in FOLLOWED and "frontier" not in asked:
+                self.events.append(stamp | {"is": "absent", "part": asked["part"], "path": url})
         return stamp, answer
 
     def get(self, path: str, **query: str) -> tuple[Json, bytes]:
@@ -169,6 +184,8 @@ class Node:
         stamp, answer = self.call("POST", "reading", {"part": part, **at}, seconds=3)
         event = stamp | {"is": "read", "part": part, "asked": at.get("basis"), "wait_ms": at.get("wait_ms", 0)}
         event["latest"] = not at.keys() & {"basis", "frontier"}
+        if isinstance(frontier := at.get("frontier"), dict):
+            event["frontier"] = frontier["history_hash"]
         reading = json.loads(answer) if stamp["code"] == 200 else None
         if reading:
             event |= {"basis": reading["basis"], "laws": reading["laws"], "sha": sha(answer)}

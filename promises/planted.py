@@ -5,6 +5,7 @@ Each violation is planted in a fresh copy of the first record that has the calls
 must then be broken more often than before.
 """
 
+import argparse
 import gc
 import multiprocessing
 import sys
@@ -19,6 +20,7 @@ from checking import Judge, releases
 from lane import Lane, heads
 from losses import Losses
 from parts import CHANGING_LISTS, LAWS, RECALLS
+from planted_excuses import BESIDE_EXCUSES, deny
 from record import Json, Record, load
 
 Plant = Callable[[Record], object]
@@ -67,9 +69,14 @@ def stale_components(record: Record) -> None:
                 held["basis"] = bases[part]
 
 
+def saved_once(record: Record) -> Iterable[Json]:
+    again = Judge(record).saved_again
+    return (shift for shift in record.answered("record") if shift["name"] not in again)
+
+
 def safe_shift(record: Record) -> Json:
     losses = Losses(record)
-    return next(shift for shift in record.answered("record") if len(shift["ids"]) > 500 and not losses.shift(shift))
+    return next(shift for shift in saved_once(record) if len(shift["ids"]) > 500 and not losses.shift(shift))
 
 
 def drop(record: Record, doomed: Callable[[Json], bool]) -> None:
@@ -78,7 +85,7 @@ def drop(record: Record, doomed: Callable[[Json], bool]) -> None:
 
 
 def lose_shift(record: Record, carried: bool = False) -> None:
-    shift = next(filter(Losses(record).carriers, record.answered("record"))) if carried else safe_shift(record)
+    shift = next(filter(Losses(record).carriers, saved_once(record))) if carried else safe_shift(record)
     for line in lines(record):
         if line.get("source", "").startswith(f"{shift['name']}#"):
             del line["source"]
@@ -94,23 +101,16 @@ def latest_reads(record: Record, role: str, part: str = "BUSY/0") -> list[Json]:
     return [read for read in reads if read["part"] == part and read["latest"] and read["node"].startswith(role)]
 
 
-def read_nothing(record: Record, call: Json, part: str, life: int | None = None) -> None:
-    """Just after that call, its node says that it has never heard of the part."""
-    stamp = {"node": call["node"], "life": call["life"] if life is None else life, "t0": call["t1"] + 1e-4}
-    read = {"is": "read", "part": part, "code": 404, "latest": True, "asked": None, "wait_ms": 0}
-    record.events["read"].append(read | stamp | {"t1": stamp["t0"]})
-
-
 def stale_read(record: Record, after_wipe: bool) -> None:
     late = next(read for read in reversed(latest_reads(record, "plant")) if read["node"] == "plant-0")
-    read_nothing(record, late, "BUSY/0", 99 if after_wipe else None)
+    deny(record, late | {"life": 99} if after_wipe else late, 404)
 
 
 def half_a_tick(record: Record, from_a_tablet: bool) -> None:
     others = siblings(Judge(record))["BUSY/0"]
     reads = latest_reads(record, "tablet" if from_a_tablet else "plant")
     read = next(it for it in reversed(reads) if it["node"] not in CHANGING_LISTS)
-    read_nothing(record, read, others[min(others)][0][0].part)
+    deny(record, read | {"part": others[min(others)][0][0].part}, 404)
     met = {"node": read["node"], "peer": "tablet-0", "t0": read["t0"], "t1": read["t1"], "answer": None, "code": 0}
     record.events["sync"] += [met | {"why": "load"}] if from_a_tablet else []
 
@@ -264,7 +264,7 @@ def has_part(prefix: str) -> Callable[[Json], bool]:
 
 
 RELEASED = {"replaces": [], "revisions": [], "covers": [], "changes": 0}
-PLANTED: dict[str, Plant] = {
+PLANTED: dict[str, Plant] = BESIDE_EXCUSES | {
     "P1 patches": lose_shift,
     "P1 carried": lambda r: lose_shift(r, carried=True),
     "P1 orders": lose_order,
@@ -316,7 +316,7 @@ PLANTED: dict[str, Plant] = {
     "keys": change("repeat", lambda call: call["shown"] and call["code"] == 200, same=False),
     "saved only where lacking": save_beside_its_copy,
     "pieces": adopt_sound_run,
-    "synced": lambda r: read_nothing(r, first(r, "sync", lambda s: s["why"] == "one-missing"), "BUSY/0"),
+    "synced": lambda r: deny(r, first(r, "sync", lambda s: s["why"] == "one-missing") | {"part": "BUSY/0"}, 404),
     "failures stop releases": release_over_failure,
     "verdicts": accept("not-installed", {"replaces": [], "ends": []}),
     "recall stops releases": lambda r: forget_voids(r, "recall"),
@@ -367,28 +367,39 @@ PLANTED: dict[str, Plant] = {
 }
 
 
+def check_of(name: str) -> str:
+    return name.partition(":")[0]
+
+
 def times_broken(name: str) -> int | None:
     """None if this record has no call to plant it in."""
     try:
         PLANTED[name](RECORD)
     except StopIteration:
         return None
-    return len(judged(RECORD, MAKERS.get(name, CHECKS)).broken[name])
+    return len(judged(RECORD, MAKERS.get(check_of(name), CHECKS)).broken[check_of(name)])
 
 
 if __name__ == "__main__":
     gc.disable()
-    waiting, unplanted = list(PLANTED), set()
-    for folder in sys.argv[1:]:
-        RECORD = load(Path(folder))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+", type=Path)
+    parser.add_argument("--only", action="append", choices=PLANTED, metavar="NAME", help="plant just these")
+    options = parser.parse_args()
+    names = options.only or list(PLANTED)
+    waiting, unplanted = names, set()
+    for folder in options.folders:
+        RECORD = load(folder)
         before = judged(RECORD)
         MAKERS = before.makers
         unplanted |= before.cases.keys() - PLANTED.keys()
         with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
             counts = pool.map(times_broken, waiting, 1)
-        waiting = [name for name, n in zip(waiting, counts, strict=True) if (n or 0) <= len(before.broken[name])]
+        waiting = [
+            name for name, n in zip(waiting, counts, strict=True) if (n or 0) <= len(before.broken[check_of(name)])
+        ]
         if not waiting:
             break
-    print(f"caught {len(PLANTED) - len(waiting)} of {len(PLANTED)} planted violations; missed {waiting}")
+    print(f"caught {len(names) - len(waiting)} of {len(names)} planted violations; missed {waiting}")
     print(f"checks with no planted violation: {sorted(unplanted)}")
     sys.exit(bool(waiting or unplanted))

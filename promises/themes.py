@@ -1,6 +1,7 @@
 """A theme is a fleet, and the weights of the faults and aimed rounds that befall it."""
 
 from dataclasses import dataclass, field
+from functools import partial
 
 
 @dataclass(frozen=True)
@@ -29,11 +30,13 @@ class Theme:
 
 
 ERAS = ("age", "dead_archives", "long_absence")
+MEMBERS = {"join": 0.3, "retire": 0.3, "replace": 0.3}
+WITH_ERAS, WITH_BUDGETS = partial(Theme, archives=True, seconds=60), partial(Theme, budgets=True, seconds=50)
 THEMES = {
     "mixed": Theme(aimed={"kill_during_import": 0.3}, once=("dead_neighbour",)),
     "lost-cause": Theme(aimed={"lost_cause": 0.7, "carried_away": 0.4}),
     "restores": Theme(plant_losses=(2, 2, 3), aimed={"restores_across_a_split": 0.6}),
-    "members": Theme(aimed={"join": 0.3, "retire": 0.3, "replace": 0.3}, once=("revoke_tablet", "revoke_tablet")),
+    "members": Theme(aimed=MEMBERS, once=("revoke_tablet", "revoke_tablet")),
     "counting": Theme(aimed={"join": 0.15, "retire": 0.3}, once=("go_on_alone", "join_beside_a_dead_plant")),
     "site-loss": Theme(plants=(5, 6, 7), sites=3, named_sites=True, aimed={"join": 0.15}, once=("destroy_site",) * 3),
     "site-power": Theme(
@@ -94,4 +97,34 @@ THEMES = {
         archives=True, budgets=True, lots=True, seconds=90, sites=2, named_sites=True, once=(*ERAS, "destroy_site")
     ),
     "clocks": Theme(clocks=True, aimed={"lost_cause": 0.3, "join": 0.15, "retire": 0.15}),
+    "budgets-restores": WITH_BUDGETS(
+        repeats_blind=True,
+        aimed={"lost_cause": 0.4, "carried_away": 0.4, "restore_tablets": 0.5},
+        once=("age", "clone_tablet", "restore_tablets"),
+    ),
+    "budgets-disks": WITH_BUDGETS(
+        plant_losses=(0,), disk_trouble=0.6, troubles=("lose_sectors", "failing_disk", "slow_disk"), once=("age",)
+    ),
+    "budgets-members": WITH_BUDGETS(lots=True, aimed=MEMBERS, once=("age", "revoke_tablet", "roll_back_all")),
+    "eras-members": WITH_ERAS(
+        plants=(4,), lots=True, aimed=MEMBERS, once=("age", "revoke_tablet", "replace", "revoke_tablet")
+    ),
+    "eras-restores": WITH_ERAS(
+        plants=(4,),
+        repeats_blind=True,
+        aimed={"restores_across_a_split": 0.5, "restore_tablets": 0.5, "lost_cause": 0.3},
+        once=("age", "roll_back_all", "clone_tablet"),
+    ),
+    "eras-clones": WITH_ERAS(
+        plants=(5,), aimed={"lost_cause": 0.4}, once=("clone_tablet", "age", "clone_plant", "steal_plant")
+    ),
+    "eras-disks": WITH_ERAS(
+        plants=(4,),
+        seconds=70,
+        plant_losses=(0,),
+        disk_trouble=0.6,
+        troubles=("lose_sectors", "failing_disk"),
+        once=("age",),
+    ),
+    "years-disks": WITH_ERAS(plants=(4,), budgets=True, seconds=70, plant_losses=(0,), disk_trouble=0.6, once=("age",)),
 }
