@@ -20,6 +20,18 @@ impl Checker {
         self.machines[&plant].holdings.log.iter().flat_map(|pack| &pack.runs).filter(|run| run.is_adopted).count()
     }
 
+    /// The parts with a run in the plant's log since it had more than `adopted` adopted runs. An adoption changes its
+    /// own lanes, lets deferred history in, and may bring voids and holds.
+    pub fn parts_since_adoption(&self, plant: NodeId, adopted: usize) -> BTreeSet<String> {
+        let mut count = 0;
+        let runs = self.machines[&plant].holdings.log.iter().flat_map(|pack| &pack.runs);
+        let later = runs.skip_while(|run| {
+            count += usize::from(run.is_adopted);
+            count <= adopted
+        });
+        later.map(|run| run.part.clone()).collect()
+    }
+
     fn previous(&self, pack: &PackFacts) -> Option<&Rc<PackFacts>> {
         self.catalogue.sealed.get(&pack.seal.as_ref()?.previous?)
     }

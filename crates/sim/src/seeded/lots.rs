@@ -4,7 +4,7 @@ use super::Run;
 use crate::check::demand;
 use serde_json::{Value, json};
 use twinlaw_history::entry::{Time, key_id};
-use twinlaw_laws::time_text;
+use twinlaw_laws::{RECALLS, time_text};
 use twinlaw_runtime::{Filter, StatusChange, WaitingOrder};
 
 /// The longest pause between two things that happen to a lot.
@@ -110,15 +110,17 @@ impl Run {
         }
         self.order_as_is(plant, order);
         self.converge();
-        if self.check.runs_adopted_at(plant) != adopted {
-            self.check.tally.add("excused: dry runs after which a plant adopted runs", 1);
+        let disturbed = self.check.parts_since_adoption(plant, adopted);
+        if steps.iter().filter_map(|step| step["part"].as_str()).chain([RECALLS]).any(|it| disturbed.contains(it)) {
+            self.check.tally.add("excused: dry runs whose parts changed after an adoption", 1);
             return None;
         }
         let is_accepted = self.check.verdict_at(plant, key_id(&key))?;
         demand!("dry runs", foreseen.blockers.is_empty() == is_accepted, "order {key} belies {foreseen:?}");
         let after = self.world.statuses(plant, &Filter::default()).into_iter().filter(|_| is_accepted);
         let changes = after.map(|(part, to)| StatusChange { from: before.get(&part).copied(), part, to });
-        let changes = Vec::from_iter(changes.filter(|it| it.from != Some(it.to)));
+        let changes = Vec::from_iter(changes.filter(|it| it.from != Some(it.to) && !disturbed.contains(&it.part)));
+        foreseen.changes.retain(|it| !disturbed.contains(&it.part));
         demand!("dry runs", foreseen.changes == changes, "order {key} made {changes:?}, and not {foreseen:?}");
         self.check.tally.add("changes that a dry run foresaw", changes.len());
         Some(())
