@@ -17,7 +17,7 @@ as its base, and made no era until the split healed. It now waits a turn for an 
 **A race in `verify`.** A plant may stop between two places. So it writes an era's own certificate in every place before it writes any `eras/latest`,
 and `verify` holds a place only to the eras that some `eras/latest` names.
 
-**The simulator's operator** now also gives ids to places that nobody ever wrote to, when it founds a fleet again. Without that, a fleet that lost every disk in its first
+**The simulator's operator** now also gives ids to places that nobody ever wrote to, when a plant waits for one and no place has an object. Without that, a fleet that lost every disk in its first
 second waits for its shares, as it should.
 
 ## Left

@@ -23,6 +23,8 @@ const FAN_IN: usize = 8;
 const MERGE_PACE: u64 = 4;
 /// A page is kept this far within what the compact form takes, which leaves room for the largest run behind it.
 const PAGE_BYTES_MAX: u32 = 4 << 20;
+/// One wrong answer from a place does not show that a plan is lost.
+const PLAN_TRIES: u32 = 4;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -205,9 +207,12 @@ impl<'a> EraWriter<'a> {
             let Some(unread) = original.unread_plans()? else { return Ok(Terms::of(lanes(runs), Indexing::Exact)) };
             sought.retain(|plan| unread.binary_search(plan).is_err());
         }
-        let fetched = self.previous.map_or(Ok(()), |previous| self.plans.fetch(&self.archive, previous, &sought));
+        let mut fetch = || self.previous.map_or(Ok(()), |previous| self.plans.fetch(&self.archive, previous, &sought));
+        let fetched = (1..PLAN_TRIES).fold(fetch(), |fetched, _| fetched.or_else(|_| fetch()));
         if self.original.is_some() {
-            fetched?;
+            fetched?
+        } else {
+            _ = Error::unless_lost(fetched)?
         }
         cited.retain(|plan| self.plans.get(*plan).is_none());
         if !cited.is_empty() {

@@ -235,6 +235,7 @@ impl Run {
             }
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}. Tablets say {:?}", self.tablets_problems());
             if waited_ms >= sync_ms {
+                self.name_unused_places();
                 self.found_again_if_all_is_lost();
                 self.repeat_departures();
                 sync_ms = waited_ms + waited_ms / 4;
@@ -286,7 +287,6 @@ impl Run {
         };
         if let Some(plant) = self.plants.iter().copied().find(is_beyond_help).filter(has_its_ticks) {
             self.check.on_founded_again();
-            self.name_unused_places();
             self.world.kill(plant);
             self.check.observe(&self.world, plant);
             self.world.config(plant).start_alone = true;

@@ -112,9 +112,13 @@ impl Run {
         archive.place_id(0, self.world.root().fleet(), Some(fresh)).expect("a healthy place takes an id");
     }
 
-    /// If every disk was lost before any plant wrote to a place, only an operator knows that the places are new.
+    /// If disks were lost before any plant wrote an object, only an operator knows that an empty place is new.
     pub(super) fn name_unused_places(&mut self) {
-        if self.world.places().iter().all(|place| place.objects().is_empty()) {
+        let reason =
+            |plant: &NodeId| self.world.is_running(*plant).then(|| self.world.replica(*plant).waiting_for())?;
+        let is_awaited = self.plants.iter().filter_map(reason).any(|it| it.contains("no sound file `id`"));
+        let mut names = self.world.places().iter().flat_map(|place| place.objects().into_keys());
+        if is_awaited && names.all(|name| name == "id") {
             (0..self.world.places().len()).for_each(|place| self.name_place(place));
         }
     }
