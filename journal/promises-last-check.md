@@ -39,7 +39,7 @@ These 19 held: 85000 `years`, 85001 `mixed`, 85002 `eras-power`, 85003 `lost-cau
 | 85022 `wide` | `P8 recovers` | Probably the checker, which asks each plant for its frontier only once. The plant was starting again to cut its log, and was ready 2.3 s after the heal. |
 | 85023 `webbed` | A release was refused after 8 s. | The checker. A revision did wait behind the release, but its client hung up while the plant was paused, and the narrowed excuse then leaves it out. |
 
-The checker still has those two faults. 85014 `slow-archives`, 85019 `buckets`, 85025 `budgets`, 85026 `power` and 85027 `frayed` were stopped unjudged, so **no run of `buckets` is clean**.
+Both of those checks [have since been replaced](checks-that-can-fail.md). 85014 `slow-archives`, 85019 `buckets`, 85025 `budgets`, 85026 `power` and 85027 `frayed` were stopped unjudged, so **no run of `buckets` is clean**.
 The other eleven themes were not played in this round.
 
 ## The checker's own faults

@@ -106,7 +106,7 @@ def matches(judge: Judge, part: str, query: Json) -> bool:
         "status": lambda status: state.status == status,
         "tag": lambda tag: tag in state.tags(),
         "gauge": lambda gauge: any(m.get("gauge") == gauge for m in state.own.values()),
-        "field": lambda field: field.split("=")[1] in state.fields().get(field.split("=")[0], []),
+        "field": lambda field: state.has_field(*field.split("=")),
         "writer": lambda writer: any(line["writer"] == writer for line in state.lane.lines),
     }
     return all(tests[name](value) for name, value in query.items())

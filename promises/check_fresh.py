@@ -116,6 +116,9 @@ def of_budgets(judge: Judge, timelines: dict[str, list[Moment]]) -> None:
         for event in (it for it in events if it["node"] in nodes):
             since, until = event["t"] - LET_GO_S, event["t"] + LET_GO_S
             if not is_followed(judge, event["node"], part, since, until):
+                for n, it in enumerate(timeline):  # A call that was under way may have been served afterwards.
+                    if not it.promise and it.call["node"] == event["node"] and it.time <= since < it.call["t1"]:
+                        timeline[n] = it._replace(time=event["t"])
                 timeline.append(Moment(since, (LETS_GO, event["node"]), 0, event | {"until": until}))
 
 

@@ -11,7 +11,7 @@ from record import Json
 
 
 def is_of(state: State | None, having: Json) -> bool:
-    return bool(state and all(text in state.fields().get(name, []) for name, text in having.items()))
+    return bool(state and all(state.has_field(name, text) for name, text in having.items()))
 
 
 def holds_of(state: State, having: Json) -> set[str]:

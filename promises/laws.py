@@ -554,6 +554,10 @@ class State:
                 fields[name].add(text)
         return {name: sorted(texts) for name, texts in fields.items()}
 
+    def has_field(self, name: str, text: str) -> bool:
+        """Lots and listings compare plain forms. The load's texts differ from those only in case."""
+        return text.lower() in map(str.lower, self.fields().get(name, []))
+
     def summary(self) -> Json:
         counters, measured = Counter[str](), Json()
         for line in {line["source"]: line for line in self.patches["count"]}.values():

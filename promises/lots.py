@@ -15,15 +15,16 @@ from shop import insist
 
 
 def make(fleet: Fleet, rng: random.Random, heat: str) -> Json:
-    """Orders or patches give the fields. Part 0 has a text in another case, and part 1 is an assembly of part 2."""
+    """Orders or patches give the fields. Part 0 has a longer text, part 1 is an assembly of part 2, and 9 is in lower case."""
     having = {"heat": heat} | ({"mill": "M-1"} if rng.random() < 0.4 else {})
     parts, plant = [f"LOT/{heat}/{n}" for n in range(10)], rng.choice(fleet.plants)
-    steps = [revise(parts[0], "A") | {"fields": having | {"heat": heat.lower()}}, revise(parts[1], "A")]
+    steps = [revise(parts[0], "A") | {"fields": having | {"heat": f"{heat}x"}}, revise(parts[1], "A")]
     patches = []
     for part in parts[2:]:
-        ordered = {name: text for name, text in having.items() if rng.random() < 0.4}
+        fields = having | {"heat": heat.lower()} if part == parts[9] else having
+        ordered = {name: text for name, text in fields.items() if rng.random() < 0.4}
         steps.append(revise(part, "A") | ({"fields": ordered} if ordered else {}))
-        if rest := dict(having.items() - ordered.items()):
+        if rest := dict(fields.items() - ordered.items()):
             patches.append({"kind": "measure", "part": part, "characteristic": "C1", "value": "10", "fields": rest})
     steps += [{"kind": "release", "part": part} for part in parts[2:4]]
     steps.append({"kind": "install", "part": parts[2], "assembly": parts[1]})
