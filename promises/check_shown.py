@@ -59,13 +59,13 @@ def shown(judge: Judge) -> None:
     gone: dict[str, dict[str, Json]] = defaultdict(dict)
     for call, part, basis in sorted(bases(judge), key=lambda it: it[0]["t1"]):
         lacking = [head for head in heads(basis) if head not in judge.lanes[part].index]
+        if shows := call.get("shows"):
+            judge.demand("P4 basis", has_its_own_status(shows), f"{place(call)} belies its own fields")
         if not lacking or not judge.losses.handed_on(call, judge.record.answered("sync")):
             judge.demand("P1 shown", not lacking, f"{place(call)} showed an entry of {part} that no plant ends with")
             continue
         judge.notes["readings with a head that was later destroyed"] += 1
         gone[part] = {head: call for head in lacking if head not in judge.acknowledged} | gone[part]
-        if shows := call.get("shows"):
-            judge.demand("P4 basis", has_its_own_status(shows), f"{place(call)} belies itself: {shows}")
     starts = untold(judge)
     for part, firsts in gone.items():
         calls = (call for call in firsts.values() if not may_be_a_plants_own(judge, call, part))

@@ -41,15 +41,20 @@ def give_another_reason(record: Record) -> None:
     next(it for it in record.answered("order") if it["retry"] and it["answer"]["reason"])["answer"]["reason"] = "cycle"
 
 
+def lasting_syncs(judge: Judge) -> list[Json]:
+    syncs = (sync for sync in judge.record.answered("sync") if sync["peer"].startswith("plant"))
+    return [sync for sync in syncs if not judge.losses.plants_lost(sync)]
+
+
 def held_at_a_lost_tablet(record: Record) -> Json:
     judge = Judge(record)
-    starts = untold(judge)
+    starts, syncs = untold(judge), lasting_syncs(judge)
     read = next(
         it
         for it in record.answered("read")
         if it["node"].startswith("tablet") and it["latest"] and it["part"] in SHARED and it["shows"]["holds"]
         if not starts[it["part"]] and not may_be_a_plants_own(judge, it, it["part"])
-        if any(sync["peer"].startswith("plant") for sync in judge.losses.after(it, record.answered("sync")))
+        if judge.losses.after(it, syncs)
     )
     read["basis"] = UNWRITTEN
     lose_disk_after(record, read)
@@ -74,8 +79,7 @@ def lose_what_a_tablet_delivered(record: Record) -> None:
 
 def kept_photo(record: Record) -> tuple[Json, str]:
     judge = Judge(record)
-    photos, syncs = judge.finals("plant")[0]["photos"], record.answered("sync")
-    syncs = [sync for sync in syncs if sync["peer"].startswith("plant") and not judge.losses.plants_lost(sync)]
+    photos, syncs = judge.finals("plant")[0]["photos"], lasting_syncs(judge)
     shifts = (shift for shift in record.answered("record") if judge.losses.after(shift, syncs))
     return next((shift, it["photo"]) for shift in shifts for it in shift["patches"] if photos.get(it.get("photo")))
 
