@@ -6,7 +6,9 @@
 
 **Cause.** The key was only a memo, which a restore takes. The load's nonce came from the life and the time.
 
-**Fix.** Each run of a keyed load, also one of withdrawals, has the key's mark in its `seen`. A tablet that holds such a run takes the call for a repeat, and judges the saved patches again. Where the file gives no nonce, the key does, so a repeat before the next sync is a copy. Keyed events are saved as any keyed call is.
+**Fix.** Each run of a keyed load, also one of withdrawals, has the key's mark in its `seen`. A tablet that holds such a run takes the call for a repeat, and judges the saved patches again. Where the file's text gives no nonce, the key does, so a repeat before the next sync is a copy. Keyed events are saved as any keyed call is.
+
+A tester, a model, then found two more. My first fix put the time of writing before the key, so a repeat with a touched file counted twice. And a keyed load of `b026280d` has no mark. A restored tablet now refuses a keyed `again` or `replace` with the rows of such a load, which `cases/upgrade/earlier_keyed_file_answers_a_later_rework.py` shows.
 
 Giving every keyed load its key's nonce would have been simpler. But two tablets that load one timed file under different keys would then count it twice.
 

@@ -13,3 +13,5 @@ Saving the marks before each commit would have cost a sync of the disk for each 
 **Test.** The simulator's `delivery::photos`, `delivery::revoked` and `budgets::trust`.
 
 **Cost.** After such a kill or revocation, `unsent` may count delivered things until the next sync.
+
+A tester, a model, found that the marks of `b026280d` were read as if they named every plant. They now also rest on an unknown plant, so any plant's revocation voids them.

@@ -118,6 +118,11 @@ impl Marks {
             },
         );
         let mut marks = saved.or_else(|| read_earlier(note?, me)).unwrap_or_default();
+        // They also named only the last of the plants that a chain's marks rested on.
+        if note.is_some_and(|bytes| Saved::from_cbor(bytes).is_ok()) {
+            marks.answered_by =
+                marks.answered_by.iter().flat_map(|&(writer, plant)| [(writer, plant), (writer, writer)]).collect();
+        }
         marks.delivered.logged.entry(me).or_default();
         for (writer, tips) in log.all_tips().filter(|(writer, _)| *writer != me && is_tablet(log, *writer)) {
             let is_sorted = |tip: &Tip| matches!(log.seal_position(writer, *tip), Ok(Some(at)) if at.0 < marks.sorted);

@@ -56,3 +56,12 @@ fn offers_of_what_is_carried_thin_out_until_something_happens() {
     }
     assert_eq!(offered, [1, 3, 7, 15, 31, 47, 50, 52]);
 }
+
+#[test]
+fn the_fourth_releases_marks_also_rest_on_an_unknown_plant() {
+    use twinlaw_history::cbor::Codec;
+    let (mut bench, [me, plant]) = (Bench::new(Role::Tablet), [1, 2].map(|byte| WriterId([byte; 32])));
+    let note = [&b"\x85\x80\x80\x80\x00"[..], &vec![(me, plant)].to_cbor()].concat();
+    let marks = marks::Marks::load(Some(&note), me, &bench.node().snapshot(), &Default::default());
+    assert_eq!(marks.answered_by, [(me, me), (me, plant)].into());
+}

@@ -55,7 +55,7 @@ impl Births {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }
             let raised = if is_tablet && (noted.is_some() || (!first_start && replica.generation() == 0)) {
-                replica.raise_generation(1)
+                replica.raise_generation(1).and(replica.forget_what_was_served())
             } else {
                 Ok(())
             };

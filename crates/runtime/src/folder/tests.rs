@@ -322,3 +322,21 @@ fn a_tablet_that_has_lost_its_store_gives_no_empty_backup() {
     data.open_replica().unwrap().record(br#"{"kind":"tag","part":"A","tag":"t"}"#, None, 0).unwrap();
     assert!(backs_up("used"));
 }
+
+#[test]
+fn each_part_is_stale_in_a_copy_of_a_tablets_folder() {
+    let (scratch, fleet) = founded();
+    let (path, copy) = (scratch.path().join("data"), scratch.path().join("copy"));
+    fleet.enrol_node(&path, key(1), "bay", Role::Tablet).unwrap();
+    let open = |path: &std::path::Path| DataFolder::open(path).unwrap().open_replica().unwrap();
+    let tablet = open(&path);
+    tablet.set_work_list(crate::WorkList::Parts(["A".to_owned()].into())).unwrap();
+    tablet.on_served_by_plant(&tablet.work_list());
+    tablet.set_work_list(crate::WorkList::Parts(["A", "B"].map(str::to_owned).into())).unwrap();
+    drop(tablet);
+    // A file system's clock moves in steps.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    assert!(std::process::Command::new("cp").arg("-pR").args([&path, &copy]).status().unwrap().success());
+    let is_stale = |tablet: crate::Replica| tablet.served().is_stale(&tablet.work_list(), "A");
+    assert_eq!([is_stale(open(&path)), is_stale(open(&copy))], [false, true]);
+}

@@ -35,6 +35,14 @@ impl Served {
 }
 
 impl Replica {
+    /// For a folder that turns out to be a copy. Its original may have shown a hold since.
+    pub(crate) fn forget_what_was_served(&self) -> crate::Result<()> {
+        let Some(tablet) = &self.tablet else { return Ok(()) };
+        let (joined, mut served) = (tablet.joined.lock(), tablet.served.lock());
+        *served = Served::only([]);
+        super::joined::write(&*self.disk, &joined, &served)
+    }
+
     pub(crate) fn served(&self) -> Served {
         self.tablet.as_ref().map(|tablet| tablet.served.lock().clone()).unwrap_or_default()
     }

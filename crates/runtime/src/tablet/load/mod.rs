@@ -135,6 +135,7 @@ impl Transaction<'_> {
             if memo.is_some() || !saved.is_empty() {
                 return self.repeat(stage, drafts, (key, memo.is_some()), &known, &saved);
             }
+            self.check_unmarked_keys(&file)?;
         }
         let nonces = self.nonces(&known);
         let found = self.compare(file, &known, &nonces)?;
@@ -200,6 +201,28 @@ impl Transaction<'_> {
             saved.extend(found.map(|found| (part.to_owned(), found)));
         }
         Ok(saved)
+    }
+
+    /// An earlier release left no mark of a key. If a restore has taken the memos of its load, nothing says which key that had.
+    fn check_unmarked_keys(&self, file: &File<'_>) -> Result<()> {
+        let may_repeat = matches!(self.load.mode, Mode::Again | Mode::Replace) && self.replica.generation() > 0;
+        for (part, share) in file.shares().iter().filter(|_| may_repeat) {
+            self.with_part(part, Unmarked::None, |held, _| {
+                let own = held.iter().filter(|it| it.run().writer() == self.replica.identity.id());
+                let forgotten = own.filter(|it| it.run().schema() == held::STATING_SCHEMA && it.loaded_at.is_none());
+                let contents = foldhash::HashSet::from_iter(forgotten.map(|it| &it.content));
+                if file.rows(share).iter().all(|row| !contents.contains(&row.content)) {
+                    return Ok(());
+                }
+                let detail = format!(
+                    "{}: an earlier release loaded rows of this file for part {part:?}, and a restore has taken that call's \
+                     key. The file is refused and nothing changed. If this call is no repeat, send it with no key",
+                    self.outline.name
+                );
+                Err(Error::new(Code::MayBeRecorded, detail))
+            })?;
+        }
+        Ok(())
     }
 
     /// Answers for a load that some life of this tablet has saved. Its client may never have seen the first answer's warnings.
@@ -280,7 +303,7 @@ impl Transaction<'_> {
         let is_named = nonces.written.is_some() || key.is_some();
         let may_harm = found.has_untimed_harm || (is_named && self.needs_a_plan(drafts));
         let is_said_to_be_new = matches!(self.load.mode, Mode::Again | Mode::Replace);
-        match (found.has_untimed, may_harm, nonces.written) {
+        match (found.has_untimed, may_harm, nonces.written.filter(|_| key.is_none())) {
             (false, ..) if !self.repeats_a_load_as_new(found, known) => {
                 return Ok((nonces.shared, true));
             }

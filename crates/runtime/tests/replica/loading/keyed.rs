@@ -30,7 +30,8 @@ fn a_keyed_load_counts_once_and_has_its_concern_in_every_mode_before_and_after_a
             shop.sync();
             shop.tablet = backup;
             syncs.then(|| shop.sync());
-            for _ in 0..2 {
+            for written_at_ns in [Some(7), None] {
+                let load = Load { written_at_ns, ..load.clone() };
                 let again = shop.load_as("a.csv", &sheet, &load).unwrap().recorded;
                 assert_eq!([shop.count_at_plant("A"), shop.count_at_plant("B")], [1, 1], "{load:?} {is_timed} {syncs}");
                 assert_eq!((&again.concerns, &again.warnings), (&first.concerns, &first.warnings));
