@@ -13,3 +13,5 @@ The first guess, that the plant did not save the rest of the chain, was wrong.
 **Test.** `budgets::gaps`, in the simulator.
 
 **Cost.** Each later shift of that branch is adopted, so it shows a few seconds late, and stays on the plants' shelves.
+
+**What stays.** A carrier keeps such a shift, since nothing tells it that a second site has the photos. `cases/known/carrier_keeps_adopted_shifts.py` is marked for that.

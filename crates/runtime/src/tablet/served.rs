@@ -19,7 +19,7 @@ impl Served {
         self.0.as_ref().is_none_or(|parts| parts.contains(part))
     }
 
-    pub(super) fn is_stale(&self, list: &WorkList, part: &str) -> bool {
+    pub(crate) fn is_stale(&self, list: &WorkList, part: &str) -> bool {
         part != RECALLS && !(list.follows(part) && self.has(part))
     }
 
