@@ -28,7 +28,7 @@ impl Archive {
         let filled = Vec::from_iter(filled.map(|reached| Ok(reached?.unwrap_or_else(|| certificate.clone()))));
         let filed = Vec::from_iter(places.iter().zip(filled).map(|((index, record), reached): (_, Result<_>)| {
             let reached = reached?;
-            self.require_id(*index, fleet, record.id)?;
+            self.survey_again(*index, record, reached.era, fleet)?;
             Ok((self.file(*index, &reached, fleet)?, reached))
         }));
         let announced = places.iter().zip(filed).map(|((index, record), filed): (_, Result<_>)| {
@@ -36,6 +36,16 @@ impl Archive {
             self.announce(*index, record, (&reached, line), rival).map(|()| reached.era.number)
         });
         announced.collect()
+    }
+
+    /// Fails if the place has been swapped, or put back to a backup, since it had that record and was given this era.
+    fn survey_again(&self, index: usize, before: &Record, given: EraId, fleet: FleetId) -> Result<Record> {
+        let (record, watched) = (self.survey(index, fleet, Search::Quick)?, &self.places[index]);
+        let shown = record.tips().map(|it| it.era).filter(|era| *era != given || record.announced == Some(given)).max();
+        if record.id != before.id || shown < before.announced {
+            return Err(Error::Changed { place: watched.place.to_string() });
+        }
+        watched.touch(given.manifest, 1).map(|()| record)
     }
 
     /// Copies to a place the eras of a line that it lacks. If it stops early, it gives the certificate of the last.
@@ -104,7 +114,7 @@ impl Archive {
         rival: Option<Certificate>,
     ) -> Result<()> {
         let fleet = line.tip().fleet();
-        let record = self.survey(index, fleet, Search::Quick)?;
+        let record = self.survey_again(index, before, own.era, fleet)?;
         let (kept, main): (Vec<_>, Vec<_>) = record.certificates.iter().partition(|(name, _)| name.starts_with(LINES));
         let mut seen = Vec::from_iter(main.iter().map(|(_, it)| it).chain(&rival).chain([own]).cloned());
         for number in before.eras().max(record.announced.map_or(1, |it| it.number + 1))..own.era.number {

@@ -119,7 +119,7 @@ impl Archive {
     }
 
     /// A share may be mounted, or taken away, between any two requests.
-    pub(crate) fn require_id(&self, index: usize, fleet: FleetId, id: Option<Hash>) -> Result<()> {
+    fn require_id(&self, index: usize, fleet: FleetId, id: Option<Hash>) -> Result<()> {
         let is_same = self.place_id(index, fleet, None)? == id;
         if is_same { Ok(()) } else { Err(Error::Changed { place: self.places[index].place.to_string() }) }
     }

@@ -240,6 +240,19 @@ fn a_place_gets_a_certificate_only_after_all_that_it_certifies() {
 }
 
 #[test]
+fn a_place_that_is_put_back_after_its_survey_gets_no_certificate() {
+    let places = [1, 2].map(|seed| Arc::new(MemoryPlace::new(seed)));
+    let (both, mut line) = (Archive::new(vec![places[0].clone(), places[1].clone()]), Line::new(Shape::default()));
+    publish(&both, 0, &line.add(&both), 9).unwrap();
+    let backup = places[0].objects();
+    publish(&both, 0, &line.add(&both), 9).unwrap();
+    let (era, surveyed) = (line.add(&both), record(&both, 0));
+    places[0].edit(|all| *all = backup);
+    assert!(both.publish((&certificate(&era), &both.line(&era)), &[(0, &surveyed)], 9)[0].is_err());
+    assert_eq!(record(&both, 0).eras(), 1);
+}
+
+#[test]
 fn the_tip_of_each_rival_line_is_found_in_whatever_order_their_eras_are_published() {
     for seed in 0..100 {
         let (archive, mut rng) = (Archive::new(vec![Arc::new(MemoryPlace::new(1))]), fastrand::Rng::with_seed(seed));
