@@ -64,11 +64,24 @@ impl Appender {
         Ok(changed?)
     }
 
+    /// An earlier copy of the file has an earlier head, and would pass for whole at the next start.
+    fn note_end_again(&self) -> Result<()> {
+        let Some(head) = self.last_head()? else { return Ok(()) };
+        if !head.is_cut_short()? && head.noted_end()? < Some(self.committed.position) {
+            head.note(self.committed.position)?;
+            self.last_file()?.1.sync()?;
+        }
+        Ok(())
+    }
+
     fn require_whole(&self, is_whole: bool) -> Result<()> {
         if is_whole && !self.log.is_shortened() {
             return Ok(());
         }
         self.log.note_shortened();
+        if let Err(error) = self.note_end_again() {
+            tracing::error!(%error, "cannot note how far the log went, so the next start may not report the loss");
+        }
         let name = self.log.file_name(self.log.last_start());
         Err(io::Error::other(format!("the file {name} has been cut short while the node ran")).into())
     }

@@ -1,4 +1,3 @@
-# expect: fail
 """Another program copies an earlier copy of a running plant's last log file over it, as `cp` does. So the file is cut short.
 
 The plant notices, fails the call and restarts by itself.
