@@ -127,7 +127,8 @@ def searches(judge: Judge) -> None:
     above = {part: set(state.installed_in) for part, state in judge.last.items()}
     for uses in judge.record.of("uses"):
         is_right = uses["parts"] is not None and set(uses["parts"]) == reach(above, [uses["part"]])
-        judge.demand("uses", is_right, str(uses))
+        kinds = judge.lanes[uses["part"]].kinds  # A name with only rejected orders is taken for a typo.
+        judge.demand("uses", is_right if kinds["patch"] | kinds["accepted"] else uses["code"] == 404, str(uses))
 
 
 def changed_since_listing(judge: Judge, node: str) -> set[str]:

@@ -101,7 +101,7 @@ def searches(fleet: Fleet, asker: Asker, parts: list[str]) -> None:
     for part in SHOP[-8:] + [part for part in parts if part.startswith(BUILT)][:12]:
         stamp, body = asker.get("uses", part=part)
         found = [row["part"] for row in json.loads(body)["parts"]] if stamp["code"] == 200 else None
-        fleet.events.append({"is": "uses", "node": plant.name, "part": part, "parts": found})
+        fleet.events.append(stamp | {"is": "uses", "part": part, "parts": found})
 
 
 def read_back(fleet: Fleet, asker: Asker, parts: list[str], photos: list[str]) -> None:
