@@ -6,6 +6,7 @@ unsent patches and photos, sealed and not. They are upgraded as the guide says, 
 
 # needs: earlier releases
 
+import json
 from collections.abc import Iterator
 
 import _upgrade
@@ -76,6 +77,8 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
     for tablet in tablets:
         tablet.record([count("tagged", 1000)])
         tablet.sync(plants[2])
+        if json.loads(tablet.reading_bytes("assembly", deep="true"))["status"] != "released":
+            yield f"{tablet.data.name} does not show the assembly as released after a sync"
         if not within(10, lambda: not tablet.status()["unsent"]):
             yield f"{tablet.data.name} has {tablet.status()['unsent']} unsent after a sync"
     twin.converge(plants)

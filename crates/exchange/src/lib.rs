@@ -51,7 +51,7 @@ pub use intake::Imported;
 pub use level::{SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
-pub use roster::{NotRetired, Quorum};
+pub use roster::{JOINS_NOTE, Leavers, NotRetired, Quorum, Roll};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
 pub use tablet::{Delivered, Reached, Stretch};
@@ -72,6 +72,8 @@ pub struct Config {
     /// The name of this plant's site, if it was given one.
     pub site: Option<String>,
     pub provenance: Provenance,
+    /// An operator has said that this plant may found a fleet.
+    pub start_alone: bool,
     pub tuning: Tuning,
     /// The filler that opens a long link's windows. A network that has no windows needs none.
     pub warming_bytes: usize,

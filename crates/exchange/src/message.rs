@@ -134,6 +134,8 @@ pub(crate) enum Message {
     Receiving,
     /// The same, after a change.
     Roster(crate::roster::Telling),
+    /// About the orders that must change hands before a plant begins or ceases to count.
+    Handover(crate::roster::Talk),
     /// The next outcome for this tip says nothing of its photos. Another follows when the sender has fetched them.
     AwaitsPhotos {
         writer: WriterId,
@@ -226,6 +228,7 @@ cbor_enum!(Message, "a kind of message" {
     70 => Receiving,
     30 => Held(talk),
     40 => Roster(listing),
+    43 => Handover(talk),
     60 => AwaitsPhotos { writer, tip },
     61 => CopyPhotos { writer, tip },
     62 => CopiedPhotos { writer, tip, lacked },
@@ -257,12 +260,22 @@ pub(crate) struct Hello {
     /// It has a whole list to fetch from the receiver.
     pub is_new: bool,
     pub standing: Standing,
-    pub listen: Option<String>,
+    pub plant: Option<Box<PlantHello>>,
     /// From a tablet that wants a newer [`Message::Neighbours`], the digest of the one that it has.
     pub neighbours: Option<u32>,
     pub offers: Vec<Offer>,
 }
-cbor_struct!(Hello { start, whole, loose, once, willing, is_new, standing, listen, neighbours, offers });
+cbor_struct!(Hello { start, whole, loose, once, willing, is_new, standing, plant, neighbours, offers });
+
+/// What only a plant tells another.
+#[derive(Debug, Clone)]
+pub(crate) struct PlantHello {
+    pub listen: Option<String>,
+    pub site: Option<String>,
+    /// With this the receiver stamps its letters to the sender.
+    pub stamp: crate::spread::letters::Stamp,
+}
+cbor_struct!(PlantHello { listen, site, stamp });
 
 /// One node of the trie of tips.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -319,7 +332,15 @@ cbor_enum!(Outcome, "an outcome" { 0 => Held { safe }, 1 => Shelved(problem), 2 
 impl Message {
     /// Whether nodes send it even when nothing happens.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self, Self::Ping { .. } | Self::Pong { .. } | Self::Probe(_) | Self::Ask { .. } | Self::Echo { .. })
+        matches!(
+            self,
+            Self::Ping { .. }
+                | Self::Pong { .. }
+                | Self::Probe(_)
+                | Self::Ask { .. }
+                | Self::Echo { .. }
+                | Self::Handover(_)
+        )
     }
 
     /// Cuts a peer's reason short. It is kept, shown, and repeated in answers that must fit in a message.

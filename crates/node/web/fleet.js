@@ -94,6 +94,7 @@ function overview(status) {
     isolation(status),
     !status.ready && joined(": ", "This node is catching up", status.waiting_for),
     status.releases_stopped && "Releases are stopped: this build cannot read the fleet's schema",
+    Boolean(status.counting_problem) && `Counting: ${status.counting_problem}`,
     status.joining_awaits.length > 0 && `This plant does not count yet, and awaits ${status.joining_awaits.join(", ")}`,
     status.start_alone && "This plant started without waiting for its keepers",
     status.disk_problem && `The disk is in trouble: ${status.disk_problem}`,

@@ -181,6 +181,7 @@ export type Status = {
   recovery: { cut_at: number | null; repaired_bits: number; journal: string[] };
   out_of_touch_with: string[];
   joining_awaits: string[];
+  counting_problem: string | null;
   site: string | null;
   entries: number;
   history_hash: string;

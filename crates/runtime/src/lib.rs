@@ -14,6 +14,7 @@ mod tablet;
 
 pub use core::{
     Adoption, ArchiveStatus, BudgetStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status,
+    fold_site_name,
 };
 pub use driver::{Blown, Fuse, Network, Runtime, Slice, wait, wall_ms};
 pub use eras::{Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, PlaceStatus};

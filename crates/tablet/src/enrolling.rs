@@ -15,11 +15,12 @@ pub fn make_key(folder: &str) -> Result<String, TabletError> {
 #[uniffi::export(default(fleet))]
 pub fn accept_enrolment(folder: &str, enrolment: &str, fleet: Option<String>) -> Result<(), TabletError> {
     let file = EnrolmentFile::parse(enrolment.as_bytes()).ok_or("it is not what `twinlaw enrol --key` wrote");
-    let EnrolmentFile { enrolment, is_first } = file.map_err(bad("the enrolment"))?;
+    let file = file.map_err(bad("the enrolment"))?;
+    let enrolment = &file.enrolment;
     let fleet = fleet.map_or(Ok(enrolment.fleet()), |id| id.parse()).map_err(bad("the fleet"))?;
     enrolment.check(fleet).map_err(bad("the enrolment is refused"))?;
     require_tablet(enrolment.role())?;
-    Ok(DataFolder::finish(folder.as_ref(), &enrolment, is_first).map(drop)?)
+    Ok(DataFolder::finish(folder.as_ref(), &file).map(drop)?)
 }
 
 /// Whether the folder has its enrolment, so that a tablet can open it.

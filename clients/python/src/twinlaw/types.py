@@ -417,6 +417,7 @@ class Status(TypedDict):
     counts: bool
     counted_plants: list[str]
     joining_awaits: list[str]
+    counting_problem: str | None
     entries: int
     history_hash: str
     unsent: int

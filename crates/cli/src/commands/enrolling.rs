@@ -76,8 +76,7 @@ impl Enrol {
             NodeRole::Tablet => Role::Tablet,
         };
         let enrolment = if let Some((key, output)) = self.key.zip(self.output) {
-            let enrolment = fleet.enrol(key, &self.name, role)?;
-            let file = EnrolmentFile { enrolment, is_first: fleet.is_first(&self.name)? };
+            let file = fleet.enrolment_file(key, &self.name, role)?;
             output::save(&output, file.to_string().as_bytes())?;
             file.enrolment
         } else {
@@ -129,10 +128,10 @@ pub struct Accept {
 impl Accept {
     pub fn run(self) -> Result<()> {
         let file = EnrolmentFile::parse(&read_input(&self.file)?);
-        let EnrolmentFile { enrolment, is_first } =
-            file.with_context(|| format!("{} is not an enrolment", self.file.display()))?;
+        let file = file.with_context(|| format!("{} is not an enrolment", self.file.display()))?;
+        let enrolment = &file.enrolment;
         enrolment.check(self.fleet.unwrap_or(enrolment.fleet())).context("the enrolment is refused")?;
-        DataFolder::finish(&self.target.data, &enrolment, is_first)?;
-        print(&self.target.format, &enrolment)
+        DataFolder::finish(&self.target.data, &file)?;
+        print(&self.target.format, enrolment)
     }
 }

@@ -131,7 +131,7 @@ fn budget(text: &str) -> Result<u64, String> {
 fn site(name: &str) -> Result<String, String> {
     const BYTES_MAX: usize = twinlaw_history::limits::NAME_BYTES;
     // Two spellings of one site would pass for two sites.
-    let name = name.trim().to_lowercase();
+    let name = twinlaw_runtime::fold_site_name(name);
     match (1..=BYTES_MAX).contains(&name.len()) && !name.chars().any(char::is_control) {
         true => Ok(name),
         false => Err(format!("a site's name has 1 to {BYTES_MAX} bytes, and no control characters")),

@@ -91,6 +91,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("started alone", said_if("start_alone", "it did not wait for its keepers")),
         ("releases", said_if("releases_stopped", "stopped: this build cannot read the fleet's schema")),
         ("does not count yet, and awaits", text("joining_awaits")),
+        ("counting", text("counting_problem")),
         ("releases wait to hear from", text("out_of_touch_with")),
         ("fleet", text("fleet")),
         ("writer", text("writer")),

@@ -12,7 +12,8 @@ pub(crate) use codec::{NOT_OF_VERSION, channel, encode, hello_version, is_option
 use crate::Channel;
 use crate::fetch::Behind;
 use crate::level::{Opening, Sync};
-use crate::message::{Hello, Message};
+use crate::message::{Hello, Message, PlantHello};
+use crate::spread::letters::Stamp;
 use crate::spread::sites::Place;
 use crate::status::Unserved;
 use crate::vouch::{Standing, Vouch};
@@ -88,6 +89,9 @@ pub(crate) struct Link {
     /// What a tablet has sent ahead of its offer.
     pub enclosed: Option<crate::tablet::Enclosed>,
     pub vouch: Vouch,
+    pub peer_plant: Option<Box<PlantHello>>,
+    /// The one that this plant has given the peer.
+    pub stamp: Option<Stamp>,
 }
 
 impl Link {
@@ -127,6 +131,8 @@ impl Link {
             neighbours: 0,
             enclosed: None,
             vouch: Vouch::default(),
+            peer_plant: None,
+            stamp: None,
         }
     }
 
@@ -143,6 +149,7 @@ impl Link {
         (self.peer_ready, self.peer_whole, self.vouch.theirs) =
             (hello.standing.ready, hello.whole.is_some(), hello.standing);
         self.once |= hello.once;
+        self.peer_plant.clone_from(&hello.plant);
         (self.peer_loose, self.neighbours) = (hello.loose, hello.neighbours.unwrap_or(0));
         self.mesh = own == Role::Plant && self.peer.role() == Role::Plant && !self.once;
     }
@@ -212,6 +219,8 @@ pub struct PlantLink<'a> {
     pub start: u64,
     pub round_trip_ms: Option<u64>,
     pub distance: Option<Distance>,
+    /// The site that it has stated on this link.
+    pub site: Option<&'a str>,
     pub heard_ms: u64,
     pub responsive: bool,
     /// It has caught up since it started.

@@ -38,8 +38,28 @@ fn origin_of(plants: impl Iterator<Item = WriterId>) -> Origin {
     Origin::from_be_bytes(*hash.first_chunk().expect("a hash is longer"))
 }
 
-/// With it goes whether the plant was in doubt.
-pub(super) fn read(note: &[u8]) -> Option<(Listing, bool)> {
+/// With it goes whether the plant was in doubt. The `revoked` plants stopped counting at once in those releases.
+pub(super) fn read(note: &[u8], revoked: impl Fn(WriterId) -> bool) -> Option<(Listing, bool)> {
+    let (mut listing, is_in_doubt) = read_lists(note).or_else(|| read_members(note))?;
+    for list in listing.lists.values_mut() {
+        let gone = list.steps.iter().filter(|(id, step)| step.stage() < Stage::Retired && revoked(**id));
+        Vec::from_iter(gone.map(|(id, _)| *id)).into_iter().for_each(|id| list.set(id, Stage::Retired));
+    }
+    Some((listing, is_in_doubt))
+}
+
+/// The note of peer protocol 4 has three stages, and does not say which plants a forced list forced out.
+fn read_lists(note: &[u8]) -> Option<(Listing, bool)> {
+    let (mut listing, is_in_doubt) = <(Listing, bool)>::from_cbor(note).ok()?;
+    for list in listing.lists.values_mut() {
+        let stages =
+            [Stage::Joining, Stage::Counting, if list.replaces.is_empty() { Stage::Retired } else { Stage::ForcedOut }];
+        list.steps.values_mut().for_each(|step| *step = Step::new(step.number / 3, stages[step.number as usize % 3]));
+    }
+    Some((listing, is_in_doubt))
+}
+
+fn read_members(note: &[u8]) -> Option<(Listing, bool)> {
     let member = |FirstMember { id, name, turns }| Member { id, name, turns, is_joining: false, is_agreed: false };
     let first = || Some(Vec::<FirstMember>::from_cbor(note).ok()?.into_iter().map(member).collect());
     let third = Note::from_cbor(note).ok().map(|note| (note.members, note.has_forgotten));
@@ -55,7 +75,7 @@ pub(super) fn read(note: &[u8]) -> Option<(Listing, bool)> {
     let (origin, mut listing) = (origin_of([least].into_iter()), Listing::default());
     if let forced @ [_, ..] = &Vec::from_iter(members.iter().filter(|it| is_forced_out(it)).map(|it| it.id))[..] {
         let mut without = List { replaces: [origin].into(), ..list.clone() };
-        forced.iter().for_each(|id| without.set(*id, Stage::Retired));
+        forced.iter().for_each(|id| without.set(*id, Stage::ForcedOut));
         listing.lists.insert(origin_of(forced.iter().copied().chain([least])), without);
     }
     listing.lists.insert(origin, list);

@@ -9,32 +9,42 @@ pub(super) const PLANTS_MAX: usize = 4_096;
 /// Tells a list from those that were begun elsewhere.
 pub(super) type Origin = u64;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
-    Joining = 0,
-    Counting = 1,
-    Retired = 2,
+    Joining,
+    Counting,
+    /// Another enrolment of its name counts in its place. It is not retired, so it is still asked for what it has.
+    Replaced,
+    /// It is retired or revoked, and releases reckon with it until its orders are handed over.
+    Leaving,
+    Retired,
+    /// It was retired with no majority and no handover.
+    ForcedOut,
 }
+
+const STAGES: [Stage; 6] =
+    [Stage::Joining, Stage::Counting, Stage::Replaced, Stage::Leaving, Stage::Retired, Stage::ForcedOut];
+const ROUND: u32 = STAGES.len() as u32;
 
 /// How far a plant has gone round the stages. It only ever grows, so the greater of two is the later.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Step {
-    number: u32,
+    pub number: u32,
 }
 cbor_struct!(Step { number });
 
 impl Step {
     pub fn new(returns: u32, stage: Stage) -> Step {
-        Step { number: returns.saturating_mul(3).saturating_add(stage as u32) }
+        Step { number: returns.saturating_mul(ROUND).saturating_add(stage as u32) }
     }
 
     pub fn stage(self) -> Stage {
-        [Stage::Joining, Stage::Counting, Stage::Retired][self.number as usize % 3]
+        STAGES[(self.number % ROUND) as usize]
     }
 
     /// The first step of this stage, from this one on.
     fn on_to(self, stage: Stage) -> Step {
-        Step::new(self.number / 3 + u32::from((stage as u32) < self.number % 3), stage)
+        Step::new(self.number / ROUND + u32::from(stage < self.stage()), stage)
     }
 }
 
@@ -73,6 +83,14 @@ impl List {
     pub fn set(&mut self, id: WriterId, stage: Stage) {
         let step = self.steps.entry(id).or_default();
         *step = step.on_to(stage);
+    }
+
+    /// A plant that may count must be handed over first.
+    pub fn dismiss(&mut self, id: WriterId) {
+        match self.stage(id) {
+            None => self.set(id, Stage::Retired),
+            Some(stage) => self.set(id, stage.max(Stage::Leaving)),
+        }
     }
 
     pub fn end(&mut self) {

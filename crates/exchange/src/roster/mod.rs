@@ -2,9 +2,11 @@
 //!
 //! History cannot say who they are, since it also has the ticks of sites with no link, and a plant that has yet to catch up
 //! can write none. So each plant keeps its [`Listing`] in a note, and tells it whole to every plant that it is linked to.
-//! `membership.rs` and `quorum.rs` have the rules, and this part gives them their facts.
+//! `membership.rs`, `handover.rs` and `quorum.rs` have the rules, and this part gives them their facts.
 
 mod former;
+mod handover;
+mod hearing;
 mod list;
 mod membership;
 mod quorum;
@@ -12,17 +14,24 @@ mod retiring;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use hearing::Talk;
 pub use quorum::Quorum;
-pub use retiring::NotRetired;
+pub use retiring::{Leavers, NotRetired, Roll};
 
 use crate::message::Message;
 use crate::{Commit, Host, LinkId, Node, Provenance, note};
-use membership::{Listing, Membership, Word};
+use handover::{Change, Facts, Word};
+use hearing::Peer;
+use membership::{Listing, Membership};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, WriterId, cbor_struct};
 
 const NOTE: &str = "roster";
+/// A plant has this note if another was enrolled before it. It then founds no fleet unless it is started alone.
+pub const JOINS_NOTE: &str = "joins";
+/// The peer protocol with which the note took its present form.
+const NOTE_FORM: u64 = 5;
 /// Changes are passed on together. The gap is this long for each plant, since a listing grows with the fleet.
 const TELL_MS_PER_PLANT: u64 = 5;
 /// How long a note that could not be saved rests.
@@ -35,8 +44,16 @@ pub(crate) struct Telling {
     /// Its disk has this listing.
     is_saved: bool,
     is_in_doubt: bool,
+    taken_over: BTreeSet<Change>,
 }
-cbor_struct!(Telling { listing, is_saved, is_in_doubt });
+cbor_struct!(Telling { listing, is_saved, is_in_doubt, taken_over });
+
+struct Saved {
+    form: u64,
+    listing: Listing,
+    is_in_doubt: bool,
+}
+cbor_struct!(Saved { form, listing, is_in_doubt });
 
 #[derive(Debug)]
 pub(crate) struct Roster {
@@ -46,10 +63,13 @@ pub(crate) struct Roster {
     retired: BTreeSet<WriterId>,
     quorums: Vec<Quorum>,
     has_new_quorums: bool,
-    words: BTreeMap<LinkId, Word>,
-    /// This plant's disk was lost or restored, and it has yet to meet most of the others.
+    peers: BTreeMap<LinkId, Peer>,
+    /// How many questions have been numbered, and when one is next due.
+    questions: u64,
+    ask_ms: Option<u64>,
+    /// This plant's disk was lost or restored, or it runs twice, and it has yet to hear most of the others.
     is_in_doubt: bool,
-    /// The plants whose rosters have come since the start, and whether each is in doubt.
+    /// The plants that have been heard since the start or the doubt began, and whether each is in doubt.
     met: BTreeMap<WriterId, bool>,
     /// Something has happened that may let this plant take a step.
     is_stirred: bool,
@@ -64,14 +84,18 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn load(host: &dyn Host) -> Roster {
         let (note, own) = (host.note(NOTE).unwrap_or_default(), host.identity().enrolment());
-        let (saved, is_in_doubt) = Codec::from_cbor(&note).ok().or_else(|| former::read(&note)).unwrap_or_default();
+        let saved = Saved::from_cbor(&note).ok().filter(|saved| saved.form == NOTE_FORM);
+        let former = || former::read(&note, |id| host.store().snapshot().is_revoked(id));
+        let (saved, is_in_doubt) = saved.map(|it| (it.listing, it.is_in_doubt)).or_else(former).unwrap_or_default();
         let mut roster = Roster {
             membership: Membership::new(own.id(), own.name(), &saved),
             others: BTreeMap::new(),
             retired: BTreeSet::new(),
             quorums: Vec::new(),
             has_new_quorums: true,
-            words: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            questions: 0,
+            ask_ms: None,
             is_in_doubt,
             met: BTreeMap::new(),
             is_stirred: true,
@@ -104,14 +128,51 @@ impl Roster {
         self.membership.counts()
     }
 
-    /// Whether it may have forgotten plants that are joining. It then releases nothing, and puts no plant in touch.
+    /// Whether it may lack holds or joins that its plant is known to have had. It then counts for no release.
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }
 
-    /// The plants that must still save that this one is joining.
+    /// The plants that this one must still hear before it counts.
     pub fn awaited_to_count(&self) -> BTreeSet<String> {
-        self.membership.awaited_to_count(&Vec::from_iter(self.words.values().copied()))
+        let [words, heard] = words_of(&self.peers);
+        self.membership.awaited_to_count(&words, &heard)
+    }
+
+    /// Whether it may found a fleet without being told to.
+    pub fn may_found(&self, node: &Node) -> bool {
+        node.host().note(JOINS_NOTE).is_none() || self.membership.has_had_a_list()
+    }
+
+    /// Why this plant does not count or others still do, and what ends that. A join is told apart.
+    pub fn trouble(&self, node: &Node) -> Option<String> {
+        let leaving = BTreeSet::from_iter(self.quorums.iter().flat_map(Quorum::leaving_names).map(String::as_str));
+        let said = if self.quorums.is_empty() {
+            if !node.host().is_ready() {
+                return None;
+            }
+            "this plant has met no plant that counts. Give it a --peer that reaches its fleet, and start the plant that was \
+             enrolled first. To found a fleet here instead, start this plant once with --start-alone and with no silent --peer"
+        } else if self.membership.is_replaced() {
+            "another enrolment of this plant's name counts in its place. Stop this plant and revoke it, or retire the other"
+        } else if self.is_in_doubt && self.is_seen_twice() {
+            "another process runs as this plant, and counts in its place. Stop one of the two"
+        } else if !leaving.is_empty() {
+            &format!(
+                "releases reckon with {} until over half of the plants that stay have caught up with half of the fleet. If \
+                 too many are gone for good, retire those plants with --force",
+                Vec::from_iter(leaving).join(", ")
+            )
+        } else if self.is_in_doubt {
+            "this plant may have lost orders, so it counts for no release until it has caught up with over half of the others"
+        } else {
+            return None;
+        };
+        Some(said.to_owned())
+    }
+
+    fn is_seen_twice(&self) -> bool {
+        self.peers.values().any(Peer::sees_clone)
     }
 
     /// Those of all plants that have been linked to the fleet.
@@ -133,7 +194,18 @@ impl Roster {
     }
 
     pub fn listing(&self) -> Telling {
-        Telling { listing: self.membership.listing.clone(), is_saved: self.is_durable(), is_in_doubt: self.is_in_doubt }
+        Telling {
+            listing: self.membership.listing.clone(),
+            is_saved: self.is_durable(),
+            is_in_doubt: self.is_in_doubt,
+            taken_over: self.membership.taken_over.clone(),
+        }
+    }
+
+    fn set_doubt(&mut self, is_in_doubt: bool) {
+        if std::mem::replace(&mut self.is_in_doubt, is_in_doubt) != is_in_doubt {
+            (self.is_saved, self.is_told, self.has_new_quorums, self.is_stirred) = (false, false, true, true);
+        }
     }
 
     fn change(&mut self, change: impl FnOnce(&mut Membership)) {
@@ -142,6 +214,7 @@ impl Roster {
         if self.membership.listing != before.listing {
             (self.is_saved, self.is_told) = (false, false);
         }
+        self.is_told &= self.membership.taken_over.is_subset(&before.taken_over);
         if self.membership != before {
             self.work_out();
         }
@@ -176,7 +249,7 @@ impl Roster {
     }
 
     fn take_revocations(&mut self, node: &Node) {
-        self.change(|it| it.revoked.extend(node.view().revoked()));
+        self.change(|it| it.revoke(node.view().revoked()));
     }
 
     /// Two plants have greeted each other. A hello can outlast its plant, so only a plant itself says that it is back.
@@ -185,18 +258,19 @@ impl Roster {
         self.change(|it| it.learn(peer.id(), peer.name()));
     }
 
-    pub fn on_listing(&mut self, link: LinkId, peer: WriterId, told: &Telling) {
-        let Telling { listing, is_saved, is_in_doubt } = told;
-        self.is_stirred |= self.met.insert(peer, *is_in_doubt) != Some(*is_in_doubt);
-        self.change(|it| it.merge(listing));
-        if let Some(word) = self.membership.word_of(peer, listing).filter(|_| *is_saved) {
-            self.is_stirred |= self.words.insert(link, word) != Some(word);
-        }
+    pub fn on_listing(&mut self, link: LinkId, from: WriterId, told: &Telling) {
+        self.change(|it| it.merge(&told.listing));
+        let (word, peer) = (self.word_in(from, told), self.peers.entry(link).or_insert_with(|| Peer::new(from)));
+        (peer.is_in_doubt, peer.is_saved, peer.word) = (told.is_in_doubt, word.is_some(), word.or(peer.word.take()));
+        self.is_stirred = true;
     }
 
-    /// The plant may come back with another disk, so its word no longer holds.
+    fn word_in(&self, from: WriterId, told: &Telling) -> Option<Word> {
+        self.membership.word_of(from, &told.listing, &told.taken_over, told.is_in_doubt).filter(|_| told.is_saved)
+    }
+
     pub fn on_link_down(&mut self, link: LinkId) {
-        self.words.remove(&link);
+        self.is_stirred |= self.peers.remove(&link).is_some();
     }
 
     /// For a plant that is ready, and has looked for a fleet in which some plant counts.
@@ -209,13 +283,19 @@ impl Roster {
     pub fn advance(&mut self, node: &mut Node) {
         let (is_ready, now_ms) = (node.host().is_ready(), node.now_ms());
         self.is_stirred |= std::mem::replace(&mut self.was_ready, is_ready) != is_ready;
-        if std::mem::take(&mut self.is_stirred) {
-            let words = Vec::from_iter(self.words.values().copied());
-            self.change(|it| it.advance(is_ready, &words));
+        self.is_stirred |= self.ask_ms.is_some_and(|due_ms| due_ms <= now_ms);
+        while std::mem::take(&mut self.is_stirred) {
+            let (peers, is_in_doubt) = (std::mem::take(&mut self.peers), self.is_in_doubt);
+            let [words, heard] = words_of(&peers);
+            self.change(|it| it.hand_over(&Facts { is_ready, is_in_doubt, words: &words, heard: &heard }));
+            self.peers = peers;
             let ends_doubt = |quorum: &Quorum| quorum.ends_doubt(node.me(), |id| self.met.get(&id).copied());
-            if self.is_in_doubt && is_ready && !self.quorums.is_empty() && self.quorums.iter().all(ends_doubt) {
-                (self.is_in_doubt, self.is_saved, self.is_told) = (false, false, false);
+            let may_end = is_in_doubt && is_ready && !self.quorums.is_empty() && !self.is_seen_twice();
+            if may_end && self.quorums.iter().all(ends_doubt) {
+                self.set_doubt(false);
             }
+            self.look_for_clones(node);
+            self.ask_for_accounts(node);
         }
         if !self.is_told && now_ms >= self.tell_ms {
             (self.is_told, self.tell_ms) = (true, now_ms + TELL_MS_PER_PLANT * self.others.len() as u64);
@@ -223,7 +303,8 @@ impl Roster {
         }
         if self.save_ms.take_if(|due_ms| !self.is_saved && *due_ms <= now_ms).is_some() {
             self.is_saved = true;
-            let saved = (self.membership.listing.clone(), self.is_in_doubt);
+            let saved =
+                Saved { form: NOTE_FORM, listing: self.membership.listing.clone(), is_in_doubt: self.is_in_doubt };
             note::save(node, NOTE, &saved, |it: &mut Self, node, worked| {
                 it.is_saved &= worked;
                 it.is_told &= !worked;
@@ -233,6 +314,12 @@ impl Roster {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        (!self.is_told).then_some(self.tell_ms)
+        (!self.is_told).then_some(self.tell_ms).into_iter().chain(self.ask_ms).min()
     }
+}
+
+/// The latest words, and those as of which the plants have been heard.
+fn words_of(peers: &BTreeMap<LinkId, Peer>) -> [Vec<&Word>; 2] {
+    let heard = peers.values().filter_map(|peer| peer.heard.as_ref()?.word.as_ref());
+    [peers.values().filter_map(|peer| peer.word.as_ref()).collect(), heard.collect()]
 }

@@ -1,29 +1,38 @@
-//! The rules that count plants: who is enough for a release, for a retirement, and for a plant to count.
+//! The rules that count plants: who is enough for a release, for a retirement, and for a handover.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::WriterId;
+
+type Plants = BTreeMap<String, Vec<WriterId>>;
 
 /// The plants of one list, by name. A plant and its replacement have one name, and count once.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Quorum {
-    pub(super) counting: BTreeMap<String, Vec<WriterId>>,
+    pub(super) counting: Plants,
     /// These have asked to count. Any of them may do so already, unknown to this plant.
-    pub(super) joining: BTreeMap<String, Vec<WriterId>>,
+    pub(super) joining: Plants,
+    /// These are retired or revoked. Any of them may have been handed over already, unknown to this plant.
+    pub(super) leaving: Plants,
 }
 
-fn passing(plants: &BTreeMap<String, Vec<WriterId>>, test: impl Fn(WriterId) -> bool) -> usize {
+fn passing(plants: &Plants, test: impl Fn(WriterId) -> bool) -> usize {
     plants.values().filter(|ids| ids.iter().copied().any(&test)).count()
 }
 
 impl Quorum {
-    /// The names of the plants that count.
+    /// The names of the plants that count and are not leaving.
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.counting.keys()
     }
 
-    /// The plants that count or have asked to.
+    /// The names of the plants that count only until their handover.
+    pub fn leaving_names(&self) -> impl Iterator<Item = &String> {
+        self.leaving.keys().filter(|name| !self.counting.contains_key(*name))
+    }
+
+    /// The plants that count or may do so.
     pub(crate) fn plants(&self) -> impl Iterator<Item = (&String, &[WriterId])> {
-        self.counting.iter().chain(&self.joining).map(|(name, ids)| (name, &ids[..]))
+        self.counting.iter().chain(&self.joining).chain(&self.leaving).map(|(name, ids)| (name, &ids[..]))
     }
 
     /// How many plants are over half of those that count.
@@ -31,35 +40,53 @@ impl Quorum {
         self.counting.len() / 2 + 1
     }
 
-    pub(crate) fn is_majority(&self, is_among: impl Fn(WriterId) -> bool) -> bool {
-        passing(&self.counting, is_among) >= self.majority()
+    /// The most plants that may count and include those that are unheard.
+    fn size_with_silent(&self, is_heard: impl Fn(WriterId) -> bool, is_waiting: impl Fn(WriterId) -> bool) -> usize {
+        let joining = self.joining.iter().filter(|(_, ids)| ids.iter().any(|id| !is_heard(*id) && !is_waiting(*id)));
+        let leaving = self.leaving.iter().filter(|(_, ids)| ids.iter().any(|id| !is_heard(*id)));
+        let silent = joining.chain(leaving).map(|(name, _)| name).filter(|name| !self.counting.contains_key(*name));
+        self.counting.len() + BTreeSet::from_iter(silent).len()
     }
 
-    /// Whether each majority has a plant that `is_heard`, whichever of the joining plants count by now. A joining plant
-    /// that `is_waiting` has said that it is not ready, so it does not count.
+    /// Whether these are over half of the plants that count, whichever of the joining and leaving ones do.
+    pub(super) fn is_majority(&self, is_among: impl Fn(WriterId) -> bool) -> bool {
+        2 * passing(&self.counting, &is_among) > self.size_with_silent(is_among, |_| false)
+    }
+
+    /// Whether each majority has a plant that `is_heard`, whichever of the joining and leaving plants count. A joining
+    /// plant that `is_waiting` has said that it is not ready, so it does not count.
     pub fn meets_each_majority(
         &self,
         is_heard: impl Fn(WriterId) -> bool,
         is_waiting: impl Fn(WriterId) -> bool,
     ) -> bool {
-        let silent = self.joining.len() - passing(&self.joining, |id| is_heard(id) || is_waiting(id));
-        2 * passing(&self.counting, is_heard) >= self.counting.len() + silent
+        2 * passing(&self.counting, &is_heard) >= self.size_with_silent(is_heard, is_waiting)
     }
 
-    /// Whether a plant that has lost its disk has met enough others to know the fleet again. `met` says of each that it has
-    /// met whether that one is in doubt too. Those are no witnesses, unless there is nobody else to ask.
-    pub(super) fn ends_doubt(&self, me: WriterId, met: impl Fn(WriterId) -> Option<bool>) -> bool {
-        let others = self.counting.len() - passing(&self.counting, |id| id == me);
-        let count = |test: fn(bool) -> bool| passing(&self.counting, |id| id != me && met(id).is_some_and(test));
-        2 * count(|is_in_doubt| !is_in_doubt) > others || count(|_| true) >= others
+    /// Whether a plant in doubt has heard enough others to have all that a majority had. `heard` says of each that it has
+    /// heard whether that one is in doubt too. Those are no witnesses, unless there is nobody else to ask.
+    pub(super) fn ends_doubt(&self, me: WriterId, heard: impl Fn(WriterId) -> Option<bool>) -> bool {
+        let own = passing(&self.counting, |id| id == me);
+        let others = self.size_with_silent(|id| id == me || heard(id).is_some(), |_| false) - own;
+        let count = |test: fn(bool) -> bool| passing(&self.counting, |id| id != me && heard(id).is_some_and(test));
+        2 * count(|is_in_doubt| !is_in_doubt) > others || count(|_| true) + own >= self.counting.len()
     }
 
+    /// Whether each plant that counts is among these.
+    pub(crate) fn are_all(&self, is_among: impl Fn(WriterId) -> bool) -> bool {
+        passing(&self.counting, is_among) == self.counting.len()
+    }
+
+    /// A plant does not speak for its name while a replacement is silent, since that may have taken its place.
     pub(crate) fn allows_release(
         &self,
         is_heard: impl Fn(WriterId) -> bool,
         is_waiting: impl Fn(WriterId) -> bool,
     ) -> bool {
-        self.is_majority(&is_heard) && self.meets_each_majority(is_heard, is_waiting)
+        let silent = self.joining.iter().filter(|(_, ids)| ids.iter().any(|id| !is_heard(*id) && !is_waiting(*id)));
+        let displaced = Vec::from_iter(silent.filter_map(|(name, _)| self.counting.get(name)).flatten().copied());
+        let is_heard = |id| is_heard(id) && !displaced.contains(&id);
+        passing(&self.counting, is_heard) >= self.majority() && self.meets_each_majority(is_heard, &is_waiting)
     }
 }
 

@@ -1,27 +1,46 @@
 //! An operator's word that some plants have left.
 
-use super::Roster;
+use super::{Quorum, Roster};
 use crate::Node;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Enrolment, WriterId};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum NotRetired {
     Unknown(String),
     Linked(String),
-    /// With the plants that count and are not linked.
-    NoMajority(BTreeSet<String>),
+}
+
+/// What the answers to a roll call show.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Roll {
+    Majority,
+    /// With the plants that count and have not answered.
+    Open(BTreeSet<String>),
+    /// With the plants that count and are out of reach.
+    Minority(BTreeSet<String>),
+}
+
+/// The plants of one retirement, with their names.
+#[derive(Debug, Clone)]
+pub struct Leavers(BTreeSet<(WriterId, String)>);
+
+impl std::fmt::Display for Leavers {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let names = BTreeMap::from_iter(self.0.iter().cloned());
+        f.write_str(&Vec::from_iter(names.iter().map(|(id, name)| format!("{name} ({id:.12})"))).join(", "))
+    }
 }
 
 impl Roster {
-    /// `known` are plants of which only an address has come. On an error nothing has changed.
-    pub fn retire_named<'a>(
-        &mut self,
+    /// `known` are plants of which only an address has come.
+    pub fn leavers<'a>(
+        &self,
         node: &Node,
-        (names, is_forced): (&[String], bool),
+        names: &[String],
         enrolled: impl Iterator<Item = &'a Enrolment>,
         known: Vec<WriterId>,
-    ) -> Result<(), NotRetired> {
+    ) -> Result<Leavers, NotRetired> {
         let is_linked = |id: WriterId| id == node.me() || node.plants().any(|plant| plant.peer.id() == id);
         // A plant of which only history has come does not count, but it is asked for missing packs.
         let mut plants = Vec::from_iter(enrolled.map(|it| (it.id(), it.name().to_owned())));
@@ -29,7 +48,7 @@ impl Roster {
         let declared = node.view().enrolments().flat_map(|it| node.view().declarations(it.id()));
         let keepers = declared.flat_map(|(_, lists)| lists.iter().flat_map(|list| &list.plants)).chain(&known);
         plants.extend(keepers.map(|id| (*id, String::new())).chain(self.membership.listing.names.clone()));
-        let mut leaving = Vec::new();
+        let mut leaving = BTreeSet::new();
         for name in names {
             let is_named =
                 |(id, its): &&(WriterId, String)| (its == name && !its.is_empty()) || format!("{id:.12}") == *name;
@@ -37,24 +56,49 @@ impl Roster {
             match (linked.is_empty(), absent.is_empty()) {
                 (true, true) => return Err(NotRetired::Unknown(name.clone())),
                 (false, true) => return Err(NotRetired::Linked(name.clone())),
-                _ => leaving.extend(absent.into_iter().filter(|(id, _)| !self.retired.contains(id))),
+                _ => leaving.extend(absent.into_iter().filter(|(id, _)| !self.has_left(*id)).cloned()),
             }
         }
-        if leaving.is_empty() {
-            return Ok(());
+        Ok(Leavers(leaving))
+    }
+
+    fn has_left(&self, id: WriterId) -> bool {
+        self.retired.contains(&id) && !self.quorums.iter().flat_map(Quorum::plants).any(|(_, ids)| ids.contains(&id))
+    }
+
+    /// Whether no release reckons with these plants any more.
+    pub fn have_left(&self, Leavers(plants): &Leavers) -> bool {
+        plants.iter().all(|(id, _)| self.has_left(*id))
+    }
+
+    /// Whether the handover of any of these plants has yet to end.
+    pub fn are_leaving(&self, Leavers(plants): &Leavers) -> bool {
+        let mut leaving = self.quorums.iter().flat_map(|quorum| quorum.leaving.values().flatten());
+        leaving.any(|id| plants.iter().any(|(plant, _)| plant == id))
+    }
+
+    pub fn roll(&self, node: &Node, number: u64) -> Roll {
+        let has_answered = |id| self.has_answered(id, number);
+        let may_answer =
+            |id| has_answered(id) || node.plants().any(|it| it.peer.id() == id && it.is_responsive(node.now_ms()));
+        let absent = |is_there: &dyn Fn(WriterId) -> bool| {
+            let counting = self.quorums.iter().flat_map(|quorum| quorum.counting.iter().chain(&quorum.leaving));
+            let absent = counting.filter(|(_, ids)| !ids.iter().any(|id| *id == node.me() || is_there(*id)));
+            absent.map(|(name, _)| name.clone()).collect()
+        };
+        match (self.membership.has_majority(has_answered), self.membership.has_majority(may_answer)) {
+            (true, _) => Roll::Majority,
+            (false, true) => Roll::Open(absent(&has_answered)),
+            (false, false) => Roll::Minority(absent(&may_answer)),
         }
-        let answers = |id| node.plants().any(|plant| plant.peer.id() == id && plant.is_responsive(node.now_ms()));
-        let has_majority = self.membership.has_majority(answers);
-        if !has_majority && !is_forced {
-            let counting = self.quorums.iter().flat_map(|quorum| &quorum.counting);
-            let absent = counting.filter(|(_, ids)| !ids.iter().any(|id| *id == node.me() || answers(*id)));
-            return Err(NotRetired::NoMajority(absent.map(|(name, _)| name.clone()).collect()));
-        }
-        let ids = Vec::from_iter(leaving.iter().map(|(id, _)| *id));
+    }
+
+    /// Without force, this only begins their handover.
+    pub fn retire(&mut self, node: &Node, Leavers(plants): &Leavers, is_forced: bool) {
+        let ids = Vec::from_iter(plants.iter().map(|(id, _)| *id));
         self.change(|it| {
-            leaving.iter().for_each(|(id, name)| it.learn(*id, name));
-            if has_majority { it.retire(&ids) } else { it.force_out(&ids, node.start()) }
+            plants.iter().for_each(|(id, name)| it.learn(*id, name));
+            if is_forced { it.force_out(&ids, node.start()) } else { it.retire(&ids) }
         });
-        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The rules, in every state that small fleets can reach. A split is any choice of who hears whom.
 
-use super::list::Stage;
+use super::handover::Facts;
+use super::list::{List, Stage, Step};
 use super::membership::{Listing, Membership};
 use std::collections::BTreeSet;
 use twinlaw_history::WriterId;
@@ -24,6 +25,7 @@ enum Event {
     LostDisk,
     Retirement,
     ForcedRetirement,
+    Revocation,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +35,8 @@ struct Fleet {
     truth: Listing,
     /// Each may still happen, in this order.
     events: Vec<Event>,
+    /// The plants with a hold that a majority had at first, if there is one.
+    holders: BTreeSet<usize>,
 }
 
 impl Fleet {
@@ -42,7 +46,7 @@ impl Fleet {
         for plant in &mut plants {
             (0..size).for_each(|other| plant.learn(id(other), &other.to_string()));
         }
-        let mut fleet = Fleet { plants, truth: Listing::default(), events: events.to_vec() };
+        let mut fleet = Fleet { plants, truth: Listing::default(), events: events.to_vec(), holders: BTreeSet::new() };
         for (origin, group) in (0..).zip(groups) {
             let mut founder = blank(group[0]);
             group.iter().for_each(|other| founder.learn(id(*other), &other.to_string()));
@@ -71,12 +75,26 @@ impl Fleet {
 
     /// The plant hears these, and takes its own steps.
     fn hear(&mut self, plant: usize, side: &[usize]) {
+        self.meet(plant, side, true);
+    }
+
+    /// The same, or else over a line that lets only their rosters through.
+    fn meet(&mut self, plant: usize, side: &[usize], gets_orders: bool) {
         let (mut own, mut words) = (self.plants[plant].clone(), Vec::new());
-        for other in side.iter().filter(|other| **other != plant) {
-            own.merge(&self.plants[*other].listing);
-            words.extend(own.word_of(id(*other), &self.plants[*other].listing));
+        for other in side.iter().filter(|other| **other != plant).map(|other| &self.plants[*other]) {
+            own.merge(&other.listing);
+            words.extend(own.word_of(other.me, &other.listing, &other.taken_over, false));
         }
-        own.advance(true, &words);
+        let words = &Vec::from_iter(&words);
+        own.hand_over(&Facts {
+            is_ready: true,
+            is_in_doubt: false,
+            words,
+            heard: if gets_orders { words } else { &[] },
+        });
+        if gets_orders && side.iter().any(|other| self.holders.contains(other)) {
+            self.holders.insert(plant);
+        }
         self.change(plant, |it| *it = own);
     }
 
@@ -95,8 +113,11 @@ impl Fleet {
 
     fn next(&self, first: &Fleet) -> Vec<Fleet> {
         let mut next = Vec::new();
-        for plant in self.all() {
+        let is_revoked = |plant: &usize| self.plants[0].revoked.contains(&id(*plant));
+        for plant in self.all().filter(|plant| !is_revoked(plant)) {
             next.extend(self.sides(plant).map(|side| self.after(|it| it.hear(plant, &side))));
+            let slow = self.sides(plant).filter(|_| !self.holders.is_empty());
+            next.extend(slow.map(|side| self.after(|it| it.meet(plant, &side, false))));
             let Some((event, later)) = self.events.split_first() else { continue };
             let then = Fleet { events: later.to_vec(), ..self.clone() };
             if *event == Event::LostDisk {
@@ -107,13 +128,14 @@ impl Fleet {
             // The other plants are alike.
             for side in self.sides(plant).filter(|side| plant == 0 && side.len() < self.plants.len()) {
                 let absent = Vec::from_iter(self.all().filter(|it| !side.contains(it)).map(id));
-                let mut then = then.after(|it| it.hear(plant, &side));
+                let mut then = then.after(|it| it.meet(plant, &side, self.holders.is_empty()));
                 match (event, then.plants[plant].has_majority(|it| !absent.contains(&it))) {
                     (Event::Retirement, true) => then.change(plant, |it| it.retire(&absent)),
                     (Event::ForcedRetirement, false) => then.change(plant, |it| it.force_out(&absent, 7)),
+                    (Event::Revocation, _) if side.len() >= absent.len() => then.change(plant, |it| it.revoke(absent)),
                     _ => continue,
                 }
-                side.iter().for_each(|other| then.hear(*other, &[plant]));
+                side.iter().for_each(|other| then.meet(*other, &[plant], self.holders.is_empty()));
                 next.push(then);
             }
         }
@@ -129,6 +151,8 @@ impl Fleet {
             if quorums.is_empty() || !quorums.iter().all(|quorum| quorum.allows_release(is_heard, |_| false)) {
                 continue;
             }
+            let meets_hold = self.holders.is_empty() || side.iter().any(|heard| self.holders.contains(heard));
+            assert!(meets_hold, "{plant} misses the hold beside {side:?} in {self:#?}");
             let is_waived =
                 |origin| own.listing.lists.values().any(|it| !it.is_disputed && it.replaces.contains(origin));
             let binds = |origin| self.truth.lists.len() == 1 || own.listing.lists[origin].binds(id(plant));
@@ -143,12 +167,18 @@ impl Fleet {
     /// Returns how many states there are.
     fn check_every_state(self) -> usize {
         let (mut seen, mut open) = (BTreeSet::from([self.clone()]), vec![self.clone()]);
-        let all = String::from_iter(self.all().map(|plant| plant.to_string()));
         while let Some(fleet) = open.pop() {
             fleet.check_releases();
-            let healed = fleet.after(|it| it.settle(&Vec::from_iter(self.all())));
-            let is_whole = |plant: &Membership| plant.counts() && names(plant) == [all.clone()];
-            assert!(healed.plants.iter().all(is_whole), "once all have met, {fleet:#?} becomes {healed:#?}");
+            let left = Vec::from_iter(self.all().filter(|plant| !fleet.plants[0].revoked.contains(&id(*plant))));
+            let (healed, all) =
+                (fleet.after(|it| it.settle(&left)), String::from_iter(left.iter().map(usize::to_string)));
+            let is_whole = |plant: &Membership| {
+                plant.counts() && names(plant) == [all.clone()] && plant.quorums()[0].leaving.is_empty()
+            };
+            assert!(
+                left.iter().all(|it| is_whole(&healed.plants[*it])),
+                "once all have met, {fleet:#?} becomes {healed:#?}"
+            );
             open.extend(fleet.next(&self).into_iter().filter(|next| seen.insert(next.clone())));
         }
         seen.len()
@@ -169,6 +199,27 @@ fn no_release_misses_a_majority_while_plants_join_and_one_loses_its_disk() {
 #[test]
 fn no_release_misses_a_majority_while_retired_plants_return() {
     assert!(Fleet::new(4, &[&[0, 1, 2, 3]], &[Event::Retirement, Event::LostDisk]).check_every_state() > 100);
+}
+
+#[test]
+fn no_release_misses_a_hold_that_a_majority_had_though_rosters_travel_faster_than_orders() {
+    let holding = |holders: &[usize], fleet| Fleet { holders: holders.iter().copied().collect(), ..fleet };
+    assert!(holding(&[0], Fleet::new(3, &[&[0]], &[])).check_every_state() > 10);
+    for event in [Event::Retirement, Event::Revocation] {
+        for holders in [[0, 1], [1, 2]] {
+            assert!(holding(&holders, Fleet::new(3, &[&[0, 1, 2]], &[event])).check_every_state() > 10);
+        }
+    }
+}
+
+#[test]
+fn a_plant_that_was_retired_after_a_forced_retirement_does_not_undo_that() {
+    let mut fleet = Fleet::new(6, &[&[0, 1, 2, 3, 4, 5]], &[]);
+    fleet.change(0, |it| it.force_out(&[3, 4, 5].map(id), 7));
+    fleet.change(0, |it| it.retire(&[id(2)]));
+    fleet.settle(&[0, 1]);
+    fleet.settle(&[0, 1, 2]);
+    assert_eq!(names(&fleet.plants[2]), ["012"]);
 }
 
 #[test]
@@ -224,10 +275,23 @@ fn the_rosters_of_earlier_releases_count_the_same_plants() {
     w3.array(0).bool(false);
     for (note, counting, disputed) in [(second, "014", "01234"), (third, "01", "013")] {
         assert!(<(Listing, bool)>::from_cbor(&note).is_err());
-        let (listing, _) = super::former::read(&note).unwrap();
+        let (listing, _) = super::former::read(&note, |_| false).unwrap();
         assert_eq!(Listing::from_cbor(&listing.to_cbor()).as_ref(), Ok(&listing));
         let plant = Membership::new(id(0), "0", &listing);
         assert_eq!((names(&plant), plant.retired()), (vec![counting.to_owned()], [id(2), id(3)].into()));
         assert_eq!(names(&Membership::new(id(3), "3", &listing)), [disputed]);
     }
+}
+
+#[test]
+fn a_roster_with_three_stages_counts_the_same_plants_and_awaits_no_handover_of_revoked_ones() {
+    // Counting, back from retirement, retired, joining again, and counting but revoked.
+    let steps = (0..).map(id).zip([1, 4, 2, 3, 1].map(|number| Step { number })).collect();
+    let names = (0..5).map(|plant| (id(plant), plant.to_string())).collect();
+    let note = (Listing { names, lists: [(7, List { steps, ..List::default() })].into() }, true).to_cbor();
+    assert!(super::Saved::from_cbor(&note).is_err());
+    let (listing, is_in_doubt) = super::former::read(&note, |plant| plant == id(4)).unwrap();
+    let stages = Vec::from_iter(listing.lists[&7].steps.values().map(|step| step.stage()));
+    assert_eq!(stages, [Stage::Counting, Stage::Counting, Stage::Retired, Stage::Joining, Stage::Retired]);
+    assert!(is_in_doubt);
 }

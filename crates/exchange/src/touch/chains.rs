@@ -15,7 +15,7 @@ const NAMED_MAX: usize = 20_000;
 
 /// What numbers cannot stand for.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-struct Named {
+pub(crate) struct Named {
     /// The admitted tips of chains that have forked.
     tips: Vec<ChainTip>,
     /// The ticks that are only shelved.
@@ -26,6 +26,16 @@ struct Named {
 cbor_struct!(Named { tips, spans, bundles });
 
 impl Named {
+    /// Takes out what is on this plant's disk, and says whether that was all. It stops at the first that is not.
+    pub fn is_saved(&mut self, holdings: &impl Holdings, is_shelved: impl Fn(ChainTip) -> bool) -> bool {
+        let is_durable =
+            |span: &Span| holdings.has_admitted(span.writer, span.last) || is_shelved((span.writer, span.last));
+        while self.tips.pop_if(|(writer, tip)| holdings.has_admitted(*writer, *tip)).is_some() {}
+        while self.spans.pop_if(|span| is_durable(span) && holdings.has_all(*span)).is_some() {}
+        while self.bundles.pop_if(|bundle| holdings.has_had(*bundle)).is_some() {}
+        self.len() == 0
+    }
+
     fn len(&self) -> usize {
         self.tips.len() + self.spans.len() + self.bundles.len()
     }
@@ -40,7 +50,7 @@ pub(crate) struct Summary {
     numbers: Vec<u64>,
     /// The sum of the ids of those seals.
     seals: u64,
-    named: Named,
+    pub(super) named: Named,
 }
 cbor_struct!(Summary { writers, numbers, seals, named });
 

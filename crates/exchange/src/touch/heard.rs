@@ -15,6 +15,7 @@ struct Plant {
 
 pub(super) struct Heard {
     me: WriterId,
+    is_in_doubt: bool,
     quorums: Vec<Quorum>,
     /// The other plants that count or are joining.
     plants: HashMap<WriterId, Plant>,
@@ -24,7 +25,7 @@ pub(super) struct Heard {
 
 impl Heard {
     pub fn new(me: WriterId) -> Heard {
-        Heard { me, quorums: Vec::new(), plants: HashMap::default(), until_ms: None }
+        Heard { me, is_in_doubt: false, quorums: Vec::new(), plants: HashMap::default(), until_ms: None }
     }
 
     pub fn set_quorums(&mut self, quorums: Vec<Quorum>) {
@@ -32,6 +33,10 @@ impl Heard {
         let others = ids.into_iter().filter(|id| **id != self.me);
         self.plants = others.map(|id| (*id, self.plants.remove(id).unwrap_or_default())).collect();
         (self.quorums, self.until_ms) = (quorums, None);
+    }
+
+    pub fn set_doubt(&mut self, is_in_doubt: bool) {
+        (self.is_in_doubt, self.until_ms) = (is_in_doubt, None);
     }
 
     pub fn matters(&self, id: WriterId) -> bool {
@@ -62,7 +67,9 @@ impl Heard {
     /// How many other plants are worth asking first. While the fleet is changing, that is all of them.
     pub fn needed(&self) -> usize {
         match &self.quorums[..] {
-            [quorum] if quorum.names().count() == self.plants.len() + 1 => quorum.majority() - 1,
+            [quorum] if quorum.names().count() == self.plants.len() + 1 => {
+                quorum.majority() - usize::from(!self.is_in_doubt)
+            }
             _ => self.plants.len(),
         }
     }
@@ -71,7 +78,11 @@ impl Heard {
     fn is_enough(&self, since_ms: u64) -> bool {
         let is_since = |id, time: fn(&Plant) -> Option<u64>| self.plants.get(&id).and_then(time) >= Some(since_ms);
         let is_heard = |id| id == self.me || is_since(id, |plant| plant.heard_ms);
-        let allows = |quorum: &Quorum| quorum.allows_release(is_heard, |id| is_since(id, |plant| plant.waiting_ms));
+        let allows = |quorum: &Quorum| {
+            let is_left_out = self.is_in_doubt && !quorum.are_all(is_heard);
+            let counts = |id| is_heard(id) && !(is_left_out && id == self.me);
+            quorum.allows_release(counts, |id| is_since(id, |plant| plant.waiting_ms))
+        };
         !self.quorums.is_empty() && self.quorums.iter().all(allows)
     }
 

@@ -17,11 +17,6 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// The same, but it covers no time.
-    pub(crate) fn lapsed(self) -> Lease {
-        Lease { until_ms: 0, ..self }
-    }
-
     /// Whether the plant still holds every order that a majority held 5 s before this time.
     pub fn covers(&self, steady_ms: u64) -> bool {
         steady_ms < self.until_ms && !self.is_withdrawn.load(SeqCst)

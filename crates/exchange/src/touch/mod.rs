@@ -16,6 +16,7 @@ mod pass;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use chains::Named;
 pub(crate) use holdings::{Holdings, Span};
 pub use lease::Lease;
 pub(crate) use pass::{Track, Way};
@@ -196,6 +197,16 @@ impl Touch {
         self.peers.values().for_each(|peer| self.heard.on_heard(peer.id, peer.heard_ms));
         // A plant that has just begun to count may be needed at once.
         self.next_look_ms = self.looked_ms;
+    }
+
+    /// A plant in doubt needs a majority without itself, or else every other plant.
+    pub fn set_doubt(&mut self, is_in_doubt: bool) {
+        self.heard.set_doubt(is_in_doubt);
+    }
+
+    /// Every order that this plant holds.
+    pub fn account(&mut self, holdings: &impl Holdings) -> Named {
+        self.chains.summary(true, holdings).named
     }
 
     pub fn on_link_up(&mut self, link: LinkId, id: WriterId) {

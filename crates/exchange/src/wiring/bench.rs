@@ -54,6 +54,16 @@ impl Bench {
         LinkId(number)
     }
 
+    /// A link to a plant with this start, which has a place in the tree and has been given a stamp.
+    pub fn greeted_plant(&mut self, start: u64) -> LinkId {
+        let (id, node) = (self.link(Role::Plant), self.node());
+        let link = node.links.get_mut(&id).unwrap();
+        (link.peer_start, link.place) = (start, Some(Default::default()));
+        link.stamp = Some(crate::spread::letters::Stamp::new(node.host.identity(), node.start, link.peer.id()));
+        link.pulse.on_pong(1);
+        id
+    }
+
     pub fn set_ready(&mut self, link: LinkId, is_ready: bool) {
         self.node().links.get_mut(&link).unwrap().peer_ready = is_ready;
     }

@@ -1,7 +1,7 @@
 //! What a plant knows of the other plants, for the runtime and for those plants.
 
 use crate::message::Message;
-use crate::{Exchange, KnownPlant, NotRetired, Quorum};
+use crate::{Exchange, KnownPlant, Leavers, NotRetired, Quorum, Roll};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Role, Tip, WriterId};
 
@@ -21,7 +21,7 @@ impl Exchange {
         self.roster.quorums()
     }
 
-    /// The names of the plants that count in any of those.
+    /// The names of the plants that count in any of those, and are not leaving.
     pub fn counted_plants(&self) -> BTreeSet<String> {
         self.quorums().iter().flat_map(Quorum::names).cloned().collect()
     }
@@ -31,7 +31,12 @@ impl Exchange {
         self.roster.counts()
     }
 
-    /// The plants that must still save that this one is joining, before it counts.
+    /// Why this plant does not count or others still do, and what ends that.
+    pub fn counting_trouble(&self) -> Option<String> {
+        self.roster.trouble(&self.node).filter(|_| self.node.role() == Role::Plant)
+    }
+
+    /// The plants that this one must still hear before it counts.
     pub fn awaited_to_count(&self) -> BTreeSet<String> {
         self.roster.awaited_to_count()
     }
@@ -61,10 +66,34 @@ impl Exchange {
         self.roster.is_durable()
     }
 
-    /// Stops counting the plants of these names, until one of them joins again. On an error nothing has changed.
-    pub fn retire(&mut self, names: &[String], is_forced: bool) -> Result<(), NotRetired> {
+    /// The plants of these names that have yet to leave.
+    pub fn leavers(&self, names: &[String]) -> Result<Leavers, NotRetired> {
         let known = Vec::from_iter(self.known_plants().into_iter().filter_map(KnownPlant::writer));
-        self.roster.retire_named(&self.node, (names, is_forced), self.held.enrolled_plants(&self.node), known)
+        self.roster.leavers(&self.node, names, self.held.enrolled_plants(&self.node), known)
+    }
+
+    /// Asks which plants are in reach. Returns a number for [`Exchange::roll`].
+    pub fn call_roll(&mut self) -> u64 {
+        self.roster.call_roll(&mut self.node)
+    }
+
+    pub fn roll(&self, number: u64) -> Roll {
+        self.roster.roll(&self.node, number)
+    }
+
+    /// Has these plants leave, until one of them joins again. Without force, that takes a majority and a handover.
+    pub fn retire(&mut self, plants: &Leavers, is_forced: bool) {
+        self.roster.retire(&self.node, plants, is_forced);
+    }
+
+    /// Whether they are all retired, and no release reckons with them.
+    pub fn have_left(&self, plants: &Leavers) -> bool {
+        self.roster.have_left(plants)
+    }
+
+    /// Whether the handover of any of them has yet to end.
+    pub fn are_leaving(&self, plants: &Leavers) -> bool {
+        self.roster.are_leaving(plants)
     }
 
     /// The other plants that this one was given, has met or has been told of, and that are not revoked or retired.
@@ -109,18 +138,29 @@ impl Exchange {
         self.node.send_to_plants(self.word_of_eras.insert(Message::Eras(word)));
     }
 
+    fn has_no_fleet_to_find(&self) -> bool {
+        let is_told = self.node.config().start_alone;
+        if !is_told && !self.roster.may_found(&self.node) {
+            return false;
+        }
+        // A plant that was started alone is ready before any other can tell it of the fleet.
+        let (known, mut links) = (self.known_plants(), self.node.plants());
+        let has_spoken = |id| self.node.plants().any(|link| link.peer.id() == id && link.vouch.introduced);
+        let has_heard_all = known.iter().all(|known| known.writer().is_some_and(has_spoken));
+        let is_unmet = |known: &KnownPlant<'_>| known.writer().is_none_or(|id| !self.other_plants().contains_key(&id));
+        let may_hear_more = links.any(|link| link.vouch.theirs.established && !link.vouch.introduced)
+            || (is_told && known.iter().any(is_unmet));
+        has_heard_all || (!may_hear_more && self.node.now_ms() >= self.started_ms + CALLERS_MS)
+    }
+
     pub(super) fn advance_roster(&mut self) {
         if self.node.role() != Role::Plant {
             return;
         }
-        if self.roster.quorums().is_empty() && self.node.host().is_ready() {
-            // A plant that was started alone is ready before any other can tell it of the fleet.
-            let has_spoken = |id| self.node.plants().any(|link| link.peer.id() == id && link.vouch.introduced);
-            let has_heard_all = self.known_plants().into_iter().all(|known| known.writer().is_some_and(has_spoken));
-            if has_heard_all || self.node.now_ms() >= self.started_ms + CALLERS_MS {
-                self.roster.found(&self.node);
-            }
+        if self.roster.quorums().is_empty() && self.node.host().is_ready() && self.has_no_fleet_to_find() {
+            self.roster.found(&self.node);
         }
+        self.settle_accounts();
         self.roster.advance(&mut self.node);
     }
 

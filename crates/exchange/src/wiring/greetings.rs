@@ -2,8 +2,9 @@
 
 use crate::level::Gate;
 use crate::link::Link;
-use crate::message::{Hello, Message, Offer, PROTOCOL_VERSION};
+use crate::message::{Hello, Message, Offer, PROTOCOL_VERSION, PlantHello};
 use crate::referral::Willing;
+use crate::spread::letters::Stamp;
 use crate::{Exchange, LinkId};
 use twinlaw_history::{Role, WriterId};
 
@@ -37,9 +38,12 @@ impl Exchange {
         };
         let neighbours = (self.node.role == Role::Tablet).then(|| self.fallback.digest()).filter(is_worth_it);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
+        let are_plants = (self.node.role, link.peer.role()) == (Role::Plant, Role::Plant);
+        link.stamp = are_plants.then(|| Stamp::new(self.node.host.identity(), self.node.start, link.peer.id()));
         (link.spoke, link.may_be_referred, link.vouch.ours) = (true, willing != Willing::No, standing);
         let listen = link.ends.listen.clone().or_else(|| self.node.config.advertise.clone());
-        let listen = listen.filter(|_| link.peer.role() == Role::Plant && !link.once);
+        let listen = listen.filter(|_| !link.once);
+        let plant = link.stamp.map(|stamp| Box::new(PlantHello { listen, site: self.node.config.site.clone(), stamp }));
         let hello = Hello {
             start: self.node.start,
             whole,
@@ -48,9 +52,9 @@ impl Exchange {
             willing,
             is_new,
             standing,
-            listen,
             neighbours,
             offers,
+            plant,
         };
         // A whole-history tablet's packs come in the stream that follows the comparison.
         if whole.is_none() {
@@ -95,7 +99,7 @@ impl Exchange {
             }
             self.ping(id);
             self.roster.on_greeted(&self.node, id);
-            self.dialler.introduce(&mut self.node, id, hello.listen);
+            self.dialler.introduce(&mut self.node, id, hello.plant.and_then(|plant| plant.listen));
             self.node.mesh.push(id);
             self.word_of_eras.iter().for_each(|word| self.node.send(id, word));
             self.spread.on_greeted(&mut self.node, id);

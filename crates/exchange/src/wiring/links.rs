@@ -116,6 +116,7 @@ impl Exchange {
             enrolment: &link.peer,
             start: link.peer_start,
             round_trip_ms: link.pulse.round_trip_ms(),
+            site: link.peer_plant.as_ref().and_then(|plant| plant.site.as_deref()),
             distance: link.pulse.distance(),
             heard_ms: link.pulse.heard_ms(),
             responsive: link.is_responsive(self.node.now.steady_ms),

@@ -130,6 +130,7 @@ impl Exchange {
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.vouching.on_peer_ready(id, tips)?,
             Message::Roster(listing) if link.mesh => self.roster.on_listing(id, link.peer.id(), &listing),
+            Message::Handover(talk) if link.mesh => self.roster.on_talk(id, link.peer.id(), talk),
             Message::CopyPhotos { writer, tip } if link.mesh => {
                 self.photos.on_copy_photos(&mut self.node, id, (writer, tip))
             }
@@ -160,6 +161,7 @@ impl Exchange {
             | Message::Ask(_)
             | Message::Echo(_)
             | Message::Roster(_)
+            | Message::Handover(_)
             | Message::CopyPhotos { .. }
             | Message::CopiedPhotos { .. }
             | Message::Compare { .. }

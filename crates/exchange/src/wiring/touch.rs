@@ -11,8 +11,7 @@ impl Exchange {
     /// None at a tablet.
     pub fn touch_lease(&mut self) -> Option<Lease> {
         self.count_for_touch();
-        let lease = self.touch.as_mut()?.lease(self.node.now_ms());
-        Some(if self.roster.is_in_doubt() { lease.lapsed() } else { lease })
+        Some(self.touch.as_mut()?.lease(self.node.now_ms()))
     }
 
     /// Asks the other plants again, for a release that came at this time.
@@ -28,7 +27,22 @@ impl Exchange {
     fn count_for_touch(&mut self) {
         if let Some((touch, quorums)) = self.touch.as_mut().zip(self.roster.take_new_quorums()) {
             touch.set_quorums(quorums);
+            touch.set_doubt(self.roster.is_in_doubt());
         }
+    }
+
+    /// Gives other plants the accounts that they have asked for, and looks at theirs.
+    pub(super) fn settle_accounts(&mut self) {
+        // Until it has read its shelf, it cannot say what is there.
+        if self.roster.has_questions()
+            && self.has_started()
+            && let Some(touch) = &mut self.touch
+        {
+            let orders = touch.account(&Stock { log: self.node.view(), held: &self.held });
+            self.roster.answer(&mut self.node, &orders);
+        }
+        let stock = Stock { log: self.node.view(), held: &self.held };
+        self.roster.look_at_accounts(|orders| orders.is_saved(&stock, |tip| self.held.has_shelved(tip)));
     }
 
     pub(crate) fn advance_touch(&mut self) {

@@ -43,3 +43,16 @@ pub const SOCKET_UNHANDLED_BYTES: usize = 16 << 20;
 pub const NODE_UNHANDLED_BYTES: usize = 256 << 20;
 /// The most nodes behind one balancer that a plant can join through.
 pub const BALANCED_NODES: usize = 128;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_leave_the_node_its_own_files_and_lose_nothing_under_the_sample_units_limit() {
+        for files in [512, 2_048, 11_808] {
+            assert_eq!(sockets_within(files) + OWN_FILES, files);
+        }
+        assert!(sockets_within(65_536 - 8_192) >= SILENT_CONNECTIONS + HANDSHAKES + LINKS_ACCEPTED);
+    }
+}

@@ -25,6 +25,7 @@ mod under_way;
 pub use adopt::Adoption;
 pub use budget::BudgetStatus;
 pub use eras::ArchiveStatus;
+pub use keepers::fold_site_name;
 pub use plant::OrderAnswer;
 pub use status::{Fork, Recovery, Status};
 pub use suffix_file::Contents;
@@ -123,6 +124,7 @@ impl Core {
             site: config.site.clone(),
             tuning: config.tuning,
             provenance: replica.provenance(),
+            start_alone: config.start_alone,
         };
         let exchange = Exchange::new(Arc::new(host::Host(replica.clone())), peers, seed, now);
         let plant = plant::Plant::new(now);

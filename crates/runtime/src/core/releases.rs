@@ -77,7 +77,11 @@ impl Core {
 
     /// The plants that have not been heard, while they are so many that releases wait.
     pub(super) fn out_of_touch_with(&mut self) -> Vec<String> {
-        if self.is_in_touch() { Vec::new() } else { self.exchange.unheard_plants() }
+        match self.is_in_touch() {
+            true => Vec::new(),
+            false if self.replica.is_ready() && self.exchange.quorums().is_empty() => vec!["its fleet".to_owned()],
+            false => self.exchange.unheard_plants(),
+        }
     }
 
     /// A tick could only send a new release back to wait, so it waits at once. A large one loads its lanes meanwhile.
@@ -97,15 +101,15 @@ impl Core {
 
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
         let since_ms = submitted.since_ms;
-        if (submitted.is_in_the_way || self.now.steady_ms >= since_ms + WAIT_MS_MAX)
-            && let unheard @ [_, ..] = &self.out_of_touch_with()[..]
-        {
+        if (submitted.is_in_the_way || self.now.steady_ms >= since_ms + WAIT_MS_MAX) && !self.is_in_touch() {
+            let unheard = Some(listed(&self.out_of_touch_with())).filter(|names| !names.is_empty());
             let detail = format!(
                 "this plant has not heard from {} in the last 5 s, so it may lack a hold, and has not decided the order: \
                  send it again under its key later, to another plant, or with \"allow_stale\": true",
-                listed(unheard)
+                unheard.as_deref().unwrap_or("enough plants")
             );
-            let detail = self.exchange.with_dial_trouble(detail);
+            let trouble = self.exchange.counting_trouble().map(|trouble| format!(". Note that {trouble}"));
+            let detail = self.exchange.with_dial_trouble(detail + &trouble.unwrap_or_default());
             return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
         }
         // A plant that is in touch has either heard the others 5 s later, or is no longer.

@@ -29,8 +29,10 @@ pub struct Status {
     /// Whether this is a plant that counts, and the plants that do.
     pub counts: bool,
     pub counted_plants: BTreeSet<String>,
-    /// The plants that must still save that this one is joining, before it counts.
+    /// The plants that this one must still hear before it counts.
     pub joining_awaits: BTreeSet<String>,
+    /// Any other reason why this plant does not count or others still do, and what ends that.
+    pub counting_problem: Option<String>,
     pub entries: u64,
     pub history_hash: Hash,
     pub log_bytes: u64,
@@ -118,7 +120,8 @@ impl Core {
             releases_stopped: self.releases_stopped(),
             out_of_touch_with,
             counts: self.exchange.counts(),
-            counted_plants: self.exchange.counted_plants(),
+            counted_plants: self.plants_for_releases(),
+            counting_problem: self.exchange.counting_trouble(),
             joining_awaits: self.exchange.awaited_to_count(),
             entries: 0,
             history_hash: Hash::default(),

@@ -1,7 +1,7 @@
 use super::FolderError;
 use super::copied::Births;
 use super::files::{self, API_TOKEN, ENROLMENT, KEY};
-use super::{mark, spare};
+use super::{EnrolmentFile, mark, spare};
 use crate::{Fuse, Options, Replica};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Enrolment, Identity, Invalid, PublicKey, Role, SecretKey};
+use twinlaw_history::{Identity, Invalid, PublicKey, Role, SecretKey};
 use twinlaw_store::{FileLock, RealDisk};
 
 /// A killed process keeps its lock until its memory has been freed, so a restart waits up to two seconds for it.
@@ -17,6 +17,8 @@ const LOCK_TRIES: u32 = 200;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 const STORE: &str = "store";
+/// An empty file, which says that another plant was enrolled before this one. It outlasts the store.
+const JOINS: &str = "joins";
 
 /// One node's folder: `key`, `enrolment`, `api-token`, their copies under `spare/`, and its history under `store/`.
 #[derive(Debug, Clone)]
@@ -33,7 +35,7 @@ impl DataFolder {
     /// Makes a folder for a node that is already enrolled. Only the API token is random.
     pub fn create(path: &Path, identity: &Identity) -> Result<DataFolder, FolderError> {
         DataFolder::begin(path, identity.secret())?;
-        DataFolder::finish(path, identity.enrolment(), true)
+        DataFolder::finish(path, &EnrolmentFile::first(identity.enrolment().clone()))
     }
 
     /// Refuses if `path` holds anything that [`DataFolder::create`] would write.
@@ -63,9 +65,10 @@ impl DataFolder {
     }
 
     /// Adds the enrolment, last of all: a folder without one is not yet a data folder.
-    /// Only a plant that `is_first` under its name may found a fleet. A replacement must get back what the plant that it
+    /// Only a plant that `is_first` under its name may start empty. A replacement must get back what the plant that it
     /// replaces had acknowledged.
-    pub fn finish(path: &Path, enrolment: &Enrolment, is_first: bool) -> Result<DataFolder, FolderError> {
+    pub fn finish(path: &Path, file: &EnrolmentFile) -> Result<DataFolder, FolderError> {
+        let &EnrolmentFile { ref enrolment, is_first, joins } = file;
         if Identity::new(files::read_key(path)?, enrolment.clone())?.role() == Role::Root {
             return Err(Invalid::Misplaced("a node is a plant or a tablet, never a root").into());
         }
@@ -78,6 +81,11 @@ impl DataFolder {
         } else if mark::read(path)?.is_some() {
             // An enrolment that failed here has left it.
             mark::use_up(path)?;
+        }
+        if joins {
+            files::write_over(&path.join(JOINS), &[])?;
+        } else if path.join(JOINS).exists() {
+            std::fs::remove_file(path.join(JOINS)).map_err(FolderError::at(path))?;
         }
         files::write_hex(&path.join(ENROLMENT), &enrolment.to_cbor())?;
         Ok(DataFolder { path: path.to_owned() })
@@ -150,6 +158,9 @@ impl DataFolder {
         replica.settle_provenance(mark)?;
         if was_wiped {
             replica.note_wipe();
+        }
+        if self.path.join(JOINS).try_exists().map_err(FolderError::at(&self.path))? {
+            replica.forbid_founding()?;
         }
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;

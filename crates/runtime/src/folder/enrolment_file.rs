@@ -5,24 +5,39 @@ use twinlaw_history::Enrolment;
 use twinlaw_history::cbor::Codec;
 
 const FIRST: &str = "first";
+const JOINS: &str = "joins";
 
 pub struct EnrolmentFile {
     pub enrolment: Enrolment,
     /// No other node was enrolled under its name.
     pub is_first: bool,
+    /// It is a plant, and another plant was enrolled before it.
+    pub joins: bool,
 }
 
 impl EnrolmentFile {
+    /// For a node that replaces none, and may found a fleet.
+    pub fn first(enrolment: Enrolment) -> EnrolmentFile {
+        EnrolmentFile { enrolment, is_first: true, joins: false }
+    }
+
     /// It checks no signature.
     pub fn parse(file: &[u8]) -> Option<EnrolmentFile> {
         let mut words = file.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
         let enrolment = Enrolment::from_cbor(&hex::decode(words.next()?).ok()?).ok()?;
-        Some(EnrolmentFile { enrolment, is_first: words.eq([FIRST.as_bytes()]) })
+        let is_first = words.next() == Some(FIRST.as_bytes());
+        Some(EnrolmentFile { enrolment, is_first, joins: words.next().is_some() })
     }
 }
 
 impl fmt::Display for EnrolmentFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}\n{}", hex::encode(self.enrolment.to_cbor()), if self.is_first { FIRST } else { "replacement" })
+        writeln!(
+            f,
+            "{}\n{}",
+            hex::encode(self.enrolment.to_cbor()),
+            if self.is_first { FIRST } else { "replacement" }
+        )?;
+        if self.joins { writeln!(f, "{JOINS}") } else { Ok(()) }
     }
 }

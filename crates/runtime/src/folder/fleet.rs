@@ -1,5 +1,5 @@
 use super::files::{self, ENROLMENT};
-use super::{DataFolder, FolderError};
+use super::{DataFolder, EnrolmentFile, FolderError};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use twinlaw_history::cbor::Codec;
@@ -73,6 +73,19 @@ impl FleetFolder {
         }
     }
 
+    /// The same, with what the node must know of those that were enrolled before it.
+    pub fn enrolment_file(&self, key: PublicKey, name: &str, role: Role) -> Result<EnrolmentFile, FolderError> {
+        // Of two plants that are enrolled at once, one must be the first.
+        let _lock = (role == Role::Plant).then(|| self.wait_for_lock()).transpose()?;
+        let is_other = |it: &Enrolment| (it.key(), it.name(), it.role()) != (&key, name, role);
+        let may_be_plant = |path: &PathBuf| {
+            files::read_enrolment(path).ok().is_none_or(|it| it.role() == Role::Plant && is_other(&it))
+        };
+        let joins = role == Role::Plant && enrolment_files(&self.path)?.iter().any(may_be_plant);
+        let (earlier, enrolment) = (self.enrolled(name)?, self.enrol(key, name, role)?);
+        Ok(EnrolmentFile { is_first: earlier.iter().all(|it| *it == enrolment), enrolment, joins })
+    }
+
     /// Enrols `key`, and makes a data folder for it.
     pub fn enrol_node(&self, data: &Path, key: SecretKey, name: &str, role: Role) -> Result<DataFolder, FolderError> {
         check_name(name)?;
@@ -80,10 +93,10 @@ impl FleetFolder {
         files::with_new_key(data, &key, &[ENROLMENT, files::API_TOKEN], || {
             DataFolder::begin(data, &key)?;
             let earlier = self.enrolled(name)?;
-            let enrolment = self.enrol(key.public(), name, role)?;
-            let record = (!earlier.contains(&enrolment)).then(|| self.folder_of(name).join(enrolment.id().to_string()));
-            let finished = self.is_first(name).and_then(|is_first| DataFolder::finish(data, &enrolment, is_first));
-            finished.inspect_err(|_| drop(record.map(fs::remove_file)))
+            let file = self.enrolment_file(key.public(), name, role)?;
+            let enrolment = &file.enrolment;
+            let record = (!earlier.contains(enrolment)).then(|| self.folder_of(name).join(enrolment.id().to_string()));
+            DataFolder::finish(data, &file).inspect_err(|_| drop(record.map(fs::remove_file)))
         })
     }
 

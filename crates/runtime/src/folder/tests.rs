@@ -145,9 +145,12 @@ fn a_device_takes_only_the_enrolment_of_its_own_key() {
     let path = scratch.path().join("data");
     DataFolder::begin(&path, &key(1)).unwrap();
     assert!(DataFolder::open(&path).is_err());
-    assert!(DataFolder::finish(&path, &fleet.enrol(key(2).public(), "t", Role::Tablet).unwrap(), true).is_err());
+    assert!(DataFolder::finish(&path, &fleet.enrolment_file(key(2).public(), "t", Role::Tablet).unwrap()).is_err());
     let own = fleet.enrol(DataFolder::awaited_key(&path).unwrap().unwrap(), "t", Role::Tablet).unwrap();
-    assert_eq!(DataFolder::finish(&path, &own, true).unwrap().identity().unwrap().id(), own.id());
+    assert_eq!(
+        DataFolder::finish(&path, &EnrolmentFile::first(own.clone())).unwrap().identity().unwrap().id(),
+        own.id()
+    );
 }
 
 #[test]
@@ -270,7 +273,7 @@ fn a_folder_that_was_begun_no_further_than_its_key_gets_a_token() {
     let data = scratch.path().join("data");
     files::write_hex(&data.join(files::KEY), &key(1).seed()).unwrap();
     let enrolment = fleet.enrol(DataFolder::awaited_key(&data).unwrap().unwrap(), "lyon", Role::Plant).unwrap();
-    assert_eq!(DataFolder::finish(&data, &enrolment, true).unwrap().api_token().unwrap().len(), 64);
+    assert_eq!(DataFolder::finish(&data, &EnrolmentFile::first(enrolment)).unwrap().api_token().unwrap().len(), 64);
 }
 
 #[test]

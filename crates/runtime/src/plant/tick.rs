@@ -118,6 +118,19 @@ impl Batch<'_> {
         decided
     }
 
+    /// The name of a suffix that waits for a cause, and has an order under this one's key.
+    fn deferred_receipt(&self, order: &twinlaw_laws::Order) -> Result<Option<twinlaw_history::Hash>> {
+        let has_key = |run: &Run| twinlaw_laws::order_of(run).is_some_and(|(it, _)| it.key == order.key());
+        for part in order.parts() {
+            for suffix in self.deferred.touching(part) {
+                if suffix.has_orders() && suffix.runs(part)?.iter().any(has_key) {
+                    return Ok(Some(name_of(&suffix)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     fn decide_unsighted(&mut self, waiting: &WaitingOrder, error: Error) -> Result<Pending> {
         if waiting.unsighted_tries == 0 || error.unfetched().is_none() {
             return Err(error);
@@ -148,6 +161,13 @@ impl Batch<'_> {
             && let Some(decision) = Decision::stored(snapshot, order)?
         {
             return Ok(Pending::Final(Answer::Decided(decision)));
+        }
+        // A plain hold is accepted anywhere, and must not wait to take effect here.
+        if !waiting.is_plain_hold()
+            && !waiting.lines().is_empty()
+            && let Some(suffix) = self.deferred_receipt(order)?
+        {
+            return Ok(Pending::Final(Answer::Waiting { unsettled: Vec::new(), deferred: vec![suffix] }));
         }
         if !waiting.is_hold() {
             self.room.require_all()?;

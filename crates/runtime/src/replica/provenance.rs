@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::Result;
-use twinlaw_exchange::{Provenance, STANDING_NOTE};
+use twinlaw_exchange::{JOINS_NOTE, Provenance, STANDING_NOTE};
 use twinlaw_history::Role;
 
 /// The store was made at the plant's first start.
@@ -20,7 +20,7 @@ impl Replica {
     /// Call this first at each opening of a plant's store. `mark` is what the plant's enrolment has left, if no start
     /// has used that up yet. A store that is empty without one has been lost.
     pub fn settle_provenance(&self, mark: Option<Provenance>) -> Result<()> {
-        if self.role() != Role::Plant || !self.notes.lock().is_empty() {
+        if self.role() != Role::Plant || self.notes.lock().keys().any(|key| key != JOINS_NOTE) {
             return Ok(());
         }
         match mark {
@@ -42,6 +42,11 @@ impl Replica {
 
     pub(crate) fn is_empty_since_a_wipe(&self) -> bool {
         self.note(WIPED_NOTE).is_some() && self.entries() == 0 && self.store.shelf().list().is_empty()
+    }
+
+    /// Another plant was enrolled before this one. A note says so, since a backup takes that along.
+    pub fn forbid_founding(&self) -> Result<()> {
+        if self.note(JOINS_NOTE).is_none() { self.set_note(JOINS_NOTE, Some(&[])) } else { Ok(()) }
     }
 
     pub(crate) fn provenance(&self) -> Provenance {

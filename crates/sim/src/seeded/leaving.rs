@@ -4,6 +4,7 @@
 
 use super::Run;
 use crate::NodeId;
+use std::collections::BTreeSet;
 use twinlaw_history::{Decree, Role};
 use twinlaw_runtime::Code;
 
@@ -121,6 +122,13 @@ impl Run {
         self.settle_departures();
     }
 
+    /// Whether this is a plant, and over half of the plants have left.
+    fn leaves_too_few(&self, node: NodeId) -> bool {
+        let is_plant = |node: NodeId| self.world.identity(node).role() == Role::Plant;
+        let staying = BTreeSet::from_iter(self.plants.iter().map(|plant| self.world.identity(*plant).id()));
+        is_plant(node) && staying.len() < self.faults.departures.iter().filter(|it| is_plant(it.node)).count()
+    }
+
     fn tell_of_departure(&mut self, index: usize) -> Option<()> {
         let (plant, Departure { node, is_retired, is_forced, .. }) =
             (self.awake(self.plants.clone())?, self.faults.departures[index]);
@@ -129,7 +137,11 @@ impl Run {
         tracing::info!(ms = self.world.now_ms(), "{node} is {verb} at {plant}");
         let answered = move |run: &mut Run, answer: twinlaw_runtime::Result<()>| match answer {
             Ok(()) => {
-                run.faults.departures[index].told = told;
+                // The manual has the operator retire revoked plants too, where fewer than half are left.
+                match !is_retired && run.leaves_too_few(node) {
+                    true => run.faults.departures[index] = Departure { node, is_retired: true, is_forced, told: None },
+                    false => run.faults.departures[index].told = told,
+                }
                 // The word needs as long to spread as plants do to find each other again.
                 run.plants.iter().for_each(|other| run.check.reach.part(plant, *other));
                 run.check.tally.add(if is_retired { "plants retired" } else { "nodes revoked" }, 1);

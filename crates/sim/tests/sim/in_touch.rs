@@ -1,6 +1,7 @@
 //! No plant releases a part blind.
 
 mod counting;
+mod handover;
 
 use crate::keepers::{fleet, hold, is_ready};
 use serde_json::json;
@@ -334,4 +335,21 @@ fn a_plant_that_is_not_ready_puts_no_other_in_touch() {
     world.isolate(&[alone, moved]);
     world.start(moved).unwrap();
     assert_is_not_released(&mut world, alone, &release);
+}
+
+#[test]
+fn a_retry_is_not_rejected_while_its_accepted_receipt_is_on_the_shelf() {
+    let (mut world, plant, [writer, _]) = fleet::<2>();
+    world.isolate(&[writer]);
+    world.run_for(10_000);
+    let order = |key, step| json!({"key": key, "by": "quality", "steps": [step]}).to_string();
+    world.order(writer, &order("hold", json!({"kind": "hold", "part": "A", "ref": "H", "text": "check"}))).unwrap();
+    let lift = [order("lift", json!({"kind": "lift", "part": "A", "hold": "H"}))];
+    let file = file_of(&mut world, writer, &lift);
+    world.import(plant, &file).unwrap_err();
+    world.run_for(60_000);
+    assert_eq!(world.order(plant, &lift[0]).map(drop).map_err(|error| error.kind()), Err(Code::Deferred));
+    world.heal();
+    world.run_for(20_000);
+    assert!(world.order(plant, &lift[0]).unwrap().decision.answer.is_accepted());
 }

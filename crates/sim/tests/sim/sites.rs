@@ -316,3 +316,43 @@ fn a_plant_on_a_slow_line_delays_no_release_elsewhere() {
         assert!(slowest_ms < 190, "{slow}: {slowest_ms}");
     }
 }
+
+/// Starts a plant at a named site, a millisecond from every other.
+fn add_named(world: &mut World, site: &str, keepers: &[&str]) -> NodeId {
+    let first = Vec::from_iter(world.nodes().take(1));
+    let plant = world.enrol(&format!("plant-{}", world.nodes().count()), twinlaw_history::Role::Plant);
+    world.set_peers(plant, &first);
+    world.config(plant).site = Some(site.to_owned());
+    world.config(plant).keepers = keepers.iter().map(|name| (*name).to_owned()).collect();
+    world.start(plant).unwrap();
+    world.run_for(10_000);
+    plant
+}
+
+#[test]
+fn a_plant_that_has_no_keepers_stands_at_its_named_site_also_for_one_that_restarts_cut_off() {
+    let mut world = World::new(1);
+    let [west, ..] = [(); 4].map(|()| add_named(&mut world, "west", &[]));
+    let east = add_named(&mut world, "east", &["mistyped"]);
+    assert_eq!(copies_and_sites(&mut world, west, "A", ""), Ok((true, 2)));
+    world.isolate(&[east]);
+    world.restart(west);
+    world.run_for(20_000);
+    assert_eq!(copies_and_sites(&mut world, west, "B", r#""min_copies":2,"#), Err(Code::TooFewCopies));
+}
+
+#[test]
+fn a_plant_that_was_restored_at_another_site_counts_for_that_one_before_it_can_declare_it() {
+    let mut world = World::new(1);
+    let west = [(); 2].map(|()| add_named(&mut world, "west", &[]));
+    let east = [(); 5].map(|()| add_named(&mut world, "east", &[]));
+    let backup = world.run_backup(east[0]);
+    east.into_iter().for_each(|plant| world.kill(plant));
+    world.restore(east[0], &backup);
+    world.config(east[0]).site = Some("west".to_owned());
+    world.start(east[0]).unwrap();
+    for number in 0..40 {
+        world.run_for(500);
+        assert_eq!(order(&mut world, west[number % 2], &format!("P{number}"), "").unwrap().sites, 1);
+    }
+}

@@ -12,8 +12,10 @@ mod local;
 mod map;
 mod reach;
 mod sites;
+mod stated;
 
 pub(super) use lists::{Declaration, majority, may_keep};
+pub use stated::fold_site_name;
 
 use super::Core;
 use answers::Uncopied;
@@ -137,6 +139,7 @@ impl Keepers {
             tips.truncate(KEPT_TIPS_MAX);
         }
         self.has_news = true;
+        self.sites.has_new_start |= !self.sites.stated.has_looked_at((keeper, start));
         self.late.remove(&keeper);
         if self.behind.get(&keeper).is_none_or(|number| tip.number >= *number) {
             self.behind.remove(&keeper);
@@ -177,6 +180,9 @@ impl Core {
         if is_due {
             self.plant.keepers.look_ms = self.now.steady_ms + self.config.tuning.keepers_look_ms;
             self.look_at_plants();
+        }
+        if std::mem::take(&mut self.plant.keepers.sites.has_new_start) {
+            self.map_sites();
         }
         if std::mem::take(&mut self.plant.keepers.has_news) || is_due {
             self.retire_outgoing();

@@ -5,10 +5,11 @@
 
 use super::map::SiteMap;
 use super::reach::Neighbour;
+use super::stated::{Stated, fold_site_name, renamed};
 use super::{Depth, Tick};
 use crate::core::Core;
 use std::collections::BTreeMap;
-use twinlaw_exchange::Distance;
+use twinlaw_exchange::{Class, Distance};
 use twinlaw_history::{Site, Tip, WriterId};
 
 /// Plants whose answers differ by less are taken as equally quick, so that not all ask the same one.
@@ -26,6 +27,9 @@ pub(super) struct Sites {
     is_pressing: bool,
     /// Some link shows a distance that is put off until the next order, since it could change the keepers too.
     pub has_put_off: bool,
+    pub stated: Stated,
+    /// A start of a plant has said that it has a tick, and where it stands has yet to be looked at.
+    pub has_new_start: bool,
     pub map: SiteMap,
     /// The plants in the map, each with its latest declaration.
     mapped: Vec<(WriterId, Option<Tip>)>,
@@ -45,9 +49,24 @@ impl Sites {
 }
 
 impl Core {
-    fn declared_site(&self, plant: WriterId) -> Option<Site> {
+    fn declared_site(&self, plant: WriterId) -> Site {
         let snapshot = self.replica.store().snapshot();
-        snapshot.declarations(plant).last()?.1.last()?.site.as_deref().cloned()
+        let site = snapshot.declarations(plant).last().and_then(|(_, lists)| lists.last()?.site.as_deref().cloned());
+        site.map(|site| Site { name: site.name.as_deref().map(fold_site_name), ..site }).unwrap_or_default()
+    }
+
+    /// Whether some plant has stated another site than before.
+    fn note_stated_sites(&mut self) -> bool {
+        let keepers = &mut self.plant.keepers;
+        let changed = keepers.sites.stated.look(&self.replica, &Vec::from_iter(self.exchange.plants()));
+        for (plant, _) in changed.iter().filter(|(_, has_moved)| *has_moved) {
+            keepers.kept.retain(|(keeper, ..), _| keeper != plant);
+        }
+        let is_named = |id| self.exchange.plants().any(|it| it.enrolment.id() == id && it.site.is_some());
+        if changed.iter().any(|(plant, has_moved)| *has_moved || is_named(*plant)) {
+            self.job(Class::Bulk, self.plant.keepers.sites.stated.saver(), |_, ()| {});
+        }
+        !changed.is_empty()
     }
 
     /// The names of the other plants at this one's site.
@@ -100,13 +119,12 @@ impl Core {
         let has_measured = self.replica.is_ready() && (self.recall_own_site() || self.note_distances());
         let others = self.exchange.other_plants().keys().chain([&me]);
         let latest = Vec::from_iter(others.map(|id| (*id, snapshot.declarations(*id).last().map(|(tip, _)| tip))));
-        if has_measured || latest != self.plant.keepers.sites.mapped {
-            let declared = Vec::from_iter(latest.iter().map(|(id, _)| (*id, self.declared_site(*id))));
+        if self.note_stated_sites() || has_measured || latest != self.plant.keepers.sites.mapped {
+            let site_of = |id| Some((id, self.plant.keepers.sites.stated.site_of(id, self.declared_site(id))?));
+            let declared = Vec::from_iter(latest.iter().filter_map(|(id, _)| site_of(*id)));
             let (peers, sites) = (self.plants_of_other_names(), &mut self.plant.keepers.sites);
-            let plants = declared
-                .iter()
-                .map(|(id, site)| (*id, site.as_ref()))
-                .chain(sites.own.iter().map(|own| (me, Some(own))));
+            let plants =
+                declared.iter().map(|(id, site)| (*id, Some(site))).chain(sites.own.iter().map(|own| (me, Some(own))));
             sites.map = SiteMap::new(&BTreeMap::from_iter(plants));
             sites.are_several = sites.map.has_several();
             let no_mates = peers.into_iter().filter(|id| !sites.map.are_together(me, *id));
@@ -121,10 +139,9 @@ impl Core {
         if self.plant.keepers.sites.own.is_some() {
             return false;
         }
-        // A plant whose site has another name may have moved, so it measures anew.
-        let declared = self.declared_site(self.replica.identity().id()).unwrap_or_default();
-        let has_moved = declared.name != self.config.site;
-        let own = if has_moved { Site { name: self.config.site.clone(), ..Site::default() } } else { declared };
+        let (declared, name) =
+            (self.declared_site(self.replica.identity().id()), self.config.site.as_deref().map(fold_site_name));
+        let (has_moved, own) = (declared.name != name, renamed(declared, name));
         let sites = &mut self.plant.keepers.sites;
         (sites.is_undeclared, sites.is_pressing, sites.own) = (has_moved, has_moved, Some(own));
         true

@@ -1,0 +1,196 @@
+//! Each step by which a plant begins or ceases to count, and the orders that must have changed hands first.
+//!
+//! A release meets a hold only because two majorities overlap, and majorities of different lists need not. So a change is first
+//! only announced, and releases then reckon with both outcomes. [`Membership::hand_over`] alone completes one, but for
+//! a forced retirement. Nothing here has a clock or a link.
+
+use super::list::{List, Origin, Stage, Step};
+use super::membership::{Listing, Membership, in_force};
+use super::quorum::Quorum;
+use std::collections::BTreeSet;
+use twinlaw_history::{WriterId, cbor_struct};
+
+/// A plant is joining a list, or leaving it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Change {
+    origin: Origin,
+    plant: WriterId,
+    step: Step,
+}
+cbor_struct!(Change { origin, plant, step });
+
+/// What a linked plant has on its disk, as far as this one needs to know.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct Word {
+    from: WriterId,
+    longest: Origin,
+    changes: BTreeSet<Change>,
+    taken_over: BTreeSet<Change>,
+    is_in_doubt: bool,
+}
+
+pub(super) struct Facts<'a> {
+    pub is_ready: bool,
+    pub is_in_doubt: bool,
+    /// The latest of each linked plant.
+    pub words: &'a [&'a Word],
+    /// This plant has saved every order that the giver of one of these held at the time.
+    pub heard: &'a [&'a Word],
+}
+
+fn change(origin: Origin, list: &List, plant: WriterId) -> Option<Change> {
+    Some(Change { origin, plant, step: *list.steps.get(&plant)? })
+}
+
+/// What is under way.
+impl Membership {
+    /// What a listing means for this plant, if `from` has saved it.
+    pub fn word_of(
+        &self,
+        from: WriterId,
+        saved: &Listing,
+        taken_over: &BTreeSet<Change>,
+        is_in_doubt: bool,
+    ) -> Option<Word> {
+        let changes = in_force(saved).flat_map(|(origin, list)| {
+            let plants = [Stage::Joining, Stage::Replaced, Stage::Leaving].into_iter().flat_map(|it| list.at(it));
+            plants.filter_map(move |id| change(origin, list, id))
+        });
+        let (longest, taken_over) = (self.longest_of(saved)?.0, taken_over.clone());
+        Some(Word { from, longest, changes: changes.collect(), taken_over, is_in_doubt })
+    }
+
+    fn join_of(&self, plant: WriterId) -> Option<Change> {
+        let (origin, list) = self.longest()?;
+        change(origin, list, plant).filter(|it| it.step.stage() == Stage::Joining)
+    }
+
+    /// A plant that counts in another list may have holds that a majority of that list had.
+    fn brings_orders(&self, join: &Change) -> bool {
+        in_force(&self.listing).any(|(_, list)| list.binds(join.plant))
+    }
+
+    fn departures(&self) -> impl Iterator<Item = Change> {
+        in_force(&self.listing).flat_map(|(at, list)| self.leaving(list).filter_map(move |id| change(at, list, id)))
+    }
+
+    /// Whether some change needs this plant to hear the giver of a word, which it last heard at `heard`.
+    pub fn must_hear(&self, word: &Word, heard: Option<&Word>) -> bool {
+        let joins =
+            self.join_of(self.me).into_iter().chain(self.join_of(word.from).filter(|it| self.brings_orders(it)));
+        let heard = heard.filter(|it| (it.longest, it.is_in_doubt) == (word.longest, word.is_in_doubt));
+        let is_news = |it: &Change| word.changes.contains(it) && heard.is_none_or(|heard| !heard.changes.contains(it));
+        joins.chain(self.departures()).any(|it| !self.taken_over.contains(&it) && is_news(&it))
+    }
+
+    /// The other plants that count in this list, but for those of which a word passes `test`.
+    fn awaited(&self, list: &List, words: &[&Word], test: impl Fn(&Word) -> bool) -> BTreeSet<String> {
+        let given = words.iter().filter(|word| test(word)).map(|word| word.from).chain([self.me]);
+        let given = BTreeSet::from_iter(given.map(|id| self.label(id)));
+        list.at(Stage::Counting).map(|id| self.label(id)).filter(|name| !given.contains(name)).collect()
+    }
+
+    /// The plants that this one has yet to hear since they saved that it is joining. A replacement is heard in place of
+    /// the plant that it replaces, unless the plants that are then left out could be a majority.
+    pub fn awaited_to_count(&self, words: &[&Word], heard: &[&Word]) -> BTreeSet<String> {
+        let Some((origin, list)) = self.longest().filter(|(_, list)| !list.counts(self.me) && !self.is_replaced())
+        else {
+            return BTreeSet::new();
+        };
+        let Some(join) = self.join_of(self.me) else { return self.awaited(list, &[], |_| true) };
+        let brings_orders = self.brings_orders(&join);
+        let has_ours = |id| !brings_orders || words.iter().any(|it| it.from == id && it.taken_over.contains(&join));
+        let consents = |word: &Word| word.longest == origin && word.changes.contains(&join) && has_ours(word.from);
+        let (awaited, quorum) = (self.awaited(list, heard, consents), self.quorum_of(list));
+        let is_heard = |id| id == self.me || heard.iter().any(|word| word.from == id && consents(word));
+        if !awaited.is_empty() || quorum.meets_each_majority(is_heard, |_| true) {
+            return awaited;
+        }
+        let unheard = list.at(Stage::Counting).chain(self.leaving(list)).filter(|id| !is_heard(*id));
+        unheard.map(|id| self.label(id)).collect()
+    }
+}
+
+/// The steps.
+impl Membership {
+    /// Takes each step that has become safe.
+    pub fn hand_over(&mut self, facts: &Facts<'_>) {
+        let under_way = self.word_of(self.me, &self.listing, &BTreeSet::new(), false).map(|word| word.changes);
+        self.taken_over.retain(|change| under_way.as_ref().is_some_and(|it| it.contains(change)));
+        Vec::from_iter(self.departures()).into_iter().for_each(|departure| self.see_off(departure, facts));
+        for word in facts.heard {
+            let join = self.join_of(word.from).filter(|it| word.changes.contains(it) && self.brings_orders(it));
+            self.taken_over.extend(join);
+        }
+        if let Some((origin, _)) = self.longest() {
+            self.join(origin, facts);
+            self.end_shorter_lists(origin, facts.words);
+        }
+    }
+
+    /// This plant has taken over from one that leaves once it has heard a plant of each majority. Those had saved the
+    /// departure, so no later release overlooks it. The plant stops counting once over half of those that stay have done so.
+    fn see_off(&mut self, departure: Change, facts: &Facts<'_>) {
+        let (me, quorum) = (self.me, self.quorum_of(&self.listing.lists[&departure.origin]));
+        let heard = |id| facts.heard.iter().filter(move |it| it.from == id && it.changes.contains(&departure));
+        let is_sure = |id| if id == me { !facts.is_in_doubt } else { heard(id).any(|word| !word.is_in_doubt) };
+        let is_heard = |id| id == me || heard(id).next().is_some();
+        if quorum.meets_each_majority(is_sure, |_| false)
+            || (quorum.are_all(is_heard) && quorum.meets_each_majority(is_heard, |_| false))
+        {
+            self.taken_over.insert(departure);
+        }
+        let has_taken_over = |id| match id == me {
+            true => self.taken_over.contains(&departure),
+            false => facts.words.iter().any(|word| word.from == id && word.taken_over.contains(&departure)),
+        };
+        if (Quorum { leaving: Default::default(), ..quorum }).is_majority(has_taken_over) {
+            self.set(departure.origin, departure.plant, Stage::Retired);
+            self.taken_over.remove(&departure);
+        }
+    }
+
+    /// This plant counts once it is ready, and has heard every plant that counts since that plant saved the join. So no
+    /// plant that counts can miss it, and one that loses its disk hears of it from any other.
+    fn join(&mut self, origin: Origin, facts: &Facts<'_>) {
+        let (me, list) = (self.me, &self.listing.lists[&origin]);
+        // A plant that cannot start yet may never do so, and releases would have to reckon with it.
+        let asks =
+            facts.is_ready || list.steps.contains_key(&me) || self.awaited(list, facts.words, |_| true).is_empty();
+        let is_barred = self.revoked.contains(&me) || self.is_replaced() || self.leaving(list).any(|id| id == me);
+        if asks && !is_barred && !list.counts(me) {
+            self.set(origin, me, Stage::Joining);
+            if facts.is_ready && self.awaited_to_count(facts.words, facts.heard).is_empty() {
+                let list = self.listing.lists.entry(origin).or_default();
+                list.set(me, Stage::Counting);
+                list.accepted_by.extend((!list.replaces.is_empty()).then_some(me));
+            }
+        }
+        let list = &self.listing.lists[&origin];
+        for (id, stage) in Vec::from_iter(self.namesakes(list, me).filter(|_| list.counts(me))) {
+            match stage {
+                Stage::Counting => self.set(origin, id, Stage::Replaced),
+                Stage::Leaving => self.set(origin, id, Stage::Retired),
+                _ => {}
+            }
+        }
+    }
+
+    /// Each of their plants brought its orders to every plant of the longest list as it joined.
+    fn end_shorter_lists(&mut self, longest: Origin, words: &[&Word]) {
+        let new = &self.listing.lists[&longest];
+        let has_place = |id| new.counts(id) || self.namesakes(new, id).any(|(_, stage)| stage == Stage::Counting);
+        let has_gone_over = |(origin, list): &(Origin, &List)| {
+            *origin != longest
+                && list.at(Stage::Counting).all(has_place)
+                && self.awaited(list, words, |word| word.longest == longest).is_empty()
+        };
+        for origin in Vec::from_iter(in_force(&self.listing).filter(has_gone_over).map(|(origin, _)| origin)) {
+            let is_unlisted = |id: &WriterId| self.listing.lists[&longest].stage(*id).is_none();
+            for id in Vec::from_iter(self.retired().into_iter().filter(is_unlisted)) {
+                self.set(longest, id, Stage::Retired);
+            }
+            self.listing.lists.entry(origin).and_modify(List::end);
+        }
+    }
+}

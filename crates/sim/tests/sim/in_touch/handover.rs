@@ -1,0 +1,235 @@
+//! A hold that a majority had is met after every change in who counts, however slowly it travels.
+
+use super::*;
+use std::collections::BTreeSet;
+use twinlaw_history::{Decree, Item};
+
+/// Lets rosters through, and takes minutes over the backlog.
+const SLOW_BYTES_PER_MS: u64 = 8;
+const FAST_BYTES_PER_MS: u64 = 100_000;
+
+fn name(world: &World, plant: NodeId) -> String {
+    world.identity(plant).enrolment().name().to_owned()
+}
+
+/// Puts A on hold at the end of a backlog.
+fn hold_behind_a_backlog(world: &mut World, plant: NodeId) {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for index in 0..40 {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(60_000).collect();
+        let step = json!({"kind": "hold", "part": format!("other-{index}"), "ref": "H", "text": text});
+        world.order(plant, &json!({"key": index.to_string(), "by": "quality", "steps": [step]}).to_string()).unwrap();
+    }
+    world.order(plant, &hold("A")).unwrap();
+    world.run_for(10_000);
+}
+
+/// Heals all cuts, and sets the rate from every other plant to these.
+fn link_at(world: &mut World, side: &[NodeId], bytes_per_ms: u64) {
+    for from in world.nodes().filter(|it| !side.contains(it)) {
+        side.iter().for_each(|to| world.set_rate(from, *to, bytes_per_ms));
+    }
+    world.heal();
+}
+
+fn retire(world: &mut World, at: NodeId, plants: &[NodeId], may_force: bool) -> Result<BTreeSet<String>, Code> {
+    let names = Vec::from_iter(plants.iter().map(|plant| name(world, *plant)));
+    let pending = world.begin(at, move |core, reply| core.retire(&names, may_force, reply));
+    world.wait(pending).map_err(|error| error.kind())
+}
+
+fn revoke(world: &mut World, at: NodeId, plants: &[NodeId]) {
+    let decree = |plant: &NodeId| Item::Decree(Decree::Revoke { writer: world.identity(*plant).id(), last: None });
+    let packs = twinlaw_history::seal_suffix(world.root(), None, plants.iter().map(decree), false).unwrap();
+    let mut file = Vec::new();
+    packs[0].append_to(&mut file);
+    world.import(at, &file).unwrap();
+}
+
+/// The side does not release while it is cut off. Once the line is good, every wait ends by itself.
+fn assert_meets_the_hold(world: &mut World, side: &[NodeId], release: &serde_json::Value, counted: usize) {
+    world.isolate(side);
+    assert_ne!(world.read(side[0], "A").unwrap()["status"], "held");
+    assert_is_not_released(world, side[0], release);
+    link_at(world, side, FAST_BYTES_PER_MS);
+    world.run_for(60_000);
+    let status = world.status(side[0]).unwrap();
+    assert_eq!((status.counted_plants.len(), status.counting_problem), (counted, None));
+    assert!(!world.order(side[0], &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+/// West and east have the hold, and south is cut off.
+fn five_plants() -> (World, NodeId, [NodeId; 2], [NodeId; 2], serde_json::Value) {
+    let (mut world, west, [a, b, c, d]) = fleet::<4>();
+    let release = releasable(&mut world, west, "A");
+    world.run_until_quiet();
+    world.isolate(&[c, d]);
+    world.run_for(10_000);
+    hold_behind_a_backlog(&mut world, west);
+    (world, west, [a, b], [c, d], release)
+}
+
+#[test]
+fn plants_that_were_started_alone_count_only_once_they_have_caught_up() {
+    let (mut world, plant, _) = fleet::<2>();
+    hold_behind_a_backlog(&mut world, plant);
+    let new = ["a", "b", "c", "d"].map(|name| world.enrol(name, Role::Plant));
+    link_at(&mut world, &new, SLOW_BYTES_PER_MS);
+    for joiner in new {
+        world.set_peers(joiner, &[plant]);
+        world.config(joiner).start_alone = true;
+        world.start(joiner).unwrap();
+    }
+    world.run_for(15_000);
+    let release = releasable(&mut world, new[0], "A");
+    assert_meets_the_hold(&mut world, &new, &release, 7);
+}
+
+#[test]
+fn a_later_plant_founds_a_fleet_only_if_it_is_told_to_and_has_no_silent_peer() {
+    let (mut world, plant, _) = fleet::<2>();
+    let new = world.enrol("new", Role::Plant);
+    world.isolate(&[new]);
+    world.start(new).unwrap();
+    world.replica(new).forbid_founding().unwrap();
+    world.run_for(10_000);
+    let release = releasable(&mut world, new, "A");
+    for (is_told, peers) in [(false, &[][..]), (true, &[plant])] {
+        world.config(new).start_alone = is_told;
+        world.set_peers(new, peers);
+        world.restart(new);
+        world.run_for(10_000);
+        assert_is_not_released(&mut world, new, &release);
+        assert!(world.status(new).unwrap().counting_problem.unwrap().contains("--peer"));
+    }
+    world.set_peers(new, &[]);
+    world.restart(new);
+    world.run_for(10_000);
+    assert!(world.order(new, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
+fn retired_plants_count_until_those_that_stay_have_caught_up() {
+    let (mut world, west, east, south, release) = five_plants();
+    east.into_iter().for_each(|plant| world.kill(plant));
+    link_at(&mut world, &south, SLOW_BYTES_PER_MS);
+    world.run_for(8_000);
+    let answer = retire(&mut world, west, &east, false);
+    assert_meets_the_hold(&mut world, &south, &release, 3);
+    assert_eq!(answer, Err(Code::OutOfTouch));
+}
+
+#[test]
+fn revoked_plants_count_until_those_that_stay_have_caught_up() {
+    let (mut world, _, east, south, release) = five_plants();
+    revoke(&mut world, south[0], &east);
+    link_at(&mut world, &south, SLOW_BYTES_PER_MS);
+    world.run_for(15_000);
+    assert_meets_the_hold(&mut world, &south, &release, 3);
+}
+
+#[test]
+fn half_of_a_fleet_outlasts_the_revocation_of_the_rest_and_fewer_need_force() {
+    let (mut world, plant, [_, lost @ ..]) = fleet::<3>();
+    revoke(&mut world, plant, &lost);
+    world.run_for(10_000);
+    assert_eq!(world.status(plant).unwrap().counted_plants.len(), 2);
+
+    let (mut world, plant, lost) = fleet::<2>();
+    let release = releasable(&mut world, plant, "A");
+    revoke(&mut world, plant, &lost);
+    assert_is_not_released(&mut world, plant, &release);
+    assert!(world.status(plant).unwrap().counting_problem.unwrap().contains("--force"));
+    assert_eq!(retire(&mut world, plant, &lost, false), Err(Code::NoMajority));
+    assert_eq!(retire(&mut world, plant, &lost, true).unwrap().len(), 1);
+    assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
+fn a_retirement_just_after_a_split_needs_answers_from_a_majority() {
+    let (mut world, plant, [near, _, _, _, closed @ ..]) = fleet::<6>();
+    closed.into_iter().for_each(|plant| world.kill(plant));
+    world.run_for(10_000);
+    world.isolate(&[plant, near]);
+    assert_eq!(retire(&mut world, plant, &closed, false), Err(Code::NoMajority));
+    assert!(!world.knows_gone(plant, closed[0]));
+}
+
+#[test]
+fn a_wiped_plant_is_in_doubt_until_it_has_caught_up() {
+    let (mut world, wiped, others) = fleet::<6>();
+    let release = releasable(&mut world, wiped, "A");
+    world.run_until_quiet();
+    let mates = keepers_of(&world, wiped)[..3].to_vec();
+    world.isolate(&mates);
+    hold_behind_a_backlog(&mut world, others.into_iter().find(|it| !mates.contains(it)).unwrap());
+    world.wipe(wiped);
+    let east = [&mates[..], &[wiped]].concat();
+    world.heal();
+    world.isolate(&east);
+    world.set_peers(wiped, &mates);
+    world.start(wiped).unwrap();
+    assert!(world.run_until(60_000, |world| is_ready(world, wiped)));
+    link_at(&mut world, &east, SLOW_BYTES_PER_MS);
+    world.run_for(15_000);
+    assert_meets_the_hold(&mut world, &east, &release, 7);
+}
+
+#[test]
+fn a_plant_does_not_count_beside_its_replacement() {
+    for is_retired in [true, false] {
+        let (mut world, west, [_, old, a, b]) = fleet::<4>();
+        let release = releasable(&mut world, west, "A");
+        world.kill(old);
+        world.run_for(10_000);
+        if is_retired {
+            retire(&mut world, west, &[old], false).unwrap();
+        }
+        let new = world.add_plant(&name(&world, old), &[west]);
+        world.run_for(20_000);
+        world.start(old).unwrap();
+        world.run_for(20_000);
+        world.isolate(&[a, b, old]);
+        world.order(new, &hold("A")).unwrap();
+        assert_meets_the_hold(&mut world, &[a, b, old], &release, 5);
+        assert_eq!([old, new].map(|plant| world.status(plant).unwrap().counts), [false, true]);
+    }
+}
+
+#[test]
+fn a_plant_that_was_seen_to_run_twice_counts_on_one_side_at_most_and_again_once_it_runs_once() {
+    for stopped in 0..2 {
+        let (mut world, west, [mate, original, a, b]) = fleet::<4>();
+        let releases = ["A", "B", "C"].map(|part| releasable(&mut world, west, part).to_string());
+        let clone = world.clone_node(original);
+        world.start(clone).unwrap();
+        world.run_for(20_000);
+        world.isolate(&[a, b, clone]);
+        let sides = [west, a].into_iter().zip(&releases);
+        assert_eq!(sides.filter(|(plant, release)| world.order(*plant, release).is_ok()).count(), 1);
+        world.kill([original, clone][stopped]);
+        world.heal();
+        world.run_for(30_000);
+        [mate, b].into_iter().for_each(|plant| world.kill(plant));
+        world.order(west, &releases[2]).unwrap();
+    }
+}
+
+#[test]
+fn a_fleet_that_goes_over_to_a_longer_list_brings_its_holds() {
+    let (mut world, plant, [a, b, c]) = fleet::<3>();
+    let release = releasable(&mut world, plant, "A");
+    let first = world.add_plant("first", &[]);
+    world.add_plant("second", &[first]);
+    world.run_until_quiet();
+    hold_behind_a_backlog(&mut world, first);
+    link_at(&mut world, &[plant, a, b, c], SLOW_BYTES_PER_MS);
+    world.set_peers(first, &[plant]);
+    world.restart(first);
+    world.run_for(15_000);
+    assert_eq!(world.status(first).unwrap().joining_awaits.len(), 4);
+    link_at(&mut world, &[plant, a, b, c], FAST_BYTES_PER_MS);
+    world.run_for(120_000);
+    assert!(world.status(first).unwrap().counts);
+    assert!(!world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
