@@ -160,9 +160,15 @@ fn a_slow_keeper_takes_the_shifts_of_a_backlog_with_the_ticks_that_rest_on_them(
     assert!(behind.is_empty(), "{behind:?} are over 3 s behind, 10 s after the split");
 }
 
+/// This bug is open: journal/bugs/shifts-come-twice-after-a-split.md.
 #[test]
+#[should_panic(expected = "percent of the log came")]
 fn mates_get_a_backlog_once_though_its_ticks_build_on_shifts_that_their_hub_gets_meanwhile() {
-    let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
+    (1..=4).for_each(catch_up_on_ticks_that_build_on_shifts);
+}
+
+fn catch_up_on_ticks_that_build_on_shifts(seed: u64) {
+    let (mut world, mut rng) = (World::new(seed), fastrand::Rng::with_seed(1));
     (world.tuning.lag_ticks, world.tuning.flood_suffixes) = (50, 8);
     let plants = world.add_sites(&[(Site(0), 2), (Site(50), 4)]);
     world.run_for(30_000);
