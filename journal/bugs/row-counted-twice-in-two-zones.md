@@ -6,8 +6,6 @@
 
 **Cause.** Copies by a row mark needed the same `at`.
 
-**Fix.** Under laws 5 the same text of a time will do. Marks are as they were, so loads by two releases are still copies.
+**Fix.** None yet. A rule by the text of the time [merged different rows](two-zones-merged-different-rows.md), and was undone.
 
-**Test.** `a_row_counts_once_in_any_zone_and_spelling_and_is_as_late_as_its_latest_reading`.
-
-**Cost.** A folded lane keeps one more key for each such row. A flag, and a value with further values, still count twice, since their marks have the instant.
+**Test.** `cases/known/timed_row_counts_twice_in_two_zones.py`, which is expected to fail.

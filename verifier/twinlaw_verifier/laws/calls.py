@@ -118,25 +118,11 @@ def _in_call(entry: Entry) -> Hashable:
     return spot(entry), type(content).__name__
 
 
-def _as_written(entry: Entry) -> Hashable | None:
-    """What a marked measurement shares with its copies from other time zones."""
-    assert isinstance(entry.body, Patch)
-    content = entry.body.content
-    if entry.schema < 5 or not entry.body.row_mark or not isinstance(content, Measure):
-        return None
-    _, bracket, time = (entry.body.source or "").rpartition("(")
-    if not bracket or not time.endswith(")"):
-        return None
-    return entry.body.row_mark, time, content.value and content.value.number
-
-
 class Calls:
     """Patches come with the sign 1, and go with -1."""
 
     def __init__(self) -> None:
         self._in_call = Bags[Hashable, Id]()
-        self._readings = Bags[Hashable, Hashable]()
-        self._writings = Bags[Hashable, Hashable]()
         self._at_place = Bags[Hashable, Id]()
         self._at_height = Bags[Hashable, Id]()
         self._marked = Bags[Hashable, bool]()
@@ -146,9 +132,6 @@ class Calls:
         life, mark, said = first_life(entry), entry.call_mark, _said(entry)
         if said is not None and (mark or _row_mark(entry)):
             self._in_call.change(_in_call(entry), entry.id, sign)
-        if (written := _as_written(entry)) is not None:
-            self._readings.change(written, _in_call(entry), sign)
-            self._writings.change(_in_call(entry), written, sign)
         if _is_of_a_load(entry):
             return
         self._marked.change(life, (mark or entry.move_mark) is not None, sign)
@@ -161,16 +144,6 @@ class Calls:
         elif said is not None and mark is not None:
             self._at_place.change((said, _place(entry, mark)), entry.id, sign)
 
-    def _joined(self, first: Hashable) -> set[Hashable]:
-        """The readings of one row that its written times connect."""
-        found, waiting = {first}, [first]
-        while waiting:
-            for written in self._writings[waiting.pop()]:
-                new = set(self._readings[written]) - found
-                found |= new
-                waiting += new
-        return found
-
     def is_mixed(self, entry: Entry) -> bool:
         """Whether some runs of its life have a mark of either kind, and some have no call mark."""
         life = first_life(entry)
@@ -181,8 +154,6 @@ class Calls:
         """With the patch itself."""
         if laws < (4 if _is_of_a_load(entry) or _row_mark(entry) else 3):
             return [entry.id]
-        if _row_mark(entry) and laws >= 5 and _said(entry):
-            return [id for it in self._joined(_in_call(entry)) for id in self._in_call[it]]
         if _row_mark(entry):
             return list(self._in_call[_in_call(entry)]) if _said(entry) else [entry.id]
         mark, is_mixed = entry.call_mark, self.is_mixed(entry)

@@ -11,7 +11,7 @@ from ..format.records import Taken
 from ..format.runs import Entry
 from .bags import Bag, Bags
 from .calls import is_late
-from .gauges import BEHIND, SPAN, UNDATED, longest_span, span_marks
+from .gauges import BEHIND, UNDATED, span_marks
 
 UNSURE = b"\xfd" * 32
 STAMPED = b"\xfc" * 32
@@ -93,8 +93,4 @@ def pool(copies: Sequence[Entry], resolutions: Resolutions, laws: int) -> Pooled
     unsure = (it.seen for group in groups for it in group if UNSURE in it.seen)
     possible = seen.union(*(map(_complement, ids) for ids in unsure))
     said = {id: resolutions.of(copies, id) for id in possible - sure}
-    dates, first = [_date(copy) for copy in originals], copies[0].body
-    if isinstance(first, Patch) and first.row_mark and isinstance(first.content, Measure):
-        span = min(longest_span(sure) + max(dates) - min(dates), 2**64 - 1)
-        sure |= {SPAN + span.to_bytes(8, "big")} if span else set()
-    return Pooled(sure, seen, said, dates)
+    return Pooled(sure, seen, said, [_date(copy) for copy in originals])

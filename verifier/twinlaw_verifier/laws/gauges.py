@@ -22,10 +22,6 @@ def span_marks(seen: Iterable[Id]) -> set[Id]:
     return {id for id in seen if id.startswith(SPAN)}
 
 
-def longest_span(seen: Iterable[Id]) -> int:
-    return int.from_bytes(max(span_marks(seen), default=SPAN)[len(SPAN) :], "big")
-
-
 def label(of: str | Fields) -> str:
     whole = of if isinstance(of, str) else ", ".join(f"{name}={text}" for name, text in of.pairs)
     return whole.encode()[:1024].decode(errors="ignore")
@@ -82,7 +78,8 @@ class Voiding(NamedTuple):
         return self.ends_to_see | ({self.mark} if self.mark is not None else set())
 
     def strikes(self, seen: frozenset[Id], at: int) -> bool:
-        latest = at + (longest_span(seen) if self.older and self.heeds_spans else 0)
+        marks = span_marks(seen) if self.older and self.heeds_spans else set()
+        latest = at + int.from_bytes(max(marks, default=SPAN)[len(SPAN) :], "big")
         for since, rest in self.older:
             if latest < since and BEHIND not in seen:
                 return rest is not None and rest.strikes(seen, at)

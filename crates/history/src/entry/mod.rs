@@ -27,7 +27,7 @@ mod words;
 
 pub use decimal::{BadDecimal, Decimal};
 pub use fields::{BadFields, Fields, FieldsRef};
-pub use marked_value::{MarkedValue, WrittenValue};
+pub use marked_value::MarkedValue;
 pub use order::{Action, RecallEnd, Resolved, Step, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};
 pub use plan::{BadPlan, Characteristic, Plan};

@@ -20,7 +20,6 @@ pub struct Sketch<'a> {
     /// It is a further value or has some.
     pub is_tied: bool,
     pub row_mark: u64,
-    pub(super) source: Option<&'a [u8]>,
 }
 
 impl<'a> Sketch<'a> {
@@ -41,13 +40,13 @@ impl<'a> Sketch<'a> {
         let (_kind, at_ms, _person) = (r.uint()?, r.int()?, text(r, true)?);
         let (characteristic, value) = (r.text_bytes()?, decimal(r, true)?);
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
-        let (mut fails_itself, mut judges_itself, mut sample, mut source) = (false, false, None, None);
+        let (mut fails_itself, mut judges_itself, mut sample) = (false, false, None);
         let (mut stated, mut is_tied, mut row_mark) = (FieldsRef::default(), false, 0);
         if fields > 7 {
             let verdict = Option::<super::Verdict>::decode(r)?;
             sample = text(r, fields > 8)?;
             let limits = (decimal(r, fields > 9)?, decimal(r, fields > 10)?);
-            source = text(r, fields > 11)?;
+            let _source = text(r, fields > 11)?;
             if fields > 12 {
                 stated = if r.null() { stated } else { FieldsRef::read_again(r)? };
                 for _ in 13..fields.min(15) {
@@ -70,7 +69,6 @@ impl<'a> Sketch<'a> {
             fields: stated,
             is_tied,
             row_mark,
-            source,
         })
     }
 }
@@ -123,7 +121,6 @@ mod tests {
             .to_cbor();
             let is_outside = has(0) && (has(5) && integer < 1 || has(6) && integer > 9);
             let expected = Sketch {
-                source: source.map(str::as_bytes),
                 at_ms: -1,
                 fields,
                 is_tied: has(11) || has(12),

@@ -12,8 +12,6 @@
 //! is a key's. The nonce is then *mixed*, and its patches are copies if they say the same at the same place.
 //! So is a nonce whose patches were [moved](super::moved).
 
-mod zones;
-
 use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
 use super::moved::Moved;
 use super::numbers::Birth;
@@ -191,8 +189,6 @@ pub(super) struct Placed {
     pub saving: Saving,
     /// The nonce in its move mark.
     pub moved_from: Option<Nonce>,
-    /// Earlier releases gave a row's mark again when its time zone was corrected.
-    is_of_schema_5: bool,
 }
 
 /// A place in a call, or a first height in a life, both by their indexes. With neither, it is a row mark.
@@ -287,7 +283,6 @@ pub(crate) struct Calls {
     generations: IndexMap<EntryId, Saving>,
     /// It grows whenever those change, and is 0 if there have been none.
     repeats: usize,
-    zones: zones::Zones,
 }
 
 impl Slot {
@@ -305,15 +300,7 @@ impl Evidence {
         let call = marked.map(|marked| self.calls.calls.insert_full(marked.call).0 as u32);
         let (place, saving) =
             marked.map_or((first.height.0, Saving::default()), |marked| (marked.place, marked.saving));
-        let placed = Placed {
-            life: None,
-            call,
-            place,
-            height,
-            saving,
-            moved_from: moved.map(|moved| moved.nonce),
-            is_of_schema_5: head.schema >= Laws::Five.number(),
-        };
+        let placed = Placed { life: None, call, place, height, saving, moved_from: moved.map(|moved| moved.nonce) };
         if marked.is_some_and(|marked| marked.is_load()) {
             return placed;
         }
@@ -356,8 +343,7 @@ impl Evidence {
         if patch.row_mark != 0 {
             let other = Slot::RowMark(patch.row_mark, discriminant(&new), new.subject().as_ref().map(discriminant));
             // It has no generation, since those of two tablets do not say which was first.
-            self.fill(patch.marked_value().map_or(other, Slot::MarkedValue), new);
-            return self.join_zones(run, patch, (position.id, new));
+            return self.fill(patch.marked_value().map_or(other, Slot::MarkedValue), new);
         }
         let place = run.place + (position.height.0 - run.height.0);
         if run.saving.folder() != Default::default() && new.subject().is_some() {
@@ -381,20 +367,6 @@ impl Evidence {
         } else if let Some(call) = run.call {
             self.fill(Slot::of_call(call, place, new), new);
         }
-    }
-
-    fn join_zones(&mut self, run: Placed, patch: &Patch<'_>, new: (EntryId, Saved)) {
-        let Some(reading) = patch.marked_value() else { return };
-        let mut zones = std::mem::take(&mut self.calls.zones);
-        let copies_at = |reading| {
-            let slot = Slot::MarkedValue(reading);
-            let all =
-                self.calls.copies.get(&slot).map_or(std::slice::from_ref(&self.calls.firsts[&slot]), Vec::as_slice);
-            all.iter().filter_map(|copy| Some((self.origin(copy.subject()?).0.id, *copy))).collect()
-        };
-        let is_joined = zones.add(new, (reading, patch.written_value().filter(|_| run.is_of_schema_5)), copies_at);
-        self.calls.zones = zones;
-        self.calls.repeats += usize::from(is_joined);
     }
 
     #[cold]
@@ -457,18 +429,9 @@ impl Calls {
     /// A patch's copies, with itself among them, or none if it is the only one.
     #[inline]
     pub fn copies_of(&self, laws: Laws, id: &EntryId) -> &[Saved] {
-        if let Some(copies) = self.copies_across_zones(laws, id) {
-            return copies;
-        }
         let index = if self.repeats > 0 { self.by_id.get(id) } else { None };
         let set = index.and_then(|index| self.copies.get_index(*index as usize));
         set.filter(|(slot, _)| self.is_known(laws, slot)).map_or(&[], |(_, copies)| copies)
-    }
-
-    /// The same for a row whose copies were read with different dates.
-    #[inline]
-    pub fn copies_across_zones(&self, laws: Laws, id: &EntryId) -> Option<&[Saved]> {
-        if self.repeats > 0 && laws >= Laws::Five { self.zones.copies_of(id) } else { None }
     }
 
     /// Laws 1 and 2 know of no copies, and laws 3 of none that a load has made.
@@ -518,6 +481,5 @@ impl Calls {
             + self.firsts.len() * 96
             + self.generations.len() * 72
             + self.repeats * 192
-            + self.zones.size_bytes()
     }
 }

@@ -5,10 +5,7 @@
 
 use super::decisions::{Decisions, Stance};
 use super::evidence::{Evidence, NONE, Row, Subject};
-use super::{
-    BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement, longest_span_ms, span_mark,
-    span_ms,
-};
+use super::{BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement, span_ms};
 use crate::Laws;
 use crate::input::second;
 use std::borrow::Cow;
@@ -101,8 +98,7 @@ impl Evidence {
     #[cold]
     fn pooled(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
         let (position, view) = self.origin(subject);
-        let differ = self.copies(decisions.laws, &position.id).any(|copy| self.origin(copy).1 != view)
-            || self.calls.copies_across_zones(decisions.laws, &position.id).is_some();
+        let differ = self.copies(decisions.laws, &position.id).any(|copy| self.origin(copy).1 != view);
         (differ || self.seen_by(subject).binary_search(&UNSURE).is_ok()).then(|| self.pool(decisions, subject))?
     }
 
@@ -128,7 +124,7 @@ impl Evidence {
                 || span_ms(id).is_some()
                 || originals.iter().all(|it| alike(*it).any(|copy| has(copy, id)))
         };
-        let mut sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
+        let sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
         let ids = Vec::from_iter(copies.iter().map(|copy| self.origin(*copy).0.id));
         let others = ascending(seen.iter().copied().chain(unsure)).filter(|id| sure.binary_search(id).is_err());
         let open = others.map(|id| Open {
@@ -137,12 +133,7 @@ impl Evidence {
             resolved: decisions.resolutions.of(&ids, id),
         });
         let (open, dates) = (open.collect(), originals.iter().map(|copy| self.date(*copy)));
-        let (earliest, latest) = dates.clone().min().zip(dates.max())?;
-        if self.calls.copies_across_zones(laws, &ids[0]).is_some() {
-            sure.push(span_mark(longest_span_ms(&sure).saturating_add(latest.unix_ms().abs_diff(earliest.unix_ms()))));
-            sure = ascending(sure).collect();
-        }
-        Some(Pooled { sure, open, dates: (earliest, latest) })
+        Some(Pooled { sure, open, dates: dates.clone().min().zip(dates.max())? })
     }
 
     /// A fix is about the part as it was when its target was measured, so it follows what that does.

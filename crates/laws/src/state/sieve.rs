@@ -244,11 +244,7 @@ impl Sifted {
             let start = r.clone();
             let sketch = Sketch::take(&mut r);
             if let Some(value) = sketch.as_ref().and_then(Sketch::marked_value).filter(|_| index >= range.start)
-                && (!passed.marked.insert(passed.marked.hasher().hash_one(value))
-                    || sketch
-                        .as_ref()
-                        .and_then(Sketch::written_value)
-                        .is_some_and(|it| !passed.marked.insert(passed.marked.hasher().hash_one(it))))
+                && !passed.marked.insert(passed.marked.hasher().hash_one(value))
             {
                 return None;
             }

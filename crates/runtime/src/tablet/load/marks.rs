@@ -11,7 +11,6 @@ use super::file::FileRow;
 use super::held::Held;
 use super::memory::name;
 use super::row::Row;
-use super::twins::When;
 use foldhash::{HashMap, HashSet};
 use twinlaw_files::Clock;
 use twinlaw_history::KeyId;
@@ -24,7 +23,7 @@ pub(super) struct Marks<'t> {
     /// The part's drafts, by their ascending indexes.
     drafts: &'t [usize],
     /// With the content, since a row that damage has left incomplete is mended by a copy.
-    held: HashSet<(u64, When<'t>, &'t [u8])>,
+    held: HashSet<(u64, Time, &'t [u8])>,
     /// How far each sequence has been used.
     used: HashMap<(KeyId, u64, Time, Option<Decimal>), u64>,
     has_own_sources: bool,
@@ -34,9 +33,8 @@ pub(super) struct Marks<'t> {
 
 impl<'t> Marks<'t> {
     pub fn new(drafts: &'t [usize], held: &'t [Held<'_>], has_own_sources: bool, are_again: bool) -> Self {
-        let marked = held.iter().filter(|it| it.row.head.1.row_mark != 0);
-        let held = marked
-            .flat_map(|it| whens(it.at(), it.row.time_text()).map(|when| (it.row.head.1.row_mark, when, &*it.content)));
+        let held =
+            held.iter().map(|it| (it.row.head.1.row_mark, it.at(), &*it.content)).filter(|(mark, ..)| *mark != 0);
         Marks { drafts, held: held.collect(), used: HashMap::default(), has_own_sources, are_again }
     }
 
@@ -57,10 +55,8 @@ impl<'t> Marks<'t> {
         let of_fields =
             fields.iter().map(|(field, text)| number("row field", &[field.as_bytes(), &[0xff], text.as_bytes()]));
         let of_fields: u64 = of_fields.map(|number| number % (MAX_ROW_MARK / 4 / MAX_FIELDS as u64)).sum();
-        // The laws take what ends a `source` in brackets for the text of a time. In JSON Lines it may be anything.
-        let seems_timed = source.is_some_and(|source| source.ends_with(')'));
         let (value, said) = match &mut head.body {
-            Body::Measure(lone) if row.row.further.is_empty() && !seems_timed => {
+            Body::Measure(lone) if row.row.further.is_empty() => {
                 (lone.value.take(), Row { head: ((), head), further: Vec::new() }.content())
             }
             _ => (None, [&date.unix_ms().to_be_bytes(), &*row.content].concat()),
@@ -71,7 +67,7 @@ impl<'t> Marks<'t> {
             // The middle half of the range leaves room for any distance.
             let own = number("row mark", &[&sequence.0, &used.to_be_bytes()]) % (MAX_ROW_MARK / 4);
             let mark = MAX_ROW_MARK / 4 + own + of_fields;
-            if !whens(date, row.row.time_text()).any(|when| self.held.contains(&(mark, when, &*row.content))) {
+            if !self.held.contains(&(mark, date, &*row.content)) {
                 *used += 1;
                 return distances.into_iter().map(|(draft, it)| (draft, mark.wrapping_add_signed(it))).collect();
             } else if self.are_again {
@@ -80,11 +76,6 @@ impl<'t> Marks<'t> {
             *used += 1;
         }
     }
-}
-
-/// Either makes copies of rows that have one mark.
-fn whens(date: Time, text: Option<&str>) -> impl Iterator<Item = When<'_>> {
-    [When::At(date)].into_iter().chain(text.map(|text| When::Text(Some(text))))
 }
 
 fn number(kind: &str, pieces: &[&[u8]]) -> u64 {
