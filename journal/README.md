@@ -29,6 +29,8 @@ For a first look, read these in order:
 - [What an export carries](exports.md)
 - [A second verifier, from the documents alone](second-verifier.md)
 - [Encoding 2: stencils](stencils.md)
+- [Rounds and births](rounds-and-births.md)
+- [Finding a lot in any spelling](finding-a-lot.md)
 
 ## Storage
 
@@ -53,6 +55,8 @@ For a first look, read these in order:
 - [What it took to let plants drop history](earning-the-drop.md)
 - [Years of age at a plant](years-of-age.md)
 - [Ten times the budget](ten-budgets.md)
+- [Held, dropped or absent](held-dropped-or-absent.md)
+- [One record for each place](one-record-for-each-place.md)
 
 ## Orders
 
@@ -90,6 +94,7 @@ For a first look, read these in order:
 - [Finding a last copy in a lane that a tablet no longer follows](former-lanes.md)
 - [A sync whose site has gone dark](a-site-goes-dark.md)
 - [A site that starts by itself, and snapshots](site-starts-and-snapshots.md)
+- [Handing orders over before the count changes](handovers.md)
 
 ## Spreading history among plants
 
@@ -130,6 +135,7 @@ For a first look, read these in order:
 - [A tablet's disk budget](tablet-budget.md)
 - [The tablet as a library](tablet-library.md)
 - [A guest in an app's process](a-good-guest.md)
+- [What a tablet shows](what-a-tablet-shows.md)
 
 ## What users see
 
@@ -146,6 +152,7 @@ For a first look, read these in order:
 - [Reads that wait](waiting-reads.md)
 - [Showing a million entries in a browser](web-pages.md)
 - [The sample unit under a real systemd](service-unit.md)
+- [Nothing is both understood and dropped](nothing-dropped.md)
 
 ## Testing and measuring
 
@@ -167,6 +174,7 @@ For a first look, read these in order:
 - [The proof at full size](proof-at-full-size.md)
 - [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
 - [Why the promises end where they do](limits-of-the-promises.md)
+- [Checks that can fail](checks-that-can-fail.md)
 
 ## Commits that a clone lacks
 
