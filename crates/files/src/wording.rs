@@ -109,6 +109,15 @@ fn is_allowed(word: &str, has_a_lower_limit: bool) -> bool {
         || (phrases::is_a_defect(word) || word == "for") && !has_a_lower_limit
 }
 
+/// Whether a `-` after `name` is a sign. In `Hardness -40 HRC min` it may only part the name from its limit.
+fn may_be_negative(name: &str) -> bool {
+    const SIGNED: &str = "temp temperature offset deviation voltage";
+    let words = words::split(name);
+    let quantity =
+        words.iter().rfind(|it| it.len() > 1 && [SIZES, QUANTITIES, FEATURES].iter().any(|list| listed(list, it)));
+    words.is_empty() || quantity.is_some_and(|it| listed(SIGNED, it))
+}
+
 /// The words and signs of a text, outside the `form` of its limits, that are not known to leave those as they are.
 pub(crate) fn unknown(text: &str, form: Range<usize>, has_a_lower_limit: bool) -> Vec<&str> {
     let pairs = Vec::from_iter(PAIRS.find_iter(text).map(|it| it.range()));
@@ -142,11 +151,8 @@ pub(crate) fn unknown(text: &str, form: Range<usize>, has_a_lower_limit: bool) -
             unknown.push(whole);
         }
     }
-    // No size is negative, so in `Wall thickness -2.5 min` the dash may only part the name from its limit.
-    let names_a_size = words::split(&text[..form.start])
-        .last()
-        .is_some_and(|it| listed("length width thickness wall diameter dia radius", it));
-    unknown.extend((names_a_size && text[form.start..].starts_with('-')).then_some("-"));
+    let may_be_a_dash = text[form.start..].starts_with('-') && !may_be_negative(&text[..form.start]);
+    unknown.extend(may_be_a_dash.then_some("-"));
     let signs = text.match_indices(|c: char| !c.is_whitespace() && !SIGNS.contains(c));
     unknown.extend(signs.filter(|(at, _)| !form.contains(at) && !is_in_a_word[*at]).map(|it| it.1));
     unknown

@@ -105,10 +105,22 @@ fn a_point_that_may_be_the_words_or_the_numbers_and_a_least_defect_are_refused()
         "0.5-1.0 A",
         "Flatness 5 u",
         "Wall thickness -2.5 min",
+        "Wall thickness (mm) -2.5 min",
+        "Hardness -40 HRC min",
+        "Thread depth -12 min",
+        "Offset hole depth -12 min",
         "w/o gaps ≥ 0.5",
         "Inspect for undercut ≥ 0.5",
     ] {
         assert_refused("a", format!("Char\tRequirement\tValue\n1\t{text}\t0.9\n"), &for_part("P"), "cannot be read");
+    }
+}
+
+#[test]
+fn a_minimum_is_negative_where_its_quantity_can_be() {
+    for text in ["Temperature -40 min", "Hole offset (mm) -40 min", "-40 min"] {
+        let file = format!("Char,Requirement,Value\n1,{text},0.9\n");
+        assert_eq!(fields(&convert("a", file, &for_part("P")), "lower"), ["-40"], "{text}");
     }
 }
 
