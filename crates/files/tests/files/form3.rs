@@ -374,3 +374,13 @@ fn dispositions_that_replace_each_other_both_stand() {
     let part = Part { lane: Lane::clone(&twinlaw_laws::Archive::lane(&one, "P").unwrap()), ..Part::default() };
     assert_eq!(part.table(&[4, 6, 7]), [format!("fail|{id}|not in the plan; finding 1 (fail): use-as-is, use-as-is")]);
 }
+
+#[test]
+fn a_node_that_is_silent_on_dispositions_gives_no_form() {
+    let mut part = Part::default();
+    part.record("Char,Value\nC1,1.5\n");
+    let mut values: Value = serde_json::from_str(&part.values()).unwrap();
+    assert_eq!(values.as_object_mut().unwrap().remove("dispositions"), Some(json!([])));
+    let error = twinlaw_files::form3(&part.reading(), &part.trail(), &values.to_string(), None).unwrap_err();
+    assert!(error.to_string().contains("Upgrade it"), "{error}");
+}

@@ -20,17 +20,13 @@ impl State {
             }
         });
         let mut out = Vec::new();
-        let mut all = fields! { "values": list(shown) };
         let registers = self.decisions.dispositions.iter().filter(|(finding, _)| evidence.subject(finding).is_some());
         let standing = registers.flat_map(|(finding, register)| {
             register.groups().flatten().map(|(id, verdict)| (id, *finding, verdict.name()))
         });
         let standing = ascending(standing)
             .map(|(id, finding, verdict)| fields! { "finding": finding, "id": id, "verdict": verdict });
-        if standing.len() > 0 {
-            all.extend(fields! { "dispositions": list(standing) });
-        }
-        Json::Object(all).write(&mut out);
+        Json::Object(fields! { "dispositions": list(standing), "values": list(shown) }).write(&mut out);
         out
     }
 }
