@@ -1,0 +1,25 @@
+"""An offline tablet holds the recall of a heat, and records that heat on a released part. `read` and `form3` warn.
+
+Right: `why` warns too. With CONTROL=1 the command is `read`.
+"""
+
+# expect: fail
+
+import os
+
+import twin
+from entries import release
+from outcome import given, verdict
+
+with twin.fleet() as fleet:
+    plant, tablet = fleet.lone_plant(), fleet.tablet()
+    tablet.follow("P")
+    tablet.record([twin.measure("P", "C1", "10")])
+    tablet.sync(plant)
+    given(plant.order(twin.plan("P"), release("P"))["verdict"] == "accepted", "no release")
+    plant.order({"kind": "recall", "having": {"heat": "H-9"}, "text": "inclusions"})
+    tablet.sync(plant)
+    tablet.record([{"kind": "note", "part": "P", "text": "stamp", "fields": {"heat": "H-9"}}])
+    done = twin.cli("read" if os.environ.get("CONTROL") else "why", "P", "--data", tablet.data)
+    words = (done.stderr + done.stdout).decode()
+    verdict("recall" in words, words.splitlines()[0])
