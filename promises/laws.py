@@ -366,8 +366,9 @@ class State:
         """All that counts of its sample has failed, and was said to be no defect."""
 
         def is_dismissed(c: Json) -> bool:
-            disposed = stands([copy for copy in self.of["dispose"] if copy["out"]["finding"] == c["id"]])
-            return any(copy["verdict"] == "no-defect" for copy in disposed)
+            ids = [c["id"], *(fix["id"] for fix in self.patches["correct"] if fix["target"] == c["id"])]
+            disposed = (stands([copy for copy in self.of["dispose"] if copy["out"]["finding"] == id_]) for id_ in ids)
+            return any(copy["verdict"] == "no-defect" for copies in disposed for copy in copies)
 
         place = m["characteristic"], m.get("sample")
         left = [c for c in self.counting if (c["characteristic"], c.get("sample")) == place]

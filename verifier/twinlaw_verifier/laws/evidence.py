@@ -497,7 +497,9 @@ class Evidence:
         return found
 
     def _is_dismissed(self, measurement: Measurement) -> bool:
-        verdicts = self._effects.standing_dispositions(measurement.entry.id).values()
+        own, standing = measurement.entry.id, self._effects.standing_dispositions
+        ids = [own, *(entry.id for entry, fix in self._corrections[own] if is_fix(fix))]
+        verdicts = {verdict for id in ids for verdict in standing(id).values()}
         return Disposition.NO_DEFECT in verdicts and not self.passes(measurement)
 
     def _matching(self, characteristic: str, revision: Id) -> list[Measurement]:

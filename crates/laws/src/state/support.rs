@@ -42,11 +42,13 @@ impl State {
         }
         let (evidence, assessment, mut examiner) = (&**self.evidence, self.assessment(), self.examiner());
         let (mut dismissed, mut found) = (BTreeMap::<_, u32>::new(), BTreeSet::new());
+        let mut counted = BTreeSet::new();
         for (finding, register) in decisions.dispositions.iter() {
             if register.groups().flatten().any(|(_, verdict)| *verdict == Disposition::NoDefect)
-                && let Some(row) = evidence.row_of(finding).map(|index| evidence.row(index))
+                && let Some(row) = evidence.subject(finding).and_then(|subject| evidence.measurement(subject))
                 && examiner.counts(row)
                 && examiner.examine_corrected(row).fails
+                && counted.insert(row.position.id)
             {
                 *dismissed.entry((row.characteristic, row.sample)).or_default() += 1;
             }

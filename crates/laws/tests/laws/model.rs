@@ -482,8 +482,12 @@ impl<'a> Model<'a> {
         let is_unrefuted = |(event, m, voided): &(&Event<'a>, Measure<'a>, [bool; 2])| {
             let left = counting.iter().filter(|(_, it)| (it.characteristic, it.sample) == (m.characteristic, m.sample));
             let is_dismissed = |(event, it): &(&Event<'a>, Measure<'a>)| {
+                let own = event.position.id;
                 self.fails(it, event, view)
-                    && self.verdicts(view, event.position.id).values().any(|it| *it == Disposition::NoDefect)
+                    && self.patches(view).iter().any(|(patch, body)| {
+                        (patch.position.id == own || matches!(body, Body::Correct(fix) if fix.target == own))
+                            && self.verdicts(view, patch.position.id).values().any(|it| *it == Disposition::NoDefect)
+                    })
             };
             *voided == [false, true]
                 && !self.fails(m, event, view)

@@ -480,6 +480,20 @@ fn a_recall_that_ended_before_laws_5_covers_only_its_own_spelling() {
 }
 
 #[test]
+fn a_failing_correction_that_was_no_defect_does_not_replace_the_passing_value_of_a_recalled_gauge() {
+    for (value, findings) in [("1.5", 1), ("8", 2)] {
+        let mut plant = revised();
+        let target = plant.patch(with(measure(value), "gauge", "G-2"));
+        let fix = plant.patch(json!({"kind": "correct", "target": target, "text": "misread", "value": "9"}));
+        plant.patch(by_gauge());
+        [fix, target].into_iter().take(findings).for_each(|it| plant.accept(dispose(it, "no-defect")));
+        [release(), recall("recall")].into_iter().for_each(|step| plant.accept(step));
+        settle(&mut plant);
+        assert_eq!(plant.status(P), Status::Escape, "{value}");
+    }
+}
+
+#[test]
 fn a_failure_that_was_no_defect_does_not_replace_the_passing_value_of_a_recalled_gauge() {
     for (verdict, status) in [("no-defect", Status::Escape), ("use-as-is", Status::Released)] {
         let mut plant = revised();
