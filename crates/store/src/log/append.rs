@@ -64,8 +64,7 @@ impl Appender {
             }
         }
         let end = scan.end;
-        // The scan has dealt with whatever its repairs met.
-        log.is_shortened.store(false, Relaxed);
+        log.forget_cuts()?;
         let mut acknowledged = Acknowledged::new(&log.disk, &log.name);
         let has_head = log.whole_file_at(end.position)?.map_or_else(|| log.wants_head(), |(_, it)| it.head.is_some());
         if !has_head {
@@ -94,6 +93,7 @@ impl Appender {
             Ok(()) | Err(Error::Full(_)) => appender.protect(u64::MAX),
             Err(error) => return Err(error),
         }
+        appender.publish_end();
         Ok(appender)
     }
 

@@ -77,6 +77,10 @@ pub(crate) struct Log {
     /// A repair has made zeros of the rest of an unreadable page, where the tail may have been written.
     has_blanked_tail: AtomicBool,
     is_shortened: AtomicBool,
+    /// Where the appender's last commit on disk ends.
+    committed_end: AtomicU64,
+    /// The latest end that this process has saved in the sign of a cut.
+    signed_end: AtomicU64,
     /// Held while parity is written or used. It is taken before `lost_writes`. It has what came with adopted files, by their starts.
     protecting: Mutex<BTreeMap<u64, staged::StagedParity>>,
     /// The latest end that parity has been asked to cover. It says which stripe the last file's head is for.
@@ -131,6 +135,8 @@ impl Log {
             lost_writes: Mutex::new(false),
             has_blanked_tail: AtomicBool::new(false),
             is_shortened: AtomicBool::new(false),
+            committed_end: AtomicU64::new(0),
+            signed_end: AtomicU64::new(0),
             protecting: Mutex::default(),
             repaired_bits: AtomicU64::new(0),
             losses: AtomicU64::new(0),
@@ -140,6 +146,7 @@ impl Log {
         let note = log.noted_end()?;
         let lost_file = extent.last_start.filter(|start| log.files.read().range(start..).next().is_none());
         log.acknowledged = note.position.max(log.protected_end(u64::MAX)?).max(lost_file.map_or(0, |start| start + 1));
+        log.acknowledged = shortened::signs(&*log.disk, name)?.map(|(end, _)| end).fold(log.acknowledged, u64::max);
         log.has_unknown_end = !note.is_synced;
         log.check_readable().map(|()| Arc::new(log))
     }

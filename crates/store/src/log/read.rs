@@ -24,7 +24,10 @@ impl Log {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         match read_or_zeros(&*file, range.start - start, &mut bytes) {
             Ok(_) => Ok(Some(bytes)),
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                self.note_short_read(start, &*file);
+                Ok(None)
+            }
             Err(error) => Err(error.into()),
         }
     }

@@ -36,6 +36,7 @@ impl Appender {
     /// Takes the batches up to the commit that ends at `last` one step on, and returns how far the log is then committed.
     pub fn round(&mut self, last: End) -> Result<End> {
         if self.log.shares_syncs() { self.shared_round(last) } else { self.commit_alone(last) }?;
+        self.publish_end();
         self.has_begun &= self.committed != last;
         self.log.tail.keep(self.committed.position..u64::MAX);
         Ok(self.committed)

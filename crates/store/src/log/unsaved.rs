@@ -66,6 +66,7 @@ impl Appender {
         self.note_saved_end(&whole)?;
         self.log.remember(start, whole);
         self.log.saved_end.store(u64::MAX, SeqCst);
+        self.publish_end();
         (self.on_disk, self.littered) = (None, true);
         // This writes the mark. If it fails, the next batch tries again.
         let _ = self.clear_litter();
