@@ -137,8 +137,8 @@ class Door(Relay):
 class Network:
     """Plants that reach each other only through relays, so that they can be split."""
 
-    def __init__(self, made: Fleet) -> None:
-        self.fleet, self.lock = made, threading.Lock()
+    def __init__(self, made: Fleet, door: type[Door] = Door) -> None:
+        self.fleet, self.door, self.lock = made, door, threading.Lock()
         self.env = preload(made.root / "own-address.so", OWN_ADDRESS)
         self.doors: dict[Node, Door] = {}
         self.sources: dict[str, Node] = {}
@@ -146,12 +146,12 @@ class Network:
 
     def enrol(self) -> Node:
         plant = self.fleet.enrol("plant")
-        self.doors[plant], self.sources[f"127.0.0.{len(self.sources) + 10}"] = Door(self, plant), plant
+        self.doors[plant], self.sources[f"127.0.0.{len(self.sources) + 10}"] = self.door(self, plant), plant
         return plant
 
-    def start(self, plant: Node, *peers: Node, ready: bool = True) -> Node:
+    def start(self, plant: Node, *peers: Node, ready: bool = True, options: Sequence[str] = ()) -> Node:
         source = next(source for source, it in self.sources.items() if it is plant)
-        options, env = ["--advertise", self.doors[plant].address], self.env | {"OWN_ADDRESS": source}
+        options, env = ["--advertise", self.doors[plant].address, *options], self.env | {"OWN_ADDRESS": source}
         return plant.start(*(self.doors[peer] for peer in peers), ready=ready, options=options, env=env)
 
     def plants(self, count: int) -> list[Node]:

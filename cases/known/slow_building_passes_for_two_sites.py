@@ -1,0 +1,20 @@
+"""Unnamed plants in one building with a slow network pass for two sites.
+
+Right: no receipt says `sites: 2`. With CONTROL=1 both plants name their one site.
+"""
+
+# expect: fail
+
+import _faults
+from _distance import hold_twice_copied, slow_pair
+from _faults import CONTROL
+
+import twin
+from outcome import verdict, within
+
+with _faults.fleet() as fleet:
+    site = "hall" if CONTROL else None
+    plant = slow_pair(fleet, site, site)
+    twin.until(lambda: hold_twice_copied(plant).get("copies") == 2, "a hold has two copies")
+    is_misled = within(45 if CONTROL else 300, lambda: hold_twice_copied(plant).get("sites") == 2, every=3)
+    verdict(not is_misled, f"both plants are in one building, and a receipt said sites: 2: {bool(is_misled)}")
