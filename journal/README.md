@@ -175,6 +175,7 @@ For a first look, read these in order:
 - [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
 - [Why the promises end where they do](limits-of-the-promises.md)
 - [Checks that can fail](checks-that-can-fail.md)
+- [What the fixes of laws 5 cost](cost-of-the-fixes.md)
 
 ## Commits that a clone lacks
 

@@ -18,5 +18,7 @@ A hold is not committed by a majority, so one that is taken during a change is s
 **A changed test.** Where over half of the plants have left, the simulator's operator now retires a revoked plant too, as the manual says. Seed 82 had demanded a release from one plant of three
 that had revoked the other two, which is the bug.
 
+The set-up of the end-to-end tests in `roaming.rs`, and of `a_suffix_travels_as_a_file`, relied on a second plant founding a fleet unasked. It now gives that plant `--start-alone`.
+
 **Not mended.** Release 0.2.0-dev did not record which retirements had a majority. Two plants that closed three others have the same bytes as two that retired three running plants while cut off.
 So a returning plant still makes them count again, until `retire --force`.

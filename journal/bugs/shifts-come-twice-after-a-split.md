@@ -8,4 +8,4 @@
 
 **Cause.** Not found. The streams ask for each seal about once, and the excess is close to the size of all the shifts. So those probably come a second time by their routes.
 
-**Test.** That test, with the same limit and workload. It now plays four seeds, and is marked as expected to fail.
+**Test.** That test, with the same limit and workload. It now plays four seeds, and is marked as expected to fail. A model that reviewed this found that any excess would pass, so over 170% still fails CI.

@@ -41,7 +41,7 @@ from .doubts import Resolutions
 from .gauges import RECALLS, End, Gauges, label
 from .registers import Register
 
-BLIND = bytes([249]) * 32
+BLIND = bytes([247]) * 32
 NEEDS_ANSWER = {Disposition.REWORK, Disposition.REPAIR}
 
 

@@ -55,7 +55,7 @@ fn a_tablet_delivers_another_tablets_patches() {
 #[test]
 fn a_suffix_travels_as_a_file() {
     let site = Site::new();
-    let (lyon, island, tablet) = (site.plant("lyon", &[]), site.plant("island", &[]), site.tablet("bay-1", &[]));
+    let (lyon, island, tablet) = (site.plant("lyon", &[]), site.lone_plant("island"), site.tablet("bay-1", &[]));
     tablet.record(&[note("P", "on a stick"), note("Q", "on a stick")]);
     site.run("send --data bay-1 --output shift").ok();
     assert_eq!(site.run("receive --data lyon shift --json").json(), json!({ "outcome": "admitted", "entries": 2 }));

@@ -147,6 +147,12 @@ impl Site {
         self.enrol_and_serve("plant", name, peers)
     }
 
+    /// The same for a later plant that is told to found a fleet of its own.
+    pub fn lone_plant(&self, name: &str) -> Node {
+        self.run(&format!("enrol fleet --role plant --name {name} --data {name}")).ok();
+        self.serve(name, "--start-alone")
+    }
+
     /// The same for a tablet. It listens too, so that other tablets can sync with it.
     pub fn tablet(&self, name: &str, peers: &[&Node]) -> Node {
         self.enrol_and_serve("tablet", name, peers)

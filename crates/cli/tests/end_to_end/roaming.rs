@@ -5,7 +5,7 @@ use serde_json::json;
 
 /// A tablet whose failing measurement of P builds on a revision that only lyon has, and graz, which has deferred it.
 fn stranded(site: &Site) -> (Node, Node, Node) {
-    let (lyon, graz, tablet) = (site.plant("lyon", &[]), site.plant("graz", &[]), site.tablet("bay-1", &[]));
+    let (lyon, graz, tablet) = (site.plant("lyon", &[]), site.lone_plant("graz"), site.tablet("bay-1", &[]));
     lyon.accept("k1", revise("P"));
     site.run("follow --data bay-1 P").ok();
     tablet.sync(&lyon).json();
@@ -140,7 +140,7 @@ fn an_adopted_cause_reaches_every_node_and_counts_once_if_its_pack_turns_up() {
 #[test]
 fn a_receipt_is_adopted_though_the_other_lane_of_its_order_is_lost() {
     let site = Site::new();
-    let (lyon, graz, tablet) = (site.plant("lyon", &[]), site.plant("graz", &[]), site.tablet("bay-1", &[]));
+    let (lyon, graz, tablet) = (site.plant("lyon", &[]), site.lone_plant("graz"), site.tablet("bay-1", &[]));
     lyon.accept("k1", hold("wing", "H-1"));
     lyon.accept("k2", json!({ "kind": "install", "part": "P", "assembly": "wing" }));
     site.run("follow --data bay-1 P").ok();
@@ -159,7 +159,7 @@ fn a_receipt_is_adopted_though_the_other_lane_of_its_order_is_lost() {
 /// Graz has deferred a second shift of bay-1, which a tablet carried there. The first is only at two lost plants.
 pub fn chain_with_a_gap(site: &Site) -> (Node, Node) {
     let lyon = site.plant("lyon", &[]);
-    let (_turin, graz) = (site.plant("turin", &[&lyon]), site.plant("graz", &[]));
+    let (_turin, graz) = (site.plant("turin", &[&lyon]), site.lone_plant("graz"));
     let (writer, carrier) = (site.tablet("bay-1", &[]), site.tablet("bay-2", &[]));
     writer.record(&[measure("P", "bore", "10.0"), note("lost", "nothing builds on this")]);
     eventually("two plants had the first shift", || {

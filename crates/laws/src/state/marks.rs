@@ -17,7 +17,7 @@ pub(crate) const STAMPED: EffectId = EffectId([0xfc; 32]);
 pub(crate) const BEHIND: EffectId = EffectId([0xfb; 32]);
 
 /// In a plant's run: the lane was only in an archive that did not answer, so the order was judged on none of it.
-pub(crate) const BLIND: EffectId = EffectId([0xf9; 32]);
+pub(crate) const BLIND: EffectId = EffectId([0xf7; 32]);
 
 const SPAN_START: [u8; 24] = [0xfa; 24];
 

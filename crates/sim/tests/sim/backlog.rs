@@ -164,10 +164,12 @@ fn a_slow_keeper_takes_the_shifts_of_a_backlog_with_the_ticks_that_rest_on_them(
 #[test]
 #[should_panic(expected = "percent of the log came")]
 fn mates_get_a_backlog_once_though_its_ticks_build_on_shifts_that_their_hub_gets_meanwhile() {
-    (1..=4).for_each(catch_up_on_ticks_that_build_on_shifts);
+    let percents = Vec::from_iter((1..=4).flat_map(catch_up_on_ticks_that_build_on_shifts));
+    assert!(percents.iter().all(|it| *it < 170), "the open bug has grown: {percents:?}");
+    assert!(percents.iter().all(|it| *it < 110), "{percents:?} percent of the log came");
 }
 
-fn catch_up_on_ticks_that_build_on_shifts(seed: u64) {
+fn catch_up_on_ticks_that_build_on_shifts(seed: u64) -> [u64; 4] {
     let (mut world, mut rng) = (World::new(seed), fastrand::Rng::with_seed(1));
     (world.tuning.lag_ticks, world.tuning.flood_suffixes) = (50, 8);
     let plants = world.add_sites(&[(Site(0), 2), (Site(50), 4)]);
@@ -199,6 +201,5 @@ fn catch_up_on_ticks_that_build_on_shifts(seed: u64) {
         world.run_for(160);
     }
     let percent = |n: usize| 100 * (received(&world, plants[n]) - before[n]) / log.position().0;
-    let (percents, took_ms) = ([2, 3, 4, 5].map(percent), world.now_ms() - began_ms);
-    assert!(percents.iter().all(|it| *it < 110), "{percents:?} percent of the log came in {took_ms} ms");
+    [2, 3, 4, 5].map(percent)
 }

@@ -1,0 +1,15 @@
+"""Two plants of one site have `--site İzmir` and `--site İZMİR`, which is that name in capitals.
+
+Case does not matter (sites.md), so no receipt may say `sites: 2`. With CONTROL=1 both have the first spelling.
+"""
+
+# expect: fail
+
+from _sites import CONTROL, Net, fleet, hold
+
+from outcome import verdict
+
+with fleet() as made:
+    plants = Net(made).plants("İzmir", "İzmir" if CONTROL else "İZMİR")
+    sites = max(plant.order(hold("SN-1"))["sites"] for plant in plants)
+    verdict(sites == 1, f"receipts in a fleet of one site say sites: {sites}")
