@@ -25,9 +25,7 @@ def sites(judge: Judge) -> None:
     calms = judge.record.of("calm")
     for order in judge.record.answered("order"):
         said, told = order["answer"]["sites"], f"{place(order)} says sites: {order['answer']['sites']}"
-        # Plants with no `--site` are at one site until they know better, which they do by the first calm.
-        is_known = any(calm["t0"] < order["t0"] for calm in calms)
-        implied = 2 if order.get("min_copies", 1) > 1 and is_known else 1
+        implied = 2 if order.get("min_copies", 1) > 1 else 1
         judge.demand("min_sites", said >= order.get("min_sites", implied), told)
         judge.demand("sites", said <= count, f"{told}, in a fleet of {count}")
         if not order["retry"] and any(calm["t0"] < order["t0"] and order["t1"] < calm["t1"] for calm in calms):

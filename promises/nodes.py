@@ -88,7 +88,7 @@ class Node:
     def start(self) -> None:
         command = ["--api", f"127.0.0.1:{self.api}", "--listen", f"127.0.0.1:{self.listen}"]
         command += ["--advertise", self.address]
-        if self.fleet.theme.named_sites and self.role == "plant":
+        if self.fleet.theme.sites > 1 and self.role == "plant":
             command += ["--site", f"site-{self.site}"]
         command += [word for peer in self.peers for word in ("--peer", peer.address)]
         if self.fleet.theme.named_keepers and self.role == "plant":

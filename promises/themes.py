@@ -9,7 +9,6 @@ class Theme:
     plants: tuple[int, ...] = (4, 5, 6)
     tablets: int = 10
     sites: int = 1
-    named_sites: bool = False  # Otherwise plants find their sites from round trips.
     dial_out: int = 0
     plant_losses: tuple[int, ...] = (1, 1, 2)
     disk_trouble: float = 0.0
@@ -38,11 +37,10 @@ THEMES = {
     "restores": Theme(plant_losses=(2, 2, 3), aimed={"restores_across_a_split": 0.6}),
     "members": Theme(aimed=MEMBERS, once=("revoke_tablet", "revoke_tablet")),
     "counting": Theme(aimed={"join": 0.15, "retire": 0.3}, once=("go_on_alone", "join_beside_a_dead_plant")),
-    "site-loss": Theme(plants=(5, 6, 7), sites=3, named_sites=True, aimed={"join": 0.15}, once=("destroy_site",) * 3),
+    "site-loss": Theme(plants=(5, 6, 7), sites=3, aimed={"join": 0.15}, once=("destroy_site",) * 3),
     "site-power": Theme(
         plants=(8, 9),
         sites=2,
-        named_sites=True,
         power=True,
         plant_losses=(0, 1),
         aimed={"destroy_site": 0.4},
@@ -93,9 +91,7 @@ THEMES = {
     "budgets": Theme(budgets=True, seconds=60, aimed={"carried_away": 0.3, "restore_tablets": 0.2}, once=("age",)),
     "budgets-power": Theme(budgets=True, seconds=60, power=True, aimed={"flicker": 0.6}, once=("age",)),
     "lots": Theme(lots=True, aimed={"lost_cause": 0.2, "restores_across_a_split": 0.2}),
-    "years": Theme(
-        archives=True, budgets=True, lots=True, seconds=90, sites=2, named_sites=True, once=(*ERAS, "destroy_site")
-    ),
+    "years": Theme(archives=True, budgets=True, lots=True, seconds=90, sites=2, once=(*ERAS, "destroy_site")),
     "clocks": Theme(clocks=True, aimed={"lost_cause": 0.3, "join": 0.15, "retire": 0.15}),
     "budgets-restores": WITH_BUDGETS(
         repeats_blind=True,

@@ -1,12 +1,10 @@
-"""A plant goes by the site that another once stated to it, though its own log has that plant's later declaration.
+"""A plant has saved the site that another once stated to it, and its log has that plant's later declaration.
 
 All plants are at west. While one is off, another moves to east, declares that, and the line to east fails. The first
-returns, and catches up with its mates. It takes the fleet for one site, and accepts `min_copies: 2` with `sites: 1`.
+returns, and catches up with its mates. It is sent `min_copies: 2`.
 
 Right: 503 `too-few-copies`, as at its mates (sites.md). With CONTROL=1 it is switched off only after the move.
 """
-
-# expect: fail
 
 from _sites import CONTROL, Net, fleet, hold, send
 

@@ -3,8 +3,6 @@
 Case does not matter (sites.md), so no receipt may say `sites: 2`. With CONTROL=1 both have the first spelling.
 """
 
-# expect: fail
-
 from _sites import CONTROL, Net, fleet, hold
 
 from outcome import verdict

@@ -75,6 +75,8 @@ class Host:
             listen = self._direct(node.name) or "127.0.0.1:0" if self.network else f"0.0.0.0:{address.split(':')[1]}"
             node.flags = ["--listen", listen, *(["--advertise", address] if node in self.plants else [])]
             node.flags += [f"--peer={self.address(peer, node)}" for peer in node.member.peers]
+            if node in self.plants and self.shape.sites > 1:
+                node.flags.append(f"--site=site-{node.member.site}")
         self.archives = [places.data / f"archive-{name}" for name in "ab" if self.shape.has_archives]
         for archive in self.archives:
             archive.mkdir(parents=True, exist_ok=True)

@@ -21,7 +21,7 @@ pub use eras::{Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, PlaceStatus}
 pub use error::{Code, Error, Result};
 pub use export::ExportRequest;
 pub use plant::{
-    Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, TickInput, TickOutput, Touch, WaitingOrder, Warmed,
+    Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, SiteCount, TickInput, TickOutput, Touch, WaitingOrder, Warmed,
 };
 pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
 pub use recall::{

@@ -47,6 +47,9 @@ pub struct OrderAnswer {
     pub copies: u32,
     /// How many sites are known to have it and its causes.
     pub sites: u32,
+    /// The same, with the sites that only round trips tell apart. The answer has waited for those too.
+    #[serde(skip)]
+    pub likely_sites: u32,
     /// It had to wait for patches that were still spreading.
     pub waited: bool,
     /// It is a release that had to wait until this plant had heard from enough others.

@@ -16,7 +16,7 @@ mod tests;
 mod tick;
 pub(crate) mod voids;
 
-pub use copies::Copies;
+pub use copies::{Copies, SiteCount};
 pub use order::{Answer, Authority, Decision, ORDER_BYTES_MAX, WaitingOrder};
 pub use tick::{TickInput, TickOutput, Touch, Warmed};
 

@@ -36,7 +36,7 @@ fn load(world: &mut World, plants: &[NodeId], gap_ms: u64, duration_ms: u64) -> 
             let Some(answer) = pending.poll().map(Result::unwrap) else { return true };
             // While the tree is broken, a tick may overtake the one before it, and one keeper of its quorum then has it on its shelf.
             let copies = if world.nodes().all(|it| world.is_running(it)) { 4 } else { 3 };
-            assert!(answer.copies >= copies && answer.sites >= 2, "{answer:?}");
+            assert!(answer.copies >= copies && answer.likely_sites >= 2, "{answer:?}");
             longest_ms[*kind] = longest_ms[*kind].max(now_ms - sent_ms);
             false
         });

@@ -50,7 +50,7 @@ fn an_idle_fleet_says_little_and_its_first_order_gets_all_its_copies() {
     assert!(steps < 8_500, "{steps}");
     let began_ms = world.now_ms();
     let answer = world.order(plants[3], &hold("A")).unwrap();
-    assert!(answer.copies >= 3 && answer.sites >= 2 && world.now_ms() < began_ms + 60, "{answer:?}");
+    assert!(answer.copies >= 3 && answer.likely_sites >= 2 && world.now_ms() < began_ms + 60, "{answer:?}");
 }
 
 #[test]

@@ -14,12 +14,20 @@ fn company(size: usize) -> (World, Vec<NodeId>, Vec<NodeId>) {
     (world, site, others)
 }
 
+fn name_sites(world: &mut World) {
+    for plant in Vec::from_iter(world.nodes()) {
+        world.config(plant).site = Some(format!("site-{}", world.site(plant).unwrap().0));
+        world.restart(plant);
+        world.run_for(5_000);
+    }
+}
+
 fn order(world: &mut World, plant: NodeId, part: &str, options: &str) -> Result<OrderAnswer> {
     world.order(plant, &hold(part).replacen('{', &format!("{{{options}"), 1))
 }
 
 fn copies_and_sites(world: &mut World, plant: NodeId, part: &str, options: &str) -> Result<(bool, u32), Code> {
-    order(world, plant, part, options).map(|it| (it.copies > 1, it.sites)).map_err(|error| error.kind())
+    order(world, plant, part, options).map(|it| (it.copies > 1, it.likely_sites)).map_err(|error| error.kind())
 }
 
 fn assert_takes_holds_within_15_s(world: &mut World, plants: &[NodeId]) {
@@ -44,6 +52,7 @@ fn an_order_outlives_a_site_that_is_destroyed_as_it_is_answered() {
 #[test]
 fn a_site_that_is_cut_off_goes_on_with_one_site_unless_an_order_demands_more() {
     let (mut world, site, _) = company(5);
+    name_sites(&mut world);
     assert_eq!(copies_and_sites(&mut world, site[0], "A", r#""min_sites":3,"#), Ok((true, 3)));
     assert_eq!(copies_and_sites(&mut world, site[0], "B", r#""min_sites":4,"#), Err(Code::TooFewCopies));
     world.isolate(&site);
@@ -58,6 +67,35 @@ fn a_site_that_is_cut_off_goes_on_with_one_site_unless_an_order_demands_more() {
     world.restart(site[0]);
     assert!(world.run_until(15_000, |world| is_ready(world, site[0])));
     assert_eq!(copies_and_sites(&mut world, site[0], "E", r#""min_copies":2,"#), Err(Code::TooFewCopies));
+}
+
+#[test]
+fn only_sites_with_names_are_promised() {
+    let (mut world, site, _) = company(4);
+    let answer = order(&mut world, site[0], "A", "").unwrap();
+    assert_eq!((answer.sites, answer.likely_sites), (1, 2));
+    let refusal = order(&mut world, site[0], "B", r#""min_sites":2,"#).unwrap_err();
+    assert!(refusal.to_string().contains("--site"), "{refusal}");
+    world.isolate(&site);
+    world.restart(site[0]);
+    world.run_for(15_000);
+    assert_eq!(copies_and_sites(&mut world, site[0], "B", r#""min_copies":2,"#), Err(Code::TooFewCopies));
+    world.heal();
+    name_sites(&mut world);
+    assert_eq!(order(&mut world, site[0], "B", r#""min_sites":3,"#).unwrap().sites, 3);
+}
+
+#[test]
+fn a_second_copy_in_a_new_fleet_waits_for_each_plant_that_may_be_elsewhere() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 3), (Site(50), 1)]);
+    world.run_for(8_000);
+    assert_eq!(copies_and_sites(&mut world, plants[0], "A", r#""min_copies":2,"#), Ok((true, 1)));
+    assert!(world.read(plants[3], "A").is_ok());
+    world.isolate(&plants[3..]);
+    world.run_for(8_000);
+    assert_eq!(copies_and_sites(&mut world, plants[0], "B", r#""min_copies":2,"#), Err(Code::TooFewCopies));
+    assert_eq!(copies_and_sites(&mut world, plants[0], "B", r#""min_copies":2,"min_sites":1,"#), Ok((true, 1)));
 }
 
 #[test]
@@ -93,7 +131,7 @@ fn slow_links(world: &mut World, plant: NodeId, slower_ms: u64) {
 
 #[test]
 fn a_plant_that_has_just_joined_gets_its_first_order_to_a_second_site() {
-    for options in ["", r#""min_copies":2,"#, r#""min_sites":2,"#] {
+    for options in ["", r#""min_copies":2,"#] {
         let (mut world, mut site, others) = company(4);
         site.push(join(&mut world, Site(0), 15));
         assert_eq!(copies_and_sites(&mut world, site[4], "A", options).map(|it| it.1 > 1), Ok(true), "{options}");
@@ -353,6 +391,6 @@ fn a_plant_that_was_restored_at_another_site_counts_for_that_one_before_it_can_d
     world.start(east[0]).unwrap();
     for number in 0..40 {
         world.run_for(500);
-        assert_eq!(order(&mut world, west[number % 2], &format!("P{number}"), "").unwrap().sites, 1);
+        assert_eq!(order(&mut world, west[number % 2], &format!("P{number}"), "").unwrap().likely_sites, 1);
     }
 }

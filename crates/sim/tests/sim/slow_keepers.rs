@@ -105,7 +105,7 @@ fn two_mates_that_are_far_behind_hold_up_only_the_first_order_and_count_again_on
     world.run_for(5_000);
     for (key, wait_ms) in [("second", 3_000), ("third", 500), ("fourth", 500)] {
         let (began_ms, answer) = (world.now_ms(), world.order(plants[0], &hold(key)).unwrap());
-        assert_eq!((answer.copies, answer.sites), (1, 2));
+        assert_eq!((answer.copies, answer.likely_sites), (1, 2));
         assert!(world.now_ms() - began_ms < wait_ms, "{key}");
         world.run_for(1_000);
     }

@@ -9,7 +9,7 @@ use super::reach::Neighbour;
 use super::{Depth, Holders, Tick};
 use crate::core::queue::Submitted;
 use crate::core::{Core, OrderAnswer};
-use crate::{Code, Copies, Decision, Error};
+use crate::{Code, Copies, Decision, Error, SiteCount};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::WriterId;
 
@@ -73,6 +73,10 @@ impl Uncopied {
         orders.filter_map(|(submitted, _)| submitted.order.min_sites()).max().unwrap_or(0) as usize
     }
 
+    pub fn implies_a_second_site(&self) -> bool {
+        self.groups.iter().flat_map(|group| &group.orders).any(|(submitted, _)| submitted.order.implies_a_second_site())
+    }
+
     pub fn most_copies_wanted(&self) -> usize {
         self.groups.iter().flat_map(|group| &group.orders).map(|(submitted, _)| wanted(submitted)).max().unwrap_or(0)
     }
@@ -86,7 +90,7 @@ impl Core {
     /// What can be made now, if any of these orders asks for more than one copy or site.
     pub(in crate::core) fn copies_in_reach(&mut self, orders: &[Submitted]) -> Option<Copies> {
         let asks = |it: &Submitted| it.order.min_copies().max(it.order.min_sites()) > Some(1);
-        let possible = |core: &Core| core.copies(core.possible_copies(|_| true), core.plant.keepers.sites.in_reach);
+        let possible = |core: &Core| counted(core.possible_copies(|_| true), core.plant.keepers.sites.in_reach);
         let now = orders.iter().any(asks).then(|| possible(self))?;
         if orders.iter().any(|it| now.lack_for(&it.order).is_some()) {
             self.look_at_plants();
@@ -94,15 +98,11 @@ impl Core {
         Some(possible(self))
     }
 
-    fn copies(&self, plants: usize, sites: usize) -> Copies {
-        let has_several_sites = self.plant.keepers.sites.are_several;
-        Copies { plants: plants as u32, sites: sites.max(1) as u32, has_several_sites }
-    }
-
     /// Whether an order whose tick is at this many sites has no more to wait for.
-    fn has_sites(&self, submitted: &Submitted, sites: usize) -> bool {
-        let hoped = submitted.order.min_sites().unwrap_or(0).max(2) as usize;
-        sites >= hoped.min(self.plant.keepers.sites.in_reach)
+    fn has_sites(&self, submitted: &Submitted, sites: SiteCount) -> bool {
+        let (hoped, in_reach) = (submitted.order.min_sites().unwrap_or(0).max(2), self.plant.keepers.sites.in_reach);
+        let awaits_unplaced = sites.may_lack_one && !in_reach.may_lack_one && submitted.order.implies_a_second_site();
+        sites.known >= hoped.min(in_reach.known) && sites.likely >= hoped.min(in_reach.likely) && !awaits_unplaced
     }
 
     /// How many copies could count, with only the plants that pass `test`.
@@ -157,13 +157,13 @@ impl Core {
                 return;
             }
             let sites = core.sites_with(group.tick);
-            if sites < core.plant.keepers.sites.in_reach.min(2) {
+            if sites.likely < core.plant.keepers.sites.in_reach.likely.min(2) {
                 first_here_only.entry(writer).or_insert(tip.number);
             }
             let is_copied =
                 |submitted: &Submitted| copies >= wanted(submitted).max(2) && core.has_sites(submitted, sites);
             let copied = group.orders.extract_if(.., |(submitted, _)| is_copied(submitted));
-            copied.for_each(|order| finish(order, core.copies(copies, sites)));
+            copied.for_each(|order| finish(order, counted(copies, sites)));
         });
         let has_stand_ins = !self.plant.keepers.stand_ins.is_empty();
         self.plant.keepers.uncopied.has_unseen |= has_stand_ins;
@@ -190,7 +190,7 @@ impl Core {
             let is_coming = keepers.stand_ins.iter().any(may_take) && !asked().any(|id| core.has(*id, group.tick));
             // A start without its disk might miss a tick that fewer than a quorum have, so theirs do not count.
             let sites = core.sites_with(group.tick);
-            let copies = core.copies(if holders.quorate { holders.copies } else { 1 }, sites);
+            let copies = counted(if holders.quorate { holders.copies } else { 1 }, sites);
             let is_done = |it: &Submitted| is_hopeless(it) && !is_coming && core.has_sites(it, sites);
             for order in group.orders.extract_if(.., |(submitted, _)| timed_out || is_done(submitted)) {
                 if holders.quorate || possible < 2 || wanted(&order.0) > 1 {
@@ -253,6 +253,10 @@ impl Core {
     }
 }
 
+fn counted(plants: usize, sites: SiteCount) -> Copies {
+    Copies { plants: plants as u32, sites }
+}
+
 fn finish((submitted, decision): (Submitted, Decision), copies: Copies) {
     let result = match copies.lack_for(&submitted.order) {
         Some(lack) => {
@@ -262,7 +266,8 @@ fn finish((submitted, decision): (Submitted, Decision), copies: Copies) {
         None => Ok(OrderAnswer {
             decision,
             copies: copies.plants,
-            sites: copies.sites,
+            sites: copies.sites.known,
+            likely_sites: copies.sites.likely,
             waited: submitted.waited,
             waited_for_touch: submitted.was_out_of_touch,
         }),

@@ -85,6 +85,16 @@ impl SiteMap {
         if without_me.len() > with_me.len() { without_me } else { with_me }
     }
 
+    /// How many names the sites of `me` and the `others` have. A plant with no name vouches for no site but its own.
+    pub fn named_sites(&self, me: WriterId, others: &[WriterId]) -> usize {
+        let Some(own) = self.names.get(&me) else { return 1 };
+        BTreeSet::from_iter(others.iter().filter_map(|other| self.names.get(other)).chain([own])).len()
+    }
+
+    pub fn is_named(&self, plant: WriterId) -> bool {
+        self.names.contains_key(&plant)
+    }
+
     /// Those of the `others` that must have some history besides `me`, for it to be at two sites if there are two. That is the
     /// first one `in_reach` that stands apart, or else all that may do so. Only if all are known to be mates will one of those do.
     pub fn sureties(&self, me: WriterId, others: &[WriterId], in_reach: &[WriterId]) -> Vec<WriterId> {

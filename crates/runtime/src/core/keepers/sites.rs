@@ -7,8 +7,9 @@ use super::map::SiteMap;
 use super::reach::Neighbour;
 use super::stated::{Stated, fold_site_name, renamed};
 use super::{Depth, Tick};
+use crate::SiteCount;
 use crate::core::Core;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{Class, Distance};
 use twinlaw_history::{Site, Tip, WriterId};
 
@@ -33,10 +34,14 @@ pub(super) struct Sites {
     pub map: SiteMap,
     /// The plants in the map, each with its latest declaration.
     mapped: Vec<(WriterId, Option<Tip>)>,
+    /// The plants that have declared another site than they last stated, each with whether it is linked.
+    disputed: Vec<(WriterId, bool)>,
+    /// The other plants that are not known to be at this site, nor at another.
+    unplaced: Vec<WriterId>,
     /// The plants that have not left stand at more than one site, whether or not this one knows its own.
     pub are_several: bool,
     /// How many sites could have a tick now, this one included.
-    pub in_reach: usize,
+    pub in_reach: SiteCount,
     /// The plants elsewhere that are asked for each tick.
     pub asked: Vec<WriterId>,
 }
@@ -45,6 +50,15 @@ impl Sites {
     /// Whether the site is worth a declaration. An idle fleet of one unnamed site has nothing to gain from one.
     pub fn is_due(&self, is_busy: bool) -> bool {
         self.is_undeclared && (is_busy || self.is_pressing)
+    }
+
+    /// The sites of this plant and the `others`. While no two plants are known to be apart, any that is unplaced may be the
+    /// one at a second site.
+    fn count(&self, me: WriterId, others: &[WriterId]) -> SiteCount {
+        let likely = self.map.spread_over(me, others).len() as u32;
+        let may_be_more = self.are_several || self.unplaced.iter().any(|plant| !others.contains(plant));
+        let known = self.map.named_sites(me, others) as u32;
+        SiteCount { known, likely: likely.max(known), may_lack_one: likely < 2 && may_be_more }
     }
 }
 
@@ -119,18 +133,25 @@ impl Core {
         let has_measured = self.replica.is_ready() && (self.recall_own_site() || self.note_distances());
         let others = self.exchange.other_plants().keys().chain([&me]);
         let latest = Vec::from_iter(others.map(|id| (*id, snapshot.declarations(*id).last().map(|(tip, _)| tip))));
-        if self.note_stated_sites() || has_measured || latest != self.plant.keepers.sites.mapped {
-            let site_of = |id| Some((id, self.plant.keepers.sites.stated.site_of(id, self.declared_site(id))?));
-            let declared = Vec::from_iter(latest.iter().filter_map(|(id, _)| site_of(*id)));
+        let has_heard = self.note_stated_sites();
+        let Sites { stated, mapped, disputed, .. } = &self.plant.keepers.sites;
+        let has_relinked = disputed.iter().any(|(id, was_linked)| stated.is_linked(*id) != *was_linked);
+        if has_heard || has_relinked || has_measured || latest != *mapped {
+            let declared = Vec::from_iter(latest.iter().map(|(id, _)| (*id, self.declared_site(*id))));
+            let disputed = declared.iter().filter(|(id, site)| stated.disputes(*id, site));
+            let disputed = Vec::from_iter(disputed.map(|(id, _)| (*id, stated.is_linked(*id))));
+            let declared =
+                Vec::from_iter(declared.into_iter().filter_map(|(id, site)| Some((id, stated.site_of(id, site)?))));
             let (peers, sites) = (self.plants_of_other_names(), &mut self.plant.keepers.sites);
             let plants =
                 declared.iter().map(|(id, site)| (*id, Some(site))).chain(sites.own.iter().map(|own| (me, Some(own))));
             sites.map = SiteMap::new(&BTreeMap::from_iter(plants));
-            sites.are_several = sites.map.has_several();
+            sites.are_several = sites.map.has_several() || disputed.iter().any(|(_, is_linked)| !is_linked);
             let no_mates = peers.into_iter().filter(|id| !sites.map.are_together(me, *id));
             let (apart, unplaced) = no_mates.partition(|id| sites.map.are_apart(me, *id));
+            sites.unplaced = Vec::from_iter(BTreeSet::clone(&unplaced));
             self.exchange.set_plants_elsewhere(apart, unplaced);
-            sites.mapped = latest;
+            (sites.mapped, sites.disputed) = (latest, disputed);
         }
     }
 
@@ -179,15 +200,16 @@ impl Core {
     fn choose_plants_elsewhere(&mut self) {
         let (me, keepers) = (self.replica.identity().id(), &mut self.plant.keepers);
         let (map, are_several) = (&keepers.sites.map, keepers.sites.are_several);
-        let is_able = |it: &&Neighbour| it.responsive && it.ready && it.can_write && !map.are_together(me, it.id);
-        let mut able = Vec::from_iter(keepers.reach.all().filter(|_| are_several).filter(is_able));
+        // A mate that is starting is unplaced until its first quick round trip, and an order can wait for that.
+        let is_able = |it: &&Neighbour| it.responsive && (it.ready || !are_several) && it.can_write;
+        let mut able = Vec::from_iter(keepers.reach.all().filter(is_able).filter(|it| !map.are_together(me, it.id)));
         let nearest_ms = able.iter().filter_map(|it| it.answer_ms()).min().unwrap_or(0);
         let is_on_a_beat = self.exchange.is_on_a_beat();
         // A backlog comes to a site through its hub, which is then the first to have a tick's causes.
         let is_spared = |it: &Neighbour| if it.lagging { !it.is_hub } else { it.busy || (it.is_hub && is_on_a_beat) };
         let cost = |it: &&Neighbour| {
             let distance = it.answer_ms().map_or(u64::MAX, |ms| (ms - nearest_ms) / ALIKE_MS);
-            (it.lagging || keepers.late.contains(&it.id), distance, is_spared(it))
+            (!map.is_named(it.id), it.lagging || keepers.late.contains(&it.id), distance, is_spared(it))
         };
         able.sort_by_key(cost);
         // Mates take the best in turn. Most plants then keep for the one that keeps for them, over one link.
@@ -197,21 +219,24 @@ impl Core {
         }
         let able = Vec::from_iter(able.iter().map(|it| it.id));
         let mut asked = map.spread_over(me, &able);
-        keepers.sites.in_reach = asked.len();
+        keepers.sites.in_reach = keepers.sites.count(me, &able);
         asked.truncate(keepers.uncopied.most_sites_wanted().max(2));
+        if !are_several && keepers.uncopied.implies_a_second_site() {
+            asked.extend(&able);
+        }
         let spare = able.into_iter().find(|id| !asked.contains(id) && map.are_apart(asked[0], *id));
         let spare = spare.filter(|_| !is_on_a_beat);
         keepers.sites.asked = asked.into_iter().filter(|id| *id != me).chain(spare).collect();
     }
 
     /// How many sites are known to have a tick and its causes.
-    pub(super) fn sites_with(&self, tick: Tick) -> usize {
+    pub(super) fn sites_with(&self, tick: Tick) -> SiteCount {
         let (me, keepers) = (self.replica.identity().id(), &self.plant.keepers);
-        if !keepers.sites.are_several {
-            return 1;
+        if !keepers.sites.are_several && keepers.sites.unplaced.is_empty() {
+            return SiteCount::default();
         }
         let said = keepers.kept.keys().filter(|(_, writer, depth)| (*writer, *depth) == (tick.0, Depth::Admitted));
         let holders = said.map(|(plant, ..)| *plant).filter(|plant| self.has_at(Depth::Admitted, *plant, tick));
-        keepers.sites.map.spread_over(me, &Vec::from_iter(holders)).len()
+        keepers.sites.count(me, &Vec::from_iter(holders))
     }
 }

@@ -1,7 +1,8 @@
 //! The site that each other plant stated when it was last linked.
 //!
 //! That goes before what its chain declares. A plant declares only once it is ready and has keepers, and its highest
-//! declaration may be on a branch that it has abandoned.
+//! declaration may be on a branch that it has abandoned. But a plant that is not linked may have moved since, so if
+//! it has declared another site, it counts for neither.
 
 use crate::Replica;
 use icu_normalizer::ComposingNormalizerBorrowed;
@@ -16,7 +17,9 @@ const NOTE: &str = "sites";
 pub fn fold_site_name(name: &str) -> String {
     let form = ComposingNormalizerBorrowed::new_nfkc();
     // Only capitals make `ß` and `ss` alike, and the capital `ẞ` must first become `ß`.
-    form.normalize(&form.normalize(name).trim().to_lowercase().to_uppercase().to_lowercase()).into_owned()
+    let folded = form.normalize(name).trim().to_lowercase().to_uppercase().to_lowercase();
+    // The Turkish capital of `i` keeps its dot as a mark of its own.
+    form.normalize(&folded.replace("i\u{307}", "i")).into_owned()
 }
 
 /// A plant has several if its clones disagree.
@@ -33,6 +36,10 @@ pub(super) struct Stated {
 impl Stated {
     pub fn has_looked_at(&self, start: PlantStart) -> bool {
         self.starts.contains(&start)
+    }
+
+    pub fn is_linked(&self, plant: WriterId) -> bool {
+        self.starts.iter().any(|(id, _)| *id == plant)
     }
 
     /// Returns the plants whose word has changed, each with whether it had given one before.
@@ -56,10 +63,20 @@ impl Stated {
         move |replica| drop(replica.set_note(NOTE, Some(&note)))
     }
 
-    /// None if the plant runs at several sites, so that a copy on it may be at any.
+    fn of(&self, plant: WriterId) -> Option<&BTreeSet<Option<String>>> {
+        self.names.as_ref()?.get(&plant)
+    }
+
+    /// Whether the plant has declared a name that it did not state.
+    pub fn disputes(&self, plant: WriterId, declared: &Site) -> bool {
+        declared.name.is_some() && self.of(plant).is_some_and(|stated| !stated.contains(&declared.name))
+    }
+
+    /// None if the plant may be at any of several sites.
     pub fn site_of(&self, plant: WriterId, declared: Site) -> Option<Site> {
-        let Some(stated) = self.names.as_ref().and_then(|names| names.get(&plant)) else { return Some(declared) };
-        let name = stated.first().filter(|_| stated.len() == 1)?;
+        let Some(stated) = self.of(plant) else { return Some(declared) };
+        let is_sure = stated.len() == 1 && (self.is_linked(plant) || !self.disputes(plant, &declared));
+        let name = stated.first().filter(|_| is_sure)?;
         Some(renamed(declared, name.clone()))
     }
 }
@@ -78,6 +95,7 @@ mod tests {
         assert_eq!(["Gießen", " GIESSEN ", "GIEẞEN"].map(fold_site_name), ["giessen"; 3]);
         assert_eq!(["Z\u{fc}rich", "ZU\u{308}RICH"].map(fold_site_name), ["z\u{fc}rich"; 2]);
         assert_eq!(fold_site_name("ΒΟΛΟΣ"), fold_site_name("βολοσ"));
+        assert_eq!(["İzmir", "İZMİR", "IZMIR"].map(fold_site_name), ["izmir"; 3]);
         assert_ne!(fold_site_name("Zurich"), fold_site_name("Zürich"));
     }
 }

@@ -35,7 +35,8 @@ impl Checker {
     }
 
     pub(in crate::check) fn check_sites(&mut self, plant: NodeId, sent_ms: u64, answer: &OrderAnswer) {
-        let (tick, sites) = (answer.decision.tip.id, answer.sites as usize);
+        let (tick, sites) = (answer.decision.tip.id, answer.likely_sites as usize);
+        demand!("sites", answer.sites <= answer.likely_sites, "{plant} promised more sites of {tick:?} than it saw");
         let things = Vec::from_iter(self.catalogue.sealed[&tick].things());
         let holders = self.plants().filter(|(_, it)| things.iter().all(|thing| it.ever_logged.contains(thing)));
         let count = self.count_sites(holders.map(|(node, _)| node));
