@@ -10,4 +10,4 @@
 
 **Test.** `spans.rs` in the tests of `twinlaw-files`.
 
-**Cost.** 32 bytes for a run with gauges and a span, and a new run where the span changes. Values that earlier releases loaded have no span, and are still spared.
+**Cost.** 32 bytes for a run with gauges and a span, and a new run where the span changes. Values that earlier releases loaded [get a span from their source](recall-spared-an-earlier-releases-bare-date.md).

@@ -12,6 +12,7 @@ from ..format.runs import Entry
 from .bags import Bag, Bags
 from .calls import is_late
 from .gauges import BEHIND, UNDATED, span_marks
+from .written import seen_by
 
 UNSURE = b"\xfd" * 32
 STAMPED = b"\xfc" * 32
@@ -87,7 +88,7 @@ def pool(copies: Sequence[Entry], resolutions: Resolutions, laws: int) -> Pooled
         [of] if _own_date(of) is None else [it for it in copies if _own_date(it) == _own_date(of)]
         for of in originals
     ]
-    sights = [frozenset[Id]().union(*(copy.seen for copy in group)) for group in groups]
+    sights = [frozenset[Id]().union(*map(seen_by, group)) for group in groups]
     seen = frozenset.union(*sights)
     sure = frozenset.intersection(*sights) | (seen & {UNDATED, BEHIND}) | span_marks(seen)
     unsure = (it.seen for group in groups for it in group if UNSURE in it.seen)

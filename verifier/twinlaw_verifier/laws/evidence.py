@@ -28,6 +28,7 @@ from .measurements import (
     repeated,
 )
 from .ties import is_tied, tie
+from .written import seen_by
 
 T = TypeVar("T")
 
@@ -166,7 +167,7 @@ class Evidence:
         """The ids that a patch follows, and the date that a cut-off is held against."""
         assert isinstance(entry.body, Patch)
         if (pooled := self.pooled(entry)) is None:
-            return entry.seen, entry.body.at
+            return seen_by(entry), entry.body.at
         granted = pooled.granted(self._stance)
         return pooled.sure | granted, (max if granted & self._demanded(entry) else min)(
             pooled.dates

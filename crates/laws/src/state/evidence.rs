@@ -9,6 +9,8 @@ use super::sieve::Passed;
 use super::statements::Statements;
 use super::tags::{Life, Tags};
 use super::ties::Ties;
+use super::written::earlier_span_ms;
+use super::{ascending, span_mark};
 use crate::Laws;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -186,6 +188,15 @@ impl Evidence {
         }) as u32
     }
 
+    /// Adds the span mark that a measurement's release did not write. Earlier laws do not read it.
+    fn view_with_earlier_span(&mut self, view: u32, patch: &Patch<'_>) -> u32 {
+        let seen = &self.views[view as usize];
+        match earlier_span_ms(patch, seen) {
+            0 => view,
+            span_ms => self.view(&Vec::from_iter(ascending(seen.iter().copied().chain([span_mark(span_ms)])))),
+        }
+    }
+
     /// Returns the patch as a subject, if it is one.
     #[inline]
     pub(super) fn add(&mut self, position: Position, patch: &Patch<'_>, origin: &Origin) -> Option<Subject> {
@@ -238,7 +249,9 @@ impl Evidence {
         fields: u32,
         origin: &Origin,
     ) -> Subject {
-        let (index, at, view, is_of_schema_4) = (self.rows.len() as u32, patch.at, origin.view, origin.schema >= 4);
+        let (index, at, is_of_schema_4) = (self.rows.len() as u32, patch.at, origin.schema >= 4);
+        let lacks_a_span = origin.schema < 5 && measure.gauge.is_some();
+        let view = if lacks_a_span { self.view_with_earlier_span(origin.view, patch) } else { origin.view };
         let characteristic = self.characteristic(measure.characteristic);
         let gauge = intern(&mut self.gauges, measure.gauge, &mut self.other_bytes);
         if gauge != NONE {

@@ -39,6 +39,7 @@ mod to_do;
 mod trial;
 mod values;
 mod voids;
+mod written;
 
 pub(crate) use calls::{CallKind, CallMark, Saving};
 pub use calls::{is_of_a_load, place_in_call};

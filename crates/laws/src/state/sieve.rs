@@ -14,7 +14,7 @@ use super::evidence::{IndexMap, IndexSet};
 use super::moved::Moved;
 use super::patches::{Patches, RunHead, patch};
 use super::trial::{breaks, has_limits};
-use super::{Life, State, UNSURE, ascending};
+use super::{GaugeVoids, Life, State, UNSURE, ascending};
 use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -218,6 +218,10 @@ impl Sifted {
         let marked = Marked::find(&head);
         let is_mixed = passed.lives.insert(head.life, marked.is_some()) == Some(marked.is_none());
         if is_mixed || Moved::find(seen).is_some() || seen.binary_search(&UNSURE).is_ok() {
+            return None;
+        }
+        // Only the fold works out the spans that an earlier release left out.
+        if head.schema < 5 && decisions.voided_gauges.values().any(GaugeVoids::spares_older_values) {
             return None;
         }
         if let Some(Marked { call, place, .. }) = marked

@@ -113,7 +113,7 @@ impl GaugeVoids {
     pub fn strike(&self, laws: Laws, seen: &[EffectId], at: Time) -> bool {
         let missed = |id: EffectId| seen.binary_search(&id).is_err();
         if laws >= Laws::Four
-            && !self.bounds.is_empty()
+            && self.spares_older_values()
             && self.bounds.values().any(|since| is_older(laws, at, seen, *since))
         {
             return self.firm_mark.is_some_and(|(mark, voided_at)| at < voided_at || missed(mark))
@@ -135,6 +135,11 @@ impl GaugeVoids {
     #[inline]
     pub fn before(&self, laws: Laws) -> Option<Time> {
         self.recalled_before.max(self.mark(laws).filter(|_| laws > Laws::One).map(|(_, at)| at))
+    }
+
+    /// Whether any of the recalls has a `since`.
+    pub fn spares_older_values(&self) -> bool {
+        !self.bounds.is_empty()
     }
 
     /// Measurements that are known to be older than this are not void.

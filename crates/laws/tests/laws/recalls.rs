@@ -465,6 +465,34 @@ fn a_value_is_older_than_a_recall_only_if_its_whole_span_is_and_laws_4_go_by_its
 }
 
 #[test]
+fn a_value_that_an_earlier_release_loaded_has_the_span_that_its_source_shows() {
+    for (source, row_mark, hours) in [
+        ("an app", 0, 0),
+        ("a.csv:2 (2027-01-01 00:00:01)", 7, 0),
+        ("a.csv:2 (2027-01-01)", 0, 25),
+        ("a (2).qif:2", 0, 25),
+        ("a.csv:2 (00:00:01 1 Jan 2027)", 7, 49),
+        ("a.qif:9 (2027-01-01T00:00:00Z 2027-01-04T02:00:00Z)", 0, 121),
+    ] {
+        let at: jiff::Timestamp = "2027-01-01T00:00:00Z".parse().unwrap();
+        for (later_ms, count) in [(0, 0), (1, 1)] {
+            let mut earlier = by_laws(Laws::Four, &revised());
+            earlier.row_mark = row_mark;
+            earlier.patch(with(with(by_gauge(), "at", at.to_string()), "source", source));
+            earlier.accept(release());
+            let since = at + jiff::SignedDuration::from_millis(hours * HOUR_MS + later_ms);
+            let mut plant = by_laws(Laws::Five, &earlier);
+            plant.accept(with(recall("recall"), "since", since.to_string()));
+            settle(&mut plant);
+            let counts = [counting(&plant), counting(&by_laws(Laws::Four, &plant))];
+            assert_eq!(counts, [count, (since > at).into()], "{source}");
+            let sifted = by_laws(Laws::Five, &plant).status(P);
+            assert_eq!(sifted, if count == 0 { Status::Escape } else { Status::Released }, "{source}");
+        }
+    }
+}
+
+#[test]
 fn a_recall_that_ended_before_laws_5_covers_only_its_own_spelling() {
     for (laws, count) in [(Laws::Four, 1), (Laws::Five, 0)] {
         let mut then = by_laws(laws, &revised());

@@ -1,13 +1,12 @@
 """The fourth release loaded a value with a bare date. After the upgrade, its gauge is recalled since 06:00 of that day.
 
-That release wrote no span, so the value seems to be from midnight.
+That release wrote no span, so the laws take one from the value's source.
 Right: the recall voids it. With CONTROL=1 this release loads the file.
 """
 
-# expect: fail
 # needs: earlier releases
 
-from _faults import CONTROL
+import os
 
 import twin
 from outcome import verdict
@@ -16,7 +15,7 @@ from releases import earlier_release
 with twin.fleet() as fleet:
     file = fleet.root / "a.csv"
     file.write_text("Serial,Char,Value,Gauge,Date\nP,C1,10.01,G-3,2026-03-01\n")
-    with earlier_release("TWINLAW" if CONTROL else "TWINLAW_FOURTH"):
+    with earlier_release("TWINLAW" if os.environ.get("CONTROL") else "TWINLAW_FOURTH"):
         tablet = fleet.tablet()
         twin.cli("record", "--data", tablet.data, file, "--utc-offset", "+00:00")
     tablet.kill()
