@@ -1,11 +1,9 @@
-//! Making sure that an era is in enough places, and that those are different ones.
+//! Making sure that an era is in enough places.
 
-use crate::block::hash;
-use crate::place::{LABEL, Watched, name_of};
+use crate::place::{Watched, name_of};
 use crate::{Archive, Error, Manifest, Result};
-use bytes::Bytes;
 use std::sync::atomic::Ordering::Relaxed;
-use twinlaw_history::{FleetId, Hash};
+use twinlaw_history::Hash;
 
 /// How closely a copy is looked at.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,37 +22,7 @@ pub struct Secured {
     pub failures: Vec<Error>,
 }
 
-fn label(fleet: FleetId, id: Hash) -> Bytes {
-    let text = format!("fleet {fleet}\nplace {id}\n");
-    format!("{text}check {}\n", hash(text.as_bytes())).into()
-}
-
-fn parse_label(bytes: &[u8]) -> Option<(FleetId, Hash)> {
-    let mut values = std::str::from_utf8(bytes).ok()?.split_whitespace().skip(1).step_by(2);
-    let (fleet, id) = (values.next()?.parse().ok()?, values.next()?.parse().ok()?);
-    (label(fleet, id) == bytes).then_some((fleet, id))
-}
-
 impl Archive {
-    /// The id of one of its places, which is the same under each name that the place has. A place that has none, or a
-    /// damaged one, gets `fresh`, which must be random. Without that it is None, and nothing is written.
-    pub fn place_id(&self, index: usize, fleet: FleetId, fresh: Option<Hash>) -> Result<Option<Hash>> {
-        let watched @ Watched { place, .. } = &*self.places[index];
-        let mut found = watched.find(LABEL)?;
-        if let Some(fresh) = fresh.filter(|_| found.as_deref().and_then(parse_label).is_none()) {
-            let written = match found {
-                None => place.put_if_absent(LABEL, label(fleet, fresh)).map(drop),
-                Some(_) => place.put(LABEL, label(fleet, fresh)),
-            };
-            written.map_err(watched.failed(LABEL))?;
-            found = watched.find(LABEL)?;
-        }
-        match found.as_deref().and_then(parse_label) {
-            Some((other, _)) if other != fleet => Err(Error::OtherFleet { place: place.to_string(), fleet: other }),
-            label => Ok(label.map(|(_, id)| id)),
-        }
-    }
-
     /// Each copy of an era's objects that is missing or damaged.
     pub fn faults(&self, manifest: &Manifest) -> impl Iterator<Item = Error> {
         manifest.objects().flat_map(|(object, _)| self.places.iter().filter_map(move |place| place.get(object).err()))

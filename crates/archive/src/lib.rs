@@ -17,6 +17,7 @@ mod cold;
 mod copies;
 mod eras;
 mod error;
+mod label;
 mod lines;
 mod manifest;
 mod memo;

@@ -42,6 +42,9 @@ pub enum Search {
 pub struct Record {
     /// None if it has no sound file `id`, as the empty folder under a share that is not mounted.
     pub id: Option<Hash>,
+    /// It was empty and has been filled from other places, at an address where the fleet had an archive. That archive may be a
+    /// share that is not mounted, and may have later eras.
+    pub is_stand_in: bool,
     /// The certificates from `eras/latest` on, and then the tip of each rival line, each with its file's name.
     pub certificates: Vec<(String, Certificate)>,
     /// The era that `eras/latest` names. No place gets that until each that answers has the era's own certificate.
@@ -100,7 +103,9 @@ impl Archive {
 
     /// Reads the record of one place. It writes nothing.
     pub fn survey(&self, index: usize, fleet: FleetId, search: Search) -> Result<Record> {
-        let mut record = Record { id: self.place_id(index, fleet, None)?, ..Record::default() };
+        let label = self.label(index, fleet, None)?;
+        let (id, is_stand_in) = (label.map(|it| it.id), label.is_some_and(|it| it.is_stand_in));
+        let mut record = Record { id, is_stand_in, ..Record::default() };
         self.read_eras(index, fleet, search, &mut record)?;
         let (mut number, mut last) = (0, 0);
         while number <= last + LOST_LINES_MAX {

@@ -140,6 +140,10 @@ impl Place for Timely {
         self.call(bytes.len() as u64, move |place| place.put_if_absent(&name, bytes))?
     }
 
+    fn address(&self) -> io::Result<String> {
+        self.call(0, |place| place.address())?
+    }
+
     fn delay(&self) -> Duration {
         let mut round_trips = self.health.lock().round_trips;
         round_trips.sort_unstable();

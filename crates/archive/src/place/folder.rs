@@ -104,6 +104,10 @@ impl Place for Folder {
         entries.filter_map(|entry| entry.map(later).transpose()).collect()
     }
 
+    fn address(&self) -> io::Result<String> {
+        Ok(self.path.canonicalize()?.display().to_string())
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.write(name, &bytes, |draft, path| Ok(draft.persist(path)?)).map(drop)
     }

@@ -42,6 +42,11 @@ pub trait Place: fmt::Display + Send + Sync {
     /// [`io::ErrorKind::Unsupported`] if the place never lists them.
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>>;
 
+    /// Where it is, in words that do not depend on how the operator spelt that.
+    fn address(&self) -> io::Result<String> {
+        Ok(self.to_string())
+    }
+
     /// About how long a small request would take just now. This call does not block.
     fn delay(&self) -> Duration {
         Duration::ZERO

@@ -40,6 +40,10 @@ impl Place for ReadOnly {
         self.put(name, bytes).map(|()| true)
     }
 
+    fn address(&self) -> io::Result<String> {
+        self.0.address()
+    }
+
     fn delay(&self) -> std::time::Duration {
         self.0.delay()
     }

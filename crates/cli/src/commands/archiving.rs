@@ -39,6 +39,8 @@ enum Command {
     Verify(Slice),
     /// Copy to each place what it lacks and another has. An empty folder becomes a whole copy
     Mend(Slice),
+    /// Say that a place is new, or that the archive which was there is lost, so that a rebuilt plant does not wait for it
+    Accept(Accept),
     /// Write all that the archive has of a part as one file that `twinlaw replay` can check anywhere
     Export(Export),
 }
@@ -74,6 +76,17 @@ struct Slice {
 }
 
 #[derive(clap::Args)]
+struct Accept {
+    #[command(flatten)]
+    places: Places,
+    /// The fleet's id, which `twinlaw init` printed
+    #[arg(long, value_name = "ID")]
+    fleet: FleetId,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
 struct Export {
     #[command(flatten)]
     places: Places,
@@ -101,6 +114,7 @@ impl Archive {
             Command::List(slice) => slice.list(),
             Command::Verify(slice) => slice.verify(),
             Command::Mend(slice) => slice.mend(),
+            Command::Accept(accept) => accept.run(),
             Command::Export(export) => export.run(),
         }
     }
@@ -171,6 +185,7 @@ impl Slice {
             problems = each(&numbers, "mending certificates", COPIERS, |it| problems_of(&archived, it, mend)).concat();
         }
         problems.extend(archived.verify_places());
+        archived.stand_ins().iter().for_each(|it| output::tell(it));
         let summary = format!("copied {}", output::counted(copied, "object", "objects"));
         self.conclude(&numbers, json!({"copied": copied}), summary, problems)
     }
@@ -214,6 +229,14 @@ fn each<T: Send>(numbers: &RangeInclusive<u32>, step: &str, threads: usize, work
             BTreeMap::from_iter(counted.map(|(result, _)| result)).into_values().collect()
         })
     })
+}
+
+impl Accept {
+    fn run(self) -> Result<()> {
+        Archived::accept(self.places.open()?, self.fleet)?;
+        let described = |_: &_| self.places.all.iter().map(|place| format!("accepted {place} as it is")).collect();
+        self.format.print(&json!({"accepted": self.places.all}), described)
+    }
 }
 
 impl Export {

@@ -166,6 +166,7 @@ impl twinlaw_exchange::Host for Host {
         kept: Vec<Kept>,
         rest: Vec<twinlaw_history::compact::Proven>,
     ) -> Result<Option<Box<dyn Answer>>, Deferral> {
+        self.0.require_no_doubt_of(&snapshot, lanes.iter().map(|lane| lane.part.as_str()))?;
         self.0.end_open_shift(&snapshot)?;
         Ok(Windows::new(snapshot, lanes, kept, rest)?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
     }

@@ -11,6 +11,11 @@ use twinlaw_history::{Domain, Hash};
 const KNOWN_NOTE: &str = "archives";
 const BARE: &str = "it has no sound file `id`. Mount it again, or if it is new or has been replaced, fill it with \
     `twinlaw archive mend`";
+/// With no era in any place, there is nothing to fill it from.
+const ALL_BARE: &str =
+    "it has no sound file `id`. Mount it again, or if it is new or has been replaced, run `twinlaw archive accept`";
+pub(crate) const STAND_IN: &str = "it was empty and has been filled, but the archive that was there before may have later \
+    eras. Mount that one again, or if it is lost, run `twinlaw archive accept`";
 /// A round copies about this many eras to a place that is behind, and then sees to its other work.
 const FILLED_ERAS: u32 = 16;
 
@@ -41,6 +46,10 @@ impl Surveyed {
     fn id(&self) -> Option<Hash> {
         self.record.as_ref().ok()?.id
     }
+
+    fn is_stand_in(&self) -> bool {
+        self.record.as_ref().is_ok_and(|it| it.is_stand_in)
+    }
 }
 
 impl Places {
@@ -48,12 +57,16 @@ impl Places {
         self.0.iter().flat_map(|place| &place.record)
     }
 
+    fn is_all_empty(&self) -> bool {
+        self.records().all(|it| it.latest().is_none())
+    }
+
     /// Why nothing is written there.
     fn unusable(&self, index: usize) -> Option<String> {
         let twin = |id| self.0[..index].iter().find(|it| it.id() == Some(id)).map(|it| &it.name);
         match &self.0[index].record {
             Err(error) => Some(error.clone()),
-            Ok(Record { id: None, .. }) => Some(BARE.to_owned()),
+            Ok(Record { id: None, .. }) => Some(if self.is_all_empty() { ALL_BARE } else { BARE }.to_owned()),
             Ok(Record { id: Some(id), .. }) => {
                 twin(*id).map(|twin| format!("it has the same id as {twin}, so the two count once"))
             }
@@ -112,11 +125,10 @@ impl Places {
 
     /// A place that may have eras which no certificate here shows, and why.
     pub fn unknown(&self) -> Option<String> {
-        let is_all_empty = self.records().all(|it| it.latest().is_none());
         self.0.iter().find_map(|place| {
             let why = match &place.record {
                 Err(error) => error,
-                Ok(Record { id: None, .. }) if is_all_empty && place.may_have_been_archive => BARE,
+                Ok(Record { id: None, .. }) if self.is_all_empty() && place.may_have_been_archive => ALL_BARE,
                 Ok(record) => record.doubt_among(self.records())?,
             };
             Some(format!("{}: {why}", place.name))
@@ -127,6 +139,24 @@ impl Places {
     pub fn unheard(&self) -> Option<String> {
         let index = self.0.iter().position(|place| place.id().is_none())?;
         Some(format!("{}: {}", self.0[index].name, self.unusable(index)?))
+    }
+
+    /// The same, or else a place that stands in for one that may have had more.
+    pub fn doubted(&self) -> Option<String> {
+        let stand_in = self.0.iter().find(|place| place.is_stand_in());
+        self.unheard().or_else(|| Some(format!("{}: {STAND_IN}", stand_in?.name)))
+    }
+
+    /// Accepts each stand-in that has this era, which must be the fleet's latest.
+    pub fn accept_stand_ins(&self, all: &Archive, era: &Manifest) -> Result<()> {
+        let is_due = |record: &Record| record.is_stand_in && record.tips().any(|tip| tip.era == era.into());
+        let mut due = self.usable_records().into_iter().filter(|(_, record)| is_due(record));
+        Ok(due.try_for_each(|(index, _)| all.accept(index, era.fleet(), None))?)
+    }
+
+    /// Each place's id and latest era.
+    pub fn outline(&self) -> Vec<(Option<Hash>, u32)> {
+        self.records().map(|it| (it.id, it.eras())).collect()
     }
 
     /// Whether each usable place names this era as its latest, or as the tip of a rival line.

@@ -14,6 +14,9 @@ const UNPUBLISHED_ROUNDS_MAX: u32 = 5;
 /// An unsealed pack that this many eras in a row have passed over is one that their writer lacks.
 const PASSED_ERAS_MAX: u32 = 2;
 
+/// A start has found that this disk lacks an era that this plant signed. The note outlasts a leap, and goes once the plant is ready.
+const PUT_BACK_NOTE: &str = "archive-ahead";
+
 /// What one round goes by.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Errand {
@@ -29,6 +32,8 @@ pub(crate) struct Errand {
     pub merge: Option<EraId>,
     /// This plant knows its fleet, and that has no era yet. So an empty place is a new one.
     pub is_founding: bool,
+    /// This plant knows of no history that only a lost archive has.
+    pub vouches: bool,
     pub search: Search,
 }
 
@@ -40,6 +45,8 @@ pub(crate) struct Report {
     pub lacked: BTreeSet<EraId>,
     /// Why that is not known of another.
     pub unread: Option<String>,
+    /// This plant is starting, and its disk has gone back, as to a snapshot.
+    pub is_put_back: bool,
     /// The base, if each place has answered, and none has it or its certificate.
     pub lost: Option<EraId>,
     /// A place is getting eras that it lacked, and the next round goes on with that.
@@ -81,13 +88,15 @@ pub(crate) struct Tender {
     measured: Option<(LogPosition, LogPosition, u64)>,
     passed_eras: u32,
     scrubbed: Option<u32>,
+    /// The outline of the places when each was last found to list the addresses of all.
+    listed: Vec<(Option<Hash>, u32)>,
 }
 
 impl Tender {
     /// `seed` must be fresh at each start.
     pub fn new(config: Archiving, seed: u64) -> Tender {
         let (report, base, held, published, measured, passed_eras) = Default::default();
-        let (held_tips, to_merge, unpublished, scrubbed) = Default::default();
+        let (held_tips, to_merge, unpublished, scrubbed, listed) = Default::default();
         Tender {
             config,
             seed,
@@ -101,6 +110,7 @@ impl Tender {
             measured,
             passed_eras,
             scrubbed,
+            listed,
         }
     }
 
@@ -118,8 +128,9 @@ impl Tender {
         let seed = errand.is_founding.then_some(self.seed);
         self.report.places = replica.survey_places(archive, &self.report.places, errand.search, seed);
         let merged = self.look_at_tips(replica, archive, errand);
-        let outcome =
-            self.measure(replica).and_then(|()| self.go_round(replica, archive, (errand, was_to_leap), unsettled));
+        self.list_addresses(archive);
+        let outcome = self.note_put_back(replica).and_then(|()| self.measure(replica));
+        let outcome = outcome.and_then(|()| self.go_round(replica, archive, (errand, was_to_leap), unsettled));
         let outcome = outcome.and_then(|rise| self.report.places.copies(archive, self.config.copies_min).map(|_| rise));
         self.report.lost = errand
             .base
@@ -132,6 +143,24 @@ impl Tender {
             replica.scrub(&archive, &mut self.scrubbed, self.seed);
         }
         outcome.ok()?
+    }
+
+    /// A place that fails here fails its next era too, and that is reported.
+    fn list_addresses(&mut self, all: &Archive) {
+        let (places, outline) = (&self.report.places, self.report.places.outline());
+        if self.listed != outline && places.usable(all).is_ok_and(|usable| usable.list_addresses().is_ok()) {
+            self.listed = outline;
+        }
+    }
+
+    fn note_put_back(&mut self, replica: &Replica) -> Result<()> {
+        let (report, me) = (&mut self.report, replica.identity().id());
+        let is_own = |tip: &Certificate| tip.attestations.iter().any(|it| it.plant.id() == me);
+        let lacks_own = report.places.tips().into_values().any(|tip| report.lacked.contains(&tip.era) && is_own(tip));
+        report.is_put_back = !replica.is_ready() && (lacks_own || replica.note(PUT_BACK_NOTE).is_some());
+        // A full disk must not keep a ready plant from dropping.
+        let noted = replica.set_note(PUT_BACK_NOTE, report.is_put_back.then_some(&[]));
+        if report.is_put_back { noted } else { Ok(()) }
     }
 
     fn measure(&mut self, replica: &Replica) -> Result<()> {
@@ -232,6 +261,9 @@ impl Tender {
         let is_published = self.is_to_publish(replica, certificate);
         if is_published {
             self.publish(all, certificate, &attested)?;
+        }
+        if errand.vouches {
+            self.report.places.accept_stand_ins(all, &attested)?;
         }
         let mut limit = covered.min(unsettled).min(replica.store().replayed_from());
         if self.report.kept_bytes < self.config.kept_bytes() || errand.unrivalled == 0 {

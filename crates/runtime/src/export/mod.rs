@@ -38,7 +38,7 @@ impl Replica {
     pub fn export(&self, request: &ExportRequest) -> Result<Vec<u8>> {
         let ExportRequest { part, at, photos, now_ms } = request;
         // Even at an earlier basis, it signs that these are all the heads that it holds.
-        self.require_ready()?;
+        self.require_current()?;
         let basis = self.reader_for(part, at)?.basis(part, at)?;
         if self.needs_seal() {
             self.seal(Vec::new())?;

@@ -1,7 +1,7 @@
 //! Reading, checking and mending an archive with no node running.
 
 use super::{FolderError, random_bytes};
-use crate::eras::first_lacked;
+use crate::eras::{STAND_IN, first_lacked};
 use crate::{Code, Error, ExportRequest, Options, Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -74,6 +74,7 @@ impl Archived {
             let why = match record {
                 Err(error) => Some(error.clone()),
                 Ok(it) if it.id.is_none() && it.latest().is_none() => Some(format!("the archive {place} {NO_ID}")),
+                Ok(it) if it.is_stand_in => Some(format!("the archive {place}: {STAND_IN}")),
                 Ok(it) => {
                     it.doubt_among(self.records.iter().flatten()).map(|why| format!("the archive {place}: {why}"))
                 }
@@ -214,6 +215,7 @@ impl Archived {
     fn declare(&self, mended: &RangeInclusive<u32>) -> Found<()> {
         let (archive, fleet) = (Archive::new(self.places.clone()), self.latest.fleet());
         let (line, unmerged) = (archive.line(&self.latest), self.unmerged()?);
+        let mut named = Vec::new();
         for index in 0..self.places.len() {
             let survey = || archive.survey(index, fleet, Search::Thorough);
             let (alone, mut others) =
@@ -236,9 +238,24 @@ impl Archived {
             if record.doubt_among(self.records.iter().flatten()).is_none() {
                 record.damaged_lines().try_for_each(|name| archive.replace(index, name, &self.certificate))?;
             }
-            archive.place_id(index, fleet, Some(Hash(random_bytes())))?;
+            archive.name_filled(index, fleet, Hash(random_bytes()))?;
+            named.push(index);
         }
-        Ok(())
+        if named.is_empty() { Ok(()) } else { archive.among(&named, 1).list_addresses() }
+    }
+
+    /// Says which places now stand in for an archive that may have had more.
+    pub fn stand_ins(&self) -> Vec<String> {
+        let is_one =
+            |index| self.archive.survey(index, self.latest.fleet(), Search::Quick).is_ok_and(|it| it.is_stand_in);
+        let places = self.places.iter().enumerate().filter(|(index, _)| is_one(*index));
+        places.map(|(_, place)| format!("the archive {place}: {STAND_IN}, unless a plant is still running")).collect()
+    }
+
+    /// Takes an operator's word that no share which belongs at these places has more than they have.
+    pub fn accept(places: Vec<Arc<dyn Place>>, fleet: FleetId) -> Result<()> {
+        let (mut indexes, archive) = (0..places.len(), Archive::new(places));
+        indexes.try_for_each(|index| archive.accept(index, fleet, Some(Hash(random_bytes())))).map_err(failed)
     }
 
     /// The indexes of the places that now have the latest era's certificate.

@@ -158,7 +158,7 @@ impl Replica {
     /// While parts are withheld, any change may bear on one that no page can name. So a cursor that has passed a change then
     /// also says where, and the feed goes back there when the wait is over.
     pub fn changes(&self, after: Option<&str>, limit: usize) -> Result<ChangesPage> {
-        self.require_ready()?;
+        self.require_current()?;
         let reader = self.reader();
         let withheld = reader.withheld()?;
         let latest = after;

@@ -87,7 +87,7 @@ impl Replica {
 
     /// The basis of all that is held of a part, even if that is withheld.
     pub fn basis_held(&self, part: &str) -> Result<Basis> {
-        self.require_ready()?;
+        self.require_current()?;
         self.reader().state(part, None, |_, heads| heads.clone())?.ok_or_else(|| no_such_part(part))
     }
 
@@ -130,7 +130,7 @@ impl Replica {
 
     pub(crate) fn reader_for(&self, part: &str, at: &At) -> Result<Reader<'_>> {
         if *at == At::Latest {
-            self.require_ready()?;
+            self.require_current()?;
         }
         let reader = self.reader();
         if let At::Frontier(frontier) = at {

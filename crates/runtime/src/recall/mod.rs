@@ -64,7 +64,7 @@ struct Moment<'a> {
 impl Replica {
     /// All that it holds now, with its history hash, and the feed's cursor for what follows.
     fn moment(&self) -> Result<(Moment<'_>, Hash, String)> {
-        self.require_ready()?;
+        self.require_current()?;
         let mut reader = self.reader();
         let frontier = self.name_frontier(&mut reader)?;
         let changes = reader.cursor_at_end()?;

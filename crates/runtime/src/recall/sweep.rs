@@ -541,7 +541,7 @@ impl Replica {
         if self.role() != Role::Plant {
             return Err(Error::new(Code::WrongRole, "a tablet knows only the voids of its own parts: ask a plant"));
         }
-        self.require_ready()?;
+        self.require_current()?;
         let moment = self.plants_moment();
         let (state, (passed, _)) = (moment.recalls()?, Passed::read(self, &moment.snapshot));
         let mut recalls: Vec<_> = state.recalls().collect();

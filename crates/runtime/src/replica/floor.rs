@@ -1,8 +1,9 @@
 //! A plant whose old history is in an archive.
 
 use super::Replica;
-use crate::Result;
+use crate::{Code, Error, Result};
 use twinlaw_archive::{Archive, Manifest, gather};
+use twinlaw_history::Role;
 use twinlaw_laws::RECALLS;
 use twinlaw_store::{LogPosition, Rise, Snapshot};
 
@@ -14,6 +15,37 @@ const RETIRED_BYTES: u64 = 512 << 20;
 impl Replica {
     pub fn archive(&self) -> Option<&Archive> {
         self.options.archive.as_ref()
+    }
+
+    pub(crate) fn set_doubt(&self, doubt: Option<String>) {
+        *self.doubt.write() = doubt;
+    }
+
+    /// Fails while an archive may have history that this plant has lost.
+    pub fn require_no_doubt(&self) -> Result<()> {
+        self.doubt.read().clone().map_or(Ok(()), |why| Err(Error::new(Code::ArchiveStalled, why)))
+    }
+
+    /// The same for a work list, which passes if none of its parts has an order here, since no such part can read as released.
+    pub(crate) fn require_no_doubt_of<'a>(&self, held: &Snapshot, parts: impl Iterator<Item = &'a str>) -> Result<()> {
+        let Err(doubt) = self.require_no_doubt() else { return Ok(()) };
+        for part in parts {
+            if held.may_be_old(part)? {
+                return Err(doubt);
+            }
+            for place in held.lane(part, held.floor_position())? {
+                let sealer = held.seal_at(place.position)?.and_then(|seal| held.enrolment(seal.writer));
+                if sealer.is_none_or(|it| it.role() == Role::Plant) {
+                    return Err(doubt);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless this node may say how a part stands now.
+    pub(crate) fn require_current(&self) -> Result<()> {
+        self.require_ready().and_then(|()| self.require_no_doubt())
     }
 
     /// Tries something until nothing that it needs is cold, and fetches between the tries. A dead archive can hold the

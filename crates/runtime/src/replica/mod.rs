@@ -111,6 +111,8 @@ pub struct Replica {
     hold_reserve: room::HoldReserve,
     ready: AtomicBool,
     reason_to_wait: Mutex<String>,
+    /// Why an archive may have history that this plant has lost.
+    doubt: parking_lot::RwLock<Option<String>>,
     unsaved_history: Mutex<Option<twinlaw_exchange::Deferral>>,
     pub(crate) lanes: cache::LaneCache<CachedLane>,
     pub(crate) briefs: cache::LaneCache<Brief>,
@@ -201,6 +203,7 @@ impl Replica {
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
             reason_to_wait: Mutex::new("starting".to_owned()),
+            doubt: Default::default(),
             unsaved_history: Mutex::default(),
             lanes: cache::LaneCache::new(options.cache_bytes).while_busy(busy_bytes),
             briefs: cache::LaneCache::new(options.cache_bytes).while_busy(busy_bytes),

@@ -106,19 +106,23 @@ impl Run {
         Some(())
     }
 
+    /// What `twinlaw archive accept` does.
     fn name_place(&mut self, place: usize) {
         let (archive, fresh) = (Archive::new(vec![self.world.places()[place].clone()]), self.rng.u128(..));
         let fresh = Hash(twinlaw_history::Domain::Key.hash(&fresh.to_le_bytes()));
-        archive.place_id(0, self.world.root().fleet(), Some(fresh)).expect("a healthy place takes an id");
+        archive.accept(0, self.world.root().fleet(), Some(fresh)).expect("a healthy place takes an id");
     }
 
-    /// If disks were lost before any plant wrote an object, only an operator knows that an empty place is new.
+    /// If disks were lost before any plant wrote an object, only an operator knows that an empty place is new. A plant that is
+    /// ready must find that out by itself.
     pub(super) fn name_unused_places(&mut self) {
         let reason =
             |plant: &NodeId| self.world.is_running(*plant).then(|| self.world.replica(*plant).waiting_for())?;
-        let is_awaited = self.plants.iter().filter_map(reason).any(|it| it.contains("no sound file `id`"));
+        let is_awaited = self.plants.iter().filter_map(reason).any(|it| it.contains("run `twinlaw archive accept`"));
         let mut names = self.world.places().iter().flat_map(|place| place.objects().into_keys());
-        if is_awaited && names.all(|name| name == "id") {
+        let is_any_ready =
+            self.plants.iter().any(|it| self.world.is_running(*it) && self.world.replica(*it).is_ready());
+        if is_awaited && !is_any_ready && names.all(|name| !name.contains('/')) {
             (0..self.world.places().len()).for_each(|place| self.name_place(place));
         }
     }

@@ -1,10 +1,13 @@
 //! Making eras, dropping, and going on from the latest.
 
 use crate::keepers::{hold, is_ready};
+use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Attestation, Certificate, EraId, EraWriter, Fault, Place, Search};
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
+use twinlaw_runtime::folder::Archived;
 use twinlaw_runtime::{ArchiveStatus, Archiving, WorkList};
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::{Disk, MemoryDisk, NewEra, Source};
@@ -525,22 +528,91 @@ fn a_plant_that_is_behind_dead_archives_names_those_and_not_its_keepers() {
     assert!(!world.status(late).unwrap().waiting_for.unwrap().contains("retire"));
 }
 
-#[test]
-fn a_rebuilt_plant_releases_nothing_until_an_empty_folder_has_been_mounted() {
-    let (mut world, [plant]) = fleet();
+const RELEASE: &str = r#"{"key":"s","by":"q","steps":[{"kind":"release","part":"B-0"}]}"#;
+
+/// Leaves place 1 an empty folder, and gives its share, which alone has the hold of `B-0`.
+fn unmount_the_only_hold(world: &mut World, plant: NodeId) -> BTreeMap<String, Bytes> {
     let revise = r#"{"key":"r","by":"q","steps":[{"kind":"revise","part":"B-0","revision":"A","characteristics":[]}]}"#;
-    let release = r#"{"key":"s","by":"q","steps":[{"kind":"release","part":"B-0"}]}"#;
     world.order(plant, revise).unwrap();
-    work(&mut world, plant, "A", 10);
+    work(world, plant, "A", 10);
     world.places()[0].set_faults(&[Fault::Failure], 1.0);
-    work(&mut world, plant, "B", 10);
-    let share = world.places()[1].edit(std::mem::take);
+    work(world, plant, "B", 10);
     world.places()[0].set_faults(&[], 0.0);
+    world.places()[1].edit(std::mem::take)
+}
+
+/// What `twinlaw archive mend` does on this plant's machine.
+fn mend(world: &mut World, plant: NodeId) {
+    let places = world.options(plant).archive.as_ref().unwrap().places().cloned().collect();
+    let archived = Archived::open(places, world.root().fleet()).unwrap();
+    let numbers = 1..=archived.latest().era();
+    numbers.clone().for_each(|number| _ = archived.mend(&archived.era(number).unwrap()).unwrap());
+    archived.declare_whole(&numbers).unwrap();
+}
+
+#[test]
+fn a_mount_point_that_was_filled_does_not_pass_for_its_share() {
+    for is_lost in [false, true] {
+        let (mut world, [plant]) = fleet();
+        let share = unmount_the_only_hold(&mut world, plant);
+        world.kill(plant);
+        mend(&mut world, plant);
+        for _ in 0..2 {
+            rebuild(&mut world, plant);
+            await_ready(&mut world, plant);
+            work(&mut world, plant, "C", 5);
+            assert!(world.order(plant, RELEASE).unwrap_err().to_string().contains("archive accept"));
+        }
+        match is_lost {
+            true => Archived::accept(vec![world.places()[1].clone()], world.root().fleet()).unwrap(),
+            false => world.places()[1].edit(|objects| *objects = share),
+        }
+        run_for(&mut world, 60_000);
+        assert_eq!(world.read(plant, "B-0").unwrap()["status"], if is_lost { "in-work" } else { "held" });
+    }
+}
+
+#[test]
+fn a_running_plant_accepts_a_filled_place_once_that_has_all_its_eras() {
+    let (mut world, [plant]) = fleet();
+    unmount_the_only_hold(&mut world, plant);
+    mend(&mut world, plant);
+    work(&mut world, plant, "C", 30);
+    rebuild(&mut world, plant);
+    await_ready(&mut world, plant);
+    assert_eq!(world.read(plant, "B-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_plant_that_one_archive_shows_to_be_put_back_waits_for_the_other() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "Z", 3);
+    let snapshot = world.backup(plant);
+    let share = unmount_the_only_hold(&mut world, plant);
+    world.places()[1].edit(|objects| *objects = share);
+    world.places()[1].set_faults(&[Fault::Failure], 1.0);
+    world.restore(plant, &snapshot);
+    world.start(plant).unwrap();
+    run_for(&mut world, 60_000);
+    assert_waits(&mut world, plant, "archive-1");
+    world.places()[1].set_faults(&[], 0.0);
+    await_ready(&mut world, plant);
+    assert_eq!(world.read(plant, "B-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_rebuilt_plant_reads_and_releases_nothing_until_an_empty_folder_has_been_mounted() {
+    let (mut world, [plant]) = fleet();
+    let (share, release) = (unmount_the_only_hold(&mut world, plant), RELEASE);
+    let tablet = world.add_tablet("bay", &[]);
+    world.set_work_list(tablet, WorkList::Parts(["B-0".to_owned()].into())).unwrap();
     rebuild(&mut world, plant);
     for _ in 0..2 {
         await_ready(&mut world, plant);
         world.run_for(1_000);
         assert!(world.order(plant, release).unwrap_err().to_string().contains("archive-1"));
+        assert!(world.read(plant, "B-0").unwrap_err().to_string().contains("archive-1"));
+        assert!(world.sync(tablet, plant).unwrap_err().to_string().contains("archive-1"));
         world.restart(plant);
     }
     await_ready(&mut world, plant);

@@ -89,8 +89,11 @@ pub(super) struct Eras {
 impl Eras {
     /// None for a node with no archive.
     pub fn new(replica: &Replica, config: Archiving, seed: u64, now_ms: u64) -> Option<Box<Eras>> {
+        let archive = replica.archive().filter(|_| replica.role() == twinlaw_history::Role::Plant)?.clone();
+        let is_in_doubt = replica.note(start::DOUBT_NOTE).is_some();
+        replica.set_doubt(is_in_doubt.then(|| start::describe_doubt(None)));
         Some(Box::new(Eras {
-            archive: replica.archive().filter(|_| replica.role() == twinlaw_history::Role::Plant)?.clone(),
+            archive,
             turns: Turns::default(),
             leaps: Default::default(),
             load: Default::default(),
@@ -108,7 +111,7 @@ impl Eras {
             round_due_ms: now_ms,
             report: Report::default(),
             has_looked: false,
-            is_in_doubt: replica.note(start::DOUBT_NOTE).is_some(),
+            is_in_doubt,
             logged: None,
             started_ms: now_ms,
             was_empty: replica.store().snapshot().all_tips().next().is_none(),
@@ -217,7 +220,9 @@ impl Core {
             let (unrivalled, leap) = (eras.turns.unrivalled(facts), self.leap_in_view(&mut eras, facts));
             let is_founding = self.replica.is_ready() && base.is_none() && eras.turns.words.claimed().next().is_none();
             let search = if self.relies_on_archive() { Search::Thorough } else { Search::Quick };
-            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, search })
+            let words = &eras.turns.words;
+            let vouches = words.own.is_sure && words.lost.iter().all(|lost| lost.number <= number(base));
+            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, vouches, search })
         });
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
@@ -226,6 +231,7 @@ impl Core {
         self.tend_archive(&mut eras, errand);
         self.check_a_key(&mut eras.keys);
         self.eras = Some(eras);
+        self.note_doubt();
     }
 
     /// A leap is a restart, after which a plant must hear its keepers. So one that is ready leaps only if most plants answer,

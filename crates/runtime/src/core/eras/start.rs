@@ -1,47 +1,75 @@
 //! What a starting plant needs of the archive. `--start-alone` waives none of it.
 
+use super::Eras;
+use crate::Result;
 use crate::core::Core;
-use crate::{Code, Error, Result};
 use twinlaw_exchange::{Class, Provenance};
 
-/// This plant was rebuilt from the archive while some place was an empty folder, and has yet to hear that place.
+/// This plant was rebuilt from the archive while some place was an empty folder or a stand-in, and has yet to hear that place.
 pub(super) const DOUBT_NOTE: &str = "archive-unheard";
 const REMEDY: &str = "To give that archive up, start this plant without its --archive, but it may then answer without \
     history that only that archive has";
+const NOTING: &str = "noting that an archive is still to be heard";
+
+pub(super) fn describe_doubt(place: Option<String>) -> String {
+    let why = place.map_or(String::new(), |place| format!(". {place}. {REMEDY}"));
+    format!("this plant was rebuilt, and reads and releases no part until it has all that each archive has{why}")
+}
 
 impl Core {
     /// Whether this plant has never been ready with its disk, and no plant has shown what that disk lacks.
     pub(super) fn relies_on_archive(&self) -> bool {
         match self.replica.provenance() {
+            _ if self.is_put_back() => true,
             Provenance::New => !self.exchange.is_established() && !self.has_met_sure_plant(),
             _ => self.is_unvouched(),
         }
     }
 
+    /// Whether the archive shows that a snapshot has put this disk back, and no plant has shown what that took.
+    fn is_put_back(&self) -> bool {
+        self.eras.as_ref().is_some_and(|eras| eras.report.is_put_back)
+            && !self.exchange.plants().any(|plant| plant.caught_up && plant.standing.is_unbroken)
+    }
+
     /// Call this just before the plant becomes ready.
     pub(in crate::core) fn end_wait_for_archive(&mut self) {
-        let relies_on_archive = self.relies_on_archive();
-        let Some(eras) = &mut self.eras else { return };
-        eras.look_again();
-        if relies_on_archive && eras.report.places.unheard().is_some() && !eras.report.places.tips().is_empty() {
+        self.eras.iter_mut().for_each(|eras| eras.look_again());
+    }
+
+    /// The doubt is saved before the plant is ready, since any later start passes for a plain restart.
+    pub(super) fn note_doubt(&mut self) {
+        if self.replica.waiting_for().is_some_and(|reason| reason == NOTING) {
             self.set_doubt(true);
         }
+    }
+
+    fn must_note_doubt(&self) -> bool {
+        let has_doubt = |eras: &Eras| eras.report.places.doubted().is_some() && !eras.report.places.tips().is_empty();
+        self.eras.as_deref().is_some_and(has_doubt)
+            && self.relies_on_archive()
+            && self.replica.note(DOUBT_NOTE).is_none()
     }
 
     /// Call this after each round.
     pub(super) fn review_doubt(&mut self) {
         let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else { return };
-        let is_heard = eras.report.places.unheard().is_none() && eras.report.unread.is_none();
-        if is_heard && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
-            self.set_doubt(false);
+        let doubted = eras.report.places.doubted().or_else(|| eras.report.places.unknown());
+        let is_heard = doubted.is_none() && eras.report.unread.is_none();
+        match is_heard && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
+            true => self.set_doubt(false),
+            false => self.replica.set_doubt(Some(describe_doubt(doubted))),
         }
     }
 
     fn set_doubt(&mut self, is_in_doubt: bool) {
-        self.stirred_eras().is_in_doubt = is_in_doubt;
+        let Some(eras) = &mut self.eras else { return };
+        eras.is_in_doubt = is_in_doubt;
+        self.replica.set_doubt(is_in_doubt.then(|| describe_doubt(eras.report.places.doubted())));
         self.job(
             Class::Urgent,
-            move |replica| replica.set_note(DOUBT_NOTE, is_in_doubt.then_some(&[])),
+            // Two such jobs may run in either order.
+            |replica| replica.set_note(DOUBT_NOTE, replica.require_no_doubt().is_err().then_some(&[])),
             |_, saved| saved.unwrap_or_else(|error| tracing::warn!(%error, "cannot note which archives were heard")),
         );
     }
@@ -49,13 +77,7 @@ impl Core {
     /// An empty folder beside a sound archive keeps no rebuilt plant from taking holds. But it may be a share that is not mounted,
     /// and has the only copy of a later hold.
     pub(in crate::core) fn check_archives_heard(&self) -> Result<()> {
-        let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else {
-            return Ok(());
-        };
-        let why = eras.report.places.unheard().map_or(String::new(), |unheard| format!(". {unheard}. {REMEDY}"));
-        let detail =
-            format!("this plant was rebuilt, and releases nothing until it has all that each archive has{why}");
-        Err(Error::new(Code::ArchiveStalled, detail))
+        self.replica.require_no_doubt()
     }
 
     fn has_met_sure_plant(&self) -> bool {
@@ -68,7 +90,9 @@ impl Core {
     /// cannot be admitted without the archive.
     pub(in crate::core) fn with_wait_for_archive(&self, plants: Option<String>) -> Option<String> {
         let archive = self.reason_to_wait_for_archive();
-        let Some(plants) = plants else { return archive };
+        let Some(plants) = plants else {
+            return archive.or_else(|| self.must_note_doubt().then(|| NOTING.to_owned()));
+        };
         let is_behind = self.exchange.plants().any(|it| it.responsive && it.ready && !it.caught_up);
         let failure = self.eras.as_ref().filter(|_| is_behind).and_then(|eras| {
             let needs_archive = eras.turns.words.others.values().any(|word| word.has_floor);

@@ -50,6 +50,7 @@ impl Core {
         };
         let asked = eras.report.places.status();
         let unasked = eras.archive.places().skip(asked.len()).map(unasked);
+        let doubt = self.replica.require_no_doubt().err().map(|error| error.to_string());
         Some(ArchiveStatus {
             places: asked.into_iter().chain(unasked).collect(),
             min_archives: self.config.archiving.copies_min,
@@ -63,7 +64,7 @@ impl Core {
             bad_copies: eras.archive.bad_copies(),
             mended_copies: eras.archive.mended_copies(),
             reused_keys: eras.keys.reused.iter().cloned().collect(),
-            stalled: [self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
+            stalled: [doubt, self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
                 .into_iter()
                 .flatten()
                 .reduce(|a, b| format!("{a}. Also, {b}")),
