@@ -3,8 +3,6 @@
 Right: `verify` exits with 3 for each, since any damage is a fault on a stopped node. With CONTROL=1 nothing is lost, and it exits 0.
 """
 
-# expect: fail
-
 from _disk import CONTROL, SECTOR, stop
 
 import twin
@@ -24,4 +22,8 @@ with twin.fleet() as fleet:
             file.write_bytes(bytes(SECTOR) + file.read_bytes()[SECTOR:])
         code = twin.cli("verify", "--data", tablet.data, check=False).returncode
         faults += [] if code == (0 if CONTROL else 3) else [f"verify exits {code} for {file.name}"]
+        if pattern != "work-list":
+            stop(tablet.start())
+            code = twin.cli("verify", "--data", tablet.data, check=False).returncode
+            faults += ["a start does not mend the parity"] if code else []
     finish(faults, "verify says what is so")

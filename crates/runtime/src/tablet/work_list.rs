@@ -10,6 +10,8 @@ use twinlaw_history::{Role, limits};
 use twinlaw_store::{Disk, Holding, Loss, read_file, replace_file};
 
 const FILE: &str = "work-list";
+/// An empty file, which is made once the list is durable. It tells a list that is lost from one that was never given.
+const SIGN_FILE: &str = "work-list-given";
 pub const WORK_LIST_PARTS_MAX: usize = 1_000_000;
 
 pub(crate) fn holding(list: &WorkList) -> Holding {
@@ -19,18 +21,24 @@ pub(crate) fn holding(list: &WorkList) -> Holding {
 /// A new tablet follows nothing, and so does one whose list is lost: it may still have patches to deliver.
 pub(crate) fn read(disk: &dyn Disk) -> Result<WorkList> {
     let bytes = match read_file(disk, FILE) {
-        Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
+        Ok(None) if disk.open(SIGN_FILE).is_err() => None,
+        Ok(None) | Err(twinlaw_store::Error::DamagedFile(_)) => {
             Loss::at("worklist", 0).record(disk)?;
-            tracing::error!(%error, "this tablet follows nothing until it is given its work list again");
+            tracing::error!("the work list is lost, so this tablet follows nothing until it is given that again");
             // If this fails, the next start records the loss again.
-            let _ = disk.remove(FILE);
+            [SIGN_FILE, FILE].iter().for_each(|name| drop(disk.remove(name)));
             None
         }
-        read => read?,
+        read => read?.inspect(|_| leave_sign(disk)),
     };
     let Some(bytes) = bytes else { return Ok(WorkList::Parts(BTreeSet::new())) };
     let parts = Option::<Vec<String>>::from_cbor(&bytes).map_err(|cause| Error::unreadable(FILE, cause))?;
     Ok(parts.map_or(WorkList::All, |parts| WorkList::Parts(parts.into_iter().collect())))
+}
+
+/// If that fails, the next start tries again.
+fn leave_sign(disk: &dyn Disk) {
+    let _ = disk.open(SIGN_FILE).or_else(|_| disk.sync_folder().and_then(|()| disk.create(SIGN_FILE)));
 }
 
 fn encode(list: &WorkList) -> Result<Vec<u8>> {
@@ -78,6 +86,7 @@ impl Replica {
         let served = || self.served().after(&self.work_list(), &list);
         joined::write(&*self.disk, &joined, &served())?;
         replace_file(&*self.disk, FILE, &bytes)?;
+        leave_sign(&*self.disk);
         self.store().set_holding(holding(&list));
         let mut known = tablet.joined.lock();
         // A sync may have served the old list meanwhile, and has promised its parts to its caller.

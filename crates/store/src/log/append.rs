@@ -73,6 +73,7 @@ impl Appender {
         // These can only waste room.
         let _ = log.remove_dropped_files();
         let protected = log.take_over_parity(end.position)?;
+        log.note_damaged_parity(protected..end.position)?;
         let mut appender = Appender {
             log,
             protected,

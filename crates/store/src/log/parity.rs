@@ -328,7 +328,9 @@ impl Parity {
             (slot.sums[place_of(block)], slot.end) =
                 (block_sum(block, &bytes), block * BLOCK_BYTES + bytes.len() as u64);
         }
-        let is_due = slot.end > covered || (found_in, place) == (Some(Place::Head), Place::Beside);
+        let is_due = slot.end > covered
+            || (found_in, place) == (Some(Place::Head), Place::Beside)
+            || self.is_garbled(number, place, spare)?;
         if is_due {
             self.write_slot(place, spare, number, &slot)?;
         }
@@ -370,6 +372,41 @@ impl Parity {
             has_written = true;
         }
         Ok(has_written)
+    }
+
+    /// Whether a place has something that is no slot. One that has never been written, or only in part for want of room, has not.
+    fn is_garbled(&self, number: u64, place: Place, side: usize) -> io::Result<bool> {
+        let (offset, has_any) = (Self::offset_beside(number, side), |bytes: &[u8]| bytes.iter().any(|byte| *byte != 0));
+        Ok(match (place, &self.head, &self.beside) {
+            (Place::Head, Some(head), _) => (head.slots(number % GROUPS)?.chunks(SLOT_BYTES as usize).nth(side))
+                .is_some_and(|bytes| has_any(bytes) && Slot::decode_in_head(bytes, number % GROUPS).is_none()),
+            (Place::Beside, _, Some(file)) if offset + SLOT_BYTES <= file.size_bytes()? => {
+                let ((bytes, has_holes), own) =
+                    (read_padded(&**file, offset, SLOT_BYTES as usize)?, offset / SLOT_BYTES);
+                let mut tenants = own.checked_sub(GROUPS).into_iter().chain([own]);
+                has_holes || (has_any(&bytes) && tenants.all(|number| Slot::decode(&bytes, number).is_none()))
+            }
+            _ => false,
+        })
+    }
+
+    /// The place of a damaged slot, among those of these bytes. Making their parity again mends it.
+    pub fn damaged_place(&self, bytes: Range<u64>) -> io::Result<Option<Place>> {
+        let firsts = blocks_of(bytes.clone()).filter(|block| place_of(*block) == 0);
+        for number in firsts.map(slot_of) {
+            let is_in_head = self.head.is_some() && number / GROUPS == bytes.end / STRIPE_BYTES;
+            let (place, sides) = match &self.sides_beside(number)?.0 {
+                _ if is_in_head => (Place::Head, SIDES),
+                [Some((_, first)), _] if self.head.is_none() && !first.is_full(number) => (Place::Beside, SIDES),
+                _ => (Place::Beside, 1),
+            };
+            for side in 0..sides {
+                if self.is_garbled(number, place, side)? {
+                    return Ok(Some(place));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the disk cannot read a sector among the slots of the stripes that hold these bytes.

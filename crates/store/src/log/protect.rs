@@ -233,7 +233,10 @@ impl Log {
     }
 
     fn renew_parity_from(&self, start: u64, end: u64) -> Result<()> {
-        if self.disk.is_overlay() || self.has_unsaved() {
+        if self.disk.is_overlay() {
+            return self.note_damaged_parity(start..end);
+        }
+        if self.has_unsaved() {
             return Ok(());
         }
         // A try that meets an unreadable slot removes that file, and the next goes on from its start.
@@ -244,6 +247,20 @@ impl Log {
                 done => return done,
             }
         }
+    }
+
+    /// Tells an [`Overlay`](crate::Overlay), on which no parity is made, of the damage that making it would mend.
+    pub(super) fn note_damaged_parity(&self, bytes: Range<u64>) -> Result<()> {
+        for start in self.starts().into_iter().filter(|start| self.disk.is_overlay() && *start < bytes.end) {
+            let (from, to) = (bytes.start.max(start), self.next_start(start).unwrap_or(u64::MAX).min(bytes.end));
+            let Some((_, parity)) = self.parity_at(start)?.filter(|_| from < to) else { continue };
+            match parity.damaged_place(from - start..to - start)? {
+                Some(Place::Head) => self.disk.note_mended(&self.file_name(start)),
+                Some(Place::Beside) => self.disk.note_mended(&self.parity_name(start)),
+                None => {}
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn drop_parity(&self, start: u64) -> Result<()> {

@@ -375,3 +375,24 @@ fn a_lost_sector_of_a_journal_outlives_a_power_loss_that_tears_its_slot() {
         }
     }
 }
+
+#[test]
+fn a_check_that_changes_nothing_names_damaged_parity_until_a_start_has_mended_it() {
+    let named = |disk: &MemoryDisk| {
+        let overlay = Arc::new(twinlaw_store::Overlay::new(Arc::new(disk.clone())));
+        RecordFile::open(overlay.clone(), "journal").unwrap();
+        Vec::from_iter(overlay.mended())
+    };
+    for (sizes, slots) in [(&[3000][..], 1), (&[3000; 40], 16), (&[2_000_000, 150_000, 5000], 16)] {
+        let (sound, records) = written(sizes);
+        let parity = names(&sound, "parity-").remove(0);
+        assert!(named(&sound).is_empty());
+        for slot in 0..slots {
+            let disk = sound.snapshot();
+            disk.flip_bit(&parity, 8 * (slot * 4368 + 100));
+            assert_eq!(named(&disk), [&*parity], "slot {slot} of {slots}");
+            assert_whole(&disk, &records);
+            assert!(named(&disk).is_empty(), "slot {slot} of {slots}");
+        }
+    }
+}
