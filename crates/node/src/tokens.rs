@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
 use subtle::ConstantTimeEq;
 use twinlaw_history::limits::NAME_BYTES;
-use twinlaw_runtime::folder::{self, DataFolder, FolderError, SUSPENDED, TOKENS};
+use twinlaw_runtime::folder::{self, API_TOKEN, DataFolder, FolderError, SUSPENDED, TOKENS};
 use twinlaw_runtime::{Authority, Code, Error};
 
 /// The name that receipts record for the owner's token.
@@ -50,18 +51,44 @@ pub struct Listed {
 
 /// The token that a call began with. A call can last for minutes, so it is checked again before the call has any effect.
 #[derive(Debug, Clone)]
-pub(crate) struct Pass {
-    /// None for the owner's token, which cannot be removed.
-    file: Option<PathBuf>,
+pub(crate) enum Pass {
+    Owner(Arc<OwnersToken>, TokenHash),
+    Named(PathBuf),
 }
 
 impl Authority for Pass {
     fn check(&self) -> Result<(), Error> {
-        match self.file.as_deref().map_or(Ok(true), Path::try_exists) {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Error::new(Code::Unauthorized, "this call's token has been removed")),
-            Err(cause) => Err(unreadable(&cause)),
+        let is_valid = match self {
+            Pass::Owner(owner, hash) => owner.is(hash),
+            Pass::Named(file) => file.try_exists().map_err(|cause| unreadable(&cause))?,
+        };
+        if is_valid { Ok(()) } else { Err(Error::new(Code::Unauthorized, "this call's token has been removed")) }
+    }
+}
+
+type TokenHash = [u8; 32];
+/// A file's inode and size, and when that last changed.
+type Stamp = (u64, u64, i64, i64);
+
+/// It follows its file. While that is gone or has no token, the last one stands, since a node whose files were removed must
+/// still be backed up.
+#[derive(Debug)]
+pub(crate) struct OwnersToken {
+    data: DataFolder,
+    file: PathBuf,
+    last: Mutex<(Option<Stamp>, TokenHash)>,
+}
+
+impl OwnersToken {
+    fn is(&self, given: &TokenHash) -> bool {
+        let stamp = fs::metadata(&self.file).ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
+        let mut last = self.last.lock();
+        if stamp != last.0
+            && let Ok(token) = self.data.api_token()
+        {
+            *last = (stamp, hash(token.as_bytes()));
         }
+        last.1.ct_eq(given).into()
     }
 }
 
@@ -83,12 +110,12 @@ pub enum TokenError {
 
 pub struct Tokens {
     folder: PathBuf,
-    owner: [u8; 32],
+    owner: Arc<OwnersToken>,
     /// The named tokens that have been used, each with when its file had last been changed.
     known: Mutex<HashMap<PathBuf, (SystemTime, Caller)>>,
 }
 
-fn hash(token: &[u8]) -> [u8; 32] {
+fn hash(token: &[u8]) -> TokenHash {
     Sha256::digest(token).into()
 }
 
@@ -96,11 +123,18 @@ fn read(path: &Path) -> io::Result<Caller> {
     Ok(serde_json::from_slice(&fs::read(path)?)?)
 }
 
+fn is_damage(error: &FolderError) -> bool {
+    let is_garbled =
+        |cause: &io::Error| matches!(cause.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof);
+    matches!(error, FolderError::Io { cause, .. } if is_garbled(cause) || cause.raw_os_error() == Some(libc::EIO))
+}
+
 impl Tokens {
     pub fn open(data: &DataFolder) -> Result<Tokens, FolderError> {
+        let last = Mutex::new((None, hash(data.api_token()?.as_bytes())));
         Ok(Tokens {
             folder: data.path().join(TOKENS),
-            owner: hash(data.api_token()?.as_bytes()),
+            owner: Arc::new(OwnersToken { data: data.clone(), file: data.path().join(API_TOKEN), last }),
             known: Mutex::default(),
         })
     }
@@ -111,12 +145,16 @@ impl Tokens {
 
     /// Only hashes are compared or looked up, so the time taken says nothing about any token.
     pub(crate) async fn caller(&self, token: &[u8]) -> Result<(Caller, Pass), Error> {
-        if hash(token).ct_eq(&self.owner).into() {
-            return Ok((Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() }, Pass { file: None }));
+        let given = hash(token);
+        if self.owner.is(&given) {
+            return Ok((
+                Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() },
+                Pass::Owner(self.owner.clone(), given),
+            ));
         }
         let file = self.path(token);
         let detail = match self.named_caller(file.clone()).await {
-            Ok(caller) => return Ok((caller, Pass { file: Some(file) })),
+            Ok(caller) => return Ok((caller, Pass::Named(file))),
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(unreadable(&cause)),
             Err(_) if file.with_extension(SUSPENDED).exists() => {
                 "the node was restored from a backup, so this token is suspended until `twinlaw token resume`"
@@ -146,7 +184,12 @@ impl Tokens {
         if !(1..=NAME_BYTES).contains(&name.len()) {
             return Err(TokenError::Name);
         }
-        if name == OWNER || self.list()?.iter().any(|listed| listed.caller.name == name) {
+        folder::make_folder(&self.folder)?;
+        let lock = || fs::File::open(&self.folder).and_then(|folder| folder.lock().map(|()| folder));
+        let _one_at_a_time = lock().map_err(FolderError::at(&self.folder))?;
+        // A damaged file grants nothing, so its name is free.
+        let others = self.each()?.into_iter().filter(|token| !token.as_ref().is_err_and(is_damage));
+        if name == OWNER || others.collect::<Result<Vec<_>, _>>()?.iter().any(|listed| listed.caller.name == name) {
             return Err(TokenError::Taken(name.into()));
         }
         let token = hex::encode(folder::random_bytes());
@@ -190,12 +233,7 @@ impl Tokens {
         Ok(folder::sync_folder(&self.folder)?)
     }
 
-    /// The named tokens, by name.
-    pub fn list(&self) -> Result<Vec<Listed>, FolderError> {
-        self.each()?.into_iter().collect()
-    }
-
-    /// The same, after an error for each file that cannot be read.
+    /// The named tokens by name, after an error for each file that cannot be read.
     pub fn each(&self) -> Result<Vec<Result<Listed, FolderError>>, FolderError> {
         let listed = |path: PathBuf| {
             let caller = read(&path).map_err(FolderError::at(&path))?;
@@ -210,13 +248,46 @@ impl Tokens {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use twinlaw_history::{Identity, Role, SecretKey};
+
+    fn tokens_in(path: &Path) -> Tokens {
+        let root = Identity::found(SecretKey::from_seed([0; 32]));
+        let plant = root.enrol_with_secret(SecretKey::from_seed([1; 32]), "lyon", Role::Plant).unwrap();
+        Tokens::open(&DataFolder::create(path, &plant).unwrap()).unwrap()
+    }
+
+    fn named(name: &str) -> Caller {
+        Caller { name: name.into(), access: Access::ReadWrite, may: Vec::new() }
+    }
 
     #[test]
-    fn a_token_can_be_removed_beside_a_damaged_one() {
+    fn of_tokens_that_are_added_at_once_under_one_name_only_one_is_made() {
         let scratch = tempfile::tempdir().unwrap();
-        let tokens = Tokens { folder: scratch.path().join("tokens"), owner: [0; 32], known: Mutex::default() };
-        let token = tokens.add(&Caller { name: "erp".into(), access: Access::ReadWrite, may: Vec::new() }).unwrap();
+        let (tokens, start) = (tokens_in(scratch.path()), std::sync::Barrier::new(8));
+        let add_each = || (0..10).for_each(|number| _ = (start.wait(), tokens.add(&named(&number.to_string()))));
+        std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(add_each)));
+        assert_eq!(tokens.each().unwrap().len(), 10);
+    }
+
+    #[tokio::test]
+    async fn replacing_the_owners_token_ends_the_old_one_and_its_calls_but_removing_the_file_does_not() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (tokens, new) = (tokens_in(scratch.path()), b"another long token");
+        let old = tokens.owner.data.api_token().unwrap();
+        let (_, begun) = tokens.caller(old.as_bytes()).await.unwrap();
+        fs::write(&tokens.owner.file, new).unwrap();
+        assert!(tokens.caller(old.as_bytes()).await.is_err() && begun.check().is_err());
+        fs::remove_file(&tokens.owner.file).unwrap();
+        assert_eq!(tokens.caller(new).await.unwrap().0.access, Access::Owner);
+    }
+
+    #[test]
+    fn a_token_can_be_added_and_removed_beside_a_damaged_one() {
+        let scratch = tempfile::tempdir().unwrap();
+        let tokens = tokens_in(scratch.path());
+        let token = tokens.add(&named("erp")).unwrap();
         fs::write(tokens.path(b"another"), [0; 40]).unwrap();
+        tokens.add(&named("mes")).unwrap();
         tokens.remove("erp").unwrap();
         assert!(!tokens.path(token.as_bytes()).exists());
     }
@@ -226,7 +297,7 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         // Only root can give the folder away. Anyone else remains its owner.
         let _ = lchown(scratch.path(), Some(4321), Some(4321));
-        let tokens = Tokens { folder: scratch.path().join("tokens"), owner: [0; 32], known: Mutex::default() };
+        let tokens = tokens_in(scratch.path());
         // This is what version 0.1.0 wrote.
         let caller = serde_json::from_str(r#"{"name":"erp","access":"read-write"}"#).unwrap();
         let file = tokens.path(tokens.add(&caller).unwrap().as_bytes());

@@ -6,6 +6,7 @@ use anyhow::Result;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, prelude::*};
 use twinlaw_archive::Archive;
 use twinlaw_history::Role;
 use twinlaw_node::{ApiSecurity, Settings, address};
@@ -73,10 +74,12 @@ impl Serve {
         let log = Log::start(std::io::stderr())?;
         let lines = tracing_subscriber::fmt().with_writer(log.clone()).log_internal_errors(false);
         let lines = lines.with_max_level(self.log).with_target(false);
+        // The libraries' finer lines quote addresses with their passwords.
+        let own = Targets::new().with_default(LevelFilter::INFO).with_target("twinlaw", LevelFilter::TRACE);
         if self.json {
-            lines.json().flatten_event(true).init()
+            lines.json().flatten_event(true).finish().with(own).init()
         } else {
-            lines.init()
+            lines.finish().with(own).init()
         }
         let last_words = log.clone();
         // A broken invariant ends the whole node. Going on without one thread could give a wrong answer, or none.

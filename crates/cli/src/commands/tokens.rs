@@ -2,7 +2,7 @@
 
 use super::Target;
 use crate::output::{items, table, words};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::builder::PossibleValuesParser;
 use serde_json::{Value, json};
 use twinlaw_node::tokens::{Access, Caller, Tokens};
@@ -71,7 +71,11 @@ impl Token {
                     let [name, access, may] = ["name", "access", "may"].map(|field| words(&token[field]));
                     [name, access + if token["suspended"] == true { ", suspended" } else { "" }, may]
                 };
-                target.format.print(&json!(tokens.list()?), |callers| table(items(callers).iter().map(row)))
+                let each = tokens.each()?;
+                let sound = json!(Vec::from_iter(each.iter().flatten()));
+                target.format.print(&sound, |callers| table(items(callers).iter().map(row)))?;
+                let unread = each.into_iter().try_for_each(|token| token.map(drop));
+                unread.context("a token's file cannot be read, so it grants nothing. If it is damaged, remove it")
             }
             Action::Remove { name, .. } => {
                 tokens.remove(name)?;

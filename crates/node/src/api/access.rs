@@ -41,7 +41,6 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     if is_read && !is_observing {
         api.runtime.require_running()?;
     }
-    let is_removable = caller.access != Access::Owner;
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(pass.clone());
     let response = next.run(request).await;
@@ -52,7 +51,7 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     // A read may have waited, for history that came after its token went.
     pass.check()?;
     let response = if is_read { api.crowding.charge(response).await? } else { response };
-    Ok(if is_removable { response.map(|body| Body::new(Download::new(body, pass))) } else { response })
+    Ok(response.map(|body| Body::new(Download::new(body, pass))))
 }
 
 pub(crate) async fn caller(api: &Api, headers: &HeaderMap) -> Answer<(Caller, Pass)> {

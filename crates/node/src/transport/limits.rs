@@ -10,8 +10,8 @@ pub(super) fn sockets_within(files: usize) -> usize {
     files.saturating_sub(OWN_FILES).clamp(32, SILENT_CONNECTIONS + HANDSHAKES + 2 * LINKS_ACCEPTED)
 }
 
-/// While those are at their limit, a connection that has been silent for this long makes room.
-pub const FEW_FILES_SILENT_TIME: Duration = Duration::from_millis(750);
+/// While those are at their limit, a connection that has been silent for this long makes room. So does a handshake that has taken as long.
+pub const FEW_FILES_TIME: Duration = Duration::from_millis(750);
 
 /// Links that peers have opened.
 pub const LINKS_ACCEPTED: usize = 16_384;

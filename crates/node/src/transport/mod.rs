@@ -304,11 +304,11 @@ impl Context {
         let handshake = async {
             // A connection that says nothing costs little, and takes no handshake's place.
             let mut first = [0];
-            let spoken = unless_crowded(&self.sockets, limits::FEW_FILES_SILENT_TIME, socket.peek(&mut first));
+            let spoken = unless_crowded(&self.sockets, limits::FEW_FILES_TIME, socket.peek(&mut first));
             unless_crowded(&self.silent, limits::CROWDED_TIME, spoken).await?;
             let _turn = self.handshakes.acquire().await.expect("it is never closed");
             drop(slot);
-            let shaken = unless_crowded(&self.sockets, limits::CROWDED_TIME, handshake::accept(&self, socket));
+            let shaken = unless_crowded(&self.sockets, limits::FEW_FILES_TIME, handshake::accept(&self, socket));
             unless_crowded(&self.handshakes, limits::CROWDED_TIME, shaken).await
         };
         self.take_in(in_time(handshake).await, Some(remote)).await;

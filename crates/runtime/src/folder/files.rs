@@ -10,7 +10,7 @@ use twinlaw_history::{Enrolment, Identity, SecretKey};
 
 pub(super) const KEY: &str = "key";
 pub const ENROLMENT: &str = "enrolment";
-pub(super) const API_TOKEN: &str = "api-token";
+pub const API_TOKEN: &str = "api-token";
 /// The certificate that a node makes for its API, and the key of that.
 pub const API_PEMS: [&str; 2] = ["api-cert.pem", "api-key.pem"];
 const DRAFT_PREFIX: &str = ".draft-";
@@ -32,7 +32,7 @@ pub(super) fn parent(path: &Path) -> &Path {
 }
 
 /// Makes a folder that only its owner can enter, and any missing parents. One that exists keeps its mode.
-pub(super) fn make_folder(path: &Path) -> Result<(), FolderError> {
+pub fn make_folder(path: &Path) -> Result<(), FolderError> {
     if path.is_dir() {
         return Ok(());
     }

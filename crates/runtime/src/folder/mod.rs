@@ -18,7 +18,9 @@ pub use archived::Archived;
 pub use backup::{Manifest, Report, SUSPENDED, TOKENS};
 pub use data::{DataFolder, FolderLock};
 pub use enrolment_file::EnrolmentFile;
-pub use files::{API_PEMS, ENROLMENT, list_folder, random_bytes, sync_folder, write_new, write_over};
+pub use files::{
+    API_PEMS, API_TOKEN, ENROLMENT, list_folder, make_folder, random_bytes, sync_folder, write_new, write_over,
+};
 pub use fleet::FleetFolder;
 pub use spare::read_if_left;
 

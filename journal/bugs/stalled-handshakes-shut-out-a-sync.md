@@ -1,0 +1,13 @@
+# Stalled handshakes shut out a sync
+
+**Found by** a model that tested [the fix for silent peers](silent-peers-use-up-the-open-files.md).
+
+**How it showed.** Under a limit of 1,024 files, 900 connections stalled in the middle of their handshakes. A sound tablet's sync took 8.7 s, or failed after 10.
+
+**Cause.** Peers have 320 files under that limit. A silent connection made room after 0.75 s, but one that had sent a byte kept its file for 3 s.
+
+**Fix.** Both make room after 0.75 s.
+
+**Test.** `cases/stress/stalled_peers_shut_out_a_sync.py`.
+
+**Cost.** While peers have all of their files in use, a tablet whose round trip is over 0.75 s must dial again. Each 320 stalled connections still delay a sync by 0.75 s under that limit.
