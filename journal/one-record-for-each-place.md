@@ -22,7 +22,5 @@ second waits for its shares, as it should.
 
 ## Left
 
-A key in dropped history is still refused only on its own parts. An index of all keys would gain 4,000 random rows a second, and each order, or each era, would have to read all over it.
-
 `cases/plants/slow_or_dead_archive.py` still fails in its last phase, after a second restart. A block of a recent lot is not in the cache. In two runs the read took 300 ms,
 which is the wait before a peer is asked, and in a third it got `archive-stalled`. A copy of the fleet that skipped the reads of old parts and the first outage did not show it.

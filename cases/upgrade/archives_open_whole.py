@@ -6,48 +6,20 @@ nodes read the same, and the fleet makes further eras. A plant is then rebuilt f
 
 # needs: earlier releases
 
-import random
 import shutil
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import _upgrade
+from _archives import dropped, fill, naming, start
 from _upgrade import FOURTH, PARTS, Release, differences, readings, stop, succeeds, troubles
 
 import twin
 from entries import has_photo
 from nodes import status_of
 from outcome import given, within
-from twin import Node
 
-FILLER = random.Random(1)
 SMALL = ["--disk-budget", "4MiB"]
-
-
-def naming(archives: list[Path]) -> list[str]:
-    return [word for archive in archives for word in ("--archive", str(archive))]
-
-
-def start(plants: list[Node], archives: list[Path], *options: str) -> None:
-    for index, plant in enumerate(plants):
-        plant.start(*plants[:index], ready=False, options=["--disk-budget", "32MiB", *naming(archives), *options])
-    twin.until(lambda: all(plant.status()["ready"] for plant in plants), "the plants are ready", 120)
-
-
-def fill(plant: Node, tablet: Node, is_enough: Callable[[], bool]) -> bool:
-    for _ in range(400):
-        if is_enough():
-            return True
-        part = f"Q/{FILLER.getrandbits(40)}"
-        tablet.record({"kind": "note", "part": part, "text": FILLER.randbytes(500).hex()} for _ in range(1000))
-        tablet.sync(plant)
-        time.sleep(0.2)
-    return False
-
-
-def dropped(plants: list[Node]) -> int:
-    return min(plant.status()["archive"].get("floor_era") or 0 for plant in plants)
 
 
 def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:

@@ -5,7 +5,7 @@
 
 use crate::block::{Block, BlockRef, hash, kind};
 use crate::cold::{self, ColdBlock, Use};
-use crate::{Archive, Cache, Cold, MaybeCold, Page, Result, noting};
+use crate::{Archive, Cache, Cold, MaybeCold, OrderKeys, Page, Result, noting};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -112,6 +112,8 @@ pub struct Blocks {
     in_memory: Mutex<HashMap<Hash, Weak<Bytes>>>,
     stash: Option<Box<dyn Stash>>,
     strays: Mutex<BTreeSet<ColdBlock>>,
+    /// Of the eras under the plant's floor.
+    pub order_keys: OrderKeys,
 }
 
 fn lane_key(page: &BlockRef, part: &str) -> Hash {
@@ -122,7 +124,7 @@ impl Blocks {
     pub fn new(fleet: FleetId, name_bytes: usize, other_bytes: usize) -> Blocks {
         let decoded = [name_bytes, other_bytes / 2].map(Cache::new);
         let (lanes, encoded) = (Cache::new(other_bytes / 4), Cache::new(other_bytes / 4));
-        let (in_memory, stash, strays) = Default::default();
+        let (in_memory, stash, strays, order_keys) = Default::default();
         Blocks {
             fleet,
             kept_name_bytes: name_bytes / 2,
@@ -135,6 +137,7 @@ impl Blocks {
             in_memory,
             stash,
             strays,
+            order_keys,
         }
     }
 

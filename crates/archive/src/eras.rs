@@ -348,10 +348,15 @@ impl Eras {
         Ok(Arc::new(Vec::from_iter(nonces)))
     }
 
-    /// The runs of one era that may be under this key, in the archive's order. Only its lanes tell an order's era.
+    /// The runs of one era that may be under this key, in the archive's order.
     pub fn orders(&self, era: u32, order: KeyId) -> Result<Vec<ItemAt>> {
         let prefix = key(topic::ORDER, &[&order.0[..ORDER_KEY_BYTES]]);
         self.table(&self.era(era)?.side_table).all((&prefix, &[]), &item_in)
+    }
+
+    /// What `read` makes of the start of each order's key id in one era, ascending. An order comes once for each of its runs.
+    pub(crate) fn order_keys<T>(&self, era: u32, read: impl Fn(&[u8]) -> T) -> Result<Vec<T>> {
+        self.table(&self.era(era)?.side_table).all((&[topic::ORDER], &[]), &|key, _| Ok(read(key)))
     }
 
     /// The eras that have a witness of a seal of `writer` numbered `from` or higher, in ascending order.

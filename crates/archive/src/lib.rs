@@ -17,6 +17,7 @@ mod cold;
 mod copies;
 mod eras;
 mod error;
+mod keys;
 mod label;
 mod lines;
 mod manifest;
@@ -44,6 +45,7 @@ pub use cold::{Cold, ColdBlock, MaybeCold, gather, listing, noting, pinning, uns
 pub use copies::{Depth, Secured};
 pub use eras::{Eras, OldLane};
 pub use error::{Error, Result};
+pub use keys::{KeyReach, OrderKeys};
 pub use lines::{Line, last_passing};
 pub use manifest::{Manifest, Shape, Standing};
 pub use place::{Fault, Folder, LABEL, MemoryPlace, OBJECT_BYTES_MAX, Place, ReadOnly};

@@ -369,7 +369,6 @@ impl Core {
             match answer {
                 Answer::Decided(decision) => {
                     (submitted.warmed, submitted.pins) = Default::default();
-                    self.note_unchecked_key(&submitted.order);
                     self.await_copies(submitted, decision);
                 }
                 Answer::Failed(error) => {

@@ -3,6 +3,7 @@
 //! `core/eras` decides what is done when.
 
 mod dropping;
+mod keys;
 mod leaping;
 mod making;
 mod merging;
@@ -18,13 +19,15 @@ pub(crate) use places::STAND_IN;
 pub(crate) use tending::{Errand, Report, Tender};
 
 use crate::{Options, Replica, Result};
-use twinlaw_archive::{Archive, EraId, Manifest, Shape};
+use twinlaw_archive::{Archive, EraId, KeyReach, Manifest, Shape};
 
 /// The least budget whose shares are large beside a commit and a floor's file.
 pub const DISK_BUDGET_BYTES_MIN: u64 = 32 << 20;
 pub const DISK_BUDGET_BYTES: u64 = 8 << 30;
 /// An era is sorted in memory, which takes several times this.
 const ERA_BYTES_MAX: u64 = 32 << 20;
+/// A plant knows so many keys of dropped orders, which takes 64 MB of memory, from at most so many eras. Each start reads them.
+const KEY_REACH: KeyReach = KeyReach { eras: 4_096, keys: 8_000_000 };
 
 /// How a plant that has an archive uses it. Plants need not agree on any of this.
 #[derive(Debug, Clone, Copy)]
@@ -61,6 +64,12 @@ impl Archiving {
     /// quarter is for merges, bursts, and eras that are late.
     pub(crate) fn kept_bytes(&self) -> u64 {
         self.budget_bytes / 2
+    }
+
+    /// A start reads no more eras' keys than it has room for their nodes.
+    pub(crate) fn key_reach(&self) -> KeyReach {
+        let eras = self.budget_bytes / u64::from(self.shape.node_bytes);
+        KeyReach { eras: eras.clamp(1, KEY_REACH.eras.into()) as u32, ..KEY_REACH }
     }
 
     /// Scales a plant's files and its cache to the budget.

@@ -1,5 +1,6 @@
 //! The round that each plant with an archive makes: it looks at the places and at the latest era, and then may leap or drop.
 
+use super::keys::KeyCheck;
 use super::merging::{first_lacked, first_with_lacked_photo};
 use super::places::Places;
 use super::{Archiving, LeapRule};
@@ -51,6 +52,10 @@ pub(crate) struct Report {
     pub lost: Option<EraId>,
     /// A place is getting eras that it lacked, and the next round goes on with that.
     pub is_filling: bool,
+    /// The same for the keys of orders. The log stays from here on until they are checked.
+    pub unchecked: Option<LogPosition>,
+    /// See [`KeyCheck::reused`].
+    pub reused_keys: Vec<String>,
     pub kept_bytes: u64,
     /// The last base that was found to be held, and the position before which it has all of the log.
     pub covered: Option<(Option<EraId>, LogPosition)>,
@@ -88,13 +93,14 @@ pub(crate) struct Tender {
     measured: Option<(LogPosition, LogPosition, u64)>,
     passed_eras: u32,
     scrubbed: Option<u32>,
+    keys: KeyCheck,
     /// The outline of the places when each was last found to list the addresses of all.
     listed: Vec<(Option<Hash>, u32)>,
 }
 
 impl Tender {
     /// `seed` must be fresh at each start.
-    pub fn new(config: Archiving, seed: u64) -> Tender {
+    pub fn new(replica: &Replica, config: Archiving, seed: u64) -> Tender {
         let (report, base, held, published, measured, passed_eras) = Default::default();
         let (held_tips, to_merge, unpublished, scrubbed, listed) = Default::default();
         Tender {
@@ -110,6 +116,7 @@ impl Tender {
             measured,
             passed_eras,
             scrubbed,
+            keys: KeyCheck::new(replica),
             listed,
         }
     }
@@ -129,6 +136,7 @@ impl Tender {
         self.report.places = replica.survey_places(archive, &self.report.places, errand.search, seed);
         let merged = self.look_at_tips(replica, archive, errand);
         self.list_addresses(archive);
+        self.check_keys(replica, archive);
         let outcome = self.note_put_back(replica).and_then(|()| self.measure(replica));
         let outcome = outcome.and_then(|()| self.go_round(replica, archive, (errand, was_to_leap), unsettled));
         let outcome = outcome.and_then(|rise| self.report.places.copies(archive, self.config.copies_min).map(|_| rise));
@@ -151,6 +159,14 @@ impl Tender {
         if self.listed != outline && places.usable(all).is_ok_and(|usable| usable.list_addresses().is_ok()) {
             self.listed = outline;
         }
+    }
+
+    /// An archive that fails here fails the rest of the round too, and a lost object must not stop all drops.
+    fn check_keys(&mut self, replica: &Replica, all: &Archive) {
+        let usable = self.report.places.usable(all);
+        let step = usable.and_then(|archive| self.keys.step(replica, &archive, self.config.key_reach()));
+        self.report.unchecked = step.inspect_err(|error| tracing::debug!(%error, "keys stay unchecked")).ok().flatten();
+        self.report.reused_keys = self.keys.reused().to_vec();
     }
 
     fn note_put_back(&mut self, replica: &Replica) -> Result<()> {
@@ -266,6 +282,7 @@ impl Tender {
             self.report.places.accept_stand_ins(all, &attested)?;
         }
         let mut limit = covered.min(unsettled).min(replica.store().replayed_from());
+        limit = limit.min(self.report.unchecked.unwrap_or(limit));
         if self.report.kept_bytes < self.config.kept_bytes() || errand.unrivalled == 0 {
             return Ok(None);
         }

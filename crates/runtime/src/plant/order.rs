@@ -207,13 +207,6 @@ impl Decision {
         Decision { answer, tick: tip.id, bases: runs.into_iter().map(basis).collect(), writer, tip }
     }
 
-    /// Fails if the store has another order under this one's key.
-    pub(crate) fn require_sole_use(snapshot: &Snapshot, order: &Order) -> Result<()> {
-        let runs = snapshot.orders(order.key_id(), order.parts())?;
-        let mut answers = runs.iter().filter_map(|(run, _)| twinlaw_laws::Answer::of(run));
-        if answers.all(|answer| answer.order == order.id()) { Ok(()) } else { Err(key_reused(order)) }
-    }
-
     /// The receipt that the store has for `order`. An order takes effect if any plant accepted it, so such a receipt
     /// goes before one that rejected it.
     pub(crate) fn stored(snapshot: &Snapshot, order: &Order) -> Result<Option<Decision>> {

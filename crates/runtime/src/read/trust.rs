@@ -75,6 +75,12 @@ impl Replica {
 
 /// Seals are indexed by number, and the one that is asked for is nearly always a late one.
 fn find_seal(snapshot: &Snapshot, writer: WriterId, id: SealId) -> Result<Option<Tip>> {
+    // These need no archive, which the search below may ask about a longer branch.
+    if let Some(tip) =
+        [snapshot.tips(writer), snapshot.dropped_tips(writer)].concat().into_iter().find(|it| it.id == id)
+    {
+        return Ok(Some(tip));
+    }
     let last = snapshot.tips(writer).last().map_or(0, |tip| tip.number.0);
     for tip in (1..=last).rev().map(|number| Tip { number: SealNumber(number), id }) {
         if snapshot.holds_seal(writer, tip).known()? {

@@ -6,6 +6,7 @@ use super::layers::{Clue, Layers};
 use super::row::{Kind, Row, Term};
 use crate::Result;
 use twinlaw_archive::ANY_PART;
+use twinlaw_history::Run;
 use twinlaw_laws::Status;
 use twinlaw_store::LogPosition;
 
@@ -59,7 +60,7 @@ impl Moment<'_> {
         let (snapshot, floor) = (&self.snapshot, self.snapshot.floor_position().0);
         let (names, next) = self.names(search, range, count)?;
         let mut rows = layers.rows(&names)?;
-        rows.iter_mut().for_each(|row| _ = row.take_if(|row| row.last < floor));
+        rows.iter_mut().for_each(|row| _ = row.take_if(|row| row.last < floor || self.dropped.is_some()));
         let will_do = |row: &Row| row.first < self.end.0 && row.had_all(needed, self.end.0);
         let is_settled =
             |row: &Option<Row>| row.as_ref().is_some_and(|it| will_do(it) && it.folded_at(self.end).is_some());
@@ -68,10 +69,14 @@ impl Moment<'_> {
         let (mut found, plans) = (Vec::new(), |plan| self.replica.line_fields(plan));
         for (part, mut row) in names.into_iter().zip(rows) {
             if !row.as_ref().is_some_and(will_do) {
-                snapshot.visit_dropped(&part, |run| {
+                let mut add = |run: &Run| {
                     let share = Row::of_run(LogPosition(0), run.writer(), run.entry_bytes(), &plans);
                     row.get_or_insert_with(|| share.clone()).absorb(&share);
-                })?;
+                };
+                match &self.dropped {
+                    Some(at) => self.lane(&part, at)?.runs().iter().for_each(|held| add(&held.run)),
+                    None => snapshot.visit_dropped(&part, add)?,
+                }
             }
             found.extend(row.map(|row| (part, row)));
         }

@@ -81,11 +81,14 @@ impl Replica {
 
     /// The same, but under a floor it fetches only so many lanes. So the page may be empty though more parts match.
     pub fn some_parts(&self, filter: &Filter, next: Option<&str>, limit: usize) -> Result<PartsPage> {
-        let (moment, mut bookmark) = self.resume(next)?;
+        let (moment, mut bookmark) = self.resume_listing(next)?;
         // Any of them might match.
         let withheld = moment.withheld.left_out(&filter.prefix)?;
         bookmark.from = bookmark.from.max(filter.start().to_owned());
         let (parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
+        if from.is_some() {
+            self.remember_listing(&bookmark, next.is_none().then_some(&moment));
+        }
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());
         Ok(PartsPage { parts, withheld, frontier, changes, next: from.map(|from| bookmark.text_from(from)) })
     }
@@ -145,6 +148,8 @@ impl Moment<'_> {
         // The archive knows terms better than statuses.
         let has_floor = self.snapshot.floor().is_some();
         let by_status = by_status.filter(|_| !has_floor || terms.is_empty());
+        // Nor does the catalogue know a status from before its floor.
+        let by_status = by_status.filter(|_| self.dropped.is_none());
         let clue = by_term.chain(by_status).min_by_key(|clue| layers.cost(clue)).unwrap_or_default();
         let tag = filter.tag.as_ref().map(|tag| Kind::Tag.term(tag));
         let proofs = Vec::from_iter(filter.fields.iter().map(|field| field_terms(field)[0]));

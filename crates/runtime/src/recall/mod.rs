@@ -27,6 +27,7 @@ mod upkeep;
 mod uses;
 
 pub(crate) use arrivals::Arrivals;
+pub(crate) use bookmark::Listings;
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
 pub use counts::{Count, Counts};
@@ -41,7 +42,7 @@ pub use uses::{Use, Uses};
 
 use crate::read::Reader;
 use crate::tablet::withheld::Withheld;
-use crate::{Replica, Result};
+use crate::{At, Replica, Result};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Fields;
@@ -59,6 +60,8 @@ struct Moment<'a> {
     unsealed: BTreeMap<String, Vec<Arc<Run>>>,
     /// They count as not held.
     withheld: Withheld,
+    /// If the log no longer has the moment's own end, its frontier, at which each lane is then read.
+    dropped: Option<Arc<At>>,
 }
 
 impl Replica {
@@ -81,7 +84,14 @@ impl<'a> Reader<'a> {
     fn moment(self) -> Result<Moment<'a>> {
         let unsealed = self.unsealed_parts(0).map(|part| Ok((part.to_owned(), self.unsealed_runs(part)?)));
         let (unsealed, snapshot) = (unsealed.collect::<Result<_>>()?, self.snapshot.clone());
-        Ok(Moment { replica: self.replica, end: snapshot.position(), snapshot, unsealed, withheld: self.withheld()? })
+        Ok(Moment {
+            replica: self.replica,
+            end: snapshot.position(),
+            snapshot,
+            unsealed,
+            withheld: self.withheld()?,
+            dropped: None,
+        })
     }
 }
 
@@ -90,6 +100,9 @@ impl Moment<'_> {
     fn state<T>(&self, part: &str, show: impl Fn(&State) -> T) -> Result<Option<T>> {
         if self.withheld.has(part)? {
             return Ok(None);
+        }
+        if let Some(at) = &self.dropped {
+            return Ok(self.state_at(part, at)?.as_ref().map(show));
         }
         match self.folded_state(part, &show)? {
             Some(Ok(shown)) => Ok(Some(shown)),

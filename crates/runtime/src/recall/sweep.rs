@@ -516,6 +516,7 @@ impl Replica {
     fn plants_moment(&self) -> Moment<'_> {
         let snapshot = self.store().snapshot();
         Moment {
+            dropped: None,
             replica: self,
             end: snapshot.position(),
             snapshot,

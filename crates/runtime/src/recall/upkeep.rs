@@ -53,8 +53,14 @@ impl Replica {
             let (layers, unsettled) = (catalogue.layers.clone(), Clue { keys: Vec::new(), since: catalogue.settled });
             drop(catalogue);
 
-            let moment =
-                Moment { replica: self, snapshot, end, unsealed: Default::default(), withheld: Default::default() };
+            let moment = Moment {
+                replica: self,
+                snapshot,
+                end,
+                unsealed: Default::default(),
+                withheld: Default::default(),
+                dropped: None,
+            };
             let (mut folds, mut next) = (Vec::new(), None);
             for (looked, found) in layers.search(&sweep.1, &unsettled).enumerate() {
                 let (part, row) = found?;

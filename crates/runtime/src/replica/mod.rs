@@ -119,6 +119,7 @@ pub struct Replica {
     pub(crate) folded: cache::LaneCache<FoldedLane>,
     blocks: cache::LaneCache<excerpt::Blocks>,
     pub(crate) catalogue: Mutex<Catalogue>,
+    pub(crate) listings: crate::recall::Listings,
     plans: Mutex<plans::PlanCache>,
     ledger: Mutex<ledger::Ledger>,
     /// The last seal that a tablet has made in this life. Its lock is held from choosing a seal's number until the seal is committed.
@@ -210,6 +211,7 @@ impl Replica {
             folded: cache::LaneCache::new(options.cache_bytes * FOLDED_CACHE_FACTOR),
             blocks: cache::LaneCache::new(options.cache_bytes),
             catalogue: Mutex::new(Catalogue::new(disk.clone(), options.cache_bytes / 32)),
+            listings: Default::default(),
             plans: Mutex::new(plans::PlanCache::new(options.cache_bytes / 8)),
             ledger: Mutex::new(ledger::Ledger::new(snapshot)),
             chain: Mutex::default(),

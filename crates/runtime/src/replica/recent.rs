@@ -67,24 +67,29 @@ impl Replica {
         if eighth_bytes == 0 || next.floor().is_none() {
             return Ok(());
         }
-        let mut kept =
-            match recent.kept.take().filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2) {
-                Some(mut kept) => {
-                    let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
-                    recent.logged_through = next.position();
-                    self.take_parts(next, recent, &mut kept, &returned)?;
-                    kept
-                }
-                None => {
-                    let (blocks, plans, new) = Default::default();
-                    let mut kept = Kept { floor, blocks, plans, room_bytes: 5 * eighth_bytes, new };
-                    self.take_shared(next, &mut kept)?;
-                    let parts = self.recent_parts(recent, next)?;
-                    self.take_parts(next, recent, &mut kept, &parts)?;
-                    next.blocks().keep_only(&kept.new);
-                    Kept { room_bytes: kept.room_bytes + eighth_bytes, ..kept }
-                }
-            };
+        let mut kept = match recent
+            .kept
+            .take()
+            .filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2)
+        {
+            Some(mut kept) => {
+                let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
+                recent.logged_through = next.position();
+                self.take_parts(next, recent, &mut kept, &returned)?;
+                kept
+            }
+            None => {
+                let (blocks, plans, new) = Default::default();
+                let mut kept = Kept { floor, blocks, plans, room_bytes: 5 * eighth_bytes, new };
+                self.take_shared(next, &mut kept)?;
+                let parts = self.recent_parts(recent, next)?;
+                self.take_parts(next, recent, &mut kept, &parts)?;
+                let left_out = parts.iter().find(|part| !recent.parts.contains_key(*part));
+                tracing::debug!(floor = floor.0, recent = parts.len(), kept = recent.parts.len(), left_out, "caching");
+                next.blocks().keep_only(&kept.new);
+                Kept { room_bytes: kept.room_bytes + eighth_bytes, ..kept }
+            }
+        };
         next.blocks().keep(&std::mem::take(&mut kept.new), archive)?;
         recent.kept = Some(kept);
         Ok(())

@@ -335,6 +335,39 @@ fn a_table_and_a_dry_run_keep_their_frontier_when_the_log_there_is_dropped() {
     assert_eq!(run.with([warm(&plant, &archive, || plant.continue_dry_run(&share))]), expected);
 }
 
+#[test]
+fn a_listing_keeps_its_frontier_when_the_log_there_is_dropped() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let (plant, tablet) = (archiving(&site, &archive), site.tablet());
+    let take = |(part, gauge)| {
+        let mut value = measure(part, "1.5");
+        value["gauge"] = json!(gauge);
+        record(&tablet, &[value]);
+        send(&tablet, &plant);
+    };
+    [("A", "G"), ("B", "other"), ("C", "G"), ("E", "G")].into_iter().for_each(take);
+    let filters = [
+        Filter::default(),
+        Filter { gauge: Some("G".into()), ..Filter::default() },
+        Filter { statuses: vec![twinlaw_laws::Status::InWork], ..Filter::default() },
+    ];
+    let begun = filters.map(|it| (plant.parts(&it, None, 9).unwrap(), plant.parts(&it, None, 1).unwrap().next, it));
+    let drop_all = || {
+        archive_and_drop(&plant, &archive);
+        warm(&plant, &archive, || Ok(plant.store().snapshot().touch_lanes(["B", "C", "D", "E"])?));
+    };
+    for held in ["C", "E"] {
+        drop_all();
+        [("B", "G"), ("D", "G")].into_iter().for_each(take);
+        drop_all();
+        site.accept(&plant, &[hold(held, "H")]);
+        for (all, next, filter) in &begun {
+            let rest = warm(&plant, &archive, || plant.parts(filter, next.as_deref(), 9));
+            assert_eq!((&rest.parts[..], rest.frontier), (&all.parts[1..], all.frontier));
+        }
+    }
+}
+
 /// Does something before it takes each piece.
 struct Meanwhile<F>(F);
 

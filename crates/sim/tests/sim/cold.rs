@@ -496,9 +496,43 @@ fn a_key_that_a_hold_took_again_with_a_dead_archive_is_reported_and_a_retrys_is_
         aged.restart();
         aged.set_archive_dead(true);
         aged.spread_ms(aged.plants[2], &order("first", "hold", "other").replace("check", text));
-        aged.world.run_for(60_000);
+        aged.restart();
         aged.set_archive_dead(false);
         aged.world.run_for(10_000);
         assert_eq!(aged.world.status(aged.plants[2]).unwrap().archive.unwrap().reused_keys, reused);
     }
+}
+
+#[test]
+fn a_dropped_key_is_refused_on_another_part_or_else_reported_once_the_archive_is_back() {
+    let mut aged = Aged::new(0);
+    let plant = aged.plants[2];
+    for _ in 0..2 {
+        assert_eq!(aged.world.order(plant, &order("first", "revise", "new")).unwrap_err().kind(), Code::KeyReused);
+        aged.age();
+        aged.restart();
+    }
+    aged.world.order(plant, &order("unused", "revise", "new")).unwrap();
+    aged.set_archive_dead(true);
+    aged.restart();
+    aged.spread_ms(plant, &order("first", "hold", "new"));
+    aged.set_archive_dead(false);
+    aged.age();
+    aged.restart();
+    assert_eq!(aged.world.status(plant).unwrap().archive.unwrap().reused_keys, ["first"]);
+}
+
+#[test]
+fn a_hold_with_a_dead_archive_makes_no_escape_of_a_release_that_had_ended() {
+    let mut aged = Aged::new(0);
+    aged.spread_ms(aged.plants[0], &order("out", "release", "old"));
+    aged.spread_ms(aged.plants[0], &order("back", "revise", "old"));
+    aged.age();
+    aged.restart();
+    aged.set_archive_dead(true);
+    assert_eq!(aged.world.read(aged.plants[1], "old").unwrap_err().kind(), Code::ArchiveStalled);
+    aged.spread_ms(aged.plants[1], &order("blind", "hold", "old"));
+    aged.set_archive_dead(false);
+    aged.world.run_for(10_000);
+    aged.assert_all_read("old", "/status", "held");
 }

@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | this one | the floor, and its file |
 //! | `marker` | finding the floor with no manifest |
+//! | `overrun` | a floor that an earlier release raised past a lost file |
 //! | `reading` | look-ups below it |
 //! | `touch` | finding out what is cold, ahead of work that needs it |
 //! | `stash` | the cache on disk of what has been fetched |
@@ -25,6 +26,7 @@ mod era;
 mod groups;
 mod leap;
 mod marker;
+mod overrun;
 mod raise;
 mod reading;
 mod stash;
@@ -36,6 +38,7 @@ pub use compare::Comparison;
 pub use era::NewEra;
 pub(crate) use leap::finish_leap;
 pub(crate) use marker::marked_extent;
+pub(crate) use overrun::take_back_overrun;
 pub use raise::Rise;
 pub(crate) use reading::place_of;
 pub(crate) use stash::Stash;

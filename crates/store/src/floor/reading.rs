@@ -188,16 +188,31 @@ impl Snapshot {
         Ok(eras)
     }
 
-    /// The dropped runs under this key in all lanes, if one of them is in one of these.
+    /// Those of the [latest eras](twinlaw_archive::OrderKeys) that may have an order under this key. It is never cold.
+    pub(crate) fn eras_with_key(&self, key: KeyId) -> Vec<u32> {
+        let Some(floor) = self.below() else { return Vec::new() };
+        let mut eras = self.shared.blocks.order_keys.eras_with(key);
+        eras.retain(|era| *era <= floor.eras.manifest().era());
+        eras
+    }
+
+    /// The dropped runs under this key, if one of them is in one of these lanes or of the latest eras.
+    pub fn dropped_orders(&self, key: KeyId, parts: impl Iterator<Item = String>) -> Result<Vec<Run>> {
+        Ok(self.old_orders(key, parts, &self.eras_with_key(key))?.into_iter().map(|(run, _)| run).collect())
+    }
+
+    /// The dropped runs under this key in all lanes, if one of them is in one of these lanes or eras.
     pub(crate) fn old_orders(
         &self,
         key: KeyId,
         parts: impl Iterator<Item = String>,
+        likely_eras: &[u32],
     ) -> Result<Vec<(Run, Option<Proof>)>> {
         let Some(floor) = self.below() else { return Ok(Vec::new()) };
         let mut parts = BTreeSet::from_iter(parts);
         loop {
-            let eras = self.eras_of_order(key, parts.iter().map(String::as_str))?;
+            let mut eras = self.eras_of_order(key, parts.iter().map(String::as_str))?;
+            eras.extend(likely_eras);
             let items =
                 self.dropped_items(gather(eras.into_iter().map(|era| floor.eras.orders(era, key)))?.concat())?;
             let runs = items.into_iter().filter_map(|(_, old)| Some((old.item.into_run()?, old.proof)));

@@ -1,6 +1,6 @@
 //! Reading a log batch by batch, and telling a torn tail from damage.
 
-use super::frame::HEADER_BYTES;
+use super::frame::{HEADER_BYTES, extend_digest, summary};
 use super::{End, Header, Kind, Log, ReadAhead};
 use crate::disk::{COPY_BYTES, SECTOR_BYTES};
 use crate::{Error, Result};
@@ -79,6 +79,17 @@ impl<'a> Scan<'a> {
     /// Goes on after damage, from the mark that ended it.
     pub fn skip(&mut self, damage: &Range<u64>) {
         self.next = damage.end;
+    }
+
+    /// Whether the next batch was written right after the last commit. None if it cannot be read.
+    pub fn does_next_batch_follow(mut self) -> Result<Option<bool>> {
+        let mut digest = self.end.digest;
+        let Ok(batch) = self.next_batch()? else { return Ok(None) };
+        for Record { position, kind, .. } in batch.records {
+            let Some((_, payload)) = self.log.intact(position)? else { return Ok(None) };
+            digest = extend_digest(digest, summary(kind, &payload));
+        }
+        Ok(Some(digest == self.end.digest))
     }
 
     pub fn next_batch(&mut self) -> Result<Result<Batch, Ending>> {

@@ -114,7 +114,8 @@ impl Snapshot {
     /// The runs, in all lanes and by all plants, of the orders submitted under a key, in log order. Each has its
     /// proof, whose seal is its tick's, unless it was adopted or came in a lane without one.
     ///
-    /// An order below the floor is found only if it has a run in one of `parts`.
+    /// An order below the floor is found only if it has a run in one of `parts`, or is in one of the
+    /// [latest eras](twinlaw_archive::OrderKeys).
     pub fn orders<'a>(
         &self,
         key: KeyId,
@@ -129,7 +130,9 @@ impl Snapshot {
             runs.extend(run.map(|run| (run, pack.head.proof(&frame, row.item()))));
         }
         let logged = runs.iter().map(|(run, _)| run.part().to_owned());
-        runs.splice(..0, self.old_orders(key, parts.into_iter().map(str::to_owned).chain(logged))?);
+        // An era may have a logged order too, whose retry must not need the archive.
+        let eras = if runs.is_empty() { self.eras_with_key(key) } else { Vec::new() };
+        runs.splice(..0, self.old_orders(key, parts.into_iter().map(str::to_owned).chain(logged), &eras)?);
         Ok(runs)
     }
 
@@ -142,7 +145,9 @@ impl Snapshot {
     ) -> Lookup {
         match Lookup::of(self.rows(Topic::Order, &key.0, 0..=0, after), |rows| !rows.is_empty()) {
             Lookup::No if after < self.floor_position() => {
-                Lookup::of(self.eras_of_order(key, parts.into_iter()), |eras| !eras.is_empty())
+                Lookup::of(self.eras_of_order(key, parts.into_iter()), |eras| {
+                    !eras.is_empty() || !self.eras_with_key(key).is_empty()
+                })
             }
             logged => logged,
         }

@@ -73,6 +73,9 @@ impl Store {
             Layout { manifest: manifest.clone(), file_bytes: options.file_bytes, has_heads: options.has_heads };
         // A plant with no readable record is left to its operator. A tablet has a journal to deliver.
         let (log, _) = Log::open_past_losses(&disk, LOG_NAME, Some(layout.clone()), options.is_tablet)?;
+        if floor::take_back_overrun(&log, &manifest, options.is_tablet)? {
+            return Store::recover(disk, options);
+        }
         let temporaries = Arc::new(Temporaries::open(disk.clone())?);
         match manifest.save().and_then(|()| Stump::keep_copy(&log)) {
             // A full disk must not keep the node from starting. The first change to the manifest tries again.

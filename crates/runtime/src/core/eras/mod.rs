@@ -8,12 +8,10 @@
 //! | `load` | how busy this plant is |
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
-//! | `keys` | looking up the keys of holds that did without the archive |
 //! | `start` | what a start waits for |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
-mod keys;
 mod leaps;
 mod load;
 mod merges;
@@ -57,7 +55,6 @@ pub(super) struct Eras {
     leaps: leaps::Leaps,
     load: load::Load,
     merges: merges::Merges,
-    keys: keys::Keys,
     /// What the other plants have been told.
     said: Option<Word>,
     due_ms: u64,
@@ -98,14 +95,13 @@ impl Eras {
             leaps: Default::default(),
             load: Default::default(),
             merges: Default::default(),
-            keys: Default::default(),
             said: None,
             due_ms: now_ms,
             making: None,
             writes_from_ms: now_ms,
             problem: None,
             problem_until_ms: 0,
-            tender: Some(Tender::new(config, seed)),
+            tender: Some(Tender::new(replica, config, seed)),
             leash: Leash::default(),
             round: None,
             round_due_ms: now_ms,
@@ -229,7 +225,6 @@ impl Core {
         }
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
         self.tend_archive(&mut eras, errand);
-        self.check_a_key(&mut eras.keys);
         self.eras = Some(eras);
         self.note_doubt();
     }
@@ -401,7 +396,8 @@ impl Core {
         }
         let rest_ms = if is_ready || report.lacked.is_empty() { tuning.era_retry_ms } else { tuning.era_look_ms };
         let rest_ms = if report.problem.is_some() { tuning.era_retry_ms } else { rest_ms };
-        eras.round_due_ms = now_ms + if has_risen || report.is_filling { 0 } else { rest_ms };
+        eras.round_due_ms =
+            now_ms + if has_risen || report.is_filling || report.unchecked.is_some() { 0 } else { rest_ms };
         (eras.report, eras.tender, eras.has_looked) = (report, Some(tender), true);
         if let Some((tip, (era, suffix))) = errand.merge.zip(to_merge)
             && let Some(reply) = eras.merges.begin(tip, era, now_ms)

@@ -28,7 +28,7 @@ pub struct ArchiveStatus {
     pub bad_copies: u64,
     /// Those that it has mended since it started.
     pub mended_copies: u64,
-    /// The keys of holds that were written without the archive, and that a dropped order had used for other content.
+    /// The keys that this plant took though a dropped order had used them for other content.
     pub reused_keys: Vec<String>,
     /// Why eras cannot be made, or history cannot be dropped.
     pub stalled: Option<String>,
@@ -63,7 +63,7 @@ impl Core {
             unarchived_bytes: held.position().0 - covered.unwrap_or(held.floor_position()).0,
             bad_copies: eras.archive.bad_copies(),
             mended_copies: eras.archive.mended_copies(),
-            reused_keys: eras.keys.reused.iter().cloned().collect(),
+            reused_keys: eras.report.reused_keys.clone(),
             stalled: [doubt, self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
                 .into_iter()
                 .flatten()

@@ -1,7 +1,6 @@
-# expect: fail
 """The key of an order in dropped history is used again, for a release of another part. The archives are sound.
 
-It is right to refuse that, as a plant that has not dropped does, or to name the key in the status. A retry of the first order
+The plant refuses that, as one that has not dropped does, or names the key in the status. A retry of the first order
 still gets its first answer. With CONTROL=1 nothing is dropped.
 """
 

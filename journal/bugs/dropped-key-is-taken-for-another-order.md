@@ -1,0 +1,20 @@
+# The key of a dropped order was accepted for another part
+
+A model found it as a tester. With sound archives, the key of a dropped hold was accepted for the release of another part, and nothing reported that.
+A model also found, by reading, that a restart forgot which holds had been written without a check of their keys.
+
+**Cause.** Only a part's lane told which era had an order. The holds that were still to be checked were listed only in memory.
+
+**Fix.** A plant reads the keys of its latest dropped eras from their side tables, and keeps 8 bytes for each in memory. A key that is among them is looked up and refused.
+Each of the plant's own ticks is also checked once more, from the log, and a note says how far that has come and what it found. That replaces the list in memory.
+
+| also weighed | why not |
+| --- | --- |
+| Keys in the merged directories, and a look-up for each order | About 30 leaves of 32 KB for each order, and new parts would need the archive. Eras of `b026280d` would lack the rows. |
+| A filter of all keys at each plant | It grows by 100 MB a day at the reference rate, and nothing at a plant may grow with the history's age. |
+
+**Tests.** The simulator's `a_dropped_key_is_refused_on_another_part_or_else_reported_once_the_archive_is_back`, and `a_key_that_a_hold_took_again…`, which now has a restart.
+
+**Cost.** Up to 64 MB of memory, and three times that for a moment at each drop. Each start reads the side tables again, 32 eras a round. An order costs one binary search, and its tick is decoded once more.
+
+**Left.** Beyond 8 million dropped orders or 4,096 eras, a key is still refused only on its own parts. To refuse any of endlessly many keys with no archive, a plant would need endless room.
