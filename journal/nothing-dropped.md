@@ -9,13 +9,6 @@ The readers had been mended one spelling at a time, and a model then found ten m
 | Is a batch a lot? | It is always `batch`, and also `lot` if the file has no lots. Row marks leave out that echo. | As `batch` alone, a recall of the `lot` would hold the older parts and miss the new. |
 | Where does a time's span go? | Into a mark in the run's `seen`, as a length | An instant would start a run for each row. The behind mark would let no bare date be spared, however old. |
 | What makes copies across zones? | Nothing yet, so such a row counts twice | The text of the time, beside the rule by `at`, [merged different rows](bugs/two-zones-merged-different-rows.md). New marks would make each file count twice that two releases load. |
-| Does a refused file stop its failing parts? | No. Its refusal starts with the rows that plainly fail. | See below. |
-
-## A refused file
-
-Only history can stop a release at a plant, and history is for good. A flag would need its own disposition after the file has loaded. A failing value that is saved early has no settled part, unit, sample or date,
-since those are what refusals are about, so the later load could not prove it to be the same row. A refusal may also mean that `--part` is wrong. No way was found that adds nothing later.
-So a second pass skims the refused file for failures. It knows only the file's own limits, and not the plan's.
 
 ## New refusals
 

@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -111,6 +112,21 @@ def test_a_file_is_loaded_once_and_its_correction_needs_a_mode(site: Path) -> No
         assert [tablet.load(sheet, mode="again", key="k", **options)["repeated"] for _ in range(2)] == [False, True]
         bore = tablet.reading(PART)["measurements"]["bore"]
         assert (bore["count"], bore["min"]) == (2, "10.03")
+
+
+def test_local_times_need_their_offset_if_the_tablet_is_in_another_zone(site: Path) -> None:
+    sheet = site / "timed.csv"
+    sheet.write_text("Serial,Char,Value,Date\nZ,bore,10.01,2026-03-02 08:00\n")
+    with node(site, "tablet") as tablet:
+        try:
+            with pytest.MonkeyPatch.context() as patch:
+                patch.setenv("TZ", "ODD-9:15")
+                time.tzset()
+                with pytest.raises(Problem, match="utc-offset"):
+                    tablet.load(sheet)
+                assert tablet.load(sheet, utc_offset="+09:15")["ids"]
+        finally:
+            time.tzset()
 
 
 def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:

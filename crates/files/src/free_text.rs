@@ -24,6 +24,12 @@ pub(crate) enum Text {
     Name,
 }
 
+impl Text {
+    pub fn is_a_remark(self) -> bool {
+        self == Text::Remark
+    }
+}
+
 /// Refuses a name, a description or a title for what `word` may say of the part.
 fn refusal(line: usize, text: &str, word: Option<String>) -> Error {
     let cause = match word {

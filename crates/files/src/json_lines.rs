@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use crate::report::quoted;
-use crate::{Clock, Error, MAX_JSON_LINES_BYTES, Options, Outline, Place};
+use crate::{Clock, Error, Glimpse, MAX_JSON_LINES_BYTES, Options, Outline, Place, number};
 
 #[derive(Deserialize)]
 struct Named {
@@ -46,12 +46,16 @@ pub(crate) fn read(text: &str, options: &Options) -> Result<(String, Outline), E
     Ok((out, Outline { places, ..Outline::default() }))
 }
 
-/// The lines with a flag, a fail, or a value outside its own limits.
-pub(crate) fn failing(text: &str) -> Vec<usize> {
-    let fails = |patch: serde_json::Value| {
-        let number = |name| patch[name].as_str().and_then(crate::number::parse);
+/// Each value and each failure. A patch that names no part is of `part`.
+pub(crate) fn skim<'a>(text: &'a str, part: Option<&'a str>) -> impl Iterator<Item = Glimpse> + 'a {
+    (1..).zip(text.lines()).filter_map(move |(line, patch)| {
+        let patch: serde_json::Value = serde_json::from_str(patch).ok()?;
+        let number = |name| number::parse(patch[name].to_string().trim_matches('"'));
         let is_outside = number("value").is_some_and(|value| value.is_outside((number("lower"), number("upper"))));
-        patch["kind"] == "flag" || patch["verdict"] == "fail" || is_outside
-    };
-    (1..).zip(text.lines()).filter(|(_, patch)| serde_json::from_str(patch).is_ok_and(fails)).map(|it| it.0).collect()
+        let fails = patch["kind"] == "flag" || patch["verdict"] == "fail" || is_outside;
+        let own = patch["part"].as_str().or(part).filter(|own| part.is_none_or(|it| it == *own));
+        let characteristic = patch["characteristic"].as_str().map(str::to_owned);
+        let value = number("value").map(|it| it.to_string());
+        (fails || value.is_some()).then(|| Glimpse { line, part: own.map(str::to_owned), characteristic, value, fails })
+    })
 }

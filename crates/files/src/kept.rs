@@ -31,7 +31,12 @@ const STAND_INS: [(&str, &str); 5] =
     [("batch", LOT), ("k1302", LOT), ("order", WORK_ORDER), ("job", WORK_ORDER), ("nest", CAVITY)];
 
 /// The rank of a text that is kept only if no other claims its name.
-pub(crate) const LAST_RANK: usize = usize::MAX - 1;
+pub(crate) const LAST_RANK: usize = usize::MAX - 2;
+/// That of a revision which may be the report's own. It refuses the file unless another claims its name.
+pub(crate) const DOUBTFUL_RANK: usize = usize::MAX - 1;
+
+/// The most fields that free text may state for one value.
+pub(crate) const MENTIONS_MAX: usize = 256;
 
 /// The most names that one cell may list.
 const LISTED_MAX: usize = 32;
@@ -145,6 +150,9 @@ fn unformatted(text: &str) -> Option<String> {
 
 /// Each name and text by which a recall must find a value's part. A patch has room for only one text of a name.
 pub(crate) fn sought(all: &[Kept]) -> Result<Vec<(&'static str, String)>, String> {
+    if let Some(kept) = all.iter().filter(|it| it.is_mentioned).nth(MENTIONS_MAX) {
+        return Err(format!("its texts state more than {MENTIONS_MAX} fields; {}", or_ignore(&kept.title)));
+    }
     let mut sought = Vec::new();
     for kept in all.iter().filter(|it| is_stated(it)) {
         let Some((name, (usual, rank))) = kept.recalled_name().zip(kept.usual) else { continue };
@@ -199,8 +207,15 @@ pub(crate) fn fields(all: impl IntoIterator<Item = Kept>) -> Result<Fields, Stri
         let stand_in = kept.recalled_name().filter(|&name| name != usual);
         match named.get(usual) {
             None if stand_in.is_some() && usual == LOT && has_lots => {}
+            None if rank == DOUBTFUL_RANK => {
+                let (text, ignore) = (quoted(&kept.text), quoted(&kept.title));
+                return Err(format!(
+                    "the revision {text} may be the report's or the part's; if it is the report's, give --ignore {ignore}; \
+                     otherwise add a label Revision"
+                ));
+            }
             None => add(&mut named, usual, kept.clone())?,
-            Some(first) if first.text == kept.text || rank == LAST_RANK || is_further(&kept) => {}
+            Some(first) if first.text == kept.text || rank >= LAST_RANK || is_further(&kept) => {}
             Some(first) if first.usual == kept.usual && DEMANDED.contains(&usual) => {
                 let ignore = or_ignore(if first.is_mentioned { &first.title } else { &kept.title });
                 let (first, second) = (quoted(&first.text), quoted(&kept.text));

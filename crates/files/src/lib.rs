@@ -25,6 +25,7 @@ mod qif;
 mod remarks;
 mod report;
 mod sheet;
+mod skim;
 mod sought;
 mod table;
 mod text;
@@ -44,7 +45,8 @@ pub use options::{
 pub use outline::{Clock, EmptyRow, Outline, Place, Source};
 pub use plan::{Characteristic, Plan, SEQUENCE, plan_order};
 use report::Warnings;
-pub use report::{Error, name_failing_rows};
+pub use report::{Error, listed, name_failing_rows};
+pub use skim::{Glimpse, Skimmed};
 use text::Format;
 pub use time::Loading;
 
@@ -75,7 +77,8 @@ impl Patches {
     pub fn check_serials<E: From<Error>>(&self, mut is_known: impl FnMut(&str) -> Result<bool, E>) -> Result<(), E> {
         for part in &self.in_doubt {
             if !is_known(&part.name)? {
-                return Err(Error { failing: self.failing.clone(), ..part.refusal.clone() }
+                let skimmed = Some(Box::new(Skimmed::of_patches(&self.outline, &self.json_lines)));
+                return Err(Error { failing: self.failing.clone(), skimmed, ..part.refusal.clone() }
                     .in_file(&self.outline.name)
                     .into());
             }
@@ -119,21 +122,13 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
         })
     };
     convert().map_err(|error| {
-        failing.extend(text::decode(name, bytes, options).map(|text| skim(name, &text, options)).unwrap_or_default());
+        let text = text::decode_loosely(name, bytes, options).map(|it| it.0.into_owned()).ok();
+        let skimmed = text.map(|text| Box::new(Skimmed::of_text(name, text, options, beside)));
+        failing.extend(skimmed.iter().flat_map(|it| &it.results).filter(|it| it.fails).map(|it| it.line));
         // The error may be in a plan that the file refers to.
         let is_its_own = error.file.is_empty() || error.file == name;
-        Error { failing: failing.into_iter().filter(|_| is_its_own).collect(), ..error.in_file(name) }
+        Error { failing: failing.into_iter().filter(|_| is_its_own).collect(), skimmed, ..error.in_file(name) }
     })
-}
-
-/// The lines of a refused file that plainly fail. It passes over whatever is not understood.
-fn skim(name: &str, text: &str, options: &Options) -> Vec<usize> {
-    match Format::of(name, text) {
-        Format::JsonLines => json_lines::failing(text),
-        Format::Csv => table::failing(text, options).unwrap_or_default(),
-        Format::Qif => qif::failing(text),
-        Format::Dfq => dfq::failing(text, options),
-    }
 }
 
 /// Reads the `characteristics` of a `revise` step from CSV or QIF.

@@ -8,16 +8,20 @@ use crate::kept::{self, Kept};
 use crate::words::{self, listed};
 use crate::{Options, table, units};
 
+const CODE: &str = r"[\p{L}\p{N}]+(?:[./_-][\p{L}\p{N}]+)*";
+/// The next code of a list.
+static FURTHER: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = format!(r"(?i)^\s*(?<joint>(?:(?:[,;&+/|]|\b(?:and|or|und|et)\b)\s*)*)#?(?<code>{CODE})");
+    Regex::new(&pattern).expect("the pattern is fixed")
+});
+/// A number before one of these is a count.
+const COUNTED: &str = "pc pcs piece pieces part parts off of ea each places x";
 /// A heading, and a code after it.
 static MENTION: LazyLock<Regex> = LazyLock::new(|| {
     let heading =
         r"lot|batch|heat|cavity|nest|work\s?order|wo|order|job|machine|operation|op|revision|rev|issue|iss|version";
     let gap = r"(?:/(?:lot|heat|batch))?(?:[\s.:=#_-]|\bn[°º]|\b(?:no|nr|number|code|id)\b)*";
-    let code = r"[\p{L}\p{N}]+(?:[./_-][\p{L}\p{N}]+)*";
-    let more = r"(?:(?:\s*[,&+/]|\s+and)\s*\p{L}*-?\p{N}[\p{L}\p{N}-]*)*";
-    let pattern = format!(
-        r"(?i)(?:^|[^\p{{L}}\p{{N}}])(?<heading>{heading})(?<plural>e?s)?(?<gap>{gap})(?<all>(?<code>{code}){more})"
-    );
+    let pattern = format!(r"(?i)(?:^|[^\p{{L}}\p{{N}}])(?<heading>{heading})(?:e?s)?(?<gap>{gap})(?<code>{CODE})");
     Regex::new(&pattern).expect("the pattern is fixed")
 });
 /// A revision after one of these is the design's.
@@ -31,8 +35,9 @@ const STANDARDS: &str = "iso din en astm ams asme ansi mil nas sae as wi sop qf"
 /// The same, if nothing but its number stands between them.
 const REPORTS: &str = "report sheet fair";
 
-/// The heading that a label would have for the revision that follows `before`. `None` if it is not the part's.
-fn heading_of_revision(before: &str, word: &str, is_a_name: bool) -> Option<&'static str> {
+/// The heading that a label would have for the revision that follows `before`, and whether it may as well be the report's.
+/// `None` if it is not the part's.
+fn heading_of_revision(before: &str, word: &str, is_a_name: bool) -> Option<(&'static str, bool)> {
     let all = words::split(before);
     let is_a_word =
         |at: usize| all[at] == "as" && !all.get(at + 1).is_some_and(|next| next.starts_with(char::is_numeric));
@@ -41,12 +46,31 @@ fn heading_of_revision(before: &str, word: &str, is_a_name: bool) -> Option<&'st
     let last = stems.first().filter(|_| before.trim_end().ends_with(char::is_alphanumeric));
     match stems.iter().find(|it| [DRAWINGS, PARTS, DOCUMENTS].iter().any(|list| listed(list, it))) {
         Some(owner) if listed(DOCUMENTS, owner) => None,
-        Some(owner) if listed(DRAWINGS, owner) => Some("drawing rev"),
+        Some(owner) if listed(DRAWINGS, owner) => Some(("drawing rev", false)),
         _ if stems.iter().any(|it| listed(STANDARDS, it)) || last.is_some_and(|it| listed(REPORTS, it)) => None,
         _ if word == "version" || word.starts_with("iss") && last.is_some_and(|it| !listed("per to iaw", it)) => None,
         None if is_a_name => None,
-        _ => Some("rev"),
+        _ => Some(("rev", stems.first().is_some_and(|it| listed(REPORTS, it)))),
     }
+}
+
+/// Whether the number before this text is a quantity, as in `heat 500 °C`.
+fn starts_with_a_unit(after: &str) -> bool {
+    let near = &after[..after.floor_char_boundary(64)];
+    units::among_words(near).next().is_some_and(|(place, unit)| near[..place.start].trim().is_empty() && unit.is_some())
+}
+
+/// The codes that follow the `first` of a list, as in `Heat H9; H10 and 4410`.
+fn further_codes<'a>(first: &'a str, mut after: &'a str) -> impl Iterator<Item = &'a str> {
+    std::iter::from_fn(move || {
+        let found = FURTHER.captures(after)?;
+        let code = found.name("code")?;
+        after = &after[code.end()..];
+        let (code, next) = (code.as_str(), after.trim_start().split(|c: char| !c.is_alphanumeric()).next()?);
+        let is_listed = !found["joint"].is_empty() || kept::are_alike(&[first, code]);
+        let is_a_quantity = starts_with_a_unit(after) || listed(COUNTED, &next.to_lowercase());
+        (is_listed && code.contains(char::is_numeric) && !is_a_quantity && !MENTION.is_match(code)).then_some(code)
+    })
 }
 
 /// What a text states. A name comes with its `label`, which may be empty.
@@ -64,26 +88,33 @@ fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
             }
             code if code.contains(char::is_numeric) => true,
             code if code.len() == 1 => code != "a" || !after.trim_start().starts_with(char::is_alphabetic),
-            code => code.len() == 2 && code == code.to_uppercase() && !listed("OK NO NR OF IS IN TO AT ON BY ID", code),
+            code if code.len() > 2 && !found["gap"].contains(|c: char| c.is_alphabetic() || c == '#') => false,
+            code => code == code.to_uppercase() && !listed("OK NO NR OF IS IN TO AT ON BY ID", code),
         };
-        // As in `heat 500 °C`.
-        let unit = units::among_words(after).next().filter(|(place, _)| after[..place.start].trim().is_empty());
         let heading = match &*word {
-            _ if !is_a_code || unit.is_some_and(|it| it.1.is_some()) => None,
+            _ if !is_a_code || starts_with_a_unit(after) => None,
             "rev" | "revision" | "issue" | "iss" | "version" => heading_of_revision(
                 &format!("{} {}", label.unwrap_or_default(), &text[..heading.start()]),
                 &word,
                 label.is_some(),
             ),
-            word => Some(word),
+            word => Some((word, false)),
         };
-        let Some((heading, usual)) = heading.and_then(|it| Some((it, table::usual_of(it)?))) else { continue };
-        let is_a_list = kept::RECALLED.contains(&usual.0)
-            && (found.name("plural").is_some() || kept::are_alike(&kept::pieces(&found["all"])));
-        let code = if is_a_list { &found["all"] } else { code.as_str() };
+        let Some(((heading, is_in_doubt), (name, rank))) = heading.and_then(|it| Some((it, table::usual_of(it.0)?)))
+        else {
+            continue;
+        };
+        let usual = Some((name, if is_in_doubt { kept::DOUBTFUL_RANK } else { rank }));
         // As in `Lot 4711/Heat H9`.
-        let code = code.split_once('/').filter(|it| table::usual_of(it.1).is_some()).map_or(code, |it| it.0);
-        all.push(Kept { is_mentioned: true, ..Kept::new(heading, Some(usual), code).ignored_as(text) });
+        let cut = code.as_str().split_once('/').filter(|it| table::usual_of(it.1).is_some());
+        let further =
+            further_codes(code.as_str(), after).take_while(|_| cut.is_none() && kept::RECALLED.contains(&name));
+        for code in [cut.map_or(code.as_str(), |it| it.0)].into_iter().chain(further) {
+            all.push(Kept { is_mentioned: true, ..Kept::new(heading, usual, code).ignored_as(text) });
+            if all.len() > kept::MENTIONS_MAX {
+                return all;
+            }
+        }
     }
     all
 }

@@ -173,6 +173,21 @@ impl Parts {
         listed.filter_map(in_doubt).collect()
     }
 
+    /// By index, the names that are beyond doubt, whatever is wrong with the other parts.
+    pub fn sure_names(&self, options: &Options) -> HashMap<usize, String> {
+        let alone = |part: &(Part, usize)| {
+            let parts = Parts { listed: vec![part.clone()], ..Parts::default() };
+            parts.names(false, options, &mut Warnings::default()).ok()?.pop()
+        };
+        let mut names = HashMap::from_iter((0..).zip(&self.listed).filter_map(|(at, part)| Some((at, alone(part)?))));
+        let mut counts = HashMap::<String, usize>::new();
+        names.values().for_each(|name: &String| *counts.entry(name.clone()).or_default() += 1);
+        let is_by_serial =
+            |at: usize, name: &str| self.listed[at].0.serial.as_ref().is_some_and(|it| name.ends_with(it));
+        names.retain(|at, name| counts[name] == 1 || is_by_serial(*at, name));
+        names
+    }
+
     /// The names, by index. Two parts never share one, or one part's passes would count for the other.
     pub fn names(&self, has_repeats: bool, options: &Options, warnings: &mut Warnings) -> Result<Vec<String>, Error> {
         let given = options.part.as_deref();

@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use crate::Skimmed;
+
 const MAX_WARNINGS: usize = 50;
 const MAX_NAMED_ROWS: usize = 20;
 const MAX_QUOTED_CHARS: usize = 80;
@@ -14,13 +16,15 @@ pub struct Error {
     /// Counted from 1. `None` if the cause is the file as a whole.
     pub line: Option<usize>,
     pub cause: String,
-    /// The lines that plainly tell of a failure, ascending. A refused file stops none of their parts.
+    /// The lines that plainly tell of a failure, ascending.
     pub failing: Vec<usize>,
+    /// What a tablet needs in order to stop the parts that fail.
+    pub skimmed: Option<Box<Skimmed>>,
 }
 
 impl Error {
     pub(crate) fn new(cause: impl Display) -> Self {
-        Self { file: String::new(), line: None, cause: cause.to_string(), failing: Vec::new() }
+        Self { file: String::new(), line: None, cause: cause.to_string(), failing: Vec::new(), skimmed: None }
     }
 
     pub(crate) fn at(line: usize, cause: impl Display) -> Self {
@@ -42,13 +46,17 @@ fn failing_rows(file: &str, lines: &[usize]) -> String {
 
 /// What a refusal starts with, if any rows fail.
 pub fn name_failing_rows(rows: impl ExactSizeIterator<Item = String>) -> String {
-    let more = match rows.len() {
-        0 => return String::new(),
+    listed(rows).map(|rows| format!("these rows fail: {rows}. ")).unwrap_or_default()
+}
+
+/// The first of some names, and how many more there are. None if there are none.
+pub fn listed(names: impl ExactSizeIterator<Item = String>) -> Option<String> {
+    let more = match names.len() {
+        0 => return None,
         1..=MAX_NAMED_ROWS => String::new(),
         count => format!(" and {} more", count - MAX_NAMED_ROWS),
     };
-    let named = Vec::from_iter(rows.take(MAX_NAMED_ROWS)).join(", ");
-    format!("these rows fail: {named}{more}. Their parts are not stopped until the file is loaded. ")
+    Some(Vec::from_iter(names.take(MAX_NAMED_ROWS)).join(", ") + &more)
 }
 
 fn place(file: &str, line: Option<usize>) -> String {

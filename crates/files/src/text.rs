@@ -8,6 +8,16 @@ use crate::{Error, MAX_FILE_BYTES, MAX_JSON_LINES_BYTES, Options};
 
 /// Decodes a file and makes each line end a line feed.
 pub(crate) fn decode<'a>(name: &str, bytes: &'a [u8], options: &Options) -> Result<Cow<'a, str>, Error> {
+    let (text, fault) = decode_loosely(name, bytes, options)?;
+    fault.map_or(Ok(text), Err)
+}
+
+/// The same, but malformed bytes are replaced, and their error comes beside the text.
+pub(crate) fn decode_loosely<'a>(
+    name: &str,
+    bytes: &'a [u8],
+    options: &Options,
+) -> Result<(Cow<'a, str>, Option<Error>), Error> {
     let start = bytes.utf8_chunks().next().map_or("", |start| start.valid());
     let limit_bytes =
         if matches!(Format::of(name, start), Format::JsonLines) { MAX_JSON_LINES_BYTES } else { MAX_FILE_BYTES };
@@ -22,12 +32,12 @@ pub(crate) fn decode<'a>(name: &str, bytes: &'a [u8], options: &Options) -> Resu
         .ok_or_else(|| Error::new(format_args!("--encoding {label} is not a known encoding")))?;
     let (text, used, malformed) = encoding.decode(bytes);
     let text = if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n").into() } else { text };
-    if malformed {
+    let fault = malformed.then(|| {
         let line = Lines::of(&text).at(text.find(char::REPLACEMENT_CHARACTER).unwrap_or(0));
         let cause = format!("this is not {} text; name the encoding, as in --encoding windows-1252", used.name());
-        return Err(Error::at(line, cause));
-    }
-    Ok(text)
+        Error::at(line, cause)
+    });
+    Ok((text, fault))
 }
 
 pub(crate) enum Format {

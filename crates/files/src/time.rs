@@ -12,7 +12,7 @@ use jiff::{SignedDuration, Timestamp};
 use regex::{Captures, Regex};
 
 use crate::report::{or_ignore, quoted};
-use crate::{DateOrder, Error, Options, words};
+use crate::{DateOrder, Error, Options, UtcOffset, words};
 
 /// How far a measuring machine's clock may be ahead of this one.
 const CLOCK_LEAD_MAX: SignedDuration = SignedDuration::from_secs(60);
@@ -44,7 +44,7 @@ pub(crate) fn has_its_own_offset(text: &str) -> bool {
 /// Where and when a file is loaded.
 #[derive(Debug, Clone)]
 pub struct Loading {
-    /// `None` if the machine has one that cannot be read.
+    /// `None` if the machine has one that cannot be read, or if the file comes from another.
     zone: Option<TimeZone>,
     now: Timestamp,
 }
@@ -58,6 +58,11 @@ impl Loading {
             || std::fs::symlink_metadata("/etc/localtime").is_ok();
         let zone = TimeZone::try_system().ok().filter(|zone| !zone.is_unknown());
         Loading { zone: zone.or((!names_one).then_some(TimeZone::UTC)), now: Timestamp::now() }
+    }
+
+    /// For a file that is sent from a machine with this offset. If that is not this one's, either zone may be the file's.
+    pub fn sent_from(self, offset: UtcOffset) -> Loading {
+        Loading { zone: self.zone.filter(|zone| zone.to_offset(self.now) == offset.0), now: self.now }
     }
 }
 
@@ -345,7 +350,8 @@ fn zone_of(claim: &Claim, offset: Option<Offset>, options: &Options) -> Result<O
     match (offset.or(options.utc_offset.map(|given| given.0)), &options.loading) {
         (Some(offset), _) => Ok(Some(TimeZone::fixed(offset))),
         (None, Some(Loading { zone: None, .. })) => {
-            let cause = "has no offset, and this machine's time zone cannot be read; give --utc-offset";
+            let cause =
+                "has no offset, and this machine's time zone cannot be read or is not the sender's; give --utc-offset";
             Err(Error::at(claim.line, format_args!("the time {} {cause}", quoted(&claim.text))))
         }
         (None, loading) => Ok(loading.as_ref().and_then(|it| it.zone.clone())),

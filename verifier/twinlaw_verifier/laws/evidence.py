@@ -530,11 +530,24 @@ class Evidence:
             if each.fate is not Fate.VOIDED_BY_ID and each.judges_itself
         )
 
+    def _has_lapsed(self, entry: Entry, flag: Flag) -> bool:
+        """Whether it is a stand-in that was withdrawn, and never disposed of."""
+        if (
+            flag.code != "refused-file"
+            or min(self._laws, entry.schema) < 5
+            or not _patch(entry).row_mark
+        ):
+            return False
+        corrections = (it for copy in self.copies(entry) for _, it in self._corrections[copy.id])
+        return not all(map(is_fix, corrections)) and not self._effects.standing_dispositions(
+            entry.id
+        )
+
     def _finding(self, entry: Entry) -> Finding | None:
         assert isinstance(entry.body, Patch)
         patch = entry.body.content
         if isinstance(patch, Flag):
-            return Finding(entry, patch, None)
+            return None if self._has_lapsed(entry, patch) else Finding(entry, patch, None)
         if isinstance(patch, Measure) or (isinstance(patch, Correct) and is_fix(patch)):
             measure = self.measure(patch.target) if isinstance(patch, Correct) else patch
             disposed = self._effects.standing_dispositions(entry.id)

@@ -8,6 +8,7 @@ import ssl
 import tempfile
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
+from datetime import datetime
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from typing import Any, Literal, Self, Unpack, cast
@@ -101,6 +102,7 @@ class Client:
         """Saves what is new in an inspection file. If a row may be old or new, it raises `may-be-recorded`.
 
         `beside` has the plans that QIF results refer to. With a key, the call is safe to repeat in any mode.
+        If this program and the tablet are in different time zones, a file with local times needs `utc_offset`.
         """
         path = Path(file)
         before, content, after = path.stat(), _in_base64(path), path.stat()
@@ -111,6 +113,7 @@ class Client:
             name=path.name, base64=content, mode=mode, written_at_ns=written_at_ns, options=options, beside=plans
         )
         headers = {} if key is None else {"Idempotency-Key": key.encode()}
+        headers["Twinlaw-Utc-Offset"] = datetime.now().astimezone().isoformat()[-len("+01:00") :].encode()
         return cast(Loaded, json.loads(self.call("POST", "/v1/files", json.dumps(body).encode(), headers)))
 
     def order(

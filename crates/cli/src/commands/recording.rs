@@ -169,6 +169,23 @@ fn describe(loaded: &Value) -> Vec<String> {
     }]
 }
 
+/// Has the tablet stop the failing parts of a file that could not be converted, and adds its answer to the refusal.
+fn stop_parts(refusal: anyhow::Error, file: &Path, tablet: Option<&Path>) -> anyhow::Error {
+    let skimmed = refusal.downcast_ref().and_then(|it: &twinlaw_files::Error| it.skimmed.as_ref());
+    let Some((skimmed, data)) = skimmed.filter(|it| !it.results.is_empty()).zip(tablet) else { return refusal };
+    // A script's events are no file, and no later load would answer for them.
+    if file == "-" && skimmed.text.trim_start().starts_with('{') {
+        return refusal;
+    }
+    let answer = || Client::connect(data)?.post_json("/v1/refused-files", &serde_json::to_value(skimmed)?)?.json();
+    let said = match answer() {
+        Ok(answer) => items(&answer["warnings"]).iter().map(words).collect(),
+        Err(error) if skimmed.results.iter().any(|it| it.fails) => vec![format!("No part is stopped: {error:#}")],
+        Err(_) => Vec::new(),
+    };
+    anyhow!([vec![refusal.to_string()], said].concat().join(". "))
+}
+
 impl Record {
     pub fn run(self) -> Result<()> {
         let (file, written_before) = (self.source.file.clone(), written_at_ns(&self.source.file));
@@ -188,8 +205,10 @@ impl Record {
             blank_gauge,
             ..Options::default()
         };
-        let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
-        super::serials::check(&patches, self.data.as_deref())?;
+        let converted = self.source.convert(of_part, twinlaw_files::patches);
+        let checked = converted.and_then(|it| super::serials::check(&it, self.data.as_deref()).map(|()| it));
+        let tablet = self.data.as_deref().filter(|_| !self.dry_run);
+        let mut patches = checked.map_err(|refusal| stop_parts(refusal, &file, tablet))?;
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;

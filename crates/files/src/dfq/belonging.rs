@@ -20,14 +20,16 @@ const USUAL: [(&str, &[u16]); 10] = [
     (kept::OPERATION, &OPERATIONS),
     (kept::LOT, &[6, 1302]),
     (kept::CAVITY, &[7]),
-    (kept::WORK_ORDER, &[53, 1311, 1053]),
+    (kept::WORK_ORDER, &[ORDER, 1311, 1053]),
     (kept::MACHINE, &[keys::MACHINE, 2301, 2302, 1081, 1082]),
     (kept::DESCRIPTION, &[NAME[1]]),
     ("drawing", &[1041]),
 ];
 
-/// The batch, the cavity and the machine. In a line of values, one that is left off is that of the characteristic's value before.
-const TAKEN_OVER: [u16; 3] = [6, 7, keys::MACHINE];
+/// The batch, the cavity, the machine and the order. In a line of values, one that is left off is that of the characteristic's
+/// value before. Such a line has no place for the order, which is always keyed.
+const TAKEN_OVER: [u16; 4] = [6, 7, keys::MACHINE, ORDER];
+const ORDER: u16 = 53;
 
 pub(super) struct Belonging<'f, 'a> {
     file: &'f File<'a>,
@@ -75,11 +77,12 @@ impl<'f, 'a> Belonging<'f, 'a> {
                 self.last.extend([((key, part, index), text), ((key, part, 0), text)]);
             } else if !is_empty && !self.stated.contains(&(key, part, serial)) {
                 let [own, any] = [index, 0].map(|index| self.last.get(&(key, part, index)).copied());
-                let Some(above) = pieces::mark(own.or(any.filter(|_| !value.is_in_a_line))) else { continue };
+                let is_in_a_line = value.is_in_a_line && key != ORDER;
+                let Some(above) = pieces::mark(own.or(any.filter(|_| !is_in_a_line))) else { continue };
                 // Programs differ on whether a keyed value takes anything over.
                 let asked =
                     || self.options.blank_field(&keys::name(key), above).map_err(|it| Error::at(value.line, it));
-                if value.is_in_a_line || asked()? {
+                if is_in_a_line || asked()? {
                     taken.push((key, above));
                 }
             }

@@ -30,19 +30,24 @@ impl Characteristic {
     }
 }
 
-pub(super) fn read(file: &File, options: &Options) -> Result<HashMap<usize, Characteristic>, Error> {
-    let first_of = |keys: [u16; 2], index| keys.into_iter().find_map(|key| file.text(key, index));
+/// Each characteristic's index and name.
+pub(super) fn names(file: &File) -> impl Iterator<Item = (usize, String)> {
+    let own_name = |index| NAME.into_iter().find_map(|key| file.text(key, index));
     let mut name_counts: HashMap<_, usize> = HashMap::new();
     for (&index, &part) in &file.parts {
-        *name_counts.entry((part, first_of(NAME, index))).or_default() += 1;
+        *name_counts.entry((part, own_name(index))).or_default() += 1;
     }
+    file.parts.iter().map(move |(&index, &part)| match own_name(index) {
+        Some(name) if name_counts[&(part, Some(name))] == 1 => (index, name.to_owned()),
+        name => (index, format!("{}#{index}", name.unwrap_or_default())),
+    })
+}
+
+pub(super) fn read(file: &File, options: &Options) -> Result<HashMap<usize, Characteristic>, Error> {
     let measured = file.values.iter().filter(|value| !super::is_filler(value));
     let measured: HashSet<_> = measured.map(|value| value.characteristic).collect();
-    let described = file.parts.iter().map(|(&index, &part)| {
-        let name = match first_of(NAME, index) {
-            Some(name) if name_counts[&(part, Some(name))] == 1 => name.to_owned(),
-            name => format!("{}#{index}", name.unwrap_or_default()),
-        };
+    let described = names(file).map(|(index, name)| {
+        let part = file.parts[&index];
         let described = Described { file, index, options };
         let (limits, in_words) = described.limits()?;
         let unit = described.unit(in_words)?.map(str::to_owned);

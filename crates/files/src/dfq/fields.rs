@@ -248,6 +248,11 @@ impl<'a> File<'a> {
             }
             2000..3000 => {}
             _ if CATALOGUE_GAUGE.contains(&key) => {}
+            // Files that were joined end to end have several.
+            COUNT => {
+                self.fields.entry((key, 0)).or_insert(field);
+                return Ok(());
+            }
             // Programs also write this where it follows no value. Where it does, it ends the machine of the values before.
             MACHINE if field.text == "0" && !is_serial => {
                 return self.set_of_value(key, index, number, field).or(Ok(()));

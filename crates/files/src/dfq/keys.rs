@@ -14,6 +14,8 @@ pub(super) const SUBGROUP_SIZE: u16 = 20;
 pub(super) const DEFECTS: u16 = 21;
 /// The free field in which shops most often put a piece's number.
 pub(super) const PIECE_NUMBER: u16 = 55;
+/// How many characteristics the file has.
+pub(super) const COUNT: u16 = 100;
 /// The batch, cavity, production number, order and free fields.
 pub(super) const PIECE: [u16; 11] = [6, 7, 16, 53, 54, PIECE_NUMBER, 56, 57, 58, 59, 60];
 /// With [`PIECE`], the fields of a value that are read.

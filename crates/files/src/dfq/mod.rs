@@ -19,6 +19,7 @@ use crate::free_text::Text;
 use crate::number::{self, Decimal};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
+use crate::skim::{Skim, tells_of_a_defect};
 use crate::text::filled;
 use crate::words::Verdict;
 use crate::{Error, Options, asides, callout, phrases, trouble};
@@ -47,6 +48,16 @@ fn check_filler(value: &Value, required: &Characteristic) -> Result<(), Error> {
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     let serial_keys = pieces::serial_keys(options)?;
     let file = File::parse(text, options, &serial_keys, Err)?;
+    // A file that is still being written has its whole count already.
+    let described = file.parts.len();
+    if let Some(Field { line, text }) =
+        file.field(COUNT, 0).filter(|it| it.text.parse().is_ok_and(|count: usize| count > described))
+    {
+        sheet.warnings.at(
+            line,
+            format_args!("K0100 counts {text} characteristics, and the file has {described}, so it may be cut short"),
+        );
+    }
     let characteristics = characteristics::read(&file, options)?;
     let serials = pieces::serials(&file, &serial_keys, options)?;
     let serials = Vec::from_iter(serials.iter().map(Option::as_deref));
@@ -130,17 +141,28 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     check_remarks(&file)
 }
 
-/// The lines with a defect, or with a value outside its limits.
-pub(crate) fn failing(text: &str, options: &Options) -> Vec<usize> {
-    let Ok(file) = File::parse(text, options, &[], |_| Ok(())) else { return Vec::new() };
-    let limits =
-        HashMap::<_, _>::from_iter(file.parts.keys().map(|&it| (it, characteristics::limits(&file, it, options))));
-    let fails = |value: &&Value| {
-        let [number, defects] = [VALUE, DEFECTS].map(|key| value.get(key).and_then(decimal));
-        number.is_some_and(|it| limits[&value.characteristic].exclude(it))
+/// The results that can be made out of a refused file.
+pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(), Error> {
+    let serial_keys = pieces::serial_keys(options)?;
+    let file = File::parse(text, options, &serial_keys, |_| Ok(()))?;
+    let described =
+        characteristics::names(&file).map(|(at, name)| (at, (name, characteristics::limits(&file, at, options))));
+    let (described, serials) = (HashMap::<_, _>::from_iter(described), pieces::serials(&file, &serial_keys, options));
+    for (at, value) in file.values.iter().enumerate().filter(|(_, value)| !is_filler(value)) {
+        let serial = match &serials {
+            Ok(serials) => Some(serials[at].clone()),
+            Err(_) => pieces::own_serial(value, &serial_keys).ok().filter(Option::is_some),
+        };
+        let number = file.text(PART_NUMBER, file.parts[&value.characteristic]);
+        let (name, limits) = &described[&value.characteristic];
+        let [measured, defects] = [VALUE, DEFECTS].map(|key| value.get(key).and_then(decimal));
+        let fails = measured.is_some_and(|it| limits.exclude(it))
             || defects.is_some_and(|it| number::sign(it).is_gt())
-    };
-    file.values.iter().filter(|value| !is_filler(value)).filter(fails).map(|value| value.line).collect()
+            || value.get(TEXT).is_some_and(|text| tells_of_a_defect(text, options));
+        let measured = measured.filter(|_| !file.is_counted(value.characteristic));
+        skim.add((value.line, serial.as_ref().map(|it| (it.as_deref(), number))), Some(name), measured, fails);
+    }
+    Ok(())
 }
 
 /// A remark or a field of the shop's own, with what its label makes of it. Programs write 0 for none.

@@ -29,7 +29,7 @@ pub(super) fn mark(text: Option<&str>) -> Option<&str> {
 }
 
 /// The serial number that the value itself gives.
-fn own_serial<'a>(value: &Value<'a>, keys: &[u16]) -> Result<Option<Cow<'a, str>>, Error> {
+pub(super) fn own_serial<'a>(value: &Value<'a>, keys: &[u16]) -> Result<Option<Cow<'a, str>>, Error> {
     if let [key] = keys {
         return Ok(real(value.get(*key)).map(Cow::from));
     }

@@ -18,6 +18,15 @@ pub(super) fn origin(piece: Piece) -> Origin {
     Origin { serial: piece.0, number: piece.1, ..Origin::default() }
 }
 
+fn own_serial<'a>(component: Element<'a>) -> Option<&'a str> {
+    component.text_at("SerialNumber").filter(|serial| !words::is_nothing(serial))
+}
+
+pub(super) fn names<'a>(component: Element<'a>, options: &'a Options) -> Piece<'a> {
+    let serial = own_serial(component).or(options.missing_serial.as_deref());
+    (serial, design(component).and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)))
+}
+
 /// What tells pieces apart in a component's traceability.
 const MARKS: [&str; 2] = ["LotNumber", "SampleNumber"];
 
@@ -32,14 +41,9 @@ impl<'a> Components<'a> {
     /// Two components get one name only if they have one serial and one place in the product, and differ in no mark.
     pub fn piece(&mut self, component: Element<'a>, options: &'a Options) -> Result<Piece<'a>, Error> {
         schema::COMPONENT.check(component, options)?;
-        let own = component.text_at("SerialNumber").filter(|serial| !words::is_nothing(serial));
-        let serial = own.or(options.missing_serial.as_deref());
+        let (own, piece @ (serial, _)) = (own_serial(component), names(component, options));
         // The product may be in a file that is not at hand, which matters only if the serial comes twice.
         let path = component.at("AsmPathId").and_then(|id| id.target().ok());
-        let piece = (
-            serial,
-            design(component).and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)),
-        );
         let place = path.filter(|_| own.is_some()).map(Element::identity);
         for tag in MARKS.into_iter().filter(|tag| !options.same_piece && !options.ignores(tag) && serial.is_some()) {
             let Some(text) = component.at("Traceability").and_then(|it| it.text_at(tag)) else { continue };

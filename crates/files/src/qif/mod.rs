@@ -9,6 +9,7 @@ mod measurement;
 mod requirement;
 mod results;
 mod schema;
+mod skim;
 mod status;
 mod tracing;
 mod version_2;
@@ -18,6 +19,7 @@ use std::collections::HashSet;
 
 use document::Element;
 use requirement::Requirement;
+pub(crate) use skim::skim;
 
 use crate::kept;
 use crate::number::Limits;
@@ -84,12 +86,4 @@ fn check_nominals(root: Element, options: &Options) -> Result<(), Error> {
     nominals.find(|it| !used.contains(&it.identity())).map_or(Ok(()), |nominal| {
         Err(nominal.error(format_args!("this nominal has no item, so the plan would lack it; {}", or_ignore(NOMINALS))))
     })
-}
-
-/// The lines with a status of fail. It needs no sound XML.
-pub(crate) fn failing(text: &str) -> Vec<usize> {
-    let fails = |rest: &str| {
-        rest.split('<').next().is_some_and(|word| crate::words::verdict(word) == Some(crate::words::Verdict::Fail))
-    };
-    (1..).zip(text.lines()).filter(|(_, line)| line.split("StatusEnum>").skip(1).any(fails)).map(|it| it.0).collect()
 }

@@ -82,6 +82,10 @@ pub(super) struct Labels {
     /// The lines that give the part a fail.
     pub fails: Vec<(usize, String)>,
     pub remarks: Vec<(usize, Text, String)>,
+    /// A serial number was left empty below another.
+    pub has_an_empty_part: bool,
+    /// A label that is not understood is passed over.
+    is_skimmed: bool,
 }
 
 pub(super) fn is_signing(label: &str) -> bool {
@@ -167,6 +171,15 @@ fn title_with_a_comma(cells: &StringRecord, options: &Options) -> Option<String>
 }
 
 impl Labels {
+    pub fn skimmed() -> Self {
+        Labels { is_skimmed: true, ..Labels::default() }
+    }
+
+    /// Whether a new serial number has come since the last row.
+    pub fn ends_with_a_part(&self) -> bool {
+        self.all(Part).any(|label| label.is_fresh)
+    }
+
     pub fn all(&self, field: Field) -> impl Iterator<Item = &Label> {
         self.values.iter().filter(move |label| label.field == field)
     }
@@ -284,6 +297,16 @@ impl Labels {
     }
 
     pub fn set(&mut self, line: usize, label: &str, value: Option<&str>, options: &Options) -> Result<(), String> {
+        let read = self.take(line, label, value, options);
+        if self.is_skimmed {
+            // No refusal bounds these, and nothing reads them.
+            (self.kept, self.in_names, self.signed) = Default::default();
+            return Ok(());
+        }
+        read
+    }
+
+    fn take(&mut self, line: usize, label: &str, value: Option<&str>, options: &Options) -> Result<(), String> {
         let heading = Heading::of(label);
         let is_given = options.columns.iter().any(|column| Heading::of(&column.heading).name == heading.name);
         if is_given && !self.has_seen(label) {
@@ -317,6 +340,7 @@ impl Labels {
             }
             let field = field.filter(|&field| field != By);
             if field.is_some_and(|field| self.all(field).next().is_some() && self.all(field).all(|it| !it.is_fresh)) {
+                self.has_an_empty_part |= field == Some(Part);
                 let cause = "is empty here, and the one above may not be for these rows; fill it in";
                 self.blank.get_or_insert((line, format!("{} {cause}; {}", quoted(label), or_ignore(label))));
             }
@@ -427,6 +451,9 @@ impl Labels {
         may_be_a_name: bool,
         options: &Options,
     ) -> Result<(), String> {
+        if self.is_skimmed {
+            return Ok(());
+        }
         mentions::in_remark(text, options).into_iter().try_for_each(|it| self.keep(it))?;
         self.title(line, text, Text::Title, may_be_a_name)
     }

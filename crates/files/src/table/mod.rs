@@ -13,6 +13,7 @@ mod results;
 mod row;
 mod rows;
 mod sameness;
+mod skim;
 mod sorting;
 mod verdicts;
 
@@ -27,6 +28,7 @@ use merged::Merged;
 use row::Row;
 use rows::Table;
 use sameness::Sameness;
+pub(crate) use skim::skim;
 pub(crate) use verdicts::{FIELDS as VERDICTS, read as read_verdict, yes_or_no};
 
 use crate::kept;
@@ -37,17 +39,6 @@ use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
 use crate::{Characteristic, Error, Options, asides, callout, parts, phrases, trouble};
 
 const RESULTS: [Field; 3] = [Field::Value, Field::Verdict, Field::Conforms];
-
-/// The lines with a fail, or with a value outside its limits.
-pub(crate) fn failing(text: &str, options: &Options) -> Result<Vec<usize>, Error> {
-    let table = Table::find(text, options, &RESULTS)?.skimmed();
-    let (numbers, mut lines) = (Numbers::survey(&table, options)?.0, Vec::new());
-    table.each_row(|row| {
-        lines.extend(results::plainly_fails(row, &numbers).then_some(row.line));
-        Ok(())
-    })?;
-    Ok(lines)
-}
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     let table = Table::find(text, options, &RESULTS)?;

@@ -15,7 +15,7 @@ use crate::report::quoted;
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, Options, asides, callout};
+use crate::{Error, Options, callout};
 
 /// A value as a first article form has it: `Ø10.02 mm`, or the range of several, `10.01 - 10.03`.
 static WRITTEN: LazyLock<Regex> = LazyLock::new(|| {
@@ -121,14 +121,12 @@ fn readings<'a>(row: &Row<'a>, numbers: &Numbers) -> Result<Vec<Option<Cell<'a>>
     texts.into_iter().map(read).collect::<Result<_, _>>().map_err(|cause| row.error(cause))
 }
 
-/// It goes by whatever can be read of the row.
-pub(super) fn plainly_fails(row: &Row, numbers: &Numbers) -> bool {
+/// The values that can be read of a row, each with whether it is outside the limits that can.
+pub(super) fn plain_values(row: &Row, numbers: &Numbers) -> Vec<(Decimal, bool)> {
     let cells = readings(row, numbers).unwrap_or_default();
-    let values = Vec::from_iter(cells.iter().flatten().flat_map(|cell| [cell.value, cell.last]).flatten());
+    let values = cells.iter().flatten().flat_map(|cell| [cell.value, cell.last]).flatten();
     let limits = numbers.required(row, Judging::These(&[])).and_then(|it| with_bonus(row, numbers, &it, &[]));
-    limits.is_ok_and(|limits| values.iter().any(|&value| limits.exclude(value)))
-        || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail))
-        || row.cells.iter().any(|cell| asides::is_a_fail(cell.rsplit(':').next().unwrap_or(cell).trim()))
+    values.map(|value| (value, limits.as_ref().is_ok_and(|limits| limits.exclude(value)))).collect()
 }
 
 pub(super) fn record(

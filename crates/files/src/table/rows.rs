@@ -30,6 +30,15 @@ pub(super) struct Table<'a> {
     is_skimmed: bool,
 }
 
+/// What a line of a refused table seems to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Shape {
+    Whole,
+    /// A result whose cells may be in the wrong columns.
+    Slipped,
+    NoResult,
+}
+
 /// Each record, with the offset after it.
 fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringRecord)> {
     let mut reader: Reader<&[u8]> =
@@ -85,29 +94,85 @@ impl<'a> Table<'a> {
         Ok(Self { text, lines: Lines::of(text), separator, options, needs, body_offset, is_skimmed: false })
     }
 
-    /// From now on, each line below a header is visited as a row, and no error ends that.
+    /// From now on, no error ends a visit of its rows.
     pub fn skimmed(self) -> Self {
         Self { is_skimmed: true, ..self }
     }
 
-    fn skim(&self, mut visit: impl FnMut(&Row) -> Result<(), Error>) -> Labels {
-        let (labels, mut current, mut start) = (Labels::default(), None, 0);
-        for (end, cells) in records(self.text, self.separator) {
+    /// Visits each line below a header, with the labels that can be read.
+    pub fn skim(&self, mut visit: impl FnMut(&Row, Shape)) -> Labels {
+        let (mut labels, mut current, mut start) = (Labels::skimmed(), None, 0);
+        let mut rows = records(self.text, self.separator).peekable();
+        while let Some((end, cells)) = rows.next() {
             let raw = self.text[std::mem::replace(&mut start, end)..end].trim_start_matches('\n');
-            let (line, may_be_header) =
-                (self.lines.at(end - raw.len()), end == self.body_offset || !cells.iter().any(is_number));
-            match (may_be_header.then(|| header(&cells, self.options, self.needs)).flatten(), &current) {
-                (None, Some(headings)) => drop(visit(&Row { line, cells: &cells, headings, labels: &labels })),
-                (headings, _) => current = headings,
+            let line = self.lines.at(end - raw.len());
+            let row = current.as_ref().map(|headings| Row { line, cells: &cells, headings, labels: &labels });
+            let may_be_header = end == self.body_offset || !cells.iter().any(is_number);
+            let headings = may_be_header.then(|| header(&cells, self.options, self.needs)).flatten();
+            if headings.as_ref().is_some_and(|it| row.as_ref().is_none_or(|row| !sorting::has_a_result(row, it))) {
+                current = headings;
+                continue;
             }
+            if let Some(row) = row {
+                let shape = self.shape(raw, &row);
+                if shape != Shape::NoResult || labels::first_label(&cells, self.options) != Some(Field::Ignored) {
+                    visit(&row, shape);
+                }
+                if shape != Shape::NoResult {
+                    labels.a_row_follows();
+                    continue;
+                }
+            }
+            let below = rows.next_if(|(_, below)| self.are_values_of(&cells, below));
+            start = below.as_ref().map_or(start, |it| it.0);
+            drop(self.read_labels(&mut labels, (line, &cells), below.map(|it| it.1), false));
         }
         labels
+    }
+
+    fn shape(&self, raw: &str, row: &Row) -> Shape {
+        let last = width(&row.headings.cells) - 1;
+        let has_a_long_remark = row.cells.len() > last
+            && row.headings.field_at(last) == Some(Field::Remark)
+            && !is_number(&row.cells[last]);
+        let is_whole = has_a_long_remark || self.check_shape(raw, row.cells, row.headings).is_ok();
+        match sorting::sort(row, is_whole, self.needs, self.options) {
+            Sort::Result if width(row.cells) > 0 => {
+                if is_whole {
+                    Shape::Whole
+                } else {
+                    Shape::Slipped
+                }
+            }
+            _ => Shape::NoResult,
+        }
+    }
+
+    /// Whether the row `below` has the values of a row of labels.
+    fn are_values_of(&self, cells: &StringRecord, below: &StringRecord) -> bool {
+        labels::is_row_of_labels(cells, self.options)
+            && width(below) > 0
+            && labels::first_label(below, self.options).is_none()
+            && header(below, self.options, self.needs).is_none()
+    }
+
+    fn read_labels(
+        &self,
+        labels: &mut Labels,
+        (line, cells): (usize, &StringRecord),
+        below: Option<StringRecord>,
+        may_be_a_name: bool,
+    ) -> Result<(), String> {
+        let Some(below) = below else { return labels.read(line, cells, may_be_a_name, self.options) };
+        (0..cells.len().max(below.len())).try_for_each(|at| {
+            labels.set(line, cells.get(at).unwrap_or_default().trim(), below.get(at).and_then(filled), self.options)
+        })
     }
 
     /// Visits the rows of each table in the file, and returns what the rows around them say.
     pub fn each_row(&self, mut visit: impl FnMut(&Row) -> Result<(), Error>) -> Result<Labels, Error> {
         if self.is_skimmed {
-            return Ok(self.skim(visit));
+            return Ok(self.skim(|row, shape| drop((shape == Shape::Whole).then(|| visit(row)))));
         }
         let (mut labels, mut current, mut start) = (Labels::default(), None::<Headings>, 0);
         // Why the rows since the last result are wrong, unless they turn out to stand above a header.
@@ -189,21 +254,9 @@ impl<'a> Table<'a> {
                     Sort::Labels => {}
                 }
             }
-            let below = rows.next_if(|(_, below)| {
-                labels::is_row_of_labels(&cells, self.options)
-                    && width(below) > 0
-                    && labels::first_label(below, self.options).is_none()
-                    && header(below, self.options, self.needs).is_none()
-            });
-            if let Some((end, below)) = below {
-                start = end;
-                for at in 0..cells.len().max(below.len()) {
-                    let value = below.get(at).and_then(filled);
-                    labels.set(line, cells.get(at).unwrap_or_default().trim(), value, self.options).map_err(at_line)?;
-                }
-            } else {
-                labels.read(line, &cells, may_be_a_name, self.options).map_err(at_line)?;
-            }
+            let below = rows.next_if(|(_, below)| self.are_values_of(&cells, below));
+            start = below.as_ref().map_or(start, |it| it.0);
+            self.read_labels(&mut labels, (line, &cells), below.map(|it| it.1), may_be_a_name).map_err(at_line)?;
             if current.is_some() && labels.is_waiting_for_a_table() {
                 let fix = "put it above a header, or give --ignore LABEL";
                 stray.get_or_insert(at_line(format!("this label may be for the rows above it or below it; {fix}")));

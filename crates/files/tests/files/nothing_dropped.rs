@@ -113,6 +113,59 @@ fn free_text_may_give_several_lots() {
 }
 
 #[test]
+fn each_code_of_a_list_in_a_remark_is_kept() {
+    let loaded = (0..ROUNDS).filter(|&seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let codes = Vec::from_iter((0..rng.usize(2..4)).map(|_| pick(rng, &["H9", "H-10", "4410", "26.14", "AB12C"])));
+        let list = codes.join(pick(rng, &["; ", ";", ", ", " and ", ", and ", " or ", " & ", " + ", " / ", " | "]));
+        let file =
+            format!("Serial,Char,Value,Comment\nS1,C1,5,\"{} {list}\"\n", pick(rng, &["Heat", "heats", "Heat no."]));
+        codes.iter().all(|code| is_kept(&file, &["S1"], ("heat", code), &Options::default()))
+    });
+    assert!(loaded.count() as u64 > ROUNDS * 9 / 10);
+    for (remark, heats) in [
+        ("Heat H9 H10", &["H9", "H10"][..]),
+        ("Heat code ABC", &["ABC"]),
+        ("Heat H9, 5 pcs", &["H9"]),
+        ("Heat H9; 20 mm", &["H9"]),
+        ("Heat H9, OP20", &["H9"]),
+    ] {
+        let patches = convert("a", format!("Serial|Char|Value|Comment\nS1|C1|5|{remark}\n"), &Options::default());
+        let patches = patches.json_lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let mut kept = Vec::from_iter(patches.filter_map(|it| Some(it["fields"]["heat"].as_str()?.to_owned())));
+        kept.dedup();
+        assert_eq!(kept, heats, "{remark}");
+    }
+}
+
+#[test]
+fn a_revision_that_may_be_the_reports_own_needs_another_or_the_users_word() {
+    for title in ["Inspection Report - Rev 2", "Inspection Sheet (Rev B)"] {
+        let file = format!("{title}\nSerial,Char,Value\nS1,C1,5\n");
+        assert_refused("a", &file, &Options::default(), &format!("--ignore {title:?}"));
+        assert!(!convert("a", &file, &crate::ignoring(title, Options::default())).json_lines.contains("revision"));
+        assert!(is_kept(&format!("Revision: C\n{file}"), &["S1"], ("revision", "C"), &Options::default()));
+    }
+}
+
+#[test]
+fn a_dfq_file_with_fewer_characteristics_than_it_counts_gets_a_warning() {
+    for (count, warnings) in [(1, 0), (2, 1)] {
+        let patches = convert("a", format!("K0100 {count}\nK1014 S1\nK2001/1 C1\nK0001/1 5\n"), &Options::default());
+        assert_eq!(patches.warnings.iter().filter(|it| it.contains("may be cut short")).count(), warnings);
+    }
+}
+
+#[test]
+fn a_dfq_piece_with_no_order_after_one_with_an_order_is_in_doubt() {
+    for value in ["K0001/1 5", "5"] {
+        let file = format!("K0100 1\nK2001/1 C1\n{value}\nK0053/1 W-7\nK0014/1 S1\n{value}\nK0014/1 S2\n");
+        assert_refused("a", &file, &Options::default(), "may be \"W-7\" from above; give --blank-field");
+        assert!(is_kept(&file, &PARTS[..2], ("work_order", "W-7"), &above()));
+    }
+}
+
+#[test]
 fn a_field_in_a_column_reaches_each_part_or_the_file_is_refused_with_an_option_that_does_that() {
     for seed in 0..ROUNDS {
         let rng = &mut Rng::with_seed(seed);

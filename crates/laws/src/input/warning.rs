@@ -109,7 +109,7 @@ impl Draft {
             return Ok(Some(Warning::BeforeRework { part: part(), characteristic: measure.characteristic.into() }));
         }
         let characteristic = match body {
-            Body::Correct(Correction { target, verdict, .. }) => match state.evidence.subject(&target) {
+            Body::Correct(fix @ Correction { target, verdict, .. }) => match state.evidence.subject(&target) {
                 None if verdict == Some(Verdict::Fail) => {
                     let failure =
                         format!("the correction of {target}, which is unknown here, fails: its verdict is fail");
@@ -125,6 +125,7 @@ impl Draft {
                     let Some(measure) = measure else { return Ok(None) };
                     measure.characteristic
                 }
+                Some(flag) if fix.is_withdrawal() && state.evidence.is_a_stand_in(flag) => return Ok(None),
                 Some(_) => {
                     let cause = format!("field \"target\": {target} is a flag or a correction, not a measurement");
                     return Err(Fault::from(cause).at(Place::Line(self.line)));

@@ -99,6 +99,7 @@ pub(crate) struct Flagged {
     pub text: Box<str>,
     pub reference: Option<Box<str>>,
     pub severity: Option<Box<str>>,
+    pub is_a_stand_in: bool,
     pub fields: u32,
     pub is_of_schema_4: bool,
 }
@@ -208,7 +209,7 @@ impl Evidence {
                 self.place_among_companions(&origin.life.0);
                 Saved::Subject(subject)
             }
-            Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, fields, origin)),
+            Body::Flag(flag) => Saved::Subject(self.flag(position, patch, flag, fields, origin)),
             Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, fields, origin)?),
             Body::Note { .. } => return None,
             Body::Tag { tag } => {
@@ -302,14 +303,22 @@ impl Evidence {
         }) as u32
     }
 
-    fn flag(&mut self, position: Position, at: Time, flag: &Flag<'_>, fields: u32, origin: &Origin) -> Subject {
+    fn flag(
+        &mut self,
+        position: Position,
+        patch: &Patch<'_>,
+        flag: &Flag<'_>,
+        fields: u32,
+        origin: &Origin,
+    ) -> Subject {
         self.other_bytes += 512 + flag.code.len() + flag.text.len();
         if let Some(reference) = flag.reference {
             self.flags_by_reference.entry(reference.into()).or_default().insert(position.id);
         }
         let flagged = Flagged {
             position,
-            at,
+            at: patch.at,
+            is_a_stand_in: flag.code == super::STAND_IN && patch.row_mark != 0 && origin.schema >= 5,
             characteristic: flag.characteristic.map_or(NONE, |name| self.characteristic(name)),
             view: origin.view,
             code: flag.code.into(),

@@ -178,6 +178,7 @@ impl State {
             let id = &position.id;
             assessment.take_if(|_| evidence.amendments.contains_key(id) || decisions.dispositions.contains_key(id));
             if let Body::Correct(correction) = &patch.body {
+                assessment.take_if(|_| evidence.flags.contains_key(&correction.target));
                 assessment.take_if(|_| !evidence.calls.copies_of(decisions.laws, &correction.target).is_empty());
             }
             let had_companions = !evidence.companions.is_empty();

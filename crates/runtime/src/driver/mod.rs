@@ -182,10 +182,7 @@ impl Runtime {
     pub fn load_file(&self, file: &crate::RawFile<'_>, load: &crate::Load) -> Result<crate::Loaded> {
         let mut options = file.options.clone();
         options.loading.get_or_insert_with(twinlaw_files::Loading::here_and_now);
-        self.0
-            .replica
-            .load_file(&crate::RawFile { options: &options, ..*file }, load, wall_ms())
-            .inspect(|_| self.announce_patches())
+        self.announced(self.0.replica.load_file(&crate::RawFile { options: &options, ..*file }, load, wall_ms()))
     }
 
     /// The same for a file that [`twinlaw_files::patches`] has converted.
@@ -195,7 +192,18 @@ impl Runtime {
         json_lines: &str,
         load: &crate::Load,
     ) -> Result<crate::Loaded> {
-        self.0.replica.load(outline, json_lines, load, wall_ms()).inspect(|_| self.announce_patches())
+        self.announced(self.0.replica.load(outline, json_lines, load, wall_ms()))
+    }
+
+    /// [`Replica::stop_parts`], for a file that [`twinlaw_files::patches`] has refused.
+    pub fn stop_parts(&self, file: &twinlaw_files::Skimmed) -> Result<Vec<String>> {
+        self.announced(self.0.replica.stop_parts(file, wall_ms()))
+    }
+
+    /// A refused file may have left flags, so an error is announced too.
+    fn announced<T>(&self, answer: Result<T>) -> Result<T> {
+        self.announce_patches();
+        answer
     }
 
     fn announce_patches(&self) {

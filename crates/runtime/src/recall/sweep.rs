@@ -68,7 +68,9 @@ const OPEN: i64 = 2;
 fn stage(recall: &Recall<'_>) -> Stage {
     let end = recall.end.map_or(OPEN, |end| end.at.unix_ms() << 2 | i64::from(end.must_be_seen) << 1 | 1);
     let round = recall.end.map_or(0, |end| u64::from(end.round).reverse_bits());
-    u64::from_be_bytes(*recall.id.0.first_chunk().expect("8 of 32 bytes")) ^ end.cast_unsigned() ^ round
+    // Earlier releases spared more values for their dates, so such a recall is listed again.
+    let spares = u64::from(recall.since.is_some()) << 48;
+    u64::from_be_bytes(*recall.id.0.first_chunk().expect("8 of 32 bytes")) ^ end.cast_unsigned() ^ round ^ spares
 }
 
 /// Ascending.
@@ -424,7 +426,8 @@ fn may_be_owed<'a>(
             of_gauge =
                 value.gauge.map_or(Vec::new(), |gauge| recalls.recalls_of(&String::from_utf8_lossy(gauge)).collect());
         }
-        of_gauge.iter().any(|recall| recall.covers(value.at(), seen))
+        // Only its lane can show that a value is older than a recall's `since`.
+        of_gauge.iter().any(|recall| Recall { since: None, ..*recall }.covers(value.at(), seen))
     };
     let differs = |step: &Step| match step.action.carried_recall() {
         Some((recall, end)) => {

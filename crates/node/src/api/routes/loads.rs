@@ -12,14 +12,17 @@ use axum::{Json, Router};
 use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use twinlaw_files::{Options, Outline};
+use twinlaw_files::{Loading, Options, Outline, Skimmed};
 use twinlaw_runtime::{Load, Mode, RECORD_BYTES_MAX, RawFile, Runtime};
 
 /// The largest JSON Lines fit, in base64 or with their outline.
 const BODY_BYTES_MAX: usize = RECORD_BYTES_MAX / 2 * 3;
 
 pub(super) fn routes() -> Router<Api> {
-    Router::new().route("/v1/files", post(file)).route("/v1/converted-files", post(converted_file))
+    Router::new()
+        .route("/v1/files", post(file))
+        .route("/v1/converted-files", post(converted_file))
+        .route("/v1/refused-files", post(refused_file))
 }
 
 #[derive(Deserialize)]
@@ -44,8 +47,11 @@ async fn file(
     body: Upload<BODY_BYTES_MAX>,
 ) -> Answer<Response> {
     let key = idempotency_key(&headers)?;
+    let offset = headers.get("Twinlaw-Utc-Offset").map(|it| String::from_utf8_lossy(it.as_bytes()).parse());
+    let offset = offset.transpose().map_err(|cause| Problem::bad_input(format!("Twinlaw-Utc-Offset: {cause}")))?;
     let load = move |runtime: &Runtime| {
-        let FileBody { name, base64, mode, written_at_ns, options, beside } = body.json()?;
+        let FileBody { name, base64, mode, written_at_ns, mut options, beside } = body.json()?;
+        options.loading = offset.map(|offset| Loading::here_and_now().sent_from(offset));
         let bytes = STANDARD_PAD_INDIFFERENT.decode(base64);
         let bytes = bytes.map_err(|cause| Problem::bad_input(format!("the body: bad base64: {cause}")))?;
         let beside = |name: &str| {
@@ -82,4 +88,12 @@ async fn converted_file(
         Ok(Json(runtime.load(&outline, json_lines, &Load { key, ..load })?).into_response())
     };
     api.writes.run(load).await
+}
+
+async fn refused_file(State(api): State<Api>, _: NoQuery, body: Upload<BODY_BYTES_MAX>) -> Answer<Response> {
+    let stop = move |runtime: &Runtime| {
+        let file: Skimmed = body.json()?;
+        Ok(Json(serde_json::json!({ "warnings": runtime.stop_parts(&file)? })).into_response())
+    };
+    api.writes.run(stop).await
 }

@@ -61,6 +61,8 @@ pub(super) struct Findings {
     pub fitting: BTreeMap<Option<Log>, String>,
     /// The standing values of its parts that it lacks, by log: each one's part, and what must be withdrawn.
     pub lacking: HashMap<Option<Log>, Vec<(String, Vec<EntryId>)>>,
+    /// By part, the flags that stood in for its failures while it was refused.
+    pub stand_ins: Vec<(String, Vec<EntryId>)>,
 }
 
 fn is_in(start: Option<Start>, line: usize) -> bool {

@@ -78,6 +78,11 @@ impl<'t> Marks<'t> {
     }
 }
 
+/// The mark of the flag with this text, for a result of a refused file. `start` is the hash of the file up to there.
+pub(super) fn of_a_stand_in(start: &[u8; 32], text: &str) -> u64 {
+    MAX_ROW_MARK / 4 + number("stand-in", &[start, text.as_bytes()]) % (MAX_ROW_MARK / 2)
+}
+
 fn number(kind: &str, pieces: &[&[u8]]) -> u64 {
     u64::from_be_bytes(*name(kind, pieces).0.first_chunk().expect("8 of 32 bytes"))
 }

@@ -1,7 +1,7 @@
 //! Loading a file: one transaction that compares its rows with what the tablet holds, and saves the new ones.
 //!
 //! It holds the journal's lock from the first look to the write, so no other call comes between them. A row is left out or
-//! saved only on a fact, or on the user's word. Where there is neither, the file is refused and nothing is saved.
+//! saved only on a fact, or on the user's word. Where there is neither, the file is refused and none of its rows is saved.
 
 mod compare;
 mod file;
@@ -13,6 +13,7 @@ mod raw;
 mod refusal;
 mod rivals;
 mod row;
+mod stand_ins;
 mod subjects;
 mod twins;
 
@@ -30,7 +31,7 @@ use memory::{Known, Log, Memory};
 use refusal::Doubt;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use twinlaw_files::{Clock, Outline};
+use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce};
 use twinlaw_laws::{Draft, mark_as_keyed, mark_as_loaded, parse_patches};
@@ -39,6 +40,7 @@ pub use raw::RawFile;
 pub(crate) use subjects::Subjects;
 
 const NOT_AT_A_PLANT: &str = "this node is a plant, which takes orders: load files at a tablet";
+const LOADED: &str = "the file has been loaded";
 const NOTHING_TO_REPLACE: &str =
     "this tablet holds no value from an earlier file for these parts and characteristics, so none was withdrawn";
 
@@ -83,8 +85,32 @@ pub struct Loaded {
 }
 
 impl Replica {
-    /// Durably saves all that is new in a converted file, or refuses it and saves nothing.
+    /// Durably saves all that is new in a converted file, or refuses it and only [stops its failing parts](Replica::stop_parts).
     pub fn load(&self, outline: &Outline, json_lines: &str, load: &Load, now_ms: i64) -> Result<Loaded> {
+        self.save_file(outline, json_lines, load, now_ms).map_err(|error| match error.kind() {
+            Code::BadInput | Code::MayBeRecorded | Code::TooLarge | Code::Deferred if !load.are_events => {
+                self.refuse(&error, &Skimmed::of_patches(outline, json_lines), now_ms)
+            }
+            _ => error,
+        })
+    }
+
+    fn with_held(
+        &self,
+        part: &str,
+        unmarked: Unmarked,
+        memory: Memory<'_>,
+        work: impl FnOnce(&[held::Held<'_>], &twinlaw_laws::State) -> Result<()>,
+    ) -> Result<()> {
+        let Unsealed { lanes, .. } = memory.unsealed;
+        self.with_passing_lane(part, memory.snapshot, |cached| {
+            cached.all.state(self, lanes.get(part))?;
+            let lane = extended(cached.all.lane(), lanes.get(part))?;
+            work(&held::rows(&lane, unmarked, &memory)?, cached.all.current())
+        })
+    }
+
+    fn save_file(&self, outline: &Outline, json_lines: &str, load: &Load, now_ms: i64) -> Result<Loaded> {
         let tablet = self.tablet(NOT_AT_A_PLANT)?;
         let located = |error: Error| Error::new(error.kind(), outline.locate(error.detail().to_owned()));
         let drafts = parse_call(json_lines.as_bytes()).map_err(located)?;
@@ -96,7 +122,8 @@ impl Replica {
         let mut stage = Stage::new(self, &journal.unsealed);
         let snapshot = stage.snapshot().clone();
         let memory = Memory { unsealed: &journal.unsealed, snapshot: &snapshot };
-        let transaction = Transaction { replica: self, memory, outline, load, now };
+        let text = &stand_ins::Text::new(outline.text.as_deref().unwrap_or(json_lines));
+        let transaction = Transaction { replica: self, memory, outline, text, load, now };
         let mut loaded = transaction.run(&mut stage, json_lines, drafts).map_err(located)?;
         let staged = stage.finish();
         self.commit_staged(tablet, journal, staged)?;
@@ -110,6 +137,7 @@ struct Transaction<'a> {
     replica: &'a Replica,
     memory: Memory<'a>,
     outline: &'a Outline,
+    text: &'a stand_ins::Text<'a>,
     load: &'a Load,
     now: Time,
 }
@@ -155,10 +183,12 @@ impl Transaction<'_> {
             is_in_vain: load.mode == Mode::Replace && replaced.is_none(),
         };
         let mark = key.map(|key| keyed::mark(&key, manner));
-        stage.add(Call::of_drafts(self.withdrawals(lacking)?, None, now).marked(mark))?;
+        stage.add(Call::of_drafts(self.withdrawals(lacking, REPLACED)?, None, now).marked(mark))?;
         self.mark(&mut drafts, (nonce, is_shared), manner, &found);
         let (new, mut old) = self.settle(drafts, &found)?;
         let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark))?;
+        // These come after the failures, so that damage to the journal's end cannot leave a part with neither.
+        stage.add(Call::of_drafts(self.withdrawals(&found.stand_ins, LOADED)?, None, now))?;
         stage.keep_lost_photos(&mut old)?;
         for name in known.names.iter().copied().chain((!recorded.ids.is_empty()).then(|| Memory::name_of_load(&nonce)))
         {
@@ -207,7 +237,7 @@ impl Transaction<'_> {
     fn check_unmarked_keys(&self, file: &File<'_>) -> Result<()> {
         let may_repeat = matches!(self.load.mode, Mode::Again | Mode::Replace) && self.replica.generation() > 0;
         for (part, share) in file.shares().iter().filter(|_| may_repeat) {
-            self.with_part(part, Unmarked::None, |held, _| {
+            self.replica.with_held(part, Unmarked::None, self.memory, |held, _| {
                 let own = held.iter().filter(|it| it.run().writer() == self.replica.identity.id());
                 let forgotten = own.filter(|it| it.run().schema() == held::STATING_SCHEMA && it.loaded_at.is_none());
                 let contents = foldhash::HashSet::from_iter(forgotten.map(|it| &it.content));
@@ -341,25 +371,15 @@ impl Transaction<'_> {
                 gone.refuse(part, "tell which values this file replaces")?;
             }
             let gone = gone.trace(part)?.map(|it| (it.loads, it.subjects));
-            self.with_part(part, unmarked, |held, state| {
-                comparison.add_part(&mut found, (part, gone), share, held, state)
+            self.replica.with_held(part, unmarked, self.memory, |held, state| {
+                let first_old = found.old.len();
+                comparison.add_part(&mut found, (part, gone), share, held, state)?;
+                let answered = self.text.answered((&comparison.file, share, &found.old[first_old..]), held, state);
+                found.stand_ins.extend((!answered.is_empty()).then(|| ((*part).to_owned(), answered)));
+                Ok(())
             })?;
         }
         Ok(found)
-    }
-
-    fn with_part(
-        &self,
-        part: &str,
-        unmarked: Unmarked,
-        work: impl FnOnce(&[held::Held<'_>], &twinlaw_laws::State) -> Result<()>,
-    ) -> Result<()> {
-        let Unsealed { lanes, .. } = self.memory.unsealed;
-        self.replica.with_passing_lane(part, self.memory.snapshot, |cached| {
-            cached.all.state(self.replica, lanes.get(part))?;
-            let lane = extended(cached.all.lane(), lanes.get(part))?;
-            work(&held::rows(&lane, unmarked, &self.memory)?, cached.all.current())
-        })
     }
 
     /// An old file that is piped in looks like a script's events, so a value that its part has had answers no rework.
@@ -371,7 +391,7 @@ impl Transaction<'_> {
             {
                 continue;
             }
-            self.with_part(part, Unmarked::All, |held, state| {
+            self.replica.with_held(part, Unmarked::All, self.memory, |held, state| {
                 let contents = foldhash::HashSet::from_iter(held.iter().map(|it| &it.content));
                 for row in file.rows(share) {
                     let draft = &file.drafts[row.row.head.0];
@@ -400,11 +420,11 @@ impl Transaction<'_> {
         Err(found.doubts.refusal(self.outline, &format!("{}: {cause}", self.outline.name), fix))
     }
 
-    fn withdrawals(&self, lacking: &[(String, Vec<EntryId>)]) -> Result<Vec<Draft>> {
+    fn withdrawals(&self, lacking: &[(String, Vec<EntryId>)], text: &str) -> Result<Vec<Draft>> {
         let source = &self.outline.name;
         let withdrawal = |part, target: &EntryId| {
             let target = target.to_string();
-            serde_json::json!({"kind": "correct", "part": part, "target": target, "text": REPLACED, "source": source})
+            serde_json::json!({"kind": "correct", "part": part, "target": target, "text": text, "source": source})
         };
         let each = lacking.iter().flat_map(|(part, targets)| targets.iter().map(move |it| withdrawal(part, it)));
         Ok(parse_patches(String::from_iter(each.map(|patch| format!("{patch}\n"))).as_bytes())?)

@@ -3,7 +3,7 @@
 use super::{Load, Loaded};
 use crate::read::extended;
 use crate::{Code, Error, Replica, Result, WorkList};
-use twinlaw_files::{Beside, Options};
+use twinlaw_files::{Beside, Options, Skimmed};
 use twinlaw_history::entry::{Body, Entry, Patch};
 
 /// CSV, QIF, DFQ or JSON Lines.
@@ -25,14 +25,19 @@ impl Replica {
     /// Converts a file and [loads](Replica::load) it. The reader's warnings come after the tablet's.
     pub fn load_file(&self, file: &RawFile<'_>, load: &Load, now_ms: i64) -> Result<Loaded> {
         self.tablet(super::NOT_AT_A_PLANT)?;
-        let patches = twinlaw_files::patches(file.name, file.bytes, file.options, file.beside)?;
-        patches.check_serials(|part| self.knows_or_follows(part))?;
+        let patches = twinlaw_files::patches(file.name, file.bytes, file.options, file.beside);
+        let patches = patches.map_err(|mut error| match error.skimmed.take() {
+            Some(skimmed) => self.refuse(&error.into(), &skimmed, now_ms),
+            None => error.into(),
+        })?;
+        let skimmed = || Skimmed::of_patches(&patches.outline, &patches.json_lines);
+        patches.check_serials(|part| self.knows_or_follows(part)).map_err(|it| self.refuse(&it, &skimmed(), now_ms))?;
         let mut loaded = self.load(&patches.outline, &patches.json_lines, load, now_ms)?;
         loaded.recorded.warnings.extend(patches.warnings);
         Ok(loaded)
     }
 
-    fn knows_or_follows(&self, part: &str) -> Result<bool> {
+    pub(super) fn knows_or_follows(&self, part: &str) -> Result<bool> {
         if matches!(&*self.work_list(), WorkList::Parts(parts) if parts.contains(part)) || self.has_let_go_of(part)? {
             return Ok(true);
         }

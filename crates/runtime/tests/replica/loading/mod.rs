@@ -7,13 +7,14 @@ mod options;
 mod other_files;
 mod other_tablets;
 mod random;
+mod refused;
 mod replacing;
 mod restated;
 
 use crate::site::*;
 use serde_json::{Value, json};
 use std::cell::Cell;
-use twinlaw_runtime::{Code, Load, Loaded, Mode, RawFile, Result, TickInput};
+use twinlaw_runtime::{At, Code, Load, Loaded, Mode, RawFile, Result, TickInput};
 
 const VALUES: &str = "Serial,Char,Value\n";
 const VERDICTS: &str = "Serial,Char,Result\n";
@@ -122,15 +123,20 @@ impl Shop {
         self.load_with(name, text, Mode::Plain)
     }
 
-    /// The refusal must have these words, and save nothing, so that it comes a second time too.
+    /// The refusal must have these words, and save nothing but flags for its failures, so that it comes a second time too.
     #[track_caller]
     fn refuses_with(&self, name: &str, text: &str, mode: Mode, words: &[&str]) {
-        let before = self.tablet.entries();
+        let flags = || {
+            let parts = ["S1", "S2", "P", "Q"].into_iter().filter(|part| self.tablet.trail(part, &At::Latest).is_ok());
+            parts.flat_map(|part| self.entries(part, "flag")).filter(|it| it["code"] == "refused-file").count() as u64
+        };
+        let (before, flags_before) = (self.tablet.entries(), flags());
         for _ in 0..2 {
             let error = self.try_load(name, text, mode).expect_err(text);
             assert_eq!(error.kind(), Code::MayBeRecorded, "{error}");
             assert!(words.iter().all(|word| error.detail().contains(word)), "{error}\nlacks one of {words:?}");
-            assert_eq!(self.tablet.entries(), before);
+            let stand_ins = if error.detail().starts_with("these rows fail") { flags() - flags_before } else { 0 };
+            assert_eq!(self.tablet.entries(), before + stand_ins);
         }
     }
 

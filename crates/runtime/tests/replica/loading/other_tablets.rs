@@ -6,7 +6,7 @@ const TIMED: &str = "Serial,Char,Value,Timestamp\nS1,C1,10.01,2026-03-02 07:00:0
 
 impl Shop {
     /// Goes on at a tablet that holds nothing.
-    fn change_tablet(&mut self) {
+    pub(super) fn change_tablet(&mut self) {
         self.sync();
         self.tablet = self.site.tablet();
     }

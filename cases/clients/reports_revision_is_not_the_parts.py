@@ -1,16 +1,16 @@
 """A sheet's title is `Inspection Report - Rev 2`, which is the revision of its form. The part is planned at revision A.
 
-The title does not say whose revision it is, and it is kept as the part's. So a good part is not released.
+The title does not say whose revision it is.
 Right: the part is released, or the file is refused. With CONTROL=1 the title has no dash.
 """
 
-# expect: fail
-
-from _faults import CONTROL
+import os
 
 import twin
 from entries import release
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, tablet, file = fleet.lone_plant(), fleet.tablet(), fleet.root / "a.csv"

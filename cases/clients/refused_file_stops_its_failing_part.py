@@ -1,16 +1,16 @@
 """A file has a failing value, and is refused for a column that is not known. Nobody loads it again.
 
-The refusal names the failing row, but nothing is saved.
+A flag stands in for the failure.
 Right: the part is not released. With CONTROL=1 the column is ignored.
 """
 
-# expect: fail
-
-from _faults import CONTROL
+import os
 
 import twin
 from entries import release
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, tablet, file = fleet.lone_plant(), fleet.tablet(), fleet.root / "a.csv"

@@ -1,0 +1,61 @@
+//! The results that can be made out of a refused QIF document.
+
+use super::components;
+use super::document::{self, Element};
+use super::requirement::Requirement;
+use super::status::{self, Status};
+use crate::skim::{Skim, tells_of_a_defect};
+use crate::words::{self, Verdict};
+use crate::{Beside, Options, number};
+
+pub(crate) fn skim(text: &str, options: &Options, beside: Beside, skim: &mut Skim) {
+    let read = document::open(text, options, beside, |root| {
+        read(root, options, skim);
+        Ok(())
+    });
+    // Broken XML does not show whose a status is.
+    let fails = |rest: &str| rest.split('<').next().and_then(words::verdict) == Some(Verdict::Fail);
+    for (line, _) in (1..).zip(text.lines()).filter(|it| read.is_err() && it.1.split("StatusEnum>").skip(1).any(fails))
+    {
+        skim.add((line, None), None, None, true);
+    }
+}
+
+fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
+    let all = |tag: &'static str| {
+        root.at("Results").into_iter().flat_map(Element::descendants).filter(move |it| it.tag() == tag)
+    };
+    let fails = |it: Element, status| {
+        matches!(Status::of(it.at(status)), Status::Judged(Verdict::Fail))
+            || status::remarks(it, options).iter().any(|it| it.0.is_a_remark() && tells_of_a_defect(it.1, options))
+    };
+    let piece_of = |id: Element<'a>| Some(components::names(id.target().ok()?, options));
+    let mut pieces = Vec::new();
+    for component in all("ActualComponent") {
+        let piece = Some(components::names(component, options));
+        skim.add((component.line(), piece), None, None, fails(component, "Status"));
+        pieces.push(piece);
+    }
+    for results in all("MeasurementResults") {
+        let named = Vec::from_iter(results.list("ActualComponentIds").map(piece_of));
+        let own = match (&named[..], &pieces[..]) {
+            ([only], _) | ([], [only]) => *only,
+            ([], []) => Some((None, None)),
+            _ => None,
+        };
+        let line = results.at("InspectionStatus").unwrap_or(results).line();
+        skim.add((line, own), None, None, fails(results, "InspectionStatus"));
+        for it in results.list("MeasuredCharacteristics/CharacteristicMeasurements") {
+            let item = it.follow("CharacteristicItemId", "CharacteristicItem").ok();
+            let value = it.text_at("Value").and_then(number::parse);
+            // A bonus may widen the limits, so a machine's pass is taken at its word.
+            let is_outside = !matches!(Status::of(it.at("Status")), Status::Judged(_))
+                && it.at("Bonus").is_none()
+                && item.zip(value).is_some_and(|(item, value)| {
+                    Requirement::of(item, options).is_ok_and(|required| required.limits.exclude(value))
+                });
+            let place = (it.at("Status").unwrap_or(it).line(), it.at("ActualComponentId").map_or(own, piece_of));
+            skim.add(place, item.map(Element::characteristic).as_deref(), value, is_outside || fails(it, "Status"));
+        }
+    }
+}

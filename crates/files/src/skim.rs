@@ -1,0 +1,109 @@
+//! What can be made out of a refused file, so that a tablet can stop the parts that fail in it.
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::number::Decimal;
+use crate::parts::Parts;
+use crate::sheet::Measure;
+use crate::text::Format;
+use crate::{Beside, Options, Outline, dfq, json_lines, phrases, qif, table, trouble};
+
+/// This many results that fail are kept, and as many others. No file that could be loaded has more.
+const GLIMPSES_MAX: usize = 500_000;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Skimmed {
+    pub name: String,
+    /// Decoded, and with line feeds for line ends.
+    pub text: String,
+    pub results: Vec<Glimpse>,
+}
+
+/// One result, as far as it is understood.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Glimpse {
+    pub line: usize,
+    /// None if the file and the options do not settle it.
+    pub part: Option<String>,
+    pub characteristic: Option<String>,
+    pub value: Option<String>,
+    /// By the file's own limits or words. A plan may fail any other.
+    pub fails: bool,
+}
+
+/// A serial number and a part number.
+pub(crate) type Piece<'a> = (Option<&'a str>, Option<&'a str>);
+
+/// Where each format's reader puts what it makes out.
+#[derive(Default)]
+pub(crate) struct Skim {
+    parts: Parts,
+    /// With the index of each one's part.
+    results: Vec<(Option<usize>, Glimpse)>,
+    /// Of those that pass, and of those that fail.
+    counts: [usize; 2],
+}
+
+impl Skim {
+    pub fn add(
+        &mut self,
+        (line, piece): (usize, Option<Piece>),
+        characteristic: Option<&str>,
+        value: Option<Decimal>,
+        fails: bool,
+    ) {
+        let count = &mut self.counts[usize::from(fails)];
+        if *count < GLIMPSES_MAX {
+            *count += 1;
+            let (characteristic, value) = (characteristic.map(str::to_owned), value.map(|it| it.to_string()));
+            let part = piece.map(|(serial, number)| self.parts.index(line, serial, number));
+            self.results.push((part, Glimpse { line, part: None, characteristic, value, fails }));
+        }
+    }
+
+    fn finish(self, options: &Options) -> Vec<Glimpse> {
+        let names: HashMap<_, _> = self.parts.sure_names(options);
+        let named =
+            |(part, it): (Option<usize>, _)| Glimpse { part: part.and_then(|at| names.get(&at).cloned()), ..it };
+        self.results.into_iter().map(named).filter(|it| it.fails || it.value.is_some()).collect()
+    }
+}
+
+/// Whether a remark has a word of trouble that nothing excuses.
+pub(crate) fn tells_of_a_defect(remark: &str, options: &Options) -> bool {
+    trouble::is_adverse(remark) && !options.ignores(remark) && !phrases::is_harmless(remark, Measure::default())
+}
+
+impl Skimmed {
+    /// It passes over whatever is not understood.
+    pub(crate) fn of_text(name: &str, text: String, options: &Options, beside: Beside) -> Skimmed {
+        let (mut skim, mut results) = (Skim::default(), Vec::new());
+        match Format::of(name, &text) {
+            Format::JsonLines => {
+                results.extend(json_lines::skim(&text, options.part.as_deref()).take(2 * GLIMPSES_MAX))
+            }
+            Format::Csv => _ = table::skim(&text, options, &mut skim),
+            Format::Qif => qif::skim(&text, options, beside, &mut skim),
+            Format::Dfq => _ = dfq::skim(&text, options, &mut skim),
+        }
+        results.extend(skim.finish(options));
+        Skimmed { name: name.to_owned(), text, results }
+    }
+
+    /// For a file that was converted, and refused after that.
+    pub fn of_patches(outline: &Outline, json_lines: &str) -> Skimmed {
+        let placed = |it: Glimpse| {
+            let place = outline.places.get(it.line - 1).filter(|_| outline.text.is_some());
+            Glimpse { line: place.map_or(it.line, |place| place.line), ..it }
+        };
+        Skimmed {
+            name: outline.name.clone(),
+            text: outline.text.as_deref().unwrap_or(json_lines).to_owned(),
+            results: json_lines::skim(json_lines, None).take(2 * GLIMPSES_MAX).map(placed).collect(),
+        }
+    }
+}

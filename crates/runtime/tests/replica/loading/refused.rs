@@ -1,0 +1,118 @@
+//! A refused file stops its failing parts until it is loaded.
+
+use super::*;
+
+const ODD: &str = "Serial,Char,Upper,Value,Odd\nS1,C1,11,10.01,x\nS1,C2,5,6,x\nS2,C1,11,10.01,x\n";
+
+impl Shop {
+    /// Has the file refused twice, and returns how many entries that adds.
+    #[track_caller]
+    fn adds_by_refusing(&self, text: &str) -> u64 {
+        let before = self.tablet.entries();
+        let [first, second] = [(); 2]
+            .map(|()| (self.try_load("a", text, Mode::Plain).expect_err(text).to_string(), self.tablet.entries()));
+        assert_eq!(first, second);
+        first.1 - before
+    }
+
+    fn stand_ins(&self, part: &str) -> usize {
+        self.reading(part)["open_findings"].as_array().unwrap().iter().filter(|it| it["code"] == "refused-file").count()
+    }
+}
+
+#[test]
+fn each_kind_of_failure_in_a_refused_file_stops_its_part_and_leaves_nothing_once_the_file_loads() {
+    let failed = qif("S1", "<Name>G</Name>", "<Odd>1</Odd>", "PASS", "").replace("Enum>PASS</Char", "Enum>FAIL</Char");
+    for file in [
+        ODD,
+        "Serial,Char,Value,Odd\nS2,C1,10.00,x\nS1,C1,10.20,x\n",
+        "Serial,Char,Value,Comment,Odd\nS1,C1,10.00,cracked,x\nS2,C1,10.00,no burrs,x\n",
+        "Serial: S2\nChar,Result\nLeak,PASS\n\nOdd: x\nSerial: S1\nChar,Result\nLeak,FAIL\n",
+        "Odd: x\nSerial: S1\nResult: FAIL\nChar,Value\nC1,10.00\n",
+        "K0100 1\nK9999 x\nK2001/1 C2\nK2111/1 5\nK0001/1 4\nK0014/1 S2\nK0001/1 6\nK0014/1 S1\n",
+        &failed,
+        &qif("S1", "<Name>G</Name>", "<Odd>1</Odd>", "FAIL", ""),
+    ] {
+        let mut shop = Shop::with_plans(&["S1", "S2"]);
+        shop.record(json!({"kind": "measure", "part": "S1", "characteristic": "C1", "value": "10.02"}));
+        assert!(shop.adds_by_refusing(file) > 0, "{file}");
+        assert_eq!((shop.order(release("S1")), shop.open_findings("S2")), ("open-finding", 0), "{file}");
+        shop.options.ignore = vec!["Odd".into(), "K9999".into()];
+        shop.load("a", file);
+        assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1), "{file}");
+        shop.dispose("S1", "use-as-is");
+        shop.accept(release("S1"));
+
+        shop.options.ignore.clear();
+        assert_eq!(shop.adds_by_refusing(file), 0, "{file}");
+        shop.change_tablet();
+        shop.sync();
+        assert_eq!(shop.adds_by_refusing(&file.replace('\n', " \n")), 0, "{file}");
+    }
+}
+
+#[test]
+fn a_mended_file_answers_a_stand_in_only_by_saving_its_failure() {
+    let shop = Shop::with_plans(&["S1"]);
+    assert_eq!([ODD, &format!("{ODD}S1,C3,5,4,x\n")].map(|it| shop.adds_by_refusing(it)), [1, 0]);
+    for (value, left) in [("4", 1), ("5.1", 1), ("6.0", 0)] {
+        shop.load_with("a", &format!("Serial,Char,Upper,Value\nS1,C2,5,{value}\n"), Mode::Again);
+        assert_eq!(shop.stand_ins("S1"), left, "{value}");
+    }
+}
+
+#[test]
+fn a_part_that_only_seemed_to_fail_is_as_it_was_once_any_tablet_loads_the_file() {
+    let (mut shop, file) = (Shop::with_plans(&["S1"]), "Serial,Char,Value,Odd\nS1,C1,10.00,NOK\n");
+    let other = shop.site.tablet();
+    send(&shop.plant, &other);
+    assert_eq!(shop.adds_by_refusing(file), 1);
+    shop.sync();
+    let first = std::mem::replace(&mut shop.tablet, other);
+    assert_eq!(shop.adds_by_refusing(file), 1);
+    shop.sync();
+    assert_eq!(shop.stand_ins("S1"), 1);
+    (shop.tablet, shop.options.ignore) = (first, vec!["Odd".into()]);
+    shop.load("a", file);
+    shop.accept(release("S1"));
+}
+
+#[test]
+fn a_file_that_may_be_recorded_already_stops_a_part_only_for_a_new_failure() {
+    let shop = Shop::with_plans(&["S1"]);
+    shop.load("a", &text(VALUES, "S1,C1,10.20"));
+    assert_eq!(shop.adds_by_refusing(&text(VALUES, "S1,C1,10.01;S1,C1,10.20")), 0);
+    assert_eq!(shop.adds_by_refusing(&text(VALUES, "S1,C1,10.30")), 1);
+    shop.load_with("a", &text(VALUES, "S1,C1,10.30"), Mode::Again);
+    assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 2));
+}
+
+#[test]
+fn nothing_is_flagged_where_the_part_or_the_failure_is_in_doubt() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    for file in [
+        "Serial,Char,Value,Gauge\nS1,C1,1",
+        "Serial,Char,Value,Gauge\nS1,C1,9,99,G\n",
+        "Char,Upper,Value\nC2,5,4\nSerial: S1\nChar,Upper,Value\nC2,5,6\nSerial: S2\n",
+    ] {
+        assert_eq!(shop.adds_by_refusing(file), 0, "{file}");
+    }
+    for part in [None, Some("S1".to_owned())] {
+        shop.options.part = part;
+        let file = "Serial,Char,Upper,Value,Odd\nS9,C2,5,6,x\n";
+        assert_eq!(shop.adds_by_refusing(file), 0);
+        assert!(shop.try_load("a", file, Mode::Plain).unwrap_err().detail().ends_with("has not stopped: a:2"));
+    }
+}
+
+#[test]
+fn a_file_in_another_encoding_stops_its_part_until_that_is_named() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    for (encoding, stand_ins) in [(None, 1), (Some("windows-1252".to_owned()), 0)] {
+        shop.options.encoding = encoding;
+        let bytes = b"Serial,Char,Upper,Value\nS1,L\xe4nge,5,6\n";
+        let file = RawFile { name: "a", bytes, options: &shop.options, beside: &|_| unreachable!() };
+        assert_eq!(shop.tablet.load_file(&file, &Load::default(), shop.tick()).is_err(), stand_ins == 1);
+        assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (stand_ins, 1));
+    }
+}
