@@ -330,9 +330,12 @@ class State:
             return unseen or not all(ends) or self.taken(m) < cut_off
 
         self.counting, self.voided, self.by_gauge = list[Json](), list[Json](), list[Json]()
+        self.withdrawn = list[Json]()
         for m in fixed.values():
             ids = {copy["id"] for copy in self.copies[m["source"]]}
-            if not ids & withdrawn:
+            if ids & withdrawn:
+                self.withdrawn.append(m)
+            else:
                 struck = is_struck(m)
                 (self.voided if struck or ids & by_id else self.counting).append(m)
                 self.by_gauge += [m] if struck and not ids & by_id else []
@@ -358,12 +361,13 @@ class State:
                 if m["characteristic"] not in plan and (m.get("verdict") or has_limits(m)):
                     samples = {c.get("sample") for c in matching if c["characteristic"] == m["characteristic"]}
                     lacking |= set() if m.get("sample") in samples else {m["characteristic"]}
-                if plan.get(m["characteristic"], {}).get("required", True) and self.is_the_only_pass(m):
+            for m in self.voided + self.withdrawn:
+                if plan.get(m["characteristic"], {}).get("required", True) and self.is_the_only_pass(m, plan):
                     lacking.add(m["characteristic"])
         return lacking
 
-    def is_the_only_pass(self, m: Json) -> bool:
-        """All that counts of its sample has failed, and was said to be no defect."""
+    def is_the_only_pass(self, m: Json, plan: Plan) -> bool:
+        """All that counts of its sample for this plan has failed, and was said to be no defect."""
 
         def is_dismissed(c: Json) -> bool:
             ids = [c["id"], *(fix["id"] for fix in self.patches["correct"] if fix["target"] == c["id"])]
@@ -372,7 +376,10 @@ class State:
 
         place = m["characteristic"], m.get("sample")
         left = [c for c in self.counting if (c["characteristic"], c.get("sample")) == place]
-        return bool(left) and not self.fails(m, m) and all(self.fails(c, c) and is_dismissed(c) for c in left)
+        others = [c for c in left if not (self.fails(c, c) and is_dismissed(c))]
+        needs_value = has_limits(plan.get(m["characteristic"], {}))
+        is_met = any((c.get("value") or not needs_value) and not plan.mismatches(c) for c in others)
+        return len(others) < len(left) and not self.fails(m, m) and not is_met
 
     def mismatched(self) -> list[list[str]]:
         found = set()

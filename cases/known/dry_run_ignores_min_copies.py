@@ -3,8 +3,6 @@
 Right: the dry run ends as the order does. With CONTROL=1 the order asks the lone plant for one copy.
 """
 
-# expect: fail
-
 import json
 
 import _faults

@@ -3,8 +3,6 @@
 Right: the dry run ends as the order does. With CONTROL=1 no unreadable schema is switched on.
 """
 
-# expect: fail
-
 import json
 
 import _faults

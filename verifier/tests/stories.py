@@ -23,7 +23,7 @@ from .drafts import Draft, Pack, Tree
 from .plant import record, shares
 
 PARTS = ["A", "B", "C", "D", "E", "F", RECALLS]
-GAUGES = ["G", "G", "G", "H"]
+GAUGES = ["G", "G", " g", "H"]
 # Few, so that the times of values, voids and the ends of recalls often tie.
 TIMES = [0, 1, 1000, 1001]
 CHARACTERISTICS = ["\uff23", "\U0001d402"]  # UTF-8 and UTF-16 put these in opposite orders.

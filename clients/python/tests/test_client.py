@@ -221,3 +221,10 @@ def test_no_node_runs_where_there_is_no_fcntl(monkeypatch: pytest.MonkeyPatch, t
     monkeypatch.setitem(sys.modules, "fcntl", None)
     with pytest.raises(ConnectionError, match="URL"):
         Client.for_folder(tmp_path)
+
+
+def test_the_reading_of_a_stale_part_comes_with_a_warning(site: Path) -> None:
+    with node(site, "tablet") as tablet:
+        tablet.record([{"kind": "note", "part": PART, "text": "seen"}])
+        with pytest.warns(UserWarning, match="is stale"):
+            tablet.reading(PART)

@@ -71,7 +71,7 @@ pub fn field_terms(field: (&str, &str)) -> [Term; 3] {
     [TermKind::Field.term(field_name((&name, &text))), TermKind::VariedField.term(name), TermKind::AnyField.term("")]
 }
 
-/// A part that was measured with this gauge, in any spelling, has one of these.
+/// A part that was measured with this gauge, in any spelling, has one of these. The first proves it.
 pub fn gauge_terms(gauge: &str) -> [Term; 2] {
     [TermKind::PlainGauge.term(plain_gauge(gauge)), TermKind::AnyField.term("")]
 }

@@ -23,15 +23,11 @@ const TYPING_PAUSE_MS = 120;
 const namesIn = (/** @type {Parts} */ { parts, withheld = [] }) => [...withheld, ...parts.map((it) => it.part)];
 
 /**
- * The part with just the name that was typed, whatever the filters are, or else the only one that they leave.
- * @type {(signal: AbortSignal, filters: Search) => Promise<string | undefined>}
+ * Whether a part has just this name. A longer one may be sound while the one that was scanned is not held here.
+ * @type {(signal: AbortSignal, prefix: string) => Promise<boolean>}
  */
-async function meant(signal, filters) {
-  const { prefix } = filters;
-  if (namesIn(await api.parts(signal, { prefix, status: "", field: "" }, "", 1)).includes(prefix)) return prefix;
-  const listing = await api.parts(signal, filters, "", 2);
-  const names = namesIn(listing);
-  return names.length === 1 && !listing.next ? names[0] : undefined;
+async function exists(signal, prefix) {
+  return namesIn(await api.parts(signal, { prefix, status: "", field: "" }, "", 1)).includes(prefix);
 }
 
 /**
@@ -143,9 +139,9 @@ export function findPage(main, asked, page) {
   const onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
     search();
-    const [before, filters] = [searches, wanted()];
-    const one = await meant(page, filters).catch(() => filters.prefix);
-    if (one && before === searches && !page.aborted) location.hash = partLink(one);
+    const [before, { prefix }] = [searches, wanted()];
+    const opens = prefix && (await exists(page, prefix).catch(() => true));
+    if (opens && before === searches && !page.aborted) location.hash = partLink(prefix);
   };
   const form = el(
     "form",

@@ -27,6 +27,7 @@ from .measurements import (
     is_extreme,
     repeated,
 )
+from .spelling import firm
 from .ties import is_tied, tie
 from .written import seen_by
 
@@ -384,7 +385,21 @@ class Evidence:
             missed_an_old_end = self._stance is Stance.WARY and not voiding.ends_in_doubt <= seen
             if voiding.strikes(seen, at) or missed_an_old_end:
                 return Fate.VOIDED_BY_GAUGE
+        if own.gauge is not None and self._spellings:
+            for name in self._spellings.get(firm(own.gauge), set()) - {own.gauge}:
+                other, (seen, at) = self.voidings[name], self.followed(entry)
+                if other.mark not in seen or at < other.voided_at:
+                    return Fate.VOIDED_BY_GAUGE
         return Fate.COUNTS
+
+    @cached_property
+    def _spellings(self) -> dict[str, set[str]]:
+        """The gauges that have a plain void, by their firm form."""
+        spellings = defaultdict[str, set[str]](set)
+        for gauge, voiding in self.voidings.items() if self._laws >= 5 else ():
+            if voiding.mark is not None:
+                spellings[firm(gauge)].add(gauge)
+        return spellings
 
     @cached_property
     def counting(self) -> dict[str, list[Measurement]]:
@@ -481,21 +496,32 @@ class Evidence:
             found.update(name for name, line in lines.items() if self._is_unmet(line, id))
             unplanned = self.voided.keys() - lines.keys() if self._laws >= 2 else ()
             found.update(name for name in unplanned if self._is_unreplaced(name, id))
-            found.update(it for it in self._unrefuted if it not in lines or lines[it].required)
+            for (name, _), others in self._after_lost_passes.items():
+                if self._is_unrefuted(others, lines.get(name), id):
+                    found.add(name)
         return found
 
     @cached_property
-    def _unrefuted(self) -> set[str]:
-        """Where a gauge's void took a passing value, and left only dismissed failures."""
-        found = set[str]()
-        for name, voided in self.voided.items() if self._laws >= 5 else ():
-            counting = self.counting.get(name, [])
-            samples = {it.own.sample for it in counting}
-            samples -= {it.own.sample for it in counting if not self._is_dismissed(it)}
-            struck = (it for it in voided if it.fate is Fate.VOIDED_BY_GAUGE)
-            if any(it.own.sample in samples and self.passes(it) for it in struck):
-                found.add(name)
-        return found
+    def _after_lost_passes(self) -> dict[tuple[str, str | None], list[Measurement]]:
+        """What else counts, of each sample that has lost a pass and has a dismissed failure."""
+        if self._laws < 5:
+            return {}
+        gone = (it for it in self.measurements if it.fate not in (Fate.COUNTS, Fate.REPEAT))
+        lost = {(it.own.characteristic, it.own.sample) for it in gone if self.passes(it)}
+        others, dismissed = {place: list[Measurement]() for place in lost}, set()
+        for name in {name for name, _ in lost}:
+            for it in self.counting.get(name, []):
+                if (place := (name, it.own.sample)) in lost and self._is_dismissed(it):
+                    dismissed.add(place)
+                elif place in lost:
+                    others[place].append(it)
+        return {place: others[place] for place in dismissed}
+
+    def _is_unrefuted(self, others: list[Measurement], line: Line | None, revision: Id) -> bool:
+        matching = [it for it in others if not self.mismatches(it, [revision])]
+        if line is None:
+            return not matching
+        return line.required and not any(it.meets(line) for it in matching)
 
     def _is_dismissed(self, measurement: Measurement) -> bool:
         own, standing = measurement.entry.id, self._effects.standing_dispositions

@@ -65,6 +65,7 @@ class Voiding(NamedTuple):
     strikes_undated: bool
     recalled: bool
     cut_off: int | None
+    voided_at: int
     text: str
     older: tuple[tuple[int, "Voiding | None"], ...] = ()
     heeds_spans: bool = False
@@ -142,6 +143,7 @@ class Gauges:
             times += [(min if laws >= 3 else max)(copies)[0] for copies in plain.values()]
         return Voiding(
             mark=mark if plain else None,
+            voided_at=max((min(copies)[0] for copies in plain.values()), default=0),
             ends_to_see=frozenset(
                 id for id, end in ended.items() if end.must_be_seen and laws >= 3
             ),

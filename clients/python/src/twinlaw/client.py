@@ -158,11 +158,13 @@ class Client:
         return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer)))
 
     def reading(self, part: str, *, basis: str | None = None, wait_ms: int = 0, laws: int | None = None) -> Reading:
-        """It warns if the node holds a recall that will make the status worse, and is not yet in the part's history."""
+        """It warns if the part is stale at this tablet, or the node holds a recall that will make its status worse."""
         asked = _given(part=part, basis=basis, wait_ms=wait_ms, laws=laws)
         with self._open("POST", "/v1/reading", json.dumps(asked).encode()) as response:
             if response.getheader("Twinlaw-Recalled"):
                 warnings.warn(f"a recall covers part {part!r}, and its reading does not show that yet", stacklevel=2)
+            if response.getheader("Twinlaw-Stale"):
+                warnings.warn(f"part {part!r} is stale at this tablet: follow it, and sync with a plant", stacklevel=2)
             return cast(Reading, json.loads(response.read()))
 
     def trail(self, part: str, *, basis: str | None = None) -> list[dict[str, Any]]:

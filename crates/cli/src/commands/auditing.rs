@@ -33,6 +33,7 @@ pub struct Export {
 impl Export {
     pub fn run(self) -> Result<()> {
         let staleness = self.at.staleness()?;
+        self.at.warn_of_recalls();
         let answer = progress::here(|_| self.at.post("/v1/export", json!({ "photos": self.photos })))?;
         self.at.target.format.save(&self.output, answer)?;
         output::warn(staleness);
@@ -157,6 +158,7 @@ pub struct Why {
 impl Why {
     pub fn run(self) -> Result<()> {
         let staleness = self.at.staleness()?;
+        self.at.warn_of_recalls();
         let dossier = progress::here(|_| dossier_in(self.at.post("/v1/export", json!({}))))?;
         output::lines(dossier.as_exported().why().lines())?;
         output::warn(staleness);

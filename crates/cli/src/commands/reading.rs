@@ -64,6 +64,11 @@ impl PartAt {
         })
     }
 
+    /// For a command that asks for no reading, since only a reading comes with that warning.
+    pub fn warn_of_recalls(&self) {
+        _ = self.post("/v1/reading", json!({ "deep": true })).or_else(|_| self.post("/v1/reading", json!({})));
+    }
+
     /// Posts the part and its basis or frontier, with the other fields in `asked`.
     pub fn post(&self, path: &str, mut asked: Value) -> Result<Answer> {
         let frontier = self.frontier.as_deref().map(read_frontier).transpose()?;

@@ -7,9 +7,9 @@ use crate::output::{self, items, table, words};
 use crate::progress;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use twinlaw_history::entry::{Fields, Suspect};
+use twinlaw_history::entry::{Fields, PlainField, Suspect, is_same_gauge};
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -78,9 +78,26 @@ impl Recall {
             let now = if is_open { "recalled" } else { "not recalled" };
             return Err(No(format!("a later order has undone this one, so the {what} is {now}: use a new key")).into());
         }
+        if end && let Some(other) = open_namesake(&node, &suspect)? {
+            return Err(No(format!("this recall has ended, but that of {other} is open: end it too")).into());
+        }
         check_name();
         Ok(())
     }
+}
+
+/// The gauge or lot of an open recall that covers just the same, in another spelling.
+fn open_namesake(node: &Client, suspect: &Suspect) -> Result<Option<Value>> {
+    let answer = node.get("/v1/recalls")?.json()?;
+    let mut open = items(&answer["recalls"]).iter().filter(|recall| recall["ended"].is_null());
+    Ok(open.find_map(|recall| match suspect {
+        Suspect::Gauge(gauge) => is_same_gauge(gauge, recall["gauge"].as_str()?).then(|| recall["gauge"].clone()),
+        Suspect::Lot(lot) => {
+            let having = recall["having"].as_object()?.iter();
+            let having = having.filter_map(|(name, text)| Some(PlainField::of((name, text.as_str()?))));
+            (BTreeSet::from_iter(having) == lot.iter().map(PlainField::of).collect()).then(|| recall["having"].clone())
+        }
+    }))
 }
 
 /// Waits for the recalls that have this value in this field, and says whether any is open.

@@ -22,6 +22,23 @@ pub fn plain_gauge(gauge: &str) -> String {
     plain_text(gauge).collect()
 }
 
+pub fn is_same_gauge(one: &str, other: &str) -> bool {
+    one == other || plain_text(one).eq(plain_text(other))
+}
+
+/// [`plain_gauge`] for the laws, whose bytes must not change with Unicode's tables. So only Latin, Greek, Cyrillic and general
+/// punctuation become plain, one character at a time.
+pub fn firm_gauge(gauge: &str) -> String {
+    let mut firm = String::with_capacity(gauge.len());
+    for c in gauge.chars() {
+        match c {
+            '\0'..'\u{530}' | '\u{2000}'..'\u{2070}' => firm.extend(plain_text(c.encode_utf8(&mut [0; 4]))),
+            _ => firm.push(c),
+        }
+    }
+    firm
+}
+
 /// Spaces, controls, the soft hyphen, and the marks of width, direction and variation.
 fn is_unseen(c: char) -> bool {
     c.is_whitespace()

@@ -272,6 +272,14 @@ impl Draft {
             let is_early = self.is_undated() || self.is_among_voided(measure, state);
             sight.add(mark, if is_early { Sequence::Before } else { self.against_news_of_void(measure, state) });
         }
+        for (mark, _) in state.marks_of_other_spellings(measure) {
+            let sequence = match self.taken {
+                _ if self.is_undated() => Sequence::Before,
+                Taken::At(at) => self.against(at, &mark, None),
+                _ => Sequence::After,
+            };
+            sight.add(mark, sequence);
+        }
         sight
     }
 
@@ -312,7 +320,8 @@ impl Draft {
     /// Values of its gauge that are dated before this are void.
     fn cut_off(&self, measure: &Measure<'_>, state: &State) -> Option<Time> {
         let in_lane = state.voids_of(measure).and_then(|voids| voids.before(state.laws()));
-        in_lane.max(self.recalled.as_ref().and_then(|recalled| recalled.cut_off))
+        let as_spelled_otherwise = state.marks_of_other_spellings(measure).map(|(_, at)| at).max();
+        in_lane.max(as_spelled_otherwise).max(self.recalled.as_ref().and_then(|recalled| recalled.cut_off))
     }
 
     /// The date of a measurement that is saved at `now`.

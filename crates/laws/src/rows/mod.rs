@@ -10,7 +10,7 @@ pub use measurements::Measurement;
 
 use crate::State;
 use crate::state::{Examiner, Subject};
-use twinlaw_history::entry::{Decimal, Fields, FieldsRef, Time};
+use twinlaw_history::entry::{Decimal, Fields, FieldsRef, Time, is_same_gauge};
 use twinlaw_history::{Lane, LaneRun, WriterId};
 
 /// A lane with the state that its runs give in their order.
@@ -74,8 +74,9 @@ impl<'a> Mesh<'a> {
         let is_wanted = |wanted: &Option<String>, own: Option<&[u8]>| {
             wanted.as_ref().is_none_or(|wanted| Some(wanted.as_bytes()) == own)
         };
+        let is_by = |wanted: &String| gauge.is_some_and(|own| is_same_gauge(wanted, &String::from_utf8_lossy(own)));
         is_wanted(&selection.characteristic, characteristic)
-            && is_wanted(&selection.gauge, gauge)
+            && selection.gauge.as_ref().is_none_or(is_by)
             && selection.since.is_none_or(|since| at >= since)
             && selection.until.is_none_or(|until| at < until)
             && (fields.is_empty() || selection.fields.iter().all(|it| fields.states(it) || !fields.names(it.0)))

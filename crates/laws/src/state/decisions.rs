@@ -12,7 +12,7 @@ use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
 use std::sync::Arc;
 use twinlaw_history::entry::{
-    Action, Disposition, Fields, Outcome, Plan, RecallEnd, Resolved, Step, Suspect, Time, Voided,
+    Action, Disposition, Fields, Outcome, Plan, RecallEnd, Resolved, Step, Suspect, Time, Voided, firm_gauge,
 };
 use twinlaw_history::{EffectId, EntryId, PlanId};
 
@@ -137,7 +137,9 @@ pub(crate) struct Decisions {
 
     pub voided: Set<EntryId>,
     pub voided_gauges: SortedMap<String, GaugeVoids>,
-    /// One of those has given a recall an end that was in doubt.
+    /// The names that have a plain void, by their firm form.
+    spellings: SortedMap<String, SortedSet<String>>,
+    /// A void has given a recall an end that was in doubt.
     pub has_old_ends: bool,
     pub resolutions: Resolutions,
 
@@ -212,6 +214,7 @@ impl Decisions {
             }
             (Action::Void { what: Voided::Gauge(gauge), text }, _) => {
                 update(&mut self.voided_gauges, gauge, |voids| voids.void(effect, text));
+                update(&mut self.spellings, &firm_gauge(gauge), |names| names.insert(gauge.clone()));
             }
             (Action::Void { what: Voided::Recalled { gauge, recall, since, end }, text }, _) => {
                 update(&mut self.voided_gauges, gauge, |voids| voids.recall(*recall, (*since, *end), effect.at, text));
@@ -343,6 +346,16 @@ impl Decisions {
         let missed_an_old_end = |voids: &GaugeVoids| voids.ends_in_doubt().any(|id| seen.binary_search(&id).is_err());
         let voids = self.voided_gauges.get(gauge);
         voids.is_some_and(|it| it.strike(self.laws, seen, at) || (self.stance == Stance::Wary && missed_an_old_end(it)))
+            || self
+                .marks_of_other_spellings(gauge)
+                .any(|(mark, voided_at)| at < voided_at || seen.binary_search(&mark).is_err())
+    }
+
+    /// The mark and the time of the plain voids of each other spelling of a gauge.
+    pub fn marks_of_other_spellings(&self, gauge: &str) -> impl Iterator<Item = (EffectId, Time)> {
+        let spellings = Some(&self.spellings).filter(|all| self.laws >= Laws::Five && !all.is_empty());
+        let names = spellings.and_then(|all| all.get(&firm_gauge(gauge))).into_iter().flat_map(SortedSet::iter);
+        names.filter(move |name| *name != gauge).filter_map(|name| self.voided_gauges.get(name)?.mark(self.laws))
     }
 
     /// The plans of those of `effects` that are revisions, each once.

@@ -306,6 +306,10 @@ impl State {
                 .get_index_of(&**gauge)
                 .map_or(Vec::new(), |gauge| evidence.gauge_uses[gauge].rows.clone()),
             Action::Void { what: Voided::Gauge(name), .. } => {
+                let firm = twinlaw_history::entry::firm_gauge(name);
+                if evidence.spellings.get(&firm).is_some_and(|only| only.as_deref() != Some(name)) {
+                    return None;
+                }
                 let mark = |decisions: &Decisions| decisions.voided_gauges.get(name)?.mark(decisions.laws);
                 let gauge = evidence.gauges.get_index_of(name.as_str());
                 let Some(gauge) = gauge.filter(|_| mark(before) != mark(after)) else {

@@ -169,6 +169,11 @@ impl State {
         sought.iter().all(|field| self.sifted().sought_field_sets().any(|set| set.borrowed().states(field)))
     }
 
+    /// Whether it was ever measured with this gauge, in any spelling.
+    pub fn has_gauge(&self, gauge: &str) -> bool {
+        self.evidence.gauges.iter().any(|own| twinlaw_history::entry::is_same_gauge(own, gauge))
+    }
+
     pub(crate) fn field_sets(&self) -> impl Iterator<Item = &Fields> {
         self.decisions.fields.values().chain(self.evidence.statements.sets())
     }

@@ -14,7 +14,7 @@ use super::register::unite;
 use super::{BEHIND, Effect, Set, SortedMap, SortedSet, State, UNDATED, complement, longest_span_ms};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::{Action, Fields, RecallEnd, Suspect, Time, Voided, plain_gauge};
+use twinlaw_history::entry::{Action, Fields, RecallEnd, Suspect, Time, Voided, is_same_gauge, plain_gauge};
 use twinlaw_history::{Domain, EffectId};
 
 /// The name of the lane that holds the fleet's recalls.
@@ -229,9 +229,10 @@ impl State {
         let mut owed = Vec::new();
         let mut compare = |carried: Recall<'_>| {
             let listed = self.recall(&carried.id);
-            // Each side keeps its own spelling of a gauge.
-            let same =
-                listed.filter(|it| it.of == carried.of || carried.of.gauge().is_some_and(|gauge| it.is_of(gauge)));
+            // Each side keeps its own spelling of a gauge, and is owed the end even if that has made the recall exact.
+            let same = listed.filter(|it| {
+                it.of == carried.of || carried.of.gauge().zip(it.of.gauge()).is_some_and(|(a, b)| is_same_gauge(a, b))
+            });
             if is_news(carried.end, listed.map(|listed| listed.end)) {
                 owed.push((RECALLS, Recall { of: same.unwrap_or(carried).of, ..carried }.step()));
             }

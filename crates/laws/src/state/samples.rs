@@ -91,10 +91,6 @@ impl Samples {
         }
     }
 
-    pub fn counting(&self, key: (u32, u32)) -> u32 {
-        self.0.get(&key).map_or(0, |counts| counts.counting)
-    }
-
     /// Each characteristic and sample that has a voided measurement and no counting one.
     pub fn lost(&self) -> impl Iterator<Item = (u32, u32)> {
         self.0.iter().filter(|(_, counts)| counts.lost(Demand::Measurement)).map(|(key, _)| *key)

@@ -41,6 +41,10 @@ impl State {
         measure.gauge.and_then(|gauge| self.decisions.voided_gauges.get(gauge))
     }
 
+    pub(crate) fn marks_of_other_spellings(&self, measure: &Measure<'_>) -> impl Iterator<Item = (EffectId, Time)> {
+        measure.gauge.into_iter().flat_map(|gauge| self.decisions.marks_of_other_spellings(gauge))
+    }
+
     /// The latest true date among the values of a new measurement's gauge that did not see its mark.
     pub(crate) fn latest_voided(&self, measure: &Measure<'_>) -> Option<Time> {
         let (mark, _) = self.voids_of(measure)?.mark(self.laws())?;

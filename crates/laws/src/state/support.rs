@@ -1,9 +1,10 @@
 //! Whether the measurements support a release: what is unmeasured, and what nothing has judged.
 
 use super::assessment::Tally;
+use super::decisions::Revision;
 use super::evidence::NONE;
 use super::examiner::Fate;
-use super::samples::Demand;
+use super::samples::{Counts, Demand};
 use super::trial::Trial;
 use super::{Release, State, ascending};
 use crate::Laws;
@@ -27,49 +28,61 @@ impl State {
         let may_have_lapsed =
             self.laws() > Laws::One && !(self.decisions.voided_gauges.is_empty() && self.evidence.ties.is_empty());
         let lapsed = may_have_lapsed.then(|| self.lapsed()).into_iter().flatten();
-        let is_needed = |name: &&str| plans.iter().any(|plan| plan.get(name).is_none_or(|line| line.required));
-        let unrefuted = Vec::from_iter(self.unrefuted().into_iter().map(|(name, _)| name).filter(is_needed));
+        let unrefuted = self.unrefuted(revisions).into_iter().map(|(name, _)| name);
         let unplanned = lapsed.filter(move |name| plans.iter().any(|plan| plan.get(name).is_none()));
         unmet.map(|line| line.name.as_str()).chain(unplanned).chain(by_fields).chain(unrefuted)
     }
 
-    /// Each characteristic and sample that has lost a passing value to a gauge's void, and is left with only failures that were
-    /// said to be no defect. That value may have been the only ground for saying so.
-    pub(super) fn unrefuted(&self) -> Vec<(&str, Option<&str>)> {
+    /// Each characteristic and sample that has lost a passing value, and is left for one of `revisions` with only failures that
+    /// were said to be no defect. That value may have been the only ground for saying so.
+    pub(super) fn unrefuted(&self, revisions: &[EffectId]) -> Vec<(&str, Option<&str>)> {
         let decisions = &self.decisions;
-        if self.laws() < Laws::Five || decisions.voided_gauges.is_empty() || decisions.dispositions.is_empty() {
+        if self.laws() < Laws::Five || decisions.dispositions.is_empty() {
             return Vec::new();
         }
-        let (evidence, assessment, mut examiner) = (&**self.evidence, self.assessment(), self.examiner());
-        let (mut dismissed, mut found) = (BTreeMap::<_, u32>::new(), BTreeSet::new());
-        let mut counted = BTreeSet::new();
+        let (evidence, mut examiner) = (&**self.evidence, self.examiner());
+        let has_no_void = decisions.voided.is_empty() && decisions.voided_gauges.is_empty();
+        if has_no_void && evidence.amendments.is_empty() && !evidence.has_ties() {
+            return Vec::new();
+        }
+        let (mut dismissed, mut places) = (BTreeSet::new(), BTreeMap::<_, (bool, Vec<_>)>::new());
         for (finding, register) in decisions.dispositions.iter() {
             if register.groups().flatten().any(|(_, verdict)| *verdict == Disposition::NoDefect)
                 && let Some(row) = evidence.subject(finding).and_then(|subject| evidence.measurement(subject))
                 && examiner.counts(row)
                 && examiner.examine_corrected(row).fails
-                && counted.insert(row.position.id)
             {
-                *dismissed.entry((row.characteristic, row.sample)).or_default() += 1;
+                dismissed.insert(row.position.id);
+                places.entry((row.characteristic, row.sample)).or_default();
             }
         }
-        dismissed.retain(|&(index, sample), count| match sample {
-            NONE => {
-                assessment.tally(index).with_no_sample.counting == *count
-                    && !evidence.passed.contains(evidence.name(index))
+        let indexes = Vec::from_iter(ascending(places.keys().map(|(index, _)| *index)));
+        for row in indexes.into_iter().flat_map(|index| evidence.rows_of(index)).map(|index| evidence.row(index)) {
+            let Some((has_lost_a_pass, others)) = places.get_mut(&(row.characteristic, row.sample)) else { continue };
+            let trial = examiner.examine_corrected(row);
+            match examiner.fate(row) {
+                Fate::Counts if !dismissed.contains(&row.position.id) => {
+                    others.push((row.fields, Counts::of(Fate::Counts, &trial)));
+                }
+                Fate::Counts | Fate::Repeat => {}
+                _ => *has_lost_a_pass |= !trial.fails,
             }
-            _ => assessment.samples.counting((index, sample)) == *count,
+        }
+        places.retain(|&(index, sample), (has_lost_a_pass, others)| {
+            let name = evidence.name(index);
+            let is_unmet = |revision: &Revision| {
+                let line = revision.plan.get(name);
+                let meets = |(fields, counts): &(u32, Counts)| {
+                    counts.meet(line.map_or(Demand::Measurement, Demand::of))
+                        && revision.is_matched_by(name, evidence.statements.get(*fields))
+                };
+                line.is_none_or(|line| line.required) && !others.iter().any(meets)
+            };
+            *has_lost_a_pass
+                && !(sample == NONE && evidence.passed.contains(name))
+                && revisions.iter().filter_map(|id| decisions.revisions.get(id)).any(is_unmet)
         });
-        let indexes = ascending(dismissed.keys().map(|(index, _)| *index));
-        for row in indexes.flat_map(|index| evidence.rows_of(index)).map(|index| evidence.row(index)) {
-            if dismissed.contains_key(&(row.characteristic, row.sample))
-                && examiner.fate(row) == Fate::VoidedByGauge
-                && !examiner.examine_corrected(row).fails
-            {
-                found.insert((evidence.name(row.characteristic), evidence.label(row.sample)));
-            }
-        }
-        Vec::from_iter(found)
+        ascending(places.keys().map(|(index, sample)| (evidence.name(*index), evidence.label(*sample)))).collect()
     }
 
     /// The characteristics that lost a measurement with its own verdict or limits to a gauge's void.

@@ -50,7 +50,7 @@ impl State {
         for (characteristic, sample) in self.assessment().awaited() {
             want(evidence.name(characteristic), sample.and_then(|sample| evidence.label(sample)), Lack::Rework);
         }
-        let unrefuted = self.unrefuted();
+        let unrefuted = self.unrefuted(&self.decisions.revisions.standing_ids());
         for name in ascending(self.unmeasured(&self.decisions.revisions.standing_ids())) {
             let (mut lost, is_mismatched) = self.lacks_of(name);
             lost.extend(unrefuted.iter().filter(|(own, _)| *own == name).map(|(_, sample)| *sample));

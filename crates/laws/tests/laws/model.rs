@@ -340,6 +340,10 @@ impl<'a> Model<'a> {
 
     /// Those that are not withdrawn, as if none were a companion.
     fn untied_measurements(&self, view: &View) -> Vec<(&Event<'a>, Measure<'a>, [bool; 2])> {
+        self.corrected(view, false)
+    }
+
+    fn corrected(&self, view: &View, are_withdrawn: bool) -> Vec<(&Event<'a>, Measure<'a>, [bool; 2])> {
         let patches = self.patches(view);
         let mut by_number = patches.clone();
         by_number.sort_by_key(|(_, body)| match body {
@@ -348,15 +352,18 @@ impl<'a> Model<'a> {
         });
         let counting = patches.iter().filter_map(|(event, body)| {
             let Body::Measure(mut m) = **body else { return None };
+            let mut is_withdrawn = false;
             for (_, body) in &by_number {
                 match body {
-                    Body::Correct(c) if c.target == event.position.id => {
-                        c.value.map(drop).or(c.verdict.map(drop))?;
+                    Body::Correct(c) if c.target != event.position.id => {}
+                    Body::Correct(c) if c.value.is_none() && c.verdict.is_none() => is_withdrawn = true,
+                    Body::Correct(c) => {
                         (m.value, m.verdict) = (c.value.or(m.value), c.verdict);
                     }
                     _ => {}
                 }
             }
+            (is_withdrawn == are_withdrawn).then_some(())?;
             let by_id = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Measurements(ids), .. } if ids.contains(&event.position.id));
             let by_gauge = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Gauge(gauge), .. } if Some(&**gauge) == m.gauge);
             let followed = if is_undated(event) { BTreeSet::new() } else { self.ids(&event.past, &by_gauge) };
@@ -479,7 +486,7 @@ impl<'a> Model<'a> {
             lines => *voided != [false; 2] && lines.iter().any(|line| line.required && !meets(line, same(m.sample))),
         };
         let plans = self.revisions(plans_of);
-        let is_unrefuted = |(event, m, voided): &(&Event<'a>, Measure<'a>, [bool; 2])| {
+        let is_unrefuted = |(event, m, _): &(&Event<'a>, Measure<'a>, [bool; 2])| {
             let left = counting.iter().filter(|(_, it)| (it.characteristic, it.sample) == (m.characteristic, m.sample));
             let is_dismissed = |(event, it): &(&Event<'a>, Measure<'a>)| {
                 let own = event.position.id;
@@ -489,14 +496,22 @@ impl<'a> Model<'a> {
                             && self.verdicts(view, patch.position.id).values().any(|it| *it == Disposition::NoDefect)
                     })
             };
-            *voided == [false, true]
-                && !self.fails(m, event, view)
-                && plans.values().any(|plan| plan.get(m.characteristic).is_none_or(|line| line.required))
-                && left.clone().count() > 0
-                && left.clone().all(is_dismissed)
+            !self.fails(m, event, view)
+                && left.clone().any(is_dismissed)
+                && plans.values().map(|plan| plan.get(m.characteristic)).any(|line| {
+                    let needs_value = line.is_some_and(|line| line.lower.or(line.upper).is_some());
+                    line.is_none_or(|line| line.required)
+                        && left.clone().all(|it| is_dismissed(it) || (needs_value && it.1.value.is_none()))
+                })
         };
         plans.values().flat_map(|plan| plan.characteristics()).any(|line| line.required && !meets(line, None))
-            || (self.laws >= Laws::Five && self.measurements(view).iter().any(is_unrefuted))
+            || (self.laws >= Laws::Five
+                && self
+                    .measurements(view)
+                    .iter()
+                    .filter(|it| it.2 != [false; 2])
+                    .chain(&self.corrected(view, true))
+                    .any(is_unrefuted))
             || (self.laws > Laws::One && self.measurements(view).iter().any(is_lost))
     }
 

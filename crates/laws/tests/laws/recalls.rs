@@ -522,6 +522,36 @@ fn a_failing_correction_that_was_no_defect_does_not_replace_the_passing_value_of
 }
 
 #[test]
+fn a_failure_that_was_no_defect_does_not_replace_a_passing_value_that_is_withdrawn_or_voided_by_id() {
+    for is_withdrawn in [false, true] {
+        let mut plant = revised();
+        let (failure, pass) = (plant.patch(measure("9")), plant.patch(measure("1.5")));
+        plant.accept(dispose(failure, "no-defect"));
+        if is_withdrawn {
+            plant.patch(json!({"kind": "correct", "target": pass, "text": "another part's"}));
+        } else {
+            plant.accept(json!({"kind": "void", "measurements": [pass], "text": "another part's"}));
+        }
+        plant.reject(release(), Reason::MissingMeasurement);
+        plant.patch(measure("1.5"));
+        plant.accept(release());
+    }
+}
+
+#[test]
+fn a_void_of_a_gauge_takes_its_other_spellings_until_they_are_measured_again() {
+    for (spelling, status) in [("prüf \u{2013} 7", Status::Escape), ("PRUF-7", Status::Released)] {
+        let (mut plant, value) = (revised(), with(measure("1.5"), "gauge", spelling));
+        plant.patch(value.clone());
+        plant.accept(release());
+        plant.accept(json!({"kind": "void", "gauge": "PRÜF-7", "text": "dropped"}));
+        assert_eq!([plant.status(P), by_laws(Laws::Four, &plant).status(P)], [status, Status::Released]);
+        plant.patch(value);
+        assert_eq!(plant.status(P), Status::Released);
+    }
+}
+
+#[test]
 fn a_failure_that_was_no_defect_does_not_replace_the_passing_value_of_a_recalled_gauge() {
     for (verdict, status) in [("no-defect", Status::Escape), ("use-as-is", Status::Released)] {
         let mut plant = revised();

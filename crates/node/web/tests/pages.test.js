@@ -97,7 +97,7 @@ test("a part is found by the start of its name, and shows what stands against it
     await hasRow(page, "Components", PART, "escape");
   }));
 
-test("parts are listed by status and field, in pages that stay current, and Enter opens a single match", async () => {
+test("parts are listed by status and field, in pages that stay current, and Enter opens only an exact match", async () => {
   const names = Array.from({ length: 120 }, (_, index) => `LOT/${100 + index}`);
   const hold = (/** @type {string} */ part) => ({ kind: "hold", part, ref: "H-1", text: "wait" });
   const ofHeat = names.map((part, index) => ({ ...revise("A"), part, fields: { heat: index < 70 ? "H=9" : "H-8" } }));
@@ -126,6 +126,11 @@ test("parts are listed by status and field, in pages that stay current, and Ente
 
     await button("held 2").click();
     await page.getByRole("searchbox").fill("LOT/16");
+    await page.keyboard.press("Enter");
+    await eventually("one part was left", async () => `${await shown()}` === "LOT/160");
+    await page.waitForTimeout(500);
+    assert.equal(await page.getByRole("heading", { name: "LOT/160" }).count(), 0);
+    await page.getByRole("searchbox").fill("LOT/160");
     await page.keyboard.press("Enter");
     await page.getByRole("heading", { name: "LOT/160" }).waitFor();
   });

@@ -285,7 +285,7 @@ impl Core {
             deferred: self.exchange.deferred_by_part(),
             warmed: given.warmed(),
             touch: given.orders.iter().any(|it| it.order.releases()).then(|| self.touch_for_tick()).flatten(),
-            possible: self.copies_in_reach(&given.orders),
+            possible: self.copies_in_reach(given.orders.iter().map(|it| &it.order)),
             joins,
             extras,
             releases_stopped: self.releases_stopped(),

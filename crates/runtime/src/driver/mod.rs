@@ -249,6 +249,11 @@ impl Runtime {
         wait(|reply| self.ask(reply, Core::status))
     }
 
+    /// As [`Core::require_able`]. It blocks.
+    pub fn require_able(&self, order: crate::WaitingOrder) -> Result<()> {
+        wait(|reply| self.ask(reply, move |core, reply| reply(core.require_able(&order))))
+    }
+
     /// A page of a tablet's work list. It blocks.
     pub fn work(&self, query: &crate::WorkQuery) -> Result<crate::WorkPage> {
         let delivered = wait(|reply| self.ask(reply, |core, reply| reply(Ok(core.exchange().status().delivered))))?;

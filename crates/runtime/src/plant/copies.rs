@@ -1,6 +1,6 @@
 //! What an order demands of its receipt's copies.
 
-use crate::WaitingOrder;
+use crate::{Code, Error, Result, WaitingOrder};
 
 /// On how many plants and at how many sites a receipt is, or could be.
 #[derive(Debug, Clone, Copy)]
@@ -26,6 +26,19 @@ impl Default for SiteCount {
 }
 
 impl WaitingOrder {
+    /// Refuses an order that a plant in this state would not decide.
+    pub(crate) fn require_able(&self, possible: Option<Copies>, releases_stopped: bool) -> Result<()> {
+        if let Some(lack) = possible.and_then(|possible| possible.lack_for(self)) {
+            let detail = format!("a copy can be made now on only {lack}, so this plant has not decided the order");
+            return Err(Error::new(Code::TooFewCopies, detail));
+        }
+        if releases_stopped && self.releases() {
+            let detail = "the fleet has switched on a schema that this plant cannot read: upgrade it to release parts";
+            return Err(Error::new(Code::ReleasesStopped, detail));
+        }
+        Ok(())
+    }
+
     /// Whoever asks for a second copy means one that outlives the first, so that also asks for a second site, if the fleet
     /// has one.
     pub(crate) fn implies_a_second_site(&self) -> bool {

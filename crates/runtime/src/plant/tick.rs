@@ -172,14 +172,7 @@ impl Batch<'_> {
         if !waiting.is_hold() {
             self.room.require_all()?;
         }
-        if let Some(lack) = self.possible.and_then(|possible| possible.lack_for(waiting)) {
-            let detail = format!("a copy can be made now on only {lack}, so this plant has not decided the order");
-            return Err(Error::new(Code::TooFewCopies, detail));
-        }
-        if self.releases_stopped && waiting.releases() {
-            let detail = "the fleet has switched on a schema that this plant cannot read: upgrade it to release parts";
-            return Err(Error::new(Code::ReleasesStopped, detail));
-        }
+        waiting.require_able(self.possible, self.releases_stopped)?;
         let lease = self.lease.filter(|_| waiting.needs_touch());
         let is_out_of_touch = || {
             lease.is_some_and(|(lease, steady_ms)| !lease.covers(steady_ms) || !lease.is_newer_than(waiting.came_ms))

@@ -2,7 +2,7 @@
 
 use super::WaitingOrder;
 use crate::{Code, Error, Replica, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Reader;
 use twinlaw_history::entry::{Action, Entry, Fields, Resolved, Step, order_id};
 use twinlaw_laws::{Order, State};
@@ -57,7 +57,21 @@ pub(crate) fn is_of_a_sweep(entries: &[u8]) -> bool {
     matches!(first, Ok(Entry::Submission(order)) if order.key.starts_with(Occasion::Sweep.key_prefix()))
 }
 
+/// The part's hold would have to come before the order, and so would always spoil that `expect` and any later use of its basis.
+pub(crate) fn expect_in_a_recalled_lot(part: &str) -> Error {
+    let detail = format!(
+        "this order puts part {part:?} into a recalled lot, so the part must be held first, and its `expect` cannot be met: \
+         check the order's fields, or leave out `expect`"
+    );
+    Error::new(Code::BadInput, detail)
+}
+
 impl WaitingOrder {
+    /// The parts of the steps that have an `expect`.
+    pub(crate) fn expected_parts(&self) -> BTreeSet<&str> {
+        self.order.steps().filter(|(_, step)| step.expect.is_some()).map(|(part, _)| part).collect()
+    }
+
     /// Whether a plant made it to carry recalls into lanes. Nothing that a lane holds or lacks changes its receipt, and
     /// it is about many parts, so it waits for no history and no other order.
     pub(crate) fn is_voiding(&self) -> bool {

@@ -6,7 +6,7 @@ use crate::driver::pool::lower_priority;
 use crate::{At, Code, Component, Error, Replica, Result, Showing};
 use serde::Serialize;
 use std::collections::BTreeSet;
-use twinlaw_laws::{Laws, Status};
+use twinlaw_laws::{Laws, RECALLS, Status};
 use twinlaw_store::Cursor;
 
 /// The most parts that a caller can ask for at once. A page ends only between packs, so it may have more.
@@ -143,7 +143,7 @@ pub(crate) fn place_in_log(cursor: &str) -> Option<Cursor> {
 }
 
 fn stale_cursor() -> Error {
-    let detail = "this cursor is from another node, or from before this one was restored: start again with none";
+    let detail = "this cursor is from another node, or from before this one was restored or let go of a part: start again with none";
     Error::new(Code::StaleCursor, detail)
 }
 
@@ -176,6 +176,13 @@ impl Replica {
         // A feed that goes back has also heard how parts stood since.
         let since = |cursor: Option<&str>| self.turned(turn_in(cursor?), reader.following.as_ref());
         let turned = since(after).zip(since(latest)).map(|(first, then)| [first, then].concat());
+        // No page can name a part that was let go of, and this subscriber has yet to hear that it left the list.
+        let list = self.work_list();
+        for part in turned.iter().flatten().filter(|part| !list.follows(part)) {
+            if withheld.is_let_go(part)? {
+                return Err(stale_cursor());
+            }
+        }
         let mut page = self.page_of_changes(reader, after, turned, limit)?;
         let start = Cursor::default().to_string();
         // The wait may also have begun while the page was made.
@@ -223,15 +230,29 @@ impl Replica {
         if !cold.is_empty() {
             changes.extend(yielding(|| self.reader().statuses(&cold))?);
         }
+        self.mark_recalled(&mut changes)?;
         self.add_spoiled_assemblies(&mut changes)?;
         changes.sort_by(|a, b| a.part.cmp(&b.part));
         Ok(ChangesPage { changes, cursor, more })
     }
 
+    /// An offline tablet can hold a recall for long before the parts' lanes change.
+    fn mark_recalled(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
+        if self.tablet.is_some() && changes.iter().any(|it| it.part == RECALLS) {
+            let mut others = self.held_parts_after("", usize::MAX)?;
+            changes.iter().for_each(|it| _ = others.remove(&it.part));
+            let list = self.work_list();
+            others.retain(|part| list.follows(part) && self.tablet_awaits_a_recall(part));
+            changes.extend(self.reader().statuses(&Vec::from_iter(others))?);
+        }
+        changes.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
+        Ok(())
+    }
+
     /// An assembly's lane does not change when a component goes bad, so the feed has to look above each such change.
     fn add_spoiled_assemblies(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
         let is_released_assembly = |it: &PartStatus| it.status == Status::Released && it.has_components;
-        let may_be_bad = |it: &&PartStatus| it.status != Status::Released || it.has_components;
+        let may_be_bad = |it: &&PartStatus| it.status != Status::Released || it.has_components || it.stale;
         let mut waiting: Vec<_> = changes.iter().filter(may_be_bad).flat_map(|it| it.installed_in.clone()).collect();
         let mut met: BTreeSet<_> = changes.iter().filter(|_| !waiting.is_empty()).map(|it| it.part.clone()).collect();
         let mut above = Vec::new();
@@ -247,7 +268,8 @@ impl Replica {
             return Ok(());
         }
         let mut worst = self.worst_components(released)?;
-        changes.extend(above.into_iter().filter(|it| worst.contains_key(&it.part)));
+        above.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
+        changes.extend(above.into_iter().filter(|it| it.stale || worst.contains_key(&it.part)));
         for change in changes.iter_mut().filter(|it| is_released_assembly(it)) {
             change.unreleased_component = worst.remove(&change.part);
         }

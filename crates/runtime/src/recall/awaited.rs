@@ -13,9 +13,15 @@ impl Replica {
         twinlaw_archive::noting(|| self.find_awaited(part, deep)).0.unwrap_or(false)
     }
 
+    /// The same, for a list of parts. A plant's lists say instead that a recall is not yet applied.
+    pub(crate) fn tablet_awaits_a_recall(&self, part: &str) -> bool {
+        self.tablet.is_some() && self.awaits_a_recall(part, true)
+    }
+
     fn find_awaited(&self, part: &str, deep: bool) -> Result<bool> {
-        let reader = self.reader();
+        let mut reader = self.reader();
         let Some(recalls) = reader.state(RECALLS, None, |state, _| state.clone())? else { return Ok(false) };
+        reader.passing = self.tablet.is_some();
         let (mut waiting, mut met) = (vec![part.to_owned()], BTreeSet::new());
         while let Some(part) = waiting.pop() {
             let look = |state: &State, _: &_| {

@@ -5,7 +5,7 @@ use super::archived::BATCH_PARTS;
 use super::bookmark::Anchor;
 use super::layers::Clue;
 use super::sweep::clue_of;
-use crate::plant::voids::voids_owed;
+use crate::plant::voids::{expect_in_a_recalled_lot, voids_owed};
 use crate::{At, Code, Decision, Error, Replica, Result, WaitingOrder};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -140,7 +140,7 @@ impl Replica {
             moment: &moment,
             recalls: waiting.releases().then_some((&recalls, at)),
             fields: waiting.fields_by_part(),
-            expected: order.steps().filter(|(_, step)| step.expect.is_some()).map(|(part, _)| part).collect(),
+            expected: waiting.expected_parts(),
             before: BTreeMap::new(),
         };
         let mut states = match rehearse(order, at, &mut lanes)? {
@@ -228,6 +228,9 @@ impl Lanes for Source<'_> {
             self.moment.replica.touch_lanes(&self.moment.snapshot, state.components())?;
             let owed =
                 self.moment.steps_owed(recalls, part, &state, self.fields.get(part).map_or(&[], Vec::as_slice))?;
+            if self.expected.contains(part) && owed != self.moment.steps_owed(recalls, part, &state, &[])? {
+                return Err(expect_in_a_recalled_lot(part));
+            }
             state = state.once_paid(part, owed, at);
             let doubts = recalls.doubts_owed(&state);
             state = state.once_paid(part, doubts, at);

@@ -2,7 +2,7 @@
 
 use super::archived::{BATCH_PARTS, UNFOLDED, terms_of};
 use super::layers::{Clue, Layers, Rows};
-use super::row::{Kind, Row, Term, field_terms, status_term};
+use super::row::{Kind, Row, Term, field_terms, gauge_terms, status_term};
 use super::upkeep::STEP_FOLDS;
 use super::{Component, Moment};
 use crate::{Code, Error, Replica, Result};
@@ -11,7 +11,7 @@ use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_history::Hash;
 use twinlaw_history::entry::Fields;
-use twinlaw_laws::Status;
+use twinlaw_laws::{State, Status};
 
 /// A page that has any part ends after this many folds, about a second's work, even if it is not full.
 const PAGE_FOLDS_MAX: usize = 8192;
@@ -27,7 +27,7 @@ pub struct Filter {
     pub from: String,
     /// It has this tag now.
     pub tag: Option<String>,
-    /// It was ever measured with this gauge, whether or not that measurement still counts.
+    /// It was ever measured with this gauge in any spelling, whether or not that measurement still counts.
     pub gauge: Option<String>,
     /// It has an entry by the node with this id, or by any with this name.
     pub writer: Option<String>,
@@ -85,10 +85,12 @@ impl Replica {
         // Any of them might match.
         let withheld = moment.withheld.left_out(&filter.prefix)?;
         bookmark.from = bookmark.from.max(filter.start().to_owned());
-        let (parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
+        let (mut parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
         if from.is_some() {
             self.remember_listing(&bookmark, next.is_none().then_some(&moment));
         }
+        drop(moment);
+        parts.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());
         Ok(PartsPage { parts, withheld, frontier, changes, next: from.map(|from| bookmark.text_from(from)) })
     }
@@ -97,8 +99,8 @@ impl Replica {
 impl Moment<'_> {
     /// The terms for a filter's gauge, tag, fields and writer. A part must have had one of each list.
     fn terms(&self, filter: &Filter) -> Result<Vec<Vec<Term>>> {
-        let names = [(Kind::Gauge, &filter.gauge), (Kind::Tag, &filter.tag)];
-        let mut terms: Vec<_> = names.iter().filter_map(|(kind, name)| Some(vec![kind.term(name.as_ref()?)])).collect();
+        let mut terms = Vec::from_iter(filter.gauge.iter().map(|gauge| gauge_terms(gauge).to_vec()));
+        terms.extend(filter.tag.iter().map(|tag| vec![Kind::Tag.term(tag)]));
         terms.extend(filter.fields.iter().map(|field| field_terms(field).into()));
         if let Some(writer) = &filter.writer {
             let nodes = self.snapshot.enrolments().chain([self.replica.identity.enrolment()]);
@@ -152,7 +154,10 @@ impl Moment<'_> {
         let by_status = by_status.filter(|_| self.dropped.is_none());
         let clue = by_term.chain(by_status).min_by_key(|clue| layers.cost(clue)).unwrap_or_default();
         let tag = filter.tag.as_ref().map(|tag| Kind::Tag.term(tag));
-        let proofs = Vec::from_iter(filter.fields.iter().map(|field| field_terms(field)[0]));
+        let gauge = filter.gauge.as_deref();
+        let mut proofs = Vec::from_iter(filter.fields.iter().map(|field| field_terms(field)[0]));
+        proofs.extend(gauge.map(|gauge| gauge_terms(gauge)[0]));
+        let matches = |state: &State| state.has_fields(&filter.fields) && gauge.is_none_or(|it| state.has_gauge(it));
         // An empty log has no position before its end.
         let end = self.end.0.max(self.unsealed.len().min(1) as u64);
 
@@ -182,7 +187,7 @@ impl Moment<'_> {
             }
             if !proofs.iter().all(|term| row.had(*term, end)) {
                 fold_count += 1;
-                if self.state(&part, |state| state.has_fields(&filter.fields))? != Some(true) {
+                if self.state(&part, matches)? != Some(true) {
                     continue;
                 }
             }

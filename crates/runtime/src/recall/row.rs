@@ -6,7 +6,7 @@ use twinlaw_history::{WriterId, cbor_struct};
 use twinlaw_laws::{Recall, State, Status};
 use twinlaw_store::LogPosition;
 
-pub(super) use twinlaw_archive::{Term, TermKind as Kind, field_terms};
+pub(super) use twinlaw_archive::{Term, TermKind as Kind, field_terms, gauge_terms};
 
 pub(super) fn status_term(status: Status) -> Term {
     status as Term
@@ -15,8 +15,7 @@ pub(super) fn status_term(status: Status) -> Term {
 /// A lane that this recall calls for a step in has one of these.
 pub(super) fn terms_of_recall(recall: &Recall<'_>) -> Vec<Term> {
     match recall.of {
-        Suspect::Gauge(gauge) if recall.is_exact => vec![Kind::Gauge.term(gauge)],
-        Suspect::Gauge(gauge) => twinlaw_archive::gauge_terms(gauge).into(),
+        Suspect::Gauge(gauge) => gauge_terms(gauge).into(),
         Suspect::Lot(_) if recall.end.is_some() => vec![Kind::Recall.term(recall.id.0)],
         Suspect::Lot(lot) => lot.iter().take(1).flat_map(field_terms).collect(),
     }

@@ -3,7 +3,7 @@
 use super::Moment;
 use super::bookmark::Anchor;
 use super::layers::Clue;
-use super::row::{Kind, Row, field_terms};
+use super::row::{Row, field_terms, gauge_terms};
 use crate::read::yielding;
 use crate::replica::View;
 use crate::{At, Code, Error, FrontierFile, Replica, Result};
@@ -44,6 +44,13 @@ impl Replica {
         if let Some(part) = moment.withheld.left_out(prefix)?.first() {
             return Err(Error::new(Code::Deferred, format!("this tablet shows part {part:?} only after a sync")));
         }
+        // The parts come from this node's catalogue, which has none of those that only the frontier's tablet holds.
+        let named = || frontier.iter().flat_map(|it| it.lanes.keys()).filter(|part| part.starts_with(prefix));
+        self.touch_lanes(&moment.snapshot, named().map(String::as_str))?;
+        for part in named() {
+            self.reader().refuse_withheld(part)?;
+            moment.lane(part, &at)?;
+        }
         let all_before = match frontier {
             None => moment.end,
             Some(named) if self.tablet.is_none() => named.first_unnamed(&moment.snapshot).min(moment.end),
@@ -65,7 +72,7 @@ impl Replica {
         let (Survey { selection, prefix, .. }, (moment, _)) = (survey, self.return_to(&survey.anchor)?);
         self.mending_catalogue(|| {
             let (layers, _) = moment.layers()?;
-            let by_gauge = selection.gauge.iter().map(|gauge| vec![Kind::Gauge.term(gauge)]);
+            let by_gauge = selection.gauge.iter().map(|gauge| gauge_terms(gauge).to_vec());
             let keys = by_gauge.chain(selection.fields.iter().map(|field| field_terms(field).into()));
             let clues = keys.map(|keys| Clue { keys, since: u64::MAX });
             let clue = clues.min_by_key(|clue| layers.cost(clue)).unwrap_or_default();

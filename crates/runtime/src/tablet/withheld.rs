@@ -55,6 +55,10 @@ impl Withheld {
         })
     }
 
+    pub fn is_let_go(&self, part: &str) -> Result<bool> {
+        Ok(self.1.loads(part)?.is_some())
+    }
+
     /// Of a part that is not withheld.
     pub fn is_stale(&self, part: &str) -> bool {
         self.2.as_ref().is_some_and(|following| following.is_stale(part))
@@ -70,7 +74,7 @@ impl Withheld {
     pub fn only_shown<'a>(&self, parts: impl Iterator<Item = &'a String>) -> Result<Option<BTreeSet<String>>> {
         let (mut shown, mut gone) = (BTreeSet::new(), BTreeSet::new());
         for part in parts {
-            if self.1.loads(part)?.is_some() { &mut gone } else { &mut shown }.insert(part.clone());
+            if self.is_let_go(part)? { &mut gone } else { &mut shown }.insert(part.clone());
         }
         // While it waits, only the settled parts are known to agree with each other.
         Ok(self.0.as_ref().map(|wait| &wait.growth.settled - &gone).or((!gone.is_empty()).then_some(shown)))

@@ -26,6 +26,7 @@ pub struct Work {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
     /// It is not followed, is withheld, or has joined the list since the last sync with a plant. So what is shown may be of any age.
+    /// Or a recall will make it worse.
     pub stale: bool,
     /// The names of those in force. With none, the tablet does not know what to measure.
     pub revisions: Vec<String>,
@@ -63,6 +64,7 @@ impl Replica {
         let withheld = self.reader().withheld()?;
         let (mut parts, mut assemblies) = (Vec::new(), BTreeSet::new());
         for part in names {
+            let is_recalled = self.awaits_a_recall(&part, true);
             let mut reader = self.reader();
             reader.passing = true;
             let showing = withheld.showing(&part)?;
@@ -72,7 +74,7 @@ impl Replica {
             };
             let (work, is_assembly) = shown.unwrap_or_default();
             assemblies.extend(is_assembly.then(|| part.clone()));
-            parts.push(Work { stale: showing != Showing::Current, part, ..work });
+            parts.push(Work { stale: is_recalled || showing != Showing::Current, part, ..work });
         }
         let mut worst = if assemblies.is_empty() { BTreeMap::new() } else { self.worst_components(assemblies)? };
         for work in &mut parts {
@@ -88,7 +90,7 @@ impl Replica {
         Ok(WorkPage { next: parts.last().filter(|_| has_more).map(|last| last.part.clone()), parts })
     }
 
-    fn held_parts_after(&self, after: &str, limit: usize) -> Result<BTreeSet<String>> {
+    pub(crate) fn held_parts_after(&self, after: &str, limit: usize) -> Result<BTreeSet<String>> {
         let reader = self.reader();
         let (mut held, log) = (Vec::from_iter(reader.unsealed_parts(0).map(str::to_owned)), reader.snapshot.clone());
         drop(reader);

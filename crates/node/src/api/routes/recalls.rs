@@ -112,7 +112,11 @@ async fn recalls(State(api): State<Api>, _: NoQuery) -> Answer<Json<serde_json::
 
 async fn dry_run(State(api): State<Api>, _: NoQuery, body: Upload<ORDER_BYTES_MAX>) -> Answer<Response> {
     let order = api.recalls.run(move |_| Ok(WaitingOrder::parse(body.bytes()?, "dry run")?)).await?;
-    let (run, mut rest) = api.recalls.read(move |it| Ok(it.replica().begin_dry_run(&order, wall_ms())?)).await?;
+    let tried = order.clone();
+    let (run, mut rest) = api.recalls.read(move |it| Ok(it.replica().begin_dry_run(&tried, wall_ms())?)).await?;
+    if !run.repeated {
+        api.recalls.run(move |it| Ok(it.require_able(order)?)).await?;
+    }
     let (mut looks, mut reached) = (JoinSet::new(), Vec::new());
     while rest.is_some() || !looks.is_empty() {
         // Looks take the locks of folded lanes, so they cannot give way to ticks. They leave those half of the cores instead.

@@ -9,7 +9,7 @@ use super::reach::Neighbour;
 use super::{Depth, Holders, Tick};
 use crate::core::queue::Submitted;
 use crate::core::{Core, OrderAnswer};
-use crate::{Code, Copies, Decision, Error, SiteCount};
+use crate::{Code, Copies, Decision, Error, SiteCount, WaitingOrder};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::WriterId;
 
@@ -88,14 +88,22 @@ fn wanted(submitted: &Submitted) -> usize {
 
 impl Core {
     /// What can be made now, if any of these orders asks for more than one copy or site.
-    pub(in crate::core) fn copies_in_reach(&mut self, orders: &[Submitted]) -> Option<Copies> {
-        let asks = |it: &Submitted| it.order.min_copies().max(it.order.min_sites()) > Some(1);
+    pub(in crate::core) fn copies_in_reach<'a>(
+        &mut self,
+        mut orders: impl Iterator<Item = &'a WaitingOrder> + Clone,
+    ) -> Option<Copies> {
+        let asks = |it: &WaitingOrder| it.min_copies().max(it.min_sites()) > Some(1);
         let possible = |core: &Core| counted(core.possible_copies(|_| true), core.plant.keepers.sites.in_reach);
-        let now = orders.iter().any(asks).then(|| possible(self))?;
-        if orders.iter().any(|it| now.lack_for(&it.order).is_some()) {
+        let now = orders.clone().any(asks).then(|| possible(self))?;
+        if orders.any(|it| now.lack_for(it).is_some()) {
             self.look_at_plants();
         }
         Some(possible(self))
+    }
+
+    /// For a dry run: the refusal that this order would get now, for want of copies or since releases are stopped.
+    pub fn require_able(&mut self, order: &WaitingOrder) -> crate::Result<()> {
+        order.require_able(self.copies_in_reach([order].into_iter()), self.releases_stopped())
     }
 
     /// Whether an order whose tick is at this many sites has no more to wait for.

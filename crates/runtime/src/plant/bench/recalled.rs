@@ -3,7 +3,7 @@
 use super::{Bench, Judged, OpenLane};
 use crate::plant::folded::Moment;
 use crate::plant::revocation::is_owed_an_order;
-use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, voids_owed};
+use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, expect_in_a_recalled_lot, voids_owed};
 use crate::{Result, WaitingOrder};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::Fields;
@@ -22,22 +22,30 @@ impl Bench<'_> {
     pub fn judge_after_recalls(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
         waiting.check_since(self.input.now_ms)?;
         loop {
-            let judged = self.judge(waiting)?;
+            let mut judged = self.judge(waiting)?;
             let (Judged::Now(judgement), true) = (&judged, waiting.releases()) else { return Ok(judged) };
             let lane = self.open(RECALLS)?;
             let (admitted, held) = (lane.settled.state.clone(), lane.fullest().clone());
             let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
             let fields = if held.has_recalled_lots() { waiting.fields_by_part() } else { BTreeMap::new() };
-            let mut owed = self.owed(&admitted, &judgement.read, &BTreeMap::new());
-            if owed.is_empty() {
-                owed = self.owed_for_old_ends(&admitted, &judgement.read)?;
+            let mut owed = self.owed_whatever_the_order(&admitted, &judgement.read)?;
+            let stated = self.owed(&admitted, &Vec::from_iter(fields.keys().map(|part| (*part).to_owned())), &fields);
+            if owed.is_empty() && !stated.is_empty() {
+                let expected = waiting.expected_parts();
+                if let Some((part, _)) = stated.iter().find(|(part, _)| expected.contains(&**part)) {
+                    return Err(expect_in_a_recalled_lot(part));
+                }
+                judged = self.judge_after_stated(waiting, &stated)?;
+                // A lift of such a hold lets the order reach steps, and so lanes, that it did not before.
+                if let Judged::Now(judgement) = &judged {
+                    owed = self.owed_whatever_the_order(&admitted, &judgement.read)?;
+                }
             }
             if !owed.is_empty() {
+                self.undo_provisional();
                 self.write_voids(&owed)?;
                 continue;
             }
-            let stated = self.owed(&admitted, &Vec::from_iter(fields.keys().map(|part| (*part).to_owned())), &fields);
-            let judged = if stated.is_empty() { judged } else { self.judge_after_stated(waiting, &stated)? };
             let Judged::Now(judgement) = &judged else { return Ok(judged) };
             // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
             let mut awaited = BTreeSet::new();
@@ -71,6 +79,11 @@ impl Bench<'_> {
         }
         budget.spend_any()?;
         is_owed_an_order(snapshot, parts.iter().map(String::as_str).chain([RECALLS]).collect())
+    }
+
+    fn owed_whatever_the_order(&self, recalls: &State, parts: &[String]) -> Result<Vec<Void>> {
+        let owed = self.owed(recalls, parts, &BTreeMap::new());
+        if owed.is_empty() { self.owed_for_old_ends(recalls, parts) } else { Ok(owed) }
     }
 
     /// What these lanes are owed for the ends that go by dates: the voids of values that came before those, and word of the doubt.

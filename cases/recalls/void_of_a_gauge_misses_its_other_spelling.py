@@ -4,8 +4,6 @@ Right: the void is rejected or takes the value, and the recall does not say that
 With CONTROL=1 the value has the same spelling.
 """
 
-# expect: fail
-
 import os
 
 import twin

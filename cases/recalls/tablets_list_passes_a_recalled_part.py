@@ -1,9 +1,7 @@
 """An offline tablet holds the recall of a heat, and records that heat on a released part. Its reading comes with a warning.
 
-Right: the tablet's work and its list of parts say so too. With CONTROL=1 the tablet syncs first, so the part has its hold.
+Right: the tablet's work, feed and list of parts say so too. With CONTROL=1 the tablet syncs first, so the part has its hold.
 """
-
-# expect: fail
 
 import json
 import os
@@ -23,5 +21,6 @@ with fleet() as made:
     if os.environ.get("CONTROL"):
         within(30, lambda: tablet.sync(plant) and tablet.reading("P")["status"] == "escape")
     shown = {view: json.loads(tablet.call("GET", view))["parts"][0] for view in ("work", "parts")}
+    shown["changes"] = next(it for it in json.loads(tablet.call("GET", "changes"))["changes"] if it["part"] == "P")
     good = [view for view, it in shown.items() if it["status"] == "released" and not it.get("stale")]
     finish([f"/v1/{view} shows a recalled part as plainly released" for view in good], "no view shows it as good")

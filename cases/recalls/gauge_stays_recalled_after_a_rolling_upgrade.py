@@ -1,10 +1,9 @@
 """G-7 is recalled. One plant is upgraded, and voids a part's value of `g-7` too. The other plant, not yet upgraded, ends the recall.
 
-Right: once all are upgraded, a new value of `g-7` counts on that part. The end makes the recall exact, so the part's void never
-gets it, and no order can end it. With CONTROL=1 the second plant is upgraded before it ends the recall.
+Right: once all are upgraded, a new value of `g-7` counts on that part.
+The part's void needs the end, although that makes the recall exact. With CONTROL=1 the second plant is upgraded before it ends the recall.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import json

@@ -3,8 +3,6 @@
 Right: `why` warns too. With CONTROL=1 the command is `read`.
 """
 
-# expect: fail
-
 import os
 
 import twin
