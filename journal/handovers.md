@@ -13,12 +13,35 @@ already treated so, and leaving ones now share that formula. `Membership::hand_o
 | Stop counting any plant that has forked | Every restore forks, for good. |
 | Have a doubted clone ask every 2 s whether its twin is gone | Tried. The simulator found that traffic never died down. The witness now answers again when that changes. |
 
-A hold is not committed by a majority, so one that is taken during a change is sure to be met only if over half have it both with and without that plant.
+**Holds during a join.** No majority commits a hold, so "a majority had it" must go by the plants that a holder listed at the time. A joining plant therefore catches up unlisted, as a learner
+does in etcd, is then listed, and catches up again. Each hold is either in that second fetch, or was taken by plants that already listed the newcomer.
+
+| option | why not |
+| --- | --- |
+| Count only on accounts of the last 5 s | A hold from those seconds is still missed, and a busy fleet on a slow line never gets there. |
+| Admit one plant at a time, as raft does | Joining plants would have to agree on their order, and a dead one would stop the rest. |
+| Count at once, but in doubt | The old plants could not release during the second fetch. |
+
+A plant that an operator has already retired, revoked or replaced adds nothing to a new hold's majority. Its handover may be over, and a cut-off plant cannot know that.
+
+**The theme `members`.** Its first version drew splits and slow lines evenly, and passed 200 seeds with four known bugs in place. It found them once it left a minority behind on purpose, and split
+the fleet just as the count changed. The code of 210a56ac then released over a hold in 4 of 300 seeds.
 
 **A changed test.** Where over half of the plants have left, the simulator's operator now retires a revoked plant too, as the manual says. Seed 82 had demanded a release from one plant of three
-that had revoked the other two, which is the bug.
+that had revoked the other two, which is the bug. The operator also forces out a plant that has left where fewer than half of the plants have kept their disks. Seed 19 had demanded a release there.
 
 The set-up of the end-to-end tests in `roaming.rs`, and of `a_suffix_travels_as_a_file`, relied on a second plant founding a fleet unasked. It now gives that plant `--start-alone`.
 
 **Not mended.** Release 0.2.0-dev did not record which retirements had a majority. Two plants that closed three others have the same bytes as two that retired three running plants while cut off.
 So a returning plant still makes them count again, until `retire --force`.
+
+Three more cases give a plant the same bytes as one in which it must release. Each has a marked case in `cases/members`.
+
+| case | what it looks like | why a refusal will not do |
+| --- | --- | --- |
+| The first enrolled plant is started last, with no `--peer`. | The first start of the tutorial | No first plant would start as the tutorial says. |
+| A founder is restored to when it was alone, has no `--peer`, and is cut off. | The restore of a fleet of one | Tried. The restored plant of a one-plant fleet then released nothing, which broke the manual's restore and the case `second_revoke_awaits_an_adopted_seal`. |
+| A copy of a plant runs where no plant has reached both. | A plant that was moved there, or restored after its machine had died | No plant could ever be restored. |
+
+**A fleet whose first enrolled plant never runs** meets the other side of this. Its plants name only each other, just as a new site does whose operator forgot the `--peer` to the fleet. Release b026280d
+founded a fleet in both cases. Now both take holds and release nothing, and the status names `--start-alone`. A fleet that has run is not affected, since it has its roster.

@@ -1,12 +1,10 @@
-"""Joining plants count once they have the orders from when they asked, though a hold has been answered since.
+"""Joining plants count only once they have the holds that were answered while they fetched.
 
 Four plants join a busy fleet of three over a line of 2 Mbit/s. While they fetch, and every plant still counts three, a
-hold is answered with `copies: 3`. The four then count, are four of seven, and release the part. Nothing fails.
+hold is answered with `copies: 3`. Once the four count, they are four of seven, and one is asked to release the part.
 
 Right: the release is withheld. With CONTROL=1 the hold is answered before the four start.
 """
-
-# expect: fail at times
 
 import os
 import time

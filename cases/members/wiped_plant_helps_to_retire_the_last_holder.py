@@ -1,12 +1,10 @@
-"""A wiped plant, which helps no release, makes the majority for a plain `retire` and for its handover.
+"""A wiped plant does not make up the majority for a plain `retire`, or for its handover.
 
-Two of three plants have a hold. One of them is wiped, and the other is cut off, and retired with no `--force`. The two
-that lack the hold complete the handover between them, and release the part.
+Two of three plants have a hold. One of them is wiped, and the other is cut off. The two that lack the hold are asked
+to retire that one with no `--force`, and to release the part.
 
 Right: `retire` refuses, or the release is withheld. With CONTROL=1 the plant is restarted but not wiped.
 """
-
-# expect: fail
 
 import shutil
 import time

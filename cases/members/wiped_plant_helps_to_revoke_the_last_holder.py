@@ -1,12 +1,10 @@
-"""A wiped plant, which helps no release, answers the census of a plain `revoke`, and helps its handover.
+"""A wiped plant does not help to hand over a revoked plant.
 
 Two of three plants have a hold. One of them is wiped, and the other is cut off, and revoked with no `--allow-stale`.
-The two that lack the hold complete the handover between them, and release the part.
+The two that lack the hold are asked to release the part.
 
 Right: `revoke` refuses, or the release is withheld. With CONTROL=1 the plant is restarted but not wiped.
 """
-
-# expect: fail
 
 import shutil
 import time

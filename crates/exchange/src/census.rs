@@ -2,6 +2,9 @@
 //!
 //! In a *census* it asks every plant for its *inventory*, and waits until it holds what each names. Nothing that was
 //! heard before the census began counts.
+//!
+//! What an inventory names may leave its giver's shelf and never come, and a question can be lost with its link. So the
+//! census asks again, and any one of a plant's answers will do.
 
 use crate::message::ChainTip;
 use std::collections::BTreeMap;
@@ -9,6 +12,8 @@ use twinlaw_history::{Hash, WriterId, cbor_struct};
 
 /// How long a plant is given to hear the others and to fetch what they have.
 const WAIT_MS: u64 = 5_000;
+const ASK_AGAIN_MS: u64 = 500;
+const ANSWERS_MAX: usize = (WAIT_MS / ASK_AGAIN_MS) as usize + 1;
 
 /// What one plant holds.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,9 +32,22 @@ impl Inventory {
 }
 
 pub(crate) struct Census {
+    pub of: Option<WriterId>,
     pub until_ms: u64,
-    /// The plants that were asked, with what is still lacking here of each one's answer.
-    pub lacking: BTreeMap<WriterId, Option<Inventory>>,
+    ask_ms: u64,
+    /// What is still lacking here of each plant's answers.
+    pub lacking: BTreeMap<WriterId, Vec<Inventory>>,
+}
+
+impl Census {
+    pub fn has_heard(&self, plant: WriterId) -> bool {
+        self.lacking.get(&plant).is_some_and(|answers| answers.iter().any(Inventory::is_empty))
+    }
+
+    /// Whether the plants that have not been heard are to be asked now.
+    pub fn take_turn_to_ask(&mut self, now_ms: u64) -> bool {
+        (now_ms >= self.ask_ms).then(|| self.ask_ms = now_ms + ASK_AGAIN_MS).is_some()
+    }
 }
 
 #[derive(Default)]
@@ -40,16 +58,17 @@ pub(crate) struct Censuses {
 
 impl Censuses {
     /// Returns its number.
-    pub fn begin(&mut self, asked: impl Iterator<Item = WriterId>, now_ms: u64) -> u64 {
+    pub fn begin(&mut self, of: Option<WriterId>, now_ms: u64) -> u64 {
         self.begun += 1;
-        let lacking = asked.map(|plant| (plant, None)).collect();
-        self.open.insert(self.begun, Census { until_ms: now_ms + WAIT_MS, lacking });
+        self.open
+            .insert(self.begun, Census { of, until_ms: now_ms + WAIT_MS, ask_ms: now_ms, lacking: BTreeMap::new() });
         self.begun
     }
 
     pub fn on_inventory(&mut self, number: u64, plant: WriterId, inventory: Inventory) {
-        if let Some(lacking) = self.get_mut(number).and_then(|census| census.lacking.get_mut(&plant)) {
-            lacking.get_or_insert(inventory);
+        if let Some(answers) = self.get_mut(number).map(|census| census.lacking.entry(plant).or_default()) {
+            answers.truncate(ANSWERS_MAX - 1);
+            answers.push(inventory);
         }
     }
 

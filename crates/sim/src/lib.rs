@@ -4,6 +4,7 @@
 //! promise as it goes. `README.md` describes both.
 
 mod check;
+mod members;
 mod seeded;
 mod tally;
 mod world;

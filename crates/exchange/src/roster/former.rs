@@ -1,6 +1,7 @@
 //! The rosters that earlier releases saved.
 
-use super::list::{List, Origin, Stage, Step};
+use super::Saved;
+use super::list::{List, Origin, STAGES, Stage, Step};
 use super::membership::Listing;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, WriterId, cbor_struct};
@@ -38,8 +39,14 @@ fn origin_of(plants: impl Iterator<Item = WriterId>) -> Origin {
     Origin::from_be_bytes(*hash.first_chunk().expect("a hash is longer"))
 }
 
-/// With it goes whether the plant was in doubt. The `revoked` plants stopped counting at once in those releases.
+/// With it goes whether the plant was in doubt. The `revoked` plants stopped counting at once before peer protocol 5.
 pub(super) fn read(note: &[u8], revoked: impl Fn(WriterId) -> bool) -> Option<(Listing, bool)> {
+    // This form has no stage for entering plants.
+    if let Ok(Saved { form: 5, mut listing, is_in_doubt }) = Saved::from_cbor(note) {
+        let stages = Vec::from_iter(STAGES.into_iter().filter(|stage| *stage != Stage::Entering));
+        listing.lists.values_mut().for_each(|list| renumber(list, &stages));
+        return Some((listing, is_in_doubt));
+    }
     let (mut listing, is_in_doubt) = read_lists(note).or_else(|| read_members(note))?;
     for list in listing.lists.values_mut() {
         let gone = list.steps.iter().filter(|(id, step)| step.stage() < Stage::Retired && revoked(**id));
@@ -48,13 +55,19 @@ pub(super) fn read(note: &[u8], revoked: impl Fn(WriterId) -> bool) -> Option<(L
     Some((listing, is_in_doubt))
 }
 
+/// For a list whose plants went round these stages.
+fn renumber(list: &mut List, stages: &[Stage]) {
+    let round = stages.len() as u32;
+    list.steps.values_mut().for_each(|it| *it = Step::new(it.number / round, stages[(it.number % round) as usize]));
+}
+
 /// The note of peer protocol 4 has three stages, and does not say which plants a forced list forced out.
 fn read_lists(note: &[u8]) -> Option<(Listing, bool)> {
     let (mut listing, is_in_doubt) = <(Listing, bool)>::from_cbor(note).ok()?;
     for list in listing.lists.values_mut() {
         let stages =
             [Stage::Joining, Stage::Counting, if list.replaces.is_empty() { Stage::Retired } else { Stage::ForcedOut }];
-        list.steps.values_mut().for_each(|step| *step = Step::new(step.number / 3, stages[step.number as usize % 3]));
+        renumber(list, &stages);
     }
     Some((listing, is_in_doubt))
 }

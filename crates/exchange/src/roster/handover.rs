@@ -7,8 +7,10 @@
 use super::list::{List, Origin, Stage, Step};
 use super::membership::{Listing, Membership, in_force};
 use super::quorum::Quorum;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{WriterId, cbor_struct};
+
+const UNDER_WAY: [Stage; 4] = [Stage::Joining, Stage::Entering, Stage::Replaced, Stage::Leaving];
 
 /// A plant is joining a list, or leaving it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,10 +21,30 @@ pub(super) struct Change {
 }
 cbor_struct!(Change { origin, plant, step });
 
+/// A plant's place in a listing. An account of its orders speaks for a majority only while that stays the same: the plant
+/// may have fetched the holds of a majority since, as it began to count or as another plant left.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Seat {
+    counts_in: BTreeSet<Origin>,
+    departures: u64,
+}
+
+impl Seat {
+    pub fn of(plant: WriterId, listing: &Listing) -> Seat {
+        let counts_in = in_force(listing).filter(|(_, list)| list.counts(plant)).map(|(origin, _)| origin).collect();
+        let steps = in_force(listing).flat_map(|(_, list)| list.steps.values());
+        Seat { counts_in, departures: steps.map(|step| step.departures()).sum() }
+    }
+}
+
+/// The plants that one in doubt has heard, each with its seat unless it was in doubt too.
+pub(super) type Met = BTreeMap<WriterId, Option<Seat>>;
+
 /// What a linked plant has on its disk, as far as this one needs to know.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Word {
     from: WriterId,
+    seat: Seat,
     longest: Origin,
     changes: BTreeSet<Change>,
     taken_over: BTreeSet<Change>,
@@ -31,6 +53,8 @@ pub(super) struct Word {
 
 pub(super) struct Facts<'a> {
     pub is_ready: bool,
+    /// It is ready, or its start waits only for its join.
+    pub could_be_ready: bool,
     pub is_in_doubt: bool,
     /// The latest of each linked plant.
     pub words: &'a [&'a Word],
@@ -53,16 +77,16 @@ impl Membership {
         is_in_doubt: bool,
     ) -> Option<Word> {
         let changes = in_force(saved).flat_map(|(origin, list)| {
-            let plants = [Stage::Joining, Stage::Replaced, Stage::Leaving].into_iter().flat_map(|it| list.at(it));
+            let plants = UNDER_WAY.into_iter().flat_map(|it| list.at(it));
             plants.filter_map(move |id| change(origin, list, id))
         });
         let (longest, taken_over) = (self.longest_of(saved)?.0, taken_over.clone());
-        Some(Word { from, longest, changes: changes.collect(), taken_over, is_in_doubt })
+        Some(Word { from, seat: Seat::of(from, saved), longest, changes: changes.collect(), taken_over, is_in_doubt })
     }
 
     fn join_of(&self, plant: WriterId) -> Option<Change> {
         let (origin, list) = self.longest()?;
-        change(origin, list, plant).filter(|it| it.step.stage() == Stage::Joining)
+        change(origin, list, plant).filter(|it| it.step.stage() < Stage::Counting)
     }
 
     /// A plant that counts in another list may have holds that a majority of that list had.
@@ -78,20 +102,26 @@ impl Membership {
     pub fn must_hear(&self, word: &Word, heard: Option<&Word>) -> bool {
         let joins =
             self.join_of(self.me).into_iter().chain(self.join_of(word.from).filter(|it| self.brings_orders(it)));
-        let heard = heard.filter(|it| (it.longest, it.is_in_doubt) == (word.longest, word.is_in_doubt));
+        let heard =
+            heard.filter(|it| (it.longest, &it.seat, it.is_in_doubt) == (word.longest, &word.seat, word.is_in_doubt));
         let is_news = |it: &Change| word.changes.contains(it) && heard.is_none_or(|heard| !heard.changes.contains(it));
         joins.chain(self.departures()).any(|it| !self.taken_over.contains(&it) && is_news(&it))
     }
 
-    /// The other plants that count in this list, but for those of which a word passes `test`.
+    /// Whether the giver of a word had, at the time, each hold that a majority relies on it for.
+    fn is_witness(&self, word: &Word) -> bool {
+        !word.is_in_doubt && word.seat == Seat::of(word.from, &self.listing)
+    }
+
+    /// The other plants that are listed in this list, but for those of which a word passes `test`.
     fn awaited(&self, list: &List, words: &[&Word], test: impl Fn(&Word) -> bool) -> BTreeSet<String> {
         let given = words.iter().filter(|word| test(word)).map(|word| word.from).chain([self.me]);
         let given = BTreeSet::from_iter(given.map(|id| self.label(id)));
-        list.at(Stage::Counting).map(|id| self.label(id)).filter(|name| !given.contains(name)).collect()
+        list.listed().map(|id| self.label(id)).filter(|name| !given.contains(name)).collect()
     }
 
     /// The plants that this one has yet to hear since they saved that it is joining. A replacement is heard in place of
-    /// the plant that it replaces, unless the plants that are then left out could be a majority.
+    /// the plant that it replaces, unless the plants that are left out or in doubt could be a majority.
     pub fn awaited_to_count(&self, words: &[&Word], heard: &[&Word]) -> BTreeSet<String> {
         let Some((origin, list)) = self.longest().filter(|(_, list)| !list.counts(self.me) && !self.is_replaced())
         else {
@@ -102,17 +132,26 @@ impl Membership {
         let has_ours = |id| !brings_orders || words.iter().any(|it| it.from == id && it.taken_over.contains(&join));
         let consents = |word: &Word| word.longest == origin && word.changes.contains(&join) && has_ours(word.from);
         let (awaited, quorum) = (self.awaited(list, heard, consents), self.quorum_of(list));
-        let is_heard = |id| id == self.me || heard.iter().any(|word| word.from == id && consents(word));
-        if !awaited.is_empty() || quorum.meets_each_majority(is_heard, |_| true) {
+        let is_heard =
+            |id| id == self.me || heard.iter().any(|word| word.from == id && consents(word) && self.is_witness(word));
+        let hides_nothing =
+            |id| list.stage(id) == Some(Stage::Joining) || heard.iter().any(|it| it.from == id && consents(it));
+        if !awaited.is_empty() || quorum.meets_each_majority(is_heard, hides_nothing) {
             return awaited;
         }
-        let unheard = list.at(Stage::Counting).chain(self.leaving(list)).filter(|id| !is_heard(*id));
+        let unheard = list.listed().chain(self.leaving(list)).filter(|id| !is_heard(*id));
         unheard.map(|id| self.label(id)).collect()
     }
 }
 
 /// The steps.
 impl Membership {
+    /// Whether a plant in doubt has got back all that a majority had.
+    pub fn ends_doubt(&self, met: &Met) -> bool {
+        let is_no_witness = |id| Some(*met.get(&id)? != Some(Seat::of(id, &self.listing)));
+        self.longest().is_some() && self.quorums().iter().all(|quorum| quorum.ends_doubt(self.me, is_no_witness))
+    }
+
     /// Takes each step that has become safe.
     pub fn hand_over(&mut self, facts: &Facts<'_>) {
         let under_way = self.word_of(self.me, &self.listing, &BTreeSet::new(), false).map(|word| word.changes);
@@ -133,11 +172,8 @@ impl Membership {
     fn see_off(&mut self, departure: Change, facts: &Facts<'_>) {
         let (me, quorum) = (self.me, self.quorum_of(&self.listing.lists[&departure.origin]));
         let heard = |id| facts.heard.iter().filter(move |it| it.from == id && it.changes.contains(&departure));
-        let is_sure = |id| if id == me { !facts.is_in_doubt } else { heard(id).any(|word| !word.is_in_doubt) };
-        let is_heard = |id| id == me || heard(id).next().is_some();
-        if quorum.meets_each_majority(is_sure, |_| false)
-            || (quorum.are_all(is_heard) && quorum.meets_each_majority(is_heard, |_| false))
-        {
+        let is_sure = |id| if id == me { !facts.is_in_doubt } else { heard(id).any(|word| self.is_witness(word)) };
+        if quorum.meets_each_majority(is_sure, |_| false) {
             self.taken_over.insert(departure);
         }
         let has_taken_over = |id| match id == me {
@@ -150,8 +186,9 @@ impl Membership {
         }
     }
 
-    /// This plant counts once it is ready, and has heard every plant that counts since that plant saved the join. So no
-    /// plant that counts can miss it, and one that loses its disk hears of it from any other.
+    /// This plant enters once it has heard every listed plant since that plant saved the join. So no plant that counts can
+    /// miss it, and one that loses its disk hears of it from any other. That may take long, and the others take holds
+    /// meanwhile. So it counts only once it has heard each again, since that one listed it.
     fn join(&mut self, origin: Origin, facts: &Facts<'_>) {
         let (me, list) = (self.me, &self.listing.lists[&origin]);
         // A plant that cannot start yet may never do so, and releases would have to reckon with it.
@@ -159,8 +196,14 @@ impl Membership {
             facts.is_ready || list.steps.contains_key(&me) || self.awaited(list, facts.words, |_| true).is_empty();
         let is_barred = self.revoked.contains(&me) || self.is_replaced() || self.leaving(list).any(|id| id == me);
         if asks && !is_barred && !list.counts(me) {
-            self.set(origin, me, Stage::Joining);
-            if facts.is_ready && self.awaited_to_count(facts.words, facts.heard).is_empty() {
+            let is_entering = list.stage(me) == Some(Stage::Entering);
+            if !is_entering {
+                self.set(origin, me, Stage::Joining);
+            }
+            let has_caught_up = self.awaited_to_count(facts.words, facts.heard).is_empty();
+            if has_caught_up && !is_entering && facts.could_be_ready {
+                self.set(origin, me, Stage::Entering);
+            } else if has_caught_up && facts.is_ready {
                 let list = self.listing.lists.entry(origin).or_default();
                 list.set(me, Stage::Counting);
                 list.accepted_by.extend((!list.replaces.is_empty()).then_some(me));

@@ -3,7 +3,7 @@
 //! An echo for a release would not do. It counts ticks that wait only in memory, which this plant could not pass on, and a
 //! plant that is starting or in doubt gives none. Nothing is asked while nothing changes.
 
-use super::handover::Word;
+use super::handover::{Seat, Word};
 use super::{Roster, Telling};
 use crate::message::Message;
 use crate::touch::Named;
@@ -37,6 +37,7 @@ cbor_struct!(Account { number, telling, orders, sees_clone });
 #[derive(Debug)]
 pub(super) struct Heard {
     pub word: Option<Word>,
+    seat: Seat,
     is_in_doubt: bool,
     sees_clone: bool,
 }
@@ -45,6 +46,7 @@ pub(super) struct Heard {
 #[derive(Debug)]
 pub(super) struct Peer {
     id: WriterId,
+    pub seat: Seat,
     pub is_in_doubt: bool,
     pub word: Option<Word>,
     /// It had saved the roster that it sent last. Until it has, its account would have no word.
@@ -70,6 +72,7 @@ impl Peer {
         let (word, heard, question, asked_with_clone, awaited) = Default::default();
         Peer {
             id,
+            seat: Seat::default(),
             is_in_doubt: true,
             word,
             is_saved: false,
@@ -101,7 +104,8 @@ impl Roster {
             Talk::Account(account) => {
                 let Account { number, telling, orders, sees_clone } = *account;
                 self.on_listing(link, from, &telling);
-                let heard = Heard { word: self.word_in(from, &telling), is_in_doubt: telling.is_in_doubt, sees_clone };
+                let (word, seat) = (self.word_in(from, &telling), Seat::of(from, &telling.listing));
+                let heard = Heard { word, seat, is_in_doubt: telling.is_in_doubt, sees_clone };
                 if let Some(peer) = self.peers.get_mut(&link).filter(|peer| number <= peer.asked) {
                     peer.answered = number;
                     peer.awaited.truncate(1);
@@ -151,6 +155,10 @@ impl Roster {
         self.peers.values().any(|peer| peer.id == plant && peer.answered >= roll)
     }
 
+    pub(super) fn is_peer_in_doubt(&self, plant: WriterId) -> bool {
+        self.peers.values().all(|peer| peer.id != plant || peer.is_in_doubt)
+    }
+
     /// A link to another start of the same plant, which answers and is not in doubt.
     fn clone_of(&self, node: &Node, link: LinkId) -> Option<LinkId> {
         let own = node.link(link)?;
@@ -198,7 +206,8 @@ impl Roster {
         for peer in self.peers.values_mut() {
             let Some(latest) = peer.awaited.iter_mut().rposition(|(_, lacking)| is_saved(lacking)) else { continue };
             peer.heard = peer.awaited.drain(..=latest).next_back().map(|(heard, _)| heard);
-            self.met.extend(peer.heard.as_ref().map(|heard| (peer.id, heard.is_in_doubt)));
+            self.met
+                .extend(peer.heard.as_ref().map(|heard| (peer.id, (!heard.is_in_doubt).then(|| heard.seat.clone()))));
             is_seen_twice |= peer.sees_clone();
             self.is_stirred = true;
         }
@@ -216,7 +225,8 @@ impl Roster {
             let heard = peer.heard.as_ref();
             let must_hear = |word| self.membership.must_hear(word, heard.and_then(|it| it.word.as_ref()));
             let has_news = (peer.is_saved && peer.word.as_ref().is_some_and(must_hear))
-                || (self.is_in_doubt && heard.is_none_or(|it| it.is_in_doubt && !peer.is_in_doubt));
+                || (self.is_in_doubt
+                    && heard.is_none_or(|it| !peer.is_in_doubt && (it.is_in_doubt || it.seat != peer.seat)));
             if has_news {
                 let due_ms = if peer.awaited.is_empty() { 0 } else { peer.asked_ms + ASK_AGAIN_MS };
                 if node.now_ms() >= due_ms {

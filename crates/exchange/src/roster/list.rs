@@ -12,6 +12,8 @@ pub(super) type Origin = u64;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
     Joining,
+    /// It has caught up once, and the others list it. It counts once it has the orders that they took until then.
+    Entering,
     Counting,
     /// Another enrolment of its name counts in its place. It is not retired, so it is still asked for what it has.
     Replaced,
@@ -22,8 +24,15 @@ pub(super) enum Stage {
     ForcedOut,
 }
 
-const STAGES: [Stage; 6] =
-    [Stage::Joining, Stage::Counting, Stage::Replaced, Stage::Leaving, Stage::Retired, Stage::ForcedOut];
+pub(super) const STAGES: [Stage; 7] = [
+    Stage::Joining,
+    Stage::Entering,
+    Stage::Counting,
+    Stage::Replaced,
+    Stage::Leaving,
+    Stage::Retired,
+    Stage::ForcedOut,
+];
 const ROUND: u32 = STAGES.len() as u32;
 
 /// How far a plant has gone round the stages. It only ever grows, so the greater of two is the later.
@@ -40,6 +49,11 @@ impl Step {
 
     pub fn stage(self) -> Stage {
         STAGES[(self.number % ROUND) as usize]
+    }
+
+    /// How often its plant has left.
+    pub fn departures(self) -> u64 {
+        u64::from(self.number / ROUND) + u64::from(self.stage() >= Stage::Retired)
     }
 
     /// The first step of this stage, from this one on.
@@ -78,6 +92,11 @@ impl List {
 
     pub fn at(&self, stage: Stage) -> impl Iterator<Item = WriterId> {
         self.steps.iter().filter(move |(_, step)| step.stage() == stage).map(|(id, _)| *id)
+    }
+
+    /// The plants that count, or are about to.
+    pub fn listed(&self) -> impl Iterator<Item = WriterId> {
+        self.at(Stage::Counting).chain(self.at(Stage::Entering))
     }
 
     pub fn set(&mut self, id: WriterId, stage: Stage) {

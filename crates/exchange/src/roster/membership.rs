@@ -79,6 +79,8 @@ impl Membership {
     pub fn quorum_of(&self, list: &List) -> Quorum {
         let mut quorum = Quorum::default();
         list.at(Stage::Counting).for_each(|id| quorum.counting.entry(self.label(id)).or_default().push(id));
+        list.at(Stage::Entering).for_each(|id| quorum.entering.entry(self.label(id)).or_default().push(id));
+        quorum.joining = quorum.entering.clone();
         list.at(Stage::Joining).for_each(|id| quorum.joining.entry(self.label(id)).or_default().push(id));
         self.leaving(list).for_each(|id| quorum.leaving.entry(self.label(id)).or_default().push(id));
         quorum
@@ -104,7 +106,7 @@ impl Membership {
 
     /// Whether it has counted before, or has forced the others out. If no plant counts, there is then no fleet to look for.
     pub fn has_had_a_list(&self) -> bool {
-        let has_had = |list: &List| list.accepted_by.contains(&self.me) || list.stage(self.me) > Some(Stage::Joining);
+        let has_had = |list: &List| list.accepted_by.contains(&self.me) || list.stage(self.me) >= Some(Stage::Counting);
         self.listing.lists.values().any(has_had)
     }
 }
@@ -154,7 +156,7 @@ impl Membership {
         let news = Vec::from_iter(lists.values_mut().filter(is_news));
         // A plant that has left the forced list since then was not left out of it.
         let has_left =
-            |step: &Step| Some(*step) > latest && ![Stage::Joining, Stage::ForcedOut].contains(&step.stage());
+            |step: &Step| Some(*step) > latest && (Stage::Counting..Stage::ForcedOut).contains(&step.stage());
         let is_left_out = news.iter().any(|list| !list.counts(me) && !list.steps.get(&me).is_some_and(has_left));
         for list in news {
             match is_left_out {
@@ -184,11 +186,15 @@ impl Membership {
         self.listing.lists.entry(origin).or_default().set(id, stage);
     }
 
-    /// Whether this plant and those in reach are over half of the plants that count, with those that are leaving.
-    pub fn has_majority(&self, is_in_reach: impl Fn(WriterId) -> bool) -> bool {
-        let is_majority =
-            |it| Quorum { joining: Default::default(), ..it }.is_majority(|id| id == self.me || is_in_reach(id));
-        self.longest().is_some() && self.quorums().into_iter().all(is_majority)
+    /// Whether the plants in reach are over half of those that count or are leaving, and the ones that are not in doubt could
+    /// hand over what each majority had. `in_reach` says of each that is in reach whether it is in doubt.
+    pub fn has_majority(&self, in_reach: impl Fn(WriterId) -> Option<bool>) -> bool {
+        let is_enough = |quorum: Quorum| {
+            quorum.is_majority(|id| in_reach(id).is_some())
+                && quorum.meets_each_majority(|id| in_reach(id) == Some(false), |_| false)
+        };
+        let mut quorums = self.quorums().into_iter().map(|it| Quorum { joining: Default::default(), ..it });
+        self.longest().is_some() && quorums.all(is_enough)
     }
 
     /// For a plant that [has a majority](Membership::has_majority).

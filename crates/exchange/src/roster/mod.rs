@@ -16,22 +16,23 @@ mod tests;
 
 pub(crate) use hearing::Talk;
 pub use quorum::Quorum;
-pub use retiring::{Leavers, NotRetired, Roll};
+pub use retiring::{Leavers, NotRetired, Roll, Shortfall};
 
 use crate::message::Message;
 use crate::{Commit, Host, LinkId, Node, Provenance, note};
-use handover::{Change, Facts, Word};
+use handover::{Change, Facts, Met, Seat, Word};
 use hearing::Peer;
+use list::Stage;
 use membership::{Listing, Membership};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, WriterId, cbor_struct};
 
 const NOTE: &str = "roster";
-/// A plant has this note if another was enrolled before it. It then founds no fleet unless it is started alone.
+/// A plant has this note unless it is known to be its fleet's first. It then founds no fleet unless it is started alone.
 pub const JOINS_NOTE: &str = "joins";
-/// The peer protocol with which the note took its present form.
-const NOTE_FORM: u64 = 5;
+/// `former.rs` reads the note's earlier forms.
+const NOTE_FORM: u64 = 6;
 /// Changes are passed on together. The gap is this long for each plant, since a listing grows with the fleet.
 const TELL_MS_PER_PLANT: u64 = 5;
 /// How long a note that could not be saved rests.
@@ -69,11 +70,12 @@ pub(crate) struct Roster {
     ask_ms: Option<u64>,
     /// This plant's disk was lost or restored, or it runs twice, and it has yet to hear most of the others.
     is_in_doubt: bool,
-    /// The plants that have been heard since the start or the doubt began, and whether each is in doubt.
-    met: BTreeMap<WriterId, bool>,
+    /// The plants that have been heard since the start or the doubt began.
+    met: Met,
     /// Something has happened that may let this plant take a step.
     is_stirred: bool,
     was_ready: bool,
+    could_be_ready: bool,
     is_told: bool,
     tell_ms: u64,
     is_saved: bool,
@@ -85,6 +87,8 @@ impl Roster {
     pub fn load(host: &dyn Host) -> Roster {
         let (note, own) = (host.note(NOTE).unwrap_or_default(), host.identity().enrolment());
         let saved = Saved::from_cbor(&note).ok().filter(|saved| saved.form == NOTE_FORM);
+        // In an earlier form, a plant that is revoked from now on would pass for handed over.
+        let is_saved = saved.is_some() || note.is_empty();
         let former = || former::read(&note, |id| host.store().snapshot().is_revoked(id));
         let (saved, is_in_doubt) = saved.map(|it| (it.listing, it.is_in_doubt)).or_else(former).unwrap_or_default();
         let mut roster = Roster {
@@ -100,9 +104,10 @@ impl Roster {
             met: BTreeMap::new(),
             is_stirred: true,
             was_ready: false,
+            could_be_ready: false,
             is_told: true,
             tell_ms: 0,
-            is_saved: true,
+            is_saved,
             save_ms: Some(0),
         };
         roster.work_out();
@@ -159,12 +164,13 @@ impl Roster {
             "another process runs as this plant, and counts in its place. Stop one of the two"
         } else if !leaving.is_empty() {
             &format!(
-                "releases reckon with {} until over half of the plants that stay have caught up with half of the fleet. If \
-                 too many are gone for good, retire those plants with --force",
+                "releases reckon with {} until over half of the plants that stay have caught up with half of the fleet, not \
+                 counting wiped or restored plants. If too many are gone for good, retire those plants with --force",
                 Vec::from_iter(leaving).join(", ")
             )
         } else if self.is_in_doubt {
-            "this plant may have lost orders, so it counts for no release until it has caught up with over half of the others"
+            "this plant may have lost orders, so it counts for no release until it has caught up with over half of the others \
+             whose disks are intact, or with all. If too many are gone for good, retire those plants with --force"
         } else {
             return None;
         };
@@ -182,6 +188,13 @@ impl Roster {
 
     pub fn name(&self, id: WriterId) -> Option<&str> {
         self.membership.listing.names.get(&id).map(String::as_str).filter(|name| !name.is_empty())
+    }
+
+    /// Whether a later enrolment has, or is taking, this plant's name.
+    pub fn has_successor(&self, id: WriterId) -> bool {
+        let Some((_, list)) = self.membership.longest() else { return false };
+        let is_later = |(_, stage)| stage <= Stage::Counting && Some(stage) < list.stage(id);
+        self.membership.namesakes(list, id).any(is_later)
     }
 
     pub fn is_gone(&self, id: WriterId) -> bool {
@@ -232,7 +245,7 @@ impl Roster {
     pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>, is_established: bool) {
         if node.role() == Role::Plant && !is_established && node.config().provenance != Provenance::New {
             // A plant that knows of no other must start on a full disk too. It saves this with the first that it meets.
-            (self.is_in_doubt, self.is_saved) = (true, self.others.is_empty());
+            (self.is_in_doubt, self.is_saved) = (true, self.is_saved && self.others.is_empty());
         }
         if node.role() == Role::Plant && node.host().note(NOTE).is_none() {
             // Release 0.1.0 kept only the plants' addresses. The first of them to be ready founds their list.
@@ -262,6 +275,7 @@ impl Roster {
         self.change(|it| it.merge(&told.listing));
         let (word, peer) = (self.word_in(from, told), self.peers.entry(link).or_insert_with(|| Peer::new(from)));
         (peer.is_in_doubt, peer.is_saved, peer.word) = (told.is_in_doubt, word.is_some(), word.or(peer.word.take()));
+        peer.seat = Seat::of(from, &told.listing);
         self.is_stirred = true;
     }
 
@@ -280,18 +294,24 @@ impl Roster {
         self.change(|it| it.found(origin));
     }
 
+    /// This plant's start waits only for its join.
+    pub fn on_nearly_ready(&mut self) {
+        self.is_stirred |= !std::mem::replace(&mut self.could_be_ready, true);
+    }
+
     pub fn advance(&mut self, node: &mut Node) {
         let (is_ready, now_ms) = (node.host().is_ready(), node.now_ms());
         self.is_stirred |= std::mem::replace(&mut self.was_ready, is_ready) != is_ready;
         self.is_stirred |= self.ask_ms.is_some_and(|due_ms| due_ms <= now_ms);
         while std::mem::take(&mut self.is_stirred) {
             let (peers, is_in_doubt) = (std::mem::take(&mut self.peers), self.is_in_doubt);
-            let [words, heard] = words_of(&peers);
-            self.change(|it| it.hand_over(&Facts { is_ready, is_in_doubt, words: &words, heard: &heard }));
+            let ([words, heard], could_be_ready) = (words_of(&peers), is_ready || self.could_be_ready);
+            self.change(|it| {
+                it.hand_over(&Facts { is_ready, could_be_ready, is_in_doubt, words: &words, heard: &heard })
+            });
             self.peers = peers;
-            let ends_doubt = |quorum: &Quorum| quorum.ends_doubt(node.me(), |id| self.met.get(&id).copied());
-            let may_end = is_in_doubt && is_ready && !self.quorums.is_empty() && !self.is_seen_twice();
-            if may_end && self.quorums.iter().all(ends_doubt) {
+            let may_end = is_in_doubt && is_ready && !self.is_seen_twice();
+            if may_end && self.membership.ends_doubt(&self.met) {
                 self.set_doubt(false);
             }
             self.look_for_clones(node);

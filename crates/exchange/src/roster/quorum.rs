@@ -11,6 +11,8 @@ pub struct Quorum {
     pub(super) counting: Plants,
     /// These have asked to count. Any of them may do so already, unknown to this plant.
     pub(super) joining: Plants,
+    /// Those of the joining ones that have caught up once. They may be among a majority that has a hold.
+    pub(super) entering: Plants,
     /// These are retired or revoked. Any of them may have been handed over already, unknown to this plant.
     pub(super) leaving: Plants,
 }
@@ -28,6 +30,11 @@ impl Quorum {
     /// The names of the plants that count only until their handover.
     pub fn leaving_names(&self) -> impl Iterator<Item = &String> {
         self.leaving.keys().filter(|name| !self.counting.contains_key(*name))
+    }
+
+    /// The names of the plants that are about to count.
+    pub fn entering_names(&self) -> impl Iterator<Item = &String> {
+        self.entering.keys()
     }
 
     /// The plants that count or may do so.
@@ -67,14 +74,15 @@ impl Quorum {
     /// heard whether that one is in doubt too. Those are no witnesses, unless there is nobody else to ask.
     pub(super) fn ends_doubt(&self, me: WriterId, heard: impl Fn(WriterId) -> Option<bool>) -> bool {
         let own = passing(&self.counting, |id| id == me);
-        let others = self.size_with_silent(|id| id == me || heard(id).is_some(), |_| false) - own;
-        let count = |test: fn(bool) -> bool| passing(&self.counting, |id| id != me && heard(id).is_some_and(test));
-        2 * count(|is_in_doubt| !is_in_doubt) > others || count(|_| true) + own >= self.counting.len()
+        let others = self.size_with_silent(|id| id == me || heard(id) == Some(false), |_| false) - own;
+        let witnesses = passing(&self.counting, |id| id != me && heard(id) == Some(false));
+        2 * witnesses > others || self.are_all(|id| id == me || heard(id).is_some())
     }
 
-    /// Whether each plant that counts is among these.
+    /// Whether each plant that counts is among these, with those that are entering or leaving.
     pub(crate) fn are_all(&self, is_among: impl Fn(WriterId) -> bool) -> bool {
-        passing(&self.counting, is_among) == self.counting.len()
+        let changing = self.entering.iter().chain(&self.leaving).filter(|(name, _)| !self.counting.contains_key(*name));
+        self.counting.iter().chain(changing).all(|(_, ids)| ids.iter().copied().any(&is_among))
     }
 
     /// A plant does not speak for its name while a replacement is silent, since that may have taken its place.
@@ -83,10 +91,11 @@ impl Quorum {
         is_heard: impl Fn(WriterId) -> bool,
         is_waiting: impl Fn(WriterId) -> bool,
     ) -> bool {
+        let is_waiting = |id| is_waiting(id) && !self.entering.values().any(|ids| ids.contains(&id));
         let silent = self.joining.iter().filter(|(_, ids)| ids.iter().any(|id| !is_heard(*id) && !is_waiting(*id)));
         let displaced = Vec::from_iter(silent.filter_map(|(name, _)| self.counting.get(name)).flatten().copied());
         let is_heard = |id| is_heard(id) && !displaced.contains(&id);
-        passing(&self.counting, is_heard) >= self.majority() && self.meets_each_majority(is_heard, &is_waiting)
+        passing(&self.counting, is_heard) >= self.majority() && self.meets_each_majority(is_heard, is_waiting)
     }
 }
 

@@ -15,10 +15,16 @@ pub enum NotRetired {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Roll {
     Majority,
-    /// With the plants that count and have not answered.
-    Open(BTreeSet<String>),
-    /// With the plants that count and are out of reach.
-    Minority(BTreeSet<String>),
+    /// Enough plants may yet answer.
+    Open(Shortfall),
+    Minority(Shortfall),
+}
+
+/// The plants that count, and are of no help to a retirement.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Shortfall {
+    pub absent: BTreeSet<String>,
+    pub in_doubt: BTreeSet<String>,
 }
 
 /// The plants of one retirement, with their names.
@@ -78,18 +84,21 @@ impl Roster {
     }
 
     pub fn roll(&self, node: &Node, number: u64) -> Roll {
-        let has_answered = |id| self.has_answered(id, number);
-        let may_answer =
-            |id| has_answered(id) || node.plants().any(|it| it.peer.id() == id && it.is_responsive(node.now_ms()));
-        let absent = |is_there: &dyn Fn(WriterId) -> bool| {
-            let counting = self.quorums.iter().flat_map(|quorum| quorum.counting.iter().chain(&quorum.leaving));
-            let absent = counting.filter(|(_, ids)| !ids.iter().any(|id| *id == node.me() || is_there(*id)));
-            absent.map(|(name, _)| name.clone()).collect()
+        let is_in_doubt = |id| if id == node.me() { self.is_in_doubt } else { self.is_peer_in_doubt(id) };
+        let answered = |id| (id == node.me() || self.has_answered(id, number)).then(|| is_in_doubt(id));
+        let is_responsive = |id| node.plants().any(|it| it.peer.id() == id && it.is_responsive(node.now_ms()));
+        // A doubt may be about to end.
+        let at_best = |id| (answered(id).is_some() || is_responsive(id)).then_some(false);
+        let shortfall = |in_reach: &dyn Fn(WriterId) -> Option<bool>| {
+            let plants = self.quorums.iter().flat_map(|quorum| quorum.counting.iter().chain(&quorum.leaving));
+            let states = plants.map(|(name, ids)| (name, ids.iter().filter_map(|id| in_reach(*id)).min()));
+            let named = |state| states.clone().filter(|it| it.1 == state).map(|(name, _)| name.clone()).collect();
+            Shortfall { absent: named(None), in_doubt: named(Some(true)) }
         };
-        match (self.membership.has_majority(has_answered), self.membership.has_majority(may_answer)) {
+        match (self.membership.has_majority(answered), self.membership.has_majority(at_best)) {
             (true, _) => Roll::Majority,
-            (false, true) => Roll::Open(absent(&has_answered)),
-            (false, false) => Roll::Minority(absent(&may_answer)),
+            (false, true) => Roll::Open(shortfall(&answered)),
+            (false, false) => Roll::Minority(shortfall(&at_best)),
         }
     }
 

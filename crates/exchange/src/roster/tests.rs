@@ -1,11 +1,14 @@
 //! The rules, in every state that small fleets can reach. A split is any choice of who hears whom.
 
-use super::handover::Facts;
+use super::handover::{Facts, Met, Seat};
 use super::list::{List, Stage, Step};
 use super::membership::{Listing, Membership};
-use std::collections::BTreeSet;
-use twinlaw_history::WriterId;
+use super::{NOTE, Roster, Saved};
+use crate::Host;
+use crate::wiring::bench::Bench;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::{Codec, Writer};
+use twinlaw_history::{Role, WriterId};
 
 fn id(plant: usize) -> WriterId {
     WriterId([plant as u8; 32])
@@ -26,6 +29,10 @@ enum Event {
     Retirement,
     ForcedRetirement,
     Revocation,
+    /// A plant is wiped and is in doubt, unless it has the last copy of the hold.
+    Wipe,
+    /// Over half of the plants that one of them lists take a hold.
+    Hold,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,8 +42,9 @@ struct Fleet {
     truth: Listing,
     /// Each may still happen, in this order.
     events: Vec<Event>,
-    /// The plants with a hold that a majority had at first, if there is one.
+    /// The plants with a hold that a majority once had, if there is one.
     holders: BTreeSet<usize>,
+    in_doubt: BTreeMap<usize, Met>,
 }
 
 impl Fleet {
@@ -46,7 +54,13 @@ impl Fleet {
         for plant in &mut plants {
             (0..size).for_each(|other| plant.learn(id(other), &other.to_string()));
         }
-        let mut fleet = Fleet { plants, truth: Listing::default(), events: events.to_vec(), holders: BTreeSet::new() };
+        let mut fleet = Fleet {
+            plants,
+            truth: Listing::default(),
+            events: events.to_vec(),
+            holders: BTreeSet::new(),
+            in_doubt: BTreeMap::new(),
+        };
         for (origin, group) in (0..).zip(groups) {
             let mut founder = blank(group[0]);
             group.iter().for_each(|other| founder.learn(id(*other), &other.to_string()));
@@ -81,20 +95,26 @@ impl Fleet {
     /// The same, or else over a line that lets only their rosters through.
     fn meet(&mut self, plant: usize, side: &[usize], gets_orders: bool) {
         let (mut own, mut words) = (self.plants[plant].clone(), Vec::new());
-        for other in side.iter().filter(|other| **other != plant).map(|other| &self.plants[*other]) {
+        for other in side.iter().filter(|other| **other != plant) {
+            let (is_in_doubt, other) = (self.in_doubt.contains_key(other), &self.plants[*other]);
+            if let Some(met) = self.in_doubt.get_mut(&plant).filter(|_| gets_orders) {
+                met.insert(other.me, (!is_in_doubt).then(|| Seat::of(other.me, &other.listing)));
+            }
             own.merge(&other.listing);
-            words.extend(own.word_of(other.me, &other.listing, &other.taken_over, false));
+            words.extend(own.word_of(other.me, &other.listing, &other.taken_over, is_in_doubt));
         }
         let words = &Vec::from_iter(&words);
         own.hand_over(&Facts {
             is_ready: true,
-            is_in_doubt: false,
+            could_be_ready: true,
+            is_in_doubt: self.in_doubt.contains_key(&plant),
             words,
             heard: if gets_orders { words } else { &[] },
         });
         if gets_orders && side.iter().any(|other| self.holders.contains(other)) {
             self.holders.insert(plant);
         }
+        self.in_doubt.retain(|it, met| *it != plant || !own.ends_doubt(met));
         self.change(plant, |it| *it = own);
     }
 
@@ -111,6 +131,20 @@ impl Fleet {
         next
     }
 
+    fn stage(&self, plant: usize) -> Option<Stage> {
+        self.truth.lists[&0].stage(id(plant))
+    }
+
+    /// Whether these are just over half of the plants that one lists. None of them may have been retired or revoked.
+    fn is_majority_for(&self, plant: usize, side: &[usize]) -> bool {
+        let Some((_, list)) = self.plants[plant].longest().filter(|(_, list)| list.counts(id(plant))) else {
+            return false;
+        };
+        let listed = Vec::from_iter(list.listed().chain(list.at(Stage::Leaving)));
+        side.len() == listed.len() / 2 + 1
+            && side.iter().all(|it| listed.contains(&id(*it)) && self.stage(*it) <= Some(Stage::Counting))
+    }
+
     fn next(&self, first: &Fleet) -> Vec<Fleet> {
         let mut next = Vec::new();
         let is_revoked = |plant: &usize| self.plants[0].revoked.contains(&id(*plant));
@@ -125,11 +159,26 @@ impl Fleet {
                 empty.listing.lists.clear();
                 next.extend([image, empty].map(|disk| then.after(|it| it.plants[plant] = disk)));
             }
+            if *event == Event::Wipe
+                && self.holders.iter().any(|it| *it != plant && self.stage(*it) == Some(Stage::Counting))
+            {
+                next.push(then.after(|it| {
+                    it.plants[plant].listing.lists.clear();
+                    it.plants[plant].taken_over.clear();
+                    it.holders.remove(&plant);
+                    it.in_doubt.insert(plant, Met::new());
+                }));
+            }
+            if *event == Event::Hold {
+                let majorities = self.sides(plant).filter(|side| self.is_majority_for(plant, side));
+                next.extend(majorities.map(|side| then.after(|it| it.holders.extend(side))));
+            }
             // The other plants are alike.
             for side in self.sides(plant).filter(|side| plant == 0 && side.len() < self.plants.len()) {
                 let absent = Vec::from_iter(self.all().filter(|it| !side.contains(it)).map(id));
                 let mut then = then.after(|it| it.meet(plant, &side, self.holders.is_empty()));
-                match (event, then.plants[plant].has_majority(|it| !absent.contains(&it))) {
+                let in_reach = |it| side.iter().find(|own| id(**own) == it).map(|own| then.in_doubt.contains_key(own));
+                match (event, then.plants[plant].has_majority(in_reach)) {
                     (Event::Retirement, true) => then.change(plant, |it| it.retire(&absent)),
                     (Event::ForcedRetirement, false) => then.change(plant, |it| it.force_out(&absent, 7)),
                     (Event::Revocation, _) if side.len() >= absent.len() => then.change(plant, |it| it.revoke(absent)),
@@ -147,7 +196,8 @@ impl Fleet {
         for (plant, side) in self.all().flat_map(|plant| self.sides(plant).map(move |side| (plant, side))) {
             let mut own = self.plants[plant].clone();
             side.iter().for_each(|other| own.merge(&self.plants[*other].listing));
-            let (quorums, is_heard) = (own.quorums(), |it| side.iter().any(|heard| id(*heard) == it));
+            let is_heard = |it| side.iter().any(|heard| id(*heard) == it && !self.in_doubt.contains_key(heard));
+            let quorums = own.quorums();
             if quorums.is_empty() || !quorums.iter().all(|quorum| quorum.allows_release(is_heard, |_| false)) {
                 continue;
             }
@@ -175,8 +225,9 @@ impl Fleet {
             let is_whole = |plant: &Membership| {
                 plant.counts() && names(plant) == [all.clone()] && plant.quorums()[0].leaving.is_empty()
             };
+            let needs_force = self.events.contains(&Event::Wipe) && left.len() < self.plants.len();
             assert!(
-                left.iter().all(|it| is_whole(&healed.plants[*it])),
+                needs_force || left.iter().all(|it| is_whole(&healed.plants[*it])),
                 "once all have met, {fleet:#?} becomes {healed:#?}"
             );
             open.extend(fleet.next(&self).into_iter().filter(|next| seen.insert(next.clone())));
@@ -210,6 +261,40 @@ fn no_release_misses_a_hold_that_a_majority_had_though_rosters_travel_faster_tha
             assert!(holding(&holders, Fleet::new(3, &[&[0, 1, 2]], &[event])).check_every_state() > 10);
         }
     }
+}
+
+#[test]
+fn no_release_misses_a_hold_that_a_majority_took_during_a_change() {
+    assert!(Fleet::new(3, &[&[0]], &[Event::Hold]).check_every_state() > 100);
+    for event in [Event::Retirement, Event::Revocation] {
+        assert!(Fleet::new(3, &[&[0, 1, 2]], &[event, Event::Hold]).check_every_state() > 10);
+        assert!(Fleet::new(3, &[&[0, 1]], &[Event::Hold, event]).check_every_state() > 10);
+    }
+}
+
+#[test]
+fn no_release_misses_a_hold_that_a_wiped_plant_had() {
+    use Event::*;
+    assert!(Fleet::new(3, &[&[0, 1]], &[Hold, Wipe, Wipe]).check_every_state() > 100);
+    for event in [Retirement, Revocation] {
+        for events in [[Hold, Wipe, event], [Hold, event, Wipe]] {
+            assert!(Fleet::new(3, &[&[0, 1, 2]], &events).check_every_state() > 100);
+        }
+    }
+}
+
+#[test]
+fn an_account_from_before_its_giver_counted_ends_no_doubt() {
+    let mut fleet = Fleet::new(4, &[&[0, 1, 2]], &[]);
+    fleet.in_doubt.insert(1, Met::new());
+    fleet.hear(1, &[2, 3]);
+    for _ in 0..3 {
+        fleet.hear(3, &[0, 1, 2]);
+        (0..3).for_each(|plant| fleet.meet(plant, &[3], false));
+    }
+    assert!(names(&fleet.plants[1]) == ["0123"] && !fleet.in_doubt.is_empty());
+    fleet.hear(1, &[3]);
+    assert!(fleet.in_doubt.is_empty());
 }
 
 #[test]
@@ -289,9 +374,29 @@ fn a_roster_with_three_stages_counts_the_same_plants_and_awaits_no_handover_of_r
     let steps = (0..).map(id).zip([1, 4, 2, 3, 1].map(|number| Step { number })).collect();
     let names = (0..5).map(|plant| (id(plant), plant.to_string())).collect();
     let note = (Listing { names, lists: [(7, List { steps, ..List::default() })].into() }, true).to_cbor();
-    assert!(super::Saved::from_cbor(&note).is_err());
+    assert!(Saved::from_cbor(&note).is_err());
     let (listing, is_in_doubt) = super::former::read(&note, |plant| plant == id(4)).unwrap();
     let stages = Vec::from_iter(listing.lists[&7].steps.values().map(|step| step.stage()));
     assert_eq!(stages, [Stage::Counting, Stage::Counting, Stage::Retired, Stage::Joining, Stage::Retired]);
     assert!(is_in_doubt);
+}
+
+#[test]
+fn a_roster_in_an_earlier_form_is_saved_anew_at_once() {
+    // Back from retirement, and leaving.
+    let steps = (0..).map(id).zip([7, 3].map(|number| Step { number })).collect();
+    let listing = Listing { lists: [(7, List { steps, ..List::default() })].into(), ..Listing::default() };
+    let (mut bench, mut fifth) = (Bench::new(Role::Plant), Vec::new());
+    Writer::new(&mut fifth).array(3).uint(5).put(&listing).bool(false);
+    for (note, second) in [(fifth, Stage::Leaving), ((listing, false).to_cbor(), Stage::Joining)] {
+        bench.host.set_note(NOTE, &note).unwrap();
+        let loaded = Roster::load(&*bench.host);
+        bench.with(|roster: &mut Roster, node| {
+            *roster = loaded;
+            roster.advance(node);
+        });
+        bench.sent();
+        let saved = Saved::from_cbor(&bench.host.note(NOTE).unwrap()).unwrap().listing;
+        assert_eq!([0, 1].map(|plant| saved.lists[&7].stage(id(plant))), [Stage::Counting, second].map(Some));
+    }
 }

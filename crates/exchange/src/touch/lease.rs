@@ -10,6 +10,8 @@ use twinlaw_store::Verified;
 #[derive(Clone)]
 pub struct Lease {
     pub(super) until_ms: u64,
+    /// When the plants that count last changed.
+    pub(super) changed_ms: u64,
     /// This may be set at any moment.
     pub(super) is_withdrawn: Arc<AtomicBool>,
     /// How far other plants have lately said that they have admitted the chains which only wait here.
@@ -23,9 +25,10 @@ impl Lease {
     }
 
     /// Whether it rests on questions that were sent after this time. Only then is it sure that the machine has not
-    /// stood still, with its clocks, between those questions and that time.
+    /// stood still, with its clocks, between those questions and that time. An echo from before a handover may lack what
+    /// was handed over, so the questions must be newer than that too.
     pub fn is_newer_than(&self, steady_ms: u64) -> bool {
-        steady_ms + TOUCH_MS < self.until_ms
+        steady_ms.max(self.changed_ms) + TOUCH_MS < self.until_ms
     }
 
     /// Whether this is a tick that another plant has admitted, so that its causes are on their way.

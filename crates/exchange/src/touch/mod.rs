@@ -131,6 +131,7 @@ pub(crate) struct Touch {
     peers: BTreeMap<LinkId, Peer>,
     heard: Heard,
     roster_changes: u64,
+    changed_ms: u64,
     /// Echoes of an earlier time count for nothing.
     trusted_from_ms: u64,
     /// Shared by the leases that have been given out since then.
@@ -170,6 +171,7 @@ impl Touch {
             peers: BTreeMap::new(),
             heard: Heard::new(me),
             roster_changes: 0,
+            changed_ms: 0,
             trusted_from_ms: 0,
             is_withdrawn: Arc::default(),
             asked_ms: None,
@@ -191,7 +193,13 @@ impl Touch {
         }
     }
 
-    pub fn set_quorums(&mut self, quorums: Vec<Quorum>) {
+    pub fn set_quorums(&mut self, quorums: Vec<Quorum>, now_ms: u64) {
+        if self.heard.quorums() != quorums {
+            self.changed_ms = now_ms;
+            if self.wanted_after_ms.is_some() {
+                self.hear_after(now_ms);
+            }
+        }
         self.heard.set_quorums(quorums);
         self.roster_changes += 1;
         self.peers.values().for_each(|peer| self.heard.on_heard(peer.id, peer.heard_ms));
@@ -304,7 +312,7 @@ impl Touch {
             // Echoes that have not been looked at would make their plants seem slow.
             self.next_look_ms = self.looked_ms;
         }
-        self.wanted_after_ms = self.wanted_after_ms.max(Some(steady_ms));
+        self.wanted_after_ms = self.wanted_after_ms.max(Some(steady_ms.max(self.changed_ms)));
         self.hurry_ms = self.hurried_round().map(|(due_ms, _)| due_ms);
     }
 
@@ -339,10 +347,20 @@ impl Touch {
 
     pub fn lease(&mut self, now_ms: u64) -> Lease {
         if self.until_ms() == u64::MAX {
-            return Lease { until_ms: u64::MAX, is_withdrawn: Arc::default(), admitted_elsewhere: BTreeMap::new() };
+            return Lease {
+                until_ms: u64::MAX,
+                changed_ms: 0,
+                is_withdrawn: Arc::default(),
+                admitted_elsewhere: BTreeMap::new(),
+            };
         }
         let admitted_elsewhere = self.chains.admitted_elsewhere(now_ms.saturating_sub(TOUCH_MS));
-        Lease { until_ms: self.until_ms(), is_withdrawn: self.is_withdrawn.clone(), admitted_elsewhere }
+        Lease {
+            until_ms: self.until_ms(),
+            changed_ms: self.changed_ms,
+            is_withdrawn: self.is_withdrawn.clone(),
+            admitted_elsewhere,
+        }
     }
 
     /// The plant is in touch before this time.

@@ -70,7 +70,7 @@ impl Plant {
     /// It is linked to all others of a fleet of `size`, and has the first tick of each plant.
     fn new(size: u64) -> Plant {
         let mut plant = Plant { touch: Touch::new(writer(0), ROUND_MS), ticks: Ticks::default() };
-        plant.touch.set_quorums(vec![Quorum::of((0..size).map(writer))]);
+        plant.touch.set_quorums(vec![Quorum::of((0..size).map(writer))], 0);
         (1..size).for_each(|index| plant.touch.on_link_up(LinkId(index), writer(index)));
         (0..size).for_each(|index| plant.admit(index, tip(index, 1, 0)));
         plant
@@ -267,7 +267,7 @@ fn no_echo_overtakes_a_change_of_its_senders_roster() {
     let mut other = Plant::new(2);
     let (mut plant, mut now_ms) = (Plant::on_a_beat(&mut other), 0);
     for _ in 0..2 {
-        other.touch.set_quorums(vec![Quorum::of((0..3).map(writer))]);
+        other.touch.set_quorums(vec![Quorum::of((0..3).map(writer))], 0);
         for (expected, arrives) in [(Way::BehindRoster, false), (Way::BehindRoster, true), (Way::Letter, true)] {
             plant.touch.hear_after(now_ms);
             now_ms += 20;
@@ -279,4 +279,16 @@ fn no_echo_overtakes_a_change_of_its_senders_roster() {
             assert!(plant.is_in_touch(now_ms));
         }
     }
+}
+
+#[test]
+fn an_echo_from_before_a_change_in_who_counts_lets_no_release_through() {
+    let (mut plant, mut other) = (Plant::new(5), Plant::new(5));
+    plant.touch.hear_after(0);
+    plant.round(&mut other, 1, 10);
+    assert!(!plant.is_in_touch(10));
+    plant.touch.set_quorums(vec![Quorum::of((0..3).map(writer))], 20);
+    assert!(plant.is_in_touch(20) && !plant.touch.lease(20).is_newer_than(0));
+    plant.round(&mut other, 1, 40);
+    assert!(plant.is_in_touch(40) && plant.touch.lease(40).is_newer_than(0));
 }

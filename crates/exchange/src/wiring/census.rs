@@ -7,17 +7,12 @@ use std::collections::BTreeMap;
 use twinlaw_history::{Role, WriterId};
 
 impl Exchange {
-    /// Asks the other plants what they hold of one writer, or of all. Returns the number of this census.
+    /// A census of what the other plants hold of one writer, or of all. Returns its number.
     pub fn begin_census(&mut self, of: Option<WriterId>) -> u64 {
-        let plants = self.node.plants().map(|link| link.peer.id());
-        let number = self.censuses.begin(plants, self.node.now_ms());
-        for id in self.node.mesh().to_vec() {
-            self.node.send(id, &Message::Census { number, of: Vec::from_iter(of) });
-        }
-        number
+        self.censuses.begin(of, self.node.now_ms())
     }
 
-    /// Once a census is over, the plants that count and may hold something that this one lacks.
+    /// Goes on with a census. Once that is over, it gives the plants that count and may hold something that this one lacks.
     pub fn end_census(&mut self, number: u64) -> Option<BTreeMap<WriterId, String>> {
         let (census, node, held) = (self.censuses.get_mut(number)?, &self.node, &self.held);
         for Inventory { admitted, deferred, bundles } in census.lacking.values_mut().flatten() {
@@ -26,14 +21,23 @@ impl Exchange {
             while deferred.pop_if(|tip| node.has_seen(*tip).is_yes() || held.has_shelved(*tip)).is_some() {}
             while bundles.pop_if(|name| held.has_had(*name)).is_some() {}
         }
-        let is_held = |plant: &WriterId| matches!(census.lacking.get(plant), Some(Some(it)) if it.is_empty());
-        let is_awaited = |plant: &WriterId| !is_held(plant) && node.plants().any(|link| link.peer.id() == *plant);
-        if node.now_ms() < census.until_ms && census.lacking.keys().any(is_awaited) {
+        let is_awaited = |id: &LinkId| node.link(*id).is_some_and(|link| !census.has_heard(link.peer.id()));
+        let awaited = Vec::from_iter(node.mesh().iter().copied().filter(is_awaited));
+        if node.now_ms() < census.until_ms && !awaited.is_empty() {
+            if census.take_turn_to_ask(node.now_ms()) {
+                let question = Message::Census { number, of: Vec::from_iter(census.of) };
+                awaited.into_iter().for_each(|id| self.node.send(id, &question));
+            }
             return None;
+        }
+        for (plant, answers) in census.lacking.iter().filter(|(plant, _)| !census.has_heard(**plant)) {
+            let Inventory { admitted, deferred, bundles } = &answers[0];
+            let (admitted, deferred, bundle) = (admitted.last(), deferred.last(), bundles.last());
+            tracing::warn!(?plant, ?admitted, ?deferred, ?bundle, "a census has ended without what a plant holds");
         }
         let mut unheard = self.roster.others().clone();
         // A replacement has its name, and need not have what the old plant held.
-        let heard: Vec<_> = unheard.extract_if(.., |id, _| is_held(id)).map(|(_, name)| name).collect();
+        let heard: Vec<_> = unheard.extract_if(.., |id, _| census.has_heard(*id)).map(|(_, name)| name).collect();
         unheard
             .iter_mut()
             .filter(|(_, name)| heard.contains(name))

@@ -41,9 +41,19 @@ impl Exchange {
         self.roster.awaited_to_count()
     }
 
+    /// This plant's start waits for nothing but its join, which may now go on.
+    pub fn on_nearly_ready(&mut self) {
+        self.roster.on_nearly_ready();
+    }
+
     /// Whether a plant is revoked or retired, so that nothing should wait for it.
     pub fn is_gone(&self, id: WriterId) -> bool {
         self.roster.is_gone(id)
+    }
+
+    /// Whether a later enrolment has, or is taking, this plant's name.
+    pub fn has_successor(&self, id: WriterId) -> bool {
+        self.roster.has_successor(id)
     }
 
     /// Whether a plant has ended a link by saying that this node is revoked.

@@ -26,7 +26,7 @@ impl Exchange {
 
     fn count_for_touch(&mut self) {
         if let Some((touch, quorums)) = self.touch.as_mut().zip(self.roster.take_new_quorums()) {
-            touch.set_quorums(quorums);
+            touch.set_quorums(quorums, self.node.now_ms());
             touch.set_doubt(self.roster.is_in_doubt());
         }
     }

@@ -4,7 +4,7 @@ use super::start::listed;
 use super::{Core, Reply};
 use crate::{Code, Error, Result};
 use std::collections::BTreeSet;
-use twinlaw_exchange::{Leavers, NotRetired, Quorum, Roll};
+use twinlaw_exchange::{Leavers, NotRetired, Quorum, Roll, Shortfall};
 use twinlaw_history::{Role, WriterId};
 
 /// How long a retirement waits for a majority to answer, then for the handover, and then for the list to be saved.
@@ -43,10 +43,14 @@ fn refusal(cause: NotRetired) -> Error {
     }
 }
 
-fn no_majority(absent: &BTreeSet<String>) -> Error {
-    let lacked = match absent.is_empty() {
-        true => "has yet to hear which plants count".to_owned(),
-        false => format!("has no link to {}", listed(absent)),
+fn no_majority(Shortfall { absent, in_doubt }: &Shortfall) -> Error {
+    let no_link = format!("has no link to {}", listed(absent));
+    let doubt = format!("cannot rely on {}, which may have lost orders and must catch up first", listed(in_doubt));
+    let lacked = match (absent.is_empty(), in_doubt.is_empty()) {
+        (true, true) => "has yet to hear which plants count".to_owned(),
+        (false, true) => no_link,
+        (true, false) => doubt,
+        (false, false) => format!("{no_link}, and {doubt}"),
     };
     let detail = format!(
         "nothing was retired, since that takes over half of the plants that count, and this plant {lacked}. Retire \
@@ -62,10 +66,17 @@ impl Core {
         self.exchange.is_gone(plant)
     }
 
-    /// The names of the plants that count, with those that are leaving.
+    /// Whether this plant has heard that another was ever linked to the fleet.
+    pub fn has_met(&self, plant: WriterId) -> bool {
+        self.exchange.plant_name(plant).is_some()
+    }
+
+    /// The names of the plants that count, with those that are leaving and the others that are entering.
     pub(super) fn plants_for_releases(&self) -> BTreeSet<String> {
         let leaving = self.exchange.quorums().iter().flat_map(Quorum::leaving_names).cloned();
-        leaving.chain(self.exchange.counted_plants()).collect()
+        let own = self.replica.identity().enrolment().name();
+        let entering = self.exchange.quorums().iter().flat_map(Quorum::entering_names).filter(|name| *name != own);
+        leaving.chain(entering.cloned()).chain(self.exchange.counted_plants()).collect()
     }
 
     /// Stops counting the plants of these names, until one joins again. It answers with those that still count.
@@ -103,7 +114,7 @@ impl Core {
             Wait::Roll(number) => match self.exchange.roll(number) {
                 Roll::Majority => false,
                 Roll::Open(_) if !is_late => return Ok(false),
-                Roll::Open(absent) | Roll::Minority(absent) if !*may_force => return Err(no_majority(&absent)),
+                Roll::Open(short) | Roll::Minority(short) if !*may_force => return Err(no_majority(&short)),
                 _ => true,
             },
             Wait::Handover if !self.exchange.are_leaving(plants) => {

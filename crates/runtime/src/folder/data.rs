@@ -17,8 +17,8 @@ const LOCK_TRIES: u32 = 200;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 const STORE: &str = "store";
-/// An empty file, which says that another plant was enrolled before this one. It outlasts the store.
-const JOINS: &str = "joins";
+/// An empty file, which says that no other plant was enrolled before this one. Earlier releases did not say.
+const FOUNDS: &str = "founds";
 
 /// One node's folder: `key`, `enrolment`, `api-token`, their copies under `spare/`, and its history under `store/`.
 #[derive(Debug, Clone)]
@@ -68,7 +68,7 @@ impl DataFolder {
     /// Only a plant that `is_first` under its name may start empty. A replacement must get back what the plant that it
     /// replaces had acknowledged.
     pub fn finish(path: &Path, file: &EnrolmentFile) -> Result<DataFolder, FolderError> {
-        let &EnrolmentFile { ref enrolment, is_first, joins } = file;
+        let &EnrolmentFile { ref enrolment, is_first, founds } = file;
         if Identity::new(files::read_key(path)?, enrolment.clone())?.role() == Role::Root {
             return Err(Invalid::Misplaced("a node is a plant or a tablet, never a root").into());
         }
@@ -82,10 +82,10 @@ impl DataFolder {
             // An enrolment that failed here has left it.
             mark::use_up(path)?;
         }
-        if joins {
-            files::write_over(&path.join(JOINS), &[])?;
-        } else if path.join(JOINS).exists() {
-            std::fs::remove_file(path.join(JOINS)).map_err(FolderError::at(path))?;
+        if founds && enrolment.role() == Role::Plant {
+            files::write_over(&path.join(FOUNDS), &[])?;
+        } else if path.join(FOUNDS).exists() {
+            std::fs::remove_file(path.join(FOUNDS)).map_err(FolderError::at(path))?;
         }
         files::write_hex(&path.join(ENROLMENT), &enrolment.to_cbor())?;
         Ok(DataFolder { path: path.to_owned() })
@@ -159,9 +159,7 @@ impl DataFolder {
         if was_wiped {
             replica.note_wipe();
         }
-        if self.path.join(JOINS).try_exists().map_err(FolderError::at(&self.path))? {
-            replica.forbid_founding()?;
-        }
+        replica.settle_founding(self.path.join(FOUNDS).try_exists().map_err(FolderError::at(&self.path))?)?;
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)

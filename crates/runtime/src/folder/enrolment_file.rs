@@ -5,20 +5,20 @@ use twinlaw_history::Enrolment;
 use twinlaw_history::cbor::Codec;
 
 const FIRST: &str = "first";
-const JOINS: &str = "joins";
+const FOUNDS: &str = "founds";
 
 pub struct EnrolmentFile {
     pub enrolment: Enrolment,
     /// No other node was enrolled under its name.
     pub is_first: bool,
-    /// It is a plant, and another plant was enrolled before it.
-    pub joins: bool,
+    /// It is a plant, and no other plant was enrolled before it.
+    pub founds: bool,
 }
 
 impl EnrolmentFile {
     /// For a node that replaces none, and may found a fleet.
     pub fn first(enrolment: Enrolment) -> EnrolmentFile {
-        EnrolmentFile { enrolment, is_first: true, joins: false }
+        EnrolmentFile { enrolment, is_first: true, founds: true }
     }
 
     /// It checks no signature.
@@ -26,7 +26,7 @@ impl EnrolmentFile {
         let mut words = file.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
         let enrolment = Enrolment::from_cbor(&hex::decode(words.next()?).ok()?).ok()?;
         let is_first = words.next() == Some(FIRST.as_bytes());
-        Some(EnrolmentFile { enrolment, is_first, joins: words.next().is_some() })
+        Some(EnrolmentFile { enrolment, is_first, founds: words.next() == Some(FOUNDS.as_bytes()) })
     }
 }
 
@@ -38,6 +38,6 @@ impl fmt::Display for EnrolmentFile {
             hex::encode(self.enrolment.to_cbor()),
             if self.is_first { FIRST } else { "replacement" }
         )?;
-        if self.joins { writeln!(f, "{JOINS}") } else { Ok(()) }
+        if self.founds { writeln!(f, "{FOUNDS}") } else { Ok(()) }
     }
 }

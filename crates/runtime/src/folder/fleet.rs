@@ -81,9 +81,9 @@ impl FleetFolder {
         let may_be_plant = |path: &PathBuf| {
             files::read_enrolment(path).ok().is_none_or(|it| it.role() == Role::Plant && is_other(&it))
         };
-        let joins = role == Role::Plant && enrolment_files(&self.path)?.iter().any(may_be_plant);
+        let founds = role == Role::Plant && !enrolment_files(&self.path)?.iter().any(may_be_plant);
         let (earlier, enrolment) = (self.enrolled(name)?, self.enrol(key, name, role)?);
-        Ok(EnrolmentFile { is_first: earlier.iter().all(|it| *it == enrolment), enrolment, joins })
+        Ok(EnrolmentFile { is_first: earlier.iter().all(|it| *it == enrolment), enrolment, founds })
     }
 
     /// Enrols `key`, and makes a data folder for it.

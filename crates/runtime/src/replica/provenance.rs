@@ -44,7 +44,15 @@ impl Replica {
         self.note(WIPED_NOTE).is_some() && self.entries() == 0 && self.store.shelf().list().is_empty()
     }
 
-    /// Another plant was enrolled before this one. A note says so, since a backup takes that along.
+    /// Call this next. A fleet is founded unasked only by its first plant with its first store, or by a store that has run
+    /// under release 0.1.0, which kept no list of the plants that count.
+    pub(crate) fn settle_founding(&self, is_first_plant: bool) -> Result<()> {
+        let has_run = self.note(STANDING_NOTE).is_some() || self.store.snapshot().all_tips().next().is_some();
+        let may_found = (is_first_plant || has_run) && self.provenance() != Provenance::Lost;
+        if self.role() != Role::Plant || may_found { Ok(()) } else { self.forbid_founding() }
+    }
+
+    /// This plant's fleet may exist already. A note says so, since a backup takes that along.
     pub fn forbid_founding(&self) -> Result<()> {
         if self.note(JOINS_NOTE).is_none() { self.set_note(JOINS_NOTE, Some(&[])) } else { Ok(()) }
     }

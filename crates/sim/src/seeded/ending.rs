@@ -39,6 +39,7 @@ impl Run {
         self.finish_agenda();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();
+        self.force_stuck_handovers();
         self.strike_a_calm_fleet();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
         self.check.on_archive_trouble(false);

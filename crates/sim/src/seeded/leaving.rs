@@ -122,6 +122,26 @@ impl Run {
         self.settle_departures();
     }
 
+    /// Plants that have lost their disks cannot hand over a plant that has left. The status then asks for `retire --force`.
+    pub(super) fn force_stuck_handovers(&mut self) {
+        let (harmed, intact): (Vec<NodeId>, Vec<_>) =
+            self.plants.iter().partition(|it| self.check.losses(**it) > 0 || self.check.has_clone(**it));
+        let is_plant = |it: &Departure| self.world.identity(it.node).role() == Role::Plant;
+        let left = Vec::from_iter(self.faults.departures.iter().copied().enumerate().filter(|(_, it)| is_plant(it)));
+        if harmed.is_empty() || left.is_empty() || intact.len() >= harmed.len() + left.len() {
+            return;
+        }
+        for (index, Departure { node, .. }) in left {
+            let name = self.world.identity(node).enrolment().name().to_owned();
+            if self.status(self.plants[0]).counted_plants.contains(&name) {
+                self.check.tally.add("retirements that had to be forced, since too many disks were lost", 1);
+                self.faults.departures[index] = Departure { node, is_retired: true, is_forced: true, told: None };
+            }
+        }
+        self.settle_departures();
+        self.converge();
+    }
+
     /// Whether this is a plant, and over half of the plants have left.
     fn leaves_too_few(&self, node: NodeId) -> bool {
         let is_plant = |node: NodeId| self.world.identity(node).role() == Role::Plant;

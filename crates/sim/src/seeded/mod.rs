@@ -71,6 +71,9 @@ struct Run {
 
 /// Runs one seed. It panics with the name of the first promise that is broken.
 pub fn run(seed: u64, theme: Option<Theme>) -> Report {
+    if theme == Some(Theme::Members) {
+        return crate::members::run(seed);
+    }
     let mut rng = Rng::with_seed(seed);
     let mut run = Run {
         world: World::new(rng.u64(..)),

@@ -3,8 +3,9 @@
 use super::Run;
 use super::shape::Action;
 use crate::NodeId;
+use crate::world::Decrees;
 use std::collections::BTreeMap;
-use twinlaw_history::{Decree, Item, Tip, WriterId, seal_suffix};
+use twinlaw_history::{Decree, WriterId};
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Code, Contents, WorkList};
 
@@ -43,8 +44,7 @@ pub(super) struct Work {
     pub logs: BTreeMap<NodeId, super::loads::Log>,
     pub orders: Vec<serde_json::Value>,
     pub unanswered: std::collections::BTreeMap<NodeId, super::orders::Unanswered>,
-    root_chain: Vec<u8>,
-    root_tip: Option<Tip>,
+    decrees: Decrees,
 }
 
 /// A new part comes into work after this many actions.
@@ -222,10 +222,6 @@ impl Run {
 
     /// Returns the root's whole chain, as a file.
     pub(super) fn seal_decree(&mut self, decree: Decree) -> Vec<u8> {
-        let packs = seal_suffix(self.world.root(), self.work.root_tip, [Item::Decree(decree)], false)
-            .expect("a decree is valid");
-        packs[0].append_to(&mut self.work.root_chain);
-        self.work.root_tip = packs[0].seal().map(|seal| seal.tip());
-        self.work.root_chain.clone()
+        self.work.decrees.seal(self.world.root(), decree)
     }
 }

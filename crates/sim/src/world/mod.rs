@@ -2,6 +2,7 @@
 
 mod archive;
 mod calls;
+mod decrees;
 mod disk_guard;
 mod faults;
 mod fibre;
@@ -10,6 +11,7 @@ mod node;
 mod traffic;
 
 pub use calls::Pending;
+pub(crate) use decrees::Decrees;
 pub use network::Site;
 pub use node::NodeId;
 

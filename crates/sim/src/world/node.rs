@@ -253,6 +253,11 @@ impl World {
         known.contains(&KnownPlant::Writer(self.identity(other).id()))
     }
 
+    /// Whether a running plant knows that the other has been linked to the fleet, though it may have left since.
+    pub(crate) fn has_met(&self, node: NodeId, other: NodeId) -> bool {
+        self.knows_by_key(node, other) || self.core(node).has_met(self.identity(other).id())
+    }
+
     /// Whether a running plant has heard that the other is revoked or retired.
     pub fn knows_gone(&self, node: NodeId, other: NodeId) -> bool {
         let running = self.nodes[node.0].running.as_ref().expect("the node is running");

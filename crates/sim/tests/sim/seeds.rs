@@ -84,6 +84,16 @@ fn the_first_seeds_with_beats_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_changing_members_meet_every_hold() {
+    let mut tally = Tally::default();
+    for seed in 0..40 {
+        println!("seed {seed}");
+        tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Members)).tally);
+    }
+    assert!(tally.count("members: releases tried at a plant that lacked the hold") > 0);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
         // Another thread has other hashers and other compression contexts.

@@ -7,7 +7,7 @@ mod rule;
 use super::Core;
 use super::revoked::REVOKED;
 use rule::{Facts, Heard, List};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{CALLERS_MS, Class, KnownPlant, Provenance, Standing, TOUCH_MS};
 use twinlaw_history::{Enrolment, Keepers, WriterId};
 
@@ -28,15 +28,27 @@ const SILENT_REMEDY: &str = "If no plant will answer at such an address again, t
 pub(super) struct Start {
     started_ms: u64,
     /// The plants with which this start has caught up.
+    standings: BTreeMap<(String, WriterId), Standing>,
+    /// The same by name. A plant does not speak for its replacement, which may have kept later ticks.
     heard: Heard,
     /// More `--peer`s have been silent than the plants that were heard could account for.
     doubts_fleet: bool,
+    /// When it first waited for nothing but its join.
+    nearly_ready_ms: Option<u64>,
 }
 
 impl Start {
     pub fn new(started_ms: u64) -> Self {
         Start { started_ms, ..Start::default() }
     }
+}
+
+fn add_standing(known: &mut Standing, said: Standing) {
+    known.ready |= said.ready;
+    known.established |= said.established;
+    known.vouches |= said.vouches;
+    known.is_unbroken |= said.is_unbroken;
+    known.provenance = said.provenance;
 }
 
 pub(super) fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
@@ -52,14 +64,14 @@ impl Core {
         if self.replica.is_ready() {
             return;
         }
-        let heard_before = self.plant.start.heard.len();
+        let Start { standings, heard, .. } = &mut self.plant.start;
+        let heard_before = std::mem::take(heard).len();
         for plant in self.exchange.plants().filter(|plant| plant.caught_up) {
-            let heard = self.plant.start.heard.entry(plant.enrolment.name().to_owned()).or_default();
-            heard.ready |= plant.standing.ready;
-            heard.established |= plant.standing.established;
-            heard.vouches |= plant.standing.vouches;
-            heard.is_unbroken |= plant.standing.is_unbroken;
-            heard.provenance = plant.standing.provenance;
+            let key = (plant.enrolment.name().to_owned(), plant.enrolment.id());
+            add_standing(standings.entry(key).or_default(), plant.standing);
+        }
+        for ((name, _), standing) in standings.iter().filter(|((_, id), _)| !self.exchange.has_successor(*id)) {
+            add_standing(heard.entry(name.clone()).or_default(), *standing);
         }
         if self.plant.start.heard.len() > heard_before && self.is_unvouched() {
             self.eras.iter_mut().for_each(|eras| eras.look_again());
@@ -74,7 +86,7 @@ impl Core {
             self.plant.start.doubts_fleet |= silent > away && heard.values().any(|it| it.established);
         }
         self.map_sites();
-        if let Some(reason) = self.reason_to_wait() {
+        if let Some(reason) = self.reason_to_wait().or_else(|| self.wait_to_count()) {
             return self.replica.set_reason_to_wait(reason);
         }
         if let Some(cause) = self.exchange.own_missing_cause() {
@@ -286,11 +298,16 @@ impl Core {
         let met_ms = self.exchange.plants().map(|plant| plant.greeted_ms).max()?;
         let young = self.now.steady_ms < (met_ms + GRACE_MS).min(self.plant.start.started_ms + GRACE_MS_MAX);
         let fetching = self.exchange.plants().any(|plant| plant.responsive && !plant.caught_up);
-        // A plant that can count within a round trip does so from the moment when it is ready.
+        (young && (fetching || self.exchange.is_dialling())).then(|| "waiting for the other plants in reach".to_owned())
+    }
+
+    /// A plant that can count within a few round trips does so from the moment when it is ready.
+    fn wait_to_count(&mut self) -> Option<String> {
+        self.exchange.on_nearly_ready();
+        let until_ms = *self.plant.start.nearly_ready_ms.get_or_insert(self.now.steady_ms) + GRACE_MS;
         let answers = |name: &String| self.exchange.plants().any(|it| it.responsive && it.enrolment.name() == name);
         let awaited = self.exchange.awaited_to_count();
-        let is_joining = !awaited.is_empty() && awaited.iter().all(answers) && self.now.steady_ms < met_ms + GRACE_MS;
-        (is_joining || young && (fetching || self.exchange.is_dialling()))
-            .then(|| "waiting for the other plants in reach".to_owned())
+        let is_joining = !awaited.is_empty() && awaited.iter().all(answers) && !self.config.start_alone;
+        (is_joining && self.now.steady_ms < until_ms).then(|| "joining the plants that count".to_owned())
     }
 }

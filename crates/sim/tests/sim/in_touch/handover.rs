@@ -12,16 +12,33 @@ fn name(world: &World, plant: NodeId) -> String {
     world.identity(plant).enrolment().name().to_owned()
 }
 
+fn backlog(world: &mut World, plant: NodeId, name: &str, orders: usize) {
+    let mut rng = fastrand::Rng::with_seed(world.now_ms());
+    for part in (0..orders).map(|index| format!("{name}-{index}")) {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(60_000).collect();
+        let step = json!({"kind": "hold", "part": part, "ref": "H", "text": text});
+        world.order(plant, &json!({"key": part, "by": "quality", "steps": [step]}).to_string()).unwrap();
+    }
+}
+
 /// Puts A on hold at the end of a backlog.
 fn hold_behind_a_backlog(world: &mut World, plant: NodeId) {
-    let mut rng = fastrand::Rng::with_seed(1);
-    for index in 0..40 {
-        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(60_000).collect();
-        let step = json!({"kind": "hold", "part": format!("other-{index}"), "ref": "H", "text": text});
-        world.order(plant, &json!({"key": index.to_string(), "by": "quality", "steps": [step]}).to_string()).unwrap();
-    }
+    backlog(world, plant, "other", 40);
     world.order(plant, &hold("A")).unwrap();
     world.run_for(10_000);
+}
+
+/// They are started alone, so they take orders while they fetch.
+fn join_over_a_line(world: &mut World, peer: NodeId, bytes_per_ms: u64) -> [NodeId; 4] {
+    let new = ["a", "b", "c", "d"].map(|name| world.enrol(name, Role::Plant));
+    link_at(world, &new, bytes_per_ms);
+    for joiner in new {
+        world.set_peers(joiner, &[peer]);
+        world.config(joiner).start_alone = true;
+        world.start(joiner).unwrap();
+    }
+    world.run_for(15_000);
+    new
 }
 
 /// Heals all cuts, and sets the rate from every other plant to these.
@@ -73,14 +90,7 @@ fn five_plants() -> (World, NodeId, [NodeId; 2], [NodeId; 2], serde_json::Value)
 fn plants_that_were_started_alone_count_only_once_they_have_caught_up() {
     let (mut world, plant, _) = fleet::<2>();
     hold_behind_a_backlog(&mut world, plant);
-    let new = ["a", "b", "c", "d"].map(|name| world.enrol(name, Role::Plant));
-    link_at(&mut world, &new, SLOW_BYTES_PER_MS);
-    for joiner in new {
-        world.set_peers(joiner, &[plant]);
-        world.config(joiner).start_alone = true;
-        world.start(joiner).unwrap();
-    }
-    world.run_for(15_000);
+    let new = join_over_a_line(&mut world, plant, SLOW_BYTES_PER_MS);
     let release = releasable(&mut world, new[0], "A");
     assert_meets_the_hold(&mut world, &new, &release, 7);
 }
@@ -232,4 +242,72 @@ fn a_fleet_that_goes_over_to_a_longer_list_brings_its_holds() {
     world.run_for(120_000);
     assert!(world.status(first).unwrap().counts);
     assert!(!world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
+fn plants_that_join_fetch_a_hold_that_was_taken_while_they_were_fetching() {
+    let (mut world, plant, _) = fleet::<2>();
+    backlog(&mut world, plant, "early", 20);
+    let new = join_over_a_line(&mut world, plant, 3 * SLOW_BYTES_PER_MS);
+    backlog(&mut world, plant, "later", 60);
+    hold_behind_a_backlog(&mut world, plant);
+    assert_eq!(world.status(plant).unwrap().counted_plants.len(), 3);
+    let lists_all = |_| {
+        world.run_for(1_000);
+        world.status(plant).unwrap().counted_plants.len() == 7
+    };
+    assert!((0..300).any(lists_all), "{:?}", world.status(new[0]));
+    let release = releasable(&mut world, new[0], "A");
+    assert_meets_the_hold(&mut world, &new, &release, 7);
+}
+
+/// The first is cut off with the last copy of a hold, which the second had until it was wiped.
+fn last_holder() -> (World, [NodeId; 3], serde_json::Value) {
+    let (mut world, holder, [wiped, behind]) = fleet::<2>();
+    let release = releasable(&mut world, behind, "A");
+    world.run_until_quiet();
+    world.isolate(&[behind]);
+    world.run_for(20_000);
+    assert_eq!(world.order(holder, &hold("A")).unwrap().copies, 2);
+    world.wipe(wiped);
+    world.heal();
+    world.isolate(&[holder]);
+    world.set_peers(wiped, &[holder, behind]);
+    world.start(wiped).unwrap();
+    world.run_for(20_000);
+    (world, [holder, wiped, behind], release)
+}
+
+#[test]
+fn a_wiped_plant_does_not_help_to_retire_the_last_holder() {
+    let (mut world, [holder, wiped, behind], release) = last_holder();
+    let answer = retire(&mut world, behind, &[holder], false);
+    assert_meets_the_hold(&mut world, &[behind, wiped], &release, 3);
+    assert_eq!(answer, Err(Code::NoMajority));
+}
+
+#[test]
+fn a_wiped_plant_does_not_help_to_hand_over_the_last_holder_once_that_is_revoked() {
+    let (mut world, [holder, wiped, behind], release) = last_holder();
+    revoke(&mut world, behind, &[holder]);
+    world.run_for(20_000);
+    for plant in [behind, wiped] {
+        assert_is_not_released(&mut world, plant, &release);
+        assert!(world.status(plant).unwrap().counting_problem.unwrap().contains("--force"));
+    }
+    assert_eq!(retire(&mut world, behind, &[holder], true).unwrap().len(), 2);
+    let release = releasable(&mut world, behind, "B");
+    assert!(world.order(behind, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
+fn a_wiped_plant_does_not_help_to_replace_the_last_holder() {
+    let (mut world, [holder, wiped, behind], release) = last_holder();
+    let new = world.enrol(&name(&world, holder), Role::Plant);
+    world.isolate(&[holder]);
+    world.set_peers(new, &[behind]);
+    world.config(new).start_alone = true;
+    world.start(new).unwrap();
+    world.run_for(20_000);
+    assert_meets_the_hold(&mut world, &[behind, wiped, new], &release, 3);
 }

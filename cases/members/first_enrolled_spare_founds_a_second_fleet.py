@@ -1,0 +1,26 @@
+"""The plant that was enrolled first founds a fleet if it has no `--peer`, though its fleet was founded without it.
+
+Three later plants found a fleet with `--start-alone`, and have a hold. The first is then started as in the tutorial, and
+releases the part. Its folder and options are those of any first plant, and no other plant knows its address.
+
+Right: the release is withheld. With CONTROL=1 the spare is enrolled last.
+"""
+
+# expect: fail
+
+import time
+
+from _sites import CONTROL, empty_plan, fleet, hold, release, send
+
+from outcome import given, said, verdict, withheld, within
+
+with fleet() as made:
+    spare = None if CONTROL else made.enrol("plant")
+    founder = made.lone_plant()
+    for _ in range(2):
+        made.enrol("plant").start(founder)
+    given(within(30, lambda: said(send(founder, hold("SN-1"), min_copies=3)) == "accepted"), "no hold")
+    spare = (spare or made.enrol("plant")).start()
+    time.sleep(6)
+    answer = send(spare, empty_plan("SN-1"), release("SN-1"))
+    verdict(withheld(answer), f"three plants had a hold, and the release at a fourth was {said(answer)}")
