@@ -130,7 +130,7 @@ fn each_code_of_a_list_in_a_remark_is_kept() {
         ("Heat H9; 20 mm", &["H9"]),
         ("Heat H9, OP20", &["H9"]),
     ] {
-        let patches = convert("a", format!("Serial|Char|Value|Comment\nS1|C1|5|{remark}\n"), &Options::default());
+        let patches = convert("a", format!("Material: {remark}\nSerial|Char|Value\nS1|C1|5\n"), &Options::default());
         let patches = patches.json_lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         let mut kept = Vec::from_iter(patches.filter_map(|it| Some(it["fields"]["heat"].as_str()?.to_owned())));
         kept.dedup();
