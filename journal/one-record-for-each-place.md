@@ -17,10 +17,5 @@ as its base, and made no era until the split healed. It now waits a turn for an 
 **A race in `verify`.** A plant may stop between two places. So it writes an era's own certificate in every place before it writes any `eras/latest`,
 and `verify` holds a place only to the eras that some `eras/latest` names.
 
-**The simulator's operator** now also gives ids to places that nobody ever wrote to, when a plant waits for one and no place has an object. Without that, a fleet that lost every disk in its first
+**The simulator's operator** runs `archive accept` when a plant advises that, no plant is ready, and no place has an object. Without that, a fleet that lost every disk in its first
 second waits for its shares, as it should.
-
-## Left
-
-`cases/plants/slow_or_dead_archive.py` still fails in its last phase, after a second restart. A block of a recent lot is not in the cache. In two runs the read took 300 ms,
-which is the wait before a peer is asked, and in a third it got `archive-stalled`. A copy of the fleet that skipped the reads of old parts and the first outage did not show it.

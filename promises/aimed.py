@@ -187,6 +187,35 @@ def replace_archive(nemesis: Nemesis) -> None:
     nemesis.archives.replace()
 
 
+def strike_at_a_start(nemesis: Nemesis) -> None:
+    """A plant starts beside a faulty archive, perhaps with an old or empty disk. The archive is well again only later."""
+    plant = nemesis.rng.choice(nemesis.fleet.plants)
+    nemesis.archives.strike()
+    if nemesis.rng.random() < 0.5:
+        nemesis.lose_disk(plant)
+    else:
+        plant.kill()
+        nemesis.note("kill", node=plant.name)
+        plant.start()
+    time.sleep(nemesis.rng.choice([3, 10]))
+
+
+def strike_at_a_leap(nemesis: Nemesis) -> None:
+    """An archive fails just as a plant comes back that has missed over half of its budget."""
+    nemesis.split([nemesis.rng.choice(nemesis.fleet.plants)], "reset")
+    time.sleep(28)
+    nemesis.heal()
+    time.sleep(nemesis.rng.uniform(0, 2))
+    nemesis.archives.strike()
+    time.sleep(8)
+
+
+def strike_at_a_drop(nemesis: Nemesis) -> None:
+    """Plants that are at their budget drop every few seconds."""
+    nemesis.archives.strike()
+    time.sleep(8)
+
+
 def long_absence(nemesis: Nemesis) -> None:
     """A plant works on by itself while it misses over half of its budget. It may be killed as it leaps."""
     fleet, rng = nemesis.fleet, nemesis.rng

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from net import REFUSING, SILENT
@@ -36,6 +37,7 @@ class Archives:
         self.fleet, self.rng, self.places = fleet, rng, fleet.archives
         self.faults: list[Json] = []
         self.truths: dict[Path, bytes] = {}
+        self.unstruck: list[int] = []
 
     def note(self, fault: str, places: list[Path], **more: object) -> None:
         event = {"is": "fault", "fault": fault, "t": now(), "places": [place.name for place in places], **more}
@@ -57,6 +59,43 @@ class Archives:
         self.note("archive-slow", places, seconds=seconds)
         self.fleet.net.tell("stall", {place.name: seconds for place in places})
         self.fleet.slow_paths.write_text(f"{seconds * 1000:.0f} {os.path.commonprefix(places)}")
+
+    def spoil_writes(self, place: Path, fate: str) -> None:
+        """Until the heal it is "full" or "unsynced". It can still be read, so this excuses no refusal."""
+        self.note(f"archive-{fate}", [place])
+        self.fleet.slow_paths.write_text(f"{fate} {place}")
+
+    def mount_instead(self, place: Path, files: dict[str, str]) -> None:
+        """Until the heal, its path has only these files."""
+        self.note("archive-gone", [place], instead=list(files))
+        place.rename(place.with_suffix(".away"))
+        place.mkdir(exist_ok=True)
+        for name, text in files.items():
+            (place / name).write_text(text)
+
+    def put_back(self, place: Path) -> None:
+        """It loses what it got in the last 15 s, but for objects that have no other sound copy."""
+        self.note("archive-behind", [place])
+        (other,), since = set(self.places) - {place}, time.time() - 15
+        for file in [*place.glob("eras/[0l]*"), *place.glob("objects/*/[0-9a-f]*")]:
+            if file.stat().st_mtime > since and (
+                file.parent.name == "eras" or is_sound(other / file.relative_to(place))
+            ):
+                file.unlink()
+
+    def strike(self) -> None:
+        """One archive is bare, another fleet's, full, unsynced, hanging or behind. Each comes once in six strikes."""
+        place, label = self.rng.choice(self.places), f"fleet {'ab' * 32}\nplace {'cd' * 32}\n"
+        strikes: list[Callable[[], None]] = [
+            lambda: self.mount_instead(place, {}),
+            lambda: self.mount_instead(place, {"id": f"{label}check {hashlib.sha256(label.encode()).hexdigest()}\n"}),
+            lambda: self.spoil_writes(place, "full"),
+            lambda: self.spoil_writes(place, "unsynced"),
+            lambda: self.slow([place], 60),
+            lambda: self.put_back(place),
+        ]
+        self.unstruck = self.unstruck or self.rng.sample(range(len(strikes)), len(strikes))
+        strikes[self.unstruck.pop()]()
 
     def replace(self) -> None:
         """One folder is lost for good, and an empty one takes its place. The operator fills it while the plants work."""

@@ -87,6 +87,11 @@ THEMES = {
         troubles=("slow_disk",),
         once=("age", "slow_archive", "replace_archive", "slow_archives"),
     ),
+    "places": WITH_ERAS(
+        plants=(4,),
+        troubles=("slow_disk",),
+        once=("age", *("strike_at_a_start", "strike_at_a_leap", "strike_at_a_drop") * 2),
+    ),
     "buckets": Theme(archives=True, buckets=True, seconds=90, once=(*ERAS, "slow_archives")),
     "budgets": Theme(budgets=True, seconds=60, aimed={"carried_away": 0.3, "restore_tablets": 0.2}, once=("age",)),
     "budgets-power": Theme(budgets=True, seconds=60, power=True, aimed={"flicker": 0.6}, once=("age",)),

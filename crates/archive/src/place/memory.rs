@@ -33,6 +33,7 @@ struct Content {
     /// The names that a power cut would take.
     unsynced: BTreeSet<String>,
     do_syncs_fail: bool,
+    is_full: bool,
     rng: Rng,
     faults: (Vec<Fault>, f64),
     reads: u64,
@@ -41,14 +42,19 @@ struct Content {
 
 impl MemoryPlace {
     pub fn new(seed: u64) -> MemoryPlace {
-        let (objects, unsynced, do_syncs_fail, faults, reads, round_trips) = Default::default();
+        let (objects, unsynced, do_syncs_fail, is_full, faults, reads, round_trips) = Default::default();
         let rng = Rng::with_seed(seed);
-        MemoryPlace(Mutex::new(Content { objects, unsynced, do_syncs_fail, rng, faults, reads, round_trips }))
+        MemoryPlace(Mutex::new(Content { objects, unsynced, do_syncs_fail, is_full, rng, faults, reads, round_trips }))
     }
 
     /// While that is so, each write fails after its object has got its name.
     pub fn fail_syncs(&self, do_fail: bool) {
         self.0.lock().do_syncs_fail = do_fail;
+    }
+
+    /// While that is so, each write fails and keeps nothing.
+    pub fn set_full(&self, is_full: bool) {
+        self.0.lock().is_full = is_full;
     }
 
     /// Loses each object whose name was never synced.
@@ -118,6 +124,9 @@ impl Content {
     }
 
     fn write(&mut self, name: &str, bytes: Bytes) -> io::Result<()> {
+        if self.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let fault = self.fault();
         // A write that spoilt the very same bytes could take their last copy, which a test must do on purpose.
         let is_kept = self.objects.get(name) == Some(&bytes);

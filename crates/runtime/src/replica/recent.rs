@@ -1,7 +1,7 @@
 //! Keeping the old history of recent parts in the cache on disk, so that work on them never waits for the archive.
 //!
 //! A part is *recent* while it has a run in the log. After a start and before each rise of the floor, the plant works out
-//! anew which blocks those parts need, the latest first. In between, it adds the parts that come back.
+//! anew which blocks those parts need. In between, it adds the parts that come back.
 
 use super::Replica;
 use crate::Result;
@@ -67,29 +67,28 @@ impl Replica {
         if eighth_bytes == 0 || next.floor().is_none() {
             return Ok(());
         }
-        let mut kept = match recent
-            .kept
-            .take()
-            .filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2)
-        {
-            Some(mut kept) => {
-                let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
-                recent.logged_through = next.position();
-                self.take_parts(next, recent, &mut kept, &returned)?;
-                kept
-            }
-            None => {
-                let (blocks, plans, new) = Default::default();
-                let mut kept = Kept { floor, blocks, plans, room_bytes: 5 * eighth_bytes, new };
-                self.take_shared(next, &mut kept)?;
-                let parts = self.recent_parts(recent, next)?;
-                self.take_parts(next, recent, &mut kept, &parts)?;
-                let left_out = parts.iter().find(|part| !recent.parts.contains_key(*part));
-                tracing::debug!(floor = floor.0, recent = parts.len(), kept = recent.parts.len(), left_out, "caching");
-                next.blocks().keep_only(&kept.new);
-                Kept { room_bytes: kept.room_bytes + eighth_bytes, ..kept }
-            }
-        };
+        let mut kept =
+            match recent.kept.take().filter(|kept| kept.floor == floor && kept.room_bytes >= eighth_bytes / 2) {
+                Some(mut kept) => {
+                    let returned = self.note_old_parts(recent, next, recent.logged_through..next.position())?;
+                    recent.logged_through = next.position();
+                    self.take_parts(next, &mut kept, &returned)?;
+                    kept
+                }
+                None => {
+                    let parts = self.recent_parts(recent, next)?;
+                    let (mut kept, mut left_out) = self.choose(next, &parts, 5 * eighth_bytes)?;
+                    if !left_out.is_empty() {
+                        (kept, left_out) =
+                            self.choose(next, &self.by_worth(next, recent, &parts)?, 5 * eighth_bytes)?;
+                        tracing::debug!(recent = parts.len(), left_out = left_out.len(), "the cache lacks room");
+                    }
+                    // They are forgotten until their next run.
+                    left_out.iter().for_each(|part| _ = recent.parts.remove(part));
+                    next.blocks().keep_only(&kept.new);
+                    Kept { room_bytes: kept.room_bytes + eighth_bytes, ..kept }
+                }
+            };
         next.blocks().keep(&std::mem::take(&mut kept.new), archive)?;
         recent.kept = Some(kept);
         Ok(())
@@ -127,25 +126,48 @@ impl Replica {
         Ok(())
     }
 
-    /// A part that does not fit is forgotten until its next run.
-    fn take_parts(&self, next: &Snapshot, recent: &mut Recent, kept: &mut Kept, parts: &[String]) -> Result<()> {
-        let mut batches = parts.chunks(BATCH_PARTS);
+    /// What to keep for these parts in their order, and those of them that do not fit.
+    fn choose(&self, next: &Snapshot, parts: &[String], room_bytes: u64) -> Result<(Kept, Vec<String>)> {
+        let (blocks, plans, new) = Default::default();
+        let mut kept = Kept { floor: next.floor_position(), blocks, plans, room_bytes, new };
+        self.take_shared(next, &mut kept)?;
+        self.take_parts(next, &mut kept, parts).map(|left_out| (kept, left_out))
+    }
+
+    /// Ascending by a part's age times its share of its pages. A page has other parts too, so by age alone, one list of scattered
+    /// parts would take the room of many whole lots.
+    fn by_worth(&self, next: &Snapshot, recent: &Recent, parts: &[String]) -> Result<Vec<String>> {
+        let mut ranked = Vec::new();
+        for parts in parts.chunks(BATCH_PARTS) {
+            let lanes = self.fetching(|| Ok(gather(parts.iter().map(|part| next.old_pages(part)))?))?;
+            let mut sharers = HashMap::<_, u64>::default();
+            lanes.iter().flatten().for_each(|(page, _)| *sharers.entry(page.hash()).or_default() += 1);
+            for (part, pages) in parts.iter().zip(&lanes) {
+                let share_bytes: u64 = pages.iter().map(|(it, _)| it.size_bytes() as u64 / sharers[&it.hash()]).sum();
+                ranked.push((share_bytes.saturating_mul(next.position().0 - recent.parts[part].0), part));
+            }
+        }
+        ranked.sort_unstable();
+        Ok(ranked.into_iter().map(|(_, part)| part.clone()).collect())
+    }
+
+    /// It gives the parts that do not fit.
+    fn take_parts(&self, next: &Snapshot, kept: &mut Kept, parts: &[String]) -> Result<Vec<String>> {
+        let (mut batches, mut left_out) = (parts.chunks(BATCH_PARTS), Vec::new());
         for parts in batches.by_ref() {
-            let (found, before) = (self.listing(parts, |part| next.old_pages(part))?, recent.parts.len());
+            let (found, before) = (self.listing(parts, |part| next.old_pages(part))?, left_out.len());
             let plans = found.iter().flat_map(|(pages, _)| pages).flat_map(|(_, cited)| cited);
             self.take_plans(next, kept, plans.copied().collect())?;
             for (part, (pages, mut used)) in parts.iter().zip(found) {
                 used.extend(pages.iter().map(|(page, _)| *page));
-                if !kept.take(used) {
-                    recent.parts.remove(part);
-                }
+                left_out.extend((!kept.take(used)).then(|| part.clone()));
             }
-            if before - recent.parts.len() > parts.len() / 2 {
+            if left_out.len() - before > parts.len() / 2 {
                 break;
             }
         }
-        batches.flatten().for_each(|part| _ = recent.parts.remove(part));
-        Ok(())
+        left_out.extend(batches.flatten().cloned());
+        Ok(left_out)
     }
 
     /// Notes the parts in this stretch of the log that will be recent, and may have a run in the archive. It gives those that

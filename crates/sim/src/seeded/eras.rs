@@ -4,12 +4,13 @@
 
 use super::Run;
 use super::shape::{Action, among};
-use crate::NodeId;
 use crate::check::{demand, eras::name_of};
+use crate::{NodeId, World};
 use bytes::Bytes;
 use serde_json::json;
 use std::collections::BTreeMap;
-use twinlaw_archive::{Archive, Blocks, Fault, Shape};
+use std::sync::Arc;
+use twinlaw_archive::{Archive, Blocks, Fault, MemoryPlace, Shape};
 use twinlaw_history::Hash;
 use twinlaw_runtime::{Archiving, Code, Error};
 
@@ -21,9 +22,31 @@ pub(super) const FAULTS: &[Action] = &[
     ("fault: share that is not mounted", Run::unmount),
     ("fault: archive put back to its backup", Run::put_a_place_back),
     ("fault: archive that cannot be synced", Run::fail_syncs),
+    ("fault: full archive", Run::fill_a_place),
+    ("fault: hanging archive", Run::hang_a_place),
+    ("fault: another fleet's share", Run::mount_another_fleets_share),
+    ("fault: shares that change places", Run::swap_places),
+    ("fault: archive's fault at a start", Run::strike_at_a_start),
+    ("fault: archive's fault at a leap", Run::strike_at_a_leap),
+    ("fault: archive's fault at a drop", Run::strike_at_a_drop),
     ("fault: absence beside a dead archive", Run::miss_eras_with_one_copy),
     ("fault: split with eras on both sides", Run::make_rival_lines),
 ];
+
+/// Those that are aimed at a start, a leap or a drop.
+const STRIKES: [fn(&mut Run) -> Option<()>; 8] = [
+    Run::kill_places,
+    Run::unmount,
+    Run::mount_another_fleets_share,
+    Run::swap_places,
+    Run::fill_a_place,
+    Run::hang_a_place,
+    Run::fail_syncs,
+    Run::take_latest_certificates,
+];
+/// A strike looks this often for its moment, and so many times.
+const AIM_MS: u64 = 20;
+const AIMS_MAX: u32 = 1_000;
 
 /// A few rows, runs or packs fill a block, so that small eras have deep tables and lanes on many pages.
 const TINY: Shape = Shape { node_bytes: 300, page_bytes: 2_000, volume_block_bytes: 1_500, object_bytes: 3_000 };
@@ -99,6 +122,8 @@ impl Run {
         self.later(outage_ms, move |run| {
             tracing::info!(ms = run.world.now_ms(), "place {place} is well again");
             run.world.places()[place].set_faults(&[], 0.0);
+            run.world.places()[place].set_full(false);
+            run.world.hang_place(place, false);
             // An operator does what the status says of a place that has lost its id.
             run.name_place(place);
             run.faults.troubles.places.retain(|it| *it != place);
@@ -158,10 +183,7 @@ impl Run {
         self.world.places()[place].set_faults(&[Fault::Failure], 1.0);
         self.order_as_is(absent, json!({"steps": [{"kind": "hold", "part": "absent", "ref": "H", "text": "wait"}]}));
         self.later(away_ms / 2, move |run| {
-            if run.world.is_running(absent) && run.starting.insert(absent) {
-                run.world.kill(absent);
-                run.later(away_ms, move |run| run.start(absent));
-            }
+            run.stop_for(absent, away_ms);
             run.order_much(other);
         });
         Some(())
@@ -204,12 +226,102 @@ impl Run {
 
     /// The path is an empty folder for a while. Mounting the share again hides what was written there.
     fn unmount(&mut self) -> Option<()> {
+        self.mount_instead(BTreeMap::new())
+    }
+
+    fn mount_another_fleets_share(&mut self) -> Option<()> {
+        let share = Arc::new(MemoryPlace::new(0));
+        Archive::new(vec![share.clone()]).accept(0, Default::default(), Some(Hash([1; 32]))).expect("it is healthy");
+        self.mount_instead(share.objects())
+    }
+
+    /// Each of two paths leads to the other's share from now on.
+    fn swap_places(&mut self) -> Option<()> {
+        self.may_lose_a_copy().filter(|()| self.faults.troubles.places.is_empty())?;
+        let [a, b] = self.world.places().first_chunk()?;
+        a.edit(|a| b.edit(|b| std::mem::swap(a, b)));
+        Some(())
+    }
+
+    fn fill_a_place(&mut self) -> Option<()> {
+        let place = self.rng.usize(..self.world.places().len());
+        self.trouble_place(place).map(|()| self.world.places()[place].set_full(true))
+    }
+
+    fn hang_a_place(&mut self) -> Option<()> {
+        let place = self.rng.usize(..self.world.places().len());
+        self.trouble_place(place).map(|()| self.world.hang_place(place, true))
+    }
+
+    /// A place is behind at once, which one that is put back is only later.
+    fn take_latest_certificates(&mut self) -> Option<()> {
+        let count = Some(self.world.places().len()).filter(|count| *count > 1)?;
+        let (place, lost) = (self.rng.usize(..count), self.rng.usize(2..6));
+        self.trouble_place(place)?;
+        self.world.places()[place].edit(|objects| {
+            let names = objects.keys().rev().filter(|name| name.starts_with("eras/")).take(lost);
+            Vec::from_iter(names.cloned()).iter().for_each(|name| _ = objects.remove(name));
+        });
+        Some(())
+    }
+
+    /// Draws a fault of a place at each look at which `is_due`, until one can happen.
+    fn strike_when(&mut self, looks: u32, is_due: impl Fn(&Run) -> bool + 'static) {
+        if is_due(self) && among(&mut self.rng, &STRIKES)(self).is_some() {
+            self.check.tally.add("eras: faults of a place at a start, a leap or a drop", 1);
+        } else if looks > 0 {
+            self.later(AIM_MS, move |run| _ = (!run.faults.over).then(|| run.strike_when(looks - 1, is_due)));
+        }
+    }
+
+    /// Kills a running plant, which starts again after this long.
+    fn stop_for(&mut self, plant: NodeId, away_ms: u64) {
+        if self.world.is_running(plant) && self.starting.insert(plant) {
+            self.world.kill(plant);
+            self.later(away_ms, move |run| run.start(plant));
+        }
+    }
+
+    fn strike_at_a_start(&mut self) -> Option<()> {
+        let plant = self.awake(self.plants.clone())?;
+        self.stop_for(plant, AIM_MS);
+        self.strike_when(1, |_| true);
+        Some(())
+    }
+
+    /// A plant is away while eras are made. The fault comes as it is about to leap, or just after.
+    fn strike_at_a_leap(&mut self) -> Option<()> {
+        let absent = self.awake(self.plants.clone()).filter(|_| self.plants.len() > 3)?;
+        let other = self.awake(self.plants.clone().into_iter().filter(|it| *it != absent))?;
+        self.faults.troubles.take_turn()?;
+        let life = self.world.life(absent);
+        self.stop_for(absent, 2 * MUCH_ORDERS * ORDER_GAP_MS);
+        self.order_much(other);
+        let has_ended_again = move |it: &World| it.life(absent) > life + u64::from(it.is_running(absent));
+        self.strike_when(AIMS_MAX, move |run| has_ended_again(&run.world));
+        Some(())
+    }
+
+    /// One drop mostly has another right behind it, at this plant or the next.
+    fn strike_at_a_drop(&mut self) -> Option<()> {
+        let plant = self.awake(self.plants.clone())?;
+        let floor = move |it: &World| it.is_running(plant).then(|| it.replica(plant).store().floor().0);
+        let before = floor(&self.world);
+        self.strike_when(AIMS_MAX, move |run| floor(&run.world) > before);
+        Some(())
+    }
+
+    fn mount_instead(&mut self, other: BTreeMap<String, Bytes>) -> Option<()> {
         let (place, outage_ms) = (self.rng.usize(..self.world.places().len()), self.draw_outage_ms());
         let folder = Some(self.world.places()[place].clone()).filter(|it| it.objects().contains_key("eras/latest"))?;
         self.may_lose_a_copy()?;
         self.trouble_place_for(place, outage_ms + 1)?;
-        let share = folder.edit(std::mem::take);
-        self.later(outage_ms, move |_| folder.edit(|objects| *objects = share));
+        let (id, share) = (other.get("id").cloned(), folder.edit(|objects| std::mem::replace(objects, other)));
+        self.later(outage_ms, move |_| {
+            let left = folder.edit(|objects| std::mem::replace(objects, share));
+            let is_untaken = left.get("id") == id.as_ref() && !left.keys().any(|name| name.starts_with("eras/"));
+            demand!("eras", id.is_none() || is_untaken, "another fleet's archive was given {:?}", left.keys());
+        });
         Some(())
     }
 

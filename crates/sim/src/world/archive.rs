@@ -4,7 +4,7 @@ use super::{NodeId, World};
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{fmt, io};
 use twinlaw_archive::{Archive, MemoryPlace, Place};
 use twinlaw_runtime::{Archiving, Replica, Result};
@@ -27,11 +27,34 @@ pub(super) struct Mounts {
     pub places: Vec<usize>,
     pub delay_ms: u64,
     is_cut_off: Arc<AtomicBool>,
+    hang: Arc<Hang>,
+}
+
+/// How long a plant waits for a place before it takes that for dead.
+const PATIENCE_MS: u64 = 5_000;
+
+/// Each of its sets has one bit for each place.
+#[derive(Default)]
+struct Hang {
+    places: AtomicU64,
+    /// Those that the plant has waited for, and whose requests now fail at once.
+    noticed: AtomicU64,
+    /// The job that has just stopped is such a wait.
+    has_begun: AtomicBool,
+}
+
+impl Mounts {
+    /// For how long the job that has just stopped waits for a place.
+    pub fn take_wait_ms(&self) -> u64 {
+        PATIENCE_MS * u64::from(self.hang.has_begun.swap(false, Relaxed))
+    }
 }
 
 /// One name of a place, at one plant.
 struct Mount {
     name: usize,
+    number: usize,
+    hang: Arc<Hang>,
     place: Arc<MemoryPlace>,
     is_cut_off: Arc<AtomicBool>,
     record: Arc<MemoryPlace>,
@@ -40,7 +63,15 @@ struct Mount {
 impl Mount {
     fn reach(&self) -> io::Result<&MemoryPlace> {
         super::disk_guard::require_job("wait for the archive");
-        if self.is_cut_off.load(Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(&self.place) }
+        let (Hang { places, noticed, has_begun }, bit) = (&*self.hang, 1 << self.number);
+        let hangs = || places.load(Relaxed) & bit != 0;
+        if hangs() && noticed.load(Relaxed) & bit == 0 {
+            has_begun.store(true, Relaxed);
+            super::fibre::give_way();
+            has_begun.store(false, Relaxed);
+            noticed.fetch_or(bit, Relaxed);
+        }
+        if self.is_cut_off.load(Relaxed) || hangs() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(&self.place) }
     }
 }
 
@@ -91,7 +122,8 @@ impl World {
         places.resize_with(places.len().max(last + 1), || Arc::new(MemoryPlace::new(self.rng.u64(..))));
         let mount = |(name, number): (usize, &usize)| {
             let (place, is_cut_off) = (places[*number].clone(), machine.mounts.is_cut_off.clone());
-            Arc::new(Mount { name, place, is_cut_off, record: record.clone() }) as Arc<dyn Place>
+            let (number, hang) = (*number, machine.mounts.hang.clone());
+            Arc::new(Mount { name, number, hang, place, is_cut_off, record: record.clone() }) as Arc<dyn Place>
         };
         machine.options.archive = Some(Archive::new(numbers.iter().enumerate().map(mount).collect()));
         machine.mounts.places = numbers.to_vec();
@@ -105,6 +137,14 @@ impl World {
     /// Makes each of a plant's requests to its archive fail, or ends that.
     pub fn cut_off_from_archive(&mut self, plant: NodeId, is_cut_off: bool) {
         self.nodes[plant.0].mounts.is_cut_off.store(is_cut_off, Relaxed);
+    }
+
+    /// Has a place leave all requests unanswered, or ends that.
+    pub fn hang_place(&mut self, place: usize, hangs: bool) {
+        for Hang { places, noticed, .. } in self.nodes.iter().map(|machine| &*machine.mounts.hang) {
+            [places, noticed].into_iter().for_each(|set| _ = set.fetch_and(!(1 << place), Relaxed));
+            places.fetch_or(u64::from(hangs) << place, Relaxed);
+        }
     }
 
     /// Each of a plant's fetches from its archive takes this much longer.

@@ -371,7 +371,7 @@ impl World {
             Err(work) => {
                 let share_ms = self.sync_rng.u64(..=left_ms);
                 let job = Started { work, handed_out_ms, left_ms: left_ms - share_ms };
-                (share_ms + self.sync_rng.u64(..=machine.sync_ms), Task::GoOn(job))
+                (share_ms + self.sync_rng.u64(..=machine.sync_ms) + machine.mounts.take_wait_ms(), Task::GoOn(job))
             }
         };
         let new_tips = own_tips().into_iter().filter(|tip| !before.contains(tip));

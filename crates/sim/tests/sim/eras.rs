@@ -2,6 +2,7 @@
 
 use crate::keepers::{hold, is_ready};
 use bytes::Bytes;
+use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_archive::{Archive, Attestation, Certificate, EraId, EraWriter, Fault, Place, Search};
@@ -662,4 +663,50 @@ fn a_rebuilt_plant_waits_for_a_bare_folder_beside_a_place_with_no_era() {
     rebuild(&mut world, plant);
     run_for(&mut world, 60_000);
     assert_waits(&mut world, plant, "archive-0");
+}
+
+#[test]
+fn scattered_parts_do_not_take_the_room_of_a_recent_lot_in_the_cache() {
+    let (mut world, [plant]) = fleet_with(&[0, 1], 4 << 20);
+    let store = &mut world.options(plant).store;
+    (store.archive_disk_bytes, store.archive_cache_bytes, store.has_heads) = (640 << 10, 0, false);
+    let restart = |world: &mut World| {
+        world.restart(plant);
+        world.run_for(20_000);
+    };
+    restart(&mut world);
+    let (mut rng, part) = (fastrand::Rng::with_seed(1), |serial: usize| format!("SN-{serial:05}"));
+    let mut hold_all = |world: &mut World, serials: Vec<usize>| {
+        let mut text = |size| String::from_iter(std::iter::repeat_with(|| rng.alphanumeric()).take(size));
+        let step = |serial| json!({"kind": "hold", "part": part(serial), "ref": "H", "text": text(200)});
+        let steps = Vec::from_iter(serials.into_iter().map(step));
+        world.order(plant, &json!({"key": text(20), "by": "q", "steps": steps}).to_string()).unwrap();
+        world.run_for(2_000);
+    };
+    (0..150).for_each(|lot| hold_all(&mut world, (100 * lot..100 * lot + 100).collect()));
+    let scattered = Vec::from_iter((500..4_000).step_by(50));
+    for serials in [(0..300).collect(), scattered.clone(), (20_000..20_100).collect()] {
+        hold_all(&mut world, serials);
+    }
+    restart(&mut world);
+    scattered.iter().for_each(|serial| _ = world.read(plant, &part(*serial)).unwrap());
+    world.cut_off_from_archive(plant, true);
+    restart(&mut world);
+    assert!(scattered.iter().any(|serial| world.read(plant, &part(*serial)).is_err()), "the cache has room for all");
+    assert!((0..300).all(|serial| world.read(plant, &part(serial)).is_ok()));
+}
+
+#[test]
+fn a_plant_with_no_link_takes_another_plants_eras_with_no_restart() {
+    let (mut world, [busy]) = fleet_with(&[0, 1], 256 << 10);
+    let apart = world.enrol("apart", Role::Plant);
+    world.give_archive(apart, &[0, 1], Archiving { budget_bytes: 256 << 10, ..Archiving::default() });
+    world.config(apart).start_alone = true;
+    world.start(apart).unwrap();
+    await_ready(&mut world, apart);
+    for index in 0..200 {
+        world.order(busy, &hold(&format!("A-{index}"))).unwrap();
+        assert_eq!(run_for(&mut world, 300), 0);
+    }
+    assert_eq!(world.read(apart, "A-150").unwrap()["status"], "held");
 }

@@ -92,7 +92,8 @@ fn names(number: u64) -> [String; 2] {
 
 impl Contents {
     fn read(disk: &dyn Disk) -> Contents {
-        let mut contents = Contents::default();
+        let (mut contents, saved) = (Contents::default(), read_file(disk, KEPT_FILE).ok().flatten());
+        contents.files.get_mut().saved_kept = saved.and_then(|bytes| Vec::from_cbor(&bytes).ok()).unwrap_or_default();
         for name in disk.list().unwrap_or_default() {
             let number = name.strip_prefix(PREFIX).and_then(|it| it.trim_end_matches(LIST_SUFFIX).parse().ok());
             let Some(number) = number else { continue };
@@ -103,8 +104,7 @@ impl Contents {
                 let _ = contents.list(disk, number, size_bytes as usize);
             }
         }
-        let (files, saved) = (contents.files.get_mut(), read_file(disk, KEPT_FILE).ok().flatten());
-        files.saved_kept = saved.and_then(|bytes| Vec::from_cbor(&bytes).ok()).unwrap_or_default();
+        let files = contents.files.get_mut();
         files.kept = files.saved_kept.iter().copied().filter(|number| files.sizes.contains_key(number)).collect();
         *contents.kept_bytes.get_mut() = files.kept.iter().map(|number| files.sizes[number]).sum();
         contents
@@ -115,13 +115,16 @@ impl Contents {
         let (file, mut rows, mut offset) = (file?, vec![0; list_bytes], 0);
         let file_bytes = file.size_bytes()?;
         list?.read_at(0, &mut rows)?;
+        // A kept file may be older than another that has the same block.
+        let kept = &self.files.get_mut().saved_kept;
+        let rank = |number| (kept.contains(&number), number);
         for row in rows.as_chunks::<ROW_BYTES>().0 {
             let (hash, size) = (row.first_chunk().expect("a row has a hash"), row.last_chunk().expect("and a size"));
             let spot =
                 Spot { number, file: file.clone(), offset, size_bytes: u32::from_le_bytes(*size), is_sure: false };
             offset += u64::from(spot.size_bytes);
-            let is_newest = self.spots.get_mut().get(&Hash(*hash)).is_none_or(|other| other.number <= number);
-            self.spots.get_mut().extend((offset <= file_bytes && is_newest).then_some((Hash(*hash), spot)));
+            let is_best = self.spots.get_mut().get(&Hash(*hash)).is_none_or(|other| rank(other.number) <= rank(number));
+            self.spots.get_mut().extend((offset <= file_bytes && is_best).then_some((Hash(*hash), spot)));
         }
         Ok(())
     }
@@ -320,6 +323,19 @@ mod tests {
             let sizes = disk.list().unwrap().into_iter().map(|name| disk.open(&name).unwrap().size_bytes().unwrap());
             assert!(sizes.sum::<u64>() <= LIMIT_BYTES);
         }
+    }
+
+    #[test]
+    fn a_kept_block_stays_after_a_restart_though_a_newer_file_has_it_too() {
+        let (disk, block) = (Arc::new(MemoryDisk::new(1)) as Arc<dyn Disk>, |number: u8| [number; 1_000]);
+        let (stash, hash) = (Stash::new(&disk, 64 << 10), |number| Blocks::name_of(&block(number)));
+        stash.keep(hash(0), Some(&block(0)));
+        stash.put(hash(1), &block(1));
+        stash.keep(hash(1), None);
+        stash.sync();
+        let stash = Stash::new(&disk, 64 << 10);
+        (2..200).for_each(|number| stash.put(hash(number), &block(number)));
+        assert!(stash.is_whole(hash(1)));
     }
 
     #[test]

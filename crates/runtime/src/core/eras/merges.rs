@@ -84,7 +84,7 @@ impl Core {
     }
 
     /// Whether none of its signers is another plant that counts.
-    fn is_orphan(&self, certificate: &Certificate) -> bool {
+    pub(super) fn is_orphan(&self, certificate: &Certificate) -> bool {
         let (counted, me) = (self.exchange.counted_plants(), self.replica.identity().enrolment().name());
         certificate.attestations.iter().map(|it| it.plant.name()).all(|name| name == me || !counted.contains(name))
     }

@@ -245,9 +245,11 @@ impl Core {
         eras.unsupplied = (has_heard_all && others().all(|word| word.held < era.number)).then_some((era, since_ms));
         let is_unsupplied =
             eras.unsupplied.is_some() && (others().len() == 0 || facts.now_ms >= since_ms + facts.turn_ms);
+        // A ready plant merges such eras as they come, and a leap for each would be a restart for each.
+        let is_merged = is_ready && self.is_orphan(&certificate) && !eras.merges.is_refused(era);
         let rule = LeapRule {
             lag_bytes: if is_ready { config.kept_bytes() } else { FETCHED_ERAS_MAX * config.era_bytes_max() },
-            is_unsupplied,
+            is_unsupplied: is_unsupplied && !is_merged,
             has_turn,
             is_newcomer: eras.was_empty && !is_ready && (is_unsupplied || others().any(|word| word.has_floor)),
         };
