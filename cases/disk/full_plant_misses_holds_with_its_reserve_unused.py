@@ -1,11 +1,10 @@
 """One of three plants has a full disk, and so lacks a tablet's last small shift. Another plant takes an order on a part of that shift, and
-then a hold on a released part that has nothing to do with it. The full plant, whose 4 MiB for holds are unused, goes on reading `released`.
+then a hold on a released part that has nothing to do with it.
 
-Right: it "takes other plants' ticks until half of that reserve is gone, so holds still spread". Within 20 s it shows the hold, or
-declines to read the part. With CONTROL=1 the first order is left out. It needs the right to mount.
+Right: within 20 s the full plant shows the hold, or declines to read the part.
+With CONTROL=1 the first order is left out. It needs the right to mount.
 """
 
-# expect: fail
 # run: last
 
 import shutil

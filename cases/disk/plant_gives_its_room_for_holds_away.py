@@ -1,11 +1,8 @@
-"""Another program keeps filling a plant's disk, as a runaway log does. The plant frees its whole reserve at the first hold.
+"""Another program keeps filling a plant's disk, as a runaway log does.
 
-That program takes the room, and later holds are refused, though they need a small share of it. It is right to free only what each
-hold needs (docs/operating.md: "A plant keeps 4 MiB of its disk for holds"). With CONTROL=1 the other program writes only once.
+Right: the plant takes 400 holds, since it gives up only the room that each needs. With CONTROL=1 the other program writes only once.
 It needs the right to mount.
 """
-
-# expect: fail
 
 from _disk import CONTROL
 from _small import fill, small_node

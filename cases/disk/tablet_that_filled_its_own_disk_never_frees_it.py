@@ -1,12 +1,10 @@
 """A tablet with a budget of 16 MiB and a disk of 48 MiB is offline for long, and records photos until its disk is full. It follows
 no part. It then syncs, again and again, with a fleet of three plants, which all get everything.
 
-Right: it lets go of what the plants have, and takes patches again within a minute. It keeps its last shift whole until it
-has recorded more, and needs free room in order to free any. So it answers 507 for good, also after a restart, and no other
-program's file is there to remove. With CONTROL=1 it stops recording at 28 MiB. It needs the right to mount.
+Right: it lets go of what the plants have, and takes patches again within a minute.
+With CONTROL=1 it stops recording at 28 MiB. It needs the right to mount.
 """
 
-# expect: fail
 # run: last
 
 import base64

@@ -9,10 +9,10 @@ In the first seed the patches are on both plants' shelves, and the tablet's sync
 
 ## Other seeds of that sweep
 
-All have the theme `eras`. These are read from their traces or statuses, and none is mended.
+All have the theme `eras`. These are read from their traces or statuses.
 
 | seed | commit | what happens |
 | --- | --- | --- |
 | 41007767 | Just before `eda9d0ee` | A run on one plant's shelf has not reached another plant after 150 s. The plants' histories are equal. |
-| 41014478 | `eda9d0ee` | Every disk fills. A plant with an archive uses up its whole reserve, and does not admit another plant's hold. |
+| 41014478 | `eda9d0ee` | Every disk fills. A plant with an archive uses up its whole reserve, and does not admit another plant's hold. [Only commits can now use it](reserve-went-to-another-program.md). |
 | 41016850 | `eda9d0ee` | A retried hold gets a second receipt. That plant's jobs stall for longer than its `archive_slow_ms`, so it probably wrote the hold without its archive, as it should. The check excuses that only after a fault of the archive. |

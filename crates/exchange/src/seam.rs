@@ -66,6 +66,10 @@ pub trait Host: Send + Sync {
     /// Every commit since the last call, in log order, and the snapshot just after the last of them.
     fn take_commits(&self) -> (Vec<Commit>, Snapshot);
     fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Vec<Admit>, Deferral>;
+    /// Fails if the disk has no room to spare for this suffix, which enters the fleet here.
+    fn require_room_for_handed(&self, _suffix: &Verified) -> Result<(), Deferral> {
+        Ok(())
+    }
     /// Whether the suffix in this very spool has been appended, and waits only for the disk.
     fn is_syncing(&self, spool: &Spool) -> bool;
     /// The runs that the requests lack, with proofs, as one suffix. It is empty if they lack nothing. With it come the

@@ -56,7 +56,8 @@ impl Import {
         let may_wait = |it: &Batch| it.may_wait && (self.batches.len() == 1 || matches!(it.source, Source::File(_)));
         let may_wait = self.batches.iter().any(may_wait);
         let arrivals = self.batches.iter().flat_map(|batch| &batch.arrivals).cloned().collect();
-        let fates = import::import(host, arrivals, whole, self.batches[0].shelve, may_wait);
+        let handed = self.batches.iter().flat_map(|batch| &batch.origins).map(|origin| origin.handed);
+        let fates = import::import(host, arrivals, handed, whole, self.batches[0].shelve, may_wait);
         let mut each = fates.iter();
         self.batches.iter_mut().for_each(|batch| batch.arrivals.retain(|_| matches!(each.next(), Some(Fate::Cold))));
         fates

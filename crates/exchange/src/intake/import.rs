@@ -155,6 +155,7 @@ fn hold_deferred(host: &dyn Host, fates: &mut [Fate], shelve: bool) {
 pub(super) fn import(
     host: &dyn Host,
     arrivals: Vec<Arc<Arrival>>,
+    handed: impl Iterator<Item = bool>,
     whole: bool,
     shelve: bool,
     may_wait: bool,
@@ -172,7 +173,7 @@ pub(super) fn import(
     if arrivals.len() > 1 {
         Arrival::verify_early(arrivals.iter(), host.store());
     }
-    for arrival in arrivals {
+    for (arrival, is_handed) in arrivals.into_iter().zip(handed) {
         let mut verified = arrival.verify(host.store());
         if matches!(verified, Err(store::Error::Missing(_))) && !batch.is_empty() {
             // The writer's enrolment may be in this very batch.
@@ -183,8 +184,11 @@ pub(super) fn import(
             _ if is_cold(&fates) => Ok(Fate::Cold),
             Ok(suffix) if !whole && suffix.has_unsealed_runs() => Ok(Fate::Failed(Problem::Refused(LANES.to_owned()))),
             Ok(suffix) if whole || suffix.seals().iter().all(|seal| seal.role == Role::Root) => {
-                batch.push(suffix);
-                continue;
+                let Some(Err(full)) = is_handed.then(|| host.require_room_for_handed(&suffix)) else {
+                    batch.push(suffix);
+                    continue;
+                };
+                Ok(Fate::Failed(Problem::Deferred(full)))
             }
             Ok(suffix) => crate::tablet::carry(host, suffix).map(Fate::Carried),
             Err(error @ store::Error::Limit { .. }) if arrival.is_file => super::file::halve(host, arrival.spool())

@@ -1,7 +1,7 @@
 //! When to fetch again what this node's disk could not take.
 //!
-//! Only a write shows whether there is room again, and each try costs a whole download. So the wait after a failure is
-//! as long as the trouble has lasted. Each kind of download rests by itself, since a small one may still fit.
+//! Only a write shows whether there is enough room, and each try costs a whole download. So the wait after a failure is as long as the
+//! trouble has lasted, or until the disk has gained room. Each kind of download rests by itself, since a small one may still fit.
 
 use crate::{Deferral, Delay, LinkId, Node, Problem};
 use std::collections::BTreeMap;
@@ -10,6 +10,8 @@ use twinlaw_history::{Tip, WriterId};
 const REST_MS_MAX: u64 = 30_000;
 /// The same for ticks that their writer asks this plant to keep. Its orders may lack a copy until they are saved.
 const KEEPER_REST_MS_MAX: u64 = 4_000;
+/// Other programs free less than this all the time.
+const GAINED_BYTES_MIN: u64 = 1 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cargo {
@@ -34,9 +36,28 @@ pub(crate) struct Rests {
     rests: BTreeMap<Cargo, Rest>,
     /// The latest tip of each chain that a failed stream was for, until it is here.
     unstreamed: BTreeMap<WriterId, Tip>,
+    /// The free room when the disk's trouble began, or when it last had gained some.
+    free_bytes: Option<u64>,
 }
 
 impl Rests {
+    /// Once a full disk has gained room, what a plant has is tried again at once. Anything else is no lack until it fails again, since
+    /// its tablet may have left.
+    pub fn look_for_room(&mut self, now_ms: u64, free_bytes: impl FnOnce() -> Option<u64>) {
+        let is_full = |rest: &Rest| rest.cause.delay == Delay::DiskFull && now_ms < rest.until_ms + 2 * REST_MS_MAX;
+        let Some(free_bytes) = self.rests.values().any(is_full).then(free_bytes).flatten() else {
+            return self.free_bytes = None;
+        };
+        if free_bytes.saturating_sub(GAINED_BYTES_MIN) / 2 > *self.free_bytes.get_or_insert(free_bytes) {
+            self.free_bytes = Some(free_bytes);
+            self.rests.retain(|_, rest| rest.is_at_a_plant || !is_full(rest));
+            self.rests
+                .values_mut()
+                .filter(|it| is_full(it))
+                .for_each(|it| (it.since_ms, it.until_ms) = (now_ms, now_ms));
+        }
+    }
+
     pub fn on_download_ended(&mut self, cargo: Cargo, problem: Option<&Problem>, now_ms: u64) {
         match problem {
             None => _ = self.rests.remove(&cargo),

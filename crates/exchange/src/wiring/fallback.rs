@@ -52,6 +52,7 @@ impl Exchange {
     }
 
     pub(super) fn renew_word_of_unsaved_history(&mut self) {
+        self.rests.look_for_room(self.node.now_ms(), || self.node.host.store().disk_free_bytes());
         let lag = self.rests.lag_behind_plants(self.node.now_ms());
         if lag.is_some() != self.told_unsaved_history.is_some() {
             self.told_unsaved_history = lag.map(ToString::to_string);

@@ -29,6 +29,11 @@ impl Exchange {
         self.rests.lack_of_packs(self.node.now.steady_ms)
     }
 
+    /// Whether a plant has any of that.
+    pub fn lags_for_its_disk(&self) -> bool {
+        self.rests.lag_behind_plants(self.node.now.steady_ms).is_some()
+    }
+
     /// The time now, and when this node started.
     pub fn wall_times_ms(&self) -> (i64, i64) {
         (self.node.now.wall_ms, self.wall_ms_at(self.started_ms))

@@ -30,6 +30,8 @@ pub(super) struct Budget {
     looked: Option<(u64, Arc<WorkList>)>,
     /// The suffixes on the shelf at that time. Each keeps its lanes from going.
     shelved: Vec<Hash>,
+    /// The budget that the last look went by.
+    fitted_bytes: Option<u64>,
     has_asked: bool,
     is_in_job: bool,
     /// It waits for the syncs that are under way.
@@ -63,7 +65,8 @@ impl Core {
         let (budget_bytes, began_ms) = (self.budget_bytes(), self.now.steady_ms);
         let (budget, end, list) =
             (&mut self.budget, self.replica.store().snapshot().position().0, self.replica.work_list());
-        let is_same = |(at, of): &(u64, _)| end < at + budget_bytes / LOOKS_IN_A_BUDGET && Arc::ptr_eq(of, &list);
+        let step_bytes = budget.fitted_bytes.unwrap_or(budget_bytes) / LOOKS_IN_A_BUDGET;
+        let is_same = |(at, of): &(u64, _)| end < at + step_bytes && Arc::ptr_eq(of, &list);
         let shelf = self.replica.store().shelf();
         let has_shrunk = budget.obstacle.is_some() && !budget.shelved.iter().all(|id| shelf.contains(*id));
         let has_news = !budget.looked.as_ref().is_some_and(is_same) || !budget.assured.is_empty() || has_shrunk;
@@ -78,7 +81,10 @@ impl Core {
 
     fn on_looked(&mut self, look: Result<Look>, began_ms: u64) {
         self.budget.is_in_job = false;
-        let Ok(Look { things, draft }) = look.inspect_err(|error| self.on_budget_failed(error)) else { return };
+        let Ok(Look { budget_bytes, things, draft }) = look.inspect_err(|error| self.on_budget_failed(error)) else {
+            return;
+        };
+        self.budget.fitted_bytes = Some(budget_bytes);
         if let Some(things) = things {
             self.budget.has_asked = !things.is_empty();
             self.exchange.seek_assurance(things);
@@ -86,6 +92,7 @@ impl Core {
         match draft.transpose() {
             Ok(draft) => (self.budget.draft, self.budget.obstacle) = (draft, None),
             Err(obstacle) => {
+                self.budget.looked.take_if(|_| obstacle == Obstacle::LastShift);
                 self.budget.obstacle = Some(obstacle);
                 self.budget.rested_ms = self.now.steady_ms + REST_FACTOR * (self.now.steady_ms - began_ms);
             }

@@ -148,6 +148,10 @@ impl twinlaw_exchange::Host for Host {
         Ok(self.0.admit(suffixes)?.outcomes)
     }
 
+    fn require_room_for_handed(&self, suffix: &Verified) -> Result<(), Deferral> {
+        Ok(self.0.require_room_for_handed(suffix)?)
+    }
+
     fn excerpt(
         &self,
         snapshot: &Snapshot,

@@ -231,7 +231,8 @@ impl Core {
         self.exchange.advance();
         self.take_from_exchange();
         if self.replica.role() == Role::Plant {
-            self.replica.set_unsaved_history(self.exchange.unsaved_history().cloned());
+            self.replica
+                .set_unsaved_history(self.exchange.unsaved_history().cloned(), self.exchange.lags_for_its_disk());
             self.answer_retirements();
             self.answer_censuses();
             self.advance_eras();

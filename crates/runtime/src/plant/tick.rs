@@ -56,6 +56,8 @@ pub struct Warmed {
     handles: Handles,
     /// The keys under which the log had no order before this place.
     unused_keys: Vec<(KeyId, LogPosition)>,
+    /// The orders that are past a limit. Finding that out can take seconds, for which no other order should wait.
+    too_large: Vec<(twinlaw_history::OrderId, Error)>,
     /// Those of the input's `joins` that have too many heads.
     pub joins: Vec<String>,
 }
@@ -82,6 +84,7 @@ struct Batch<'a> {
     bench: Bench<'a>,
     snapshot: &'a Snapshot,
     unused_keys: BTreeMap<KeyId, LogPosition>,
+    warmed: &'a [Arc<Warmed>],
     releases_stopped: bool,
     possible: Option<Copies>,
     deferred: &'a Deferred,
@@ -168,6 +171,9 @@ impl Batch<'_> {
             && let Some(suffix) = self.deferred_receipt(order)?
         {
             return Ok(Pending::Final(Answer::Waiting { unsettled: Vec::new(), deferred: vec![suffix] }));
+        }
+        if let Some((_, refusal)) = self.warmed.iter().flat_map(|it| &it.too_large).find(|(id, _)| *id == order.id()) {
+            return Err(refusal.clone());
         }
         if !waiting.is_hold() {
             self.room.require_all()?;
@@ -261,6 +267,7 @@ impl Replica {
             bench: Bench::new(self, &input, snapshot.clone(), handles),
             snapshot: &snapshot,
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
+            warmed: &input.warmed,
             releases_stopped: input.releases_stopped,
             possible: input.possible,
             room,
@@ -286,6 +293,9 @@ impl Replica {
         let mut tick = None;
         if !items.is_empty() {
             let packs = seal_suffix(&self.identity, previous, items, false)?;
+            if input.orders.iter().zip(&pending).any(|(it, got)| !it.is_hold() && matches!(got, Pending::Written(..))) {
+                self.require_room_for_orders(packs.iter().map(|pack| pack.bytes().len() as u64).sum())?;
+            }
             let tip = packs.last().and_then(|pack| pack.seal()).expect("a suffix has a sealed pack").tip();
             tick = Some(self.commit_own(&mut writer, self.stage_own(&packs)?, tip)?);
         }
@@ -308,7 +318,8 @@ impl Replica {
     pub fn warm(&self, input: &TickInput) -> Warmed {
         let snapshot = self.store().ahead();
         let mut bench = Bench::new(self, input, snapshot.clone(), BTreeMap::new());
-        input.orders.iter().for_each(|order| drop(bench.judge_after_recalls(order)));
+        let errors = input.orders.iter().filter_map(|it| Some((it.order.id(), bench.judge_after_recalls(it).err()?)));
+        let too_large = errors.filter(|(_, error)| error.kind() == Code::TooLarge).collect();
         let wants_join = |part: &&String| {
             let before = bench.runs.len();
             self.may_need_join(&snapshot, part).unwrap_or(false)
@@ -316,7 +327,12 @@ impl Replica {
                 && bench.runs.len() > before
         };
         let joins = input.joins.iter().filter(wants_join).cloned().collect();
-        Warmed { unused_keys: unused_keys(&snapshot, &bench, input.orders.iter()), handles: bench.finish().1, joins }
+        Warmed {
+            unused_keys: unused_keys(&snapshot, &bench, input.orders.iter()),
+            handles: bench.finish().1,
+            too_large,
+            joins,
+        }
     }
 
     /// Brings a tick's lanes up to date just before it, so that imports wait only while the last few runs are folded.
@@ -330,7 +346,7 @@ impl Replica {
             input.orders.iter().filter(|it| !it.is_unwarmed && it.part_hashes().len() <= HANDED_LANES_MAX);
         let parts = warmed_parts.flat_map(|it| it.order.parts()).chain(input.joins.iter().map(String::as_str));
         drop(bench.preload(BTreeSet::from_iter(parts).into_iter()));
-        Warmed { unused_keys: unused_keys(&snapshot, &bench, orders), handles: bench.finish().1, joins: Vec::new() }
+        Warmed { unused_keys: unused_keys(&snapshot, &bench, orders), handles: bench.finish().1, ..Warmed::default() }
     }
 }
 

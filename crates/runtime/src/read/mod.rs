@@ -131,6 +131,7 @@ impl Replica {
     pub(crate) fn reader_for(&self, part: &str, at: &At) -> Result<Reader<'_>> {
         if *at == At::Latest {
             self.require_current()?;
+            self.refuse_doubtful_release(part)?;
         }
         let reader = self.reader();
         if let At::Frontier(frontier) = at {

@@ -7,10 +7,35 @@ use twinlaw_exchange::{Deferral, Delay};
 /// A plant with less room than this cannot count on saving even one tick with its parity.
 const FREE_BYTES_MIN: u64 = 64 << 10;
 
+/// Why a plant could not save history that a peer has.
+pub(super) struct Unsaved {
+    cause: Deferral,
+    is_at_a_plant: bool,
+}
+
+impl Unsaved {
+    fn refusal(&self, outcome: &str) -> Error {
+        let Deferral { delay, reason } = &self.cause;
+        let code = if *delay == Delay::DiskFull { Code::DiskFull } else { Code::Storage };
+        Error::new(code, format!("this plant cannot save other nodes' history, so {outcome}: {reason}"))
+    }
+}
+
 impl Replica {
     /// Says why a plant could not save history that a peer has, for as long as it lacks that.
-    pub(crate) fn set_unsaved_history(&self, cause: Option<Deferral>) {
-        *self.unsaved_history.lock() = cause;
+    pub(crate) fn set_unsaved_history(&self, cause: Option<Deferral>, is_at_a_plant: bool) {
+        *self.unsaved_history.lock() = cause.map(|cause| Unsaved { cause, is_at_a_plant });
+    }
+
+    /// A plant that knows that it lacks some of the other plants' history shows no part as released.
+    pub(crate) fn refuse_doubtful_release(&self, part: &str) -> Result<()> {
+        let refuse =
+            |it: &Unsaved| it.refusal(&format!("part {part:?} may no longer be released. Read it at another plant"));
+        let Some(refusal) = self.unsaved_history.lock().as_ref().filter(|it| it.is_at_a_plant).map(refuse) else {
+            return Ok(());
+        };
+        let status = self.reader().state(part, None, |state, _| state.status())?;
+        if status == Some(twinlaw_laws::Status::Released) { Err(refusal) } else { Ok(()) }
     }
 
     /// Fails if the store's files have been taken away, or if a plant cannot save history. A tablet with a full disk
@@ -20,13 +45,14 @@ impl Replica {
         if self.tablet.is_some() {
             return Ok(());
         }
-        if let Some(Deferral { delay, reason }) = &*self.unsaved_history.lock() {
-            let code = if *delay == Delay::DiskFull { Code::DiskFull } else { Code::Storage };
-            let detail = format!("this plant cannot save other nodes' history, so its readings may be old: {reason}");
-            return Err(Error::new(code, detail));
+        if let Some(unsaved) = &*self.unsaved_history.lock() {
+            return Err(unsaved.refusal("its readings may be old"));
         }
+        if let Some(detail) = self.want_of_room() {
+            return Err(Error::new(Code::DiskFull, detail));
+        }
+        self.room().require_all()?;
         let is_full = self.disk.free_bytes().is_some_and(|free| free < FREE_BYTES_MIN);
-        let full = self.want_of_room().or_else(|| is_full.then(|| "the disk is full".to_owned()));
-        full.map_or_else(|| self.room().require_all(), |detail| Err(Error::new(Code::DiskFull, detail)))
+        if is_full { Err(Error::new(Code::DiskFull, "the disk is full")) } else { Ok(()) }
     }
 }

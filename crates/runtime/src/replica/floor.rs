@@ -5,7 +5,7 @@ use crate::{Code, Error, Result};
 use twinlaw_archive::{Archive, Manifest, gather};
 use twinlaw_history::Role;
 use twinlaw_laws::RECALLS;
-use twinlaw_store::{LogPosition, Rise, Snapshot};
+use twinlaw_store::{LogPosition, Rise, Share, Snapshot};
 
 /// The most lanes that a walk fetches ahead.
 const AHEAD_LANES: usize = 1_024;
@@ -111,7 +111,8 @@ impl Replica {
     /// As [`Store::rise`](twinlaw_store::Store::rise). It does not wait for the archive.
     pub(crate) fn rise(&self, rise: Rise) -> Result<bool> {
         let Some(_no_backup) = self.floor_lock.try_write() else { return Ok(false) };
-        let has_risen = self.with_room_to_drop(|| self.store.rise(rise)).map_err(Into::into);
+        let _room = self.reserving().lend(Share::Freeing);
+        let has_risen = self.store.rise(rise).map_err(Into::into);
         // Also after an error, the ledger's snapshot may be of the old floor.
         self.set_memos(None::<(&[u8], &[u8])>)?;
         has_risen

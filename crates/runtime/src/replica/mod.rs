@@ -48,7 +48,7 @@ use sha2::Digest;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_history::{Domain, Identity, Nonce, Role, Tip};
-use twinlaw_store::{Disk, Loss, Store};
+use twinlaw_store::{Disk, Loss, Reserving, Share, Store};
 
 #[derive(Debug, Clone)]
 pub struct Options {
@@ -113,7 +113,7 @@ pub struct Replica {
     reason_to_wait: Mutex<String>,
     /// Why an archive may have history that this plant has lost.
     doubt: parking_lot::RwLock<Option<String>>,
-    unsaved_history: Mutex<Option<twinlaw_exchange::Deferral>>,
+    unsaved_history: Mutex<Option<disk_problem::Unsaved>>,
     pub(crate) lanes: cache::LaneCache<CachedLane>,
     pub(crate) briefs: cache::LaneCache<Brief>,
     pub(crate) folded: cache::LaneCache<FoldedLane>,
@@ -171,19 +171,20 @@ impl Replica {
                 return Err(Error::new(Code::WrongRole, "a root key runs no node: enrol a plant or a tablet"));
             }
         };
-        if role == Role::Plant {
-            // Recovery may need the room that is kept for holds.
-            let _ = disk.reserve(0);
-        }
+        let reserving = Reserving::new(disk, role == Role::Plant);
+        let disk: Arc<dyn Disk> = reserving.clone();
         losses::record_missing_logs(&disk, role)?;
         losses::forget_unreadable_indexes(&*disk)?;
         let open_store = || Store::open(disk.clone(), options.store.clone());
+        let loan = (role == Role::Plant).then(|| reserving.lend(Share::Urgent));
         let store = match open_store() {
             // A tablet that cannot start cannot deliver, so it uses the room that it keeps for sealing.
             Err(twinlaw_store::Error::Full(_)) if role == Role::Tablet && disk.reserve(0).is_ok() => open_store(),
             store => store,
         }?;
         let (store, leap_failure) = crate::eras::leap_if_asked(store, options.archive.as_ref(), open_store)?;
+        drop(loan);
+        let reserved_bytes = disk.reserved_bytes();
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = role == Role::Tablet;
         let open_tablet = || Tablet::open(disk.clone(), &identity, &store, &work_list, rescue);
@@ -197,10 +198,7 @@ impl Replica {
         let replica = Replica {
             tablet,
             leap_failure,
-            hold_reserve: match is_tablet {
-                true => room::HoldReserve::default(),
-                false => room::HoldReserve::take(&*disk, &options, &snapshot),
-            },
+            hold_reserve: room::HoldReserve::take(reserving, reserved_bytes, role, &options, &snapshot),
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
             reason_to_wait: Mutex::new("starting".to_owned()),

@@ -2,10 +2,10 @@
 
 use super::{Options, Replica};
 use crate::{Code, Error, Result};
-use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use twinlaw_history::Role;
-use twinlaw_store::{Disk, Snapshot, Verified};
+use twinlaw_store::{Disk, Reserving, Share, Snapshot, Verified};
 
 /// On a small disk the reserve is at most this fraction of the room for the log.
 const RESERVE_FRACTION: u64 = 16;
@@ -15,80 +15,69 @@ const DROP_FACTOR: u64 = 4;
 const FORECAST_AFTER_MS: u64 = 10_000;
 const DAY_MS: f64 = 86_400_000.0;
 
-/// What a plant's disk may still be used for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What a plant's disk may still be used for. Each allows all that those before it do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Room {
-    All,
-    /// Its own holds, and other plants' ticks. Plants tend to fill up together, and their holds must still spread.
-    Ticks,
     OwnHolds,
+    /// Plants tend to fill up together, and their holds must still spread.
+    Ticks,
+    /// The shifts that other plants have, since their ticks build on those.
+    Shifts,
+    All,
 }
 
-/// Room that other programs cannot take either. The share for holds is given up when the disk is all but full. The share for
-/// drops is only lent to one, since a drop must write its floor before it frees anything.
-#[derive(Default)]
+/// Room that other programs cannot take either. Any commit could use it, so each must first ask what there is [room](Room) for.
 pub(super) struct HoldReserve {
+    disk: Arc<Reserving>,
     size_bytes: u64,
-    drop_bytes: u64,
-    given: Mutex<Given>,
-}
-
-/// Which shares the file system has.
-#[derive(Default, Clone, Copy)]
-struct Given {
-    to_holds: bool,
-    to_a_drop: bool,
+    /// The disk has been all but full, and has not gained much room since.
+    is_short: AtomicBool,
+    /// What the imports that are under way may still write.
+    promised_bytes: AtomicU64,
 }
 
 impl HoldReserve {
-    /// An earlier start's reserve must have been given back.
-    pub fn take(disk: &dyn Disk, options: &Options, held: &Snapshot) -> HoldReserve {
-        let share =
-            |log_bytes| disk.free_bytes().map_or(u64::MAX, |free| free.saturating_add(log_bytes) / RESERVE_FRACTION);
-        let drop_bytes =
-            (DROP_FACTOR * options.hold_reserve_bytes).min(share(held.position().0 - held.floor_position().0) / 2);
-        let reserve = HoldReserve {
-            size_bytes: options.hold_reserve_bytes.min(share(held.log_bytes())),
-            drop_bytes: options.archive.as_ref().map_or(0, |_| drop_bytes),
-            given: Mutex::new(Given { to_holds: true, to_a_drop: false }),
-        };
-        // If this fails, the disk's next write says why.
-        let _ = reserve.keep(disk, *reserve.given.lock());
-        reserve.room(disk);
-        reserve
-    }
-
-    fn keep(&self, disk: &dyn Disk, given: Given) -> std::io::Result<()> {
-        disk.reserve(self.size_bytes * u64::from(!given.to_holds) + self.drop_bytes * u64::from(!given.to_a_drop))
-    }
-
-    fn lend(&self, disk: &dyn Disk, to_a_drop: bool) {
-        let mut given = self.given.lock();
-        if std::mem::replace(&mut given.to_a_drop, to_a_drop) != to_a_drop {
-            let _ = self.keep(disk, *given);
+    /// A tablet has none. It keeps for its next log what its journal has left of an earlier start's reserve.
+    pub fn take(
+        disk: Arc<Reserving>,
+        earlier_bytes: u64,
+        role: Role,
+        options: &Options,
+        held: &Snapshot,
+    ) -> HoldReserve {
+        let mut size_bytes = 0;
+        if role == Role::Plant {
+            let room_bytes = disk.free_bytes().map_or(u64::MAX, |free| free.saturating_add(disk.reserved_bytes()));
+            let share = |log_bytes| room_bytes.saturating_add(log_bytes) / RESERVE_FRACTION;
+            let hold_max = options.hold_reserve_bytes;
+            let drop_max = options.archive.as_ref().map_or(0, |_| DROP_FACTOR * hold_max);
+            let drop_bytes = drop_max.min(share(held.position().0 - held.floor_position().0) / 2);
+            // A disk that another program has filled looks small, so what is kept already stays.
+            size_bytes = hold_max.min(share(held.log_bytes()).max(earlier_bytes.saturating_sub(drop_bytes)));
+            disk.divide(size_bytes, earlier_bytes.saturating_sub(size_bytes).clamp(drop_bytes, drop_max));
+        } else if let Some(left_bytes @ 1..) = earlier_bytes.checked_sub(disk.kept_bytes(Share::Urgent)) {
+            let _ = disk.keep(Share::Freeing, left_bytes);
         }
+        let is_short = disk.unreserved_bytes().is_some_and(|free| free < size_bytes / 2);
+        HoldReserve { disk, size_bytes, is_short: is_short.into(), promised_bytes: 0.into() }
     }
 
-    fn room(&self, disk: &dyn Disk) -> Room {
-        if self.size_bytes == 0 {
+    /// What a commit of this size may be for.
+    fn room_for(&self, commit_bytes: u64) -> Room {
+        let (disk, quarter_bytes) = (&self.disk, self.size_bytes / 4);
+        if quarter_bytes == 0 {
             return Room::All;
         }
-        let (mut given, margin_bytes) = (self.given.lock(), self.size_bytes / 4);
-        let lent_bytes = self.drop_bytes * u64::from(given.to_a_drop);
-        let mut free_bytes = disk.free_bytes().map_or(u64::MAX, |free| free.saturating_sub(lent_bytes));
-        if given.to_holds && free_bytes >= self.size_bytes + 2 * margin_bytes {
-            given.to_holds = false;
-            let _ = self.keep(disk, *given);
-        } else if !given.to_holds
-            && free_bytes < margin_bytes
-            && self.keep(disk, Given { to_holds: true, ..*given }).is_ok()
-        {
-            (given.to_holds, free_bytes) = (true, free_bytes + self.size_bytes);
-        }
-        match given.to_holds {
-            false => Room::All,
-            true if free_bytes > self.size_bytes / 2 => Room::Ticks,
-            true => Room::OwnHolds,
+        disk.refill();
+        let Some(free_bytes) = disk.unreserved_bytes() else { return Room::All };
+        let is_short = free_bytes < quarter_bytes << u32::from(self.is_short.load(Relaxed));
+        self.is_short.store(is_short, Relaxed);
+        let room_bytes = free_bytes.saturating_add(disk.kept_bytes(Share::Urgent));
+        match room_bytes.saturating_sub(commit_bytes) / quarter_bytes {
+            0 | 1 => Room::OwnHolds,
+            2 => Room::Ticks,
+            4.. if !is_short => Room::All,
+            _ => Room::Shifts,
         }
     }
 }
@@ -99,26 +88,54 @@ impl Room {
         if self == Room::All { Ok(()) } else { Err(Error::new(Code::DiskFull, detail)) }
     }
 
-    pub(super) fn require_for(self, suffixes: &[Arc<Verified>]) -> Result<()> {
-        let has_no_shift = |suffix: &Arc<Verified>| {
-            !suffix.seals().is_empty() && suffix.seals().iter().all(|seal| seal.role != Role::Tablet)
-        };
-        if self == Room::Ticks && suffixes.iter().all(has_no_shift) { Ok(()) } else { self.require_all() }
+    fn needed_by(suffix: &Verified) -> Room {
+        match suffix.seals() {
+            [] => Room::All,
+            seals if seals.iter().any(|seal| seal.role == Role::Tablet) => Room::Shifts,
+            _ => Room::Ticks,
+        }
+    }
+}
+
+/// Other imports count this room as used, until it is dropped.
+pub(super) struct Promise<'a>(&'a AtomicU64, u64);
+
+impl Drop for Promise<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
     }
 }
 
 impl Replica {
-    pub(crate) fn room(&self) -> Room {
-        self.hold_reserve.room(&*self.disk)
+    pub(crate) fn reserving(&self) -> &Reserving {
+        &self.hold_reserve.disk
     }
 
-    /// Only one drop may be under way.
-    pub(super) fn with_room_to_drop<T>(&self, drop: impl FnOnce() -> T) -> T {
-        let (reserve, disk) = (&self.hold_reserve, &*self.disk);
-        reserve.lend(disk, disk.free_bytes().is_some_and(|free| free < reserve.drop_bytes));
-        let dropped = drop();
-        reserve.lend(disk, false);
-        dropped
+    pub(crate) fn room(&self) -> Room {
+        self.hold_reserve.room_for(0)
+    }
+
+    pub(super) fn promise_room(&self, suffixes: &[Arc<Verified>]) -> Result<Promise<'_>> {
+        // A larger suffix is first copied to a file of its own, which cannot use the reserve.
+        let size_bytes = suffixes.iter().map(|it| it.spool().len().min(self.options.store.inline_suffix_bytes)).sum();
+        let promised = &self.hold_reserve.promised_bytes;
+        let (before_bytes, promise) = (promised.fetch_add(size_bytes, Relaxed), Promise(promised, size_bytes));
+        let room = self.hold_reserve.room_for(before_bytes + size_bytes);
+        if suffixes.iter().any(|suffix| room < Room::needed_by(suffix)) {
+            room.require_all()?;
+        }
+        Ok(promise)
+    }
+
+    /// No tick builds on a shift that enters the fleet here, and another plant can take it.
+    pub(crate) fn require_room_for_handed(&self, suffix: &Verified) -> Result<()> {
+        if Room::needed_by(suffix) == Room::Shifts { self.room().require_all() } else { Ok(()) }
+    }
+
+    /// For a tick with orders other than holds. A small one fits in what [`Room::All`] leaves free.
+    pub(crate) fn require_room_for_orders(&self, tick_bytes: u64) -> Result<()> {
+        let reserve = &self.hold_reserve;
+        if tick_bytes <= reserve.size_bytes / 4 { Ok(()) } else { reserve.room_for(tick_bytes).require_all() }
     }
 }
 

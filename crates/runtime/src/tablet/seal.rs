@@ -34,6 +34,12 @@ impl Replica {
         self.seal_journal(tablet, &mut journal, &witnesses, Occasion::Exchange).map(Some)
     }
 
+    /// Seals a shift even if it has nothing, so that the one before is no longer the last.
+    pub(super) fn seal_bare_shift(&self) -> Result<()> {
+        let tablet = self.tablet("only a tablet has shifts")?;
+        self.seal_journal(tablet, &mut tablet.journal.lock(), &[], Occasion::Exchange).map(drop)
+    }
+
     /// Whether something is saved here that cannot be offered until [`Replica::seal`] is called. It never waits.
     pub fn needs_seal(&self) -> bool {
         self.tablet.as_ref().is_some_and(|tablet| tablet.needs_seal.load(Ordering::Acquire))

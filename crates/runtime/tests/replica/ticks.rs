@@ -183,3 +183,24 @@ fn a_release_sees_a_failure_that_an_order_before_it_left_unread() {
         assert_sound(&plant);
     }
 }
+
+#[test]
+fn an_order_that_its_trial_found_too_large_is_not_judged_again_while_others_wait() {
+    let site = Site::new();
+    let (plant, parts) = (site.plant(), Vec::from_iter((0..1_500).map(|number| format!("A{number}"))));
+    site.accept(
+        &plant,
+        &Vec::from_iter(
+            parts.iter().map(
+                |part| serde_json::json!({"kind": "revise", "part": part, "revision": "A", "characteristics": []}),
+            ),
+        ),
+    );
+    site.accept(&plant, &Vec::from_iter(parts.windows(2).map(|pair| install(&pair[0], &pair[1]))));
+    let mut all = input(vec![site.order(&Vec::from_iter(parts.iter().map(|part| release(part))))]);
+    all.warmed.push(plant.warm(&all).into());
+    // A second judgement would now stop at the first step, and reject it.
+    site.accept(&plant, &[hold("A0", "H")]);
+    let answers = plant.tick(all).unwrap().answers;
+    assert!(matches!(&answers[0], Answer::Failed(error) if error.kind() == Code::TooLarge));
+}

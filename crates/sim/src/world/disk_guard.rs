@@ -84,6 +84,10 @@ impl<T: Disk> Disk for Guarded<T> {
         self.used_to("keep room").reserve(size_bytes)
     }
 
+    fn reserved_bytes(&self) -> u64 {
+        self.used_to("measure its reserve").reserved_bytes()
+    }
+
     fn give_way(&self) {
         self.used_to("wait for a sync");
         super::fibre::give_way();

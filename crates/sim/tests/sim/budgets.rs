@@ -1,5 +1,6 @@
 //! A tablet stays within its disk budget, and loses, repeats and hides nothing for it.
 
+mod full;
 mod gaps;
 mod rounds;
 mod trust;

@@ -4,6 +4,7 @@ mod memory;
 mod overlay;
 mod prefixed;
 mod real;
+mod reserving;
 mod small;
 mod stand_in;
 mod temporary;
@@ -13,6 +14,7 @@ pub use memory::MemoryDisk;
 pub use overlay::Overlay;
 pub(crate) use prefixed::Prefixed;
 pub use real::{FileLock, Guest, LOCK_FILE, RealDisk};
+pub use reserving::{Reserving, Share};
 pub(crate) use small::overwrite_file;
 pub use small::{read_file, replace_file};
 pub use stand_in::StandIn;
@@ -67,6 +69,11 @@ pub trait Disk: Send + Sync {
     /// not enough, it keeps what there is and fails. A disk that cannot keep room does nothing.
     fn reserve(&self, _size_bytes: u64) -> io::Result<()> {
         Ok(())
+    }
+
+    /// How much room is kept now.
+    fn reserved_bytes(&self) -> u64 {
+        0
     }
 
     /// The room that is left for this folder, if the disk can tell.

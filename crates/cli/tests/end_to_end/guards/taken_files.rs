@@ -10,7 +10,9 @@ fn a_tablet_whose_store_is_emptied_acknowledges_nothing_more_and_a_backup_saves_
     tablet.sync(&plant).json();
     tablet.record(&[note("P", "unsealed")]);
     for file in std::fs::read_dir(site.path("bay-1/store")).unwrap() {
-        std::fs::remove_file(file.unwrap().path()).unwrap();
+        // The node may have renamed a draft meanwhile.
+        let path = file.unwrap().path();
+        assert!(std::fs::remove_file(&path).is_ok() || path.extension() == Some("new".as_ref()), "{path:?}");
     }
     let says = ["has been removed or replaced"];
     tablet.call("POST", "/v1/patches", json_lines(&[note("P", "refused")])).is_problem(503, "storage", &says);

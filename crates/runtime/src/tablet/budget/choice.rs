@@ -15,6 +15,8 @@ pub(super) struct Choice {
     pub lanes: HashSet<String>,
     /// The tablet's own packs stay as they are from here on. No shift has packs on both sides.
     pub own_from: LogPosition,
+    /// The size of the last shift with its photos, if that stays only because the chain must end in a pack that is held.
+    pub spare_shift_bytes: u64,
     /// The other writers whose sealed packs all stay as they are.
     chains: BTreeSet<WriterId>,
     pub doubts: Doubts,
@@ -49,7 +51,8 @@ impl Choice {
         recent: LogPosition,
     ) -> Result<Choice> {
         let roots = log.enrolments().filter(|it| it.role() == Role::Root).map(|root| root.id());
-        let mut choice = Choice { me, lanes, own_from: log.floor_position(), chains: roots.collect(), doubts };
+        let mut choice =
+            Choice { me, lanes, own_from: log.floor_position(), spare_shift_bytes: 0, chains: roots.collect(), doubts };
         choice.keep_chains(log)?;
         for pack in log.scan() {
             let (at, pack) = pack.and_then(|(at, bytes)| Ok((at, Pack::parse(bytes, log.fleet())?)))?;
@@ -75,11 +78,15 @@ impl Choice {
             let Some(seal) = pack.seal() else {
                 follows_own = follows_own && matches!(pack.first_item()?, Some(Item::Photo(_)));
                 is_needed |= follows_own && (self.doubts.has_photo_in(at) || self.doubts.is_unread(at));
+                self.spare_shift_bytes += u64::from(follows_own) * pack.bytes().len() as u64;
                 continue;
             };
             follows_own = seal.writer == self.me;
             if follows_own {
-                self.own_from = if is_needed || !open.is_empty() { self.own_from } else { at };
+                if !is_needed && open.is_empty() {
+                    (self.own_from, self.spare_shift_bytes) = (at, 0);
+                }
+                self.spare_shift_bytes += pack.bytes().len() as u64;
                 seal.previous_tip().inspect(|previous| _ = open.remove(previous));
                 open.extend(seal.more.then(|| seal.tip()));
                 is_needed |= self.doubts.has_writer(self.me, at);
@@ -87,6 +94,7 @@ impl Choice {
                 self.chains.insert(seal.writer);
             }
         }
+        self.spare_shift_bytes *= u64::from(!is_needed && open.is_empty());
         Ok(())
     }
 

@@ -29,12 +29,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_exchange::Thing;
 use twinlaw_history::Pack;
-use twinlaw_store::{LogPosition, Snapshot, Successor, TOKENS_MEMO};
+use twinlaw_store::{LogPosition, Share, Snapshot, Successor, TOKENS_MEMO};
 
 pub const TABLET_BUDGET_BYTES: u64 = 256 << 20;
 pub const TABLET_BUDGET_BYTES_MIN: u64 = 4 << 20;
 /// The log is looked at whenever it has grown by this share of the budget.
 pub(crate) const LOOKS_IN_A_BUDGET: u64 = 64;
+/// Only a disk with less free room than this has any of it kept for the next log.
+const AMPLE_BYTES: u64 = 1 << 30;
 /// Before a part's name, it is the key of a memo which says that the part is whole again after it was let go.
 const SERVED_KEY: &[u8] = b"a part that was let go and is back: ";
 
@@ -64,6 +66,9 @@ pub(crate) enum Obstacle {
     Keys,
     #[error("unsealed patches and the shifts that it carries take the room. Sync with a plant")]
     Undelivered,
+    /// It has just sealed another, so the next look gets further.
+    #[error("its last shift takes the room, and is about to go")]
+    LastShift,
     #[error("it could not free room, and will try again: {0}")]
     Failed(String),
 }
@@ -78,6 +83,8 @@ pub(crate) struct Draft {
 
 /// What one look at the budget has come to.
 pub(crate) struct Look {
+    /// The budget that it went by, which is no more than the disk has room for.
+    pub budget_bytes: u64,
     /// What plants are to be asked, if that is more than before.
     pub things: Option<Vec<Thing>>,
     /// None while there is room.
@@ -102,11 +109,15 @@ impl Replica {
     /// A tablet begins to ask at a quarter of its budget, and frees room at half, so that both logs together fit.
     pub(crate) fn look_at_budget(&self, budget_bytes: u64, assured: &[Thing], is_first: bool) -> Result<Look> {
         let (used_bytes, log) = (self.used_bytes()?, self.store().snapshot().for_one_pass());
+        let room_bytes = self.disk.free_bytes().map_or(u64::MAX, |free| free.saturating_add(used_bytes));
+        let budget_bytes = budget_bytes.min(room_bytes.max(TABLET_BUDGET_BYTES_MIN));
         if *self.work_list() == WorkList::All {
-            return Ok(Look { things: Some(Vec::new()), draft: Some(Err(Obstacle::FollowsAll)) });
+            self.keep_room_for_successor(0, used_bytes);
+            return Ok(Look { budget_bytes, things: Some(Vec::new()), draft: Some(Err(Obstacle::FollowsAll)) });
         }
         if used_bytes < budget_bytes / 4 && assured.is_empty() {
-            return Ok(Look { things: None, draft: None });
+            self.keep_room_for_successor(0, used_bytes);
+            return Ok(Look { budget_bytes, things: None, draft: None });
         }
         if self.store().has_unsaved() || self.disk.is_stand_in() {
             return Err(Error::new(Code::DiskFull, "the disk is full"));
@@ -122,8 +133,24 @@ impl Replica {
         if has_grown || !assured.is_empty() {
             claims.save(&*self.disk, &log)?;
         }
+        if used_bytes < budget_bytes / 2 {
+            self.keep_room_for_successor(0, used_bytes);
+        }
         let draft = (used_bytes >= budget_bytes / 2).then(|| self.draft(&log, &claims, used_bytes, budget_bytes));
-        Ok(Look { things: (has_grown || is_first).then(|| claims.things()), draft: draft.transpose()? })
+        Ok(Look { budget_bytes, things: (has_grown || is_first).then(|| claims.things()), draft: draft.transpose()? })
+    }
+
+    /// A tablet that has filled its disk must still be able to copy what stays. It takes at most half of the free room for that.
+    fn keep_room_for_successor(&self, staying_bytes: u64, used_bytes: u64) {
+        let (disk, kept_bytes) = (self.reserving(), self.reserving().kept_bytes(Share::Freeing));
+        let room_bytes = disk.unreserved_bytes().map(|free| free.saturating_add(kept_bytes));
+        let most_bytes = room_bytes.filter(|room| *room < AMPLE_BYTES).map_or(0, |room| kept_bytes.max(room / 2));
+        // Its index, its parity, the names of what goes, and the lanes of the journal that is still to come.
+        let wanted_bytes = 2 * staying_bytes + (used_bytes / 4).min(self.options.journal_bytes * 2 + used_bytes / 16);
+        let size_bytes = wanted_bytes.min(most_bytes);
+        if size_bytes != kept_bytes {
+            let _ = disk.keep(Share::Freeing, size_bytes);
+        }
     }
 
     /// The parts that are followed or have unsealed patches. None if all are followed.
@@ -151,9 +178,13 @@ impl Replica {
             Pack::parse(pack?, log.fleet())?.skim(|_, part, _| _ = lanes.insert(part.to_owned()))?;
         }
         let choice = Choice::new(log, me, lanes, doubts, LogPosition(end.0.saturating_sub(budget_bytes / 32)))?;
+        if choice.spare_shift_bytes > budget_bytes / 8 {
+            return self.seal_bare_shift().map(|()| Err(Obstacle::LastShift));
+        }
         let mut names = names::Growing::new(log)?;
         let tally = choice.tally(log, &mut names)?;
         let staying_bytes = end.0 - start.0 - tally.freed_bytes;
+        self.keep_room_for_successor(staying_bytes.saturating_sub(tally.doubted_bytes), used_bytes);
         if tally.freed_bytes <= least_bytes {
             let causes = [
                 (tally.kept_bytes.saturating_sub(tally.doubted_bytes), Obstacle::InUse),
@@ -163,8 +194,8 @@ impl Replica {
             ];
             return Ok(Err(causes.into_iter().max_by_key(|(bytes, _)| *bytes).expect("there are four").1));
         }
-        // The copy must not take the room that the next patches need.
-        if store.disk_free_bytes().is_some_and(|free| free < 2 * (staying_bytes + self.options.journal_bytes)) {
+        let kept_bytes = self.reserving().kept_bytes(Share::Freeing);
+        if store.disk_free_bytes().is_some_and(|free| free.saturating_add(kept_bytes) < staying_bytes) {
             return Err(Error::new(Code::DiskFull, "the disk has no room for a copy of what it keeps"));
         }
         let (successor, mut carried) = (store.begin_successor(me, choice.own_from)?, Carried::new(choice));

@@ -169,6 +169,10 @@ impl Disk for MemoryDisk {
         if folder.reserved_bytes == size_bytes { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
     }
 
+    fn reserved_bytes(&self) -> u64 {
+        self.0.lock().reserved_bytes
+    }
+
     fn free_bytes(&self) -> Option<u64> {
         let folder = self.0.lock();
         folder.capacity_bytes.map(|capacity| capacity.saturating_sub(folder.used_bytes()))

@@ -178,6 +178,10 @@ impl Disk for RealDisk {
         })
     }
 
+    fn reserved_bytes(&self) -> u64 {
+        fs::metadata(self.path.join(RESERVE_FILE)).map_or(0, |file| file.len())
+    }
+
     #[allow(unsafe_code)]
     fn map(&self, name: &str) -> io::Result<Bytes> {
         let file = self.at(name, |path| fs::File::open(path))?;
