@@ -82,6 +82,11 @@ impl Host {
         Ok(open.fuse.guard(guarded)??)
     }
 
+    /// The same for work that changes nothing. It is done again if the tablet lets go of its log meanwhile.
+    pub fn read<T>(&self, work: impl Fn(&Open) -> twinlaw_runtime::Result<T>) -> Result<T> {
+        self.call(|open| open.runtime.replica().despite_letting_go(|| work(open)))
+    }
+
     fn open(&self) -> Result<Open> {
         let (mut state, deadline, mut has_waited) = (self.state.lock(), Instant::now() + OPENING_TIME, false);
         loop {

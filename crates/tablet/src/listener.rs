@@ -112,7 +112,7 @@ impl Telling {
 
     fn tell_of_parts(&mut self) -> Result<()> {
         loop {
-            let ChangesPage { changes, cursor, more } = self.host.call(|open| changes(open, &self.cursor))?;
+            let ChangesPage { changes, cursor, more } = self.host.read(|open| changes(open, &self.cursor))?;
             let changes = changes.into_iter().filter(|it| it.part != twinlaw_laws::RECALLS);
             let changes = Vec::from_iter(changes.map(|it| Change {
                 part: it.part,
@@ -131,7 +131,7 @@ impl Telling {
     }
 
     fn tell_of_status(&mut self) -> Result<()> {
-        let status = self.host.call(Status::of)?;
+        let status = self.host.read(Status::of)?;
         if self.status.replace(status.clone()).as_ref() != Some(&status) {
             self.tell(|listener| listener.status_changed(status));
         }
@@ -143,7 +143,7 @@ impl Telling {
 impl Tablet {
     /// Tells `listener` of every change from now on, in place of any earlier listener.
     pub fn set_listener(&self, listener: Box<dyn Listener>) -> Result<(), TabletError> {
-        let cursor = self.host.call(|open| changes(open, "now"))?.cursor;
+        let cursor = self.host.read(|open| changes(open, "now"))?.cursor;
         let (sender, rings) = sync_channel(1);
         let sender = Arc::new(sender);
         let wanted = Arc::downgrade(&sender);

@@ -263,11 +263,11 @@ impl Tablet {
     #[uniffi::method(default(basis))]
     pub fn reading(&self, part: &str, basis: Option<String>) -> Result<Reading, TabletError> {
         let at = basis.map_or(Ok(At::Latest), |basis| basis.parse().map(At::Basis)).map_err(bad("the basis"))?;
-        let is_stale = self.host.call(|open| {
+        let is_stale = self.host.read(|open| {
             let replica = open.runtime.replica();
             Ok(replica.is_stale(part) || (at == At::Latest && replica.awaits_a_recall(part, true)))
         })?;
-        let mut reading: Reading = typed(&self.host.call(|open| open.runtime.replica().reading(part, &at))?)?;
+        let mut reading: Reading = typed(&self.host.read(|open| open.runtime.replica().reading(part, &at))?)?;
         for Revision { characteristics, .. } in &mut reading.revisions {
             characteristics.sort_by(|a, b| plan_order(a.place(), b.place()));
         }

@@ -91,6 +91,6 @@ impl Tablet {
     }
 
     pub fn status(&self) -> Result<Status, TabletError> {
-        self.host.call(Status::of)
+        self.host.read(Status::of)
     }
 }

@@ -79,7 +79,7 @@ impl Tablet {
     pub fn trail(&self, part: &str, after: Option<Entry>, limit: u32) -> Result<Vec<Entry>, TabletError> {
         let position = |entry: Entry| entry.id.parse().map(|id| Position { height: Height(entry.height), id });
         let after = after.map(position).transpose().map_err(bad("the entry's id"))?;
-        let lines = self.host.call(|open| {
+        let lines = self.host.read(|open| {
             Ok(Vec::from_iter(open.runtime.replica().trail_after(part, &At::Latest, after)?.take(limit as usize)))
         })?;
         lines.iter().map(|line| typed(line)).collect()
@@ -88,7 +88,7 @@ impl Tablet {
     /// An attachment's bytes. One that another node recorded is fetched from a linked peer.
     pub fn photo(&self, id: &str) -> Result<Vec<u8>, TabletError> {
         let id = id.parse().map_err(bad("the photo's id"))?;
-        self.host.call(|open| {
+        self.host.read(|open| {
             let photo = || open.runtime.replica().photo(id).map(Vec::from);
             match photo() {
                 Err(lack) if lack.kind() == Code::NoSuchPhoto => {

@@ -92,13 +92,13 @@ impl Tablet {
     pub fn work_list(&self, after: Option<String>, limit: Option<u32>) -> Result<Vec<Work>, TabletError> {
         let limit = limit.map_or(usize::MAX, |limit| limit as usize);
         let query = WorkQuery { parts: None, after: after.unwrap_or_default(), limit };
-        Ok(self.host.call(|open| open.runtime.work(&query))?.parts)
+        Ok(self.host.read(|open| open.runtime.work(&query))?.parts)
     }
 
     /// The same for one part, whether or not it is on the list.
     pub fn work(&self, part: String) -> Result<Work, TabletError> {
         let query = WorkQuery { parts: Some([part].into()), after: String::new(), limit: 1 };
-        let found = self.host.call(|open| open.runtime.work(&query))?.parts.pop();
+        let found = self.host.read(|open| open.runtime.work(&query))?.parts.pop();
         found.ok_or_else(|| TabletError::BadInput("a part's name is not empty".into()))
     }
 }

@@ -26,7 +26,7 @@ pub(super) fn open_routes() -> Router<Api> {
 }
 
 async fn status(State(api): State<Api>, _: NoQuery) -> Answer<Json<Status>> {
-    api.statuses.run(|runtime| Ok(Json(runtime.status()?))).await
+    api.statuses.run(|runtime| Ok(Json(runtime.replica().despite_letting_go(|| runtime.status())?))).await
 }
 
 #[derive(serde::Deserialize)]

@@ -95,7 +95,7 @@ struct Named {
 
 async fn work(State(api): State<Api>, Query(Page { after, limit }): Query<Page>) -> Answer<Response> {
     let query = WorkQuery { parts: None, after, limit: page_limit(limit)? };
-    api.recalls.run(move |runtime| Ok(Json(runtime.work(&query)?).into_response())).await
+    api.recalls.read(move |runtime| Ok(Json(runtime.work(&query)?).into_response())).await
 }
 
 async fn work_on(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<Response> {
@@ -106,5 +106,5 @@ async fn work_on(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer
         }
         Ok(Json(runtime.work(&WorkQuery { parts: Some(parts), after: String::new(), limit })?).into_response())
     };
-    api.recalls.run(work_on).await
+    api.recalls.read(work_on).await
 }

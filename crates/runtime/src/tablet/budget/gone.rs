@@ -57,6 +57,20 @@ impl Gone {
 }
 
 impl Replica {
+    /// Reads again for as long as a new log takes the place of the one that was being read.
+    pub fn despite_letting_go<T>(&self, mut read: impl FnMut() -> Result<T>) -> Result<T> {
+        let floor = || self.store().snapshot().floor_position();
+        loop {
+            let (before, outcome) = (floor(), read());
+            if outcome.as_ref().is_err_and(|error| error.is_below_floor()) {
+                self.await_rise();
+            }
+            if outcome.is_ok() || floor() == before {
+                return outcome;
+            }
+        }
+    }
+
     pub(crate) fn gone(&self, log: &Snapshot) -> Gone {
         Gone(self.tablet.as_ref().filter(|tablet| !tablet.budget.names.is_known_empty(log)).map(|tablet| {
             let joined = tablet.joined.lock();
