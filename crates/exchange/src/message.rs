@@ -326,8 +326,10 @@ pub(crate) enum Outcome {
     /// On the shelf with no gap before it: carried by a tablet, or kept by a plant until a cause comes.
     Shelved(Option<Problem>),
     Problem(Problem),
+    /// To a tablet: on a plant's shelf for good, since it adopts the runs of this branch without their seals.
+    Adopting,
 }
-cbor_enum!(Outcome, "an outcome" { 0 => Held { safe }, 1 => Shelved(problem), 2 => Problem(problem) });
+cbor_enum!(Outcome, "an outcome" { 0 => Held { safe }, 1 => Shelved(problem), 2 => Problem(problem), 3 => Adopting });
 
 impl Message {
     /// Whether nodes send it even when nothing happens.

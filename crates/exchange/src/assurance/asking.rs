@@ -4,8 +4,8 @@ use super::{QUESTION_THINGS_MAX, Thing};
 use crate::message::{ChainTip, Message};
 use crate::tablet::Carrier;
 use crate::{LinkId, Node, Notice};
-use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::{Role, WriterId};
+use std::collections::BTreeMap;
+use twinlaw_history::{PhotoId, Role, Tip, WriterId};
 
 /// Until some are assured, a question has only so many. In a fleet of one plant none ever is.
 const TRIAL_THINGS: usize = 64;
@@ -19,12 +19,19 @@ const UNASKED: &str = "an assurance came unasked";
 const OF_BUDGET: u64 = 0;
 const OF_CARRIED: u64 = 1;
 
-/// The carried shifts that one link's plant has called safe. They are let go once it has assured the tablet of them too.
+/// The carried shifts that one link's plant has called safe, or adopts. They are let go once it has assured the tablet of them.
 #[derive(Default)]
 struct Carried {
-    due: BTreeSet<ChainTip>,
-    /// None for one that a photo has overtaken.
-    asked: Vec<Option<ChainTip>>,
+    /// By the end of a stretch, what must be assured of it, in order.
+    due: BTreeMap<ChainTip, Vec<Thing>>,
+    asked: Vec<Asked>,
+}
+
+struct Asked {
+    /// None for a photo, and for a seal that a photo has overtaken.
+    seal: Option<ChainTip>,
+    /// Otherwise it counts only with all that is before it in its stretch.
+    is_first: bool,
 }
 
 #[derive(Default)]
@@ -49,15 +56,19 @@ impl Asking {
         self.sweep(node);
     }
 
-    pub fn on_safe(&mut self, id: LinkId, carried: ChainTip) {
-        self.carried.entry(id).or_default().due.insert(carried);
+    /// Each of these `shifts` may go once it is assured with its photos, and those before it are. A seal that plants hold
+    /// speaks for its whole chain, and one that they adopt only for itself.
+    pub fn on_safe(&mut self, id: LinkId, writer: WriterId, shifts: Vec<(Tip, Vec<PhotoId>)>) {
+        let Some(&(last, _)) = shifts.last() else { return };
+        let things = |(tip, photos): (_, Vec<_>)| photos.into_iter().map(Thing::Photo).chain([Thing::Seal { writer, tip }]);
+        self.carried.entry(id).or_default().due.insert((writer, last), shifts.into_iter().flat_map(things).collect());
     }
 
     /// What plants have called safe of this chain was without them.
     pub fn on_photos_came(&mut self, writer: WriterId) {
         for Carried { due, asked } in self.carried.values_mut() {
-            due.retain(|(of, _)| *of != writer);
-            asked.iter_mut().for_each(|asked| _ = asked.take_if(|(of, _)| *of == writer));
+            due.retain(|(of, _), _| *of != writer);
+            asked.iter_mut().for_each(|asked| _ = asked.seal.take_if(|(of, _)| *of == writer));
         }
     }
 
@@ -69,8 +80,16 @@ impl Asking {
     fn ask_about_carried(&mut self, node: &mut Node, carrier: &Carrier, id: LinkId) -> bool {
         let Some(Carried { due, asked }) = self.carried.get_mut(&id) else { return false };
         if asked.is_empty() && !due.is_empty() {
-            asked.extend(std::iter::from_fn(|| due.pop_first()).take(QUESTION_THINGS_MAX).map(Some));
-            let things = asked.iter().flatten().map(|&(writer, tip)| Thing::Seal { writer, tip }).collect();
+            let mut things = Vec::new();
+            while things.len() < QUESTION_THINGS_MAX
+                && let Some((_, stretch)) = due.pop_first()
+            {
+                for (index, thing) in stretch.into_iter().take(QUESTION_THINGS_MAX - things.len()).enumerate() {
+                    let seal = if let Thing::Seal { writer, tip } = thing { Some((writer, tip)) } else { None };
+                    asked.push(Asked { seal, is_first: index == 0 });
+                    things.push(thing);
+                }
+            }
             node.send(id, &Message::AreAssured { number: OF_CARRIED, things, plants: carrier.known_plants(node) });
         }
         !asked.is_empty()
@@ -111,13 +130,12 @@ impl Asking {
         }
         let carried = self.carried.get_mut(&id).filter(|it| it.asked.len() == answers.len()).ok_or(UNASKED)?;
         node.stir(id);
-        Ok(carried
-            .asked
-            .drain(..)
-            .zip(answers)
-            .filter(|(_, is_assured)| **is_assured)
-            .filter_map(|(tip, _)| tip)
-            .collect())
+        let (mut is_assured, mut through) = (true, Vec::new());
+        for (asked, answer) in carried.asked.drain(..).zip(answers) {
+            is_assured = *answer && (is_assured || asked.is_first);
+            through.extend(asked.seal.filter(|_| is_assured));
+        }
+        Ok(through)
     }
 
     fn on_answer_for_budget(&mut self, node: &mut Node, id: LinkId, answers: &[bool]) -> Result<(), &'static str> {

@@ -105,6 +105,8 @@ impl Held {
             Outcome::Shelved(Some(problem))
         } else if has_lost_some && self.causes.has_failed(id) {
             Outcome::Problem(problem)
+        } else if node.role() == Role::Plant && (tablet != writer || is_over) && room.follows_adoption((writer, tip)) {
+            Outcome::Adopting
         } else if tablet != writer || is_over {
             // It can do no more, and its syncs must not fail for as long as another node is awaited.
             Outcome::Shelved(None)

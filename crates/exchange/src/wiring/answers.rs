@@ -50,7 +50,7 @@ impl Exchange {
             Outcome::Problem(problem) => {
                 problem.delay() == Some(Delay::MissingCause) && self.held.awaits_retry(&self.node, tip.0)
             }
-            Outcome::Held { .. } => false,
+            Outcome::Held { .. } | Outcome::Adopting => false,
         };
         if may_change && self.node.links.get(&id).is_some_and(|link| !link.mesh) {
             return self.owed.postpone(id, tip, asked, self.node.now_ms());

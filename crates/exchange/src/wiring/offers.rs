@@ -162,7 +162,9 @@ impl Exchange {
             self.carrier.meet([peer]);
             let safe = self.carrier.on_plant_outcome(&self.node, &self.held, id, (writer, tip), &outcome);
             if let Some(safe) = safe.filter(|safe| self.held.shelf().is_shelved(writer, *safe)) {
-                self.seeking.on_safe(id, (writer, safe));
+                self.seeking.on_safe(id, writer, vec![(safe, Vec::new())]);
+            } else if matches!(outcome, Outcome::Adopting) {
+                self.seeking.on_safe(id, writer, self.held.shelf().with_photos(writer, tip));
             }
         }
     }

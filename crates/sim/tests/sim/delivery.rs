@@ -28,7 +28,7 @@ fn tablets<const N: usize>(world: &mut World) -> [NodeId; N] {
 }
 
 /// A note on part A with a photo that does not compress.
-fn photo_patch(seed: u64) -> (String, PhotoId) {
+pub fn photo_patch(seed: u64) -> (String, PhotoId) {
     use base64::Engine;
     let mut bytes = vec![0; 200_000];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);

@@ -26,6 +26,8 @@ pub(crate) struct Shelf {
     ends_of: BTreeMap<Hash, Vec<ChainTip>>,
     /// By writer, each suffix that cites photos which it does not bring.
     absent_photos: BTreeMap<WriterId, BTreeMap<Hash, Vec<PhotoId>>>,
+    /// Each suffix that brings photos.
+    photos: BTreeMap<Hash, BTreeSet<PhotoId>>,
     /// What this start has let go of. A tablet that has not met a plant goes on offering it.
     released: BTreeSet<ChainTip>,
     /// The roots whose packs have been here. Those belong in every log, so they are fetched again once they are let go.
@@ -96,6 +98,7 @@ impl Shelf {
         for (writer, _) in self.ends_of[&suffix.id()].iter().filter(|_| !absent.is_empty()) {
             self.absent_photos.entry(*writer).or_default().insert(suffix.id(), absent.clone());
         }
+        self.photos.extend(Some((suffix.id(), suffix.brought_photos())).filter(|(_, photos)| !photos.is_empty()));
         self.unwanted.remove(&suffix.id());
     }
 
@@ -121,6 +124,12 @@ impl Shelf {
     pub fn stretch(&self, writer: WriterId, tip: Tip) -> impl Iterator<Item = Tip> {
         let before = std::iter::successors(Some(tip), move |tip| self.previous(writer, *tip));
         before.take_while(move |tip| self.is_shelved(writer, *tip))
+    }
+
+    /// The same from the first on, each with the photos that it brought.
+    pub fn with_photos(&self, writer: WriterId, tip: Tip) -> Vec<(Tip, Vec<PhotoId>)> {
+        let photos = |tip| self.ids(writer, tip).filter_map(|id| self.photos.get(&id)).flatten().copied().collect();
+        Vec::from_iter(self.stretch(writer, tip)).into_iter().rev().map(|tip| (tip, photos(tip))).collect()
     }
 
     /// What that stretch starts above.
@@ -187,6 +196,7 @@ impl Shelf {
     }
 
     fn forget(&mut self, id: Hash) {
+        self.photos.remove(&id);
         for end in self.ends_of.remove(&id).into_iter().flatten() {
             if self.absent_photos.get_mut(&end.0).is_some_and(|it| it.remove(&id).is_some() && it.is_empty()) {
                 self.absent_photos.remove(&end.0);

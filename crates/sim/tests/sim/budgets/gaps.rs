@@ -41,3 +41,58 @@ fn a_whole_history_tablet_that_never_saw_the_writer_carries_its_shift() {
     }
     assert_eq!(world.read(plants[0], "P30").unwrap()["entries"], 8);
 }
+
+#[test]
+fn a_carrier_drops_adopted_shifts_once_two_sites_have_them_with_their_photos() {
+    let (mut world, plants, tablet) = fleet(22);
+    let carrier = world.add_tablet("carrier", &[]);
+    world.record(tablet, COUNT).unwrap();
+    let backups = Vec::from_iter(plants.iter().map(|plant| world.run_backup(*plant)));
+    let_go_of_old(&mut world, tablet, plants[0]);
+    plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    let carry = |world: &mut World, seed| {
+        let (patch, photo) = crate::delivery::photo_patch(seed);
+        world.record(tablet, &patch).unwrap();
+        world.sync(tablet, carrier).unwrap();
+        for _ in 0..4 {
+            world.run_for(20_000);
+            let _ = (world.sync(carrier, plants[0]), world.sync(tablet, plants[0]));
+        }
+        (photo, world.status(carrier).unwrap().exchange.shelved)
+    };
+    assert_eq!(carry(&mut world, 1).1, 0);
+    world.kill(plants[2]);
+    let (photo, shelved) = carry(&mut world, 2);
+    assert_ne!(shelved, 0, "only one site has it");
+    world.start(plants[2]).unwrap();
+    assert_eq!(carry(&mut world, 3).1, 0);
+    world.replica(plants[2]).photo(photo).unwrap();
+}
+
+#[test]
+fn a_lost_tick_is_adopted_while_the_shifts_of_its_plants_backlog_count_as_spreading() {
+    let (mut world, plants, tablet) = fleet_at(23, &[(Site(0), 3)]);
+    let (lost, backup) = (plants[2], world.run_backup(plants[2]));
+    (world.config(lost).tuning.flood_suffixes, world.config(lost).tuning.lag_ticks) = (2, 8);
+    world.follow(tablet, &["old"]).unwrap();
+    for number in 0..4 {
+        let other = world.add_tablet(&format!("other-{number}"), &[]);
+        world.record(other, &String::from_iter((0..8).map(|it| shift(8 * number + it)))).unwrap();
+        world.sync(other, plants[0]).unwrap();
+    }
+    (0..30).for_each(|number| _ = world.order(plants[0], &hold(&format!("H{number}"))).unwrap());
+    world.isolate(&[lost, tablet]);
+    world.run_for(20_000);
+    world.order(lost, &hold("old")).unwrap();
+    world.sync(tablet, lost).unwrap();
+    world.record(tablet, COUNT).unwrap();
+    world.restore(lost, &backup);
+    world.heal();
+    world.start(lost).unwrap();
+    for _ in 0..3 {
+        world.run_for(20_000);
+        let _ = world.sync(tablet, lost);
+    }
+    assert_eq!(world.read(plants[0], "old").unwrap()["counters"]["c"], "1");
+}
