@@ -1,11 +1,17 @@
-# Plants go on awaiting a running plant for its lost tick
+# Plants went on awaiting a running plant for its lost tick
 
-**Open.** Seed 40033836 of the simulator found it just before `eda9d0ee`, and 40051518 at that commit.
+**Found by** the simulator, in seeds 40033836 and 40051518. The second fails at `f2223b22`, and seed 61000775 of `budgets` fails at `210a56ac`.
 
-A plant has lost one of its ticks, and a tablet's patches rest on a later one. The other plants ask that plant for the tick every few seconds. In the first seed it neither sends nor denies the tick, and the second ends in the same state.
-So nothing is adopted or called stranded within the check's time, and the status goes on naming that plant under `awaits`.
+**How it showed.** A tablet's patches rested on a tick that a restored plant had lost. That plant neither sent nor denied the tick, so no plant showed the patches.
 
-In the first seed the patches are on both plants' shelves, and the tablet's sync says `deferred`. So nothing is lost, but no plant shows them. The cause is not found, and whether `adopt` ends the wait is not tried.
+**Cause.** A plant does not announce the large shifts that come in its backlog, so neighbours that settled them long ago do not say so. They count as spreading for five minutes.
+With enough of them the plant counted as flooded, and a flooded plant does not survey its shelf. Until it has, it denies nothing that may be there.
+
+**Fix.** The survey waits only for a flood that the plant has yet to fetch. What spreads from here cannot hold a missing cause.
+
+**Test.** `budgets::gaps::a_lost_tick_is_adopted_while_the_shifts_of_its_plants_backlog_count_as_spreading`, in the simulator.
+
+**Cost.** A plant that has fetched all of a storm may survey its shelf while others are still fetching.
 
 ## Other seeds of that sweep
 

@@ -176,9 +176,10 @@ impl Held {
         unlisted
     }
 
-    pub fn sweep_stuck(&mut self, node: &mut Node, fetch: &Fetch, is_flooded: bool) {
+    pub fn sweep_stuck(&mut self, node: &mut Node, fetch: &Fetch) {
         let (now_ms, tuning, last) = (node.now_ms(), node.tuning(), &self.stuck);
-        // What a lagging or flooded plant lacks is among all that it has yet to fetch.
+        // What a lagging or flooded plant lacks is among all that it has yet to fetch. What only spreads from here is no reason to wait.
+        let is_flooded = fetch.wants.len() as u64 > tuning.flood_suffixes;
         if now_ms < last.look_ms
             || fetch.is_lagging(node)
             || (is_flooded && !self.vigil.has_word())

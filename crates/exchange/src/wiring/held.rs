@@ -115,8 +115,7 @@ impl Exchange {
         self.held.sweep_kept(&mut self.node);
         self.act_on_held();
         self.held.sweep_askings(&mut self.node, &self.owed);
-        let is_flooded = self.is_flooded();
-        self.held.sweep_stuck(&mut self.node, &self.fetch, is_flooded);
+        self.held.sweep_stuck(&mut self.node, &self.fetch);
         self.act_on_held();
         self.held.fetch_copies(&mut self.node, &self.fetch);
         self.act_on_held();
