@@ -60,7 +60,8 @@ impl Asking {
     /// speaks for its whole chain, and one that they adopt only for itself.
     pub fn on_safe(&mut self, id: LinkId, writer: WriterId, shifts: Vec<(Tip, Vec<PhotoId>)>) {
         let Some(&(last, _)) = shifts.last() else { return };
-        let things = |(tip, photos): (_, Vec<_>)| photos.into_iter().map(Thing::Photo).chain([Thing::Seal { writer, tip }]);
+        let things =
+            |(tip, photos): (_, Vec<_>)| photos.into_iter().map(Thing::Photo).chain([Thing::Seal { writer, tip }]);
         self.carried.entry(id).or_default().due.insert((writer, last), shifts.into_iter().flat_map(things).collect());
     }
 

@@ -6,21 +6,26 @@ use crate::message::Message;
 use crate::roster::Roster;
 use crate::{Class, Host, LinkId, Node, Notice, Patience};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use twinlaw_history::WriterId;
+use twinlaw_store::{Missing, Snapshot, Verified};
 
 /// A tablet whose plant has not heard all sureties by then is assured of nothing.
 const WAIT_MS: u64 = 2_000;
+
+type Adopted = BTreeMap<Thing, Arc<Verified>>;
 
 struct Question {
     link: LinkId,
     /// The asker's number for it.
     number: u64,
-    /// Until the sureties are chosen.
-    unsent: Option<Vec<Thing>>,
+    /// What sureties are asked, each with the index of the thing that needs it. None until this plant has looked.
+    needed: Option<Vec<(usize, Thing)>>,
+    /// The sureties have yet to be chosen.
+    is_unsent: bool,
     /// For each thing, whether all who have answered hold it.
     held: Vec<bool>,
-    /// None stands for this plant.
-    awaited: BTreeSet<Option<LinkId>>,
+    awaited: BTreeSet<LinkId>,
     until_ms: u64,
 }
 
@@ -30,16 +35,29 @@ pub(crate) struct Telling {
     open: BTreeMap<u64, Question>,
 }
 
-/// The log has all the runs of the `adopted` seals, though it may never have those.
-fn look_up(host: &dyn Host, things: &[Thing], adopted: &BTreeSet<Thing>) -> Vec<bool> {
+/// The ticks that have the runs of an adopted suffix. A plant that was away has those, and has never seen the suffix.
+fn adopters(log: &Snapshot, suffix: &Verified) -> Option<BTreeSet<Thing>> {
+    let mut ticks = BTreeSet::new();
+    for part in suffix.parts() {
+        for run in suffix.runs(part).ok()? {
+            let (writer, tip) = log.holder(&Missing::Entry { part: part.to_owned(), position: run.last() }).ok()??;
+            ticks.insert(Thing::Seal { writer, tip });
+        }
+    }
+    Some(ticks)
+}
+
+/// For each thing that this plant has, what another must have for that.
+fn look_up(host: &dyn Host, things: &[Thing], adopted: &Adopted) -> Vec<Option<BTreeSet<Thing>>> {
     let log = host.store().snapshot();
-    let holds = |thing: &Thing| match *thing {
-        Thing::Seal { writer, tip } => log.holds_seal(writer, tip),
-        Thing::Photo(photo) => log.holds_photo(photo),
+    let holders = |thing: &Thing| match (adopted.get(thing), *thing) {
+        (Some(suffix), _) => adopters(&log, suffix),
+        (None, Thing::Seal { writer, tip }) => log.holds_seal(writer, tip).is_yes().then(|| [*thing].into()),
+        (None, Thing::Photo(photo)) => log.holds_photo(photo).is_yes().then(|| [*thing].into()),
     };
     // The index still lists what damage has taken.
     let is_sound = host.store().damage().is_empty();
-    things.iter().map(|thing| is_sound && (adopted.contains(thing) || holds(thing).is_yes())).collect()
+    things.iter().map(|thing| is_sound.then(|| holders(thing))?).collect()
 }
 
 impl Telling {
@@ -61,47 +79,66 @@ impl Telling {
         let is_known = |id: &WriterId| {
             *id == node.me() || roster.name(*id).is_some() || node.is_plant(*id) || node.view().is_revoked(*id)
         };
-        let is_adopted = |it: &Thing| matches!(*it, Thing::Seal { writer, tip } if held.is_adopted((writer, tip)));
-        let (knows_all, adopted) = (plants.iter().all(is_known), things.iter().copied().filter(is_adopted).collect());
+        let adopted = |thing: &Thing| match *thing {
+            Thing::Seal { writer, tip } => Some((*thing, held.adopted((writer, tip))?.clone())),
+            Thing::Photo(_) => None,
+        };
+        let (knows_all, adopted) = (plants.iter().all(is_known), things.iter().filter_map(adopted).collect());
         self.begun += 1;
-        let (own, unsent, held) = (self.begun, is_tablets.then(|| things.clone()), vec![knows_all; things.len()]);
+        let (own, awaited, held) = (self.begun, BTreeSet::new(), vec![knows_all; things.len()]);
         let until_ms = node.now_ms() + WAIT_MS;
-        self.open.insert(own, Question { link, number, unsent, held, awaited: [None].into(), until_ms });
-        if is_tablets {
-            node.notify(Notice::SuretiesWanted);
-        }
+        self.open.insert(own, Question { link, number, needed: None, is_unsent: is_tablets, held, awaited, until_ms });
         node.read_within(
             (Class::Bulk, Patience::Short),
             move |host| look_up(host, &things, &adopted),
-            move |telling: &mut Self, node, held| telling.on_answer(node, None, own, &held),
+            move |telling: &mut Self, node, found| telling.on_looked_up(node, own, found),
         );
         Ok(())
+    }
+
+    fn on_looked_up(&mut self, node: &mut Node, number: u64, found: Vec<Option<BTreeSet<Thing>>>) {
+        let Some(question) = self.open.get_mut(&number) else { return };
+        let needed = question.needed.insert(Vec::new());
+        for (index, holders) in found.into_iter().enumerate() {
+            let holders = holders.filter(|it| needed.len() + it.len() <= QUESTION_THINGS_MAX);
+            question.held[index] &= holders.is_some();
+            needed.extend(holders.into_iter().flatten().map(|thing| (index, thing)));
+        }
+        if question.is_unsent {
+            node.notify(Notice::SuretiesWanted);
+        }
+        self.sweep(node);
     }
 
     /// Puts each tablet's question that waits for that to the plants on these links. With none, nothing is assured.
     pub fn ask(&mut self, node: &mut Node, sureties: &[LinkId]) {
         for (number, question) in &mut self.open {
-            let Some(things) = question.unsent.take() else { continue };
+            let Some(needed) = question.needed.as_ref().filter(|_| std::mem::take(&mut question.is_unsent)) else {
+                continue;
+            };
+            let things = needed.iter().map(|(_, thing)| *thing).collect();
             question.held.iter_mut().for_each(|is_held| *is_held &= !sureties.is_empty());
-            question.awaited.extend(sureties.iter().copied().map(Some));
+            question.awaited.extend(sureties);
             let message = Message::AreAssured { number: *number, things, plants: Vec::new() };
             sureties.iter().for_each(|link| node.send(*link, &message));
         }
         self.sweep(node);
     }
 
-    pub fn on_answer(&mut self, node: &mut Node, from: Option<LinkId>, number: u64, held: &[bool]) {
-        if let Some(question) = self.open.get_mut(&number).filter(|it| it.held.len() == held.len())
+    pub fn on_answer(&mut self, node: &mut Node, from: LinkId, number: u64, held: &[bool]) {
+        if let Some(question) = self.open.get_mut(&number)
+            && let Some(needed) = question.needed.as_ref().filter(|it| it.len() == held.len())
             && question.awaited.remove(&from)
         {
-            question.held.iter_mut().zip(held).for_each(|(by_all, by_it)| *by_all &= by_it);
+            needed.iter().zip(held).for_each(|((index, _), by_it)| question.held[*index] &= by_it);
             self.sweep(node);
         }
     }
 
     /// Answers each question that is settled or overdue.
     pub fn sweep(&mut self, node: &mut Node) {
-        let (now_ms, is_settled) = (node.now_ms(), |it: &Question| it.unsent.is_none() && it.awaited.is_empty());
+        let (now_ms, is_settled) =
+            (node.now_ms(), |it: &Question| it.needed.is_some() && !it.is_unsent && it.awaited.is_empty());
         for (_, question) in self.open.extract_if(.., |_, it| is_settled(it) || now_ms >= it.until_ms) {
             let answers = question.held.iter().map(|is_held| *is_held && is_settled(&question)).collect();
             node.send(question.link, &Message::Assured { number: question.number, answers });

@@ -52,8 +52,9 @@ use crate::message::ChainTip;
 use crate::transfer::message::Want;
 use crate::{Commit, Host, LinkId, Node, Problem};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use twinlaw_history::{Tip, WriterId};
-use twinlaw_store::{Missing, Snapshot, Spool};
+use twinlaw_store::{Missing, Snapshot, Spool, Verified};
 
 /// What other parts must hear of. The caller takes these after each call that may have made one.
 pub(crate) enum Event {
@@ -142,9 +143,10 @@ impl Held {
         self.room.missing(writer, tip)
     }
 
-    /// Whether the log has all the runs of the suffix that ends with this seal, and of each that it waits behind.
-    pub fn is_adopted(&self, key: ChainTip) -> bool {
-        self.room.is_adopted(key.0, key.1) && self.room.follows_adoption(key)
+    /// The suffix that ends with this seal, if the log has all its runs, and those of each that it waits behind.
+    pub fn adopted(&self, key: ChainTip) -> Option<&Arc<Verified>> {
+        let is_adopted = self.room.is_adopted(key.0, key.1) && self.room.follows_adoption(key);
+        self.room.get(&key).filter(|_| is_adopted).map(|waiting| waiting.suffix())
     }
 
     /// How many suffixes wait in memory only.

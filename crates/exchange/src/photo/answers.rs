@@ -27,7 +27,8 @@ impl Photos {
         if node.role() != Role::Plant || matches!(outcome, Outcome::Problem(_)) {
             return outcome;
         }
-        let (log, shelved) = (node.snapshot(), matches!(outcome, Outcome::Shelved(_) | Outcome::Adopting).then(|| outcome.clone()));
+        let (log, shelved) =
+            (node.snapshot(), matches!(outcome, Outcome::Shelved(_) | Outcome::Adopting).then(|| outcome.clone()));
         let is_lacking = log.wanted_photos_of(writer).next().is_some()
             || (shelved.is_some() && held.shelf().absent_photos(writer).any(|id| !log.holds_photo(id).is_yes()));
         if !is_lacking {

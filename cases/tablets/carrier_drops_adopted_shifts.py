@@ -1,10 +1,8 @@
 """Two plants go back to backups, and so lose shifts that a tablet has let go of. A carrier then delivers that tablet's new
 shift, which both plants adopt.
 
-Right: the carrier drops the shift. It keeps it, since no plant calls an adopted seal safe.
+Right: the carrier drops the shift.
 """
-
-# expect: fail
 
 import shutil
 
