@@ -125,10 +125,10 @@ impl Telling {
         self.sweep(node);
     }
 
-    pub fn on_answer(&mut self, node: &mut Node, from: LinkId, number: u64, held: &[bool]) {
+    pub fn on_answer(&mut self, node: &mut Node, from: Option<LinkId>, number: u64, held: &[bool]) {
         if let Some(question) = self.open.get_mut(&number)
             && let Some(needed) = question.needed.as_ref().filter(|it| it.len() == held.len())
-            && question.awaited.remove(&from)
+            && from.is_some_and(|link| question.awaited.remove(&link))
         {
             needed.iter().zip(held).for_each(|((index, _), by_it)| question.held[*index] &= by_it);
             self.sweep(node);

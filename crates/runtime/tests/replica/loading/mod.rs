@@ -7,6 +7,7 @@ mod options;
 mod other_files;
 mod other_tablets;
 mod random;
+mod reborn;
 mod refused;
 mod replacing;
 mod restated;

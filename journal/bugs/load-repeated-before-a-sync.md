@@ -1,0 +1,13 @@
+# A load that was repeated before a sync counted twice, or undid later work
+
+**Found by** models, as a tester and as a developer.
+
+**How it showed.** Each took a wipe or a restore. A grown log counted its old rows twice. A keyed replacement withdrew a later one. A keyed `again` of a dated sheet counted twice after a plain load of it, and so did an untimed sheet that `b026280d` had loaded.
+
+**Cause.** A load's rows, withdrawals and nonce depend on what its tablet holds. The laws knew two loads for copies only by the nonce.
+
+**Fix.** A load's runs state its key and which rows it would have left out, and [laws 5 do the comparison](../reloads.md) that the tablet could not.
+
+**Test.** `loading::reborn` among the replica's tests, the verifier's `test_reloads.py`, and `cases/upgrade/sheet_counts_once_across_an_upgrade.py`.
+
+**Cost.** Each run of a load with untimed rows has one more id, of which 8 bytes do not compress. A folded lane takes 32 more bytes for each loaded value. A keyed replacement leaves a note on each part that it does not change.

@@ -1,0 +1,22 @@
+# Reloads
+
+A tablet decides which of a file's rows are old by what it holds. After a wipe or a restore it holds less, so the same call saves other patches.
+
+| option | why not |
+| --- | --- |
+| Refuse such a load until a sync | An inspector must always be able to record. |
+| Ignore whatever a key's later birth saved | It does nothing for a load with no key. And a log mostly has one row for each part, so the first call left nothing on the parts whose rows it skipped. |
+| Leave a key's mark on every part of the file | A log that is loaded after each new part would cost the square of its length. It is done only for replacements, which are rare and can withdraw from any part. |
+| Give untimed rows a row mark | A retest that fails with the same value would be the old, disposed finding. |
+| **State what the load would have left out** | Chosen. The laws apply that to the same tablet's loads under earlier births. |
+
+Each test rests on a fact or on the user's word: the same key, a harmless text that this one starts with, or `only-new` and `replace`. A plain load never restates a row that did not pass.
+
+A restating patch leaves the copies that its marks gave it. Uniting both sets was my first plan. But take a plain load and a keyed `again` of one dated sheet, which count twice.
+The wiped tablet's repeat has the plain load's row marks and the other's key, and would have made all three one.
+
+## What the history does not tell
+
+- A part's lane shows only that two files agree up to its first row, and in its own rows. A passing retest that agrees so far, and differs only on later parts, counts once on this part.
+- A replacement that is repeated with no key looks like a new one, and withdraws what its tablet holds.
+- A snapshot of a whole disk takes no new birth, so none of this applies to it.
