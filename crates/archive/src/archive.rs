@@ -21,6 +21,8 @@ pub struct Archive {
     pub(crate) places: Vec<Arc<Watched>>,
     /// A write fails unless this many places give it back.
     pub(crate) copies_min: usize,
+    /// See [`Archive::accepting_loss`].
+    pub(crate) accepts_loss: bool,
     is_called_off: Arc<AtomicBool>,
     written: Option<Arc<Mutex<Objects>>>,
 }
@@ -28,7 +30,13 @@ pub struct Archive {
 impl Archive {
     pub fn new(places: Vec<Arc<dyn Place>>) -> Archive {
         assert!(!places.is_empty(), "an archive has a place");
-        Archive { copies_min: places.len(), places: Watched::all(places), is_called_off: Arc::default(), written: None }
+        Archive {
+            copies_min: places.len(),
+            places: Watched::all(places),
+            accepts_loss: false,
+            is_called_off: Arc::default(),
+            written: None,
+        }
     }
 
     pub fn places(&self) -> impl ExactSizeIterator<Item = &Arc<dyn Place>> {
@@ -48,6 +56,11 @@ impl Archive {
     /// The same archive, whose every call fails once this flag is set.
     pub fn until(&self, is_called_off: Arc<AtomicBool>) -> Archive {
         Archive { is_called_off, ..self.clone() }
+    }
+
+    /// The same archive. If it `accepts_loss`, an object of which no place has a sound copy keeps no place from getting its era.
+    pub fn accepting_loss(self, accepts_loss: bool) -> Archive {
+        Archive { accepts_loss, ..self }
     }
 
     /// Fails once [that](Archive::until) has happened.

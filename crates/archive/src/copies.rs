@@ -20,6 +20,8 @@ pub struct Secured {
     pub mended: u64,
     /// Why some places still lack an object. Enough others have it.
     pub failures: Vec<Error>,
+    /// The objects whose loss was [accepted](Archive::accepting_loss).
+    pub lost: Vec<Hash>,
 }
 
 impl Archive {
@@ -41,6 +43,15 @@ impl Archive {
         self.secure_from(None, manifest, depth)
     }
 
+    /// Gives a damaged copy of an object to each place that has none, since most of its blocks may be sound.
+    fn copy_remains(&self, object: Hash) -> Result<()> {
+        let name = name_of(object);
+        let found = self.places.iter().map(|place| place.find(&name)).collect::<Result<Vec<_>>>()?;
+        let Some(bytes) = found.iter().flatten().max_by_key(|bytes| bytes.len()) else { return Ok(()) };
+        let mut lacking = self.places.iter().zip(&found).filter(|(_, own)| own.is_none());
+        lacking.try_for_each(|(it, _)| it.place.put_if_absent(&name, bytes.clone()).map(drop).map_err(it.failed(&name)))
+    }
+
     /// The same. With a `source`, these places are getting the era for the first time, so a copy does not count as mended.
     pub(crate) fn secure_from(&self, source: Option<&Archive>, manifest: &Manifest, depth: Depth) -> Result<Secured> {
         let mut secured = Secured::default();
@@ -58,7 +69,14 @@ impl Archive {
             if looks.iter().all(Result::is_ok) {
                 continue;
             }
-            let bytes = sound.map_or_else(|| source.unwrap_or(self).get(object), Ok)?;
+            let bytes = match sound.map_or_else(|| source.unwrap_or(self).get(object), Ok) {
+                Err(error) if self.accepts_loss && error.is_bad_copy() => {
+                    self.copy_remains(object)?;
+                    secured.lost.push(object);
+                    continue;
+                }
+                bytes => bytes?,
+            };
             let mend = |place: &Watched| {
                 place.put(object, &bytes).map(|()| _ = place.mended.fetch_add(source.is_none().into(), Relaxed))
             };

@@ -38,7 +38,13 @@ enum Command {
     /// Check every copy, hash and signature, and change nothing. It exits with 3 if anything is wrong
     Verify(Slice),
     /// Copy to each place what it lacks and another has. An empty folder becomes a whole copy
-    Mend(Slice),
+    Mend {
+        #[command(flatten)]
+        slice: Slice,
+        /// Make a place a copy even though some objects are sound in no place
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Say that a place is new, or that the archive which was there is lost, so that a rebuilt plant does not wait for it
     Accept(Accept),
     /// Write all that the archive has of a part as one file that `twinlaw replay` can check anywhere
@@ -113,7 +119,7 @@ impl Archive {
         match self.command {
             Command::List(slice) => slice.list(),
             Command::Verify(slice) => slice.verify(),
-            Command::Mend(slice) => slice.mend(),
+            Command::Mend { slice, accept_loss } => slice.mend(accept_loss),
             Command::Accept(accept) => accept.run(),
             Command::Export(export) => export.run(),
         }
@@ -168,21 +174,34 @@ impl Slice {
         self.conclude(&numbers, json!({}), describe_latest(&archived), problems)
     }
 
-    fn mend(self) -> Result<()> {
+    fn mend(self, accepts_loss: bool) -> Result<()> {
         ensure!(self.places.all.len() > 1, "give --archive for the place to mend, and for another to copy from");
-        let ((archived, numbers), copied) = (self.open(u32::MAX)?, AtomicU64::new(0));
-        let mend =
-            |era: &Manifest| archived.mend(era).map(|count| copied.fetch_add(count, Relaxed)).map(|_| Vec::new());
+        let ((mut archived, numbers), copied, lost) = (self.open(u32::MAX)?, AtomicU64::new(0), AtomicU64::new(0));
+        archived.accepts_loss = accepts_loss;
+        let advice = if accepts_loss { "" } else { ". If no other archive has one, run this again with --accept-loss" };
+        let mend = |era: &Manifest| {
+            let secured = archived.mend(era)?;
+            copied.fetch_add(secured.mended, Relaxed);
+            lost.fetch_add(secured.lost.len() as u64, Relaxed);
+            Ok(secured
+                .lost
+                .iter()
+                .map(|it| format!("no archive here has a sound copy of object {it}{advice}"))
+                .collect())
+        };
         let mut problems =
             each(&numbers, "mending eras", COPIERS, |number| problems_of(&archived, number, mend)).concat();
         let copied = copied.into_inner();
-        if problems.is_empty() {
+        let accepted = if accepts_loss { lost.into_inner() as usize } else { 0 };
+        if problems.len() == accepted {
             problems.extend(archived.declare_whole(&numbers).err().map(|error| error.to_string()));
         }
         let whole = archived.whole_places();
         let mend = |era: &Manifest| archived.mend_certificate(&whole, era).map(|()| Vec::new());
-        if problems.is_empty() {
-            problems = each(&numbers, "mending certificates", COPIERS, |it| problems_of(&archived, it, mend)).concat();
+        if problems.len() == accepted {
+            problems.extend(
+                each(&numbers, "mending certificates", COPIERS, |it| problems_of(&archived, it, mend)).concat(),
+            );
         }
         problems.extend(archived.verify_places());
         archived.stand_ins().iter().for_each(|it| output::tell(it));

@@ -142,6 +142,8 @@ fn an_archive_is_listed_verified_mended_and_exported_from_with_no_node(new_place
     assert_eq!(place.get(&largest).unwrap(), "damaged");
     assert_eq!(run(&format!("mend {a} {new}")).code, Some(3));
     assert!(open(&site, &names[2]).get("id").is_err());
+    assert_eq!(run(&format!("mend {a} {new} --accept-loss")).code, Some(3));
+    assert_eq!(run(&format!("list {new} --json")).json(), list);
     assert_eq!(run(&format!("mend {a} {b} --json")).json()["copied"], 1);
     run(&format!("mend {a} {new}")).ok();
     run(&format!("verify {new}")).ok();

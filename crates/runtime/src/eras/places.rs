@@ -32,7 +32,7 @@ struct Surveyed {
     name: String,
     /// Or why what it has is unknown.
     record: Result<Record, String>,
-    /// This plant has used an archive before, under any name, or has lost the store that would say so.
+    /// This plant has used an archive before, under any name, or has lost the store, or the later one, that would say so.
     may_have_been_archive: bool,
     /// Why it lacks eras that it should have.
     lag: Option<String>,
@@ -218,9 +218,11 @@ impl Replica {
         let noted = self.note(KNOWN_NOTE).and_then(|bytes| BTreeSet::<String>::from_cbor(&bytes).ok());
         let (mut known, fleet) = (noted.unwrap_or_default(), self.identity().fleet());
         let floor = self.store().snapshot().floor().map_or(0, |(_, era)| era.era());
+        let is_restored = self.is_unproven_copy() && self.store().snapshot().all_tips().next().is_some();
+        let may_have_been_archive =
+            !known.is_empty() || self.provenance() == Provenance::Lost || is_restored || floor > 0;
         let survey = |(index, name): (usize, String)| {
             let record = archive.survey(index, fleet, search).map_err(|error| error.to_string());
-            let may_have_been_archive = !known.is_empty() || self.provenance() == Provenance::Lost || floor > 0;
             let lag = record.as_ref().ok().and_then(|it| lag(it.eras(), floor));
             Surveyed { name, record, may_have_been_archive, lag }
         };

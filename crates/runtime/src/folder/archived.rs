@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tempfile::TempDir;
-use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Place, ReadOnly, Record, Search};
+use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Place, ReadOnly, Record, Search, Secured};
 use twinlaw_history::{Enrolment, FleetId, Hash, Identity};
 use twinlaw_store::{Disk, NewEra, Outcome, RealDisk, Source, Store};
 
@@ -22,6 +22,8 @@ pub struct Archived {
     latest: Manifest,
     /// What each place had at the opening, or why that is unknown.
     records: Vec<Result<Record, String>>,
+    /// A place becomes a copy even though some objects are sound in no place.
+    pub accepts_loss: bool,
 }
 
 type Found<T> = twinlaw_archive::Result<T>;
@@ -65,7 +67,7 @@ impl Archived {
         };
         let (certificate, latest) = last_readable(&archive, greatest, fleet).map_err(failed)?;
         let records = records.into_iter().map(|record| record.map_err(|error| error.to_string())).collect();
-        Ok(Archived { places, archive, certificate, latest, records })
+        Ok(Archived { places, archive, certificate, latest, records, accepts_loss: false })
     }
 
     /// Fails if some place may have a later era than any shows.
@@ -96,15 +98,22 @@ impl Archived {
             .then(|| format!("era {certified} has a certificate, but no archive here has the eras after {kept}"))
     }
 
-    /// The tips of the rival lines of which the latest era lacks something.
-    fn unmerged(&self) -> Found<Vec<(&Certificate, Manifest)>> {
+    /// The certificates of the tips of all rival lines.
+    fn rivals(&self) -> Found<Vec<&Certificate>> {
         let tips = BTreeMap::from_iter(self.records.iter().flatten().flat_map(Record::tips).map(|it| (it.era, it)));
-        let (line, mut unmerged) = (self.archive.line(&self.latest), Vec::new());
+        let (line, mut rivals) = (self.archive.line(&self.latest), Vec::new());
         for (era, certificate) in tips.range(..EraId::from(&self.latest)) {
-            if !line.has(*era)? {
-                let rival = self.archive.manifest(era.manifest)?;
-                unmerged.extend((!line.has_merged(&self.archive.line(&rival))?).then_some((*certificate, rival)));
-            }
+            rivals.extend((!line.has(*era)?).then_some(*certificate));
+        }
+        Ok(rivals)
+    }
+
+    /// Those of which the latest era lacks something.
+    fn unmerged(&self) -> Found<Vec<(&Certificate, Manifest)>> {
+        let (line, mut unmerged) = (self.archive.line(&self.latest), Vec::new());
+        for certificate in self.rivals()? {
+            let rival = self.archive.manifest(certificate.era.manifest)?;
+            unmerged.extend((!line.has_merged(&self.archive.line(&rival))?).then_some((certificate, rival)));
         }
         Ok(unmerged)
     }
@@ -197,13 +206,13 @@ impl Archived {
         Ok(problems)
     }
 
-    /// Copies to each place what it lacks of an era. Returns how many copies that took.
-    pub fn mend(&self, era: &Manifest) -> Result<u64> {
-        let archive = Archive::new(self.places.clone());
+    /// Copies to each place what it lacks of an era. It goes on past objects that are lost.
+    pub fn mend(&self, era: &Manifest) -> Result<Secured> {
+        let archive = Archive::new(self.places.clone()).accepting_loss(true);
         (0..self.places.len())
             .try_for_each(|index| archive.place_id(index, era.fleet(), None).map(drop))
             .map_err(failed)?;
-        Ok(archive.secure(era, Depth::Bytes).map_err(failed)?.mended)
+        archive.secure(era, Depth::Bytes).map_err(failed)
     }
 
     /// Gives the latest certificate, the rival lines and an id to each place that has every era. Plants then count it as a copy.
@@ -213,8 +222,10 @@ impl Archived {
     }
 
     fn declare(&self, mended: &RangeInclusive<u32>) -> Found<()> {
-        let (archive, fleet) = (Archive::new(self.places.clone()), self.latest.fleet());
-        let (line, unmerged) = (archive.line(&self.latest), self.unmerged()?);
+        let (archive, fleet) =
+            (Archive::new(self.places.clone()).accepting_loss(self.accepts_loss), self.latest.fleet());
+        // A backup's floor may rest on a line that has long been merged.
+        let (line, tips) = (archive.line(&self.latest), [vec![&self.certificate], self.rivals()?].concat());
         let mut named = Vec::new();
         for index in 0..self.places.len() {
             let survey = || archive.survey(index, fleet, Search::Thorough);
@@ -227,7 +238,8 @@ impl Archived {
             if twinlaw_archive::Error::unless_lost(others.try_for_each(look_for))?.is_none() {
                 continue;
             }
-            for (certificate, tip) in [(&self.certificate, self.latest.clone())].iter().chain(&unmerged) {
+            for certificate in &tips {
+                let tip = &archive.manifest(certificate.era.manifest)?;
                 archive.publish((certificate, &archive.line(tip)), &[(index, &survey()?)], u32::MAX).remove(0)?;
             }
             let record = survey()?;

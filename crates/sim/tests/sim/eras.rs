@@ -638,7 +638,7 @@ fn eras_that_only_a_lost_place_had_are_written_again_from_the_logs() {
 }
 
 #[test]
-fn a_rebuilt_plant_that_has_not_heard_a_place_vouches_for_no_new_one() {
+fn a_rebuilt_plant_that_has_not_heard_a_place_vouches_for_no_new_or_wiped_one() {
     let (mut world, [plant]) = fleet();
     work(&mut world, plant, "A", 10);
     world.places()[1].edit(std::mem::take);
@@ -647,11 +647,13 @@ fn a_rebuilt_plant_that_has_not_heard_a_place_vouches_for_no_new_one() {
     let new = world.enrol("new", Role::Plant);
     world.give_archive(new, &[0, 1], Archiving::default());
     world.set_peers(new, &[plant]);
-    world.start(new).unwrap();
-    await_ready(&mut world, new);
-    world.run_for(5_000);
-    let release = r#"{"key":"s","by":"q","steps":[{"kind":"release","part":"P"}]}"#;
-    assert!(world.order(new, release).unwrap_err().to_string().contains("archive-1"));
+    for part in ["before its wipe", "after its wipe"] {
+        world.start(new).unwrap();
+        await_ready(&mut world, new);
+        work(&mut world, new, part, 1);
+        assert!(world.order(new, RELEASE).unwrap_err().to_string().contains("archive-1"));
+        world.wipe(new);
+    }
 }
 
 #[test]
@@ -709,4 +711,41 @@ fn a_plant_with_no_link_takes_another_plants_eras_with_no_restart() {
         assert_eq!(run_for(&mut world, 300), 0);
     }
     assert_eq!(world.read(apart, "A-150").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_backup_from_before_the_archives_takes_no_bare_folder_for_a_new_one() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    await_ready(&mut world, plant);
+    work(&mut world, plant, "A", 1);
+    let backup = world.run_backup(plant);
+    world.give_archive(plant, &[0, 1], Archiving::default());
+    world.restore(plant, &backup);
+    world.start(plant).unwrap();
+    run_for(&mut world, 30_000);
+    assert_waits(&mut world, plant, "Mount it again");
+}
+
+#[test]
+fn mend_copies_a_merged_line_of_eras_on_which_a_backup_rests() {
+    let (mut world, plants) = fleet::<6>();
+    work(&mut world, plants[0], "A", 10);
+    world.isolate(&plants[..3]);
+    world.run_for(20_000);
+    work(&mut world, plants[0], "B", 60);
+    work(&mut world, plants[3], "C", 20);
+    let backup = world.run_backup(plants[3]);
+    world.heal();
+    run_for(&mut world, 60_000);
+    work(&mut world, plants[0], "D", 10);
+    plants.iter().for_each(|plant| world.kill(*plant));
+    for place in 0..2 {
+        world.places()[place].edit(BTreeMap::clear);
+        mend(&mut world, plants[0]);
+    }
+    world.restore(plants[3], &backup);
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    run_for(&mut world, 60_000);
+    assert_level(&mut world, &plants, &["B-0", "C-0"]);
 }

@@ -17,19 +17,12 @@ pub(super) fn describe_doubt(place: Option<String>) -> String {
 }
 
 impl Core {
-    /// Whether this plant has never been ready with its disk, and no plant has shown what that disk lacks.
+    /// Whether this plant has never been ready with its disk, or a snapshot has put that back, and no plant that is free of doubt
+    /// has shown what that disk lacks.
     pub(super) fn relies_on_archive(&self) -> bool {
-        match self.replica.provenance() {
-            _ if self.is_put_back() => true,
-            Provenance::New => !self.exchange.is_established() && !self.has_met_sure_plant(),
-            _ => self.is_unvouched(),
-        }
-    }
-
-    /// Whether the archive shows that a snapshot has put this disk back, and no plant has shown what that took.
-    fn is_put_back(&self) -> bool {
-        self.eras.as_ref().is_some_and(|eras| eras.report.is_put_back)
-            && !self.exchange.plants().any(|plant| plant.caught_up && plant.standing.is_unbroken)
+        let is_put_back = self.eras.as_ref().is_some_and(|eras| eras.report.is_put_back);
+        let has_forgotten = is_put_back || self.replica.provenance() != Provenance::New;
+        (is_put_back || !self.exchange.is_established()) && !self.has_met_sure_plant(has_forgotten)
     }
 
     /// Call this just before the plant becomes ready.
@@ -80,10 +73,12 @@ impl Core {
         self.replica.require_no_doubt()
     }
 
-    fn has_met_sure_plant(&self) -> bool {
+    /// If it `must_be_unbroken`, that plant must also have run since it had all of this one's ticks.
+    fn has_met_sure_plant(&self, must_be_unbroken: bool) -> bool {
         let is_sure =
             |plant| self.eras.iter().any(|eras| eras.turns.words.others.get(&plant).is_some_and(|it| it.is_sure));
-        self.exchange.plants().any(|plant| plant.caught_up && is_sure((plant.enrolment.id(), plant.start)))
+        let mut plants = self.exchange.plants().filter(|plant| plant.standing.is_unbroken || !must_be_unbroken);
+        plants.any(|plant| plant.caught_up && is_sure((plant.enrolment.id(), plant.start)))
     }
 
     /// All that a start waits for, given its reason to wait for `plants`. A plant that answers is not to blame if its history
@@ -114,7 +109,7 @@ impl Core {
         let (report, relies_on_archive) = (&eras.report, self.relies_on_archive());
         if !eras.has_looked {
             // A snapshot leaves no trace, so even a plain restart looks, unless a running plant has done that.
-            let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant();
+            let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant(false);
             let is_looking = relies_on_archive || (is_curious && now_ms < eras.started_ms + turn_ms);
             return is_looking.then(|| "looking for later history in the archive".to_owned());
         }
