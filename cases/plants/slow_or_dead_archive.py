@@ -1,4 +1,3 @@
-# expect: fail at times
 # run: by hand
 """Times the work on old and on recent parts, with archives that are 30 ms away, that fail, and that hang."""
 
