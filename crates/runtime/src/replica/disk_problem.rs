@@ -38,10 +38,20 @@ impl Replica {
         if status == Some(twinlaw_laws::Status::Released) { Err(refusal) } else { Ok(()) }
     }
 
+    /// Call it last before a stop, so that the next start reports what another program has cut off a log.
+    pub fn look_for_cuts(&self) {
+        let of_journal = self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut());
+        if let Err(error) = self.store.look_for_cuts().and(of_journal) {
+            tracing::warn!(%error, "cannot check that the logs are whole");
+        }
+    }
+
     /// Fails if the store's files have been taken away, or if a plant cannot save history. A tablet with a full disk
     /// still delivers, and says so to each call that it refuses.
     pub fn require_working_disk(&self) -> Result<()> {
         self.disk.check_names().map_err(twinlaw_store::Error::from)?;
+        // The node may be killed before it next writes. If this fails, that write says why.
+        let _ = self.store.look_for_cuts();
         if self.tablet.is_some() {
             return Ok(());
         }

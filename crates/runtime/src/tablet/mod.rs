@@ -126,6 +126,10 @@ impl Tablet {
         self.has_refused_batch.load(Ordering::Relaxed)
     }
 
+    pub fn look_for_cut(&self) -> twinlaw_store::Result<()> {
+        self.journal.lock().file.look_for_cut()
+    }
+
     pub fn undo_refused(&self) -> twinlaw_store::Result<()> {
         if self.has_refused_batch() { self.journal.lock().file.undo_refused() } else { Ok(()) }
     }

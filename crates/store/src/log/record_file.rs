@@ -115,6 +115,11 @@ impl RecordFile {
         self.appender.log().has_refused_batch.clone()
     }
 
+    /// As [`Store::look_for_cuts`](crate::Store::look_for_cuts).
+    pub fn look_for_cut(&self) -> Result<()> {
+        self.appender.log().look_for_cut()
+    }
+
     pub fn undo_refused(&mut self) -> Result<()> {
         self.appender.undo_refused()
     }

@@ -66,6 +66,16 @@ impl Log {
         }
     }
 
+    /// For when no write may follow. An earlier copy can be as long as the file was, with zeros for its last records.
+    pub fn look_for_cut(&self) -> Result<()> {
+        let end = self.committed_end.load(SeqCst);
+        let Some((start, file)) = self.file_at(end.saturating_sub(1))? else { return Ok(()) };
+        if matches!(look_before(&*file, end - start), Found::Zeros | Found::Nothing) {
+            self.save_sign()?;
+        }
+        Ok(())
+    }
+
     /// Does nothing before an appender has taken the log over, since the end is not known until then.
     fn save_sign(&self) -> io::Result<()> {
         let end = self.committed_end.load(SeqCst);

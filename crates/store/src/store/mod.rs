@@ -199,6 +199,11 @@ impl Store {
         self.shelf.undo_refused().and(undone)
     }
 
+    /// Tells the next start if another program has taken the end off the log or the shelf. A write would notice that by itself.
+    pub fn look_for_cuts(&self) -> Result<()> {
+        self.shelf.log().look_for_cut().and(self.snapshot().shared.packs.log.look_for_cut())
+    }
+
     /// Whether a batch is [only in memory](Writer::begin_in_memory).
     pub fn has_unsaved(&self) -> bool {
         self.latest.read().shared.packs.log.has_unsaved()

@@ -137,3 +137,21 @@ fn a_journal_that_went_on_after_an_earlier_copy_has_a_gap() {
     let (journal, records) = open();
     assert!(records == [b"first", b"later"] && journal.gaps().len() == 1);
 }
+
+#[test]
+fn an_earlier_copy_that_no_write_has_met_is_a_loss_if_the_store_has_looked_for_it() {
+    for (log, has_heads) in [("log", true), ("log", false), ("shelf", true), ("shelf", false)] {
+        for (batches, is_put_back) in [(1, true), (100, true), (100, false)] {
+            let disk = MemoryDisk::new(1);
+            let open = || Store::open(Arc::new(disk.clone()), Options { has_heads, ..options() }).unwrap();
+            let store = open();
+            (0..batches).for_each(|number| save_in(log, &store, number).unwrap());
+            let put_back = copy_of(&disk, log);
+            save_in(log, &store, batches).unwrap();
+            is_put_back.then(put_back);
+            store.look_for_cuts().unwrap();
+            drop(store);
+            assert_eq!(open().losses_found() > 0, is_put_back, "{log} {has_heads} {batches}");
+        }
+    }
+}
