@@ -94,6 +94,9 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
     let mut signalled = std::pin::pin!(async {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     });
+    if let Ok(room_bytes) = room_for_store(&DataFolder::open(&settings.data)?) {
+        settings.runtime.archiving = settings.runtime.archiving.within(room_bytes);
+    }
     while let Some((running, stopped, is_leap)) = run_once(&settings, &mut signalled).await? {
         keep_port(&mut settings.api, running.api);
         settings.listen.iter_mut().zip(running.listen).for_each(|(address, bound)| keep_port(address, bound));
@@ -105,6 +108,14 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
         }
     }
     Ok(())
+}
+
+/// What the store has of its disk, and what is free.
+fn room_for_store(folder: &DataFolder) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder.store_path()).or_else(|_| rustix::fs::statvfs(folder.path()))?;
+    let files = std::fs::read_dir(folder.store_path()).into_iter().flatten();
+    let used_bytes: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(used_bytes))
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -45,6 +45,11 @@ impl Default for Archiving {
 }
 
 impl Archiving {
+    /// With no more budget than a disk that has this much room for the store. Otherwise it could be full before anything is dropped.
+    pub fn within(self, room_bytes: u64) -> Archiving {
+        Archiving { budget_bytes: self.budget_bytes.min(room_bytes.max(DISK_BUDGET_BYTES_MIN)), ..self }
+    }
+
     /// An era is due once this much of the log is in none.
     pub(crate) fn era_bytes(&self) -> u64 {
         (self.budget_bytes / 64).min(ERA_BYTES_MAX)

@@ -283,14 +283,19 @@ impl Tender {
         }
         let mut limit = covered.min(unsettled).min(replica.store().replayed_from());
         limit = limit.min(self.report.unchecked.unwrap_or(limit));
-        if self.report.kept_bytes < self.config.kept_bytes() || errand.unrivalled == 0 {
+        // Another program may have taken some of the disk since the start.
+        let config = match replica.store().disk_free_bytes().filter(|free| *free < self.report.kept_bytes) {
+            Some(free_bytes) => self.config.within(free_bytes + replica.used_bytes()?),
+            None => self.config,
+        };
+        if self.report.kept_bytes < config.kept_bytes() || errand.unrivalled == 0 {
             return Ok(None);
         }
         if errand.unrivalled < attested.era() {
             let last = replica.manifest_among(archive, &attested, errand.unrivalled)?;
             limit = limit.min(replica.store().snapshot().compare(archive, Some(&last))?.first_sealed());
         }
-        let Some(floor) = replica.wanted_floor(&self.config, self.report.kept_bytes, limit) else {
+        let Some(floor) = replica.wanted_floor(&config, self.report.kept_bytes, limit) else {
             return Ok(None);
         };
         // Without a certificate, nobody could find the history in a place once the plants are gone.
