@@ -25,8 +25,14 @@ The other excuses were read in the same way. These had passed too, and are now r
 - A tablet whose list changes shows half an order on parts that are current.
 - A tablet that once let go forgets a part at any later start.
 
-Three excuses are still wider than their promises. One failed archive excuses `archive-stalled`. Any clone of a plant excuses `own orders` at every plant.
-One stranded shift excuses every carried shift of its writer.
+Four more excuses were wider than their promises:
+
+| what was excused | what it takes now | what the record cannot show |
+| --- | --- | --- |
+| `archive-stalled`, and a hold that builds on nothing, if one archive failed | Both fail, or the other has rotted. One that is gone also explains the 503 of a plant with a new or restored disk. | Whether the rot hit that very part |
+| `own orders` at every plant, beside any clone of a plant | The clone is of that plant, or of a keeper that its statuses name. | A list of keepers that came and went between two statuses |
+| Every carried shift of a writer with one stranded suffix | The stranded suffixes name the shift's parts, and have entries enough for all that they excuse. | The parts of a suffix past the 20 that a status names |
+| `too-few-copies`, for any call | The order or the dry run asked for copies or sites. | |
 
 ## False alarms
 
@@ -41,6 +47,17 @@ One stranded shift excuses every carried shift of its writer.
 
 Only the second was seen in a record here. The others were mended from their reports and from the code.
 
+A later tester's runs had two more, and in both the product was right:
+
+- **`turns`, seed 92101.** A hold's client hung up after 2 s and sent it again. A release had come between, and the plant rightly kept the hold first.
+  A retry now has the turn of an unanswered try at the same process, if that try is a hold or had only just hung up when the receipt was written.
+- **`P1 photos`, seed 92103.** A tablet delivered two photos and let go of them. Then all seven plants went back to copies that were begun before that sync had ended.
+  The check knew only of tablets that lose their disks. A letting go now counts too, if the two plants that it takes have lost the photo, and so has each plant that the tablet had synced with.
+  A lost patch has no such excuse, since no run has needed one.
+
 One guess was wrong: that a wiped plant never gives 409 for a basis that had spread. It does so while it catches up, which is true and is no answer about the part.
 
 Laws 5 recall a lot in any case of letters. So the load's part in lower case must now be held, and the part that must be spared has a longer text.
+
+Only named sites count now, and the first check of that demanded two sites in a fleet of one. A tablet now refuses a cursor that has missed a part's leaving and its letting go.
+No watched tablet ever changed its list, so the load now also follows the feed of one that does. It also sends dry runs that ask for more sites than there are, which must be refused.

@@ -74,7 +74,7 @@ def borrow(tablet: Node, plant: Node, old: Json) -> None:
         sync = tablet.sync(plant, 12, "aimed")
         if sync["code"] == 200 and sync["life"] == added["life"]:
             glance(tablet, old, "reading", synced=sync["t0"], synced_life=sync["life"])
-    tablet.call("PATCH", "worklist", {"drop": [old["part"]]})
+    tablet.events.append(tablet.call("PATCH", "worklist", {"drop": [old["part"]]})[0] | {"is": "unfollow"})
 
 
 def revisit(fleet: Fleet, rng: random.Random, old: Json, key: str) -> None:

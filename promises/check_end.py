@@ -162,6 +162,7 @@ def feeds(judge: Judge) -> None:
             is_named = state.status == "released" and state.components and is_spoiled(judge, part)
             is_last = state.lane.under(heads(row["basis"])) == state.entries if "basis" in row else part not in changed
             right = is_last and row.get("status") == state.status and (not is_named or "unreleased_component" in row)
+            right = right and not row.get("stale")  # At rest it is followed, and awaits no recall.
             judge.demand("feed", right, f"{part} ends {state.status}, and the feed of {node} last gave {row}")
 
 

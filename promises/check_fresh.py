@@ -6,7 +6,7 @@ from functools import reduce
 from itertools import combinations
 from typing import NamedTuple
 
-from checking import Judge, parts_of, place, releases, true_time
+from checking import Judge, parts_of, place, releases, stays_queued, true_time
 from lane import Lane, bits, heads
 from parts import CHANGING_LISTS, FOLLOWED
 from record import Json
@@ -285,9 +285,7 @@ def is_in_the_way(judge: Judge, release: Json) -> bool:
 
     def has_waited(order: Json) -> bool:
         is_behind = judge.losses.arrived_by(order) > release["t0"]
-        # Only a hold stays in the queue after its call has hung up.
-        stays = not order["code"] and all(step["kind"] == "hold" for step in order["steps"])
-        is_there = stays or judge.losses.left_by(order) > release["t1"]
+        is_there = stays_queued(order) or judge.losses.left_by(order) > release["t1"]
         return bool(is_behind and is_there and max(order["t0"], release["t0"]) + BEHIND_S < release["t1"])
 
     there = (it for it in judge.record.of("order") if (it["node"], it["life"]) == (release["node"], release["life"]))

@@ -21,11 +21,11 @@ def counting(judge: Judge) -> None:
 
 
 def sites(judge: Judge) -> None:
-    count = len(set(judge.losses.sites.values()))
+    count = judge.losses.site_count
     calms = judge.record.of("calm")
     for order in judge.record.answered("order"):
         said, told = order["answer"]["sites"], f"{place(order)} says sites: {order['answer']['sites']}"
-        implied = 2 if order.get("min_copies", 1) > 1 else 1
+        implied = 2 if order.get("min_copies", 1) > 1 and count > 1 else 1
         judge.demand("min_sites", said >= order.get("min_sites", implied), told)
         judge.demand("sites", said <= count, f"{told}, in a fleet of {count}")
         if not order["retry"] and any(calm["t0"] < order["t0"] and order["t1"] < calm["t1"] for calm in calms):

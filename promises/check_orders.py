@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 
 from check_fresh import is_release, sights
-from checking import Judge, place
+from checking import Judge, place, stays_queued, true_time
 from lane import Lane, heads
 from laws import State, instant, renewals
 from parts import GAUGED, RECALLS
@@ -121,9 +121,19 @@ def receipts(judge: Judge) -> None:
                 judge_receipt(judge, lane, n)
 
 
+def queued_since(judge: Judge, order: Json, receipt: Json, abandoned: list[Json]) -> float:
+    """A retry has the turn of an earlier try that was still in the queue when the receipt was written."""
+    starts = (it["t"] for it in judge.record.of("serving") if it["node"] == order["node"] and it["t"] < order["t0"])
+    booted, written = max(starts, default=0), true_time(judge, receipt["at"])
+    waiting = (it for it in abandoned if stays_queued(it) or written < judge.losses.left_by(it))
+    return float(min([order["t0"], *(it["t0"] for it in waiting if booted < it["t1"])]))
+
+
 def turns(judge: Judge) -> None:
     """Orders about one part take effect in the order in which they came, if they came a second apart or more."""
-    lines = defaultdict(list)
+    lines, abandoned = defaultdict(list), defaultdict(list)
+    for order in (it for it in judge.record.of("order") if not it["code"]):
+        abandoned[order["node"], order["key"]].append(order)
     for order, lane, n in judge.decided():
         lines[order["node"], order["life"], lane.part].append((order, lane, n))
     stalls = judge.losses.of("pause") + [loss for loss in judge.losses.lost if "kept_before" in loss]
@@ -131,7 +141,9 @@ def turns(judge: Judge) -> None:
         for first, lane, n in (it for it in line if it[0]["t1"] - it[0]["t0"] > 1):
             if not any(it["node"] == first["node"] and first["t0"] - 30 < it["t"] < first["t1"] for it in stalls):
                 for later, _, m in (it for it in line if first["t0"] + 1 < it[0]["t0"] < first["t1"]):
-                    judge.demand("turns", lane.pasts[m] >> n & 1, f"{place(later)} passed {place(first)}")
+                    tries = abandoned[later["node"], later["key"]]
+                    if first["t0"] + 1 < queued_since(judge, later, lane.lines[m], tries):
+                        judge.demand("turns", lane.pasts[m] >> n & 1, f"{place(later)} passed {place(first)}")
 
 
 def relying(judge: Judge, state: State | None, gauge: str, before: float) -> list[Json]:

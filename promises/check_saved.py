@@ -4,18 +4,40 @@ import math
 import re
 from collections import Counter, defaultdict
 
+from check_fresh import LET_GO_S, is_followed, lettings_go
 from check_shown import WRITES_NOTHING
 from checking import Judge, parts_of, place, true_time
 from lane import bits, heads
 from record import Json
 
 HALF_MOVE = "adoption/move/"
+LISTED_PARTS_MAX = 20  # The status names no more of a suffix.
 
 
-def is_unreadable(judge: Judge, shift: Json) -> bool:
-    """A plant has saved history of this writer, and says that its cause is on no disk."""
-    stranded = [suffix for status in judge.rest["statuses"] for suffix in status.get("stranded", [])]
-    return any(suffix["writer"] == shift["node"].removesuffix("-clone") for suffix in stranded)
+def lacking_parts(judge: Judge, shift: Json) -> list[str]:
+    """The part of each patch that is not in the final history."""
+    return [patch["part"] for patch, line in zip(shift["patches"], judge.lines_of(shift), strict=True) if not line]
+
+
+def is_unreadable(judge: Judge, shift: Json, excused: int) -> bool:
+    """The writer's stranded suffixes at some plant have the parts that lack patches, and room for those beside the `excused`."""
+    lacking, writer = lacking_parts(judge, shift), shift["node"].removesuffix("-clone")
+
+    def explains(status: Json) -> bool:
+        own = [suffix for suffix in status.get("stranded", []) if suffix["writer"] == writer]
+        is_cut = any(len(suffix["parts"]) == LISTED_PARTS_MAX for suffix in own)
+        is_named = is_cut or set(lacking) <= {part for suffix in own for part in suffix["parts"]}
+        return is_named and excused + len(lacking) <= sum(suffix["entries"] for suffix in own)
+
+    return any(map(explains, judge.rest["statuses"]))
+
+
+def is_lost_after_letting_go(judge: Judge, shift: Json, part: str) -> bool:
+    node, losses = shift["node"], judge.losses
+    end = min((it["t"] for it in losses.lost if it["node"] == node and it["t"] > shift["t0"]), default=math.inf)
+    times = (it["t"] for it in lettings_go(judge) if it["node"] == node and shift["t1"] < it["t"] < end)
+    off_list = (time for time in times if not is_followed(judge, node, part, time - LET_GO_S, time + LET_GO_S))
+    return any(losses.after_letting_go(shift, time) for time in off_list)
 
 
 def photo(judge: Judge, shift: Json, patch: Json) -> None:
@@ -27,6 +49,8 @@ def photo(judge: Judge, shift: Json, patch: Json) -> None:
         judge.notes["photos of a revoked tablet"] += 1
     elif is_gone and losses.shift(shift) and not losses.carriers(shift):
         judge.notes["photos whose promised copies were all destroyed"] += 1
+    elif is_gone and is_lost_after_letting_go(judge, shift, patch["part"]) and not losses.carriers(shift):
+        judge.notes["photos that a tablet let go of, and whose promised copies were then destroyed"] += 1
     else:
         judge.demand("P1 photos", not lacking, f"{patch['source']}: no photo at {lacking}")
 
@@ -41,7 +65,7 @@ def patches(judge: Judge) -> None:
     judge.notes["patches that a later life saved again, and that the laws must count once"] += sum(
         count > 1 for count in times.values()
     )
-    given: set[str] = set()
+    given, stranded = set[str](), Counter[str]()
     for shift in judge.record.of("record"):
         lines = judge.lines_of(shift)
         found = [line for line in lines if line]
@@ -58,7 +82,9 @@ def patches(judge: Judge) -> None:
             judge.demand("P1 patches", is_whole, told)
         else:
             judge.notes["shifts whose promised copies were all destroyed"] += 1
-        if (carriers := judge.losses.carriers(shift)) and not is_whole and is_unreadable(judge, shift):
+        carriers = judge.losses.carriers(shift)
+        if carriers and not is_whole and is_unreadable(judge, shift, stranded[shift["node"]]):
+            stranded[shift["node"]] += len(lines) - len(found)
             judge.notes["carried shifts with a cause on no disk"] += 1
         elif carriers:
             judge.demand("P1 carried", is_whole, f"{told}, though {carriers} took it")

@@ -30,7 +30,7 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
         case "damaged":
             return befell("flip") or any(f["node"] == error["node"] for f in judge.losses.of("wide"))
         case "archive-stalled":
-            return judge.losses.archives_failed(error)
+            return judge.losses.archives_failed(error) or judge.losses.doubts_an_archive(error)
         case "releases-stopped":
             return False
         case "catching-up":
@@ -40,7 +40,7 @@ def has_cause(judge: Judge, error: Json, provoked: set[tuple[str, float]]) -> bo
         case "bad-input" if "has not come by this plant's clock" in error["error"]:
             settings = [it for it in judge.losses.of("clock") if it["node"] == error["node"] and it["t"] < error["t1"]]
             return any(it["hours"] < 0 for it in settings[max(0, sum(it["t"] < error["t0"] for it in settings) - 1) :])
-        case "bad-input" | "wrong-role" | "unauthorized" | "key-reused" | "refused":
+        case "bad-input" | "wrong-role" | "unauthorized" | "key-reused" | "refused" | "too-few-copies":
             return (error["node"], error["t0"]) in provoked or error["problem"] == "unauthorized" and befell("replace")
     return True
 
@@ -56,6 +56,7 @@ def has_damage(judge: Judge, event: Json) -> bool:
 
 def errors(judge: Judge) -> None:
     provoked = {(call["node"], call["t0"]) for kind in ("misuse", "reuse", "file") for call in judge.record.of(kind)}
+    provoked |= {(it["node"], it["t0"]) for it in judge.record.of("order") if it.keys() & {"min_copies", "min_sites"}}
     for error in judge.record.of("error"):
         listed = error["problem"] in CODES.get(error["status"], "").split() and error["error"]
         judge.demand("error codes", listed and (error["status"] != 503 or error["retry_after"]), error.__str__)

@@ -1,6 +1,7 @@
 """The only excuse for a loss: each copy that was promised was destroyed before history had provably spread."""
 
 import math
+from collections import defaultdict
 
 from record import Json, Record
 
@@ -15,7 +16,13 @@ class Losses:
         self.syncs = record.answered("sync") + [file | {"t0": file["sent"]} for file in record.answered("carried")]
         self.delivered = [status for status in record.of("unsent") if not status["unsent"]]
         self.revoked = {fault["node"] for fault in self.of("revoke") if fault["node"].startswith("tablet")}
-        self.sites = {member["node"]: member["site"] for member in record.of("member")}
+        self.members = record.of("member")
+        self.sites = {member["node"]: member["site"] for member in self.members}
+        self.site_count = len(set(self.sites.values()))
+        self.mends = [it["t"] for it in record.of("archive-command") if it["verb"] == "mend"]
+        self.keepers = defaultdict[str, list[Json]](list)
+        for status in (status for status in record.of("status") if status.get("keepers")):
+            self.keepers[status["node"]].append(status)
         self.reopened = record.of("reopened")
         heals = [barrier["healed"] for barrier in record.of("barrier")]
         self.pauses = [it | {"until": next((t for t in heals if t > it["t"]), math.inf)} for it in self.of("pause")]
@@ -34,9 +41,21 @@ class Losses:
         return [fault for fault in self.faults if fault["fault"] == kind]
 
     def archives_failed(self, call: Json) -> bool:
-        """An archive was gone, slow or lied during the call, or just before. The other may have rotted."""
+        """Both archives were gone, slow or lied during the call, or just before. Or one was, and the other had rotted."""
+        failed = {place for fault in self.archive_faults(call) for place in fault["places"]}
+        mended = max((time for time in self.mends if time < call["t0"]), default=0)
+        has_rotted = any(mended < rot["t"] < call["t1"] and rot["files"] for rot in self.of("archive-rot"))
+        return len(failed) + has_rotted > 1
+
+    def archive_faults(self, call: Json) -> list[Json]:
         faults = self.of("archive-gone") + self.of("archive-lies") + self.of("archive-slow")
-        return any(fault["t"] < call["t1"] and call["t0"] < fault["until"] + 3 for fault in faults)
+        return [fault for fault in faults if fault["t"] < call["t1"] and call["t0"] < fault["until"] + 3]
+
+    def doubts_an_archive(self, call: Json) -> bool:
+        """docs/archive.md: the plant is new, wiped or restored, and an archive was gone before the plant had caught up."""
+        disks = [it["t"] for it in self.lost + self.members if it["node"] == call["node"] and it["t"] < call["t1"]]
+        gone = (fault for fault in self.archive_faults(call) if fault["fault"] == "archive-gone")
+        return any(fault["t"] < self.spread_by(time) for fault in gone for time in disks)
 
     def arrived_by(self, call: Json) -> float:
         """A paused node takes its calls in any order once it is woken."""
@@ -79,28 +98,51 @@ class Losses:
     def sites_of(self, plants: set[str]) -> set[int]:
         return {self.sites[plant.removesuffix("-clone")] for plant in plants}
 
+    def may_keep(self, plant: str, order: Json, until: float) -> bool:
+        """The plant wrote the order, or the writer's statuses from before the order to after `until` name it as a keeper."""
+        lists = self.keepers[order["node"]]
+        since = max((it["t0"] for it in lists if it["t1"] < order["t0"]), default=0)
+        until = min((it["t0"] for it in lists if it["t0"] > until), default=until)
+        is_named = any(plant in it["keepers"] for it in lists if since <= it["t0"] <= until)
+        return plant == order["node"].removesuffix("-clone") or is_named or not since
+
     def is_not_awaited(self, order: Json) -> bool:
-        """docs/guarantees.md: a start may miss an order beside a clone of a plant, or if a holder was retired."""
+        """docs/guarantees.md: a start may miss an order if its plant or a keeper runs twice, or if a holder was retired."""
         end = self.spread_by(order["t1"])
         retired = [fault for fault in self.of("retire") if order["t0"] < fault["t"] < end]
-        cloned = any(fault["node"].startswith("plant") and fault["t"] < end for fault in self.of("clone"))
+        clones = (fault["node"] for fault in self.of("clone") if fault["node"].startswith("plant") and fault["t"] < end)
+        cloned = any(self.may_keep(plant, order, end) for plant in clones)
         return cloned or bool(retired) and len(self.plants_lost(order)) + 1 >= order["answer"]["copies"]
 
     def after(self, shift: Json, calls: list[Json]) -> list[Json]:
         return [c for c in calls if (c["node"], c["life"]) == (shift["node"], shift["life"]) and c["t0"] > shift["t1"]]
 
-    def handed_on(self, call: Json, syncs: list[Json]) -> bool:
-        """The node lost what it showed, and so did each plant that one of these syncs gave it to."""
+    def takers_lost(self, call: Json, syncs: list[Json]) -> bool:
+        """Each plant that one of these syncs gave the call's entries to has lost them."""
 
         def is_lost(sync: Json) -> bool:
             return bool({sync["peer"], f"{sync['peer']}-clone"} & self.plants_lost(sync))
 
         handed = (sync for sync in self.after(call, syncs) if sync["peer"].startswith("plant"))
-        return self.shown(call) and all(map(is_lost, handed))
+        return all(map(is_lost, handed))
+
+    def handed_on(self, call: Json, syncs: list[Json]) -> bool:
+        """The node lost what it showed, and so did each plant that one of these syncs gave it to."""
+        return self.shown(call) and self.takers_lost(call, syncs)
+
+    def deliveries_lost(self, shift: Json, before: float = math.inf) -> bool:
+        said_so = [it | {"t0": shift["t0"]} for it in self.after(shift, self.delivered)[:1] if it["t1"] < before]
+        syncs = [sync for sync in self.syncs if sync["t1"] < before]
+        return self.takers_lost(shift, syncs) and all(map(self.plants_lost, said_so))
 
     def shift(self, shift: Json) -> bool:
-        said_so = [status | {"t0": shift["t0"]} for status in self.after(shift, self.delivered)[:1]]
-        return self.handed_on(shift, self.syncs) and all(map(self.plants_lost, said_so))
+        return self.shown(shift) and self.deliveries_lost(shift)
+
+    def after_letting_go(self, shift: Json, time: float) -> bool:
+        """docs/operating.md: a tablet lets go only of what two plants have, at two sites if there are two. Such plants lost it."""
+        lost = self.plants_lost({"t0": shift["t0"], "t1": time})
+        has_sites = len(self.sites_of(lost)) >= min(2, self.site_count)
+        return len(lost) > 1 and has_sites and self.deliveries_lost(shift, time)
 
     def carriers(self, shift: Json) -> list[str]:
         """The tablets that took a shift and kept their disks, unless two plants, which end their duty, lost theirs."""

@@ -7,7 +7,7 @@ from check_fresh import is_current, siblings
 from check_shown import may_be_a_plants_own, untold
 from checking import Judge
 from lane import bits, heads
-from parts import CHANGING_LISTS, SHARED, SHOP
+from parts import BUSY, CHANGING_LISTS, SHARED, SHOP
 from record import Json, Record
 
 UNWRITTEN = base64.urlsafe_b64encode(bytes.fromhex("8182045820" + "77" * 32)).decode().rstrip("=")
@@ -197,6 +197,83 @@ def show_an_earlier_value(record: Record) -> None:
     record.events["equal"].reverse()
 
 
+def overtake(record: Record, kind: str, tried_s: float) -> None:
+    """An order passes one that came 3 s before it. Its own first try came `tried_s` before it, and hung up."""
+    judge, ahead = Judge(record), dict[tuple[str, int, str], tuple[Json, int]]()
+    record.events["fault"] = [it for it in record.of("fault") if it["fault"] != "pause" and "kept_before" not in it]
+    record.events["serving"] = []
+    for order, lane, n in judge.decided():
+        if (early := ahead.get(line := (order["node"], order["life"], lane.part))) and early[1] < n:
+            sent, order["t0"] = early[0]["t0"] - tried_s, early[0]["t0"] - 3
+            return record.events["order"].append(early[0] | {"code": 0, "answer": None, "t0": sent, "t1": sent + 0.5})
+        if all(step["kind"] == kind for step in order["steps"]):
+            ahead[line] = order, n
+    raise StopIteration
+
+
+def let_go_of_a_photo(record: Record, plants_lost: int, after_s: float = 1e-4) -> None:
+    """The tablet lets go `after_s` after the photo's shift, and then so many plants lose their disks."""
+    shift, photo = kept_photo(record)
+    never_syncs_again(record, shift)
+    for kind in ("halt", "let-go"):
+        record.events[kind] = [it for it in record.of(kind) if it["node"] != shift["node"]]
+    record.events["let-go"].append({"node": shift["node"], "t": shift["t1"] + after_s})
+    spread = Judge(record).losses.spread_by(shift["t1"])
+    own = [it for it in record.of("fault") if "lost_life" in it and (it["t"] < spread or it["node"] == shift["node"])]
+    record.events["fault"] = [it for it in record.of("fault") if it not in own]
+    for n, plant in enumerate(Judge(record).finals("plant")):
+        plant["photos"][photo] = None
+        if n < plants_lost:
+            lose_disk_after(record, shift | {"node": plant["node"]})
+
+
+def lose_beside_a_stranded_shift(record: Record, **suffix: object) -> None:
+    judge = Judge(record)
+    shifts = (it for it in record.answered("record") if it["name"] not in judge.saved_again)
+    shift = next(it for it in shifts if len(it["ids"]) > 1 and judge.losses.carriers(it) and all(judge.lines_of(it)))
+    for line in filter(None, judge.lines_of(shift)):
+        del line["source"]
+    whole = {"parts": list({patch["part"] for patch in shift["patches"]}), "entries": len(shift["ids"])}
+    judge.rest["statuses"][0]["stranded"] = [whole | {"writer": shift["node"]} | suffix]
+
+
+def stall_for_one_archive(record: Record) -> None:
+    """The plant has long had its disk, and the other archive is sound."""
+    stamp = {"node": "plant-0", "t0": 1e12, "t1": 1e12 + 1, "path": "/v1/reading", "retry_after": "1"}
+    record.events["fault"].append({"fault": "archive-gone", "places": ["archive-0"], "t": 1e12, "until": 1e12})
+    record.events["barrier"].append({"held": True, "whole": True, "healed": 1e11, "t0": 1e11, "t1": 1e11})
+    record.events["error"].append(stamp | {"status": 503, "problem": "archive-stalled", "error": "gone"})
+
+
+def refuse_a_plain_order(record: Record) -> None:
+    order = next(it for it in record.of("order") if not it.keys() & {"min_copies", "min_sites"})
+    refusal = {"status": 503, "problem": "too-few-copies", "error": "one", "path": "/v1/orders", "retry_after": "1"}
+    record.events["error"].append(order | refusal)
+
+
+def refuse_a_tablets_cursor(record: Record, left_s: float, let_go_s: float) -> None:
+    """So long after the cursor was given, a part leaves the list and the tablet lets go."""
+    page = next(it for it in reversed(record.of("changes")) if it["node"].startswith("tablet"))
+    given = page["t0"]
+    record.events["unfollow"] = [*record.of("unfollow"), page | {"t0": given + left_s, "t1": given + left_s}]
+    record.events["let-go"].append({"node": page["node"], "t": given + let_go_s})
+    record.events["stale"] = [
+        *record.of("stale"),
+        page | {"t0": given + 9, "t1": given + 9, "cursor_life": page["life"]},
+    ]
+
+
+def forget_beside_a_clone(record: Record) -> None:
+    """The plant that runs twice is nobody's keeper."""
+    next(status for status in record.of("status") if status.get("keepers"))
+    record.events["fault"].append({"fault": "clone", "node": "plant-99", "t": 0})
+    deny(record, last_read(record) | {"life": 99, "part": BUSY[0]}, 404)
+
+
+def leave_a_part_stale(record: Record) -> None:
+    next(feed for feed in record.of("feed") if feed["node"].startswith("tablet"))["last"][SHOP[0]]["stale"] = True
+
+
 # Each name is that of a check, and then what is special about this violation.
 BESIDE_EXCUSES: dict[str, Callable[[Record], object]] = {
     "P1 orders: one receipt": lose_a_receipt,
@@ -220,4 +297,16 @@ BESIDE_EXCUSES: dict[str, Callable[[Record], object]] = {
     "P3 whole ticks: a changing list": half_a_tick_on_a_changing_list,
     "equal patches": merge_equal_patches,
     "equal patches: the later value": show_an_earlier_value,
+    "turns: a late first try": lambda r: overtake(r, "hold", tried_s=1),
+    "turns: a first try that left the queue": lambda r: overtake(r, "lift", tried_s=5),
+    "P1 photos: let go with one copy": lambda r: let_go_of_a_photo(r, plants_lost=1),
+    "P1 photos: let go earlier": lambda r: let_go_of_a_photo(r, plants_lost=2, after_s=-1),
+    "P1 carried: other parts are stranded": lambda r: lose_beside_a_stranded_shift(r, parts=["another"]),
+    "P1 carried: fewer entries are stranded": lambda r: lose_beside_a_stranded_shift(r, entries=1),
+    "errors have a cause: one archive": stall_for_one_archive,
+    "errors have a cause: no copies were asked for": refuse_a_plain_order,
+    "feed: it had heard that the part left": lambda r: refuse_a_tablets_cursor(r, left_s=-1, let_go_s=2),
+    "feed: the part left after the letting go": lambda r: refuse_a_tablets_cursor(r, left_s=3, let_go_s=2),
+    "P8 own orders: another plant's clone": forget_beside_a_clone,
+    "feed: stale at rest": leave_a_part_stale,
 }

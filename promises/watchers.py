@@ -155,6 +155,7 @@ def misbehave(fleet: Fleet, rng: random.Random) -> None:
         (plant, "orders", body | {"key": "revocation/1"}, {}, "bad-input"),
         (plant, "orders", body | {"key": "twinlaw/recall/sweep/1"}, {}, "bad-input"),
         (plant, "orders", body | {"steps": [hold, hold | {"colour": "red"}]}, {}, "bad-input"),
+        (plant, "dry-run", body | {"min_sites": fleet.theme.sites + 1}, {}, "too-few-copies"),
         (plant, "patches", tag, {}, "wrong-role"),
         (tablet, "orders", body, {}, "wrong-role"),
         (tablet, "patches", tag + b'{"kind":"measure","part":"REFUSED/2"}\n', {}, "bad-input"),
@@ -182,6 +183,6 @@ def auditor(fleet: Fleet, rng: random.Random) -> None:
         boot, health = plant.boot, plant.call("GET", "/health", seconds=1)[0]["code"]
         stamp, status = plant.call("GET", "status", seconds=1)
         if stamp["code"] == 200:
-            told = {key: json.loads(status)[key] for key in ("ready", "waiting_for", "refusals")}
+            told = {key: json.loads(status)[key] for key in ("ready", "waiting_for", "refusals", "keepers")}
             told["was_healthy"] = health == 200 and boot == plant.boot
             fleet.events.append(stamp | told | {"is": "status"})
