@@ -60,4 +60,4 @@ One guess was wrong: that a wiped plant never gives 409 for a basis that had spr
 Laws 5 recall a lot in any case of letters. So the load's part in lower case must now be held, and the part that must be spared has a longer text.
 
 Only named sites count now, and the first check of that demanded two sites in a fleet of one. A tablet now refuses a cursor that has missed a part's leaving and its letting go.
-No watched tablet ever changed its list, so the load now also follows the feed of one that does. It also sends dry runs that ask for more sites than there are, which must be refused.
+No watched tablet ever changed its list, so the load now also follows the feed of one that does, every 4 s. It also sends dry runs that ask for more sites than there are, which must be refused.

@@ -13,7 +13,8 @@ BUILT = "BUILT/"  # Assemblies and their components, which rest until plants hav
 GAUGED = ("SHOP/", BUILT)  # Their values name gauges.
 LAWS = 5
 CHANGING_LISTS = ("tablet-3", "tablet-5", "tablet-6")  # These keep dropping lanes. The others follow all of FOLLOWED.
-WATCHED_TABLETS = ("tablet-0", "tablet-4", "tablet-7", "tablet-8")  # Their feeds are followed, as each plant's is.
+SELDOM_WATCHED = "tablet-8"  # With budgets, a part can leave its list and be let go of between two pages of its feed.
+WATCHED_TABLETS = ("tablet-0", "tablet-4", "tablet-7", SELDOM_WATCHED)  # Their feeds are followed, as each plant's is.
 
 PLANS: dict[str, list[Json]] = {
     "A": [{"characteristic": "C1", "lower": "9", "upper": "11", "required": False}],

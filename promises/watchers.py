@@ -5,7 +5,7 @@ import random
 import threading
 
 from nodes import Fleet, Node, cli, sha
-from parts import FOLLOWED, RECALLS, SHARED, SHOP
+from parts import FOLLOWED, RECALLS, SELDOM_WATCHED, SHARED, SHOP
 from record import Json
 
 
@@ -24,7 +24,7 @@ def feed(fleet: Fleet, node: Node, ended: threading.Event) -> None:
     """Keeps each part's last state, as docs/recalls.md says to, until the fleet is at rest."""
     cursor, life, last = None, 0, {}
     while True:
-        is_over = ended.wait(0.1)
+        is_over = ended.wait(4 if node.name == SELDOM_WATCHED else 0.1)
         if not cursor:
             stamp, pages = listing(node, limit="10000")
             last = {row["part"]: row for page in pages for row in page["parts"]}
