@@ -33,6 +33,8 @@ pub(crate) struct Errand {
     pub merge: Option<EraId>,
     /// This plant knows its fleet, and that has no era yet. So an empty place is a new one.
     pub is_founding: bool,
+    /// The eras after the base that were found to be in no place.
+    pub lost: Vec<EraId>,
     /// This plant knows of no history that only a lost archive has.
     pub vouches: bool,
     pub search: Search,
@@ -50,6 +52,8 @@ pub(crate) struct Report {
     pub is_put_back: bool,
     /// The base, if each place has answered, and none has it or its certificate.
     pub lost: Option<EraId>,
+    /// The errand's lost eras that are back. The same packs give the same era when they are written again.
+    pub regained: Vec<EraId>,
     /// A place is getting eras that it lacked, and the next round goes on with that.
     pub is_filling: bool,
     /// The same for the keys of orders. The log stays from here on until they are checked.
@@ -143,6 +147,9 @@ impl Tender {
         self.report.lost = errand
             .base
             .filter(|base| outcome.is_err() && !self.report.is_filling && self.is_lost(replica, archive, *base));
+        let usable = self.report.places.usable(archive);
+        let is_back = |era: &EraId| usable.as_ref().is_ok_and(|archive| self.look_for_latest(archive, *era).is_ok());
+        self.report.regained = errand.lost.iter().copied().filter(is_back).collect();
         let failure = outcome.as_ref().err().or(merged.as_ref().err()).map(ToString::to_string);
         self.report.problem = failure.or_else(|| self.report.unread.clone());
         if let (Ok(None), Ok(archive), true) = (&outcome, self.report.places.usable(archive), replica.is_ready()) {
@@ -234,13 +241,20 @@ impl Tender {
 
     /// Whether an era was only in a place that has been replaced since. No plant has then dropped anything for it.
     fn is_lost(&self, replica: &Replica, all: &Archive, era: EraId) -> bool {
-        let (places, floor) = (&self.report.places, replica.store().snapshot().floor().map_or(0, |(_, it)| it.era()));
-        let kept = places.tips().keys().next_back().map_or(0, |tip| tip.number);
-        let read = || {
-            let line = all.line(&all.manifest(era.manifest)?);
-            (kept + 1..=era.number).try_for_each(|number| all.look_for(&line.era(number)?))
-        };
-        (floor..era.number).contains(&kept) && places.unheard().is_none() && read().is_err_and(|it| it.is_bad_copy())
+        let floor = replica.store().snapshot().floor().map_or(0, |(_, it)| it.era());
+        (floor..era.number).contains(&self.last_certified())
+            && self.report.places.unheard().is_none()
+            && self.look_for_latest(all, era).is_err_and(|it| it.is_bad_copy())
+    }
+
+    fn last_certified(&self) -> u32 {
+        self.report.places.tips().keys().next_back().map_or(0, |tip| tip.number)
+    }
+
+    /// Fails unless the places have this era, and those before it that come after their last certificate.
+    fn look_for_latest(&self, archive: &Archive, era: EraId) -> twinlaw_archive::Result<()> {
+        let line = archive.line(&archive.manifest(era.manifest)?);
+        (self.last_certified() + 1..=era.number).try_for_each(|number| archive.look_for(&line.era(number)?))
     }
 
     fn publish(&mut self, all: &Archive, certificate: &Certificate, era: &Manifest) -> Result<()> {
@@ -350,9 +364,10 @@ impl Tender {
     /// The position before which the base has all of the log. None unless it is held, and follows the floor's era.
     fn compare(&mut self, replica: &Replica, archive: &Archive, base: Option<EraId>) -> Result<Option<LogPosition>> {
         let (held, earlier) = (replica.store().snapshot(), self.report.covered);
-        let mut from = earlier.map_or(LogPosition(0), |(_, position)| position);
         let is_new = earlier.is_none_or(|(era, _)| era != base);
-        let mut manifest = self.base.clone();
+        // The base goes back to none if every era is lost.
+        let mut from = earlier.filter(|_| base.is_some() || !is_new).map_or(LogPosition(0), |(_, position)| position);
+        let mut manifest = self.base.clone().filter(|_| base.is_some());
         if let Some(base) = base.filter(|_| is_new) {
             let manifest = manifest.insert(replica.manifest(archive, base)?);
             if !replica.holds_era(archive, manifest)? || !replica.store().rival_eras(archive, manifest)?.is_empty() {

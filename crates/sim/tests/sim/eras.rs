@@ -749,3 +749,26 @@ fn mend_copies_a_merged_line_of_eras_on_which_a_backup_rests() {
     run_for(&mut world, 60_000);
     assert_level(&mut world, &plants, &["B-0", "C-0"]);
 }
+
+#[test]
+fn a_fleet_that_has_dropped_nothing_fills_new_places_after_losing_all() {
+    // With one order, the era that is written again is the very one that was lost.
+    for orders in [1, 3] {
+        let (mut world, plants) = fleet_with::<3>(&[0, 1], 4 << 20);
+        let mut rng = fastrand::Rng::with_seed(1);
+        for key in 0..orders {
+            let mut text = || String::from_iter(std::iter::repeat_with(|| rng.alphanumeric()).take(3_000));
+            let step = |serial| json!({"kind": "hold", "part": format!("A-{serial}"), "ref": "H", "text": text()});
+            let order = json!({"key": key.to_string(), "by": "q", "steps": Vec::from_iter((0..40).map(step))});
+            world.order(plants[0], &order.to_string()).unwrap();
+            world.run_for(3_000);
+        }
+        assert_eq!(archive(&mut world, plants[0]).era, orders);
+        for place in world.places() {
+            place.edit(BTreeMap::clear);
+            Archived::accept(vec![place.clone()], world.root().fleet()).unwrap();
+        }
+        world.run_for(20_000);
+        assert!(world.places().iter().all(|place| place.objects().contains_key("eras/latest")), "{orders}");
+    }
+}

@@ -217,8 +217,9 @@ impl Core {
             let is_founding = self.replica.is_ready() && base.is_none() && eras.turns.words.claimed().next().is_none();
             let search = if self.relies_on_archive() { Search::Thorough } else { Search::Quick };
             let words = &eras.turns.words;
-            let vouches = words.own.is_sure && words.lost.iter().all(|lost| lost.number <= number(base));
-            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, vouches, search })
+            let lost = Vec::from_iter(words.lost.iter().copied().filter(|lost| lost.number > number(base)));
+            let vouches = words.own.is_sure && lost.is_empty();
+            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search })
         });
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
@@ -388,7 +389,7 @@ impl Core {
             report.problem.iter().filter(|_| report.problem != eras.logged).for_each(|it| tracing::warn!("{it}"));
             eras.logged.clone_from(&report.problem);
         }
-        eras.turns.words.lost.retain(|era| !report.places.tips().contains_key(era));
+        eras.turns.words.lost.retain(|era| !report.places.tips().contains_key(era) && !report.regained.contains(era));
         if let Some(era) = report.lost.filter(|era| eras.turns.attested() == Some(*era)) {
             tracing::warn!(
                 era = era.number,
