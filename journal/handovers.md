@@ -9,7 +9,7 @@ already treated so, and leaving ones now share that formula. `Membership::hand_o
 | --- | --- |
 | Use the echoes of releases to learn who has caught up | They count ticks that wait only in memory, and a starting plant gives none, though it may be the one that must retire another. |
 | Use the census | It takes a shelved tick for held, whatever gap lies before it. |
-| Demand that over half of the old plants save a departure | Half already meets each majority. The survivor of two plants could otherwise never release after revoking the other. |
+| Let half of the old plants save a departure | Tried, and [wrong after a wipe](bugs/half-a-fleet-replaced-the-other-half.md). It stays only for two plants, of which neither could otherwise be replaced. |
 | Stop counting any plant that has forked | Every restore forks, for good. |
 | Have a doubted clone ask every 2 s whether its twin is gone | Tried. The simulator found that traffic never died down. The witness now answers again when that changes. |
 
@@ -35,13 +35,15 @@ The set-up of the end-to-end tests in `roaming.rs`, and of `a_suffix_travels_as_
 **Not mended.** Release 0.2.0-dev did not record which retirements had a majority. Two plants that closed three others have the same bytes as two that retired three running plants while cut off.
 So a returning plant still makes them count again, until `retire --force`.
 
-Three more cases give a plant the same bytes as one in which it must release. Each has a marked case in `cases/members`.
+Three more cases give a plant the same bytes as one in which it must release. Each has a marked test.
 
 | case | what it looks like | why a refusal will not do |
 | --- | --- | --- |
 | The first enrolled plant is started last, with no `--peer`. | The first start of the tutorial | No first plant would start as the tutorial says. |
 | A founder is restored to when it was alone, has no `--peer`, and is cut off. | The restore of a fleet of one | Tried. The restored plant of a one-plant fleet then released nothing, which broke the manual's restore and the case `second_revoke_awaits_an_adopted_seal`. |
-| A copy of a plant runs where no plant has reached both. | A plant that was moved there, or restored after its machine had died | No plant could ever be restored. |
+| A machine is cloned with its disk, and the clone runs where no plant has reached both. | A restart of the plant on that side of the split | No plant that restarts during a split could help a release. |
 
 **A fleet whose first enrolled plant never runs** meets the other side of this. Its plants name only each other, just as a new site does whose operator forgot the `--peer` to the fleet. Release b026280d
 founded a fleet in both cases. Now both take holds and release nothing, and the status names `--start-alone`. A fleet that has run is not affected, since it has its roster.
+
+**Another changed test.** `a_plant_does_not_leap_from_the_last_sound_copy` relied on three holds filling an era. When the founding took other ticks, it found nothing to rot. It now works on in that case.

@@ -27,3 +27,9 @@ So an order is missed only if every copy in the fleet is gone but the one on a d
 
 **The cost.** A site of five used to start with one machine dead *and* its link down, or beside a second dead plant elsewhere. It now waits for one of the two, or for `retire`, as 7f7db13 did.
 Two tests had demanded such a start. They now demand less, with one fault at a time, and a new one demands the wait. A model that had not written the change checked it.
+
+## Orders with two sites
+
+The same pair of histories exists for an order with `sites: 2`. Let the snapshots be taken, the order reach another site, and the link fail before the site is put back. Each plant of the site then has the bytes
+of a power cut with no link. If the link is up and the one plant elsewhere with the order is dead, they have the bytes of a power cut beside one dead plant. The site must start in both.
+`cases/members/snapshots_of_a_site_hide_an_order.py` shows the first.

@@ -115,6 +115,13 @@ impl Vigil {
     }
 }
 
+/// The names of this plant and those in reach. A plant does not stand for its replacement.
+fn present_plants<'a>(node: &'a Node, roster: &Roster) -> BTreeSet<&'a str> {
+    let linked = node.plants().filter(|it| it.is_responsive(node.now_ms())).map(|it| (it.peer.id(), it.peer.name()));
+    let present = linked.chain([(node.me(), node.host().identity().enrolment().name())]);
+    present.filter(|(id, _)| !roster.has_successor(*id)).map(|(_, name)| name).collect()
+}
+
 impl Held {
     /// The plants that the log names, or what is stuck.
     pub fn enrolled_plants<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Enrolment> {
@@ -183,20 +190,15 @@ impl Held {
     /// The plants that may have a missing pack, and have no link to this one. By name, since one may have been replaced.
     pub(super) fn absent_plants<'a>(&'a self, node: &'a Node, roster: &'a Roster) -> BTreeSet<&'a str> {
         let enrolled = self.enrolled_plants(node).filter(|it| !roster.is_gone(it.id())).map(Enrolment::name);
-        let mut absent: BTreeSet<_> = enrolled.chain(roster.others().values().map(String::as_str)).collect();
-        absent.remove(node.host().identity().enrolment().name());
-        node.plants()
-            .filter(|plant| plant.is_responsive(node.now_ms()))
-            .for_each(|plant| _ = absent.remove(plant.peer.name()));
-        absent
+        let all = BTreeSet::from_iter(enrolled.chain(roster.others().values().map(String::as_str)));
+        &all - &present_plants(node, roster)
     }
 
     /// The retired plants that have no link to this one, and have been neither revoked nor replaced. They are not asked
     /// about others' packs. But a plant is also retired when it goes on at a site with no link, so it may have its own.
     pub(super) fn retired_writers(&self, node: &Node, roster: &Roster) -> BTreeSet<WriterId> {
         let revoked = BTreeSet::from_iter(node.view().revoked());
-        let linked = node.plants().filter(|it| it.is_responsive(node.now_ms())).map(|it| it.peer.name());
-        let present = BTreeSet::from_iter(linked.chain([node.host().identity().enrolment().name()]));
+        let present = present_plants(node, roster);
         let retired = self.enrolled_plants(node).filter(|it| roster.is_gone(it.id()) && !revoked.contains(&it.id()));
         retired.filter(|it| !present.contains(it.name())).map(Enrolment::id).collect()
     }

@@ -236,6 +236,8 @@ pub struct PlantLink<'a> {
     /// This node has admitted all that the plant held when the link opened, and knows the plants that it knew.
     pub caught_up: bool,
     pub standing: Standing,
+    /// A later enrolment has its name, so it stands for that name no more.
+    pub has_successor: bool,
     /// When the link opened, it held ticks of this very plant that are still missing here.
     pub has_ours: bool,
     /// When it was greeted.

@@ -1,10 +1,17 @@
 //! The rosters that earlier releases saved.
 
-use super::Saved;
 use super::list::{List, Origin, STAGES, Stage, Step};
 use super::membership::Listing;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, WriterId, cbor_struct};
+
+/// It has no stage for entering plants.
+struct FifthNote {
+    form: u64,
+    listing: Listing,
+    is_in_doubt: bool,
+}
+cbor_struct!(FifthNote { form, listing, is_in_doubt });
 
 /// A plant in the note of peer protocol 3.
 struct Member {
@@ -41,8 +48,7 @@ fn origin_of(plants: impl Iterator<Item = WriterId>) -> Origin {
 
 /// With it goes whether the plant was in doubt. The `revoked` plants stopped counting at once before peer protocol 5.
 pub(super) fn read(note: &[u8], revoked: impl Fn(WriterId) -> bool) -> Option<(Listing, bool)> {
-    // This form has no stage for entering plants.
-    if let Ok(Saved { form: 5, mut listing, is_in_doubt }) = Saved::from_cbor(note) {
+    if let Ok(FifthNote { form: 5, mut listing, is_in_doubt }) = FifthNote::from_cbor(note) {
         let stages = Vec::from_iter(STAGES.into_iter().filter(|stage| *stage != Stage::Entering));
         listing.lists.values_mut().for_each(|list| renumber(list, &stages));
         return Some((listing, is_in_doubt));

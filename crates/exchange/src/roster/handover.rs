@@ -132,14 +132,14 @@ impl Membership {
         let has_ours = |id| !brings_orders || words.iter().any(|it| it.from == id && it.taken_over.contains(&join));
         let consents = |word: &Word| word.longest == origin && word.changes.contains(&join) && has_ours(word.from);
         let (awaited, quorum) = (self.awaited(list, heard, consents), self.quorum_of(list));
-        let is_heard =
-            |id| id == self.me || heard.iter().any(|word| word.from == id && consents(word) && self.is_witness(word));
-        let hides_nothing =
-            |id| list.stage(id) == Some(Stage::Joining) || heard.iter().any(|it| it.from == id && consents(it));
-        if !awaited.is_empty() || quorum.meets_each_majority(is_heard, hides_nothing) {
+        let consented = |id| match id == self.me {
+            true => Some(false),
+            false => heard.iter().filter(|it| it.from == id && consents(it)).map(|it| !self.is_witness(it)).min(),
+        };
+        if !awaited.is_empty() || quorum.without_joining().can_hand_over(consented) {
             return awaited;
         }
-        let unheard = list.listed().chain(self.leaving(list)).filter(|id| !is_heard(*id));
+        let unheard = list.listed().chain(self.leaving(list)).filter(|id| consented(*id) != Some(false));
         unheard.map(|id| self.label(id)).collect()
     }
 }
@@ -172,8 +172,9 @@ impl Membership {
     fn see_off(&mut self, departure: Change, facts: &Facts<'_>) {
         let (me, quorum) = (self.me, self.quorum_of(&self.listing.lists[&departure.origin]));
         let heard = |id| facts.heard.iter().filter(move |it| it.from == id && it.changes.contains(&departure));
-        let is_sure = |id| if id == me { !facts.is_in_doubt } else { heard(id).any(|word| self.is_witness(word)) };
-        if quorum.meets_each_majority(is_sure, |_| false) {
+        let has_saved =
+            |id| if id == me { Some(facts.is_in_doubt) } else { heard(id).map(|it| !self.is_witness(it)).min() };
+        if quorum.can_hand_over(has_saved) {
             self.taken_over.insert(departure);
         }
         let has_taken_over = |id| match id == me {
@@ -204,6 +205,9 @@ impl Membership {
             if has_caught_up && !is_entering && facts.could_be_ready {
                 self.set(origin, me, Stage::Entering);
             } else if has_caught_up && facts.is_ready {
+                // One that has died while it joined would pass for this plant's replacement.
+                let rivals = self.namesakes(&self.listing.lists[&origin], me).filter(|it| it.1 < Stage::Counting);
+                Vec::from_iter(rivals).into_iter().for_each(|(id, _)| self.set(origin, id, Stage::Replaced));
                 let list = self.listing.lists.entry(origin).or_default();
                 list.set(me, Stage::Counting);
                 list.accepted_by.extend((!list.replaces.is_empty()).then_some(me));

@@ -3,6 +3,7 @@
 //! An echo for a release would not do. It counts ticks that wait only in memory, which this plant could not pass on, and a
 //! plant that is starting or in doubt gives none. Nothing is asked while nothing changes.
 
+use super::disks::Disk;
 use super::handover::{Seat, Word};
 use super::{Roster, Telling};
 use crate::message::Message;
@@ -28,7 +29,7 @@ pub(crate) struct Account {
     number: u64,
     telling: Telling,
     orders: Named,
-    /// Another process with the asker's key is linked to the giver, and is not in doubt.
+    /// Another process with the asker's key is linked to the giver, and is the one to count.
     sees_clone: bool,
 }
 cbor_struct!(Account { number, telling, orders, sees_clone });
@@ -45,7 +46,8 @@ pub(super) struct Heard {
 /// A link on which a roster has come. Its plant may come back with another disk, so none of this outlasts the link.
 #[derive(Debug)]
 pub(super) struct Peer {
-    id: WriterId,
+    pub id: WriterId,
+    pub disk: Disk,
     pub seat: Seat,
     pub is_in_doubt: bool,
     pub word: Option<Word>,
@@ -72,6 +74,7 @@ impl Peer {
         let (word, heard, question, asked_with_clone, awaited) = Default::default();
         Peer {
             id,
+            disk: Disk::default(),
             seat: Seat::default(),
             is_in_doubt: true,
             word,
@@ -105,11 +108,12 @@ impl Roster {
                 let Account { number, telling, orders, sees_clone } = *account;
                 self.on_listing(link, from, &telling);
                 let (word, seat) = (self.word_in(from, &telling), Seat::of(from, &telling.listing));
-                let heard = Heard { word, seat, is_in_doubt: telling.is_in_doubt, sees_clone };
+                let heard = Heard { word, seat, is_in_doubt: self.is_doubted(from, &telling), sees_clone };
+                let knows_claim = !self.has_claimed || telling.disks.latest(self.membership.me) >= self.disks.own;
                 if let Some(peer) = self.peers.get_mut(&link).filter(|peer| number <= peer.asked) {
                     peer.answered = number;
                     peer.awaited.truncate(1);
-                    peer.awaited.push_back((heard, orders));
+                    peer.awaited.extend(knows_claim.then_some((heard, orders)));
                 }
             }
             Talk::RunsTwice => {
@@ -123,8 +127,17 @@ impl Roster {
     /// From now on this plant counts for no release, until it has heard enough others anew.
     pub fn doubt(&mut self) {
         self.set_doubt(true);
+        self.has_claimed = false;
         self.met.clear();
         self.peers.values_mut().for_each(|peer| (peer.heard, peer.awaited) = Default::default());
+    }
+
+    /// Tells the others that this disk stands for the plant, and hears them anew.
+    pub(super) fn claim(&mut self, node: &mut Node) {
+        self.doubt();
+        self.disks.claim(node.me(), node.start());
+        (self.has_claimed, self.is_saved, self.is_stirred) = (true, false, true);
+        node.send_to_plants(&Message::Roster(self.listing()));
     }
 
     pub fn has_questions(&self) -> bool {
@@ -159,10 +172,12 @@ impl Roster {
         self.peers.values().all(|peer| peer.id != plant || peer.is_in_doubt)
     }
 
-    /// A link to another start of the same plant, which answers and is not in doubt.
+    /// A link to another start of the same plant, which answers, has the latest disk, and is ahead of this one.
     fn clone_of(&self, node: &Node, link: LinkId) -> Option<LinkId> {
         let own = node.link(link)?;
-        let others = self.peers.iter().filter(|(_, peer)| peer.id == own.peer.id() && !peer.is_in_doubt);
+        let is_ahead =
+            |other: LinkId, it: &Peer| !self.has_an_old_disk(other) && (!it.is_in_doubt || self.has_an_old_disk(link));
+        let others = self.peers.iter().filter(|(other, peer)| peer.id == own.peer.id() && is_ahead(**other, peer));
         let is_other = |it: &crate::link::Link| it.peer_start != own.peer_start && it.is_responsive(node.now_ms());
         others.map(|(other, _)| *other).find(|other| node.link(*other).is_some_and(is_other))
     }

@@ -58,12 +58,15 @@ impl Membership {
         list.at(Stage::Leaving).chain(list.at(Stage::Replaced).filter(is_vacant))
     }
 
-    /// Whether this plant has had its turn, and another enrolment has its name now.
     pub fn is_replaced(&self) -> bool {
-        self.longest().is_some_and(|(_, list)| {
-            list.stage(self.me) > Some(Stage::Counting)
-                && self.namesakes(list, self.me).any(|(_, stage)| stage <= Stage::Counting)
-        })
+        self.succeeded().contains(&self.me)
+    }
+
+    /// The plants that have had their turn, and whose names other enrolments have now.
+    pub fn succeeded(&self) -> BTreeSet<WriterId> {
+        let Some((_, list)) = self.longest() else { return BTreeSet::new() };
+        let past = list.steps.iter().filter(|(_, step)| step.stage() > Stage::Counting).map(|(id, _)| *id);
+        past.filter(|id| self.namesakes(list, *id).any(|(_, stage)| stage <= Stage::Counting)).collect()
     }
 
     pub fn longest_of<'a>(&self, listing: &'a Listing) -> Option<(Origin, &'a List)> {
@@ -186,15 +189,15 @@ impl Membership {
         self.listing.lists.entry(origin).or_default().set(id, stage);
     }
 
-    /// Whether the plants in reach are over half of those that count or are leaving, and the ones that are not in doubt could
-    /// hand over what each majority had. `in_reach` says of each that is in reach whether it is in doubt.
-    pub fn has_majority(&self, in_reach: impl Fn(WriterId) -> Option<bool>) -> bool {
-        let is_enough = |quorum: Quorum| {
-            quorum.is_majority(|id| in_reach(id).is_some())
-                && quorum.meets_each_majority(|id| in_reach(id) == Some(false), |_| false)
-        };
-        let mut quorums = self.quorums().into_iter().map(|it| Quorum { joining: Default::default(), ..it });
-        self.longest().is_some() && quorums.all(is_enough)
+    /// Whether the plants in reach are over half of those that count or are leaving, and could hand over for `leavers`.
+    /// `in_reach` says of each that is in reach whether it is in doubt.
+    pub fn has_majority(&self, leavers: &[WriterId], in_reach: impl Fn(WriterId) -> Option<bool>) -> bool {
+        let mut after = self.clone();
+        after.retire(leavers);
+        let settled = |of: &Membership| of.quorums().into_iter().map(Quorum::without_joining);
+        self.longest().is_some()
+            && settled(self).all(|quorum| quorum.is_majority(|id| in_reach(id).is_some()))
+            && settled(&after).all(|quorum| quorum.can_hand_over(&in_reach))
     }
 
     /// For a plant that [has a majority](Membership::has_majority).

@@ -4,6 +4,7 @@
 //! can write none. So each plant keeps its [`Listing`] in a note, and tells it whole to every plant that it is linked to.
 //! `membership.rs`, `handover.rs` and `quorum.rs` have the rules, and this part gives them their facts.
 
+mod disks;
 mod former;
 mod handover;
 mod hearing;
@@ -20,6 +21,7 @@ pub use retiring::{Leavers, NotRetired, Roll, Shortfall};
 
 use crate::message::Message;
 use crate::{Commit, Host, LinkId, Node, Provenance, note};
+use disks::Disks;
 use handover::{Change, Facts, Met, Seat, Word};
 use hearing::Peer;
 use list::Stage;
@@ -46,22 +48,25 @@ pub(crate) struct Telling {
     is_saved: bool,
     is_in_doubt: bool,
     taken_over: BTreeSet<Change>,
+    disks: Disks,
 }
-cbor_struct!(Telling { listing, is_saved, is_in_doubt, taken_over });
+cbor_struct!(Telling { listing, is_saved, is_in_doubt, taken_over, disks });
 
 struct Saved {
     form: u64,
     listing: Listing,
     is_in_doubt: bool,
+    disks: Disks,
 }
-cbor_struct!(Saved { form, listing, is_in_doubt });
+cbor_struct!(Saved { form, listing, is_in_doubt, disks });
 
 #[derive(Debug)]
 pub(crate) struct Roster {
     membership: Membership,
-    /// These three follow from it.
+    /// These four follow from it.
     others: BTreeMap<WriterId, String>,
     retired: BTreeSet<WriterId>,
+    succeeded: BTreeSet<WriterId>,
     quorums: Vec<Quorum>,
     has_new_quorums: bool,
     peers: BTreeMap<LinkId, Peer>,
@@ -72,6 +77,9 @@ pub(crate) struct Roster {
     is_in_doubt: bool,
     /// The plants that have been heard since the start or the doubt began.
     met: Met,
+    disks: Disks,
+    /// It is in doubt, and has claimed that its disk stands for the plant.
+    has_claimed: bool,
     /// Something has happened that may let this plant take a step.
     is_stirred: bool,
     was_ready: bool,
@@ -89,12 +97,14 @@ impl Roster {
         let saved = Saved::from_cbor(&note).ok().filter(|saved| saved.form == NOTE_FORM);
         // In an earlier form, a plant that is revoked from now on would pass for handed over.
         let is_saved = saved.is_some() || note.is_empty();
+        let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
         let former = || former::read(&note, |id| host.store().snapshot().is_revoked(id));
         let (saved, is_in_doubt) = saved.map(|it| (it.listing, it.is_in_doubt)).or_else(former).unwrap_or_default();
         let mut roster = Roster {
             membership: Membership::new(own.id(), own.name(), &saved),
             others: BTreeMap::new(),
             retired: BTreeSet::new(),
+            succeeded: BTreeSet::new(),
             quorums: Vec::new(),
             has_new_quorums: true,
             peers: BTreeMap::new(),
@@ -102,6 +112,8 @@ impl Roster {
             ask_ms: None,
             is_in_doubt,
             met: BTreeMap::new(),
+            disks,
+            has_claimed: false,
             is_stirred: true,
             was_ready: false,
             could_be_ready: false,
@@ -146,7 +158,11 @@ impl Roster {
 
     /// Whether it may found a fleet without being told to.
     pub fn may_found(&self, node: &Node) -> bool {
-        node.host().note(JOINS_NOTE).is_none() || self.membership.has_had_a_list()
+        node.host().note(JOINS_NOTE).is_none() || self.has_had_a_list()
+    }
+
+    pub fn has_had_a_list(&self) -> bool {
+        self.membership.has_had_a_list()
     }
 
     /// Why this plant does not count or others still do, and what ends that. A join is told apart.
@@ -178,7 +194,7 @@ impl Roster {
     }
 
     fn is_seen_twice(&self) -> bool {
-        self.peers.values().any(Peer::sees_clone)
+        self.peers.values().any(|it| it.sees_clone() || (it.id == self.membership.me && it.disk > self.disks.own))
     }
 
     /// Those of all plants that have been linked to the fleet.
@@ -190,11 +206,15 @@ impl Roster {
         self.membership.listing.names.get(&id).map(String::as_str).filter(|name| !name.is_empty())
     }
 
-    /// Whether a later enrolment has, or is taking, this plant's name.
+    /// Whether a plant counts, and `new` is joining under its name.
+    pub fn is_being_replaced(&self, id: WriterId, new: WriterId) -> bool {
+        let Some((_, list)) = self.membership.longest().filter(|(_, list)| list.counts(id)) else { return false };
+        self.membership.namesakes(list, id).any(|(other, stage)| other == new && stage < Stage::Counting)
+    }
+
+    /// Whether a plant has had its turn, and another enrolment has its name now.
     pub fn has_successor(&self, id: WriterId) -> bool {
-        let Some((_, list)) = self.membership.longest() else { return false };
-        let is_later = |(_, stage)| stage <= Stage::Counting && Some(stage) < list.stage(id);
-        self.membership.namesakes(list, id).any(is_later)
+        self.succeeded.contains(&id)
     }
 
     pub fn is_gone(&self, id: WriterId) -> bool {
@@ -212,10 +232,12 @@ impl Roster {
             is_saved: self.is_durable(),
             is_in_doubt: self.is_in_doubt,
             taken_over: self.membership.taken_over.clone(),
+            disks: self.disks.clone(),
         }
     }
 
     fn set_doubt(&mut self, is_in_doubt: bool) {
+        self.has_claimed &= is_in_doubt;
         if std::mem::replace(&mut self.is_in_doubt, is_in_doubt) != is_in_doubt {
             (self.is_saved, self.is_told, self.has_new_quorums, self.is_stirred) = (false, false, true, true);
         }
@@ -236,6 +258,7 @@ impl Roster {
     fn work_out(&mut self) {
         let membership = &self.membership;
         (self.retired, self.quorums) = (membership.retired(), membership.quorums());
+        self.succeeded = membership.succeeded();
         let own = membership.label(membership.me);
         let present = membership.listing.names.keys().filter(|id| !self.is_gone(**id));
         self.others = present.map(|id| (*id, membership.label(*id))).filter(|(_, name)| *name != own).collect();
@@ -273,14 +296,34 @@ impl Roster {
 
     pub fn on_listing(&mut self, link: LinkId, from: WriterId, told: &Telling) {
         self.change(|it| it.merge(&told.listing));
-        let (word, peer) = (self.word_in(from, told), self.peers.entry(link).or_insert_with(|| Peer::new(from)));
-        (peer.is_in_doubt, peer.is_saved, peer.word) = (told.is_in_doubt, word.is_some(), word.or(peer.word.take()));
-        peer.seat = Seat::of(from, &told.listing);
+        if self.disks.merge(&told.disks, |id| self.membership.listing.names.contains_key(&id)) {
+            (self.is_saved, self.is_told, self.has_new_quorums) = (false, false, true);
+            if self.disks.own < self.disks.latest(self.membership.me) && (self.has_claimed || !self.is_in_doubt) {
+                tracing::warn!(
+                    "this plant has been restored on another disk, so this one must catch up before it counts"
+                );
+                self.doubt();
+            }
+        }
+        let (word, is_in_doubt) = (self.word_in(from, told), self.is_doubted(from, told));
+        let peer = self.peers.entry(link).or_insert_with(|| Peer::new(from));
+        (peer.is_in_doubt, peer.is_saved, peer.word) = (is_in_doubt, word.is_some(), word.or(peer.word.take()));
+        (peer.seat, peer.disk) = (Seat::of(from, &told.listing), told.disks.own);
         self.is_stirred = true;
     }
 
+    fn is_doubted(&self, from: WriterId, told: &Telling) -> bool {
+        told.is_in_doubt || told.disks.own < self.disks.latest(from)
+    }
+
+    /// Whether the process on this link has a disk that no longer stands for its plant.
+    pub fn has_an_old_disk(&self, link: LinkId) -> bool {
+        self.peers.get(&link).is_some_and(|peer| peer.disk < self.disks.latest(peer.id))
+    }
+
     fn word_in(&self, from: WriterId, told: &Telling) -> Option<Word> {
-        self.membership.word_of(from, &told.listing, &told.taken_over, told.is_in_doubt).filter(|_| told.is_saved)
+        let word = self.membership.word_of(from, &told.listing, &told.taken_over, self.is_doubted(from, told));
+        word.filter(|_| told.is_saved)
     }
 
     pub fn on_link_down(&mut self, link: LinkId) {
@@ -310,9 +353,8 @@ impl Roster {
                 it.hand_over(&Facts { is_ready, could_be_ready, is_in_doubt, words: &words, heard: &heard })
             });
             self.peers = peers;
-            let may_end = is_in_doubt && is_ready && !self.is_seen_twice();
-            if may_end && self.membership.ends_doubt(&self.met) {
-                self.set_doubt(false);
+            if is_in_doubt && !self.is_seen_twice() && self.membership.ends_doubt(&self.met) {
+                if self.has_claimed { self.set_doubt(!is_ready) } else { self.claim(node) }
             }
             self.look_for_clones(node);
             self.ask_for_accounts(node);
@@ -323,8 +365,12 @@ impl Roster {
         }
         if self.save_ms.take_if(|due_ms| !self.is_saved && *due_ms <= now_ms).is_some() {
             self.is_saved = true;
-            let saved =
-                Saved { form: NOTE_FORM, listing: self.membership.listing.clone(), is_in_doubt: self.is_in_doubt };
+            let saved = Saved {
+                form: NOTE_FORM,
+                listing: self.membership.listing.clone(),
+                is_in_doubt: self.is_in_doubt,
+                disks: self.disks.clone(),
+            };
             note::save(node, NOTE, &saved, |it: &mut Self, node, worked| {
                 it.is_saved &= worked;
                 it.is_told &= !worked;

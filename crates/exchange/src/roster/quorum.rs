@@ -42,6 +42,10 @@ impl Quorum {
         self.counting.iter().chain(&self.joining).chain(&self.leaving).map(|(name, ids)| (name, &ids[..]))
     }
 
+    pub(super) fn without_joining(self) -> Quorum {
+        Quorum { joining: Plants::new(), entering: Plants::new(), ..self }
+    }
+
     /// How many plants are over half of those that count.
     pub(crate) fn majority(&self) -> usize {
         self.counting.len() / 2 + 1
@@ -68,6 +72,17 @@ impl Quorum {
         is_waiting: impl Fn(WriterId) -> bool,
     ) -> bool {
         2 * passing(&self.counting, &is_heard) >= self.size_with_silent(is_heard, is_waiting)
+    }
+
+    /// Whether these plants can hand over for those that are unheard. `heard` says of each whether it is in doubt.
+    ///
+    /// Half would have every hold. But one of them could then be wiped, and learn from the other half that nothing has changed.
+    /// Only of two plants must one do, or neither could ever be replaced.
+    pub(super) fn can_hand_over(&self, heard: impl Fn(WriterId) -> Option<bool>) -> bool {
+        let is_heard = |id| heard(id).is_some();
+        let settled = self.clone().without_joining();
+        self.meets_each_majority(|id| heard(id) == Some(false), |_| false)
+            && (settled.is_majority(is_heard) || settled.size_with_silent(is_heard, |_| false) <= 2)
     }
 
     /// Whether a plant in doubt has heard enough others to have all that a majority had. `heard` says of each that it has

@@ -31,6 +31,12 @@ pub struct Shortfall {
 #[derive(Debug, Clone)]
 pub struct Leavers(BTreeSet<(WriterId, String)>);
 
+impl Leavers {
+    fn ids(&self) -> Vec<WriterId> {
+        self.0.iter().map(|(id, _)| *id).collect()
+    }
+}
+
 impl std::fmt::Display for Leavers {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let names = BTreeMap::from_iter(self.0.iter().cloned());
@@ -83,7 +89,8 @@ impl Roster {
         leaving.any(|id| plants.iter().any(|(plant, _)| plant == id))
     }
 
-    pub fn roll(&self, node: &Node, number: u64) -> Roll {
+    pub fn roll(&self, node: &Node, number: u64, leavers: &Leavers) -> Roll {
+        let leavers = &leavers.ids();
         let is_in_doubt = |id| if id == node.me() { self.is_in_doubt } else { self.is_peer_in_doubt(id) };
         let answered = |id| (id == node.me() || self.has_answered(id, number)).then(|| is_in_doubt(id));
         let is_responsive = |id| node.plants().any(|it| it.peer.id() == id && it.is_responsive(node.now_ms()));
@@ -95,7 +102,7 @@ impl Roster {
             let named = |state| states.clone().filter(|it| it.1 == state).map(|(name, _)| name.clone()).collect();
             Shortfall { absent: named(None), in_doubt: named(Some(true)) }
         };
-        match (self.membership.has_majority(answered), self.membership.has_majority(at_best)) {
+        match (self.membership.has_majority(leavers, answered), self.membership.has_majority(leavers, at_best)) {
             (true, _) => Roll::Majority,
             (false, true) => Roll::Open(shortfall(&answered)),
             (false, false) => Roll::Minority(shortfall(&at_best)),
@@ -103,8 +110,8 @@ impl Roster {
     }
 
     /// Without force, this only begins their handover.
-    pub fn retire(&mut self, node: &Node, Leavers(plants): &Leavers, is_forced: bool) {
-        let ids = Vec::from_iter(plants.iter().map(|(id, _)| *id));
+    pub fn retire(&mut self, node: &Node, leavers: &Leavers, is_forced: bool) {
+        let (Leavers(plants), ids) = (leavers, leavers.ids());
         self.change(|it| {
             plants.iter().for_each(|(id, name)| it.learn(*id, name));
             if is_forced { it.force_out(&ids, node.start()) } else { it.retire(&ids) }

@@ -178,7 +178,7 @@ impl Fleet {
                 let absent = Vec::from_iter(self.all().filter(|it| !side.contains(it)).map(id));
                 let mut then = then.after(|it| it.meet(plant, &side, self.holders.is_empty()));
                 let in_reach = |it| side.iter().find(|own| id(**own) == it).map(|own| then.in_doubt.contains_key(own));
-                match (event, then.plants[plant].has_majority(in_reach)) {
+                match (event, then.plants[plant].has_majority(&absent, in_reach)) {
                     (Event::Retirement, true) => then.change(plant, |it| it.retire(&absent)),
                     (Event::ForcedRetirement, false) => then.change(plant, |it| it.force_out(&absent, 7)),
                     (Event::Revocation, _) if side.len() >= absent.len() => then.change(plant, |it| it.revoke(absent)),
@@ -343,6 +343,16 @@ fn a_replacement_counts_once_with_the_plant_that_it_replaces_and_only_when_it_ha
     assert!(!allows(&fleet) && !fleet.plants[3].counts());
     fleet.settle(&[0, 1, 3]);
     assert!(allows(&fleet) && names(&fleet.plants[0]) == ["012"]);
+}
+
+#[test]
+fn a_plant_that_died_while_it_joined_gives_way_to_its_replacement() {
+    let mut fleet = Fleet::new(3, &[&[0, 1]], &[]);
+    fleet.settle(&[0, 2]);
+    fleet.plants.push(Membership::new(id(3), "2", &Listing::default()));
+    fleet.settle(&[0, 1, 3]);
+    assert_eq!(fleet.plants[0].succeeded(), [id(2)].into());
+    assert!(fleet.plants[0].quorums()[0].allows_release(|it| [id(0), id(3)].contains(&it), |_| false));
 }
 
 #[test]

@@ -28,10 +28,6 @@ impl Heard {
         Heard { me, is_in_doubt: false, quorums: Vec::new(), plants: HashMap::default(), until_ms: None }
     }
 
-    pub fn quorums(&self) -> &[Quorum] {
-        &self.quorums
-    }
-
     pub fn set_quorums(&mut self, quorums: Vec<Quorum>) {
         let ids = BTreeSet::from_iter(quorums.iter().flat_map(Quorum::plants).flat_map(|(_, ids)| ids));
         let others = ids.into_iter().filter(|id| **id != self.me);

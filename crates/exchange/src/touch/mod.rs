@@ -87,6 +87,11 @@ pub(crate) struct Echo {
 cbor_struct!(Echo { sent_ms, held, pass, track });
 
 impl Echo {
+    /// It says only that its plant is not ready.
+    pub fn is_empty(&self) -> bool {
+        self.held.is_none()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.held.as_ref().map_or(0, Summary::size_bytes)
     }
@@ -194,11 +199,9 @@ impl Touch {
     }
 
     pub fn set_quorums(&mut self, quorums: Vec<Quorum>, now_ms: u64) {
-        if self.heard.quorums() != quorums {
-            self.changed_ms = now_ms;
-            if self.wanted_after_ms.is_some() {
-                self.hear_after(now_ms);
-            }
+        self.changed_ms = now_ms;
+        if self.wanted_after_ms.is_some() {
+            self.hear_after(now_ms);
         }
         self.heard.set_quorums(quorums);
         self.roster_changes += 1;

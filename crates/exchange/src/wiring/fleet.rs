@@ -51,7 +51,12 @@ impl Exchange {
         self.roster.is_gone(id)
     }
 
-    /// Whether a later enrolment has, or is taking, this plant's name.
+    /// Whether a plant counts, and `new` is joining under its name.
+    pub fn is_being_replaced(&self, id: WriterId, new: WriterId) -> bool {
+        self.roster.is_being_replaced(id, new)
+    }
+
+    /// Whether a plant has had its turn, and another enrolment has its name now.
     pub fn has_successor(&self, id: WriterId) -> bool {
         self.roster.has_successor(id)
     }
@@ -87,8 +92,8 @@ impl Exchange {
         self.roster.call_roll(&mut self.node)
     }
 
-    pub fn roll(&self, number: u64) -> Roll {
-        self.roster.roll(&self.node, number)
+    pub fn roll(&self, number: u64, plants: &Leavers) -> Roll {
+        self.roster.roll(&self.node, number, plants)
     }
 
     /// Has these plants leave, until one of them joins again. Without force, that takes a majority and a handover.
@@ -159,11 +164,12 @@ impl Exchange {
         let has_heard_all = known.iter().all(|known| known.writer().is_some_and(has_spoken));
         let is_unmet = |known: &KnownPlant<'_>| known.writer().is_none_or(|id| !self.other_plants().contains_key(&id));
         let may_hear_more = links.any(|link| link.vouch.theirs.established && !link.vouch.introduced)
-            || (is_told && known.iter().any(is_unmet));
+            || (is_told && !self.roster.has_had_a_list() && known.iter().any(is_unmet));
         has_heard_all || (!may_hear_more && self.node.now_ms() >= self.started_ms + CALLERS_MS)
     }
 
-    pub(super) fn advance_roster(&mut self) {
+    /// Call this as the plant becomes ready, so that no answer shows it ready and yet to count.
+    pub fn advance_roster(&mut self) {
         if self.node.role() != Role::Plant {
             return;
         }

@@ -123,6 +123,7 @@ impl Exchange {
             ready: link.peer_ready,
             caught_up: link.opening.caught_up && link.vouch.introduced && self.held.has_copied(*id),
             standing: link.vouch.theirs,
+            has_successor: self.roster.has_successor(link.peer.id()),
         })
     }
 

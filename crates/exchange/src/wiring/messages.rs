@@ -139,6 +139,7 @@ impl Exchange {
             }
             Message::AwaitsPhotos { writer, tip } => self.carrier.on_awaits_photos(id, (writer, tip)),
             Message::Ask(ask) if link.mesh => self.touch.iter_mut().for_each(|touch| touch.on_ask(id, ask)),
+            Message::Echo(echo) if !echo.is_empty() && self.roster.has_an_old_disk(id) => {}
             Message::Echo(echo) if link.mesh => {
                 _ = self.touch.as_mut().map(|it| it.on_echo(id, echo, self.node.now_ms()))
             }

@@ -111,7 +111,7 @@ impl Core {
         let Retirement { plants, may_force, wait, until_ms } = retirement;
         let is_late = self.now.steady_ms > *until_ms;
         let is_forced = match *wait {
-            Wait::Roll(number) => match self.exchange.roll(number) {
+            Wait::Roll(number) => match self.exchange.roll(number, plants) {
                 Roll::Majority => false,
                 Roll::Open(_) if !is_late => return Ok(false),
                 Roll::Open(short) | Roll::Minority(short) if !*may_force => return Err(no_majority(&short)),

@@ -15,6 +15,8 @@ impl Run {
         gone.iter().for_each(|plant| self.world.kill(*plant));
         self.is_ending = true;
         self.mend_links();
+        // What is queued on a connection would keep its slow rate.
+        staying.iter().for_each(|one| staying.iter().for_each(|other| self.world.drop_connections(*one, *other)));
         // The plants that are gone are taken out of each `--peer`.
         self.restart_waiting(false);
         if !self.decrees.file().is_empty() {

@@ -491,8 +491,14 @@ fn the_eras_of_a_side_that_loses_every_disk_are_merged_from_the_archive() {
 fn a_plant_does_not_leap_from_the_last_sound_copy() {
     let (mut world, plants @ [absent, other, ..]) = fleet::<4>();
     work(&mut world, absent, "A", 3);
+    let books =
+        |world: &World| Vec::from_iter(world.places()[0].objects().into_iter().filter(|(_, it)| it.starts_with(b"b")));
+    // How soon an era is full depends on how many ticks the founding took.
+    if books(&world).is_empty() {
+        work(&mut world, absent, "more", 6);
+    }
     world.kill(absent);
-    let early = Vec::from_iter(world.places()[0].objects().into_iter().filter(|(_, it)| it.starts_with(b"b")));
+    let early = books(&world);
     work(&mut world, other, "B", 200);
     let rotten = early.iter().map(|(name, bytes)| (name.clone(), vec![0; bytes.len()].into()));
     world.places().iter().for_each(|place| place.edit(|objects| objects.extend(rotten.clone())));

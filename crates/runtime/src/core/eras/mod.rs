@@ -264,7 +264,7 @@ impl Core {
     /// Whether this is the plant with that name, or has all that it had when they met.
     fn is_level_with(&self, name: &str) -> bool {
         name == self.replica.identity().enrolment().name()
-            || self.exchange.plants().any(|it| it.caught_up && it.enrolment.name() == name)
+            || self.exchange.plants().any(|it| it.caught_up && !it.has_successor && it.enrolment.name() == name)
     }
 
     /// Eras get only spare processor time, until their lag puts the budget at stake. Once that is lost, they rank with ticks.

@@ -64,13 +64,19 @@ impl Core {
         if self.replica.is_ready() {
             return;
         }
+        let keepers = BTreeSet::from_iter(self.own_lists().into_iter().flat_map(|list| list.plants));
+        let is_replaced = |name: &str, id| {
+            let mut namesakes =
+                keepers.iter().filter(|new| **new != id && self.exchange.plant_name(**new) == Some(name));
+            self.exchange.has_successor(id) || namesakes.any(|new| self.exchange.is_being_replaced(id, *new))
+        };
         let Start { standings, heard, .. } = &mut self.plant.start;
         let heard_before = std::mem::take(heard).len();
         for plant in self.exchange.plants().filter(|plant| plant.caught_up) {
             let key = (plant.enrolment.name().to_owned(), plant.enrolment.id());
             add_standing(standings.entry(key).or_default(), plant.standing);
         }
-        for ((name, _), standing) in standings.iter().filter(|((_, id), _)| !self.exchange.has_successor(*id)) {
+        for ((name, _), standing) in standings.iter().filter(|((name, id), _)| !is_replaced(name, *id)) {
             add_standing(heard.entry(name.clone()).or_default(), *standing);
         }
         if self.plant.start.heard.len() > heard_before && self.is_unvouched() {
@@ -96,6 +102,7 @@ impl Core {
         self.inherit_keepers();
         self.end_wait_for_archive();
         self.replica.set_ready(true);
+        self.exchange.advance_roster();
         self.ready_at = Some((self.now.steady_ms, self.replica.store().snapshot().log_bytes()));
         self.out.push_back(super::Output::Committed(super::Readable::Anything));
         if self.replica.provenance() == Provenance::Lost {

@@ -12,32 +12,27 @@ fn name(world: &World, plant: NodeId) -> String {
     world.identity(plant).enrolment().name().to_owned()
 }
 
-fn backlog(world: &mut World, plant: NodeId, name: &str, orders: usize) {
-    let mut rng = fastrand::Rng::with_seed(world.now_ms());
-    for part in (0..orders).map(|index| format!("{name}-{index}")) {
-        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(60_000).collect();
-        let step = json!({"kind": "hold", "part": part, "ref": "H", "text": text});
-        world.order(plant, &json!({"key": part, "by": "quality", "steps": [step]}).to_string()).unwrap();
-    }
-}
-
 /// Puts A on hold at the end of a backlog.
 fn hold_behind_a_backlog(world: &mut World, plant: NodeId) {
-    backlog(world, plant, "other", 40);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for index in 0..40 {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(60_000).collect();
+        let step = json!({"kind": "hold", "part": format!("other-{index}"), "ref": "H", "text": text});
+        world.order(plant, &json!({"key": index.to_string(), "by": "quality", "steps": [step]}).to_string()).unwrap();
+    }
     world.order(plant, &hold("A")).unwrap();
     world.run_for(10_000);
 }
 
-/// They are started alone, so they take orders while they fetch.
-fn join_over_a_line(world: &mut World, peer: NodeId, bytes_per_ms: u64) -> [NodeId; 4] {
+/// Four plants that share the line with `mates`. They are started alone, so they take orders while they fetch.
+fn enrol_behind_a_slow_line(world: &mut World, peer: NodeId, mates: &[NodeId]) -> [NodeId; 4] {
     let new = ["a", "b", "c", "d"].map(|name| world.enrol(name, Role::Plant));
-    link_at(world, &new, bytes_per_ms);
+    link_at(world, &[&new, mates].concat(), SLOW_BYTES_PER_MS);
     for joiner in new {
         world.set_peers(joiner, &[peer]);
         world.config(joiner).start_alone = true;
         world.start(joiner).unwrap();
     }
-    world.run_for(15_000);
     new
 }
 
@@ -90,7 +85,8 @@ fn five_plants() -> (World, NodeId, [NodeId; 2], [NodeId; 2], serde_json::Value)
 fn plants_that_were_started_alone_count_only_once_they_have_caught_up() {
     let (mut world, plant, _) = fleet::<2>();
     hold_behind_a_backlog(&mut world, plant);
-    let new = join_over_a_line(&mut world, plant, SLOW_BYTES_PER_MS);
+    let new = enrol_behind_a_slow_line(&mut world, plant, &[]);
+    world.run_for(15_000);
     let release = releasable(&mut world, new[0], "A");
     assert_meets_the_hold(&mut world, &new, &release, 7);
 }
@@ -140,10 +136,17 @@ fn revoked_plants_count_until_those_that_stay_have_caught_up() {
 
 #[test]
 fn half_of_a_fleet_outlasts_the_revocation_of_the_rest_and_fewer_need_force() {
+    let (mut world, plant, lost) = fleet::<1>();
+    revoke(&mut world, plant, &lost);
+    world.run_for(10_000);
+    assert_eq!(world.status(plant).unwrap().counted_plants.len(), 1);
+
     let (mut world, plant, [_, lost @ ..]) = fleet::<3>();
     revoke(&mut world, plant, &lost);
     world.run_for(10_000);
-    assert_eq!(world.status(plant).unwrap().counted_plants.len(), 2);
+    assert_eq!(world.status(plant).unwrap().counted_plants.len(), 4, "the other half could end a wiped plant's doubt");
+    let release = releasable(&mut world, plant, "A");
+    assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
 
     let (mut world, plant, lost) = fleet::<2>();
     let release = releasable(&mut world, plant, "A");
@@ -245,18 +248,19 @@ fn a_fleet_that_goes_over_to_a_longer_list_brings_its_holds() {
 }
 
 #[test]
-fn plants_that_join_fetch_a_hold_that_was_taken_while_they_were_fetching() {
-    let (mut world, plant, _) = fleet::<2>();
-    backlog(&mut world, plant, "early", 20);
-    let new = join_over_a_line(&mut world, plant, 3 * SLOW_BYTES_PER_MS);
-    backlog(&mut world, plant, "later", 60);
+fn plants_that_join_fetch_a_hold_that_was_taken_after_they_had_heard_its_plants() {
+    let (mut world, plant, [mate, last]) = fleet::<2>();
+    world.config(plant).keepers = vec![name(&world, mate)];
+    world.restart(plant);
+    world.run_until_quiet();
+    let new = enrol_behind_a_slow_line(&mut world, plant, &[last]);
+    world.isolate(&[last]);
+    world.run_for(15_000);
     hold_behind_a_backlog(&mut world, plant);
     assert_eq!(world.status(plant).unwrap().counted_plants.len(), 3);
-    let lists_all = |_| {
-        world.run_for(1_000);
-        world.status(plant).unwrap().counted_plants.len() == 7
-    };
-    assert!((0..300).any(lists_all), "{:?}", world.status(new[0]));
+    new.iter().for_each(|joiner| world.heal_between(*joiner, last));
+    world.run_for(8_000);
+    assert_eq!(world.status(plant).unwrap().counted_plants.len(), 7);
     let release = releasable(&mut world, new[0], "A");
     assert_meets_the_hold(&mut world, &new, &release, 7);
 }
@@ -310,4 +314,124 @@ fn a_wiped_plant_does_not_help_to_replace_the_last_holder() {
     world.start(new).unwrap();
     world.run_for(20_000);
     assert_meets_the_hold(&mut world, &[behind, wiped, new], &release, 3);
+}
+
+#[test]
+fn a_plant_that_has_been_restored_elsewhere_counts_for_no_release_though_no_plant_has_reached_both() {
+    let (mut world, west, [mate, original, a, b]) = fleet::<4>();
+    let release = releasable(&mut world, west, "A");
+    world.run_until_quiet();
+    let (copy, backup) = (world.clone_node(original), world.run_backup(original));
+    world.kill(original);
+    world.restore(copy, &backup);
+    world.isolate(&[west]);
+    world.set_peers(copy, &[a]);
+    world.start(copy).unwrap();
+    world.run_for(30_000);
+    world.heal();
+    world.isolate(&[a, b, copy]);
+    world.order(a, &hold("A")).unwrap();
+    world.run_for(30_000);
+    world.start(original).unwrap();
+    assert_is_not_released(&mut world, west, &release);
+    assert!(world.status(original).unwrap().counting_problem.is_some());
+    let sound = releasable(&mut world, a, "B").to_string();
+    assert!(world.order(a, &sound).unwrap().decision.answer.is_accepted());
+    assert_meets_the_hold(&mut world, &[west, mate, original], &release, 5);
+}
+
+#[test]
+fn a_plant_whose_only_keeper_is_cut_off_has_copies_again_once_that_is_back() {
+    let (mut world, plant, [near, far]) = fleet::<2>();
+    world.kill(near);
+    world.run_for(30_000);
+    assert_eq!(keepers_of(&world, plant), [far]);
+    world.isolate(&[far]);
+    world.start(near).unwrap();
+    world.run_for(30_000);
+    let order = hold("A").replacen('{', r#"{"min_copies":2,"#, 1);
+    assert_eq!(world.order(plant, &order).unwrap_err().kind(), Code::TooFewCopies);
+    world.heal();
+    world.run_for(10_000);
+    assert!(world.order(plant, &order).unwrap().copies >= 2);
+}
+
+#[test]
+fn a_census_hears_a_plant_whose_link_opens_while_it_waits() {
+    let (mut world, plant, [slow, late]) = fleet::<2>();
+    world.kill(late);
+    world.run_for(10_000);
+    world.pause(slow, 2_000);
+    let census = world.begin(plant, |core, reply| core.census(None, reply));
+    world.start(late).unwrap();
+    assert_eq!(world.wait(census).unwrap(), [].into());
+}
+
+#[test]
+fn a_replaced_plant_keeps_no_copy_in_place_of_its_replacement() {
+    let (mut world, plant, [old]) = fleet::<1>();
+    world.kill(old);
+    let new = world.add_plant(&name(&world, old), &[plant]);
+    world.run_for(30_000);
+    assert_eq!(world.order(plant, &hold("A")).unwrap().copies, 2);
+    world.kill(new);
+    world.start(old).unwrap();
+    world.run_for(30_000);
+    assert_eq!(world.order(plant, &hold("B")).unwrap().copies, 1, "a start would not ask the old plant");
+}
+
+#[test]
+fn a_plant_that_has_forced_the_others_out_of_a_wiped_fleet_awaits_no_silent_peer() {
+    let (mut world, plant, gone) = fleet::<2>();
+    releasable(&mut world, plant, "A");
+    world.run_until_quiet();
+    let tablet = world.add_tablet("tablet", &[]);
+    world.set_work_list(tablet, twinlaw_runtime::WorkList::All).unwrap();
+    world.sync(tablet, plant).unwrap();
+    gone.into_iter().chain([plant]).for_each(|plant| world.wipe(plant));
+    world.set_peers(plant, &gone);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+    world.sync(tablet, plant).unwrap();
+    world.run_for(10_000);
+    assert_eq!(retire(&mut world, plant, &gone, true).unwrap().len(), 1);
+}
+
+/// An open bug. To its side of the split, the image looks like the plant after a restart.
+#[test]
+#[should_panic(expected = "released over a hold")]
+fn an_image_that_is_first_started_in_a_split_counts_for_no_release() {
+    let (mut world, west, [original, east]) = fleet::<2>();
+    let release = releasable(&mut world, west, "A").to_string();
+    world.run_until_quiet();
+    let image = world.clone_node(original);
+    world.isolate(&[image, east]);
+    world.order(west, &hold("A")).unwrap();
+    world.run_for(30_000);
+    world.config(image).start_alone = true;
+    world.start(image).unwrap();
+    assert!(world.order(east, &release).is_err(), "released over a hold");
+}
+
+/// An open bug. The replacement cannot know what the plants that it has heard take after that.
+#[test]
+#[should_panic(expected = "released over a hold")]
+fn a_replacement_meets_a_hold_that_the_old_plant_took_just_before_the_replacement_counted() {
+    let (mut world, plant, [mate, old, _, last]) = fleet::<4>();
+    let release = releasable(&mut world, plant, "A").to_string();
+    let new = world.enrol(&name(&world, old), Role::Plant);
+    world.set_distance(new, last, 500);
+    world.set_peers(new, &[plant]);
+    world.start(new).unwrap();
+    for awaits_only_last in [true, false, true] {
+        let is_there = |_| {
+            world.run_for(1);
+            (world.status(new).unwrap().joining_awaits == [name(&world, last)].into()) == awaits_only_last
+        };
+        assert!((0..30_000).any(is_there));
+    }
+    world.isolate(&[plant, mate, old]);
+    assert_eq!(world.order(plant, &hold("A")).unwrap().copies, 3);
+    world.run_for(20_000);
+    assert!(world.order(last, &release).is_err(), "released over a hold");
 }
