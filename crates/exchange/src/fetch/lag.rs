@@ -5,8 +5,8 @@
 //! plant leaves those waiting, and follows one peer's log, which is in a causal order, until it is nearly level.
 
 use super::Fetch;
-use crate::Node;
 use crate::message::ChainTip;
+use crate::{LinkId, Node};
 use std::collections::BTreeMap;
 use twinlaw_history::WriterId;
 
@@ -16,6 +16,12 @@ pub(super) fn seals_behind(node: &Node, (writer, tip): ChainTip) -> u64 {
 
 pub(crate) fn is_too_far_to_pull(node: &Node, tip: ChainTip) -> bool {
     node.is_plant(tip.0) && seals_behind(node, tip) > node.tuning().pull_seals
+}
+
+/// Whether the plant on `link` shows a tick of its own that only a long catch-up can reach.
+pub(super) fn is_peers_backlog(node: &Node, link: LinkId, tip: ChainTip) -> bool {
+    let is_peers = node.link(link).is_some_and(|link| link.mesh && link.peer.id() == tip.0);
+    is_peers && tip.0 != node.me() && are_far(node, [&tip])
 }
 
 /// Whether reaching all these tips, which are in order, is a long catch-up.

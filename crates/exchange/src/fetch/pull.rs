@@ -1,5 +1,6 @@
 //! The choice of which wanted suffix to fetch next, and from whom.
 
+use super::lag::is_peers_backlog;
 use super::load::{GUESSED_BYTES, Load, is_shift};
 use super::pace::{gives_way, is_slow};
 use super::wants::{Haste, Holder, Kind, Pull};
@@ -32,6 +33,8 @@ impl Fetch {
         }
         let (holder, now_ms) = (if haste == Haste::Spare { Holder::Has } else { Holder::Offers }, node.now_ms());
         let haste = if haste > Haste::Handed && holders.is_hurried(tip) { Haste::Awaited } else { haste };
+        // After a split, a writer asks its keeper about its last tick before their comparison has shown that the keeper lags.
+        let haste = if haste == Haste::Handed && is_peers_backlog(node, link, tip) { Haste::Spare } else { haste };
         let rank = match haste {
             Haste::Spare => now_ms + node.tuning().spare_ms,
             // All plants go by one order. With an order for each, nearly every shift would be last at some plant.

@@ -179,7 +179,15 @@ impl Downloads {
         shelf: bool,
         purpose: Purpose,
     ) -> TransferId {
+        // However early a tick its writer asks about, a backlog may lie behind that tick. That is for a stream to bring.
+        let may_have_backlog = |writer| {
+            let peer = node.link(link).filter(|it| it.mesh && it.peer.id() == writer && writer != node.me());
+            peer.is_some_and(|it| it.opening.comparing || it.behind.is_catching_up())
+        };
         let until = match &purpose {
+            Purpose::Chain { writer, tips, .. } if may_have_backlog(*writer) => {
+                tips.iter().map(|tip| (*writer, *tip)).collect()
+            }
             Purpose::Stream { tips, .. } if node.link(link).is_some_and(|it| it.behind.is_catching_up()) => {
                 tips.clone()
             }

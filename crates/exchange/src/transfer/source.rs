@@ -71,7 +71,8 @@ pub(crate) enum Extras {
     All,
 }
 
-/// The packs that holders of these locators lack, in log order. They end with the last of `until`, if all those are in the log.
+/// The packs that holders of these locators lack, in log order. They end with the suffix of the last of `until`, if all those
+/// are in the log.
 pub(crate) fn chains(
     host: Arc<dyn Host>,
     snapshot: Snapshot,
@@ -88,9 +89,12 @@ pub(crate) fn chains(
         Ok(positions) => positions.into_iter().flatten().max(),
         Err(error) => return Box::new(iter::once(Err(error))),
     };
-    let is_past = move |pack: &LoggedPack| last.is_some_and(|it| pack.position > it);
+    let mut goes_on = false;
+    let mut is_past = move |pack: &LoggedPack| {
+        !std::mem::replace(&mut goes_on, pack.more) && last.is_some_and(|it| pack.position > it)
+    };
     let shifts = shifts(snapshot.clone(), chains, move || host.store().snapshot());
-    let shifts = shifts.take_while(move |pack| !pack.as_ref().is_ok_and(is_past));
+    let shifts = shifts.take_while(move |pack| !pack.as_ref().is_ok_and(&mut is_past));
     // A writer's enrolment is in its first pack, of which a tablet may have let go.
     let has_stump =
         |writer| snapshot.tips(writer).into_iter().any(|tip| snapshot.let_go_through(writer, tip).is_some());

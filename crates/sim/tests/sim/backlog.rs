@@ -160,12 +160,9 @@ fn a_slow_keeper_takes_the_shifts_of_a_backlog_with_the_ticks_that_rest_on_them(
     assert!(behind.is_empty(), "{behind:?} are over 3 s behind, 10 s after the split");
 }
 
-/// This bug is open: journal/bugs/shifts-come-twice-after-a-split.md.
 #[test]
-#[should_panic(expected = "percent of the log came")]
 fn mates_get_a_backlog_once_though_its_ticks_build_on_shifts_that_their_hub_gets_meanwhile() {
     let percents = Vec::from_iter((1..=4).flat_map(catch_up_on_ticks_that_build_on_shifts));
-    assert!(percents.iter().all(|it| *it < 170), "the open bug has grown: {percents:?}");
     assert!(percents.iter().all(|it| *it < 110), "{percents:?} percent of the log came");
 }
 
