@@ -1,6 +1,6 @@
 """An offline tablet holds the recall of a heat, and records that heat on a released part. `read` and `form3` warn.
 
-Right: `why` warns too. With CONTROL=1 the command is `read`.
+Right: `why` warns too, and the form itself says so. With CONTROL=1 the command is `read`.
 """
 
 import os
@@ -20,4 +20,5 @@ with twin.fleet() as fleet:
     tablet.record([{"kind": "note", "part": "P", "text": "stamp", "fields": {"heat": "H-9"}}])
     done = twin.cli("read" if os.environ.get("CONTROL") else "why", "P", "--data", tablet.data)
     words = (done.stderr + done.stdout).decode()
-    verdict("recall" in words, words.splitlines()[0])
+    form = twin.cli("form3", "P", "--data", tablet.data).stdout.decode()
+    verdict("recall" in words and "RECALLED" in form, f"{words.splitlines()[0]}; the form has {form.splitlines()[-1]}")

@@ -1,8 +1,22 @@
 //! Keeps a spreadsheet from running or rewriting users' text.
 
-const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+const ERRORS: [&str; 7] = ["#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!", "#DIV/0!"];
 
-/// Whether text would be taken for a formula, a number, a date or a truth value.
+/// Whether text would be taken for a formula, a number, a date, a time, a truth value or an error.
 pub fn needs_apostrophe(text: &str) -> bool {
     // No month, exponent or truth value starts with one of these.
     if matches!(
@@ -18,12 +32,13 @@ pub fn needs_apostrophe(text: &str) -> bool {
         // A small whole number comes back as it went in.
         0 => !text.parse::<u32>().is_ok_and(|_| text == "0" || !text.starts_with('0')),
         1 => letters().eq(['e']),
-        3 => MONTHS.iter().any(|month| letters().eq(month.chars())),
-        _ => false,
+        2 => text.starts_with(|c: char| c.is_ascii_digit()) && ["am", "pm"].iter().any(|it| letters().eq(it.chars())),
+        3 => MONTHS.iter().any(|month| letters().eq(month.chars().take(3))),
+        _ => MONTHS.iter().chain(&["sept"]).any(|month| letters().eq(month.chars())),
     };
     text.starts_with(starts_a_formula)
         || (is_number_or_date && text.contains(|c: char| c.is_ascii_digit()))
-        || ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word))
+        || ["true", "false"].iter().chain(&ERRORS).any(|word| text.eq_ignore_ascii_case(word))
 }
 
 pub(crate) fn text(text: &str) -> String {
@@ -35,7 +50,8 @@ fn only_text_that_a_spreadsheet_would_change_is_marked() {
     for risky in ["=1+1", "+A1", "-A1", "@SUM(A1)", "\t=1", " =1", "007", "1.10", "3-4", "1E5", "MAR1", "True"] {
         assert_eq!(text(risky), format!("'{risky}"));
     }
-    for plain in ["", "12", "C17", "Ø8 H7", "a=b"] {
+    assert!(["March 3", "3 Sept", "12:30 PM", "#N/A"].into_iter().all(needs_apostrophe));
+    for plain in ["", "12", "C17", "Ø8 H7", "a=b", "March", "PM-3", "#3 bore"] {
         assert_eq!(text(plain), plain);
     }
 }

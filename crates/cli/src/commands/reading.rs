@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use twinlaw_files::Assembly;
 use twinlaw_history::PhotoId;
 use twinlaw_laws::{Laws, Status};
@@ -29,6 +30,9 @@ pub struct PartAt {
     /// As it stood at this frontier, which `twinlaw frontier` wrote
     #[arg(long, value_name = "FILE", conflicts_with = "basis")]
     frontier: Option<PathBuf>,
+    /// An answer has said that a recall will make it worse.
+    #[arg(skip)]
+    is_recalled: AtomicBool,
 }
 
 impl PartAt {
@@ -76,11 +80,10 @@ impl PartAt {
         asked["basis"] = json!(self.basis);
         asked["frontier"] = json!(frontier);
         let answer = self.target.format.checked(self.target.connect()?.post_json(path, &asked))?;
-        if answer.headers.contains_key("twinlaw-recalled") {
-            static WARNING: std::sync::Once = std::sync::Once::new();
+        if answer.headers.contains_key("twinlaw-recalled") && !self.is_recalled.swap(true, Relaxed) {
             let warning =
                 "a recall covers this part or a component, and is not yet in its history: it is worse than shown";
-            WARNING.call_once(|| output::warn([warning]));
+            output::warn([warning]);
         }
         Ok(answer)
     }
@@ -324,7 +327,13 @@ impl Form3 {
         let staleness = self.at.staleness()?;
         let (reading, deep) = self.at.read_with_components(None)?;
         let (basis, components) = (Some(words(&reading["basis"])), grounds::components(&reading, &deep));
-        let status = grounds::status(&reading, &components);
+        let mut status = grounds::status(&reading, &components);
+        // The form travels without the command's warnings.
+        if self.at.is_recalled.load(Relaxed) {
+            status += ", BUT RECALLED";
+        } else if !staleness.is_empty() && reading["status"] == "released" {
+            status += ", BUT STALE AT THIS TABLET";
+        }
         let components: Vec<_> =
             components.iter().map(|(status, part)| (&**part, grounds::standing(*status))).collect();
         output::warn(staleness);

@@ -2,6 +2,7 @@
 //!
 //! Each plant tells its tablets of the other plants, and how far each is from it. A tablet keeps that list across starts.
 //! While no `--peer` serves it, it keeps a link to the nearest plant that does, and ends that link when a `--peer` is back.
+//! While its own plant is cut off from half of the fleet or more, it does the same with the plants beyond the cut.
 
 use super::{ADDRESS_BYTES_MAX, PLANTS_MAX};
 use crate::link::Link;
@@ -50,6 +51,11 @@ impl Neighbours {
         let digest = xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(plants.iter().map(coarse)).to_cbor()) as u32;
         Neighbours { digest: digest.max(1), plants }
     }
+
+    fn beyond_a_cut(&self) -> Vec<WriterId> {
+        let beyond = Vec::from_iter(self.plants.iter().filter(|it| it.round_trip_ms == u32::MAX).map(|it| it.plant));
+        if 2 * beyond.len() >= self.plants.len() { beyond } else { Vec::new() }
+    }
 }
 
 /// What has come of an address since the tablet's own peers last served it.
@@ -65,6 +71,8 @@ pub(crate) struct Fallback {
     /// The nearest first.
     known: Neighbours,
     note: Hint,
+    /// Those that its own plant does not reach, if they are half of the fleet or more.
+    beyond: Vec<WriterId>,
     /// When one of its own peers last served it, or it started.
     served_ms: u64,
     tries: BTreeMap<String, Tries>,
@@ -86,7 +94,8 @@ fn serves(node: &Node, link: &Link) -> bool {
 
 impl Fallback {
     pub fn new(host: &dyn Host, now_ms: u64) -> Fallback {
-        Fallback { known: note::read(host, NOTE).unwrap_or_default(), served_ms: now_ms, ..Fallback::default() }
+        let known: Neighbours = note::read(host, NOTE).unwrap_or_default();
+        Fallback { beyond: known.beyond_a_cut(), known, served_ms: now_ms, ..Fallback::default() }
     }
 
     pub fn plants(&self) -> impl Iterator<Item = WriterId> {
@@ -115,6 +124,8 @@ impl Fallback {
         if self.links.contains_key(&link) {
             let earlier = |it: &Neighbour| self.known.plants.iter().position(|known| known.plant == it.plant);
             told.plants.sort_by_cached_key(|it| earlier(it).unwrap_or(usize::MAX));
+        } else if !node.links()[&link].once {
+            self.beyond = told.beyond_a_cut();
         }
         self.known = told;
         self.note.on_changed();
@@ -171,7 +182,9 @@ impl Fallback {
         self.save_if_due(node);
         let now_ms = node.now_ms();
         let is_own = |id: &LinkId, link: &Link| !link.once && link.address.is_some() && !self.links.contains_key(id);
-        let is_served = node.links().iter().any(|(id, link)| is_own(id, link) && serves(node, link));
+        let mut own = node.links().iter().filter(|(id, link)| is_own(id, link) && serves(node, link)).peekable();
+        let has_own = own.peek().is_some();
+        let is_served = own.any(|(_, link)| self.beyond.is_empty() || self.beyond.contains(&link.peer.id()));
         if is_served || self.is_revoked || node.config().peers.is_empty() {
             self.served_ms = now_ms;
             self.tries.clear();
@@ -180,7 +193,9 @@ impl Fallback {
         if now_ms < self.served_ms + node.tuning().fallback_ms {
             return Vec::new();
         }
-        let candidates = candidates(self);
+        let mut candidates = candidates(self);
+        let beyond = || self.known.plants.iter().filter(|it| self.beyond.contains(&it.plant));
+        candidates.retain(|address| !has_own || beyond().any(|it| it.address == *address));
         let rank = |address: &String| candidates.iter().position(|it| it == address).unwrap_or(candidates.len());
         let serving = self.links.iter().filter(|(id, _)| node.link(**id).is_some_and(|link| serves(node, link)));
         let best = serving.map(|(id, address)| (rank(address), *id, self.tries[address].dialled_ms)).min();

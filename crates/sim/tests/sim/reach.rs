@@ -46,6 +46,20 @@ fn a_tablet_whose_site_is_gone_delivers_to_the_nearest_other_and_comes_back() {
 }
 
 #[test]
+fn a_tablet_whose_plant_is_cut_off_also_hears_a_plant_beyond_the_cut() {
+    let (mut world, plants) = sites();
+    let tablet = tablet_at_home(&mut world, &plants[..1]);
+    world.follow(tablet, &["A"]).unwrap();
+    world.run_for(3_000);
+    plants[..3].iter().for_each(|here| plants[3..].iter().for_each(|there| world.cut(*here, *there)));
+    world.order(plants[4], &crate::keepers::hold("A")).unwrap();
+    assert!(world.run_until(60_000, |world| world.read(tablet, "A").is_ok_and(|it| it["status"] == "held")));
+    world.heal();
+    world.run_for(60_000);
+    assert_eq!(linked(&mut world, tablet), plants[..1]);
+}
+
+#[test]
 fn a_tablet_that_was_offline_while_its_site_went_ends_at_the_nearest_other() {
     for offline_ms in (60_000..80_000).step_by(4_000) {
         let (mut world, plants) = sites();
