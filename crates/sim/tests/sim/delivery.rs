@@ -406,6 +406,8 @@ fn a_tablet_is_not_level_while_it_cannot_save_what_its_plant_has() {
 fn a_connected_tablet_is_asked_again_for_lanes_that_a_failed_sync_did_not_save() {
     let (mut world, [north, south]) = fleet();
     world.cut(north, south);
+    // The tablet must not fetch the hold from beyond the cut before the disk fails.
+    world.tuning.fallback_ms = 3_600_000;
     let tablet = world.add_tablet("tablet", &[south]);
     world.follow(tablet, &["A"]).unwrap();
     world.order(north, HOLD).unwrap();
