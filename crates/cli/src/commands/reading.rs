@@ -58,7 +58,7 @@ impl PartAt {
 
     /// For every command that shows a part. At a basis or a frontier, what it shows does not claim to be current.
     pub fn staleness(&self) -> Result<Vec<String>> {
-        let PartAt { target, part, basis: None, frontier: None } = self else { return Ok(Vec::new()) };
+        let PartAt { target, part, basis: None, frontier: None, .. } = self else { return Ok(Vec::new()) };
         let node = target.connect()?;
         recalls::staleness(&recalls::work_list(&node)?, || {
             // Where the components cannot be read, no view has shown them as sound.

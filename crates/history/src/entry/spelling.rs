@@ -4,6 +4,18 @@
 
 use icu_normalizer::DecomposingNormalizerBorrowed;
 
+/// Blocks whose case and decomposition Unicode no longer changes.
+const SETTLED: [std::ops::Range<u32>; 8] = [
+    0..0x530,
+    0x1e00..0x2070,
+    0x2100..0x2300,
+    0x2460..0x2500,
+    0x3000..0x3100,
+    0xac00..0xd7a4,
+    0xfe00..0xfe10,
+    0xfeff..0xffef,
+];
+
 /// A field's name and text, less all that its spellings can differ in.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PlainField {
@@ -26,14 +38,15 @@ pub fn is_same_gauge(one: &str, other: &str) -> bool {
     one == other || plain_text(one).eq(plain_text(other))
 }
 
-/// [`plain_gauge`] for the laws, whose bytes must not change with Unicode's tables. So only Latin, Greek, Cyrillic and general
-/// punctuation become plain, one character at a time.
+/// [`plain_gauge`] for the laws, whose bytes must not change with Unicode's tables. So only settled blocks
+/// become plain, one character at a time.
 pub fn firm_gauge(gauge: &str) -> String {
     let mut firm = String::with_capacity(gauge.len());
     for c in gauge.chars() {
-        match c {
-            '\0'..'\u{530}' | '\u{2000}'..'\u{2070}' => firm.extend(plain_text(c.encode_utf8(&mut [0; 4]))),
-            _ => firm.push(c),
+        if SETTLED.iter().any(|block| block.contains(&u32::from(c))) {
+            firm.extend(plain_text(c.encode_utf8(&mut [0; 4])));
+        } else {
+            firm.push(c);
         }
     }
     firm

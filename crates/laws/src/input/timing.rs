@@ -185,8 +185,10 @@ impl Draft {
 
     /// Whether its date is held against those of the lane's values.
     pub(super) fn reads_dates(&self, state: &State) -> bool {
-        let has_mark =
-            |measure: &Measure<'_>| state.voids_of(measure).is_some_and(|voids| voids.marks().next().is_some());
+        let has_mark = |measure: &Measure<'_>| {
+            state.voids_of(measure).is_some_and(|voids| voids.marks().next().is_some())
+                || state.marks_of_other_spellings(measure).next().is_some()
+        };
         let has_reworks = !state.decisions.reworks.is_empty();
         self.may_be_early()
             && (has_reworks || !state.decisions.voided_gauges.is_empty())
@@ -248,8 +250,10 @@ impl Draft {
     /// Whether its date is no later than that of a value which a void of its gauge has struck. The instrument's clock may be
     /// ahead of the tablet's.
     fn is_among_voided(&self, measure: &Measure<'_>, state: &State) -> bool {
-        let Some(voids) = state.voids_of(measure).filter(|_| state.laws() >= Laws::Three) else { return false };
-        matches!(self.taken, Taken::At(at) if Some(at) >= voids.before(state.laws()) && Some(at) <= state.latest_voided(measure))
+        let (Taken::At(at), true) = (self.taken, state.laws() >= Laws::Three) else { return false };
+        let own = state.voids_of(measure).and_then(|it| Some((it.mark(state.laws())?.0, it.before(state.laws())?)));
+        let mut marks = own.into_iter().chain(state.marks_of_other_spellings(measure));
+        marks.any(|(mark, cut_off)| at >= cut_off && Some(at) <= state.latest_voided(measure, mark))
     }
 
     pub(super) fn is_by_a_gauge(&self) -> bool {

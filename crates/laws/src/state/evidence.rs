@@ -121,8 +121,8 @@ pub(crate) struct Evidence {
     /// With each one's latest row.
     pub characteristics: IndexMap<Box<str>, u32>,
     pub gauges: IndexSet<Box<str>>,
-    /// By their firm form, the gauges' only spelling, or none if they have several.
-    pub spellings: IndexMap<String, Option<Box<str>>>,
+    /// The gauges, by their firm form.
+    pub spellings: IndexMap<String, Vec<usize>>,
     /// By gauge.
     pub gauge_uses: Vec<GaugeUse>,
     /// Units and samples.
@@ -267,10 +267,10 @@ impl Evidence {
         let characteristic = self.characteristic(measure.characteristic);
         let gauge = intern(&mut self.gauges, measure.gauge, &mut self.other_bytes);
         if gauge != NONE {
-            for new in self.gauges.iter().skip(self.gauge_uses.len()) {
+            for (index, new) in self.gauges.iter().enumerate().skip(self.gauge_uses.len()) {
                 self.other_bytes += 2 * new.len() + 64;
                 let spelled = self.spellings.entry(twinlaw_history::entry::firm_gauge(new));
-                spelled.and_modify(|only| *only = None).or_insert_with(|| Some(new.clone()));
+                spelled.or_default().push(index);
             }
             self.gauge_uses.resize_with(self.gauges.len(), GaugeUse::default);
             let GaugeUse { rows, stretches } = &mut self.gauge_uses[gauge as usize];

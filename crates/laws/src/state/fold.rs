@@ -333,7 +333,8 @@ impl State {
                 .map_or(Vec::new(), |gauge| evidence.gauge_uses[gauge].rows.clone()),
             Action::Void { what: Voided::Gauge(name), .. } => {
                 let firm = twinlaw_history::entry::firm_gauge(name);
-                if evidence.spellings.get(&firm).is_some_and(|only| only.as_deref() != Some(name)) {
+                if evidence.spellings.get(&firm).is_some_and(|all| all.iter().any(|it| *evidence.gauges[*it] != **name))
+                {
                     return None;
                 }
                 let mark = |decisions: &Decisions| decisions.voided_gauges.get(name)?.mark(decisions.laws);

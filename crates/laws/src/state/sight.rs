@@ -45,13 +45,13 @@ impl State {
         measure.gauge.into_iter().flat_map(|gauge| self.decisions.marks_of_other_spellings(gauge))
     }
 
-    /// The latest true date among the values of a new measurement's gauge that did not see its mark.
-    pub(crate) fn latest_voided(&self, measure: &Measure<'_>) -> Option<Time> {
-        let (mark, _) = self.voids_of(measure)?.mark(self.laws())?;
+    /// The latest true date among the values of a new measurement's gauge, in any spelling, that did not see `mark`.
+    pub(crate) fn latest_voided(&self, measure: &Measure<'_>, mark: EffectId) -> Option<Time> {
         let evidence = &*self.evidence;
-        let stretches = &evidence.gauge_uses[evidence.gauges.get_index_of(measure.gauge?)?].stretches;
+        let spellings = evidence.spellings.get(&twinlaw_history::entry::firm_gauge(measure.gauge?))?;
+        let stretches = spellings.iter().flat_map(|gauge| &evidence.gauge_uses[*gauge].stretches);
         let saw = |view: u32, id| evidence.views[view as usize].binary_search(id).is_ok();
-        stretches.iter().filter(|(view, _)| !saw(*view, &mark) && !saw(*view, &UNDATED)).map(|(_, at)| *at).max()
+        stretches.filter(|(view, _)| !saw(*view, &mark) && !saw(*view, &UNDATED)).map(|(_, at)| *at).max()
     }
 
     /// The reworks that every run lists, unless their list is long.

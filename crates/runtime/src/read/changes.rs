@@ -176,7 +176,12 @@ impl Replica {
         // A feed that goes back has also heard how parts stood since.
         let since = |cursor: Option<&str>| self.turned(turn_in(cursor?), reader.following.as_ref());
         let turned = since(after).zip(since(latest)).map(|(first, then)| [first, then].concat());
-        // No page can name a part that was let go of, and this subscriber has yet to hear that it left the list.
+        // No page can name a part that was let go of, and this subscriber may have yet to hear that it left the list.
+        let floor = reader.snapshot.floor_position();
+        let has_let_go = || floor.0 > 0 && latest.and_then(place_in_log).is_some_and(|it| it.position() <= floor);
+        if since(latest).is_none() && has_let_go() {
+            return Err(stale_cursor());
+        }
         let list = self.work_list();
         for part in turned.iter().flatten().filter(|part| !list.follows(part)) {
             if withheld.is_let_go(part)? {
