@@ -8,7 +8,8 @@ names alone. Round trips still choose where copies go, and receipts still wait f
 
 **`min_copies: 2` passed with one site just after a founding.** Plants that had yet to be placed were taken for mates. While no
 two plants are known to be apart, such an order now needs a copy at each unplaced plant. A plain refusal was the other option,
-but a starved machine may stay unplaced for long.
+but a starved machine may stay unplaced for long. The first fix also awaited plants that had never counted or were replaced, which its tester
+found (`cases/members/dead_newcomer_stops_min_copies.py`).
 
 Cost: an unnamed fleet gets `sites: 1`, and 503 for `min_sites` over 1, until it has names. Tablets and eras still take a far
 plant for another site, since waiting for every unnamed plant would let one dead plant fill all disks.

@@ -341,6 +341,7 @@ class Use(TypedDict):
     status: PartStatus | None
     installed_in: list[str]
     unreleased_component: NotRequired[Component]
+    stale: NotRequired[bool]
 
 
 class Uses(TypedDict):

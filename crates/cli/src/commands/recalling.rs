@@ -67,8 +67,12 @@ impl Recall {
         let answer = progress::of_step("waiting for the receipt", || node.post_json("/v1/orders", &order));
         let answer = target.format.print_answer(answer, describe_receipt)?;
         ensure!(answer["verdict"] == "accepted", No("the order was rejected".into()));
+        let require_no_namesake = || match end.then(|| open_namesake(&node, &suspect)).transpose()?.flatten() {
+            Some(other) => Err(No(format!("this recall has ended, but that of {other} is open: end it too")).into()),
+            None => Ok(()),
+        };
         if no_wait {
-            return Ok(());
+            return require_no_namesake();
         }
         let is_open = progress::of_step("the plants are writing to each part", || await_voids(&node, (field, value)))
             .context("the order stands, and `twinlaw recalls` shows when it has reached every part")?;
@@ -78,9 +82,7 @@ impl Recall {
             let now = if is_open { "recalled" } else { "not recalled" };
             return Err(No(format!("a later order has undone this one, so the {what} is {now}: use a new key")).into());
         }
-        if end && let Some(other) = open_namesake(&node, &suspect)? {
-            return Err(No(format!("this recall has ended, but that of {other} is open: end it too")).into());
-        }
+        require_no_namesake()?;
         check_name();
         Ok(())
     }

@@ -57,7 +57,10 @@ impl Copies {
             let hint = if likely > known { " (a site counts only if `--site` names it)" } else { "" };
             Some(format!("{known} of the {min_sites} sites asked for{hint}"))
         } else if may_lack_one && order.implies_a_second_site() {
-            Some("one site, and `min_copies` asks for two unless `min_sites` is 1".to_owned())
+            Some(
+                "one site, and `min_copies` asks for two if any plant may be elsewhere, unless `min_sites` is 1"
+                    .to_owned(),
+            )
         } else {
             None
         }

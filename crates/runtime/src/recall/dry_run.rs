@@ -142,6 +142,7 @@ impl Replica {
             fields: waiting.fields_by_part(),
             expected: waiting.expected_parts(),
             before: BTreeMap::new(),
+            paid: BTreeSet::new(),
         };
         let mut states = match rehearse(order, at, &mut lanes)? {
             Rehearsal::Accepted(states) => states,
@@ -215,6 +216,8 @@ struct Source<'a> {
     expected: BTreeSet<&'a str>,
     /// Each lane with any history that was read.
     before: BTreeMap<String, State>,
+    /// The lanes that would first get a void or a hold, which no `expect` can know of.
+    paid: BTreeSet<String>,
 }
 
 impl Lanes for Source<'_> {
@@ -231,8 +234,10 @@ impl Lanes for Source<'_> {
             if self.expected.contains(part) && owed != self.moment.steps_owed(recalls, part, &state, &[])? {
                 return Err(expect_in_a_recalled_lot(part));
             }
+            let is_owed = !owed.is_empty();
             state = state.once_paid(part, owed, at);
             let doubts = recalls.doubts_owed(&state);
+            self.paid.extend((is_owed || !doubts.is_empty()).then(|| part.to_owned()));
             state = state.once_paid(part, doubts, at);
         }
         let heads = self
@@ -240,10 +245,13 @@ impl Lanes for Source<'_> {
             .contains(part)
             .then(|| self.moment.lane(part, &At::Latest).map(|lane| lane.heads()))
             .transpose()?;
-        Ok((state, heads.unwrap_or_default()))
+        Ok((state, heads.filter(|_| !self.paid.contains(part)).unwrap_or_default()))
     }
 
     fn since(&mut self, part: &str, basis: &Basis) -> Result<Since> {
+        if self.paid.contains(part) {
+            return Ok(Since::Changed);
+        }
         self.moment.lane(part, &At::Latest).map(|lane| since(&lane, &lane.heads(), basis))
     }
 }

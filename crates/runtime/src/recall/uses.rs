@@ -19,6 +19,9 @@ pub struct Use {
     /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
+    /// As in a listing.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -81,11 +84,14 @@ impl Replica {
             }
             let installed_in: Vec<_> = installed_in.unwrap_or_default();
             waiting.extend(installed_in.iter().filter(|above| **above != part && !found.contains_key(*above)).cloned());
-            found.insert(part.clone(), Use { part, status, installed_in, unreleased_component: None });
+            let stale = moment.withheld.is_stale(&part);
+            found.insert(part.clone(), Use { stale, part, status, installed_in, unreleased_component: None });
         }
         let mut worst = moment.worst_components(assemblies)?;
+        drop(moment);
         for it in found.values_mut() {
             it.unreleased_component = worst.remove(&it.part).and_then(|worst| worst.marking(it.status?));
+            it.stale = it.stale || self.tablet_awaits_a_recall(&it.part);
         }
         Ok(Uses { parts: found.into_values().collect(), frontier })
     }

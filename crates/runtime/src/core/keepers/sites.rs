@@ -9,7 +9,7 @@ use super::stated::{Stated, fold_site_name, renamed};
 use super::{Depth, Tick};
 use crate::SiteCount;
 use crate::core::Core;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use twinlaw_exchange::{Class, Distance};
 use twinlaw_history::{Site, Tip, WriterId};
 
@@ -36,7 +36,7 @@ pub(super) struct Sites {
     mapped: Vec<(WriterId, Option<Tip>)>,
     /// The plants that have declared another site than they last stated, each with whether it is linked.
     disputed: Vec<(WriterId, bool)>,
-    /// The other plants that are not known to be at this site, nor at another.
+    /// While no two are known to be apart, the other plants that count and are not known to be at this site.
     unplaced: Vec<WriterId>,
     /// The plants that have not left stand at more than one site, whether or not this one knows its own.
     pub are_several: bool,
@@ -123,8 +123,20 @@ impl Core {
     pub(super) fn look_at_sites(&mut self) {
         if self.replica.is_ready() {
             self.map_sites();
+            self.plant.keepers.sites.unplaced = self.unplaced_plants();
             self.choose_plants_elsewhere();
         }
+    }
+
+    fn unplaced_plants(&self) -> Vec<WriterId> {
+        let (sites, me) = (&self.plant.keepers.sites, self.replica.identity().id());
+        let is_unplaced = |id: WriterId| !sites.are_several && !sites.map.are_together(me, id);
+        let unplaced = self.exchange.other_plants().iter().filter(|(id, _)| is_unplaced(**id));
+        let counted = std::cell::LazyCell::new(|| self.exchange.counted_plants());
+        unplaced
+            .filter(|(id, name)| counted.contains(*name) && !self.exchange.has_successor(**id))
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// A plant that is still starting goes by what it has declared.
@@ -149,7 +161,6 @@ impl Core {
             sites.are_several = sites.map.has_several() || disputed.iter().any(|(_, is_linked)| !is_linked);
             let no_mates = peers.into_iter().filter(|id| !sites.map.are_together(me, *id));
             let (apart, unplaced) = no_mates.partition(|id| sites.map.are_apart(me, *id));
-            sites.unplaced = Vec::from_iter(BTreeSet::clone(&unplaced));
             self.exchange.set_plants_elsewhere(apart, unplaced);
             (sites.mapped, sites.disputed) = (latest, disputed);
         }
