@@ -6,4 +6,4 @@ One order installed a component of a recalled heat, lifted that hold, and releas
 the release was accepted. The plant paid only the lanes that its first judgement had read, and that had stopped at the lift. It now also pays those of the
 judgement after the provisional holds, and starts again.
 
-Test: `cases/recalls/lift_of_a_stated_lot_releases_a_recalled_component.py`.
+Test: `a_lift_of_a_stated_lot_lets_no_release_get_ahead_of_the_sweep`.

@@ -278,7 +278,7 @@ impl Draft {
         }
         for (mark, _) in state.marks_of_other_spellings(measure) {
             let sequence = match self.taken {
-                _ if self.is_undated() => Sequence::Before,
+                _ if self.is_undated() || self.is_among_voided(measure, state) => Sequence::Before,
                 Taken::At(at) => self.against(at, &mark, None),
                 _ => Sequence::After,
             };

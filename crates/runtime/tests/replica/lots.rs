@@ -267,3 +267,28 @@ fn a_recall_of_a_gauge_and_its_end_reach_every_spelling() {
     }
     assert_sound(&plant);
 }
+
+#[test]
+fn a_lift_of_a_stated_lot_lets_no_release_get_ahead_of_the_sweep() {
+    let site = Site::new();
+    let (plant, parts) = (site.plant(), ["top", "new", "in"]);
+    site.accept(&plant, &[revise("top"), revise("new"), hot(revise("in")), install("in", "top")]);
+    deliver(&site, &plant, &parts.map(|part| measure(part, "1.5")));
+    site.accept(&plant, &[release("in"), release("new")]);
+    let steps = [hot(install("new", "top")), lift("new", "heat=H-9"), release("top")];
+    let orders = vec![site.order(&[of_heat("recall")]), site.order(&steps)];
+    assert_eq!(gists(&tick(&plant, orders)), ["accepted", "component-not-released"]);
+    assert_sound(&plant);
+}
+
+#[test]
+fn a_hold_that_is_owed_spoils_an_expect_in_a_dry_run_too() {
+    let site = Site::new();
+    let (plant, mut step) = (site.plant(), release("A"));
+    site.accept(&plant, &[hot(revise("A"))]);
+    step["expect"] = read(&plant, "A")["basis"].take();
+    site.accept(&plant, &[of_heat("recall")]);
+    let order = site.order(&[step]);
+    assert_eq!(blockers(&plant.dry_run(&order, NOW_MS).unwrap())[0].1, "changed");
+    assert_eq!(gists(&tick(&plant, vec![order])), ["changed"]);
+}
