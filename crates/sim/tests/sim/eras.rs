@@ -778,3 +778,21 @@ fn a_fleet_that_has_dropped_nothing_fills_new_places_after_losing_all() {
         assert!(world.places().iter().all(|place| place.objects().contains_key("eras/latest")), "{orders}");
     }
 }
+
+#[test]
+fn plants_that_go_back_to_before_they_had_met_come_back_from_their_archive() {
+    let mut world = World::new(1);
+    let plants = ["north", "south"].map(|name| world.enrol(name, Role::Plant));
+    let backups = plants.map(|plant| {
+        world.give_archive(plant, &[0, 1], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
+        world.set_peers(plant, &plants);
+        world.start(plant).unwrap();
+        world.backup(plant)
+    });
+    world.run_for(10_000);
+    work(&mut world, plants[0], "A", 10);
+    plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    run_for(&mut world, 90_000);
+    plants.iter().for_each(|plant| assert_eq!(world.read(*plant, "A-0").unwrap()["status"], "held"));
+}

@@ -131,7 +131,7 @@ impl Core {
             false => is_ready.into(),
         };
         let due_ms = (since_ms + turns * tuning.era_turn_ms).max(merges.deferred.as_ref().map_or(0, |(ms, _)| *ms));
-        (now_ms >= due_ms && merges.importing.is_none()).then_some(*tip).filter(|_| self.knows_revoked_plants())
+        (now_ms >= due_ms && merges.importing.is_none()).then_some(*tip).filter(|_| self.knows_whom_to_trust(eras))
     }
 
     /// The archive's tips that this plant lacks, and must not do without.

@@ -238,7 +238,7 @@ impl Core {
         let has_turn = eras.leaps.name(facts, &mut eras.turns.words, is_ready && may_have_begun) || !is_ready;
         let is_resting =
             self.replica.leap_failure.is_some() && facts.now_ms < eras.started_ms + STALE_TURNS * facts.turn_ms;
-        let certificate = eras.turns.trusted(facts).filter(|_| self.knows_revoked_plants() && !is_resting)?;
+        let certificate = eras.turns.trusted(facts).filter(|_| self.knows_whom_to_trust(eras) && !is_resting)?;
         let era = Some(certificate.era).filter(|era| Some(*era) > facts.floor)?;
         let has_heard_all = self.config.start_alone || facts.fleet.counted.iter().all(|it| self.is_level_with(it));
         let others = || eras.turns.words.others.values();
@@ -257,8 +257,19 @@ impl Core {
         (!is_ready || 2 * (facts.in_reach.len() + 1) > facts.fleet.counted.len()).then_some((certificate, rule))
     }
 
-    fn knows_revoked_plants(&self) -> bool {
-        self.config.start_alone || !self.exchange.quorums().is_empty()
+    /// A plant with no list of its fleet cannot tell which signers are revoked. But nobody will bring it one if it has signed the
+    /// latest era itself, and has heard all the other plants that did.
+    fn knows_whom_to_trust(&self, eras: &Eras) -> bool {
+        let me = self.replica.identity();
+        let is_known = |tip: &Certificate| {
+            let signers = Vec::from_iter(tip.signers(me.fleet()));
+            signers.len() > 1
+                && signers.iter().any(|it| it.id() == me.id())
+                && signers.iter().all(|it| self.is_level_with(it.name()))
+        };
+        self.config.start_alone
+            || !self.exchange.quorums().is_empty()
+            || eras.report.places.tips().into_values().next_back().is_some_and(is_known)
     }
 
     /// Whether this is the plant with that name, or has all that it had when they met.

@@ -9,6 +9,8 @@ use twinlaw_exchange::{Class, Provenance};
 pub(super) const DOUBT_NOTE: &str = "archive-unheard";
 const REMEDY: &str = "To give that archive up, start this plant without its --archive, but it may then answer without \
     history that only that archive has";
+const UNTRUSTING: &str = "it must first hear a plant that knows the fleet. If there is none, start this plant once with \
+    --start-alone";
 const NOTING: &str = "noting that an archive is still to be heard";
 
 pub(super) fn describe_doubt(place: Option<String>) -> String {
@@ -121,6 +123,7 @@ impl Core {
         }
         let tip = self.awaited_tips(eras).into_iter().rfind(|tip| !eras.merges.is_refused(*tip))?;
         let problem = report.problem.clone().or_else(|| eras.merges.problem());
+        let problem = problem.or_else(|| (!self.knows_whom_to_trust(eras)).then(|| UNTRUSTING.to_owned()));
         let problem = problem.map_or(String::new(), |problem| format!(", but {problem}"));
         Some(format!("catching up with era {} of the archive{problem}", tip.number))
     }
