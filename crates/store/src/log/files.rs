@@ -64,6 +64,10 @@ impl Log {
         name_of(&self.name, start, self.has_head(start))
     }
 
+    pub fn file_names(&self) -> Vec<String> {
+        self.starts().into_iter().map(|start| self.file_name(start)).collect()
+    }
+
     pub(super) fn starts(&self) -> Vec<u64> {
         self.files.read().keys().copied().collect()
     }

@@ -118,6 +118,11 @@ impl Store {
         }
         complete(&old, &next.store)?;
         next.store.undo_refused()?;
+        // Writes to an open file succeed although it has been removed.
+        let (listed, needed) = (next.store.disk.list()?, next.store.snapshot().shared.packs.log.file_names());
+        if let Some(name) = needed.into_iter().chain([flag_name(floor)]).find(|name| !listed.contains(name)) {
+            return Err(Error::Floor(format!("the file {PREFIX}{name} has been removed")));
+        }
         let extent = next.store.manifest().extent(LOG_NAME).expect("it was begun with one");
         let names = self.disk.list()?.into_iter().filter(|name| name.starts_with("log.v")).take(HELD_FILES_MAX);
         let old_files = Vec::from_iter(names.filter_map(|name| self.disk.open(&name).ok()));

@@ -96,3 +96,24 @@ fn a_lost_tick_is_adopted_while_the_shifts_of_its_plants_backlog_count_as_spread
     }
     assert_eq!(world.read(plants[0], "old").unwrap()["counters"]["c"], "1");
 }
+
+#[test]
+fn it_keeps_its_log_if_the_files_of_the_next_one_are_removed() {
+    let (mut world, plants, tablet) = fleet(24);
+    world.config(tablet).disk_budget_bytes = Some(3 * BUDGET_BYTES);
+    world.restart(tablet);
+    work(&mut world, tablet, plants[0], 0..35);
+    world.record(tablet, COUNT).and_then(|_| world.replica(tablet).seal(Vec::new())).unwrap();
+    world.config(tablet).disk_budget_bytes = Some(BUDGET_BYTES);
+    world.restart(tablet);
+    let drafted = |world: &World| {
+        Vec::from_iter(world.disk(tablet).list().unwrap().into_iter().filter(|name| name.starts_with("successor")))
+    };
+    assert!(world.run_until(5_000, |world| !drafted(world).is_empty()));
+    drafted(&world).iter().for_each(|name| world.disk(tablet).remove(name).unwrap());
+    world.run_for(5_000);
+    world.restart(tablet);
+    world.sync(tablet, plants[0]).unwrap();
+    assert_eq!(world.read(plants[0], "old").unwrap()["counters"]["c"], "1");
+    assert!(world.replica(tablet).has_let_go_of("P0").unwrap());
+}
