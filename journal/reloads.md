@@ -15,8 +15,11 @@ Each test rests on a fact or on the user's word: the same key, a harmless text t
 A restating patch leaves the copies that its marks gave it. Uniting both sets was my first plan. But take a plain load and a keyed `again` of one dated sheet, which count twice.
 The wiped tablet's repeat has the plain load's row marks and the other's key, and would have made all three one.
 
-## What the history does not tell
+## What stays
 
 - A part's lane shows only that two files agree up to its first row, and in its own rows. A passing retest that agrees so far, and differs only on later parts, counts once on this part.
 - A replacement that is repeated with no key looks like a new one, and withdraws what its tablet holds.
+- A tablet pairs equal rows whatever their sample numbers, but a run does not say that its samples are only numbers. So a row that was left out for one with another number counts when its call is repeated.
+  That was 2 of 300 random histories with four values. It is open, and a further bit in the text mark could end it.
+- Until it syncs, the tablet takes a repeat's withdrawals for true. A further replacement in that time does not withdraw those values, which then count again.
 - A snapshot of a whole disk takes no new birth, so none of this applies to it.

@@ -8,6 +8,6 @@ This bug is open.
 
 **Cause.** The tablet has runs without their packs, so it [withholds](whole-tablet-shows-half-an-order.md) all but its old list. The earlier releases kept no note of that list.
 
-**Why it stays.** The lanes with such runs could be taken for the old list. But the tablet may have followed A and B together, or B before an order on both and A after it. The second would show half of that order, and no note says which it was. So it waits. No fix was tried.
+**Why it stays.** The lanes with such runs could be taken for the old list. But the tablet may have followed A and B together, or B before an order on both and A after it. The second would show half of that order, and no note says which it was. So it waits. [A hash of the list](../what-a-tablet-cannot-know.md#the-old-list-of-an-upgraded-tablet) is all that the folder has.
 
 **Test.** `cases/known/upgraded_tablet_withholds_its_old_list.py`, which is expected to fail.

@@ -53,7 +53,8 @@ pub(crate) enum Obstacle {
     FollowsAll,
     #[error(
         "no plant has told it that plants at two sites, or two plants in a fleet of one site, have its older history. Sync with \
-         a plant that can reach such another, is in touch with a majority, and knows each plant that this tablet has met"
+         a plant that can reach such another, is in touch with a majority, and knows each plant that this tablet has met. \
+         Revoke any such plant that is gone for good"
     )]
     Unassured,
     #[error(

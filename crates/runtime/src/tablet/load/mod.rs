@@ -283,12 +283,21 @@ impl Transaction<'_> {
         let first = saved.values().find_map(|it| Some((it.nonce?, it.manner)));
         let first = first.filter(|(_, manner)| manner.is_whole && !is_remembered);
         let (gone, mut ids) = (self.replica.gone(self.memory.snapshot), vec![None; count]);
+        let mut stand_ins = Vec::new();
         for (part, share) in file.shares() {
             let unknown = (first.is_none() && gone.loads(part)?.is_some()).then(EntryId::default);
-            for (place, index) in (0..).zip(share.patches) {
-                ids[index] = saved.get(part).map_or(unknown, |it| it.ids.get(&place).copied());
+            for (place, index) in (0..).zip(&share.patches) {
+                ids[*index] = saved.get(part).map_or(unknown, |it| it.ids.get(&place).copied());
+            }
+            // A restored tablet may have refused this very call, while it lacked the load.
+            if !is_remembered && saved.contains_key(part) {
+                self.replica.with_held(part, Unmarked::None, self.memory, |held, state| {
+                    stand_ins.push((part.to_owned(), self.text.answered((&file, &share, &share.patches), held, state)));
+                    Ok(())
+                })?;
             }
         }
+        stage.add(Call::of_drafts(self.withdrawals(&stand_ins, LOADED)?, None, self.now))?;
         if let Some((nonce, manner)) = first {
             let (nonces, again) = (self.nonces(known), Load { mode: Mode::Again, ..self.load.clone() });
             let found = Transaction { load: &again, ..*self }.compare(file, known, &nonces)?;

@@ -129,3 +129,38 @@ fn a_keyed_dated_sheet_counts_once_on_either_side_of_a_plain_load() {
         assert_eq!(shop.counts(), before, "{is_plain_first}");
     }
 }
+
+#[test]
+fn a_repeat_of_any_keyed_load_of_distinct_values_changes_no_reading() {
+    for seed in 0..300 {
+        let (mut rng, (mut shop, empty)) = (fastrand::Rng::with_seed(seed), Shop::with_a_backup());
+        let (mut rows, mut calls, mut backups) = (Vec::new(), Vec::new(), vec![empty]);
+        let is_timed = rng.u8(..4) == 0;
+        for number in 0..rng.usize(2..6) {
+            let mode = rng.choice([Mode::Plain, Mode::OnlyNew, Mode::OnlyNew, Mode::Replace, Mode::Again]).unwrap();
+            let value = format!("10.{}{number}", rng.choice([0, 0, 0, 3]).unwrap());
+            match rng.choice(&mut rows).filter(|_| mode == Mode::Replace) {
+                Some((_, old, _)) => *old = value,
+                None => {
+                    rows.push((rng.choice(["A", "B"]).unwrap(), value, is_timed.then(|| format!(",{}", shop.now()))))
+                }
+            }
+            let lines =
+                rows.iter().map(|(part, value, at)| format!("{part},C1,{value}{}", at.as_deref().unwrap_or("")));
+            let sheet = text(if is_timed { TIMED_VALUES } else { VALUES }, &Vec::from_iter(lines).join(";"));
+            let load = Load { mode, key: Some(number.to_string()), ..Load::default() };
+            calls.extend(shop.load_as("a.csv", &sheet, &load).is_ok().then_some((sheet, load)));
+            shop.sync();
+            backups.push(shop.site.copy(&shop.tablet));
+        }
+        let gist = |shop: &Shop| ["A", "B"].map(|part| (shop.counting(part, "C1"), shop.open_findings(part)));
+        let (before, backup) = (gist(&shop), rng.usize(..backups.len()));
+        shop.go_back_to(backups.swap_remove(backup));
+        let (sheet, load) = rng.choice(&calls).unwrap();
+        // The backup may have an older version of the file, and refuse this one until it has synced.
+        let _ = shop.load_as("a.csv", sheet, load);
+        shop.sync();
+        shop.load_as("a.csv", sheet, load).unwrap();
+        assert_eq!(gist(&shop), before, "seed {seed}");
+    }
+}
