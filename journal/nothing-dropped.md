@@ -22,7 +22,9 @@ Each file was converted by f2223b22 and by the new readers, with the same option
 | 60 requirements that a model wrote after the list of words | 57 | 18 at first, and 0 once the list had grown |
 | 40 more, written when it grew | 38 | 6, whose words were then added |
 
-The last two rows are the real cost. The first guess was that a few hundred words would do. A shop will still meet nouns that are not listed, and must give them to `--ignore`.
+A later count, against b026280d, gave the same: none of 35 samples and inputs, and those 2 of 336 conversions.
+
+The table's last two rows are the real cost. The first guess was that a few hundred words would do. A shop will still meet nouns that are not listed, and must give them to `--ignore`.
 
 ## Wrong guesses
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_recall_spares_no_value_that_a_tablet_dated_after_a_sync_showed_its_clock_to_be_slow`.
 
-**Cost.** One small message in a sync. A fast plant makes recalls void more. Values from before the check are still spared.
+**Cost.** One small message in a sync. A fast plant makes recalls void more. Values from before the check [go by the plant's record](recall-spared-a-value-from-before-a-clock-check.md).

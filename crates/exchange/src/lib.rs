@@ -41,6 +41,7 @@ mod watch;
 mod wiring;
 mod witnesses;
 
+pub use ages::Lag;
 pub use assurance::Thing;
 pub use cold::Patience;
 pub use dial::{AddressNews, KnownPlant, reachable};

@@ -1,6 +1,6 @@
 //! A tablet's side. It asks the next plant that it meets, however an order came.
 
-use super::{Age, OrderRun, QUESTION_RUNS_MAX};
+use super::{Age, CLOCK_LAG_MS_MAX, OrderRun, QUESTION_RUNS_MAX};
 use crate::message::Message;
 use crate::{Class, Commit, Exchange, Given, LinkId, Node};
 use std::collections::{BTreeMap, VecDeque};
@@ -8,9 +8,6 @@ use twinlaw_history::Role;
 
 /// Of more orders than this, it asks about the latest. The others are dated by when it heard of them.
 const UNASKED_MAX: usize = 65_536;
-
-/// A tablet's clock is slow if it is further behind a plant's than this.
-const CLOCK_LAG_MS_MAX: i64 = 5 * 60_000;
 
 impl Exchange {
     /// A tablet's note of this name is not empty if its clock was slow when it last met a plant.

@@ -4,17 +4,22 @@
 //! given. A receipt's time may be from a slow clock, and a tablet may hear of the order hours later. An age needs neither.
 
 mod asking;
+mod lags;
 mod recent;
 mod telling;
 mod timeline;
 
 pub(crate) use asking::Asking;
+pub use lags::Lag;
 pub(crate) use telling::Telling;
 
 use twinlaw_history::{Position, cbor_struct};
 
 /// The most orders in one question. It fits in a message however long their parts' names are.
 const QUESTION_RUNS_MAX: usize = 4_096;
+
+/// A tablet's clock is slow if it is further behind a plant's than this.
+const CLOCK_LAG_MS_MAX: i64 = 5 * 60_000;
 
 /// An order in one lane, by its part and its last entry.
 type OrderRun = (String, Position);

@@ -1,6 +1,7 @@
 //! A plant's side. A question costs one look-up in the index for each order, and reads nothing from the log.
 //! Only an order that is neither in the log nor recent is looked for in the archive.
 
+use super::lags::Lags;
 use super::recent::Recent;
 use super::timeline::Timeline;
 use super::{OrderRun, QUESTION_RUNS_MAX};
@@ -12,6 +13,7 @@ use twinlaw_history::Role;
 use twinlaw_store::Whereabouts;
 
 pub(crate) struct Telling {
+    pub lags: Lags,
     timeline: Timeline,
     recent: Recent,
     /// The links whose questions a job has.
@@ -22,6 +24,7 @@ impl Telling {
     pub fn new(node: &Node) -> Telling {
         Telling {
             timeline: Timeline::new(node.view().position(), node.now_ms()),
+            lags: Lags::default(),
             recent: Recent::default(),
             asked: BTreeSet::new(),
         }

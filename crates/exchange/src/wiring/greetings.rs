@@ -61,6 +61,10 @@ impl Exchange {
             self.enclose(id);
         }
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
+        let meets_a_plant = self.node.role == Role::Tablet && self.node.tablet_at(id).is_none();
+        if meets_a_plant && !self.carrier.is_own_saved(&self.node, &self.held) {
+            self.node.send(id, &Message::Clock(self.node.wall_ms()));
+        }
     }
 
     pub(super) fn on_hello(&mut self, id: LinkId, hello: Hello) {

@@ -195,7 +195,10 @@ impl Exchange {
             Message::Response(response) => self.follower.on_response(&mut self.node, id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
             Message::HowLong(runs) => self.telling.on_question(&mut self.node, id, runs)?,
-            Message::Clock(plant_ms) => self.asking.check_clock(&mut self.node, id, plant_ms),
+            Message::Clock(wall_ms) => {
+                self.asking.check_clock(&mut self.node, id, wall_ms);
+                self.telling.lags.check_clock(&mut self.node, id, wall_ms);
+            }
             Message::Ages(ages) => self.asking.on_answer(&mut self.node, id, ages)?,
             Message::AreAssured { .. } if self.node.role != Role::Plant => return Err("only a plant gives assurance"),
             Message::AreAssured { number, things, plants } => {

@@ -74,7 +74,7 @@ impl Exchange {
             return self.node.stir(id);
         }
         // A commit can be seen before the result of the job that made it, which has the count and the witness.
-        if link.once && self.downloads.brings_packs(id) {
+        if link.once && (self.downloads.brings_packs(id) || self.telling.lags.holds_up(id)) {
             return;
         }
         opening.caught_up |= link.behind.is_admitted();

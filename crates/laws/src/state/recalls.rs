@@ -5,6 +5,7 @@
 
 mod lots;
 mod old_ends;
+mod slow_clocks;
 
 pub(super) use lots::HeldLots;
 

@@ -21,6 +21,7 @@ mod long_notes;
 mod old_ends;
 mod row;
 mod segment;
+mod slow_clocks;
 mod survey;
 mod sweep;
 mod upkeep;

@@ -20,8 +20,8 @@ struct Ender {
 }
 
 impl Replica {
-    /// The voids that `part`, whose state is `lane`, is owed for such values. It calls `before_loading` unless the states are
-    /// enough to tell that there are none.
+    /// The voids that `part`, whose state is `lane`, is owed for such values, and for those of a slow tablet. It calls `before_loading`
+    /// unless the states are enough to tell that there are none.
     pub(crate) fn voids_of_early_values(
         &self,
         snapshot: &Snapshot,
@@ -29,7 +29,7 @@ impl Replica {
         (part, lane): (&str, &State),
         before_loading: impl Fn() -> Result<()>,
     ) -> Result<Vec<Void>> {
-        let mut owed = Vec::new();
+        let mut owed = self.voids_for_slow_clocks(recalls, part, lane);
         for recall in recalls.old_ends(lane) {
             before_loading()?;
             let enders = self.enders(snapshot, &recall)?;

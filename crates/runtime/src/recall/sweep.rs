@@ -474,7 +474,8 @@ impl Moment<'_> {
     fn owed(&self, recalls: &State, part: &str) -> Result<Vec<Void>> {
         // A clone of a busy lane's state makes the next patch copy its measurements.
         let look = |lane: &State| {
-            (voids_owed(recalls, part, lane, &[]), (!recalls.old_ends(lane).is_empty()).then(|| lane.clone()))
+            let owed = [voids_owed(recalls, part, lane, &[]), self.replica.voids_for_slow_clocks(recalls, part, lane)];
+            (owed.concat(), (!recalls.old_ends(lane).is_empty()).then(|| lane.clone()))
         };
         match self.state_or_later(part, look)?.unwrap_or_default() {
             (owed, Some(lane)) if owed.is_empty() => {

@@ -263,3 +263,22 @@ fn a_recall_spares_no_value_that_a_tablet_dated_after_a_sync_showed_its_clock_to
         assert_eq!(shop.world.read(shop.plant, "Q").unwrap()["measurements"]["C"].is_object(), is_spared);
     }
 }
+
+#[test]
+fn a_recall_adds_the_lag_that_a_sync_showed_to_the_dates_that_the_tablet_gave_before_it() {
+    for (since_minutes, is_spared) in [(-10, false), (10, true)] {
+        let mut shop = Shop::new(WorkList::Parts(["P".to_owned()].into()));
+        let since =
+            time_text(Time::saturating_from_unix_ms(shop.world.wall_ms(shop.plant) + since_minutes * MINUTE_MS as i64));
+        shop.world.jump_clock(shop.tablet, -60 * MINUTE_MS as i64);
+        let value = json!({"kind": "measure", "part": "Q", "characteristic": "C", "value": "9", "gauge": "G"});
+        shop.world.record(shop.tablet, &value.to_string()).unwrap();
+        shop.world.run_for(20 * MINUTE_MS);
+        shop.world.sync(shop.tablet, shop.plant).unwrap();
+        shop.world.restart(shop.plant);
+        shop.world.run_for(MINUTE_MS);
+        assert!(shop.order(json!({"kind": "recall", "gauge": "G", "since": since, "text": "dropped"})));
+        shop.world.run_for(MINUTE_MS);
+        assert_eq!(shop.world.read(shop.plant, "Q").unwrap()["measurements"]["C"].is_object(), is_spared);
+    }
+}

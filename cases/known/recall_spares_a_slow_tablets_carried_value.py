@@ -1,7 +1,6 @@
-"""A tablet's clock falls an hour behind after a sync, and the tablet dates a value. Its next sync shows that it is slow.
+"""A tablet's clock is an hour slow, and the tablet dates a value. Another tablet delivers it, so no plant sees that clock.
 
-Only the values after that sync are marked, so a recall since half an hour ago spares this one.
-Right: the recall voids the value. With CONTROL=1 the tablet delivers another value before it measures.
+Right: a recall since half an hour ago voids the value. With CONTROL=1 the tablet delivers the value itself.
 """
 
 # expect: fail
@@ -17,13 +16,11 @@ from outcome import verdict
 with twin.fleet() as fleet:
     plant, tablet, clock = fleet.lone_plant(), fleet.enrol("tablet"), Clock(fleet.root, "tablet")
     tablet.start(env=clock.env)
-    tablet.sync(plant)
     clock.set(-3600)
-    if CONTROL:
-        tablet.record([twin.measure("Q", "C1", "10.00")])
-        tablet.sync(plant)
     tablet.record([twin.measure("P", "C1", "10.00") | {"gauge": "G-3"}])
-    tablet.sync(plant)
+    carrier = fleet.tablet()
+    tablet.sync(plant if CONTROL else carrier)
+    carrier.sync(plant)
     since = f"{datetime.now(UTC) - timedelta(minutes=30):%Y-%m-%dT%H:%M:%SZ}"
     options = ["--gauge", "G-3", "--since", since, "--key", "R-1", "--by", "ana", "--text", "dropped"]
     twin.cli("recall", "--data", plant.data, *options)
