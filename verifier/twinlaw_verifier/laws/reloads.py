@@ -9,6 +9,7 @@ from ..format.fields import Id
 from ..format.patches import Correct, Flag, Measure, Patch, is_fix
 from ..format.runs import Entry
 from . import calls
+from .rereads import is_a_marked_row
 
 KEY, TEXT = 250, 246
 REPLACED = "replaced by a corrected file"
@@ -64,7 +65,9 @@ def _said(entry: Entry) -> Hashable:
 class Reloads:
     """It holds for one set of patches. Revocations alone have voided the `distrusted`."""
 
-    def __init__(self, patches: Collection[Entry], distrusted: Collection[Id]) -> None:
+    def __init__(
+        self, patches: Collection[Entry], distrusted: Collection[Id], by_marks: calls.Calls
+    ) -> None:
         self._first_births: dict[Hashable, bytes] = {}
         for saving in sorted(set(map(Saving.of, patches)), key=lambda it: it.birth):
             self._first_births.setdefault((saving.writer, saving.key), saving.birth)
@@ -73,6 +76,7 @@ class Reloads:
         self._replaced = {it.target for it in corrections if not is_fix(it) and it.text == REPLACED}
         loaded = [it for it in patches if calls.is_from_a_file(it) and calls.said_by(it)]
         self._slots = {entry.id: calls.slot_of(entry) for entry in loaded}
+        self._slots |= {it.id: min(by_marks.copies(it, 5)) for it in loaded if is_a_marked_row(it)}
         self._restate_all(filter(calls.is_of_a_load, loaded))
 
         struck = set(distrusted) - {it.target for it in corrections}
