@@ -114,13 +114,14 @@ def test_a_file_is_loaded_once_and_its_correction_needs_a_mode(site: Path) -> No
         assert (bore["count"], bore["min"]) == (2, "10.03")
 
 
-def test_local_times_need_their_offset_if_the_tablet_is_in_another_zone(site: Path) -> None:
+@pytest.mark.parametrize("zone", ["ODD-9:15", "WIN0SUM-0:15,M3.5.0,M10.5.0"])
+def test_local_times_need_their_offset_if_the_tablet_is_in_another_zone(site: Path, zone: str) -> None:
     sheet = site / "timed.csv"
     sheet.write_text("Serial,Char,Value,Date\nZ,bore,10.01,2026-03-02 08:00\n")
     with node(site, "tablet") as tablet:
         try:
             with pytest.MonkeyPatch.context() as patch:
-                patch.setenv("TZ", "ODD-9:15")
+                patch.setenv("TZ", zone)
                 time.tzset()
                 with pytest.raises(Problem, match="utc-offset"):
                     tablet.load(sheet)

@@ -174,7 +174,7 @@ pub(crate) enum Message {
     HowLong(Vec<(String, twinlaw_history::Position)>),
     /// One for each of those, or none where the sender lacks the order.
     Ages(Vec<Option<crate::ages::Age>>),
-    /// The time by a plant's wall clock, in milliseconds, for a tablet.
+    /// The time by the sender's wall clock, in milliseconds, between a plant and a tablet.
     Clock(i64),
     /// Asks a plant which of these it holds. A tablet is answered for that plant's sureties too.
     AreAssured {

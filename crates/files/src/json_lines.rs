@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use crate::report::quoted;
-use crate::{Clock, Error, Glimpse, MAX_JSON_LINES_BYTES, Options, Outline, Place, number};
+use crate::{Clock, Error, Glimpse, MAX_JSON_LINES_BYTES, Options, Outline, Place, number, remark_of_flag};
 
 #[derive(Deserialize)]
 struct Named {
@@ -54,8 +54,11 @@ pub(crate) fn skim<'a>(text: &'a str, part: Option<&'a str>) -> impl Iterator<It
         let is_outside = number("value").is_some_and(|value| value.is_outside((number("lower"), number("upper"))));
         let fails = patch["kind"] == "flag" || patch["verdict"] == "fail" || is_outside;
         let own = patch["part"].as_str().or(part).filter(|own| part.is_none_or(|it| it == *own));
-        let characteristic = patch["characteristic"].as_str().map(str::to_owned);
-        let value = number("value").map(|it| it.to_string());
-        (fails || value.is_some()).then(|| Glimpse { line, part: own.map(str::to_owned), characteristic, value, fails })
+        let [characteristic, sample] = ["characteristic", "sample"].map(|it| patch[it].as_str().map(str::to_owned));
+        let remark = patch["code"].as_str().zip(patch["text"].as_str()).and_then(|it| remark_of_flag(it.0, it.1));
+        let (value, [part, remark]) =
+            (number("value").map(|it| it.to_string()), [own, remark].map(|it| it.map(str::to_owned)));
+        let is_a_result = (fails || value.is_some()) && patch["further"] != "gauge";
+        is_a_result.then_some(Glimpse { line, part, characteristic, sample, value, remark, fails })
     })
 }

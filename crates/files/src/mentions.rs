@@ -11,15 +11,16 @@ use crate::{Options, table, units};
 const CODE: &str = r"[\p{L}\p{N}]+(?:[./_-][\p{L}\p{N}]+)*";
 /// The next code of a list.
 static FURTHER: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = format!(r"(?i)^\s*(?<joint>(?:(?:[,;&+/|]|\b(?:and|or|und|et)\b)\s*)*)#?(?<code>{CODE})");
+    let pattern = format!(
+        r"(?i)^\s*(?:\([^()]{{0,64}}\)\s*)?(?<joint>(?:(?:[,;&+/|]|\b(?:and|or|und|et)\b)\s*)*)#?(?<code>{CODE})"
+    );
     Regex::new(&pattern).expect("the pattern is fixed")
 });
 /// A number before one of these is a count.
-const COUNTED: &str = "pc pcs piece pieces part parts off of ea each places x";
+const COUNTED: &str = "pc pcs piece pieces part parts off of ea each places samples x";
 /// A heading, and a code after it.
 static MENTION: LazyLock<Regex> = LazyLock::new(|| {
-    let heading =
-        r"lot|batch|heat|cavity|nest|work\s?order|wo|order|job|machine|operation|op|revision|rev|issue|iss|version";
+    let heading = r"lot|batch|heat|cavity|cavities|nest|work\s?order|wo|order|job|machine|operation|op|revision|rev|issue|iss|version";
     let gap = r"(?:/(?:lot|heat|batch))?(?:[\s.:=#_-]|\bn[°º]|\b(?:no|nr|number|code|id)\b)*";
     let pattern = format!(r"(?i)(?:^|[^\p{{L}}\p{{N}}])(?<heading>{heading})(?:e?s)?(?<gap>{gap})(?<code>{CODE})");
     Regex::new(&pattern).expect("the pattern is fixed")
@@ -67,9 +68,16 @@ fn further_codes<'a>(first: &'a str, mut after: &'a str) -> impl Iterator<Item =
         let code = found.name("code")?;
         after = &after[code.end()..];
         let (code, next) = (code.as_str(), after.trim_start().split(|c: char| !c.is_alphanumeric()).next()?);
-        let is_listed = !found["joint"].is_empty() || kept::are_alike(&[first, code]);
+        let are_letters = |it: &str| it.len() == first.len() && it.bytes().all(|byte| byte.is_ascii_uppercase());
+        let is_alike = kept::are_alike(&[first, code]) || [first, code].into_iter().all(are_letters) && code != "OK";
+        let is_a_number = !code.contains(char::is_alphabetic);
         let is_a_quantity = starts_with_a_unit(after) || listed(COUNTED, &next.to_lowercase());
-        (is_listed && code.contains(char::is_numeric) && !is_a_quantity && !MENTION.is_match(code)).then_some(code)
+        let is_a_date = code.matches(['-', '.', '/']).count() == 2;
+        let may_be_one = code.contains(char::is_numeric) && !(is_a_number && (is_a_quantity || is_a_date));
+        let is_a_time = after.strip_prefix(':').is_some_and(|rest| rest.starts_with(char::is_numeric));
+        // As the `OP20` of `Heat H9, OP20` is.
+        let is_another_field = MENTION.is_match(code) && !MENTION.is_match(first);
+        ((is_alike || may_be_one && !found["joint"].is_empty()) && !is_a_time && !is_another_field).then_some(code)
     })
 }
 
@@ -98,6 +106,7 @@ fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
                 &word,
                 label.is_some(),
             ),
+            "cavities" => Some(("cavity", false)),
             word => Some((word, false)),
         };
         let Some(((heading, is_in_doubt), (name, rank))) = heading.and_then(|it| Some((it, table::usual_of(it.0)?)))

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::number::Decimal;
 use crate::parts::Parts;
-use crate::sheet::Measure;
+use crate::report::quoted;
+use crate::sheet::{Measure, PART_FAILED};
 use crate::text::Format;
 use crate::{Beside, Options, Outline, dfq, json_lines, phrases, qif, table, trouble};
 
@@ -23,20 +24,30 @@ pub struct Skimmed {
 }
 
 /// One result, as far as it is understood.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Glimpse {
     pub line: usize,
     /// None if the file and the options do not settle it.
     pub part: Option<String>,
     pub characteristic: Option<String>,
+    /// None if the file names none.
+    pub sample: Option<String>,
     pub value: Option<String>,
+    /// What [a flag](remark_of_flag) would say.
+    pub remark: Option<String>,
     /// By the file's own limits or words. A plan may fail any other.
     pub fails: bool,
 }
 
-/// A serial number and a part number.
-pub(crate) type Piece<'a> = (Option<&'a str>, Option<&'a str>);
+/// What tells a flag from others on its characteristic: the text that it quotes, or else all of its own. An overall fail has none.
+pub fn remark_of_flag<'a>(code: &str, text: &'a str) -> Option<&'a str> {
+    let quotation = || Some(text.split_once('"')?.1.rsplit_once('"')?.0);
+    (code != PART_FAILED).then(|| quotation().unwrap_or(text))
+}
+
+/// A line, and the serial number and part number that hold there, unless those are in doubt.
+type Place<'a> = (usize, Option<(Option<&'a str>, Option<&'a str>)>);
 
 /// Where each format's reader puts what it makes out.
 #[derive(Default)]
@@ -51,17 +62,31 @@ pub(crate) struct Skim {
 impl Skim {
     pub fn add(
         &mut self,
-        (line, piece): (usize, Option<Piece>),
-        characteristic: Option<&str>,
+        place: Place,
+        [characteristic, sample]: [Option<&str>; 2],
         value: Option<Decimal>,
         fails: bool,
     ) {
-        let count = &mut self.counts[usize::from(fails)];
+        let ([characteristic, sample], value) =
+            ([characteristic, sample].map(|it| it.map(str::to_owned)), value.map(|it| it.to_string()));
+        self.push(place, Glimpse { characteristic, sample, value, fails, ..Glimpse::default() });
+    }
+
+    /// It fails its part if it has a word of trouble that nothing excuses.
+    pub fn remark(&mut self, place: Place, characteristic: Option<&str>, text: &str, options: &Options) {
+        if trouble::is_adverse(text) && !options.ignores(text) && !phrases::is_harmless(text, Measure::default()) {
+            let (characteristic, remark) =
+                (characteristic.map(str::to_owned), remark_of_flag("", &quoted(text)).map(str::to_owned));
+            self.push(place, Glimpse { characteristic, remark, fails: true, ..Glimpse::default() });
+        }
+    }
+
+    fn push(&mut self, (line, piece): Place, result: Glimpse) {
+        let count = &mut self.counts[usize::from(result.fails)];
         if *count < GLIMPSES_MAX {
             *count += 1;
-            let (characteristic, value) = (characteristic.map(str::to_owned), value.map(|it| it.to_string()));
             let part = piece.map(|(serial, number)| self.parts.index(line, serial, number));
-            self.results.push((part, Glimpse { line, part: None, characteristic, value, fails }));
+            self.results.push((part, Glimpse { line, ..result }));
         }
     }
 
@@ -71,11 +96,6 @@ impl Skim {
             |(part, it): (Option<usize>, _)| Glimpse { part: part.and_then(|at| names.get(&at).cloned()), ..it };
         self.results.into_iter().map(named).filter(|it| it.fails || it.value.is_some()).collect()
     }
-}
-
-/// Whether a remark has a word of trouble that nothing excuses.
-pub(crate) fn tells_of_a_defect(remark: &str, options: &Options) -> bool {
-    trouble::is_adverse(remark) && !options.ignores(remark) && !phrases::is_harmless(remark, Measure::default())
 }
 
 impl Skimmed {
@@ -98,7 +118,11 @@ impl Skimmed {
     pub fn of_patches(outline: &Outline, json_lines: &str) -> Skimmed {
         let placed = |it: Glimpse| {
             let place = outline.places.get(it.line - 1).filter(|_| outline.text.is_some());
-            Glimpse { line: place.map_or(it.line, |place| place.line), ..it }
+            let is_numbered = place.is_some_and(|place| place.number > Some(1));
+            let sample = it
+                .sample
+                .and_then(|own| if is_numbered { Some(own.rsplit_once('/')?.0.to_owned()) } else { Some(own) });
+            Glimpse { line: place.map_or(it.line, |place| place.line), sample, ..it }
         };
         Skimmed {
             name: outline.name.clone(),

@@ -60,9 +60,12 @@ impl Loading {
         Loading { zone: zone.or((!names_one).then_some(TimeZone::UTC)), now: Timestamp::now() }
     }
 
-    /// For a file that is sent from a machine with this offset. If that is not this one's, either zone may be the file's.
-    pub fn sent_from(self, offset: UtcOffset) -> Loading {
-        Loading { zone: self.zone.filter(|zone| zone.to_offset(self.now) == offset.0), now: self.now }
+    /// For a file that is sent from a machine with these offsets: now, and 182 days ago. If they are not this one's, either
+    /// zone may be the file's.
+    pub fn sent_from(self, offsets: &[UtcOffset]) -> Loading {
+        let instants = [self.now, self.now - SignedDuration::from_hours(182 * 24)];
+        let agrees = |zone: &TimeZone| offsets.iter().zip(instants).all(|(offset, at)| zone.to_offset(at) == offset.0);
+        Loading { zone: self.zone.filter(agrees), now: self.now }
     }
 }
 

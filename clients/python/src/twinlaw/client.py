@@ -8,7 +8,7 @@ import ssl
 import tempfile
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from typing import Any, Literal, Self, Unpack, cast
@@ -113,7 +113,8 @@ class Client:
             name=path.name, base64=content, mode=mode, written_at_ns=written_at_ns, options=options, beside=plans
         )
         headers = {} if key is None else {"Idempotency-Key": key.encode()}
-        headers["Twinlaw-Utc-Offset"] = datetime.now().astimezone().isoformat()[-len("+01:00") :].encode()
+        seasons = ((datetime.now(UTC) - timedelta(days)).astimezone() for days in (0, 182))
+        headers["Twinlaw-Utc-Offset"] = ", ".join(it.isoformat()[-len("+01:00") :] for it in seasons).encode()
         return cast(Loaded, json.loads(self.call("POST", "/v1/files", json.dumps(body).encode(), headers)))
 
     def order(

@@ -19,7 +19,7 @@ use crate::free_text::Text;
 use crate::number::{self, Decimal};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
-use crate::skim::{Skim, tells_of_a_defect};
+use crate::skim::Skim;
 use crate::text::filled;
 use crate::words::Verdict;
 use crate::{Error, Options, asides, callout, phrases, trouble};
@@ -156,11 +156,11 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         let number = file.text(PART_NUMBER, file.parts[&value.characteristic]);
         let (name, limits) = &described[&value.characteristic];
         let [measured, defects] = [VALUE, DEFECTS].map(|key| value.get(key).and_then(decimal));
-        let fails = measured.is_some_and(|it| limits.exclude(it))
-            || defects.is_some_and(|it| number::sign(it).is_gt())
-            || value.get(TEXT).is_some_and(|text| tells_of_a_defect(text, options));
+        let fails = measured.is_some_and(|it| limits.exclude(it)) || defects.is_some_and(|it| number::sign(it).is_gt());
         let measured = measured.filter(|_| !file.is_counted(value.characteristic));
-        skim.add((value.line, serial.as_ref().map(|it| (it.as_deref(), number))), Some(name), measured, fails);
+        let place = (value.line, serial.as_ref().map(|it| (it.as_deref(), number)));
+        skim.add(place, [Some(name), None], measured, fails);
+        value.get(TEXT).into_iter().for_each(|text| skim.remark(place, Some(name), text, options));
     }
     Ok(())
 }

@@ -1,10 +1,12 @@
 //! The results that can be made out of a refused QIF document.
 
+use std::collections::HashSet;
+
 use super::components;
 use super::document::{self, Element};
 use super::requirement::Requirement;
 use super::status::{self, Status};
-use crate::skim::{Skim, tells_of_a_defect};
+use crate::skim::Skim;
 use crate::words::{self, Verdict};
 use crate::{Beside, Options, number};
 
@@ -17,7 +19,7 @@ pub(crate) fn skim(text: &str, options: &Options, beside: Beside, skim: &mut Ski
     let fails = |rest: &str| rest.split('<').next().and_then(words::verdict) == Some(Verdict::Fail);
     for (line, _) in (1..).zip(text.lines()).filter(|it| read.is_err() && it.1.split("StatusEnum>").skip(1).any(fails))
     {
-        skim.add((line, None), None, None, true);
+        skim.add((line, None), [None; 2], None, true);
     }
 }
 
@@ -25,17 +27,19 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
     let all = |tag: &'static str| {
         root.at("Results").into_iter().flat_map(Element::descendants).filter(move |it| it.tag() == tag)
     };
-    let fails = |it: Element, status| {
-        matches!(Status::of(it.at(status)), Status::Judged(Verdict::Fail))
-            || status::remarks(it, options).iter().any(|it| it.0.is_a_remark() && tells_of_a_defect(it.1, options))
-    };
+    let fails = |it: Element, status| matches!(Status::of(it.at(status)), Status::Judged(Verdict::Fail));
+    let remarks = |it| status::remarks(it, options).into_iter().filter(|it| it.0.is_a_remark()).map(|it| it.1);
     let piece_of = |id: Element<'a>| Some(components::names(id.target().ok()?, options));
-    let mut pieces = Vec::new();
-    for component in all("ActualComponent") {
-        let piece = Some(components::names(component, options));
-        skim.add((component.line(), piece), None, None, fails(component, "Status"));
-        pieces.push(piece);
-    }
+    let pieces = Vec::from_iter(all("ActualComponent").map(|it| Some(components::names(it, options))));
+    // QIF may say each thing twice: of the results and of the component.
+    let mut said = HashSet::new();
+    let mut of_the_part = |skim: &mut Skim, it: Element<'a>, status, piece| {
+        let place = (it.at(status).unwrap_or(it).line(), piece);
+        skim.add(place, [None; 2], None, fails(it, status) && said.insert((piece, None)));
+        remarks(it)
+            .filter(|text| said.insert((piece, Some(*text))))
+            .for_each(|text| skim.remark(place, None, text, options));
+    };
     for results in all("MeasurementResults") {
         let named = Vec::from_iter(results.list("ActualComponentIds").map(piece_of));
         let own = match (&named[..], &pieces[..]) {
@@ -43,8 +47,7 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
             ([], []) => Some((None, None)),
             _ => None,
         };
-        let line = results.at("InspectionStatus").unwrap_or(results).line();
-        skim.add((line, own), None, None, fails(results, "InspectionStatus"));
+        of_the_part(skim, results, "InspectionStatus", own);
         for it in results.list("MeasuredCharacteristics/CharacteristicMeasurements") {
             let item = it.follow("CharacteristicItemId", "CharacteristicItem").ok();
             let value = it.text_at("Value").and_then(number::parse);
@@ -55,7 +58,10 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
                     Requirement::of(item, options).is_ok_and(|required| required.limits.exclude(value))
                 });
             let place = (it.at("Status").unwrap_or(it).line(), it.at("ActualComponentId").map_or(own, piece_of));
-            skim.add(place, item.map(Element::characteristic).as_deref(), value, is_outside || fails(it, "Status"));
+            let name = item.map(Element::characteristic);
+            skim.add(place, [name.as_deref(), None], value, is_outside || fails(it, "Status"));
+            remarks(it).for_each(|text| skim.remark(place, name.as_deref(), text, options));
         }
     }
+    all("ActualComponent").zip(pieces).for_each(|(component, piece)| of_the_part(skim, component, "Status", piece));
 }

@@ -6,7 +6,8 @@ use super::fields::Field;
 use super::limits::Numbers;
 use super::rows::{Shape, Table};
 use super::{RESULTS, results};
-use crate::skim::{Skim, tells_of_a_defect};
+use crate::sheet::joined;
+use crate::skim::Skim;
 use crate::words::Verdict;
 use crate::{Error, Options, asides};
 
@@ -15,12 +16,10 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
     let (numbers, labels) = Numbers::survey(&table, options)?;
     // If a serial number closes the file, each may be for the rows above it.
     let are_labels_in_doubt = labels.ends_with_a_part() || labels.has_an_empty_part;
-    let (mut pieces, mut failing) = (BTreeSet::new(), BTreeSet::from_iter(labels.fails.iter().map(|it| it.0)));
-    failing.extend(
-        labels.remarks.iter().filter(|it| it.1.is_a_remark() && tells_of_a_defect(&it.2, options)).map(|it| it.0),
-    );
+    let (mut pieces, mut failing) = (BTreeSet::new(), BTreeSet::new());
     table.skim(|row, shape| {
-        let mut cells = (0..).zip(row.cells).filter(|(at, _)| row.headings.field_at(*at) != Some(Field::Ignored));
+        let is_no_verdict = |field| field == Field::Ignored || (field == Field::Remark && shape == Shape::Whole);
+        let mut cells = (0..).zip(row.cells).filter(|(at, _)| !row.headings.field_at(*at).is_some_and(is_no_verdict));
         let says_fail = cells.any(|(_, cell)| asides::is_a_fail(cell.rsplit(':').next().unwrap_or(cell).trim()));
         if shape == Shape::NoResult {
             return failing.extend(says_fail.then_some(row.line));
@@ -31,23 +30,28 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         if pieces.len() < 2 {
             pieces.insert(piece.map(|(serial, number)| [serial, number].map(|it| it.map(str::to_owned))));
         }
-        let characteristic = row.characteristic().ok();
-        let mut add = |value, fails| skim.add((row.line, piece), characteristic.as_deref(), value, fails);
+        let (characteristic, sample) =
+            (row.characteristic().ok(), joined([row.feature().as_deref(), row.get(Field::Sample)]));
+        let (place, names) = ((row.line, piece), [characteristic.as_deref(), sample.as_deref()]);
         if shape == Shape::Slipped {
-            return add(None, says_fail);
+            return skim.add(place, names, None, says_fail);
         }
-        let says_fail = says_fail
-            || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail))
-            || row.all(Field::Remark).any(|(_, text)| tells_of_a_defect(text, options));
+        row.all(Field::Remark).for_each(|(_, text)| skim.remark(place, names[0], text, options));
         let values = results::plain_values(row, &numbers);
-        values.iter().for_each(|&(value, is_outside)| add(Some(value), is_outside || (says_fail && values.len() == 1)));
-        if values.len() != 1 && !values.iter().any(|it| it.1) {
-            add(None, says_fail);
+        let says_fail = says_fail || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail));
+        let all_fail = says_fail && !values.iter().any(|it| it.1);
+        values.iter().for_each(|&(value, is_outside)| skim.add(place, names, Some(value), is_outside || all_fail));
+        if values.is_empty() {
+            skim.add(place, names, None, says_fail);
         }
     });
     let only = pieces.first().and_then(Option::as_ref).filter(|_| pieces.len() == 1);
-    for line in failing {
-        skim.add((line, only.map(|[serial, number]| (serial.as_deref(), number.as_deref()))), None, None, true);
+    let only = only.map(|[serial, number]| (serial.as_deref(), number.as_deref()));
+    for (line, _, text) in labels.remarks.iter().filter(|it| it.1.is_a_remark()) {
+        failing.remove(line);
+        skim.remark((*line, only), None, text, options);
     }
+    failing.extend(labels.fails.iter().map(|it| it.0));
+    failing.into_iter().for_each(|line| skim.add((line, only), [None; 2], None, true));
     Ok(())
 }

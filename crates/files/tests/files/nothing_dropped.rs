@@ -129,6 +129,13 @@ fn each_code_of_a_list_in_a_remark_is_kept() {
         ("Heat H9, 5 pcs", &["H9"]),
         ("Heat H9; 20 mm", &["H9"]),
         ("Heat H9, OP20", &["H9"]),
+        ("Heats LOT-1, LOT-2", &["LOT-1", "LOT-2"]),
+        ("Heats H9 and H10 of order 77", &["H9", "H10"]),
+        ("Heats 4711, 4712 each", &["4711", "4712"]),
+        ("Heat H9 (bar), H10 (plate)", &["H9", "H10"]),
+        ("Heats AB, CD", &["AB", "CD"]),
+        ("Heat 44, 10:30", &["44"]),
+        ("Heat 4711, 2026-03-01", &["4711"]),
     ] {
         let patches = convert("a", format!("Material: {remark}\nSerial|Char|Value\nS1|C1|5\n"), &Options::default());
         let patches = patches.json_lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());

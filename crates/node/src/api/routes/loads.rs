@@ -47,11 +47,12 @@ async fn file(
     body: Upload<BODY_BYTES_MAX>,
 ) -> Answer<Response> {
     let key = idempotency_key(&headers)?;
-    let offset = headers.get("Twinlaw-Utc-Offset").map(|it| String::from_utf8_lossy(it.as_bytes()).parse());
-    let offset = offset.transpose().map_err(|cause| Problem::bad_input(format!("Twinlaw-Utc-Offset: {cause}")))?;
+    let offsets = headers.get("Twinlaw-Utc-Offset").map(|it| String::from_utf8_lossy(it.as_bytes()));
+    let offsets = offsets.map(|all| all.split(',').map(|it| it.trim().parse()).collect::<Result<Vec<_>, _>>());
+    let offsets = offsets.transpose().map_err(|cause| Problem::bad_input(format!("Twinlaw-Utc-Offset: {cause}")))?;
     let load = move |runtime: &Runtime| {
         let FileBody { name, base64, mode, written_at_ns, mut options, beside } = body.json()?;
-        options.loading = offset.map(|offset| Loading::here_and_now().sent_from(offset));
+        options.loading = offsets.map(|offsets| Loading::here_and_now().sent_from(&offsets));
         let bytes = STANDARD_PAD_INDIFFERENT.decode(base64);
         let bytes = bytes.map_err(|cause| Problem::bad_input(format!("the body: bad base64: {cause}")))?;
         let beside = |name: &str| {

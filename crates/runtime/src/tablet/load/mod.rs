@@ -5,6 +5,7 @@
 
 mod compare;
 mod file;
+mod gists;
 mod held;
 mod keyed;
 mod marks;

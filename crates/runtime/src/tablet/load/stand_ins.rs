@@ -5,10 +5,10 @@
 //! then take them for no findings.
 
 use super::file::{File, Share};
+use super::gists::{Failures, Gist};
 use super::held::{Held, Standing, Unmarked};
 use super::marks;
 use super::memory::Memory;
-use super::rivals::wider_names;
 use super::row::measure;
 use crate::tablet::record::Call;
 use crate::tablet::stage::Stage;
@@ -20,40 +20,16 @@ use std::cell::{LazyCell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Glimpse, Skimmed, Source, listed};
 use twinlaw_history::EntryId;
-use twinlaw_history::entry::{Body, Decimal, Flag, Patch, Time, Verdict};
+use twinlaw_history::entry::{Body, Decimal, Flag, Patch, Tie, Time, Verdict};
 use twinlaw_laws::{Bearing, Draft, STAND_IN, State, parse_patches};
 
-/// A result's characteristic, and its value with no zeros at the end.
-type Gist<'a> = (Option<&'a str>, Option<Decimal>);
-
-fn gist_of_patch<'a>(patch: &Patch<'a>) -> Gist<'a> {
-    match &patch.body {
-        Body::Measure(it) => (Some(it.characteristic), it.value.map(Decimal::without_zeros)),
-        Body::Flag(it) => (it.characteristic, None),
-        _ => (None, None),
-    }
-}
-
-fn gist_of(result: &Glimpse) -> Gist<'_> {
-    (result.characteristic.as_deref(), result.value.as_ref().and_then(|it| it.parse().ok()).map(Decimal::without_zeros))
-}
-
-/// A stand-in's text. A later load goes by it.
-fn describe(gist: Gist<'_>) -> String {
-    match gist {
-        (Some(characteristic), Some(value)) => {
-            format!("{characteristic} fails with {value} in a file that was refused")
-        }
-        (Some(characteristic), None) => format!("{characteristic} fails in a file that was refused"),
-        (None, _) => "the part fails in a file that was refused".to_owned(),
-    }
-}
+const NUMBER: &str = ", as equal failure number ";
 
 fn draft(patch: &serde_json::Value) -> Option<Draft> {
     parse_patches(patch.to_string().as_bytes()).ok()?.pop()
 }
 
-fn fails_its_plan((characteristic, value): Gist<'_>, state: &State) -> bool {
+fn fails_its_plan(Gist { characteristic, value, .. }: Gist<'_>, state: &State) -> bool {
     let patch = |it: Decimal| json!({"kind": "measure", "part": "P", "characteristic": characteristic, "value": it.to_string()});
     value.and_then(|it| draft(&patch(it))?.bearing(state).ok()) == Some(Bearing::Fails)
 }
@@ -63,28 +39,26 @@ fn stand_in<'h, 'a>(held: &'h Held<'a>) -> Option<&'h Flag<'a>> {
     (flag.code == STAND_IN && held.row.head.1.row_mark != 0).then_some(flag)
 }
 
-/// The failing patches, and the values that share a line with one, as a value does with its comment.
-fn on_failing_lines<'a>(patches: Vec<(Patch<'a>, bool)>) -> impl Iterator<Item = Patch<'a>> {
-    let lines = HashSet::from_iter(patches.iter().filter_map(|(it, fails)| it.source.filter(|_| *fails)));
-    let is_beside_one = move |it: &Patch<'_>| measure(it).is_some() && it.source.is_some_and(|it| lines.contains(it));
-    patches.into_iter().filter(move |(it, fails)| *fails || is_beside_one(it)).map(|(it, _)| it)
+/// A failure that its file has for the second time, or later, says so. It then takes as many to answer it.
+fn numbered(description: &str, number: usize) -> String {
+    if number == 1 { description.to_owned() } else { format!("{description}{NUMBER}{number}") }
 }
 
-/// A file's text, and the hash of all of it up to the end of each line.
-pub(super) struct Text<'a>(&'a str, OnceCell<Vec<[u8; 32]>>);
+/// A file's text, and the hash of all of it up to the end of each line. The second hashes are of its ASCII alone, by which
+/// a file that was refused for its encoding is known again.
+pub(super) struct Text<'a>(&'a str, [OnceCell<Vec<[u8; 32]>>; 2]);
 
 impl<'a> Text<'a> {
     pub fn new(text: &'a str) -> Self {
-        Text(text, OnceCell::new())
+        Text(text, Default::default())
     }
 
-    fn mark(&self, line: usize, description: &str) -> Option<u64> {
-        let hashes = self.1.get_or_init(|| {
+    fn mark(&self, line: usize, description: &str, is_garbled: bool) -> Option<u64> {
+        let hashes = self.1[usize::from(is_garbled)].get_or_init(|| {
             let mut hash = Sha256::new();
             let next = |line: &str| {
-                // The file may have been refused for its encoding.
-                line.split(|c: char| !c.is_ascii()).chain(["\n"]).for_each(|it| hash.update(it));
-                hash.clone().finalize().into()
+                line.split(|c: char| is_garbled && !c.is_ascii()).chain(["\n"]).for_each(|it| hash.update(it));
+                hash.clone().chain_update([u8::from(is_garbled)]).finalize().into()
             };
             self.0.lines().map(next).collect()
         });
@@ -102,18 +76,24 @@ impl<'a> Text<'a> {
         let saved = LazyCell::new(|| {
             let old = HashSet::from_iter(old);
             let new = share.patches.iter().filter(|index| !old.contains(index)).map(|index| &file.drafts[*index]);
-            let judged = new.map(|it| (it.given(), it.bearing(state).is_ok_and(|it| it == Bearing::Fails)));
-            let gists = on_failing_lines(judged.collect()).map(|it| gist_of_patch(&it));
-            HashSet::from_iter(gists.flat_map(|gist| [gist, (gist.0, None)]).map(describe))
+            let failing = new.filter(|it| it.bearing(state).is_ok_and(|it| it == Bearing::Fails)).map(Draft::given);
+            Failures::new(failing.filter(is_no_companion).map(|it| Gist::of_patch(&it)))
         });
         let is_answered = |held: &&Held<'_>| {
             let (Patch { source, row_mark, .. }, Some(flag)) = (&held.row.head.1, stand_in(held)) else { return false };
-            let is_its_own =
-                || source.and_then(Source::parse).and_then(|it| self.mark(it.line, flag.text)) == Some(*row_mark);
-            held.standing == Standing::Stands && (is_its_own() || saved.contains(flag.text))
+            let numbered = flag.text.rsplit_once(NUMBER).and_then(|it| Some((it.0, it.1.parse().ok()?)));
+            let (description, number) = numbered.unwrap_or((flag.text, 1));
+            let line = source.and_then(Source::parse).map_or(0, |it| it.line);
+            let is_its_own = |is_garbled| self.mark(line, flag.text, is_garbled) == Some(*row_mark);
+            held.standing == Standing::Stands
+                && (is_its_own(false) || is_its_own(true) || saved.have(number, description))
         };
         held.iter().filter(is_answered).map(|it| it.row.head.0.0).collect()
     }
+}
+
+fn is_no_companion(patch: &Patch<'_>) -> bool {
+    measure(patch).is_none_or(|it| !matches!(it.tie, Some(Tie::Gauge { .. })))
 }
 
 /// Of one part's results, the failures that it does not have from an earlier load. `has_time` says whether the file has a
@@ -125,36 +105,33 @@ fn new_failures<'r>(
     state: &State,
 ) -> Vec<&'r Glimpse> {
     let mut failures = results.to_vec();
-    failures.retain(|it| it.fails || fails_its_plan(gist_of(it), state));
+    failures.retain(|it| it.fails || fails_its_plan(Gist::of(it), state));
     if failures.is_empty() {
         return failures;
     }
-    let fails = |patch: &Patch<'_>| match &patch.body {
+    let fails = |patch: &&Patch<'_>| match &patch.body {
         Body::Measure(it) => {
             it.verdict == Some(Verdict::Fail)
                 || it.value.is_some_and(|value| value.is_outside((it.lower, it.upper)))
-                || fails_its_plan(gist_of_patch(patch), state)
+                || fails_its_plan(Gist::of_patch(patch), state)
         }
         body => matches!(body, Body::Flag(_)),
     };
-    let patches = || held.iter().filter(|it| stand_in(it).is_none()).flat_map(|it| it.row.patches()).map(|it| &it.1);
-    let values = HashSet::from_iter(patches().map(gist_of_patch));
-    let has_no_new_value = results.iter().all(|it| it.value.is_none() || values.contains(&gist_of(it)));
-    let may_be_its_own = |patch: &Patch<'_>| match patch.source.and_then(Source::parse).and_then(|it| it.time) {
-        Some(time) => has_time(time),
-        None => has_no_new_value || gist_of_patch(patch).1.is_some(),
+    let rows = || held.iter().filter(|it| stand_in(it).is_none() && it.row.time_text().is_none_or(&has_time));
+    let patches = || rows().flat_map(|it| it.row.patches()).map(|it| &it.1).filter(|it| is_no_companion(it));
+    let values = HashSet::from_iter(patches().map(Gist::of_patch).map(|it| (it.characteristic, it.value)));
+    let mut gists = results.iter().map(|it| Gist::of(it));
+    let has_no_new_value = gists.all(|it| it.value.is_none() || values.contains(&(it.characteristic, it.value)));
+    let may_be_its_own = |patch: &&Patch<'_>| {
+        let is_dated = patch.source.and_then(Source::parse).is_some_and(|it| it.time.is_some());
+        is_dated || has_no_new_value || Gist::of_patch(patch).value.is_some()
     };
-    let recorded = on_failing_lines(patches().map(|it| (it.clone(), fails(it))).collect());
-    let recorded = HashSet::from_iter(recorded.filter(may_be_its_own).map(|it| gist_of_patch(&it)));
-    // The first releases gave some results a wider name, and kept only the verdict of others.
-    let earlier = held.iter().filter(|it| it.is_of_an_earlier_reader() && it.row.characteristic().is_some());
-    let earlier = earlier.filter(|it| fails(&it.row.head.1) && it.row.time_text().is_none_or(&has_time));
-    let earlier = HashSet::from_iter(earlier.map(|it| gist_of_patch(&it.row.head.1)));
+    let mut recorded = Failures::new(patches().filter(fails).filter(may_be_its_own).map(Gist::of_patch));
+    let earlier = rows().filter(|it| it.is_of_an_earlier_reader() && it.row.characteristic().is_some());
+    let mut earlier = Failures::new(earlier.map(|it| &it.row.head.1).filter(fails).map(Gist::of_patch));
     failures.retain(|it| {
-        let gist @ (characteristic, value) = gist_of(it);
-        let mut names = characteristic.into_iter().flat_map(|name| wider_names(name).chain([name]));
-        !recorded.contains(&gist)
-            && !names.any(|name| [value, None].iter().any(|it| earlier.contains(&(Some(name), *it))))
+        let was_read_earlier = Gist::of(it).as_read_earlier().any(|gist| earlier.take(&gist.describe()));
+        !recorded.take(&Gist::of(it).describe()) && !was_read_earlier
     });
     failures
 }
@@ -177,24 +154,31 @@ impl Replica {
         let mut stage = Stage::new(self, &journal.unsealed);
         let snapshot = stage.snapshot().clone();
         let memory = Memory { unsealed: &journal.unsealed, snapshot: &snapshot };
-        let loaded_lines = memory.look_up(&file.text, &[], None)?.text.map_or(0, |start| start.last_line);
+        let loaded = memory.look_up(&file.text, &[], None)?.text;
+        let is_new = |result: &Glimpse| loaded.is_none_or(|start| result.line > start.last_line);
         let (text, all_words) = (Text::new(&file.text), LazyCell::new(|| HashSet::from_iter(words(&file.text))));
+        let is_garbled = file.text.contains(char::REPLACEMENT_CHARACTER);
         let has_time = |time: &str| words(time).all(|word| all_words.contains(word));
         let (mut flags, mut stopped, mut free) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-        for (part, mut results) in by_part {
-            results.retain(|it| it.line > loaded_lines);
-            let Some(part) = part.filter(|part| known[part] && !results.is_empty()) else {
-                free.extend(results.iter().filter(|it| it.fails).map(|it| it.line));
+        for (part, results) in by_part {
+            let Some(part) = part.filter(|part| known[part]) else {
+                free.extend(results.iter().filter(|it| it.fails && is_new(it)).map(|it| it.line));
                 continue;
             };
+            let is_gone = self.gone(&snapshot).loads(part)?.is_some();
             self.with_held(part, Unmarked::OfEarlierReleases, memory, |held, state| {
                 let marks = held.iter().filter_map(|it| stand_in(it).map(|_| (it.row.head.1.row_mark, it.standing)));
                 let mut marks = HashMap::from_iter(marks);
-                for it in new_failures(&results, has_time, held, state) {
-                    let (said, source) = (describe(gist_of(it)), format!("{}:{}", file.name, it.line));
+                // The same text may have been loaded for another part.
+                let has_its_start = is_gone || held.iter().any(|it| it.log == loaded.map(|start| start.loaded.log));
+                let (failures, mut counts) = (new_failures(&results, has_time, held, state), HashMap::default());
+                for it in failures.into_iter().filter(|it| is_new(it) || !has_its_start) {
+                    let said = Gist::of(it).describe();
+                    let number = *counts.entry(said.clone()).and_modify(|count| *count += 1).or_insert(1);
+                    let (said, source) = (numbered(&said, number), format!("{}:{}", file.name, it.line));
                     let flag = json!({"kind": "flag", "part": part, "code": STAND_IN, "text": said,
                         "characteristic": it.characteristic, "source": source});
-                    let Some((mut flag, mark)) = draft(&flag).zip(text.mark(it.line, &said)) else {
+                    let Some((mut flag, mark)) = draft(&flag).zip(text.mark(it.line, &said, is_garbled)) else {
                         free.insert(it.line);
                         continue;
                     };

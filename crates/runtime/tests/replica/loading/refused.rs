@@ -116,3 +116,49 @@ fn a_file_in_another_encoding_stops_its_part_until_that_is_named() {
         assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (stand_ins, 1));
     }
 }
+
+#[test]
+fn a_failure_is_neither_old_nor_answered_because_another_resembles_it() {
+    let log = "Serial,Char,Result,Timestamp\nS1,Leak,Fail,2026-03-05 08:00\n";
+    for (slight, grave) in [
+        (log, &*format!("{log}S1,Leak,Fail,2026-03-08 10:30\n")),
+        ("Serial,Char,Result,Comment\nS1,Look,Fail,scratched\n", "Serial,Char,Result,Comment\nS1,Look,Fail,cracked\n"),
+        ("Serial,Char,Upper,Value\nS1,C2,5,5.01\n", "Serial,Char,Result\nS1,C2,Fail\n"),
+        ("Comment,label smudged\nSerial,Char,Value\nS1,C1,10\n", "Comment,cracked\nSerial,Char,Value\nS1,C1,10\n"),
+        ("Serial,Char,Result\nS1,外径,Fail\n", "Serial,Char,Result\nS1,内径,Fail\n"),
+        ("Serial,Char,Sample,Value\nS1,C1,B,11\n", "Serial,Char,Sample,Value\nS1,C1,A,11\n"),
+    ] {
+        for is_refused_first in [false, true] {
+            let shop = Shop::with_plans(&["S1"]);
+            let refuse = || shop.adds_by_refusing(&format!("Odd: x\n{grave}"));
+            is_refused_first.then(refuse);
+            shop.load("a", slight);
+            (!is_refused_first).then(refuse);
+            assert_eq!(shop.stand_ins("S1"), 1, "{is_refused_first} {grave}");
+        }
+    }
+}
+
+#[test]
+fn a_text_that_was_loaded_for_one_part_still_stops_another() {
+    let (mut shop, file) = (Shop::with_plans(&["S1", "S2"]), "Char,Result,Odd\nLeak,Fail,x\n");
+    (shop.options.part, shop.options.ignore) = (Some("S2".into()), vec!["Odd".into()]);
+    shop.load("a", file);
+    (shop.options.part, shop.options.ignore) = (Some("S1".into()), Vec::new());
+    assert_eq!(shop.adds_by_refusing(file), 1);
+}
+
+#[test]
+fn a_file_that_is_mended_above_its_failures_leaves_no_stand_in_and_gives_none_later() {
+    for file in [
+        "Serial,Char,Value,Gauge,Comment\nS1,C1,11,\"G-3, G-7\",cracked\nS1,C1,11,G-3,\n",
+        "Serial,Char,Feature,Value\nS1,C1,hole A,11\nS1,C1,hole A,11\nS1,C1,hole B,11\n",
+        "Serial,Char,Measured 1,Measured 2,Pass/Fail\nS1,C1,10.01,10.02,Fail\n",
+        "Serial: S1\nResult: FAIL\nStatus: FAIL\nComment: cracked\nChar,Value\nC1,10\n",
+    ] {
+        let shop = Shop::with_plans(&["S1"]);
+        assert!(["x", "y"].iter().all(|odd| shop.adds_by_refusing(&format!("Odd: {odd}\n{file}")) > 0));
+        shop.load("a", file);
+        assert_eq!((shop.stand_ins("S1"), shop.adds_by_refusing(&format!("Odd: z\n{file}"))), (0, 0), "{file}");
+    }
+}
