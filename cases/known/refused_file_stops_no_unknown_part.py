@@ -1,0 +1,23 @@
+"""A file with a failing value is refused at a tablet that neither holds nor follows its part. Nobody loads it again.
+
+The tablet cannot tell that name from a wrong one, so it only says to hold the part.
+Right: the part is not released. With CONTROL=1 the tablet follows the part.
+"""
+
+# expect: fail
+
+from _faults import CONTROL
+
+import twin
+from entries import release, revise
+from outcome import verdict
+
+with twin.fleet() as fleet:
+    plant, tablet, file = fleet.lone_plant(), fleet.tablet(), fleet.root / "a.csv"
+    plant.order(revise("P"))
+    tablet.follow("P" if CONTROL else "Q")
+    file.write_text("Serial,Char,Upper,Value,Odd\nP,C2,5,6,x\n")
+    twin.cli("record", "--data", tablet.data, file, check=False)
+    tablet.sync(plant)
+    answer = plant.order(release("P"))["verdict"]
+    verdict(answer == "rejected", f"the release is {answer}")
