@@ -6,8 +6,6 @@ must cut the log, and is told that the machine has 4 MB of memory. It needs `cc`
 Right: the crack reaches the plant. Wrong: the tablet does not start. With CONTROL=1 it is told of 4 GB.
 """
 
-# expect: fail
-
 import os
 
 from _disk import CONTROL, lose_sector, records, stop

@@ -13,7 +13,7 @@ now takes its nonce from the journal's bytes, so that each such start gives the 
 **Test.** The runtime's `no_room.rs`, and the scripts `full_tablet_with_damage_never_starts`, `damaged_tablet_out_of_inodes` and `full_plant_without_its_index`.
 
 **Cost.** Such a start may write up to half of the machine's memory, or of its cgroup's limit. A tester found that the limit was at first ignored, so that the start could be killed. No test sets one. 1 GiB is enough for some 200 MB of log after the damage, and was
-the limit on any machine until `full_tablet_with_a_long_log_never_starts` showed it. With neither room nor memory it fails as before, and loses nothing. The script `no_room_and_no_memory_for_a_cut` shows that. It also tries the disk twice first.
+the limit on any machine until `full_tablet_with_a_long_log_never_starts` showed it. It has since been made to [need far less](no-room-and-no-memory-for-a-cut.md). It also tries the disk twice first.
 
 **What else was tried.** My first fix waited only for more free bytes, so a tablet that had run out of inodes never tried again.
 Serving only what lies before the damage needs no memory. But a lone plant would then answer without its later holds.

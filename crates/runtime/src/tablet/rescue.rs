@@ -30,6 +30,9 @@ struct Rescue<'a> {
 
 /// It goes by what is on the shelf, so the next start finishes whatever a crash or an earlier release has left undone.
 pub(crate) fn rescue(store: &Store, identity: &Identity) -> Result<()> {
+    if store.recovery().has_left_runs {
+        return Err(crate::Error::new(Code::DiskFull, NO_ROOM));
+    }
     let mut rescue = Rescue { store, identity, open: Vec::new() };
     rescue.in_order()?.into_iter().try_for_each(|id| unless_invalid(rescue.look_at(id)))?;
     for Shift { parts, mut spool, tip } in std::mem::take(&mut rescue.open) {

@@ -5,9 +5,9 @@
 
 use super::{Disk, File, Overlay};
 use bytes::Bytes;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 /// The memory that a process is taken to have if the system does not say.
@@ -20,23 +20,23 @@ const PROBED_FILES: usize = 16;
 pub struct StandIn {
     below: Arc<dyn Disk>,
     overlay: Overlay,
-    allowance: Arc<Allowance>,
+    gate: Arc<Gate>,
     /// What the disk had when that proved too little.
     free_bytes: u64,
     took_files: bool,
 }
 
-/// The bytes that may still be written.
-struct Allowance(AtomicU64);
+/// It is true once nothing more may be written.
+#[derive(Default)]
+struct Gate(AtomicBool);
 
-impl Allowance {
-    fn take(&self, size_bytes: u64) -> io::Result<()> {
-        let taken = self.0.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(size_bytes));
-        taken.map(drop).map_err(|_| io::Error::new(ErrorKind::StorageFull, "the node needs room to repair its store"))
+impl Gate {
+    fn pass(&self) -> io::Result<()> {
+        if self.0.load(SeqCst) { Err(super::overlay::no_room()) } else { Ok(()) }
     }
 }
 
-struct Handle(Arc<dyn File>, Arc<Allowance>);
+struct Handle(Arc<dyn File>, Arc<Gate>);
 
 /// The machine's, or the limit of this process's cgroup if that is less.
 fn memory_bytes() -> Option<u64> {
@@ -52,23 +52,17 @@ fn memory_bytes() -> Option<u64> {
 impl StandIn {
     pub fn new(below: Arc<dyn Disk>) -> StandIn {
         let allowed_bytes = memory_bytes().unwrap_or(ASSUMED_MEMORY_BYTES) / 2;
-        let (overlay, allowance) = (Overlay::new(below.clone()), Arc::new(Allowance(allowed_bytes.into())));
-        StandIn {
-            free_bytes: below.free_bytes().unwrap_or(0),
-            took_files: takes_files(&*below),
-            below,
-            overlay,
-            allowance,
-        }
+        let (overlay, gate) = (Overlay::within(below.clone(), allowed_bytes), Arc::default());
+        StandIn { free_bytes: below.free_bytes().unwrap_or(0), took_files: takes_files(&*below), below, overlay, gate }
     }
 
     /// Must come before anything is acknowledged.
     pub fn close(&self) {
-        self.allowance.0.store(0, SeqCst);
+        self.gate.0.store(true, SeqCst);
     }
 
     fn handle(&self, file: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(Handle(file, self.allowance.clone()))
+        Arc::new(Handle(file, self.gate.clone()))
     }
 }
 
@@ -78,16 +72,16 @@ impl Disk for StandIn {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.allowance.take(1)?;
+        self.gate.pass()?;
         Ok(self.handle(self.overlay.create(name)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.allowance.take(1).and_then(|()| self.overlay.rename(from, to))
+        self.gate.pass().and_then(|()| self.overlay.rename(from, to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.overlay.open(name).and(self.allowance.take(1)).and_then(|()| self.overlay.remove(name))
+        self.overlay.open(name).and(self.gate.pass()).and_then(|()| self.overlay.remove(name))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -107,7 +101,7 @@ impl Disk for StandIn {
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        self.below.free_bytes().filter(|_| self.allowance.0.load(SeqCst) == 0)
+        self.below.free_bytes().filter(|_| self.gate.0.load(SeqCst))
     }
 
     fn map(&self, name: &str) -> io::Result<Bytes> {
@@ -154,7 +148,7 @@ impl File for Handle {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.1.take(bytes.len() as u64).and_then(|()| self.0.write_at(offset, bytes))
+        self.1.pass().and_then(|()| self.0.write_at(offset, bytes))
     }
 
     /// Undoing a refused batch takes this.

@@ -90,6 +90,8 @@ impl Appender {
             durable: None,
         };
         match appender.clear_litter() {
+            // A later start would take a log with no file for a lost one.
+            Err(error) if appender.log.starts().is_empty() => return Err(error),
             // The first batch will try again.
             Ok(()) | Err(Error::Full(_)) => appender.protect(u64::MAX),
             Err(error) => return Err(error),

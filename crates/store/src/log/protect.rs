@@ -164,7 +164,7 @@ impl Log {
     pub(super) fn protect_more(&self, protected: &mut u64, end: u64, size_bytes: u64, head_sync: HeadSync) {
         self.newest_end.store(end, SeqCst);
         let end = end.min(self.start().max(*protected).saturating_add(size_bytes));
-        if !self.disk.is_overlay()
+        if !(self.disk.is_overlay() || self.disk.is_stand_in())
             && let Err(error) = self.protect(protected, end, head_sync)
         {
             tracing::debug!(%error, log = self.name, "the parity is behind its log");

@@ -135,7 +135,8 @@ impl Store {
         let salvage = || damage.map(shelve).transpose();
         let salvage = upkeep::after_earlier_losses((&disk, &temporaries), (&manifest, &shelf, &options), salvage)?;
         let cut_at = salvage.is_some().then(|| held.position());
-        let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
+        let has_left_runs = salvage.as_ref().is_some_and(|salvage| salvage.has_left_runs);
+        let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at, has_left_runs };
         let pipeline = Pipeline::new(Appender::recover(log.clone(), &scan)?);
         let committer = CommitLock::new(&log, &options);
         held.epoch = Epoch::new(held.position().0);

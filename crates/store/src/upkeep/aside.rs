@@ -52,7 +52,7 @@ fn shelve(
         let position = record.position;
         match record.payload(&log)? {
             Some(pack) => remains.add_pack(pack.into())?,
-            None => remains.add_frames(&packs, position)?,
+            None => _ = remains.add_frames(&packs, position, false)?,
         }
     }
     shelf.put_salvaged(&Vec::from_iter(remains.finish(true).filter_map(|suffix| suffix.named())))

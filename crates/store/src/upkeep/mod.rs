@@ -31,4 +31,6 @@ pub struct Recovery {
     /// Where committed bytes were found damaged or missing. What was readable after that was admitted again or is on
     /// the shelf, and the node is like one that was restored from a backup: it must catch up.
     pub cut_at: Option<LogPosition>,
+    /// That was done on a [`StandIn`](crate::StandIn), which had no memory for the readable runs of a damaged pack.
+    pub has_left_runs: bool,
 }

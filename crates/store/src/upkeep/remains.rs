@@ -2,7 +2,7 @@
 
 use super::salvage::Salvaged;
 use crate::packs::Packs;
-use crate::{LogPosition, Result, Source, Spool};
+use crate::{Error, LogPosition, Result, Source, Spool};
 use bytes::Bytes;
 use twinlaw_history::{FleetId, Item, Pack, Tip, WriterId, unsealed_suffix};
 
@@ -35,8 +35,9 @@ impl<'a> Remains<'a> {
     }
 
     /// Takes the photos and the sealer's own runs from the sound frames of a damaged pack, if its head is sound.
-    pub fn add_frames(&mut self, packs: &Packs, position: u64) -> Result<()> {
-        let Some(pack) = packs.open(LogPosition(position))? else { return Ok(()) };
+    /// It says whether it has left runs out for want of room.
+    pub fn add_frames(&mut self, packs: &Packs, position: u64, may_leave_runs: bool) -> Result<bool> {
+        let Some(pack) = packs.open(LogPosition(position))? else { return Ok(false) };
         let (mut photos, mut runs) = (Vec::new(), Vec::new());
         for (number, span) in pack.head.spans().iter().enumerate() {
             let Some(frame) = packs.frame(&pack, number)? else { continue };
@@ -50,8 +51,15 @@ impl<'a> Remains<'a> {
                 }
             }
         }
-        unsealed_suffix(self.fleet, runs.into_iter().map(Ok), |pack| self.runs.add(pack.head(), pack.bytes()))?;
-        self.add_photos(photos)
+        let added =
+            unsealed_suffix(self.fleet, runs.into_iter().map(Ok), |pack| self.runs.add(pack.head(), pack.bytes()));
+        let is_left = may_leave_runs && matches!(added, Err(Error::Full(_)));
+        if is_left {
+            self.runs = Salvaged::new((self.spool)(), None)
+        } else {
+            added?
+        }
+        self.add_photos(photos).map(|()| is_left)
     }
 
     /// The rest of an unsealed pack is left out. Nothing shows whether it lacks a part of its suffix, and a peer has

@@ -55,6 +55,7 @@ impl Salvaged {
 pub(crate) struct Salvage {
     suffixes: Vec<(Hash, Source)>,
     memos: Vec<(Bytes, Bytes)>,
+    pub has_left_runs: bool,
 }
 
 impl Salvage {
@@ -101,7 +102,11 @@ impl Salvage {
                         let position = record.position;
                         match (record.kind.is_data(), salvage.pack_in(packs, record)?) {
                             (_, Some(pack)) => remains.add_pack(pack)?,
-                            (true, None) => remains.add_frames(packs, position)?,
+                            // The disk under a stand-in keeps them for a later start.
+                            (true, None) => {
+                                salvage.has_left_runs |= remains.add_frames(packs, position, disk.is_stand_in())?;
+                                temporaries.remove_litter();
+                            }
                             (false, None) => {}
                         }
                     }

@@ -1,5 +1,8 @@
 //! A view of a disk that keeps every change in memory, so that a folder can be opened and yet stay as it is.
 
+mod page;
+
+use self::page::{Memory, Page};
 use super::{Disk, File, PAGE_BYTES, read_or_zeros};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -9,9 +12,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// The pages of a file that is not below. Larger ones take less memory once they borrow their bytes.
+const NEW_PAGE_BYTES: u64 = 64 << 10;
+
 /// Only reads reach the disk below, whose files must not change once they have been opened here.
 pub struct Overlay {
     below: Arc<dyn Disk>,
+    memory: Arc<Memory>,
     /// The names that have been used. One that has been removed has no layer.
     layers: Mutex<BTreeMap<String, Option<Arc<Layer>>>>,
     mended: Mutex<BTreeSet<String>>,
@@ -30,17 +37,28 @@ struct Changes {
     /// How much of the file below has not been cut off.
     below_bytes: u64,
     /// By number, those that differ from what is below.
-    pages: BTreeMap<u64, Vec<u8>>,
+    pages: BTreeMap<u64, Page>,
 }
 
 struct Handle {
     below: Option<Arc<dyn File>>,
     layer: Arc<Layer>,
+    memory: Arc<Memory>,
+}
+
+pub(super) fn no_room() -> io::Error {
+    io::Error::new(ErrorKind::StorageFull, "the node needs room to repair its store")
 }
 
 impl Overlay {
     pub fn new(below: Arc<dyn Disk>) -> Overlay {
-        Overlay { below, layers: Mutex::default(), mended: Mutex::default() }
+        Overlay::within(below, u64::MAX)
+    }
+
+    /// Once its pages take this much memory, a write fails as on a full disk.
+    pub(super) fn within(below: Arc<dyn Disk>, memory_bytes: u64) -> Overlay {
+        let memory = Memory::new(below.clone(), memory_bytes);
+        Overlay { below, memory, layers: Mutex::default(), mended: Mutex::default() }
     }
 
     /// The files in which damage has been undone here, and is still there below.
@@ -62,7 +80,8 @@ impl Overlay {
 impl Disk for Overlay {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let layer = self.layer(name)?;
-        Ok(Arc::new(Handle { below: layer.origin.as_ref().map(|name| self.below.open(name)).transpose()?, layer }))
+        let below = layer.origin.as_ref().map(|name| self.below.open(name)).transpose()?;
+        Ok(Arc::new(Handle { below, layer, memory: self.memory.clone() }))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -114,17 +133,21 @@ impl Disk for Overlay {
     }
 }
 
-/// Each page that these bytes touch: its number, their place in it, and its place among them.
-fn pages_of(offset: u64, size_bytes: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
-    let end = offset + size_bytes as u64;
-    (offset / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |page| {
-        let (from, to) = (offset.max(page * PAGE_BYTES), end.min((page + 1) * PAGE_BYTES));
-        let from_start = |start: u64| (from - start) as usize..(to - start) as usize;
-        (page, from_start(page * PAGE_BYTES), from_start(offset))
-    })
-}
-
 impl Handle {
+    fn page_bytes(&self) -> u64 {
+        if self.below.is_some() { PAGE_BYTES } else { NEW_PAGE_BYTES }
+    }
+
+    /// Each page that these bytes touch: its number, their place in it, and its place among them.
+    fn pages_of(&self, offset: u64, size_bytes: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+        let (end, page_bytes) = (offset + size_bytes as u64, self.page_bytes());
+        (offset / page_bytes..end.div_ceil(page_bytes)).map(move |page| {
+            let (from, to) = (offset.max(page * page_bytes), end.min((page + 1) * page_bytes));
+            let from_start = |start: u64| (from - start) as usize..(to - start) as usize;
+            (page, from_start(page * page_bytes), from_start(offset))
+        })
+    }
+
     /// Fills `buffer` with zeros, and returns the part of it that the file below has.
     fn part_below<'a>(
         &self,
@@ -151,12 +174,12 @@ impl File for Handle {
         if end > changes.size_bytes {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        if changes.pages.range(offset / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).next().is_none() {
+        if changes.pages.range(offset / self.page_bytes()..end.div_ceil(self.page_bytes())).next().is_none() {
             return read_below(offset, buffer);
         }
-        for (number, within, part) in pages_of(offset, buffer.len()) {
+        for (number, within, part) in self.pages_of(offset, buffer.len()) {
             match changes.pages.get(&number) {
-                Some(page) => buffer[part].copy_from_slice(&page[within]),
+                Some(page) => page.read(within.start, &mut buffer[part])?,
                 None => read_below(offset + part.start as u64, &mut buffer[part])?,
             }
         }
@@ -165,7 +188,7 @@ impl File for Handle {
 
     fn can_read(&self, offset: u64) -> bool {
         let changes = self.layer.changes.read();
-        let is_held = offset >= changes.below_bytes || changes.pages.contains_key(&(offset / PAGE_BYTES));
+        let is_held = offset >= changes.below_bytes || changes.pages.contains_key(&(offset / self.page_bytes()));
         is_held || self.below.as_ref().is_some_and(|file| file.can_read(offset))
     }
 
@@ -179,8 +202,9 @@ impl File for Handle {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let changes = &mut *self.layer.changes.write();
-        for (number, within, part) in pages_of(offset, bytes.len()) {
-            if !changes.pages.contains_key(&number) {
+        for (number, within, part) in self.pages_of(offset, bytes.len()) {
+            self.memory.require_room()?;
+            if self.below.is_some() && !changes.pages.contains_key(&number) {
                 let (mut page, start) = (vec![0; PAGE_BYTES as usize], number * PAGE_BYTES);
                 let below = self.part_below(changes, start, &mut page);
                 let has_holes = below.map_or(Ok(false), |(file, part)| read_or_zeros(file, start, part))?;
@@ -188,9 +212,11 @@ impl File for Handle {
                 if !has_holes && page[within.clone()] == bytes[part.clone()] {
                     continue;
                 }
-                changes.pages.insert(number, page);
+                changes.pages.insert(number, Page::new(&self.memory, page));
             }
-            changes.pages.get_mut(&number).expect("it is there by now")[within].copy_from_slice(&bytes[part]);
+            let page = changes.pages.entry(number).or_insert_with(|| Page::new(&self.memory, Vec::new()));
+            page.write(within.start, &bytes[part.clone()], within.end as u64 == self.page_bytes())?;
+            changes.size_bytes = changes.size_bytes.max(offset + part.end as u64);
         }
         changes.size_bytes = changes.size_bytes.max(offset + bytes.len() as u64);
         Ok(())
@@ -199,9 +225,12 @@ impl File for Handle {
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
         let changes = &mut *self.layer.changes.write();
         (changes.size_bytes, changes.below_bytes) = (size_bytes, changes.below_bytes.min(size_bytes));
-        changes.pages.split_off(&size_bytes.div_ceil(PAGE_BYTES));
-        if let Some(page) = changes.pages.get_mut(&(size_bytes / PAGE_BYTES)) {
-            page[(size_bytes % PAGE_BYTES) as usize..].fill(0);
+        let (page_bytes, kept_bytes) = (self.page_bytes(), size_bytes % self.page_bytes());
+        changes.pages.split_off(&size_bytes.div_ceil(page_bytes));
+        if let Some(page) = changes.pages.get_mut(&(size_bytes / page_bytes)) {
+            let mut kept = vec![0; kept_bytes as usize];
+            page.read(0, &mut kept)?;
+            *page = Page::new(&self.memory, kept);
         }
         Ok(())
     }
@@ -234,6 +263,31 @@ mod tests {
             _ => disk.open(&name).and_then(|file| file.read_at(offset, &mut bytes)),
         };
         done.map(|()| bytes).map_err(|error| error.kind())
+    }
+
+    #[test]
+    fn copies_of_a_log_take_little_memory_however_they_are_framed_and_other_bytes_are_refused() {
+        let (below, mut rng) = (MemoryDisk::new(0), fastrand::Rng::with_seed(1));
+        let [log, other] = [(); 2].map(|()| Vec::from_iter((0..2 << 20).map(|_| rng.u8(..))));
+        below.create("log.v1.0").unwrap().write_at(0, &log).unwrap();
+        let (copy, overlay) = (below.snapshot(), Overlay::within(Arc::new(below), 1 << 20));
+        for (name, chunk_bytes) in [("a", 5_000), ("b", 8_192), ("c", 100_000)] {
+            let framed = Vec::from_iter(log[chunk_bytes / 3..].chunks(chunk_bytes)).join(&b"checksum"[..]);
+            for file in [copy.create(name).unwrap(), overlay.create(name).unwrap()] {
+                (0..).zip(framed.chunks(30_000)).for_each(|(at, bytes)| file.write_at(at * 30_000, bytes).unwrap());
+                file.write_at(1_000_000, b"changed")
+                    .and(file.truncate(1_900_000))
+                    .and(file.truncate(1_950_000))
+                    .unwrap();
+            }
+            for offset in (0..200).map(|_| rng.usize(..1_900_000)) {
+                let mut read = vec![0; offset % 20_000];
+                overlay.open(name).unwrap().read_at(offset as u64, &mut read).unwrap();
+                assert!(copy.map(name).unwrap()[offset..].starts_with(&read));
+            }
+        }
+        assert!(contents(&overlay) == contents(&copy));
+        assert_eq!(overlay.create("d").unwrap().write_at(0, &other).unwrap_err().kind(), ErrorKind::StorageFull);
     }
 
     #[test]
