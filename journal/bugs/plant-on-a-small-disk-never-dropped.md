@@ -6,8 +6,9 @@
 
 **Cause.** A plant drops only while its store is over half of the budget, and sizes its files and eras by that budget.
 
-**Fix.** A start lowers the budget to the room that the disk has for the store. Each decision to drop does the same, since another program may take room later.
+**Fix.** A start lowers the budget to the size of the disk. Each decision to drop goes by the room that the store has then, since another program may take some.
+The first fix used that room at the start too. A model that tested it saw a plant keep a small budget after the room was back.
 
-**Test.** `cases/disk/plant_on_a_small_disk_never_drops.py`.
+**Test.** `cases/disk/plant_on_a_small_disk_never_drops.py`, and `budget_stays_small_after_a_full_start.py` beside it.
 
-**Cost.** A plant that starts on a nearly full disk keeps the smaller budget until its next start, and reads more from the archive.
+**Cost.** A plant whose disk another program fills drops half of its store, and reads more from the archive.

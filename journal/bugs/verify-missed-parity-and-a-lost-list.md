@@ -10,6 +10,7 @@
 An empty file `work-list-given` follows the first list, and a start makes it for an earlier release's.
 
 A slot that is all zeros looks like one that a kill or a full disk has left unwritten. It is made again, and is not reported. A slot that a power loss has torn is reported.
+A model that tested the fix saw a slot reported that a full disk had cut short. Such a slot is now zeroed, as `cases/disk/verify_calls_a_full_disk_damage.py` shows.
 
 **Test.** `a_check_that_changes_nothing_names_damaged_parity_until_a_start_has_mended_it` in the store, and `cases/disk/verify_misses_lost_parity_or_list.py`.
 

@@ -110,12 +110,11 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// What the store has of its disk, and what is free.
+/// The size of the store's disk. How much of that is free may change at any time.
 fn room_for_store(folder: &DataFolder) -> io::Result<u64> {
     let disk = rustix::fs::statvfs(folder.store_path()).or_else(|_| rustix::fs::statvfs(folder.path()))?;
-    let files = std::fs::read_dir(folder.store_path()).into_iter().flatten();
-    let used_bytes: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
-    Ok(disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(used_bytes))
+    // A file system with no limit says 0.
+    Ok(Some(disk.f_blocks.saturating_mul(disk.f_frsize)).filter(|bytes| *bytes > 0).unwrap_or(u64::MAX))
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -217,7 +217,15 @@ impl Parity {
     fn write_slot(&self, place: Place, side: usize, number: u64, slot: &Slot) -> io::Result<()> {
         match (place, &self.head, &self.beside) {
             (Place::Head, Some(head), _) => head.write_slot(number % GROUPS, side, &slot.encode(number)),
-            (Place::Beside, _, Some(file)) => file.write_at(Self::offset_beside(number, side), &slot.encode(number)),
+            (Place::Beside, _, Some(file)) => {
+                let offset = Self::offset_beside(number, side);
+                file.write_at(offset, &slot.encode(number)).inspect_err(|error| {
+                    // The part that found room would pass for damage.
+                    if error.kind() == ErrorKind::StorageFull {
+                        let _ = file.write_at(offset, &[0; SLOT_BYTES as usize]);
+                    }
+                })
+            }
             _ => unreachable!("a place is made before a slot is put there"),
         }
     }

@@ -159,12 +159,20 @@ impl Page {
 
     /// After an error it is as it was.
     pub fn write(&mut self, start: usize, new: &[u8], is_last: bool) -> io::Result<()> {
+        let borrows = is_last && self.memory.used_bytes.load(Relaxed) > self.memory.limit_bytes / 16;
+        if self.borrowed.is_empty() && !borrows {
+            let grown_bytes = (start + new.len()).saturating_sub(self.own.len());
+            self.memory.used_bytes.fetch_add(grown_bytes as u64, Relaxed);
+            self.own.reserve_exact(grown_bytes);
+            self.own.resize(self.own.len() + grown_bytes, 0);
+            self.own[start..][..new.len()].copy_from_slice(new);
+            return Ok(());
+        }
         let size_bytes = self.own.len() + self.borrowed.iter().map(|it| it.size_bytes as usize).sum::<usize>();
         let (memory, mut bytes) = (self.memory.clone(), vec![0; size_bytes.max(start + new.len())]);
         self.read(0, &mut bytes)?;
         bytes[start..][..new.len()].copy_from_slice(new);
         let (mut borrowed, mut own, mut from, mut at) = (Vec::new(), Vec::new(), 0, 0);
-        let borrows = is_last && memory.used_bytes.load(Relaxed) > memory.limit_bytes / 16;
         while borrows && at < bytes.len() {
             if let Some(found) = memory.find(&bytes, from, at) {
                 own.extend(&bytes[from..found.at as usize]);
