@@ -536,3 +536,21 @@ fn a_hold_with_a_dead_archive_makes_no_escape_of_a_release_that_had_ended() {
     aged.world.run_for(10_000);
     aged.assert_all_read("old", "/status", "held");
 }
+
+/// An open bug: such a hold goes by its time, so an end that has seen the hold can pass for one before it.
+#[test]
+#[should_panic(expected = "the escape is gone")]
+fn a_fast_clock_does_not_undo_the_escape_of_a_hold_with_a_dead_archive() {
+    let mut aged = Aged::new(0);
+    let [plant, fast, _] = aged.plants;
+    aged.spread_ms(plant, &order("out", "release", "old"));
+    aged.age();
+    aged.restart();
+    aged.set_archive_dead(true);
+    aged.world.jump_clock(fast, 50_000);
+    aged.spread_ms(fast, &order("blind", "hold", "old"));
+    aged.set_archive_dead(false);
+    aged.assert_all_read("old", "/status", "escape");
+    aged.spread_ms(plant, &order("back", "revise", "old"));
+    assert_eq!(aged.world.read(plant, "old").unwrap()["status"], "escape", "the escape is gone");
+}
