@@ -6,6 +6,7 @@ A model also found, by reading, that a restart forgot which holds had been writt
 **Cause.** Only a part's lane told which era had an order. The holds that were still to be checked were listed only in memory.
 
 **Fix.** A plant reads the keys of its latest dropped eras from their side tables, and keeps 8 bytes for each in memory. A key that is among them is looked up and refused.
+At first it read them after the drop, and a tester got 45 of 46 keys through in that gap. It now reads them before.
 Each of the plant's own ticks is also checked once more, from the log, and a note says how far that has come and what it found. That replaces the list in memory.
 
 | also weighed | why not |

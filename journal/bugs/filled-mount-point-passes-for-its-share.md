@@ -14,4 +14,5 @@ Marking every filled place would have added a step to a rebuild into a new folde
 **Tests.** The simulator's `a_mount_point_that_was_filled_does_not_pass_for_its_share`, and `cases/archive/mend_fills_a_bare_mount_point.py`.
 
 **Cost.** Two small reads of each place for each era. After the loss of all plants and of a share, a new share at the same path needs `accept`.
-A mount point at a path that no plant or `mend` of this release has used is still taken for a new archive.
+A tester then showed that archives of `b026280d` list no address. So with no list, any filled place is a stand-in, and plants list their empty folders too.
+A mount point at a path that no plant was ever given is still taken for a new archive.

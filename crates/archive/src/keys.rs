@@ -27,7 +27,7 @@ struct Rows {
     counts: BTreeMap<u32, usize>,
 }
 
-/// All manifests that it is given must be of one line, and none earlier than the one before.
+/// All manifests that it is given must be of one line, unless it is first given one on which their lines agree.
 #[derive(Default)]
 pub struct OrderKeys(RwLock<Arc<Rows>>);
 
@@ -68,7 +68,7 @@ impl OrderKeys {
     pub fn read(&self, archive: &Archive, latest: &Manifest, reach: KeyReach) -> Result<bool> {
         let known = self.0.read().clone();
         let unread = Vec::from_iter(known.unread(latest.era(), reach).take(STEP_ERAS));
-        if unread.is_empty() {
+        if unread.is_empty() && known.counts.keys().all(|era| *era <= latest.era()) {
             return Ok(true);
         }
         // These blocks are read once, and must not push others out of the plant's caches.
@@ -78,9 +78,9 @@ impl OrderKeys {
             blocks.warm(archive, || gather(unread.iter().map(|era| eras.order_keys(*era, |key| row(key, *era)))))?;
 
         let (mut rows, oldest) =
-            (Rows::clone(&known), known.wanted(latest.era(), reach).last().expect("one is unread"));
-        rows.counts.retain(|era, _| *era >= oldest);
-        rows.sorted.retain(|row| known.era_of(*row) >= oldest);
+            (Rows::clone(&known), known.wanted(latest.era(), reach).last().expect("the latest is wanted"));
+        rows.counts.retain(|era, _| (oldest..=latest.era()).contains(era));
+        rows.sorted.retain(|row| (oldest..=latest.era()).contains(&known.era_of(*row)));
         for (era, mut keys) in unread.into_iter().zip(found) {
             keys.dedup();
             rows.counts.insert(era, keys.len());

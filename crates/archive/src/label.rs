@@ -59,9 +59,10 @@ impl Archive {
     }
 
     /// Gives an id to a place that has been filled from the others, unless it has one. If the fleet has had an archive at that
-    /// address, the place becomes a [stand-in](crate::Record::is_stand_in).
+    /// address, or no place lists any, the place becomes a [stand-in](crate::Record::is_stand_in).
     pub fn name_filled(&self, index: usize, fleet: FleetId, fresh: Hash) -> Result<()> {
-        let is_stand_in = self.all_addresses()?.contains(&self.address(index)?);
+        let listed = self.all_addresses()?;
+        let is_stand_in = listed.is_empty() || listed.contains(&self.address(index)?);
         self.label(index, fleet, Some(Label { id: fresh, is_stand_in })).map(drop)
     }
 
@@ -74,10 +75,10 @@ impl Archive {
         }
     }
 
-    /// Has each of its places list the addresses of all, and those that any lists. Each must have an id.
-    pub fn list_addresses(&self) -> Result<()> {
+    /// Has each of its places, which must have ids, list the addresses of `others`, and those that any lists.
+    pub fn list_addresses(&self, others: &Archive) -> Result<()> {
         let mut all = self.all_addresses()?;
-        all.extend((0..self.places.len()).map(|index| self.address(index)).collect::<Result<Vec<_>>>()?);
+        all.extend((0..others.places.len()).filter_map(|index| others.address(index).ok()));
         let text = Bytes::from(String::from_iter(all.iter().map(|address| format!("{address}\n"))));
         let list = |index| match self.addresses(index)?.is_superset(&all) {
             true => Ok(()),

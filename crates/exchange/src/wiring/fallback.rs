@@ -44,10 +44,20 @@ impl Exchange {
     pub(super) fn tell_of_unsaved_history(&mut self, links: impl IntoIterator<Item = LinkId>) {
         for id in links.into_iter().filter(|_| self.node.role == Role::Plant).collect::<Vec<_>>() {
             let link = self.node.links.get_mut(&id).filter(|link| link.peer.role() == Role::Tablet);
-            if let Some(link) = link.filter(|link| link.unsaved_history != self.told_unsaved_history) {
-                link.unsaved_history.clone_from(&self.told_unsaved_history);
-                self.node.send(id, &Message::UnsavedHistory(self.told_unsaved_history.clone()));
+            let Some(link) = link else { continue };
+            let reason = self.told_unsaved_history.clone().or_else(|| self.doubt.clone().filter(|_| link.peer_whole));
+            if link.unsaved_history != reason {
+                link.unsaved_history.clone_from(&reason);
+                self.node.send(id, &Message::UnsavedHistory(reason));
             }
+        }
+    }
+
+    /// Says why an archive may have history that this plant lacks. A tablet that follows all parts then takes none for current.
+    pub fn set_doubt(&mut self, doubt: Option<String>) {
+        if self.doubt != doubt {
+            self.doubt = doubt;
+            self.tell_of_unsaved_history(self.node.link_ids(|link| link.greeted && !link.mesh));
         }
     }
 

@@ -56,6 +56,8 @@ pub struct Exchange {
     dialler: dial::Dialler,
     fallback: dial::Fallback,
     told_neighbours_ms: u64,
+    /// See [`Exchange::set_doubt`].
+    doubt: Option<String>,
     /// What a plant tells its tablets of [`Exchange::unsaved_history`].
     told_unsaved_history: Option<String>,
     owed: level::Owed,
@@ -113,6 +115,7 @@ impl Exchange {
             fallback: dial::Fallback::new(host, now.steady_ms),
             told_neighbours_ms: now.steady_ms,
             told_unsaved_history: None,
+            doubt: None,
             owed: Default::default(),
             syncs: Default::default(),
             fetch: Default::default(),

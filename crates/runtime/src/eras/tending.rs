@@ -163,7 +163,7 @@ impl Tender {
     /// A place that fails here fails its next era too, and that is reported.
     fn list_addresses(&mut self, all: &Archive) {
         let (places, outline) = (&self.report.places, self.report.places.outline());
-        if self.listed != outline && places.usable(all).is_ok_and(|usable| usable.list_addresses().is_ok()) {
+        if self.listed != outline && places.usable(all).is_ok_and(|usable| usable.list_addresses(all).is_ok()) {
             self.listed = outline;
         }
     }
@@ -322,6 +322,11 @@ impl Tender {
         else {
             return Ok(None);
         };
+        // No key may pass for new in the moment after its order is dropped.
+        let risen = rise.applied_to(replica.store().snapshot());
+        let (_, era) = risen.floor().expect("it has risen");
+        let read = || risen.blocks().order_keys.read(archive, era, self.config.key_reach());
+        while twinlaw_archive::Error::unless_lost(read())? == Some(false) {}
         Ok(self.report.places.still_keep(all, &attested)?.then_some(rise))
     }
 

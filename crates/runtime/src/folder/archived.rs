@@ -253,7 +253,8 @@ impl Archived {
             archive.name_filled(index, fleet, Hash(random_bytes()))?;
             named.push(index);
         }
-        if named.is_empty() { Ok(()) } else { archive.among(&named, 1).list_addresses() }
+        let named = (!named.is_empty()).then(|| archive.among(&named, 1));
+        named.map_or(Ok(()), |named| named.list_addresses(&named))
     }
 
     /// Says which places now stand in for an archive that may have had more.

@@ -613,13 +613,17 @@ fn a_rebuilt_plant_reads_and_releases_nothing_until_an_empty_folder_has_been_mou
     let (share, release) = (unmount_the_only_hold(&mut world, plant), RELEASE);
     let tablet = world.add_tablet("bay", &[]);
     world.set_work_list(tablet, WorkList::Parts(["B-0".to_owned()].into())).unwrap();
+    let auditor = world.add_tablet("auditor", &[]);
+    world.set_work_list(auditor, WorkList::All).unwrap();
     rebuild(&mut world, plant);
     for _ in 0..2 {
         await_ready(&mut world, plant);
         world.run_for(1_000);
         assert!(world.order(plant, release).unwrap_err().to_string().contains("archive-1"));
         assert!(world.read(plant, "B-0").unwrap_err().to_string().contains("archive-1"));
-        assert!(world.sync(tablet, plant).unwrap_err().to_string().contains("archive-1"));
+        for tablet in [tablet, auditor] {
+            assert!(world.sync(tablet, plant).unwrap_err().to_string().contains("archive-1"));
+        }
         world.restart(plant);
     }
     await_ready(&mut world, plant);
@@ -795,4 +799,41 @@ fn plants_that_go_back_to_before_they_had_met_come_back_from_their_archive() {
     plants.iter().for_each(|plant| world.start(*plant).unwrap());
     run_for(&mut world, 90_000);
     plants.iter().for_each(|plant| assert_eq!(world.read(*plant, "A-0").unwrap()["status"], "held"));
+}
+
+#[test]
+fn a_mount_point_is_a_stand_in_though_the_other_archive_never_knew_its_address() {
+    // An earlier release listed no address, and another machine listed others.
+    for listed in [String::new(), "ab".repeat(32)] {
+        let (mut world, [plant]) = fleet();
+        unmount_the_only_hold(&mut world, plant);
+        world.kill(plant);
+        world.places()[0].edit(|objects| objects.insert("addresses".into(), listed.clone().into()));
+        if listed.is_empty() {
+            mend(&mut world, plant);
+        }
+        rebuild(&mut world, plant);
+        await_ready(&mut world, plant);
+        mend(&mut world, plant);
+        world.run_for(10_000);
+        assert!(world.read(plant, "B-0").unwrap_err().to_string().contains("archive accept"));
+    }
+}
+
+#[test]
+fn a_key_is_known_at_every_moment_of_its_orders_drop() {
+    let (mut world, [plant]) = fleet_with(&[0, 1], 1 << 20);
+    world.order(plant, RELEASE).unwrap();
+    let is_forgotten = |world: &World| {
+        let key = twinlaw_history::entry::key_id("s");
+        world.replica(plant).store().snapshot().may_have_order(key, [], Default::default()).is_no()
+    };
+    for index in 0..2_000 {
+        drop(world.begin_order(plant, &hold(&format!("A-{index}"))));
+        assert!(!world.run_until(300, is_forgotten));
+        if archive(&mut world, plant).floor_era > 1 {
+            return;
+        }
+    }
+    panic!("nothing is dropped");
 }

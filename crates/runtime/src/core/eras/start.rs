@@ -37,6 +37,7 @@ impl Core {
         if self.replica.waiting_for().is_some_and(|reason| reason == NOTING) {
             self.set_doubt(true);
         }
+        self.exchange.set_doubt(self.replica.require_no_doubt().err().map(|doubt| doubt.to_string()));
     }
 
     fn must_note_doubt(&self) -> bool {
