@@ -16,5 +16,5 @@ with _faults.fleet() as fleet:
     site = "hall" if CONTROL else None
     plant = slow_pair(fleet, site, site)
     twin.until(lambda: hold_twice_copied(plant).get("copies") == 2, "a hold has two copies")
-    is_misled = within(60, lambda: hold_twice_copied(plant).get("sites") == 2, every=3)
+    is_misled = within(45 if CONTROL else 300, lambda: hold_twice_copied(plant).get("sites") == 2, every=3)
     verdict(not is_misled, f"both plants are in one building, and a receipt said sites: 2: {bool(is_misled)}")

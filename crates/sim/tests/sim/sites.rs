@@ -142,6 +142,24 @@ fn a_plant_that_has_just_joined_gets_its_first_order_to_a_second_site() {
 }
 
 #[test]
+fn a_plant_that_has_just_joined_a_named_site_meets_min_sites() {
+    let (mut world, mut site, others) = company(4);
+    name_sites(&mut world);
+    let newcomer = world.enrol("newcomer", twinlaw_history::Role::Plant);
+    world.set_peers(newcomer, &site[..1]);
+    world.config(newcomer).site = Some("site-0".to_owned());
+    world.start(newcomer).unwrap();
+    world.place(&[newcomer], Site(0));
+    slow_links(&mut world, newcomer, 15);
+    assert!(world.run_until(15_000, |world| is_ready(world, newcomer)));
+    assert!(order(&mut world, newcomer, "A", r#""min_sites":2,"#).unwrap().sites > 1);
+    site.push(newcomer);
+    world.isolate(&site);
+    world.run_for(10_000);
+    assert!(others.iter().all(|plant| world.read(*plant, "A").unwrap()["status"] == "held"));
+}
+
+#[test]
 fn a_plant_that_has_just_joined_a_site_that_is_then_cut_off_refuses_what_implies_a_second_site() {
     let (mut world, mut site, _) = company(4);
     site.push(join(&mut world, Site(0), 15));

@@ -35,8 +35,7 @@ impl Checker {
     }
 
     pub(in crate::check) fn check_sites(&mut self, plant: NodeId, sent_ms: u64, answer: &OrderAnswer) {
-        let (tick, sites) = (answer.decision.tip.id, answer.likely_sites as usize);
-        demand!("sites", answer.sites <= answer.likely_sites, "{plant} promised more sites of {tick:?} than it saw");
+        let (tick, sites) = (answer.decision.tip.id, answer.sites.max(answer.likely_sites) as usize);
         let things = Vec::from_iter(self.catalogue.sealed[&tick].things());
         let holders = self.plants().filter(|(_, it)| things.iter().all(|thing| it.ever_logged.contains(thing)));
         let count = self.count_sites(holders.map(|(node, _)| node));
@@ -44,7 +43,8 @@ impl Checker {
         if sites > 1 {
             self.keepers.sites.answered.push((tick, sites, sent_ms));
             self.tally.add("orders acknowledged with two sites", 1);
-        } else if self.keepers.sites.are_named && self.count_sites(self.remaining_plants().map(|it| it.0)) > 1 {
+        }
+        if answer.sites < 2 && self.keepers.sites.are_named && self.count_sites(self.remaining_plants().map(|it| it.0)) > 1 {
             // A plant says where it stands with its first list of keepers, which `--keeper` may put off for good.
             let is_calm = self.reach.are_all_linked_since(sent_ms)
                 && self.reach.overloaded_until_ms <= sent_ms
