@@ -174,6 +174,10 @@ For a first look, read these in order:
 - [The proof at full size](proof-at-full-size.md)
 - [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
 - [Why the promises end where they do](limits-of-the-promises.md)
+- [Files that are loaded again after a wipe](reloads.md)
+- [Rows that are read in two ways](rows-read-in-two-ways.md)
+- [Stand-ins for a refused file](stand-ins.md)
+- [What a tablet cannot know](what-a-tablet-cannot-know.md)
 - [Checks that can fail](checks-that-can-fail.md)
 - [What the fixes of laws 5 cost](cost-of-the-fixes.md)
 

@@ -44,7 +44,10 @@ impl Checker {
             self.keepers.sites.answered.push((tick, sites, sent_ms));
             self.tally.add("orders acknowledged with two sites", 1);
         }
-        if answer.sites < 2 && self.keepers.sites.are_named && self.count_sites(self.remaining_plants().map(|it| it.0)) > 1 {
+        if answer.sites < 2
+            && self.keepers.sites.are_named
+            && self.count_sites(self.remaining_plants().map(|it| it.0)) > 1
+        {
             // A plant says where it stands with its first list of keepers, which `--keeper` may put off for good.
             let is_calm = self.reach.are_all_linked_since(sent_ms)
                 && self.reach.overloaded_until_ms <= sent_ms
