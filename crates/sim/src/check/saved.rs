@@ -65,11 +65,6 @@ impl Checker {
         &self.machines[&node].saved
     }
 
-    /// It may have let go of it since.
-    pub fn has_ever_logged(&self, node: NodeId, id: EntryId) -> bool {
-        self.has_logged(node, &[id]) || self.machines[&node].holdings.is_gone(&id.0)
-    }
-
     pub fn has_logged(&self, node: NodeId, ids: &[EntryId]) -> bool {
         ids.iter().all(|id| self.machines[&node].holdings.things.contains(&id.0))
     }

@@ -231,7 +231,7 @@ impl Run {
             (Ok(recorded), None) => recorded,
         };
         let earlier = self.work.calls.iter().filter(|it| it.number == number).flat_map(|it| it.ids.iter().flatten());
-        let given = Vec::from_iter(earlier.copied().filter(|id| self.check.has_ever_logged(tablet, *id)));
+        let given = Vec::from_iter(earlier.copied().filter(|id| self.check.has_logged(tablet, &[*id])));
         let with_photos = patches.iter().zip(&recorded.ids).filter(|(patch, _)| patch["attachment"].is_object());
         let photos = photos.into_iter().zip(with_photos).filter(|(_, (_, id))| !given.contains(id));
         let mut saved = Saved { patches: Vec::new(), photos: photos.map(|(photo, _)| photo).collect() };
