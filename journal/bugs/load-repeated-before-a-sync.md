@@ -8,6 +8,9 @@
 
 **Fix.** A load's runs state its key and which rows it would have left out, and [laws 5 do the comparison](../reloads.md) that the tablet could not.
 
+A tester, a model, then found two faults in that fix. A replacement that was undone after the wipe left no value, since the law looked for replaced copies only under earlier births. And a wiped tablet that
+loaded the wrong sheet again could not withdraw it under the old key. A repeat's withdrawal now counts for such a reload.
+
 **Test.** `loading::reborn` among the replica's tests, the verifier's `test_reloads.py`, and `cases/upgrade/sheet_counts_once_across_an_upgrade.py`.
 
 **Cost.** Each run of a load with untimed rows has one more id, of which 8 bytes do not compress. A folded lane takes 32 more bytes for each loaded value. A keyed replacement leaves a note on each part that it does not change.

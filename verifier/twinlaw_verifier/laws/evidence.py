@@ -27,7 +27,7 @@ from .measurements import (
     is_extreme,
     repeated,
 )
-from .reloads import Reloads, Saving
+from .reloads import Reloads
 from .spelling import firm
 from .ties import is_tied, tie
 from .written import seen_by
@@ -112,7 +112,7 @@ class Evidence:
     def _is_withdrawn(self, entry: Entry) -> bool:
         withdrawals = (it for it, correct in self._corrections[entry.id] if not is_fix(correct))
         reloads = self._reloads
-        return any(not (reloads and reloads.is_a_repeat(Saving.of(it))) for it in withdrawals)
+        return any(reloads is None or reloads.heeds(it) for it in withdrawals)
 
     def copies(self, entry: Entry) -> list[Entry]:
         """With the patch itself. Laws 1 and 2 know of no others."""

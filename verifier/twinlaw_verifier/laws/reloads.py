@@ -77,6 +77,13 @@ class Reloads:
         loaded = [it for it in patches if calls.is_from_a_file(it) and calls.said_by(it)]
         self._slots = {entry.id: calls.slot_of(entry) for entry in loaded}
         self._slots |= {it.id: min(by_marks.copies(it, 5)) for it in loaded if is_a_marked_row(it)}
+        self._in_loadings = {it.id: it for it in loaded if calls.is_of_a_load(it)}
+        self._first_withdrawals = {
+            (entry.writer, Saving.of(entry).key, _said(target))
+            for entry in patches
+            if (target := self._withdrawn_by(entry)) and not self.is_a_repeat(Saving.of(entry))
+        }
+        self._gone = defaultdict[Id, set[Hashable]](set)
         self._restate_all(filter(calls.is_of_a_load, loaded))
 
         struck = set(distrusted) - {it.target for it in corrections}
@@ -91,6 +98,21 @@ class Reloads:
         """With the patch itself, or none if it is from no file."""
         return self._sets.get((self._slots.get(entry.id), entry.id in self.apart), [])
 
+    def _withdrawn_by(self, entry: Entry) -> Entry | None:
+        """If it is a withdrawal whose target is in a loading."""
+        it = _patch(entry).content
+        return (
+            self._in_loadings.get(it.target) if isinstance(it, Correct) and not is_fix(it) else None
+        )
+
+    def heeds(self, withdrawal: Entry) -> bool:
+        own, target = Saving.of(withdrawal), self._withdrawn_by(withdrawal)
+        return not self.is_a_repeat(own) or (
+            target is not None
+            and Saving.of(target).flags & 3 in (OF_ITS_START, EQUAL)
+            and (own.writer, own.key, _said(target)) in self._first_withdrawals
+        )
+
     def is_a_repeat(self, saving: Saving) -> bool:
         return bool(saving.key) and self._first_births[saving.writer, saving.key] < saving.birth
 
@@ -99,9 +121,12 @@ class Reloads:
         for entry in sorted(loaded, key=lambda it: (_place(it), it.position)):
             savings[Saving.of(entry)].append(entry)
         ordered = sorted(savings, key=lambda it: (it.birth, savings[it][0].position))
-        for own in (it for it in ordered if any(it.birth)):
-            earlier = (it for it in ordered if it.writer == own.writer and it.birth < own.birth)
-            self._restate(own, savings[own], {it: savings[it] for it in earlier})
+        for own in ordered:
+            if any(own.birth):
+                earlier = (it for it in ordered if it.writer == own.writer and it.birth < own.birth)
+                self._restate(own, savings[own], {it: savings[it] for it in earlier})
+            replaced = (self._slots[it.id] for it in savings[own] if it.id in self._replaced)
+            self._gone[own.writer].update(replaced)
 
     def _restate(
         self, own: Saving, patches: list[Entry], earlier: dict[Saving, list[Entry]]
@@ -109,7 +134,7 @@ class Reloads:
         slots, old_rows = self._slots, own.flags & 3
         firsts = [first for found in earlier.values() for first in found]
         brings_back = old_rows == EQUAL_UNLESS_REPLACED and not self.is_a_repeat(own)
-        gone = {slots[it.id] for it in firsts if brings_back and it.id in self._replaced}
+        gone = self._gone[own.writer] if brings_back else set()
         keyed = [it for it in firsts if own.key and Saving.of(it).key == own.key]
         of_key = {_place(it): it for it in reversed(keyed)}
         of_start = {_place(it): it for it in reversed(list(_of_its_start(own, patches, earlier)))}

@@ -16,6 +16,11 @@ impl State {
         self.evidence.copies(self.laws(), id).map(|copy| self.evidence.origin(copy).0.id)
     }
 
+    /// Whether it is a copy that a revocation has voided, and a trusted one stands for its row.
+    pub fn is_apart(&self, id: &EntryId) -> bool {
+        self.evidence.is_apart(self.laws(), id)
+    }
+
     /// Whether a withdrawal that counts has this very id as its target.
     pub fn is_withdrawn(&self, id: &EntryId) -> bool {
         self.evidence.is_withdrawn(self.laws(), id)

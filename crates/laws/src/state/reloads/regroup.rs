@@ -38,18 +38,36 @@ impl Regrouped {
                 regrouped.sets.push(set.iter().map(|it| it.saved).collect());
             }
         }
-        for (target, load) in &reloads.withdrawals {
-            let Load { writer, birth, key, .. } = reloads.loads[*load as usize];
-            if key.is_some_and(|key| reloads.by_key[&(writer, key)].0 < birth) {
-                *regrouped.repeated_withdrawals.entry(*target).or_default() += 1;
-            }
-        }
+        repeated_withdrawals(evidence).for_each(|it| *regrouped.repeated_withdrawals.entry(it).or_default() += 1);
         regrouped
     }
 
     pub fn copies_of(&self, id: &EntryId) -> Option<&[Saved]> {
         self.by_id.get(id).map(|set| &*self.sets[*set])
     }
+}
+
+/// The target of each withdrawal in a repeat, unless that only loads again a value which the first saving withdrew.
+fn repeated_withdrawals(evidence: &Evidence) -> impl Iterator<Item = EntryId> {
+    let reloads = &evidence.reloads;
+    let said = |target: &EntryId| {
+        let index = reloads.rows.binary_search_by_key(&evidence.row_of(target)?, |(row, _)| *row).ok()?;
+        let patch = evidence.loaded_from((index, 0)).next()?;
+        let load = reloads.loads.get_index(patch.place.load as usize).filter(|it| it.call.is_some())?;
+        Some(((evidence.said_by(&patch), patch.place.row_mark), load.old_rows()))
+    };
+    let (mut firsts, mut repeats) = (IndexSet::default(), Vec::new());
+    for (target, load) in &reloads.withdrawals {
+        let Load { writer, birth, key: Some(key), .. } = reloads.loads[*load as usize] else { continue };
+        match reloads.by_key[&(writer, key)].0 < birth {
+            true => repeats.push((*target, (writer, key))),
+            false => firsts.extend(said(target).map(|(said, _)| ((writer, key), said))),
+        }
+    }
+    repeats.into_iter().filter_map(move |(target, key)| {
+        let reloaded = said(&target).filter(|(_, claim)| matches!(claim, OldRows::OfItsStart | OldRows::Equal));
+        reloaded.is_none_or(|(said, _)| !firsts.contains(&(key, said))).then_some(target)
+    })
 }
 
 /// Each loaded patch with the slot of the one that it restates, or else with its own.
@@ -66,7 +84,11 @@ fn with_slots(evidence: &Evidence) -> impl Iterator<Item = Slotted> {
     for of_writer in loads.chunk_by_mut(|a, b| a.0.writer == b.0.writer) {
         let mut earlier = Earlier::default();
         for of_birth in of_writer.chunk_by_mut(|a, b| a.0.birth == b.0.birth) {
-            of_birth.iter_mut().for_each(|(load, patches)| earlier.restate(evidence, load, patches));
+            for (load, patches) in of_birth.iter_mut() {
+                earlier.restate(evidence, load, patches);
+                let replaced = patches.iter().filter(|(it, _)| evidence.reloads.replaced.contains(&it.position.id));
+                earlier.replaced.extend(replaced.map(|(_, slot)| *slot));
+            }
             of_birth.iter().for_each(|(load, patches)| earlier.add(evidence, load, patches));
         }
     }
@@ -89,6 +111,7 @@ struct Earlier<'a> {
     by_key: IndexMap<(Key, u64), Slotted>,
     /// Of each set of copies, the first.
     by_said: IndexMap<Said, IndexMap<Slot, Loaded>>,
+    /// Also by the loads of that birth that have been taken.
     replaced: IndexSet<Slot>,
 }
 
@@ -106,7 +129,6 @@ impl<'a> Earlier<'a> {
             if patch.place.row_mark == 0 {
                 self.by_said.entry(evidence.said_by(&patch)).or_default().entry(slot).or_insert(patch);
             }
-            self.replaced.extend(evidence.reloads.replaced.contains(&patch.position.id).then_some(slot));
         }
     }
 

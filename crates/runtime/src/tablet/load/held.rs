@@ -109,7 +109,7 @@ pub(super) fn rows<'a>(
             {
                 corrections.push(correction);
             }
-            if !counts_all && file_of(&patch).is_none() {
+            if (!counts_all && file_of(&patch).is_none()) || state.is_apart(&position.id) {
                 continue;
             }
             let in_call = first_place.map(|first| (Some(call), first + index, None));

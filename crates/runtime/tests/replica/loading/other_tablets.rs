@@ -259,5 +259,6 @@ fn a_trusted_copy_that_comes_after_a_revocation_counts_unless_a_person_has_struc
         shop.sync();
         assert_eq!(shop.counting("A", "C1").0, count, "{strike}");
         assert_eq!(shop.reading("A"), read(&shop.plant, "A"));
+        assert_eq!(shop.try_load("a.csv", &sheet, Mode::Replace).unwrap().withdrawn, [], "{strike}");
     }
 }

@@ -164,3 +164,18 @@ fn a_repeat_of_any_keyed_load_of_distinct_values_changes_no_reading() {
         assert_eq!(gist(&shop), before, "seed {seed}");
     }
 }
+
+#[test]
+fn the_last_of_several_loads_stands_after_a_wipe() {
+    let (a, b) = (text(VALUES, "A,C1,10.30"), text(VALUES, "A,C1,10.03"));
+    let undone = [(None, Mode::OnlyNew, &a), (None, Mode::Replace, &b), (Some("k"), Mode::Replace, &a)];
+    let replayed = [(None, Mode::Plain, &a), (Some("k"), Mode::Replace, &b)];
+    for (before, after, last) in [(&undone[..1], &undone[..], "10.30"), (&replayed[..], &replayed[..], "10.03")] {
+        let (mut shop, backup) = Shop::with_a_backup();
+        before.iter().for_each(|(key, mode, sheet)| shop.call(*key, *mode, sheet));
+        shop.go_back_to(backup);
+        after.iter().for_each(|(key, mode, sheet)| shop.call(*key, *mode, sheet));
+        shop.sync();
+        assert_eq!(shop.counting("A", "C1"), (1, last.to_owned()));
+    }
+}
