@@ -8,8 +8,9 @@
 
 **Fix.** A load's runs state its key and which rows it would have left out, and [laws 5 do the comparison](../reloads.md) that the tablet could not.
 
-A tester, a model, then found two faults in that fix. A replacement that was undone after the wipe left no value, since the law looked for replaced copies only under earlier births. And a wiped tablet that
+A tester, a model, then found three faults in that fix. A replacement that was undone after the wipe left no value, since the law looked for replaced copies only under earlier births. And a wiped tablet that
 loaded the wrong sheet again could not withdraw it under the old key. A repeat's withdrawal now counts for such a reload.
+The worst came third: the law ignored `by`, so a second inspector's equal failure passed for the first, which was disposed of. Equal rows now have the same author, as they do at a tablet.
 
 **Test.** `loading::reborn` among the replica's tests, the verifier's `test_reloads.py`, and `cases/upgrade/sheet_counts_once_across_an_upgrade.py`.
 

@@ -59,7 +59,7 @@ def _said(entry: Entry) -> Hashable:
     result = (patch.tie, patch.number) if isinstance(patch.content, Measure) else None
     date = patch.at if Saving.of(entry).flags & DATED else None
     kind = type(patch.content).__name__
-    return kind, calls.content_of(entry), patch.fields, result, date, patch.row_mark
+    return kind, calls.content_of(entry), patch.fields, patch.by, result, date, patch.row_mark
 
 
 class Reloads:

@@ -239,7 +239,8 @@ impl Evidence {
         }
         if origin.placed.is_of_a_load() || patch.row_mark != 0 {
             let in_call = origin.placed.in_call(position).map_or(0, |(_, place)| place);
-            let place = Place { load: origin.load, in_call, row_mark: patch.row_mark };
+            let by = intern(&mut self.reloads.authors, patch.by, &mut self.other_bytes);
+            let place = Place { load: origin.load, in_call, row_mark: patch.row_mark, by };
             self.add_loaded(Loaded { saved, position, at: patch.at, fields, place });
         }
         saved.subject()

@@ -56,10 +56,12 @@ pub(super) struct Place {
     pub load: u32,
     pub in_call: u64,
     pub row_mark: u64,
+    /// An index among the authors, or [`NONE`].
+    pub by: u32,
 }
 
-/// What equal patches share: their content, fields, tie and count of further values, and their time if their loads are dated.
-type Said = (Content, u32, (Option<Tie>, u32), Option<Time>);
+/// What equal patches share: their content, fields, author, tie and count of further values, and their time if their loads are dated.
+type Said = (Content, [u32; 2], (Option<Tie>, u32), Option<Time>);
 
 /// The least birth among some loads, and the greatest among those of them that may restate.
 #[derive(Debug, Clone, Copy)]
@@ -77,6 +79,7 @@ impl Births {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Reloads {
     loads: IndexSet<Load>,
+    pub(super) authors: IndexSet<Box<str>>,
     /// The measurements by their rows, which have the rest.
     rows: Vec<(u32, Place)>,
     others: Vec<Loaded>,
@@ -158,7 +161,7 @@ impl Evidence {
             Saved::Subject(Subject::Measurement(row)) => self.tie_and_count(self.row(row)),
             _ => Default::default(),
         };
-        (self.content_of(patch.saved), patch.fields, result, is_dated.then_some(patch.at))
+        (self.content_of(patch.saved), [patch.fields, patch.place.by], result, is_dated.then_some(patch.at))
     }
 
     pub(super) fn add_withdrawal(&mut self, withdrawal: &Correction<'_>, load: u32) {

@@ -179,3 +179,14 @@ fn the_last_of_several_loads_stands_after_a_wipe() {
         assert_eq!(shop.counting("A", "C1"), (1, last.to_owned()));
     }
 }
+
+#[test]
+fn another_inspectors_equal_failure_is_a_new_finding() {
+    let (mut shop, backup) = Shop::with_a_backup();
+    let sheet = |by| text("Serial,Char,Value,Inspector\n", &format!("A,C1,10.06,{by}"));
+    shop.load("a.csv", &sheet("ana"));
+    shop.dispose("A", "no-defect");
+    shop.go_back_to(backup);
+    shop.call(None, Mode::OnlyNew, &sheet("bob"));
+    assert_eq!((shop.counts(), shop.open_findings("A")), ([2, 0], 1));
+}
