@@ -10,8 +10,10 @@ pub(super) fn sockets_within(files: usize) -> usize {
     files.saturating_sub(OWN_FILES).clamp(32, SILENT_CONNECTIONS + HANDSHAKES + 2 * LINKS_ACCEPTED)
 }
 
-/// While those are at their limit, a connection that has been silent for this long makes room. So does a handshake that has taken as long.
+/// While those are at their limit, a connection that has sent no hello for this long makes room.
 pub const FEW_FILES_TIME: Duration = Duration::from_millis(750);
+/// So does one that takes this long over the rest of its handshake, which needs a round trip.
+pub const FEW_FILES_ANSWER_TIME: Duration = Duration::from_secs(2);
 
 /// Links that peers have opened.
 pub const LINKS_ACCEPTED: usize = 16_384;

@@ -263,6 +263,25 @@ fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> impl Future<Out
     }
 }
 
+/// Waits until the first TLS record or a packet's worth of it has come, or something else, and takes none of it.
+async fn whole_hello(socket: &TcpStream) -> io::Result<()> {
+    const HANDSHAKE: u8 = 0x16;
+    let (mut bytes, mut pause_ms) = ([0; 1024], 1);
+    loop {
+        let size_bytes = socket.peek(&mut bytes).await?;
+        let is_begun = match bytes[..size_bytes] {
+            [HANDSHAKE, _, _, high, low, ref body @ ..] => body.len() < u16::from_be_bytes([high, low]).into(),
+            [HANDSHAKE, ..] => true,
+            _ => false,
+        };
+        if !is_begun || size_bytes == bytes.len() {
+            return Ok(());
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(pause_ms)).await;
+        pause_ms = (2 * pause_ms).min(100);
+    }
+}
+
 /// Gives up a step that has had its time, if others wait for its place.
 async fn unless_crowded<T>(
     places: &Semaphore,
@@ -303,12 +322,11 @@ impl Context {
     async fn accept(self: Arc<Self>, socket: TcpStream, remote: SocketAddr, [slot, _file]: [OwnedSemaphorePermit; 2]) {
         let handshake = async {
             // A connection that says nothing costs little, and takes no handshake's place.
-            let mut first = [0];
-            let spoken = unless_crowded(&self.sockets, limits::FEW_FILES_TIME, socket.peek(&mut first));
+            let spoken = unless_crowded(&self.sockets, limits::FEW_FILES_TIME, whole_hello(&socket));
             unless_crowded(&self.silent, limits::CROWDED_TIME, spoken).await?;
             let _turn = self.handshakes.acquire().await.expect("it is never closed");
             drop(slot);
-            let shaken = unless_crowded(&self.sockets, limits::FEW_FILES_TIME, handshake::accept(&self, socket));
+            let shaken = unless_crowded(&self.sockets, limits::FEW_FILES_ANSWER_TIME, handshake::accept(&self, socket));
             unless_crowded(&self.handshakes, limits::CROWDED_TIME, shaken).await
         };
         self.take_in(in_time(handshake).await, Some(remote)).await;

@@ -40,7 +40,7 @@ impl Replica {
 
     /// Call it last before a stop, so that the next start reports what another program has cut off a log.
     pub fn look_for_cuts(&self) {
-        let of_journal = self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut());
+        let of_journal = self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut(true));
         if let Err(error) = self.store.look_for_cuts().and(of_journal) {
             tracing::warn!(%error, "cannot check that the logs are whole");
         }
@@ -52,7 +52,8 @@ impl Replica {
         self.disk.check_names().map_err(twinlaw_store::Error::from)?;
         // The node may be killed before it next writes. If this fails, that write says why.
         let _ = self.store.look_for_cuts();
-        if self.tablet.is_some() {
+        if let Some(tablet) = &self.tablet {
+            let _ = tablet.look_for_cut(false);
             return Ok(());
         }
         if let Some(unsaved) = &*self.unsaved_history.lock() {

@@ -126,8 +126,10 @@ impl Tablet {
         self.has_refused_batch.load(Ordering::Relaxed)
     }
 
-    pub fn look_for_cut(&self) -> twinlaw_store::Result<()> {
-        self.journal.lock().file.look_for_cut()
+    /// Unless it `may_wait`, it passes over a journal that is in use.
+    pub fn look_for_cut(&self, may_wait: bool) -> twinlaw_store::Result<()> {
+        let journal = if may_wait { Some(self.journal.lock()) } else { self.journal.try_lock() };
+        journal.map_or(Ok(()), |journal| journal.file.look_for_cut())
     }
 
     pub fn undo_refused(&self) -> twinlaw_store::Result<()> {
