@@ -47,3 +47,10 @@ Three more cases give a plant the same bytes as one in which it must release. Ea
 founded a fleet in both cases. Now both take holds and release nothing, and the status names `--start-alone`. A fleet that has run is not affected, since it has its roster.
 
 **Another changed test.** `a_plant_does_not_leap_from_the_last_sound_copy` relied on three holds filling an era. When the founding took other ticks, it found nothing to rot. It now works on in that case.
+
+Two checkers raised false alarms. `prompt` demanded a release of a plant whose unheard plants all ran twice, and said so in their status (seed 61000073 of `clones`). It now skips that release. `copies` was not
+told of a crash between two syncs, so a quick restart passed for no fault (seed 61000000).
+
+**Each rule has a test that needs it.** Seventeen rules were switched off, one at a time. Each made a scripted or unit test fail, after one test had been made stricter.
+
+With one fix taken out at a time, the theme fails at seeds 50 and 71. It did not find the old echoes in 150 s, so their planted patch names a unit test.

@@ -401,6 +401,7 @@ fn a_roster_in_an_earlier_form_is_saved_anew_at_once() {
     for (note, second) in [(fifth, Stage::Leaving), ((listing, false).to_cbor(), Stage::Joining)] {
         bench.host.set_note(NOTE, &note).unwrap();
         let loaded = Roster::load(&*bench.host);
+        assert!(!loaded.is_durable());
         bench.with(|roster: &mut Roster, node| {
             *roster = loaded;
             roster.advance(node);

@@ -45,9 +45,11 @@ impl Replica {
     }
 
     /// Call this next. A fleet is founded unasked only by its first plant with its first store, or by a store that has run
-    /// under release 0.1.0, which kept no list of the plants that count.
+    /// under an earlier release, which may have kept no list of the plants that count.
     pub(crate) fn settle_founding(&self, is_first_plant: bool) -> Result<()> {
-        let has_run = self.note(STANDING_NOTE).is_some() || self.store.snapshot().all_tips().next().is_some();
+        let is_restored = [NEW_NOTE, COPIED_NOTE].into_iter().all(|note| self.note(note).is_none());
+        let has_run =
+            is_restored || self.note(STANDING_NOTE).is_some() || self.store.snapshot().all_tips().next().is_some();
         let may_found = (is_first_plant || has_run) && self.provenance() != Provenance::Lost;
         if self.role() != Role::Plant || may_found { Ok(()) } else { self.forbid_founding() }
     }

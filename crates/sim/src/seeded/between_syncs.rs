@@ -37,7 +37,10 @@ impl Run {
         match self.faults.awaited.remove(&node) {
             None => {}
             Some(steps @ 1..) => _ = self.faults.awaited.insert(node, steps - 1),
-            Some(0) if self.rng.bool() => self.world.crash(node),
+            Some(0) if self.rng.bool() => {
+                self.world.crash(node);
+                self.note_splits();
+            }
             Some(0) => _ = self.fail_disk(node).map(|disk| disk.fail_next_sync()),
         }
     }

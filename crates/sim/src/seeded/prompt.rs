@@ -3,8 +3,8 @@
 //! Plants keep comparing histories, so a fleet whose relays are broken still converges, only slowly. This shows it.
 
 use super::Run;
-use crate::Timing;
 use crate::check::demand;
+use crate::{NodeId, Timing};
 use serde_json::json;
 
 /// The most links that a tick crosses: to its site's relay, to another site, and within that one.
@@ -17,6 +17,15 @@ const SLACK_MS: u64 = 100;
 const SETTLE_MS: u64 = 2_000;
 
 impl Run {
+    /// Only one process of a plant counts. Where another runs, a plant may be linked to too few of those that do.
+    fn awaits_the_end_of_a_clone(&mut self, plant: NodeId) -> bool {
+        let unheard = self.status(plant).out_of_touch_with;
+        let statuses = Vec::from_iter(self.plants.clone().into_iter().map(|it| self.status(it)));
+        let displaced =
+            statuses.iter().filter(|it| it.counting_problem.as_ref().is_some_and(|it| it.contains("Stop one")));
+        !unheard.is_empty() && unheard.iter().all(|name| displaced.clone().any(|it| it.name == *name))
+    }
+
     pub(super) fn check_promptness(&mut self) {
         self.world.timing = Timing { job_ms: 1, stall_ms: 1, bytes_per_ms: 100_000, ..self.world.timing };
         // Jobs that were drawn with the old timing end.
@@ -38,6 +47,10 @@ impl Run {
         let late = plants.iter().find(|it| self.world.read(**it, "prompt").is_err());
         demand!("prompt", late.is_none(), "a hold of {plant} is not at {late:?} after {crossing_ms} ms");
 
+        if self.awaits_the_end_of_a_clone(plant) {
+            self.check.tally.add("excused: releases that wait for a clone to be stopped", 1);
+            return self.converge();
+        }
         let waits = self.check.tally.count("releases that waited to be in touch");
         let tablet = self.tablets[self.rng.usize(..self.tablets.len())];
         let mut patches = self.bulk("shift");

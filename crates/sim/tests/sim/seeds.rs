@@ -86,7 +86,7 @@ fn the_first_seeds_with_beats_keep_every_promise() {
 #[test]
 fn the_first_seeds_with_changing_members_meet_every_hold() {
     let mut tally = Tally::default();
-    for seed in 0..40 {
+    for seed in 0..80 {
         println!("seed {seed}");
         tally.merge(&twinlaw_sim::run(seed, Some(twinlaw_sim::Theme::Members)).tally);
     }

@@ -150,7 +150,9 @@ impl Core {
     pub(super) fn count_fleet(&mut self) {
         let is_needed = self.plant.keepers.lists.in_force().any(|list| self.left_of(&list.plants).len() < list.quorum);
         let known = if is_needed { self.known_plants() } else { BTreeSet::new() };
-        self.plant.keepers.lists.fleet = known.into_iter().filter_map(KnownPlant::writer).collect();
+        // A start does not ask the plants that this one has replaced.
+        let is_other = |id: &WriterId| self.plant_name(*id) != self.replica.identity().enrolment().name();
+        self.plant.keepers.lists.fleet = known.into_iter().filter_map(KnownPlant::writer).filter(is_other).collect();
     }
 
     /// The best plants that could keep a tick now, and those of the latest list that could. Each has the best first.
