@@ -23,5 +23,7 @@ The wiped tablet's repeat has the plain load's row marks and the other's key, an
   That was 2 of 300 random histories with four values. It is open, and a further bit in the text mark could end it.
 - A plain load of a corrected sheet does not start with the first text, whose load has the unchanged rows. They count twice. It is open.
 - A timed row keeps its row mark unless the tablet holds that row. So after a wipe, `replace` and `again` make it a copy of the old one, withdrawn or not. It is open.
+- An earlier release's loads have no text mark. A plain load of such a log that has grown counts its old rows twice. It is open.
+- A keyed replacement whose first saving found nothing to replace can still withdraw a later value when it is repeated.
 - Until it syncs, the tablet takes a repeat's withdrawals for true. A further replacement in that time does not withdraw those values, which then count again.
 - A snapshot of a whole disk takes no new birth, so none of this applies to it.

@@ -11,6 +11,8 @@
 A tester, a model, then found three faults in that fix. A replacement that was undone after the wipe left no value, since the law looked for replaced copies only under earlier births. And a wiped tablet that
 loaded the wrong sheet again could not withdraw it under the old key. A repeat's withdrawal now counts for such a reload.
 The worst came third: the law ignored `by`, so a second inspector's equal failure passed for the first, which was disposed of. Equal rows now have the same author, as they do at a tablet.
+Two more followed. The law matched one row's failing maximum with another row's, so a tablet now claims no equal rows on a part whose new rows have further values. And a repeat by a slow clock took the lower birth and
+voided the first call's withdrawals, so a replacement that found nothing to replace overrules none.
 
 **Test.** `loading::reborn` among the replica's tests, the verifier's `test_reloads.py`, and `cases/upgrade/sheet_counts_once_across_an_upgrade.py`.
 

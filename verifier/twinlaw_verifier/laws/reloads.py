@@ -12,6 +12,7 @@ from . import calls
 from .rereads import is_a_marked_row
 
 KEY, TEXT = 250, 246
+IN_VAIN = 4
 REPLACED = "replaced by a corrected file"
 OF_ITS_START, EQUAL, EQUAL_UNLESS_REPLACED, DATED, HARMLESS = 1, 2, 3, 4, 8
 
@@ -77,11 +78,15 @@ class Reloads:
         loaded = [it for it in patches if calls.is_from_a_file(it) and calls.said_by(it)]
         self._slots = {entry.id: calls.slot_of(entry) for entry in loaded}
         self._slots |= {it.id: min(by_marks.copies(it, 5)) for it in loaded if is_a_marked_row(it)}
+        keyed = (it for it in patches if _mark(it.seen, KEY))
+        in_earnest = {Saving.of(it) for it in keyed if not _mark(it.seen, KEY)[16] & IN_VAIN}
+        latest_first = sorted(in_earnest, key=lambda it: it.birth, reverse=True)
+        self._earnest_births = {(it.writer, it.key): it.birth for it in latest_first}
         self._in_loadings = {it.id: it for it in loaded if calls.is_of_a_load(it)}
         self._first_withdrawals = {
             (entry.writer, Saving.of(entry).key, _said(target))
             for entry in patches
-            if (target := self._withdrawn_by(entry)) and not self.is_a_repeat(Saving.of(entry))
+            if (target := self._withdrawn_by(entry)) and not self._is_overruled(Saving.of(entry))
         }
         self._gone = defaultdict[Id, set[Hashable]](set)
         self._restate_all(filter(calls.is_of_a_load, loaded))
@@ -105,9 +110,12 @@ class Reloads:
             self._in_loadings.get(it.target) if isinstance(it, Correct) and not is_fix(it) else None
         )
 
+    def _is_overruled(self, saving: Saving) -> bool:
+        return self._earnest_births.get((saving.writer, saving.key), saving.birth) < saving.birth
+
     def heeds(self, withdrawal: Entry) -> bool:
         own, target = Saving.of(withdrawal), self._withdrawn_by(withdrawal)
-        return not self.is_a_repeat(own) or (
+        return not self._is_overruled(own) or (
             target is not None
             and Saving.of(target).flags & 3 in (OF_ITS_START, EQUAL)
             and (own.writer, own.key, _said(target)) in self._first_withdrawals

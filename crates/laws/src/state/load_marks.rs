@@ -24,12 +24,14 @@ pub struct KeyMark {
     pub key: [u8; 8],
     /// A hash of the file and the mode.
     pub content: [u8; 8],
-    /// No law reads them.
+    /// The laws read only [`KeyMark::IN_VAIN`].
     pub flags: u8,
 }
 
 impl KeyMark {
     const BYTE: u8 = 250;
+    /// The load was to replace a file, and found none.
+    pub const IN_VAIN: u8 = 4;
 
     pub fn of(seen: &[EffectId]) -> Option<KeyMark> {
         find(seen, Self::BYTE).map(|(key, content, flags)| KeyMark { key, content, flags })

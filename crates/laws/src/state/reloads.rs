@@ -89,6 +89,8 @@ pub(crate) struct Reloads {
     /// The measurements that a revocation has voided, and no other order.
     distrusted: IndexSet<EntryId>,
     by_key: IndexMap<(WriterId, Key), Births>,
+    /// The same without the replacements that were in vain. After a wipe, a slow clock can give such a repeat the lower birth.
+    in_earnest: IndexMap<(WriterId, Key), Births>,
     by_writer: IndexMap<WriterId, Births>,
     /// It is kept only once there are several births, and has this many of `rows` and of `others`.
     by_said: IndexMap<(WriterId, Said), Births>,
@@ -116,7 +118,11 @@ impl Evidence {
         if call.is_none() && key.is_none() {
             return NONE;
         }
-        let (writer, birth, key) = (head.life.0, Birth::of(head.seen), key.map(|it| (it.key, it.content)));
+        let (writer, birth) = (head.life.0, Birth::of(head.seen));
+        if let Some(KeyMark { key, content, .. }) = key.filter(|it| it.flags & KeyMark::IN_VAIN == 0) {
+            Births::add(&mut self.reloads.in_earnest, (writer, (key, content)), birth, true);
+        }
+        let key = key.map(|it| (it.key, it.content));
         let load = Load { writer, birth, call, key, text: call.and(TextMark::of(head.seen)) };
         let Reloads { loads, by_key, by_writer, has_several_births, .. } = &mut self.reloads;
         *has_several_births |= Births::add(by_writer, writer, birth, load.old_rows() != OldRows::None);

@@ -59,7 +59,7 @@ fn repeated_withdrawals(evidence: &Evidence) -> impl Iterator<Item = EntryId> {
     let (mut firsts, mut repeats) = (IndexSet::default(), Vec::new());
     for (target, load) in &reloads.withdrawals {
         let Load { writer, birth, key: Some(key), .. } = reloads.loads[*load as usize] else { continue };
-        match reloads.by_key[&(writer, key)].0 < birth {
+        match reloads.in_earnest.get(&(writer, key)).is_some_and(|first| first.0 < birth) {
             true => repeats.push((*target, (writer, key))),
             false => firsts.extend(said(target).map(|(said, _)| ((writer, key), said))),
         }

@@ -210,11 +210,14 @@ impl<'a> Comparison<'a> {
         let recorded = held.iter().filter(|it| self.mode != Mode::Replace || it.standing != Standing::Replaced);
         let recorded = HashSet::from_iter(recorded.map(|it| (&it.content, it.row.sample())));
         let has_details = |row: &&FileRow<'_>| row.row.head.1.by.or(row.row.head.1.source).is_some();
+        // They also compare single patches, where a tablet compares whole rows.
+        let needs_more = |row| (self.file.outline.text.is_none() && has_details(row)) || !row.row.further.is_empty();
         match self.mode {
             _ if new.iter().any(|row| recorded.contains(&(&row.content, row.row.sample()))) => OldRows::None,
             Mode::Again => OldRows::None,
             Mode::Plain => OldRows::OfItsStart,
-            Mode::OnlyNew if self.file.outline.text.is_none() && new.iter().any(has_details) => OldRows::OfItsStart,
+            Mode::OnlyNew if new.iter().any(needs_more) => OldRows::OfItsStart,
+            Mode::Replace if new.iter().any(needs_more) => OldRows::None,
             Mode::OnlyNew => OldRows::Equal,
             Mode::Replace => OldRows::EqualUnlessReplaced,
         }

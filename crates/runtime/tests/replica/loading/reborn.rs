@@ -190,3 +190,29 @@ fn another_inspectors_equal_failure_is_a_new_finding() {
     shop.call(None, Mode::OnlyNew, &sheet("bob"));
     assert_eq!((shop.counts(), shop.open_findings("A")), ([2, 0], 1));
 }
+
+#[test]
+fn another_rows_equal_maximum_is_a_new_finding() {
+    for mode in [Mode::OnlyNew, Mode::Replace] {
+        let (mut shop, backup) = Shop::with_a_backup();
+        let sheet = |value| text("Serial,Char,Value,Measured Max\n", &format!("A,C1,{value},10.06"));
+        shop.load("a.csv", &sheet("10.01"));
+        shop.dispose("A", "no-defect");
+        shop.go_back_to(backup);
+        shop.call(None, mode, &sheet("10.04"));
+        assert_eq!((shop.counts(), shop.open_findings("A")), ([4, 0], 1), "{mode:?}");
+    }
+}
+
+#[test]
+fn a_repeat_by_a_slow_clock_undoes_no_withdrawal() {
+    let (mut shop, backup) = Shop::with_a_backup();
+    let (other, second) = (shop.site.copy(&backup), text(VALUES, "A,C1,10.02"));
+    shop.go_back_to(backup);
+    shop.load("a.csv", &text(VALUES, "A,C1,10.01"));
+    shop.call(Some("k"), Mode::Replace, &second);
+    shop.go_back_to(other);
+    shop.now_ms.set(NOW_MS - 86_400_000);
+    shop.call(Some("k"), Mode::Replace, &second);
+    assert_eq!(shop.counts(), [1, 0]);
+}
