@@ -90,6 +90,7 @@ impl Replica {
             self.remember_listing(&bookmark, next.is_none().then_some(&moment));
         }
         drop(moment);
+        self.refuse_doubtful_releases(parts.iter().filter(|it| it.status == Status::Released).map(|it| &it.part))?;
         parts.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());
         Ok(PartsPage { parts, withheld, frontier, changes, next: from.map(|from| bookmark.text_from(from)) })

@@ -89,6 +89,9 @@ impl Replica {
         }
         let mut worst = moment.worst_components(assemblies)?;
         drop(moment);
+        self.refuse_doubtful_releases(
+            found.values().filter(|it| it.status == Some(Status::Released)).map(|it| &it.part),
+        )?;
         for it in found.values_mut() {
             it.unreleased_component = worst.remove(&it.part).and_then(|worst| worst.marking(it.status?));
             it.stale = it.stale || self.tablet_awaits_a_recall(&it.part);

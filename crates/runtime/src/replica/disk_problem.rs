@@ -38,6 +38,11 @@ impl Replica {
         if status == Some(twinlaw_laws::Status::Released) { Err(refusal) } else { Ok(()) }
     }
 
+    /// The same for a list that shows these parts as released.
+    pub(crate) fn refuse_doubtful_releases<'a>(&self, mut released: impl Iterator<Item = &'a String>) -> Result<()> {
+        released.try_for_each(|part| self.refuse_doubtful_release(part))
+    }
+
     /// Call it last before a stop, so that the next start reports what another program has cut off a log.
     pub fn look_for_cuts(&self) {
         let of_journal = self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut(true));
