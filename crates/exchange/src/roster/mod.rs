@@ -206,10 +206,8 @@ impl Roster {
         self.membership.listing.names.get(&id).map(String::as_str).filter(|name| !name.is_empty())
     }
 
-    /// Whether a plant counts, and `new` is joining under its name.
-    pub fn is_being_replaced(&self, id: WriterId, new: WriterId) -> bool {
-        let Some((_, list)) = self.membership.longest().filter(|(_, list)| list.counts(id)) else { return false };
-        self.membership.namesakes(list, id).any(|(other, stage)| other == new && stage < Stage::Counting)
+    pub fn counts_or_joins(&self, id: WriterId) -> bool {
+        self.membership.longest().and_then(|(_, list)| list.stage(id)).is_some_and(|stage| stage <= Stage::Counting)
     }
 
     /// Whether a plant has had its turn, and another enrolment has its name now.

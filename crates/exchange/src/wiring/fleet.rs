@@ -51,9 +51,9 @@ impl Exchange {
         self.roster.is_gone(id)
     }
 
-    /// Whether a plant counts, and `new` is joining under its name.
-    pub fn is_being_replaced(&self, id: WriterId, new: WriterId) -> bool {
-        self.roster.is_being_replaced(id, new)
+    /// Whether a plant counts, or has asked to.
+    pub fn counts_or_joins(&self, id: WriterId) -> bool {
+        self.roster.counts_or_joins(id)
     }
 
     /// Whether a plant has had its turn, and another enrolment has its name now.

@@ -29,7 +29,7 @@ pub(super) struct Start {
     started_ms: u64,
     /// The plants with which this start has caught up.
     standings: BTreeMap<(String, WriterId), Standing>,
-    /// The same by name. A plant does not speak for its replacement, which may have kept later ticks.
+    /// The same by name. A plant does not speak for its replacement, nor for a keeper that it has yet to replace.
     heard: Heard,
     /// More `--peer`s have been silent than the plants that were heard could account for.
     doubts_fleet: bool,
@@ -68,7 +68,7 @@ impl Core {
         let is_replaced = |name: &str, id| {
             let mut namesakes =
                 keepers.iter().filter(|new| **new != id && self.exchange.plant_name(**new) == Some(name));
-            self.exchange.has_successor(id) || namesakes.any(|new| self.exchange.is_being_replaced(id, *new))
+            self.exchange.has_successor(id) || namesakes.any(|new| self.exchange.counts_or_joins(*new))
         };
         let Start { standings, heard, .. } = &mut self.plant.start;
         let heard_before = std::mem::take(heard).len();
