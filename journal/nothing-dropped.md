@@ -8,7 +8,7 @@ The readers had been mended one spelling at a time, and a model then found ten m
 | Where does a second heat go? | Into a note of its own, since a recall goes by any patch | No recall seeks `heat_2`. To refuse each list would refuse lots such as `2026/14`. |
 | Is a batch a lot? | It is always `batch`, and also `lot` if the file has no lots. Row marks leave out that echo. | As `batch` alone, a recall of the `lot` would hold the older parts and miss the new. |
 | Where does a time's span go? | Into a mark in the run's `seen`, as a length | An instant would start a run for each row. The behind mark would let no bare date be spared, however old. |
-| What makes copies across zones? | [The local time](rows-read-in-two-ways.md) | The text of the time, beside the rule by `at`, [merged different rows](bugs/two-zones-merged-different-rows.md). New marks would make each file count twice that two releases load. |
+| What makes copies across zones? | Nothing yet, so such a row counts twice | The text of the time, beside the rule by `at`, [merged different rows](bugs/two-zones-merged-different-rows.md). New marks would make each file count twice that two releases load. |
 
 ## New refusals
 

@@ -1,5 +1,9 @@
 # A row that was read in two ways
 
+**Built and undone.** Its tester found that failures vanished, which is worse than a row that counts twice. In one zone, `08:00` met a later `09:00+01:00`, whose UTC it equals.
+Links by line and by mark made a chain through three samples of a log that had lost a row. And an earlier release's copy hid the wrong revision of a row. Those cases
+are in `cases/known/`, from `zoned_row_merges_with_an_earlier_plain_one.py` on, and any third try must pass them. It could link a time that names its zone only by its instant, and drop the link by line.
+
 **Problem.** One timed row gets another instant in another zone, and another mark from a release that reads more of it. It must still count once, and equal rows an hour apart must stay apart.
 
 | option | verdict |
@@ -17,5 +21,3 @@ A corrected load would be a copy of the row that it withdraws. So the tablet giv
 
 **Cost.** The fold and the sieve read the `source` of each marked row, and the fold keeps 40 bytes for it. A lane with two offsets, as across a change of the clocks, or with rows from before and after the upgrade, is not sifted.
 A row that one file dates with its offset and another without is no longer a copy outside UTC. A flag or a value of two gauges still counts twice if both its zone and its line differ.
-
-**Changed test.** The hourly test asked for at least three values. It now asks for exactly three, with flags and further gauges too.

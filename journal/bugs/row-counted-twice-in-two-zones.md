@@ -4,10 +4,8 @@
 
 **How it showed.** Two tablets in different zones loaded one file, and its value counted twice.
 
-**Cause.** Copies by a row mark needed the same `at`. The mark of a flag, or of a value with further values, has the instant in its hash.
+**Cause.** Copies by a row mark needed the same `at`.
 
-**Fix.** Laws 5 [go by the local time](../rows-read-in-two-ways.md).
+**Fix.** None yet. A rule by the text of the time [merged different rows](two-zones-merged-different-rows.md), and was undone.
 
-**Test.** `hourly_rows_count_once_each_when_zones_an_hour_apart_load_them`, and the three tests after it.
-
-**Cost.** A recall spares such a row only if it is older in both zones.
+**Test.** `cases/known/timed_row_counts_twice_in_two_zones.py`, which is expected to fail.

@@ -25,7 +25,6 @@ from .plant import record, shares
 PARTS = ["A", "B", "C", "D", "E", "F", RECALLS]
 GAUGES = ["G", "G", " g", "H"]
 # Few, so that the times of values, voids and the ends of recalls often tie.
-CLOCKS = ["08:00", "08:00", "8:00 AM", "00:00", "08:00 CET"]
 TIMES = [0, 1, 1000, 1001]
 CHARACTERISTICS = ["\uff23", "\U0001d402"]  # UTF-8 and UTF-16 put these in opposite orders.
 _PLAN_LINES: list[Tree] = [
@@ -214,7 +213,7 @@ class Story:
         is_fix = kind == 6 and own[2:] != [None, None]
         number = pick([None, None, 1, 1, 2]) if kind == 0 or is_fix else None
         row_mark = pick([None, 1, 2, 3]) if self.random.random() < self.keyed_chance / 2 else None
-        source = f"{source} ({pick(CLOCKS)})" if source and row_mark else source
+        source = f"{source} (08:00)" if source and row_mark else source
         ties = [tie, number] if self.has_ties else [None, None]
         return [source, pick([None, None, *FIELDS]), *ties, row_mark]
 

@@ -37,32 +37,3 @@ def test_an_earlier_releases_value_has_the_span_that_its_source_shows(
         sketch.order("A", [[20, "dropped", "G", bytes(32), since]], [[4]])
         counts = [bool(_read(twinlaw, sketch, laws)["measurements"]) for laws in (4, 5)]
         assert counts == [since > 0, later == 1 and hours is not None]
-
-
-@pytest.mark.parametrize(
-    ("source", "at", "row_mark", "schema", "count"),
-    [
-        ("b:7 (1/1/70 8:00:00 p.m.)", 18 * HOUR, 7, 5, 1),
-        ("b:7 (20:00:00,0 1 Jan 1970)", 30 * HOUR, 7, 5, 1),
-        ("a:2 (20:00)", 18 * HOUR, 8, 5, 1),
-        ("a:2 (20:00)", 19 * HOUR, 8, 4, 1),
-        ("a:2 (20:00)", 19 * HOUR, 8, 5, 2),
-        ("a:3 (20:00)", 18 * HOUR, 8, 5, 2),
-        ("a:2 (21:00)", 19 * HOUR, 7, 5, 2),
-        ("a:2 (20:00 CEST)", 18 * HOUR, 7, 5, 2),
-        ("a:2 (20:00:00+0200)", 18 * HOUR, 7, 5, 2),
-        ("a:2 (20:00 21:00)", 18 * HOUR, 7, 5, 2),
-    ],
-)
-def test_copies_of_a_row_have_one_local_time(
-    twinlaw: Twinlaw, source: str, at: int, row_mark: int, schema: int, count: int
-) -> None:
-    sketch = Sketch(laws=5)
-    for text, time, mark, number in [
-        ("a:2 (20:00)", 19 * HOUR, 7, 5),
-        (source, at, row_mark, schema),
-    ]:
-        tail = [None, None, None, text, None, None, None, mark]
-        value = record(0, time, None, "C1", None, "G", None, 0, *tail)
-        sketch.write(sketch.tablet, "A", [value], schema=number)
-    assert _read(twinlaw, sketch, 5)["measurements"]["C1"]["count"] == count

@@ -7,7 +7,6 @@ from ..format.fields import Id, Position
 from ..format.patches import Correct, Flag, Measure, Note, Patch, Untag, is_fix
 from ..format.runs import Entry
 from .bags import Bags
-from .rereads import Rereads, is_a_marked_row
 
 KEYED, SHARED_LOAD = 0, 1
 BIRTH, ROUND = 248, 249
@@ -131,7 +130,6 @@ class Calls:
     """Patches come with the sign 1, and go with -1."""
 
     def __init__(self) -> None:
-        self._rereads = Rereads()
         self._in_call = Bags[Hashable, Id]()
         self._at_place = Bags[Hashable, Id]()
         self._at_height = Bags[Hashable, Id]()
@@ -140,8 +138,6 @@ class Calls:
 
     def change(self, entry: Entry, sign: int) -> None:
         life, mark, said = first_life(entry), entry.call_mark, said_by(entry)
-        if is_a_marked_row(entry):
-            self._rereads.change(entry, sign)
         if said is not None and (mark or _row_mark(entry)):
             self._in_call.change(slot_of(entry), entry.id, sign)
         if is_of_a_load(entry):
@@ -166,8 +162,6 @@ class Calls:
         """With the patch itself."""
         if laws < (4 if is_from_a_file(entry) else 3):
             return [entry.id]
-        if laws >= 5 and is_a_marked_row(entry):
-            return self._rereads.copies(entry.id)
         if _row_mark(entry):
             return list(self._in_call[slot_of(entry)]) if said_by(entry) else [entry.id]
         mark, is_mixed = entry.call_mark, self.is_mixed(entry)

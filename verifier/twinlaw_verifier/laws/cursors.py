@@ -74,9 +74,7 @@ class Cursor:
             self.ties.change(entry, sign)
             self.by_height.change((entry.writer, entry.height), entry.id, sign)
             self._reloaded_count += sign * may_be_reloaded(entry)
-            is_copy = self.calls.is_mixed(entry) or any(
-                len(self.calls.copies(entry, laws)) > 1 for laws in (4, 5)
-            )
+            is_copy = self.calls.is_mixed(entry) or len(self.calls.copies(entry, laws=4)) > 1
             self.thinning.patch_changed(entry, sign, is_copy=is_copy or self._may_regroup())
             content = entry.body.content
             if isinstance(content, Flag) and content.ref is not None:
@@ -88,11 +86,7 @@ class Cursor:
     def reloads(self, laws: int) -> Reloads | None:
         """None where marks settle all copies. It holds until the cursor moves."""
         is_needed = laws >= 5 and self._may_regroup()
-        return (
-            Reloads(self.patches.values(), self.effects.distrusted, self.calls)
-            if is_needed
-            else None
-        )
+        return Reloads(self.patches.values(), self.effects.distrusted) if is_needed else None
 
     def entries(self) -> list[Entry]:
         """By position."""

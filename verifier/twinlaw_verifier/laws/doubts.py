@@ -11,9 +11,8 @@ from ..format.records import Taken
 from ..format.runs import Entry
 from .bags import Bag, Bags
 from .calls import is_late
-from .gauges import BEHIND, SPAN, UNDATED, span_marks
-from .rereads import is_a_marked_row
-from .written import offset, seen_by
+from .gauges import BEHIND, UNDATED, span_marks
+from .written import seen_by
 
 UNSURE = b"\xfd" * 32
 STAMPED = b"\xfc" * 32
@@ -95,9 +94,4 @@ def pool(copies: Sequence[Entry], resolutions: Resolutions, laws: int) -> Pooled
     unsure = (it.seen for group in groups for it in group if UNSURE in it.seen)
     possible = seen.union(*(map(_complement, ids) for ids in unsure))
     said = {id: resolutions.of(copies, id) for id in possible - sure}
-    dates = [_date(copy) for copy in originals]
-    marked = (it.body for it in copies if is_a_marked_row(it))
-    if laws >= 5 and len({offset(it) for it in marked if isinstance(it, Patch)}) > 1:
-        longest = int.from_bytes(max(span_marks(sure), default=SPAN)[len(SPAN) :], "big")
-        sure |= {SPAN + min(longest + max(dates) - min(dates), 2**64 - 1).to_bytes(8, "big")}
-    return Pooled(sure, seen, said, dates)
+    return Pooled(sure, seen, said, [_date(copy) for copy in originals])

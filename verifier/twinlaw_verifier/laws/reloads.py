@@ -9,7 +9,6 @@ from ..format.fields import Id
 from ..format.patches import Correct, Flag, Measure, Patch, is_fix
 from ..format.runs import Entry
 from . import calls
-from .rereads import is_a_marked_row
 
 KEY, TEXT = 250, 246
 IN_VAIN = 4
@@ -66,9 +65,7 @@ def _said(entry: Entry) -> Hashable:
 class Reloads:
     """It holds for one set of patches. Revocations alone have voided the `distrusted`."""
 
-    def __init__(
-        self, patches: Collection[Entry], distrusted: Collection[Id], by_marks: calls.Calls
-    ) -> None:
+    def __init__(self, patches: Collection[Entry], distrusted: Collection[Id]) -> None:
         self._first_births: dict[Hashable, bytes] = {}
         for saving in sorted(set(map(Saving.of, patches)), key=lambda it: it.birth):
             self._first_births.setdefault((saving.writer, saving.key), saving.birth)
@@ -77,7 +74,6 @@ class Reloads:
         self._replaced = {it.target for it in corrections if not is_fix(it) and it.text == REPLACED}
         loaded = [it for it in patches if calls.is_from_a_file(it) and calls.said_by(it)]
         self._slots = {entry.id: calls.slot_of(entry) for entry in loaded}
-        self._slots |= {it.id: min(by_marks.copies(it, 5)) for it in loaded if is_a_marked_row(it)}
         keyed = (it for it in patches if _mark(it.seen, KEY))
         in_earnest = {Saving.of(it) for it in keyed if not _mark(it.seen, KEY)[16] & IN_VAIN}
         latest_first = sorted(in_earnest, key=lambda it: it.birth, reverse=True)

@@ -8,33 +8,13 @@ from ..format.runs import Entry
 from .gauges import SPAN, UNDATED
 
 ORDERS = [(0, 1, 2), (2, 1, 0), (2, 0, 1)]
-PLAIN = re.compile(
-    r"[^:]*(?<![0-9])(?P<hour>[0-9]{1,2}):(?P<minute>[0-9]{1,2})(?![0-9])[0-9:.,]*(?![0-9:.,]) *"
-    r"((?P<half>[ap])(m|\.m\.)( |\Z))?([0-9][^:]*)?",
-    re.IGNORECASE | re.ASCII,
-)
 
 
-def _line_and_time(patch: Patch) -> tuple[int, str] | tuple[None, None]:
+def _written_time(patch: Patch) -> str | None:
     place, text = patch.source or "", ""
     if place.endswith(")") and " (" in place:
         place, _, text = place[:-1].rpartition(" (")
-    found = re.search(r":([0-9]+)\Z", place)
-    return (int(found[1]), text) if found else (None, None)
-
-
-def line_of(patch: Patch) -> int | None:
-    line, _ = _line_and_time(patch)
-    return line if line is not None and line < 2**32 else None
-
-
-def offset(patch: Patch) -> int:
-    """In milliseconds."""
-    if not (found := PLAIN.fullmatch(_line_and_time(patch)[1] or "")):
-        return 0
-    hour, half = int(found["hour"]), found["half"]
-    hour = hour % 12 + 12 * (half in "pP") if half else hour
-    return ((hour * 60 + int(found["minute"]) - patch.at // 60_000 + 600) % 1440 - 600) * 60_000
+    return text if re.search(r":[0-9]+\Z", place) else None
 
 
 def _days_apart(text: str) -> int | None:
@@ -57,7 +37,7 @@ def seen_by(entry: Entry) -> frozenset[Id]:
     patch = entry.body
     if entry.schema >= 5 or not isinstance(patch, Patch) or not isinstance(patch.content, Measure):
         return entry.seen
-    if patch.content.gauge is None or (text := _line_and_time(patch)[1]) is None:
+    if patch.content.gauge is None or (text := _written_time(patch)) is None:
         return entry.seen
     clocks, days = sum(":" in word for word in text.split(" ")), _days_apart(text)
     is_overnight = clocks > 1 or re.match("[0-9]*:", text) is not None

@@ -16,7 +16,6 @@ pub struct Sketch<'a> {
     /// It has a verdict or a limit of its own.
     pub judges_itself: bool,
     pub sample: Option<&'a [u8]>,
-    pub source: Option<&'a [u8]>,
     pub fields: FieldsRef<'a>,
     /// It is a further value or has some.
     pub is_tied: bool,
@@ -42,12 +41,12 @@ impl<'a> Sketch<'a> {
         let (characteristic, value) = (r.text_bytes()?, decimal(r, true)?);
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
         let (mut fails_itself, mut judges_itself, mut sample) = (false, false, None);
-        let (mut stated, mut is_tied, mut row_mark, mut source) = (FieldsRef::default(), false, 0, None);
+        let (mut stated, mut is_tied, mut row_mark) = (FieldsRef::default(), false, 0);
         if fields > 7 {
             let verdict = Option::<super::Verdict>::decode(r)?;
             sample = text(r, fields > 8)?;
             let limits = (decimal(r, fields > 9)?, decimal(r, fields > 10)?);
-            source = text(r, fields > 11)?;
+            let _source = text(r, fields > 11)?;
             if fields > 12 {
                 stated = if r.null() { stated } else { FieldsRef::read_again(r)? };
                 for _ in 13..fields.min(15) {
@@ -67,7 +66,6 @@ impl<'a> Sketch<'a> {
             fails_itself,
             judges_itself,
             sample,
-            source,
             fields: stated,
             is_tied,
             row_mark,
@@ -123,7 +121,6 @@ mod tests {
             .to_cbor();
             let is_outside = has(0) && (has(5) && integer < 1 || has(6) && integer > 9);
             let expected = Sketch {
-                source: source.map(str::as_bytes),
                 at_ms: -1,
                 fields,
                 is_tied: has(11) || has(12),

@@ -17,7 +17,6 @@ use super::moved::Moved;
 use super::numbers::Birth;
 use super::patches::RunHead;
 use super::reloads::Loaded;
-use super::rereads::Rereads;
 use super::tags::Life;
 use crate::Laws;
 use indexmap::map::Entry;
@@ -184,8 +183,6 @@ pub(super) enum Slot {
     /// A row mark, and a kind of patch that is no measurement.
     RowMark(u64, Kind),
     MarkedValue(MarkedValue),
-    /// The index of a set among the [`Rereads`].
-    Reread(usize),
 }
 
 /// A run's nonce and call by their indexes, and the place of a patch at some height. With no call, that is the height.
@@ -295,7 +292,6 @@ pub(crate) struct Calls {
     by_id: IndexMap<EntryId, u32>,
     /// Of each subject whose birth or generation is not 0.
     generations: IndexMap<EntryId, Saving>,
-    pub(super) rereads: Rereads,
     /// It grows whenever those change, and is 0 if there have been none.
     repeats: usize,
 }
@@ -412,10 +408,7 @@ impl Evidence {
     }
 
     /// The one that its marks give a patch with a row mark, or of this load.
-    pub(super) fn slot_of(&self, Loaded { saved, place, position, .. }: &Loaded, load: Option<Call>) -> Slot {
-        if let Some(set) = self.calls.rereads.set_of(&position.id) {
-            return Slot::Reread(set);
-        }
+    pub(super) fn slot_of(&self, Loaded { saved, place, .. }: &Loaded, load: Option<Call>) -> Slot {
         let call = load.and_then(|it| self.calls.calls.get_index_of(&it)).filter(|_| place.row_mark == 0);
         call.map_or_else(
             || self.marked_slot(place.row_mark, *saved),
@@ -486,9 +479,6 @@ impl Calls {
     /// A patch's copies, with itself among them, or none if it is the only one.
     #[inline]
     pub fn copies_of(&self, laws: Laws, id: &EntryId) -> &[Saved] {
-        if let Some(copies) = self.rereads.copies_of(id).filter(|_| laws >= Laws::Five) {
-            return copies;
-        }
         let index = if self.repeats > 0 { self.by_id.get(id) } else { None };
         let set = index.and_then(|index| self.copies.get_index(*index as usize));
         set.filter(|(slot, _)| self.is_known(laws, slot)).map_or(&[], |(_, copies)| copies)
@@ -499,7 +489,7 @@ impl Calls {
         let is_of_a_load = || match slot {
             Slot::OfCall(call, ..) => self.calls[*call as usize].1 != CallKind::Keyed,
             Slot::OfMixedNonce(..) => false,
-            Slot::RowMark(..) | Slot::MarkedValue(_) | Slot::Reread(_) => true,
+            Slot::RowMark(..) | Slot::MarkedValue(_) => true,
         };
         laws >= Laws::Four || (laws == Laws::Three && !is_of_a_load())
     }
@@ -520,7 +510,6 @@ impl Calls {
             + self.counters.len() * 64
             + self.firsts.len() * 96
             + self.generations.len() * 72
-            + self.rereads.size_bytes()
             + self.repeats * 192
     }
 }

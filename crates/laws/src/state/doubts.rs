@@ -5,10 +5,7 @@
 
 use super::decisions::{Decisions, Stance};
 use super::evidence::{Evidence, NONE, Row, Subject};
-use super::{
-    BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement, longest_span_ms, span_mark,
-    span_ms,
-};
+use super::{BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement, span_ms};
 use crate::Laws;
 use crate::input::second;
 use std::borrow::Cow;
@@ -101,16 +98,8 @@ impl Evidence {
     #[cold]
     fn pooled(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
         let (position, view) = self.origin(subject);
-        let differ = self.copies(decisions.laws, &position.id).any(|copy| self.origin(copy).1 != view)
-            || self.is_reread(decisions.laws, subject);
+        let differ = self.copies(decisions.laws, &position.id).any(|copy| self.origin(copy).1 != view);
         (differ || self.seen_by(subject).binary_search(&UNSURE).is_ok()).then(|| self.pool(decisions, subject))?
-    }
-
-    /// Whether its copies were read in several zones.
-    fn is_reread(&self, laws: Laws, subject: Subject) -> bool {
-        let copies = self.copies(laws, &self.origin(subject).0.id);
-        let offsets = copies.filter_map(|copy| self.calls.rereads.offset_of(&self.origin(copy).0.id));
-        laws >= Laws::Five && offsets.clone().min() != offsets.max()
     }
 
     fn pool(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
@@ -135,7 +124,7 @@ impl Evidence {
                 || span_ms(id).is_some()
                 || originals.iter().all(|it| alike(*it).any(|copy| has(copy, id)))
         };
-        let mut sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
+        let sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
         let ids = Vec::from_iter(copies.iter().map(|copy| self.origin(*copy).0.id));
         let others = ascending(seen.iter().copied().chain(unsure)).filter(|id| sure.binary_search(id).is_err());
         let open = others.map(|id| Open {
@@ -144,13 +133,7 @@ impl Evidence {
             resolved: decisions.resolutions.of(&ids, id),
         });
         let (open, dates) = (open.collect(), originals.iter().map(|copy| self.date(*copy)));
-        let dates = dates.clone().min().zip(dates.max())?;
-        // Either zone may be the right one.
-        if dates.0 < dates.1 && self.is_reread(laws, subject) {
-            sure.push(span_mark(longest_span_ms(&sure).saturating_add(dates.1.unix_ms().abs_diff(dates.0.unix_ms()))));
-            sure.sort_unstable();
-        }
-        Some(Pooled { sure, open, dates })
+        Some(Pooled { sure, open, dates: dates.clone().min().zip(dates.max())? })
     }
 
     /// A fix is about the part as it was when its target was measured, so it follows what that does.

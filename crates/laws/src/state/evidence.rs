@@ -234,9 +234,6 @@ impl Evidence {
             }
         };
         self.place_patch(origin.placed, position, patch, saved);
-        if let Some(subject) = saved.subject().filter(|_| patch.row_mark != 0) {
-            self.place_among_rereads(subject, patch, origin.schema);
-        }
         if origin.placed.is_of_a_load() || patch.row_mark != 0 {
             let in_call = origin.placed.in_call(position).map_or(0, |(_, place)| place);
             let by = intern(&mut self.reloads.authors, patch.by, &mut self.other_bytes);

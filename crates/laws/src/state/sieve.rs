@@ -13,7 +13,6 @@ use super::decisions::{Decisions, Effect, Stance};
 use super::evidence::{IndexMap, IndexSet};
 use super::moved::Moved;
 use super::patches::{Patches, RunHead, patch};
-use super::rereads::Manner;
 use super::trial::{breaks, has_limits};
 use super::{GaugeVoids, Life, State, UNSURE, ascending};
 use std::borrow::Cow;
@@ -80,21 +79,11 @@ pub(crate) struct Passed {
     lives: IndexMap<Life, bool>,
     /// A hash of each marked value, sifted out or not.
     marked: IndexSet<u64>,
-    /// How all of those were read.
-    manner: Option<Manner>,
 }
 
 impl Passed {
     pub fn contains(&self, characteristic: &str) -> bool {
         self.lines.iter().any(|(plan, met)| plan.index_of(characteristic.as_bytes()).is_some_and(|line| met[line]))
-    }
-
-    /// Takes each measurement once.
-    #[inline]
-    fn may_be_a_copy(&mut self, measure: &Sketch<'_>, schema: u64) -> bool {
-        let Some(value) = measure.marked_value() else { return false };
-        let manner = Manner::of(schema, measure.at(), measure.source.and_then(|it| str::from_utf8(it).ok()));
-        !self.marked.insert(self.marked.hasher().hash_one(value)) || *self.manner.get_or_insert(manner) != manner
     }
 
     fn place_of(&mut self, plan: &Arc<Plan>) -> usize {
@@ -258,7 +247,9 @@ impl Sifted {
         for index in 0..range.end {
             let start = r.clone();
             let sketch = Sketch::take(&mut r);
-            if sketch.as_ref().is_some_and(|it| index >= range.start && passed.may_be_a_copy(it, head.schema)) {
+            if let Some(value) = sketch.as_ref().and_then(Sketch::marked_value).filter(|_| index >= range.start)
+                && !passed.marked.insert(passed.marked.hasher().hash_one(value))
+            {
                 return None;
             }
             if let Some(measure) = sketch

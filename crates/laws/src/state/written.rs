@@ -4,40 +4,15 @@
 
 use super::UNDATED;
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::{Patch, Time};
+use twinlaw_history::entry::Patch;
 
 const HOUR_MS: u64 = 3_600_000;
 
-/// The line, and the time as the file wrote it, which is empty if that gave its own offset. `None` unless it is from a file.
-fn line_and_time(source: &str) -> Option<(&str, &str)> {
+/// The time as the file wrote it, which is empty if that gave its own offset. `None` unless the source is a file's line.
+fn time_text(source: &str) -> Option<&str> {
     let (place, text) = source.strip_suffix(')').and_then(|it| it.rsplit_once(" (")).unwrap_or((source, ""));
     let line = place.rsplit_once(':')?.1;
-    (!line.is_empty() && line.bytes().all(|byte| byte.is_ascii_digit())).then_some((line, text))
-}
-
-pub(super) fn line_of(source: &str) -> Option<u32> {
-    line_and_time(source)?.0.parse().ok()
-}
-
-/// The minute of the day in a text that has one clock, and names no zone.
-fn minute_in(text: &str) -> Option<i64> {
-    let digit = |c: char| c.is_ascii_digit();
-    let (before, after) = text.split_once(':')?;
-    let (day, rest) = (before.trim_end_matches(digit), after.trim_start_matches(digit));
-    let number = |digits: &str| digits.parse::<i64>().ok().filter(|_| digits.len() <= 2);
-    let (hour, minute) = (number(&before[day.len()..])?, number(&after[..after.len() - rest.len()])?);
-    let rest = rest.trim_start_matches(|c| digit(c) || matches!(c, ':' | '.' | ',')).trim_start_matches(' ');
-    let (word, further) = rest.split_once(' ').unwrap_or((rest, ""));
-    let half = ["am", "a.m.", "pm", "p.m."].iter().position(|it| word.eq_ignore_ascii_case(it));
-    let (hour, rest) = half.map_or((hour, rest), |half| (hour % 12 + 12 * (half as i64 / 2), further));
-    ((rest.is_empty() || rest.starts_with(digit)) && !rest.contains(':')).then_some(hour * 60 + minute)
-}
-
-/// How far the written time is ahead of `at`. No zone changes its clocks across -10 or +14 hours.
-#[inline]
-pub(super) fn offset_ms(at: Time, source: Option<&str>) -> i32 {
-    let minute = source.and_then(line_and_time).and_then(|(_, text)| minute_in(text));
-    minute.map_or(0, |minute| ((minute - at.unix_ms().div_euclid(60_000) + 600).rem_euclid(1440) - 600) as i32 * 60_000)
+    (!line.is_empty() && line.bytes().all(|byte| byte.is_ascii_digit())).then_some(text)
 }
 
 /// What a word has before its time of day.
@@ -65,7 +40,7 @@ fn days_apart(text: &str) -> Option<u64> {
 
 /// How long after its date a measurement may have been taken, if its run has `seen` and is from before schema 5.
 pub(super) fn earlier_span_ms(patch: &Patch<'_>, seen: &[EffectId]) -> u64 {
-    let Some((_, text)) = patch.source.and_then(line_and_time) else { return 0 };
+    let Some(text) = patch.source.and_then(time_text) else { return 0 };
     let clocks = text.split(' ').filter(|word| word.contains(':')).count();
     // The row has the time and its table has the day, so a night shift may have run into the next.
     let lacks_a_day = text.split(' ').next().is_some_and(|word| word.contains(':') && day_in(word).is_empty());

@@ -10,31 +10,20 @@
 use super::file::FileRow;
 use super::held::Held;
 use super::memory::name;
-use super::row::{Row, measure};
+use super::row::Row;
 use foldhash::{HashMap, HashSet};
-use twinlaw_files::{Clock, Source};
+use twinlaw_files::Clock;
 use twinlaw_history::KeyId;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::limits::{MAX_FIELDS, MAX_ROW_MARK};
-use twinlaw_history::entry::{Body, Decimal, Patch, Time};
-use twinlaw_laws::local_ms;
-
-/// A row's local time, its line and its value.
-type Written<'a> = (i64, Option<usize>, Option<(&'a str, Option<Decimal>)>);
-
-fn written<'a>(head: &Patch<'a>) -> Written<'a> {
-    let value = measure(head).map(|it| (it.characteristic, it.value.map(Decimal::without_zeros)));
-    (local_ms(head), head.source.and_then(Source::parse).map(|it| it.line), value)
-}
+use twinlaw_history::entry::{Body, Decimal, Time};
 
 /// Gives out the marks for one part's new rows.
 pub(super) struct Marks<'t> {
     /// The part's drafts, by their ascending indexes.
     drafts: &'t [usize],
-    /// With the local time. And with the content, since a row that damage has left incomplete is mended by a copy.
-    held: HashSet<(u64, i64, &'t [u8])>,
-    /// The dates that the recorded rows got, with none for those that an earlier release read.
-    as_read: HashMap<Written<'t>, HashSet<Option<Time>>>,
+    /// With the content, since a row that damage has left incomplete is mended by a copy.
+    held: HashSet<(u64, Time, &'t [u8])>,
     /// How far each sequence has been used.
     used: HashMap<(KeyId, u64, Time, Option<Decimal>), u64>,
     has_own_sources: bool,
@@ -44,24 +33,15 @@ pub(super) struct Marks<'t> {
 
 impl<'t> Marks<'t> {
     pub fn new(drafts: &'t [usize], held: &'t [Held<'_>], has_own_sources: bool, are_again: bool) -> Self {
-        let (marked, mut as_read) =
-            (held.iter().filter(|it| it.row.head.1.row_mark != 0), HashMap::<_, HashSet<_>>::default());
-        for it in marked.clone() {
-            as_read.entry(written(&it.row.head.1)).or_default().insert((it.run().schema() >= 5).then(|| it.at()));
-        }
-        let held = marked.map(|it| (it.row.head.1.row_mark, local_ms(&it.row.head.1), &*it.content));
-        Marks { drafts, held: held.collect(), as_read, used: HashMap::default(), has_own_sources, are_again }
+        let held =
+            held.iter().map(|it| (it.row.head.1.row_mark, it.at(), &*it.content)).filter(|(mark, ..)| *mark != 0);
+        Marks { drafts, held: held.collect(), used: HashMap::default(), has_own_sources, are_again }
     }
 
     /// The mark of each draft of a row that is to be saved. A row gets none if it has no time of day of its own, or if it
     /// was measured again and yet restates a recorded row, since its time is then false.
     pub fn give(&mut self, row: &FileRow<'_>) -> Vec<(usize, u64)> {
         let Some(date) = row.date.filter(|_| row.clock == Clock::Own) else { return Vec::new() };
-        // The laws would take it for a copy of the row that it corrects, and withdraw it with that.
-        let place @ (local_ms, ..) = written(&row.row.head.1);
-        if self.as_read.get(&place).is_some_and(|dates| dates.iter().any(|it| *it != Some(date))) {
-            return Vec::new();
-        }
         // Ties go by the distances between marks, as they do by those between places in a call.
         let place = |draft: &usize| self.drafts.partition_point(|it| it < draft) as i64;
         let distances = row.row.patches().map(|(draft, _)| (*draft, place(draft) - place(&row.row.head.0)));
@@ -87,7 +67,7 @@ impl<'t> Marks<'t> {
             // The middle half of the range leaves room for any distance.
             let own = number("row mark", &[&sequence.0, &used.to_be_bytes()]) % (MAX_ROW_MARK / 4);
             let mark = MAX_ROW_MARK / 4 + own + of_fields;
-            if !self.held.contains(&(mark, local_ms, &*row.content)) {
+            if !self.held.contains(&(mark, date, &*row.content)) {
                 *used += 1;
                 return distances.into_iter().map(|(draft, it)| (draft, mark.wrapping_add_signed(it))).collect();
             } else if self.are_again {
