@@ -112,7 +112,7 @@ impl Telling {
 
     fn tell_of_parts(&mut self) -> Result<()> {
         loop {
-            let ChangesPage { changes, cursor, more } = self.host.read(|open| changes(open, &self.cursor))?;
+            let ChangesPage { changes, cursor, more, .. } = self.host.read(|open| changes(open, &self.cursor))?;
             let changes = changes.into_iter().filter(|it| it.part != twinlaw_laws::RECALLS);
             let changes = Vec::from_iter(changes.map(|it| Change {
                 part: it.part,

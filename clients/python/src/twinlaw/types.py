@@ -319,6 +319,7 @@ class Changes(TypedDict):
     changes: list[Change]
     cursor: str
     more: bool
+    withheld: NotRequired[list[str]]
 
 
 class Listed(TypedDict):

@@ -45,6 +45,9 @@ pub struct ChangesPage {
     pub cursor: String,
     /// Whether the next page is already there.
     pub more: bool,
+    /// The parts that have left or joined the list, and that this tablet has let go of. What was heard of them may be of any age.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<String>,
 }
 
 /// Does `work` on a thread that gives way to imports and orders. A thread cannot get its priority back, so it is a new one.
@@ -171,24 +174,28 @@ impl Replica {
             }
         };
         if after == Some("now") {
-            return Ok(ChangesPage { changes: Vec::new(), cursor: reader.cursor_at_end()?, more: false });
+            return Ok(ChangesPage {
+                changes: Vec::new(),
+                cursor: reader.cursor_at_end()?,
+                more: false,
+                withheld: Vec::new(),
+            });
         }
         // A feed that goes back has also heard how parts stood since.
         let since = |cursor: Option<&str>| self.turned(turn_in(cursor?), reader.following.as_ref());
         let turned = since(after).zip(since(latest)).map(|(first, then)| [first, then].concat());
-        // No page can name a part that was let go of, and this subscriber may have yet to hear that it left the list.
+        // A feed that starts again cannot name what was let go of, and this subscriber may take some of that for current.
         let floor = reader.snapshot.floor_position();
         let has_let_go = || floor.0 > 0 && latest.and_then(place_in_log).is_some_and(|it| it.position() <= floor);
         if since(latest).is_none() && has_let_go() {
             return Err(stale_cursor());
         }
-        let list = self.work_list();
-        for part in turned.iter().flatten().filter(|part| !list.follows(part)) {
-            if withheld.is_let_go(part)? {
-                return Err(stale_cursor());
-            }
+        let mut let_go = BTreeSet::new();
+        for part in turned.iter().flatten() {
+            let_go.extend(withheld.is_let_go(part)?.then(|| part.clone()));
         }
         let mut page = self.page_of_changes(reader, after, turned, limit)?;
+        page.withheld = Vec::from_iter(let_go);
         let start = Cursor::default().to_string();
         // The wait may also have begun while the page was made.
         if !page.changes.is_empty() && (withheld.is_waiting() || self.reader().withheld()?.is_waiting()) {
@@ -238,7 +245,7 @@ impl Replica {
         self.mark_recalled(&mut changes)?;
         self.add_spoiled_assemblies(&mut changes)?;
         changes.sort_by(|a, b| a.part.cmp(&b.part));
-        Ok(ChangesPage { changes, cursor, more })
+        Ok(ChangesPage { changes, cursor, more, withheld: Vec::new() })
     }
 
     /// An offline tablet can hold a recall for long before the parts' lanes change.

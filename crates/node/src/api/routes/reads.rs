@@ -181,7 +181,7 @@ async fn changes(State(api): State<Api>, Query(asked): Query<Changes>) -> Answer
         if !page.changes.is_empty() && !page.more {
             api.pace.gather();
         }
-        if !page.changes.is_empty() || Instant::now() >= deadline {
+        if !page.changes.is_empty() || !page.withheld.is_empty() || Instant::now() >= deadline {
             return Ok(Json(page));
         }
         if !page.more {
