@@ -70,7 +70,14 @@ fn folders_of_every_release_go_on_into_an_archive_and_read_the_same() {
         let site = stored(folder);
         make_archives(&site);
         let options = format!("{ARCHIVES} --start-alone");
-        let (plant, tablet) = (site.serve("plant", &options), site.serve("tablet", ""));
+        // A copy of a folder cannot know that these are new, and not its later archives' bare mount points.
+        let tablet = site.serve("tablet", "");
+        site.run(&format!(
+            "archive accept --archive east --archive west --fleet {}",
+            tablet.status()["fleet"].as_str().unwrap()
+        ))
+        .ok();
+        let plant = site.serve("plant", &options);
         let counted = eventually("plants counted", || {
             plant.status()["counted_plants"].as_array().filter(|it| !it.is_empty()).cloned()
         });

@@ -36,22 +36,27 @@ pub(crate) struct Telling {
 }
 
 /// The ticks that have the runs of an adopted suffix. A plant that was away has those, and has never seen the suffix.
-fn adopters(log: &Snapshot, suffix: &Verified) -> Option<BTreeSet<Thing>> {
+fn adopters(log: &Snapshot, suffix: &Verified) -> twinlaw_store::Result<Option<BTreeSet<Thing>>> {
     let mut ticks = BTreeSet::new();
     for part in suffix.parts() {
-        for run in suffix.runs(part).ok()? {
-            let (writer, tip) = log.holder(&Missing::Entry { part: part.to_owned(), position: run.last() }).ok()??;
+        let Ok(runs) = suffix.runs(part) else { return Ok(None) };
+        for run in runs {
+            let holder = log.holder(&Missing::Entry { part: part.to_owned(), position: run.last() })?;
+            let Some((writer, tip)) = holder else { return Ok(None) };
             ticks.insert(Thing::Seal { writer, tip });
         }
     }
-    Some(ticks)
+    Ok(Some(ticks))
 }
 
 /// For each thing that this plant has, what another must have for that.
 fn look_up(host: &dyn Host, things: &[Thing], adopted: &Adopted) -> Vec<Option<BTreeSet<Thing>>> {
     let log = host.store().snapshot();
     let holders = |thing: &Thing| match (adopted.get(thing), *thing) {
-        (Some(suffix), _) => adopters(&log, suffix),
+        (Some(suffix), _) => adopters(&log, suffix).unwrap_or_else(|error| {
+            tracing::debug!(%error, "gives no assurance of an adopted shift that it cannot look up");
+            None
+        }),
         (None, Thing::Seal { writer, tip }) => log.holds_seal(writer, tip).is_yes().then(|| [*thing].into()),
         (None, Thing::Photo(photo)) => log.holds_photo(photo).is_yes().then(|| [*thing].into()),
     };

@@ -354,7 +354,8 @@ impl Roster {
             if is_in_doubt && !self.is_seen_twice() && self.membership.ends_doubt(&self.met) {
                 // A plant that alone counts has nobody to tell, and must start on a full disk too.
                 let is_alone = self.counts() && self.quorums.iter().all(|quorum| quorum.names().count() == 1);
-                if self.has_claimed || is_alone { self.set_doubt(!is_ready) } else { self.claim(node) }
+                let needs_no_claim = is_alone && self.disks.own >= self.disks.latest(node.me());
+                if self.has_claimed || needs_no_claim { self.set_doubt(!is_ready) } else { self.claim(node) }
             }
             self.look_for_clones(node);
             self.ask_for_accounts(node);
