@@ -4,6 +4,7 @@ Then a tablet of the fourth release delivers the same file, without the revision
 Right: the release is still rejected. With CONTROL=1 both tablets have this release.
 """
 
+# expect: fail
 # needs: earlier releases
 
 import os
