@@ -1,6 +1,6 @@
 # What a tablet cannot know
 
-A model reasoned through these four from the code. The product is the same in each.
+A model reasoned through these four from the code. None is changed.
 
 ## A repeat makes a dated value count after a void
 
@@ -14,8 +14,6 @@ Only a time of saving in each keyed run could tell the two apart, and all that i
 
 A tablet lets go of a photo once two sites have it. If every plant then goes back to an earlier backup, no disk has it. Keeping it until a backup has it would not do, since an older backup may be the one that is restored.
 The guarantees now say where the copies are after a tablet has let go.
-
-The same goes for patches. Seed 520000119 of `budgets` failed because the simulator asked a sync for one that the tablet had let go of, after both plants had lost their disks. It now excuses just that.
 
 ## A part that joins a list with only the tablet's own patches
 

@@ -12,7 +12,7 @@ KEYED, SHARED_LOAD = 0, 1
 BIRTH, ROUND = 248, 249
 
 
-def content_of(entry: Entry) -> Hashable:
+def _content(entry: Entry) -> Hashable:
     """What a patch says, apart from what it saw. None if it can have no copies."""
     assert isinstance(entry.body, Patch)
     patch = entry.body.content
@@ -29,10 +29,6 @@ def _stated(seen: frozenset[Id], byte: int) -> bytes:
     return max((id[25:] for id in seen if id.startswith(start)), default=bytes(7))
 
 
-def birth(entry: Entry) -> bytes:
-    return _stated(entry.seen, BIRTH)
-
-
 def rank_of(entry: Entry, laws: int) -> tuple[bytes, Position]:
     """Its round, and then its position."""
     return _stated(entry.seen, ROUND) if laws >= 5 else b"", entry.position
@@ -41,8 +37,8 @@ def rank_of(entry: Entry, laws: int) -> tuple[bytes, Position]:
 def saving(entry: Entry, laws: int) -> bytes:
     """Its birth in seven bytes, its generation in two, and then its time of saving."""
     is_own = entry.call_mark and entry.call_mark[27] != SHARED_LOAD
-    born = birth(entry) if laws >= 5 and is_own else bytes(7)
-    return born + (entry.call_mark or bytes(32))[16:24]
+    birth = _stated(entry.seen, BIRTH) if laws >= 5 and is_own else bytes(7)
+    return birth + (entry.call_mark or bytes(32))[16:24]
 
 
 def _row_mark(entry: Entry) -> int | None:
@@ -62,8 +58,8 @@ def is_late(entry: Entry, copies: Iterable[Entry], laws: int) -> bool:
 
 
 def is_passed_over(entry: Entry, copies: Iterable[Entry], laws: int) -> bool:
-    own = (birth(it) for it in copies if it.writer == entry.writer)
-    return laws >= 5 and min(own) < birth(entry)
+    own = (_stated(it.seen, BIRTH) for it in copies if it.writer == entry.writer)
+    return laws >= 5 and min(own) < _stated(entry.seen, BIRTH)
 
 
 def first_life(entry: Entry) -> Hashable:
@@ -77,18 +73,18 @@ def first_height(entry: Entry) -> int:
     return int.from_bytes(mark[27:], "big") + entry.index if mark else entry.height
 
 
-def said_by(entry: Entry) -> Hashable:
+def _said(entry: Entry) -> Hashable:
     """What a patch shares with its copies, apart from its place. None if it can have none."""
     assert isinstance(entry.body, Patch)
-    content, kind = content_of(entry), type(entry.body.content).__name__
+    content, kind = _content(entry), type(entry.body.content).__name__
     return None if content is None else (first_life(entry), kind, content)
 
 
-def place_of(entry: Entry, mark: Id) -> int:
+def _place(entry: Entry, mark: Id) -> int:
     return int.from_bytes(mark[28:], "big") + entry.index
 
 
-def call_of(entry: Entry, mark: Id) -> Hashable:
+def _call(entry: Entry, mark: Id) -> Hashable:
     return None if mark[27] == SHARED_LOAD else entry.writer, mark[27], mark[:16]
 
 
@@ -98,26 +94,22 @@ def spot(entry: Entry, distance: int = 0) -> Hashable:
         return row_mark + distance
     if (mark := entry.call_mark) is None:
         return first_life(entry), first_height(entry) + distance
-    return call_of(entry, mark), place_of(entry, mark) + distance
+    return _call(entry, mark), _place(entry, mark) + distance
 
 
 def in_chain(entry: Entry, laws: int) -> Sequence[tuple[Hashable, int]]:
     """Each chain in which a `tag` patch follows others, and its height or place there."""
     if (mark := entry.call_mark) and entry.schema >= 5:
-        return [((entry.writer, call_of(entry, mark)), place_of(entry, mark))]
+        return [((entry.writer, _call(entry, mark)), _place(entry, mark))]
     own, first = ("own", entry.writer, entry.nonce), ("first", first_life(entry))
     return [(own, entry.height), (first, first_height(entry))][: 2 if laws >= 3 else 1]
 
 
-def is_of_a_load(entry: Entry) -> bool:
+def _is_of_a_load(entry: Entry) -> bool:
     return entry.call_mark is not None and entry.call_mark[27] != KEYED
 
 
-def is_from_a_file(entry: Entry) -> bool:
-    return is_of_a_load(entry) or bool(_row_mark(entry))
-
-
-def slot_of(entry: Entry) -> Hashable:
+def _in_call(entry: Entry) -> Hashable:
     """Of a patch with a call mark or a row mark."""
     assert isinstance(entry.body, Patch)
     content = entry.body.content
@@ -137,10 +129,10 @@ class Calls:
         self._unmarked_starts = Bags[Hashable, int]()
 
     def change(self, entry: Entry, sign: int) -> None:
-        life, mark, said = first_life(entry), entry.call_mark, said_by(entry)
+        life, mark, said = first_life(entry), entry.call_mark, _said(entry)
         if said is not None and (mark or _row_mark(entry)):
-            self._in_call.change(slot_of(entry), entry.id, sign)
-        if is_of_a_load(entry):
+            self._in_call.change(_in_call(entry), entry.id, sign)
+        if _is_of_a_load(entry):
             return
         self._marked.change(life, (mark or entry.move_mark) is not None, sign)
         if mark is None:
@@ -150,25 +142,25 @@ class Calls:
         if said is not None and mark is None:
             self._at_height.change((said, first_height(entry)), entry.id, sign)
         elif said is not None and mark is not None:
-            self._at_place.change((said, place_of(entry, mark)), entry.id, sign)
+            self._at_place.change((said, _place(entry, mark)), entry.id, sign)
 
     def is_mixed(self, entry: Entry) -> bool:
         """Whether some runs of its life have a mark of either kind, and some have no call mark."""
         life = first_life(entry)
         is_mixed = True in self._marked[life] and len(self._unmarked_starts[life]) > 0
-        return is_mixed and not is_of_a_load(entry)
+        return is_mixed and not _is_of_a_load(entry)
 
     def copies(self, entry: Entry, laws: int) -> list[Id]:
         """With the patch itself."""
-        if laws < (4 if is_from_a_file(entry) else 3):
+        if laws < (4 if _is_of_a_load(entry) or _row_mark(entry) else 3):
             return [entry.id]
         if _row_mark(entry):
-            return list(self._in_call[slot_of(entry)]) if said_by(entry) else [entry.id]
+            return list(self._in_call[_in_call(entry)]) if _said(entry) else [entry.id]
         mark, is_mixed = entry.call_mark, self.is_mixed(entry)
-        if (mark is None and not is_mixed) or (said := said_by(entry)) is None:
+        if (mark is None and not is_mixed) or (said := _said(entry)) is None:
             return [entry.id]
         if mark is not None and not is_mixed:
-            return list(self._in_call[slot_of(entry)])
+            return list(self._in_call[_in_call(entry)])
         lowest = min(self._unmarked_starts[first_life(entry)])
-        place = first_height(entry) - lowest if mark is None else place_of(entry, mark)
+        place = first_height(entry) - lowest if mark is None else _place(entry, mark)
         return [*self._at_place[said, place], *self._at_height[said, lowest + place]]

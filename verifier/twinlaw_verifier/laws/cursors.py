@@ -11,7 +11,6 @@ from ..format.runs import Entry
 from .bags import Bags
 from .calls import Calls
 from .effects import BLIND, Copy, Effects, copies
-from .reloads import Reloads, may_be_reloaded
 from .thinning import Thinning
 from .ties import Ties
 
@@ -36,7 +35,6 @@ class Cursor:
         self.thinning = Thinning(self.patches)
         self.by_height = Bags[tuple[Id, int], Id]()
         self._cut = Cut(lane)
-        self._reloaded_count = 0
         self._flags = Bags[str, Id]()
         self._pending: Sequence[Copy] = ()
         self._pending_count = 0
@@ -73,20 +71,11 @@ class Cursor:
             self.calls.change(entry, sign)
             self.ties.change(entry, sign)
             self.by_height.change((entry.writer, entry.height), entry.id, sign)
-            self._reloaded_count += sign * may_be_reloaded(entry)
             is_copy = self.calls.is_mixed(entry) or len(self.calls.copies(entry, laws=4)) > 1
-            self.thinning.patch_changed(entry, sign, is_copy=is_copy or self._may_regroup())
+            self.thinning.patch_changed(entry, sign, is_copy=is_copy)
             content = entry.body.content
             if isinstance(content, Flag) and content.ref is not None:
                 self._flags.change(content.ref, entry.id, sign)
-
-    def _may_regroup(self) -> bool:
-        return bool(self._reloaded_count or self.effects.distrusted)
-
-    def reloads(self, laws: int) -> Reloads | None:
-        """None where marks settle all copies. It holds until the cursor moves."""
-        is_needed = laws >= 5 and self._may_regroup()
-        return Reloads(self.patches.values(), self.effects.distrusted) if is_needed else None
 
     def entries(self) -> list[Entry]:
         """By position."""

@@ -53,14 +53,12 @@ class Copy(NamedTuple):
     at: int
     laws: int
     is_blind: bool = False
-    is_of_a_revocation: bool = False
 
 
 def copies(receipt: Receipt, *, is_blind: bool = False) -> list[Copy]:
     """The steps that have outcomes. In a rejected order, those are the first few."""
     passed = zip(receipt.submission.steps, receipt.outcomes, strict=False)
-    marks = is_blind, receipt.submission.key.startswith("revocation/")
-    return [Copy(step, outcome, receipt.at, receipt.laws, *marks) for step, outcome in passed]
+    return [Copy(step, outcome, receipt.at, receipt.laws, is_blind) for step, outcome in passed]
 
 
 @dataclass(frozen=True)
@@ -95,8 +93,6 @@ class Effects:
         self.doubtful_components: set[str] = set()
         self.scrapped = Bag[Id]()
         self.voided = Bag[Id]()
-        self._voided_by_people = Bag[Id]()
-        self.distrusted: set[Id] = set()
         self.gauges = Gauges()
         self.resolutions = Resolutions()
         self.changes = Bag[Id]()
@@ -148,10 +144,7 @@ class Effects:
                 self.needs_answer.change([step.id], sign)
                 self._count_as_change(copy, outcome.ends, sign)
         elif isinstance(action, Void):
-            for id in action.measurements or ():
-                self.voided.change([id], sign)
-                self._voided_by_people.change([] if copy.is_of_a_revocation else [id], sign)
-                keep_if(self.distrusted, id, id in self.voided and id not in self._voided_by_people)
+            self.voided.change(action.measurements or (), sign)
             self.gauges.void((step.id, action, copy.at, copy.laws), sign)
             if self.part == RECALLS and copy.laws >= 3:
                 self.gauges.put_back(action, sign)

@@ -27,7 +27,6 @@ from .measurements import (
     is_extreme,
     repeated,
 )
-from .reloads import Reloads
 from .spelling import firm
 from .ties import is_tied, tie
 from .written import seen_by
@@ -96,33 +95,15 @@ class Evidence:
     def _entries(self) -> list[Entry]:
         return sorted(self._patches.values(), key=lambda entry: entry.position)
 
-    @cached_property
-    def _reloads(self) -> Reloads | None:
-        return self._cursor.reloads(self._laws)
-
-    def _ids_of_copies(self, entry: Entry) -> list[Id]:
-        of_files = self._reloads.copies(entry) if self._reloads else []
-        return of_files or self._cursor.calls.copies(entry, self._laws)
-
-    def _together_with(self, entry: Entry, others: list[Entry]) -> list[Entry]:
-        """A copy that is set apart is tied to no trusted one."""
-        apart = self._reloads.apart if self._reloads else set()
-        return [it for it in others if (it.id in apart) == (entry.id in apart)]
-
-    def _is_withdrawn(self, entry: Entry) -> bool:
-        withdrawals = (it for it, correct in self._corrections[entry.id] if not is_fix(correct))
-        reloads = self._reloads
-        return any(reloads is None or reloads.heeds(it) for it in withdrawals)
-
     def copies(self, entry: Entry) -> list[Entry]:
         """With the patch itself. Laws 1 and 2 know of no others."""
-        ids = self._ids_of_copies(entry)
+        ids = self._cursor.calls.copies(entry, self._laws)
         found = [self._cursor.patches[id] for id in ids]
         own = next((fix.target for _, fix in patches_of([entry], Correct)), None)
         if own is None or len(found) == 1:
             return found
         target = self._cursor.patches.get(own)
-        targets = [own] if target is None else self._ids_of_copies(target)
+        targets = [own] if target is None else self._cursor.calls.copies(target, self._laws)
         return [copy for copy, fix in patches_of(found, Correct) if fix.target in targets]
 
     def ids_of_tag(self, id: Id) -> list[Id]:
@@ -277,8 +258,7 @@ class Evidence:
     def _value_of(self, companion: Entry, own: Measure) -> tuple[Entry, Measure] | None:
         """The measurement that a companion is tied to."""
         if self._states_its_ties(companion):
-            named = self._together_with(companion, self._cursor.ties.named_by(companion))
-            return next(patches_of(named, Measure), None)
+            return next(patches_of(self._cursor.ties.named_by(companion), Measure), None)
         for step in range(1, COMPANION_REACH + 1):
             above = self._near(companion, step)
             alike = (it for it in above if repeated(it[1]) == repeated(own))
@@ -309,7 +289,7 @@ class Evidence:
     def _companions_below(self, value: Entry, own: Measure) -> Iterator[Entry]:
         if self._states_its_ties(value):
             tied = self._cursor.ties.tied_to(value) if tie(value) <= 0 else []
-            yield from (it for it in self._together_with(value, tied) if tie(it) > 0)
+            yield from (it for it in tied if tie(it) > 0)
             return
         reach = COMPANION_REACH if self._laws >= 3 and not is_companion(own) else 0
         for step in range(1, reach + 1):
@@ -396,7 +376,7 @@ class Evidence:
 
     def _fate(self, entry: Entry, own: Measure) -> Fate:
         assert isinstance(entry.body, Patch)
-        if self._is_withdrawn(entry):
+        if not all(is_fix(correct) for _, correct in self._corrections[entry.id]):
             return Fate.WITHDRAWN
         if entry.id in self._effects.voided:
             return Fate.VOIDED_BY_ID

@@ -7,7 +7,7 @@ pub struct MarkedValue(u64, Time, Option<Decimal>);
 
 impl MarkedValue {
     #[inline]
-    pub fn new(row_mark: u64, at: Time, value: Option<Decimal>) -> Option<MarkedValue> {
+    fn new(row_mark: u64, at: Time, value: Option<Decimal>) -> Option<MarkedValue> {
         (row_mark != 0).then(|| MarkedValue(row_mark, at, value.map(Decimal::without_zeros)))
     }
 }

@@ -117,7 +117,7 @@ impl Draft {
                 }
                 None => return Ok(Some(Warning::UnknownTarget { part: part(), target })),
                 Some(Subject::Measurement(_)) => {
-                    let is_withdrawn = state.copies(&target).chain([target]).any(|id| state.is_withdrawn(&id));
+                    let is_withdrawn = state.evidence.amendments_of(state.laws(), &target).any(|it| it.withdrawn);
                     // A withdrawal that is saved has itself withdrawn its target.
                     if is_withdrawn && (id.is_none() || measure.is_some()) {
                         return Ok(Some(Warning::WithdrawnTarget { part: part(), target }));

@@ -216,8 +216,7 @@ pub fn judge_by<L: Lanes>(
 
 pub(super) fn effect_of(order: &Order, index: u32, step: Step, outcome: Outcome, (at, laws): (Time, Laws)) -> Effect {
     let plan = if let Action::Revise { plan, .. } = &step.action { order.plan(plan) } else { None };
-    let is_of_a_revocation = crate::state::is_of_a_revocation(order.key());
-    Effect { id: effect_id(&order.id(), index), step, outcome, plan, at, laws, is_blind: false, is_of_a_revocation }
+    Effect { id: effect_id(&order.id(), index), step, outcome, plan, at, laws, is_blind: false }
 }
 
 fn named_bytes(part: &str, heads: &Basis) -> usize {

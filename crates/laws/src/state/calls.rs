@@ -16,7 +16,6 @@ use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
 use super::moved::Moved;
 use super::numbers::Birth;
 use super::patches::RunHead;
-use super::reloads::Loaded;
 use super::tags::Life;
 use crate::Laws;
 use indexmap::map::Entry;
@@ -146,13 +145,7 @@ pub(crate) enum Saved {
     Count(u32, i64),
 }
 
-type Kind = (Discriminant<Saved>, Option<Discriminant<Subject>>);
-
 impl Saved {
-    pub(super) fn kind(&self) -> Kind {
-        (discriminant(self), self.subject().as_ref().map(discriminant))
-    }
-
     pub fn subject(&self) -> Option<Subject> {
         if let Saved::Subject(subject) = self { Some(*subject) } else { None }
     }
@@ -164,7 +157,7 @@ impl Saved {
 
 /// What a patch says, apart from its time, its author and what it saw.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub(super) enum Content {
+enum Content {
     Measurement([u32; 5], Option<Decimal>, Option<Verdict>),
     Fix(Option<Decimal>, Option<Verdict>),
     Flag(u32, [Option<Box<str>>; 4]),
@@ -175,13 +168,13 @@ pub(super) enum Content {
 
 /// What copies share. The first two start with an index and a place.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Slot {
+enum Slot {
     /// With a kind of patch.
-    OfCall(u32, u64, Kind),
+    OfCall(u32, u64, Discriminant<Saved>, Option<Discriminant<Subject>>),
     /// With the index of a content.
     OfMixedNonce(u32, u64, u32),
     /// A row mark, and a kind of patch that is no measurement.
-    RowMark(u64, Kind),
+    RowMark(u64, Discriminant<Saved>, Option<Discriminant<Subject>>),
     MarkedValue(MarkedValue),
 }
 
@@ -215,10 +208,6 @@ impl Spot {
 impl Placed {
     pub fn is_of_a_call(&self) -> bool {
         self.call.is_some()
-    }
-
-    pub fn is_of_a_load(&self) -> bool {
-        self.life.is_none()
     }
 
     /// The index of the run's call, and the place there of its patch at `position`.
@@ -298,7 +287,7 @@ pub(crate) struct Calls {
 
 impl Slot {
     fn of_call(call: u32, place: u64, saved: Saved) -> Slot {
-        Slot::OfCall(call, place, saved.kind())
+        Slot::OfCall(call, place, discriminant(&saved), saved.subject().as_ref().map(discriminant))
     }
 }
 
@@ -352,8 +341,9 @@ impl Evidence {
     #[inline]
     pub(super) fn place_patch(&mut self, run: Placed, position: Position, patch: &Patch<'_>, new: Saved) {
         if patch.row_mark != 0 {
+            let other = Slot::RowMark(patch.row_mark, discriminant(&new), new.subject().as_ref().map(discriminant));
             // It has no generation, since those of two tablets do not say which was first.
-            return self.fill(self.marked_slot(patch.row_mark, new), new);
+            return self.fill(patch.marked_value().map_or(other, Slot::MarkedValue), new);
         }
         let place = run.place + (position.height.0 - run.height.0);
         if run.saving.folder() != Default::default() && new.subject().is_some() {
@@ -383,13 +373,7 @@ impl Evidence {
     fn match_by_content(&mut self, life: u32, call: Option<u32>, place: u64, saved: Saved) {
         let lowest = self.calls.lives[life as usize].lowest_unmarked.filter(|_| call.is_none());
         let place = place - lowest.map_or(0, |height| height.0);
-        let content = self.content_of(saved);
-        let content = self.calls.contents.insert_full(content).0 as u32;
-        self.fill(Slot::OfMixedNonce(life, place, content), saved);
-    }
-
-    pub(super) fn content_of(&self, saved: Saved) -> Content {
-        match saved {
+        let content = match saved {
             Saved::Subject(Subject::Measurement(index)) => {
                 let it = self.row(index);
                 Content::Measurement([it.characteristic, it.sample, it.unit, it.gauge, it.limits], it.value, it.verdict)
@@ -404,43 +388,9 @@ impl Evidence {
             Saved::Tag(tag, _) => Content::Tag(tag),
             Saved::Untag(index) => Content::Untag(self.tags.tag_of_untag(index)),
             Saved::Count(counter, delta) => Content::Count(counter, delta),
-        }
-    }
-
-    /// The one that its marks give a patch with a row mark, or of this load.
-    pub(super) fn slot_of(&self, Loaded { saved, place, .. }: &Loaded, load: Option<Call>) -> Slot {
-        let call = load.and_then(|it| self.calls.calls.get_index_of(&it)).filter(|_| place.row_mark == 0);
-        call.map_or_else(
-            || self.marked_slot(place.row_mark, *saved),
-            |it| Slot::of_call(it as u32, place.in_call, *saved),
-        )
-    }
-
-    #[inline]
-    fn marked_slot(&self, row_mark: u64, saved: Saved) -> Slot {
-        let row = if let Saved::Subject(Subject::Measurement(row)) = saved { Some(self.row(row)) } else { None };
-        let value = row.and_then(|row| MarkedValue::new(row_mark, row.at, row.value));
-        value.map_or(Slot::RowMark(row_mark, saved.kind()), Slot::MarkedValue)
-    }
-
-    /// The counts that add nothing: of each set of copies, all but the least.
-    pub fn repeated_counts(&self, laws: Laws) -> impl Iterator<Item = (&str, i64)> {
-        self.sets_of_copies(laws).flat_map(|copies| {
-            let count = |copy: &Saved| match copy {
-                Saved::Count(counter, delta) => Some((&*self.calls.counters[*counter as usize], *delta)),
-                _ => None,
-            };
-            let mut counts: Vec<_> = copies.iter().filter_map(count).collect();
-            counts.sort_unstable();
-            counts.into_iter().skip(1)
-        })
-    }
-
-    /// Each set of copies of an `untag`, by their indexes.
-    pub fn repeated_untags(&self, laws: Laws) -> impl Iterator<Item = Vec<u32>> {
-        let untag = |copy: &Saved| if let Saved::Untag(index) = copy { Some(*index) } else { None };
-        let sets = self.sets_of_copies(laws).filter(|copies| !copies.is_empty());
-        sets.filter_map(move |copies| copies.iter().map(untag).collect())
+        };
+        let content = self.calls.contents.insert_full(content).0 as u32;
+        self.fill(Slot::OfMixedNonce(life, place, content), saved);
     }
 
     #[inline]
@@ -467,8 +417,8 @@ impl Calls {
         Saved::Count(known.unwrap_or_else(|| self.counters.insert_full(counter.into()).0) as u32, delta)
     }
 
-    /// For a move or a copy that no mark shows.
-    pub(super) fn note_repeat(&mut self) {
+    /// For a move that no mark shows. It counts as a repeat, as a move mark does.
+    pub(super) fn note_move(&mut self) {
         self.repeats += 1;
     }
 
@@ -494,12 +444,32 @@ impl Calls {
         laws >= Laws::Four || (laws == Laws::Three && !is_of_a_load())
     }
 
-    pub(super) fn sets(&self, laws: Laws) -> impl Iterator<Item = &Vec<Saved>> {
+    fn sets(&self, laws: Laws) -> impl Iterator<Item = &Vec<Saved>> {
         self.copies.iter().filter(move |(slot, _)| self.is_known(laws, slot)).map(|(_, copies)| copies)
     }
 
     pub(super) fn generation(&self, laws: Laws, id: &EntryId) -> (Birth, u16) {
         self.generations.get(id).copied().unwrap_or_default().under(laws).folder()
+    }
+
+    /// The counts that add nothing: of each set of copies, all but the least.
+    pub fn repeated_counts(&self, laws: Laws) -> impl Iterator<Item = (&str, i64)> {
+        self.sets(laws).flat_map(|copies| {
+            let count = |copy: &Saved| match copy {
+                Saved::Count(counter, delta) => Some((&*self.counters[*counter as usize], *delta)),
+                _ => None,
+            };
+            let mut counts: Vec<_> = copies.iter().filter_map(count).collect();
+            counts.sort_unstable();
+            counts.into_iter().skip(1)
+        })
+    }
+
+    /// Each set of copies of an `untag`, by their indexes.
+    pub fn repeated_untags(&self, laws: Laws) -> impl Iterator<Item = Vec<u32>> {
+        let untag = |copy: &Saved| if let Saved::Untag(index) = copy { Some(*index) } else { None };
+        let sets = self.sets(laws).filter(|copies| !copies.is_empty());
+        sets.filter_map(move |copies| copies.iter().map(untag).collect())
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -133,17 +133,9 @@ impl Evidence {
         (row.characteristic, row.value, row.verdict, sample.and_then(sample_of_value).unwrap_or(sample))
     }
 
-    /// A copy that is set apart is tied to no trusted one.
-    fn are_together(&self, laws: Laws, one: &Row, other: &Row) -> bool {
-        self.is_apart(laws, &one.position.id) == self.is_apart(laws, &other.position.id)
-    }
-
     fn tie(&self, laws: Laws, companion: &Row) -> Option<&Row> {
         if self.states_its_ties(laws, companion) {
-            return self
-                .named_by(companion)
-                .filter(|it| self.are_together(laws, it, companion))
-                .min_by_key(|value| value.position);
+            return self.named_by(companion).min_by_key(|value| value.position);
         }
         let (writer, height) = (self.writer_of(companion), companion.position.height.0);
         for height in height + 1..=height + REACH {
@@ -166,10 +158,7 @@ impl Evidence {
 
     fn companions_below(&self, laws: Laws, value: &Row) -> Vec<&Row> {
         if self.states_its_ties(laws, value) {
-            return self
-                .tied_to(value)
-                .filter(|it| self.is_companion(laws, it) && self.are_together(laws, it, value))
-                .collect();
+            return self.tied_to(value).filter(|row| self.is_companion(laws, row)).collect();
         }
         if self.companions.is_empty() {
             return Vec::new();

@@ -6,36 +6,19 @@
 use super::calls::Saved;
 use super::evidence::{Evidence, Row, Subject};
 use super::numbers::Birth;
-use crate::{Laws, State};
+use crate::Laws;
 use twinlaw_history::EntryId;
 use twinlaw_history::entry::Time;
-
-impl State {
-    /// The ids of the copies of a measurement, a fix or a flag, with its own among them, or none if it was saved once.
-    pub fn copies(&self, id: &EntryId) -> impl Iterator<Item = EntryId> + use<'_> {
-        self.evidence.copies(self.laws(), id).map(|copy| self.evidence.origin(copy).0.id)
-    }
-
-    /// Whether it is a copy that a revocation has voided, and a trusted one stands for its row.
-    pub fn is_apart(&self, id: &EntryId) -> bool {
-        self.evidence.is_apart(self.laws(), id)
-    }
-
-    /// Whether a withdrawal that counts has this very id as its target.
-    pub fn is_withdrawn(&self, id: &EntryId) -> bool {
-        self.evidence.is_withdrawn(self.laws(), id)
-    }
-}
 
 impl Evidence {
     /// A subject's copies, with itself among them, or none if it was saved once. Fixes are copies only if their targets are.
     pub fn copies(&self, laws: Laws, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'_> {
-        let saved = self.copies_of(laws, id);
+        let saved = self.calls.copies_of(laws, id);
         let target = saved.first().and_then(|_| self.fixes.get(id)).map(|fix| fix.target);
         saved.iter().filter_map(Saved::subject).filter(move |copy| {
             let (Some(target), Subject::Fix(index)) = (target, copy) else { return true };
             let other = self.fixes[*index as usize].target;
-            let mut of_target = self.copies_of(laws, &target).iter().filter_map(Saved::subject);
+            let mut of_target = self.calls.copies_of(laws, &target).iter().filter_map(Saved::subject);
             other == target || of_target.any(|copy| self.origin(copy).0.id == other)
         })
     }

@@ -172,7 +172,8 @@ impl Evidence {
     /// No tablet holds a date against a revision, so that is done here. A looser plan must not clear an old file that is loaded again.
     #[inline]
     pub fn renamed(&self, decisions: &Decisions, row: &Row, view: u32) -> Option<Vec<EffectId>> {
-        let has_copies = decisions.laws >= Laws::Four && self.copies_of(decisions.laws, &row.position.id).len() > 1;
+        let has_copies =
+            decisions.laws >= Laws::Four && self.calls.copies_of(decisions.laws, &row.position.id).len() > 1;
         if has_copies && decisions.revisions.count() > 0 { self.latest_revisions(decisions, row, view) } else { None }
     }
 

@@ -5,7 +5,6 @@ use super::companions::Companions;
 use super::fixes::LastFixes;
 use super::numbers::Round;
 use super::patches::RunHead;
-use super::reloads::{Loaded, Place, Reloads};
 use super::sieve::Passed;
 use super::statements::Statements;
 use super::tags::{Life, Tags};
@@ -73,7 +72,7 @@ pub(crate) struct Fix {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Amendment {
     pub fixes: Vec<u32>,
-    pub withdrawals: u32,
+    pub withdrawn: bool,
     pub greatest_number: u32,
     /// By position alone, as before laws 4, and by number first.
     pub last: [Option<LastFixes>; 2],
@@ -148,7 +147,6 @@ pub(crate) struct Evidence {
     pub tags: Tags,
     pub counters: BTreeMap<Box<str>, i128>,
     pub calls: Calls,
-    pub reloads: Reloads,
     pub companions: Companions,
     pub ties: Ties,
     /// Only in a sifted state.
@@ -163,7 +161,6 @@ pub(super) struct Origin {
     life: Life,
     view: u32,
     placed: Placed,
-    load: u32,
     schema: u64,
 }
 
@@ -175,13 +172,12 @@ impl Origin {
 
 impl Evidence {
     pub(super) fn begin(&mut self, head @ &RunHead { life, seen, schema, .. }: &RunHead<'_>) -> Origin {
-        let marked = Marked::find(head);
         // With its mark, each keyed run would have a view of its own.
-        let view = match marked {
+        let view = match Marked::find(head) {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
             None => self.view(seen),
         };
-        Origin { life, view, placed: self.place_run(head), load: self.begin_load(head, marked), schema }
+        Origin { life, view, placed: self.place_run(head), schema }
     }
 
     fn view(&mut self, seen: &[EffectId]) -> u32 {
@@ -234,12 +230,6 @@ impl Evidence {
             }
         };
         self.place_patch(origin.placed, position, patch, saved);
-        if origin.placed.is_of_a_load() || patch.row_mark != 0 {
-            let in_call = origin.placed.in_call(position).map_or(0, |(_, place)| place);
-            let by = intern(&mut self.reloads.authors, patch.by, &mut self.other_bytes);
-            let place = Place { load: origin.load, in_call, row_mark: patch.row_mark, by };
-            self.add_loaded(Loaded { saved, position, at: patch.at, fields, place });
-        }
         saved.subject()
     }
 
@@ -358,11 +348,9 @@ impl Evidence {
     ) -> Option<Subject> {
         let Correction { target, value, verdict, number, .. } = *correction;
         self.other_bytes += 400;
-        self.regroup_if(false);
         let amendment = self.amendments.entry(target).or_default();
         if correction.is_withdrawal() {
-            amendment.withdrawals += 1;
-            self.add_withdrawal(correction, origin.load);
+            amendment.withdrawn = true;
             return None;
         }
         let fix = Fix {
@@ -379,7 +367,7 @@ impl Evidence {
         let (index, seen) = (self.fixes.insert_full(position.id, fix).0 as u32, &self.views[fix.view as usize]);
         // Only a fix that was moved is below one that it lists, or is folded before it.
         if self.mentioned.contains(&EffectId(position.id.0)) || amendment.has_any_above(&fix, seen, &self.fixes) {
-            self.calls.note_repeat();
+            self.calls.note_move();
         }
         let may_come_again = origin.placed.is_of_a_call() || (origin.placed.moved_from.is_some() && number == 0);
         amendment.add(index, &fix, may_come_again || seen.binary_search(&EffectId(target.0)).is_ok());
@@ -456,11 +444,11 @@ impl Evidence {
 
     /// The tags as these laws have them.
     pub fn tags_by(&self, laws: Laws) -> Cow<'_, Tags> {
-        let repeated = Vec::from_iter(self.repeated_untags(laws));
+        let repeated = Vec::from_iter(self.calls.repeated_untags(laws));
         if repeated.is_empty() {
             return Cow::Borrowed(&self.tags);
         }
-        let copies = |add: &EntryId| self.copies_of(laws, add).iter().filter_map(|it| it.tag_id()).collect();
+        let copies = |add: &EntryId| self.calls.copies_of(laws, add).iter().filter_map(|it| it.tag_id()).collect();
         Cow::Owned(self.tags.with_each_once(laws, &repeated, copies))
     }
 
@@ -491,7 +479,6 @@ impl Evidence {
             + self.limits.len() * 56
             + self.tags.size_bytes()
             + self.calls.size_bytes()
-            + self.reloads.size_bytes()
             + self.companions.size_bytes()
             + self.ties.size_bytes()
             + self.statements.size_bytes()

@@ -140,7 +140,7 @@ impl<'a> Examiner<'a> {
     #[inline]
     fn own_fate(&self, row: &Row) -> Fate {
         let (Examiner { evidence, decisions, .. }, id) = (self, &row.position.id);
-        if evidence.is_withdrawn(decisions.laws, id) {
+        if evidence.amendments.get(id).is_some_and(|amendment| amendment.withdrawn) {
             Fate::Withdrawn
         } else if !decisions.voided.is_empty() && decisions.voided.contains(id) {
             Fate::VoidedById

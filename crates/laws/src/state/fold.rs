@@ -70,24 +70,14 @@ pub(crate) fn effects_of(
     let order = submission.order_id(lane);
     let effect = |place| {
         let (index, step, outcome) = (submission.index(place), &submission.steps[place], &receipt.outcomes[place]);
-        Ok((
-            index,
-            effect(
-                lane,
-                (&submission.key, effect_id(&order, index)),
-                step.clone(),
-                outcome.clone(),
-                (receipt.at, laws),
-                plans,
-            )?,
-        ))
+        Ok((index, effect(lane, effect_id(&order, index), step.clone(), outcome.clone(), (receipt.at, laws), plans)?))
     };
     places.map(effect).collect()
 }
 
 fn effect(
     lane: &str,
-    (key, id): (&str, EffectId),
+    id: EffectId,
     mut step: Step,
     outcome: Outcome,
     (at, laws): (Time, Laws),
@@ -98,16 +88,7 @@ fn effect(
         _ => None,
     };
     step.part.take_if(|part| part == lane);
-    Ok(Effect {
-        id,
-        step,
-        outcome,
-        plan,
-        at,
-        laws,
-        is_blind: false,
-        is_of_a_revocation: super::is_of_a_revocation(key),
-    })
+    Ok(Effect { id, step, outcome, plan, at, laws, is_blind: false })
 }
 
 impl State {
@@ -150,7 +131,7 @@ impl State {
             let effects = steps.map(|(place, (step, outcome))| {
                 effect(
                     lane,
-                    (&submission.key, effect_id(&order, submission.index(place))),
+                    effect_id(&order, submission.index(place)),
                     step,
                     outcome,
                     (receipt.at, Laws::of(run)),
@@ -198,7 +179,7 @@ impl State {
             assessment.take_if(|_| evidence.amendments.contains_key(id) || decisions.dispositions.contains_key(id));
             if let Body::Correct(correction) = &patch.body {
                 assessment.take_if(|_| evidence.flags.contains_key(&correction.target));
-                assessment.take_if(|_| !evidence.copies_of(decisions.laws, &correction.target).is_empty());
+                assessment.take_if(|_| !evidence.calls.copies_of(decisions.laws, &correction.target).is_empty());
             }
             let had_companions = !evidence.companions.is_empty();
             let is_tied = matches!(&patch.body, Body::Measure(it) if it.tie.is_some() || it.further_count > 0);
@@ -216,7 +197,7 @@ impl State {
                     _ => Vec::new(),
                 };
                 let has_copies =
-                    |row: &u32| !evidence.copies_of(decisions.laws, &evidence.row(*row).position.id).is_empty();
+                    |row: &u32| !evidence.calls.copies_of(decisions.laws, &evidence.row(*row).position.id).is_empty();
                 // A new tie changes which sample answers a rework.
                 let may_be_reworked = |row: &u32| {
                     let id = &evidence.row(*row).position.id;
@@ -259,14 +240,7 @@ impl State {
         let may_bear = effect.bears_on_evidence() || shipped.as_ref().is_some_and(|shipped| !shipped.is_empty());
         let has_derived = self.derived.assessment.get().is_some() || self.derived.sifted.get().is_some();
         let before = (may_bear && has_derived).then(|| self.decisions.clone());
-        let distrusted = self.decisions.distrusted.size();
         Arc::make_mut(&mut self.decisions).apply(lane, effect);
-        if let Action::Void { what: Voided::Measurements(ids), .. } = &effect.step.action
-            && distrusted != self.decisions.distrusted.size()
-        {
-            let evidence = Patches::to_mut(&mut self.evidence);
-            ids.iter().for_each(|id| evidence.set_distrusted(*id, self.decisions.distrusted.contains(id)));
-        }
         if !effect.bears_on_evidence() && shipped.is_none_or(|shipped| shipped == shipments(&self.decisions)) {
             return;
         }
@@ -309,7 +283,7 @@ impl State {
         // What bears on one copy of a patch bears on the others, and one copy of a disposition on another's finding.
         let may_reach_copies = match &effect.outcome {
             Outcome::Disposed { finding, .. } => {
-                after.is_split(id) || !evidence.copies_of(after.laws, finding).is_empty()
+                after.is_split(id) || !evidence.calls.copies_of(after.laws, finding).is_empty()
             }
             _ => evidence.calls.repeats() > 0,
         };

@@ -19,7 +19,6 @@ mod examiner;
 mod fixes;
 mod fold;
 mod layers;
-mod load_marks;
 mod marks;
 mod moved;
 mod notices;
@@ -27,7 +26,6 @@ mod numbers;
 mod patches;
 mod recalls;
 mod register;
-mod reloads;
 mod samples;
 mod shipped;
 mod sieve;
@@ -46,15 +44,13 @@ mod written;
 
 pub(crate) use calls::{CallKind, CallMark, Saving};
 pub use calls::{is_of_a_load, place_in_call};
-pub use decisions::REVOCATION;
-pub(crate) use decisions::{Effect, Release, is_of_a_revocation};
+pub(crate) use decisions::{Effect, Release};
 pub(crate) use demands::Mismatch;
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use examiner::{Examiner, Fate};
 pub(crate) use fixes::LISTED_FIXES_MAX;
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
-pub use load_marks::{KeyMark, OldRows, REPLACED, TextMark};
 pub(crate) use marks::{BEHIND, BLIND, STAMPED, UNDATED, UNSURE, complement, longest_span_ms, span_mark, span_ms};
 pub use moved::Moved;
 pub use numbers::{Birth, Round, Stated};
@@ -144,7 +140,7 @@ impl State {
         let has_copies = self.laws() >= Laws::Three && evidence.calls.repeats() > 0;
         let removed = if has_copies { tags.removed() } else { Default::default() };
         let is_untagged = |id: &_| {
-            let copies = evidence.copies_of(self.laws(), id).iter().filter_map(|copy| copy.tag_id());
+            let copies = evidence.calls.copies_of(self.laws(), id).iter().filter_map(|copy| copy.tag_id());
             copies.chain([*id]).any(|id| removed.contains(&id))
         };
         ascending(tags.present(self.laws(), is_untagged).map(|tag| evidence.tags.name(tag)))
@@ -153,7 +149,7 @@ impl State {
     /// Each counter's total, by name.
     pub(crate) fn counters(&self) -> BTreeMap<&str, i128> {
         let mut totals: BTreeMap<_, _> = self.evidence.counters.iter().map(|(name, total)| (&**name, *total)).collect();
-        for (counter, delta) in self.evidence.repeated_counts(self.laws()) {
+        for (counter, delta) in self.evidence.calls.repeated_counts(self.laws()) {
             totals.entry(counter).and_modify(|total| *total -= i128::from(delta));
         }
         totals

@@ -6,7 +6,7 @@ use twinlaw_history::EffectId;
 const PREFIX_BYTES: usize = 25;
 
 /// Its mark is 25 bytes of `BYTE`, and then the number. A run with no mark has 0.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stated<const BYTE: u8>(pub u64);
 
 /// A tablet that has let go of a lane cannot build on it, so its next patch starts again at height 1. That patch begins a higher

@@ -280,7 +280,7 @@ impl Sifted {
         stated.into_iter().for_each(|fields| _ = evidence.statements.intern(fields));
         let mut state = self.with(decisions);
         state.fold_run(&head, kept);
-        (state.evidence.calls.repeats() == 0 && !state.evidence.reloads.has_several_births).then(|| Sifted::of(state))
+        (state.evidence.calls.repeats() == 0).then(|| Sifted::of(state))
     }
 }
 

@@ -14,6 +14,6 @@ impl Evidence {
     pub fn is_a_withdrawn_stand_in(&self, laws: Laws, subject: Subject) -> bool {
         laws >= Laws::Five
             && self.is_a_stand_in(subject)
-            && self.amendments_of(laws, &self.origin(subject).0.id).any(|it| it.withdrawals > 0)
+            && self.amendments_of(laws, &self.origin(subject).0.id).any(|it| it.withdrawn)
     }
 }

@@ -98,10 +98,6 @@ impl Evidence {
         self.stated(row)?.tie
     }
 
-    pub(super) fn tie_and_count(&self, row: &Row) -> (Option<Tie>, u32) {
-        self.stated(row).map_or((None, 0), |it| (it.tie, it.further_count))
-    }
-
     /// The measurements that a further value names. They are copies, unless two lives of a tablet have had one nonce.
     pub(super) fn named_by(&self, row: &Row) -> impl Iterator<Item = &Row> + use<'_> {
         let (tie, group) = (self.stated_tie(row), self.ties.group(self.stated(row).and_then(Stated::named_group)));

@@ -8,7 +8,6 @@ use super::{Journal, Tablet};
 use crate::{Code, Error, Replica, Result};
 use parking_lot::MutexGuard;
 use serde::Serialize;
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EffectId, EntryId, Nonce};
@@ -41,8 +40,6 @@ pub(super) struct Call {
     pub load: Option<Nonce>,
     /// Each of its runs has these in its `seen`.
     pub marks: Vec<EffectId>,
-    /// A load's runs on these parts have one more.
-    pub text_marks: BTreeMap<String, EffectId>,
     pub now: Time,
     /// It only asks whether its key is known.
     pub is_a_question: bool,
@@ -53,16 +50,7 @@ pub(super) struct Call {
 impl Call {
     /// For a call that has a write to itself.
     pub fn of_drafts(drafts: Vec<Draft>, load: Option<Nonce>, now: Time) -> Call {
-        Call {
-            drafts,
-            key: None,
-            load,
-            marks: Vec::new(),
-            text_marks: BTreeMap::new(),
-            now,
-            is_a_question: false,
-            size_bytes: 0,
-        }
+        Call { drafts, key: None, load, marks: Vec::new(), now, is_a_question: false, size_bytes: 0 }
     }
 
     pub fn marked(mut self, mark: Option<EffectId>) -> Call {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
 use twinlaw_history::{Basis, Domain, EffectId, EntryId, Header, KeyId, Nonce, Position, limits};
-use twinlaw_laws::{Concern, Draft, Heard, KeyMark, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
+use twinlaw_laws::{Concern, Draft, Heard, RECALLS, State, Verdict, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
 /// A call with more values than this does not wait for others to share its seal.
@@ -136,7 +136,7 @@ impl<'a> Stage<'a> {
             };
             return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
-        if (call.key.is_some() || call.load.is_some() || !call.marks.is_empty()) && !call.is_a_question {
+        if (call.key.is_some() || call.load.is_some()) && !call.is_a_question {
             call.marks.extend(self.replica.birth(call.now).mark());
         }
         let (parts, mark) = (by_part(&call.drafts), call.key.map(|key| key.mark()));
@@ -162,9 +162,8 @@ impl<'a> Stage<'a> {
                 continue;
             }
             self.require_what_they_change(part, &drafts)?;
-            let marks = Vec::from_iter(call.marks.iter().chain(call.text_marks.get(part)).copied());
             self.replica.with_desk((part, self.lane(part)), &self.snapshot, &drafts, |desk| {
-                self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now), &marks)
+                self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now), &call.marks)
             })?;
         }
         if call.is_a_question && !is_repeat {
@@ -242,14 +241,12 @@ impl<'a> Stage<'a> {
         let nonce = if is_of_life { of_round() } else { nonce };
         let (life, marks) =
             ((self.replica.identity.id(), nonce), Vec::from_iter(marks.iter().copied().chain(round.mark())));
-        let key_mark = KeyMark::of(&marks);
         for (place, (index, draft)) in drafts.iter().enumerate() {
             warnings.push(draft.check(desk.state())?);
             let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
             let goes_on = |open: &OpenRun| {
                 open.nonce == nonce
                     && marks.iter().all(|mark| open.seen.binary_search(mark).is_ok())
-                    && KeyMark::of(&open.seen) == key_mark
                     && draft.is_next(&open.seen, open.count())
                     && draft.fits(desk.state(), &open.seen)
             };

@@ -7,7 +7,7 @@ use twinlaw_history::{Domain, EffectId, EntryId, Run};
 use twinlaw_laws::{Laws, Order, RECALLS, end_mark, order_of};
 
 /// Stands for the person and the token in these orders.
-pub(super) const AUTHORITY: &str = twinlaw_laws::REVOCATION;
+pub(super) const AUTHORITY: &str = "revocation";
 
 /// An accepted `end-recall`, or a `resolve` of a recall's end.
 pub(super) struct End {

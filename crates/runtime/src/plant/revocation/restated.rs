@@ -1,4 +1,4 @@
-//! The values of a revoked tablet's load that a trusted tablet has loaded too. They need no void.
+//! The values of a revoked tablet's load that a trusted tablet has loaded too. A void of one copy would strike all.
 
 use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,11 +21,10 @@ fn measurements(run: &Run) -> impl Iterator<Item = (Vec<u8>, EntryId)> {
 }
 
 /// Copies pool what they saw, so the revoked run must claim to have seen nothing that the trusted one did not. The marks of
-/// its call, its key, its text and its birth claim nothing.
+/// its call, its key and its birth claim nothing.
 fn saw_no_more(run: &Run, trusted: &Run) -> bool {
-    let is_own = |id: &EffectId| {
-        [&run.header().nonce[..], &[250; 15], &[246; 15], &[248; 25]].iter().any(|it| id.0.starts_with(it))
-    };
+    let is_own =
+        |id: &EffectId| [&run.header().nonce[..], &[250; 15], &[248; 25]].iter().any(|it| id.0.starts_with(it));
     let calls = run.header().seen.iter().filter(|id| id.0.starts_with(&run.header().nonce)).count();
     calls == 1 && run.header().seen.iter().all(|id| is_own(id) || trusted.header().seen.binary_search(id).is_ok())
 }

@@ -15,8 +15,8 @@ use crate::tablet::budget::Loads;
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use twinlaw_files::Clock;
-use twinlaw_history::{EffectId, EntryId, Nonce, WriterId};
-use twinlaw_laws::{Bearing, OldRows, State, TextMark};
+use twinlaw_history::{EntryId, Nonce, WriterId};
+use twinlaw_laws::{Bearing, State};
 
 /// The nonces that a load of one file may have. They show that it was loaded, also after a restore has taken its memos.
 pub(super) struct Nonces {
@@ -33,8 +33,6 @@ pub(super) struct Comparison<'a> {
     pub mode: Mode,
     pub known: &'a Known,
     pub nonces: &'a Nonces,
-    /// See [`File::starts`].
-    pub starts: BTreeMap<&'a str, [u8; 8]>,
     pub writer: WriterId,
 }
 
@@ -47,8 +45,6 @@ pub(super) struct Findings {
     pub samples: Vec<(usize, String)>,
     /// The drafts that get a row mark.
     pub marks: Vec<(usize, u64)>,
-    /// For each part that has a new row with no row mark.
-    pub text_marks: BTreeMap<String, EffectId>,
     /// The drafts with no date that would answer a rework.
     pub early: Vec<usize>,
     pub doubts: Doubts,
@@ -135,7 +131,6 @@ impl<'a> Comparison<'a> {
         let unpaired = Restated::new(twins.single().filter(|it| self.mode == Mode::OnlyNew && !is_superseded(it)));
         let samples = renumber(&rows, &twins, held);
         let mut marks = Marks::new(&share.patches, held, self.file.outline.text.is_none(), self.mode == Mode::Again);
-        let (mut unmarked, mut is_harmless) = (Vec::new(), true);
         for (index, row) in rows.iter().enumerate() {
             let has_passed = gone.is_some()
                 && skipped[index]
@@ -145,7 +140,6 @@ impl<'a> Comparison<'a> {
                 if has_passed && bearings[index] == Bearing::Unknown { Bearing::Harmless } else { bearings[index] };
             found.has_untimed |= row.clock == Clock::None;
             found.has_untimed_harm |= row.clock == Clock::None && bearing != Bearing::Harmless;
-            is_harmless &= row.clock == Clock::Own || bearing == Bearing::Harmless;
             let twin = twins.of(index);
             let doubt = match skipped[index] {
                 false if twin.is_none() && needs_what_went(row) => Some(Doubt::LetGo),
@@ -169,7 +163,6 @@ impl<'a> Comparison<'a> {
             found.repeated.extend(twin.filter(|it| it.row.characteristic().is_some()).map(|it| it.log));
             if !is_old {
                 found.marks.extend(marks.give(row));
-                unmarked.extend((row.clock != Clock::Own).then_some(row));
             }
             for (draft, patch) in row.row.patches() {
                 let own = measure(patch).and_then(|it| it.sample);
@@ -188,11 +181,6 @@ impl<'a> Comparison<'a> {
                 found.samples.extend(sample.filter(|_| !is_old).map(|sample| (*draft, sample)));
             }
         }
-        if !unmarked.is_empty() {
-            let (whole, start, old_rows) = (self.nonces.own, self.starts[part], self.old_rows(&unmarked, held));
-            let is_dated = rows.iter().any(|row| row.date.is_some() && row.clock != Clock::Own);
-            found.text_marks.insert(part.to_owned(), TextMark { whole, start, old_rows, is_dated, is_harmless }.id());
-        }
         if self.mode == Mode::Plain {
             self.check_empty_rows(found, share, &mut rivals);
         }
@@ -202,25 +190,6 @@ impl<'a> Comparison<'a> {
             found.lacking.entry(held.log).or_default().push((part.to_owned(), held.targets()));
         }
         Ok(())
-    }
-
-    /// Which of a part's `new` rows are old after all, if an earlier life of this tablet has loaded them.
-    fn old_rows(&self, new: &[&FileRow<'_>], held: &[Held<'_>]) -> OldRows {
-        // The laws compare less than a tablet does, so they must not overrule what it could see for itself.
-        let recorded = held.iter().filter(|it| self.mode != Mode::Replace || it.standing != Standing::Replaced);
-        let recorded = HashSet::from_iter(recorded.map(|it| (&it.content, it.row.sample())));
-        let has_details = |row: &&FileRow<'_>| row.row.head.1.by.or(row.row.head.1.source).is_some();
-        // They also compare single patches, where a tablet compares whole rows.
-        let needs_more = |row| (self.file.outline.text.is_none() && has_details(row)) || !row.row.further.is_empty();
-        match self.mode {
-            _ if new.iter().any(|row| recorded.contains(&(&row.content, row.row.sample()))) => OldRows::None,
-            Mode::Again => OldRows::None,
-            Mode::Plain => OldRows::OfItsStart,
-            Mode::OnlyNew if new.iter().any(needs_more) => OldRows::OfItsStart,
-            Mode::Replace if new.iter().any(needs_more) => OldRows::None,
-            Mode::OnlyNew => OldRows::Equal,
-            Mode::Replace => OldRows::EqualUnlessReplaced,
-        }
     }
 
     /// The logs that the file may be a version of, for one part: those whose text or values it repeats. A log with no value

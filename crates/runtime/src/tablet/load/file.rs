@@ -1,7 +1,6 @@
 //! A file's drafts as rows, by part.
 
 use super::row::{Gatherer, Row, measure, series};
-use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use twinlaw_files::{Clock, EmptyRow, Outline};
 use twinlaw_history::cbor::{Codec, Writer};
@@ -47,22 +46,6 @@ impl<'a> File<'a> {
         (0..).zip(self.drafts).for_each(|(index, it)| shares.entry(&*it.part).or_default().patches.push(index));
         self.outline.empty_rows.iter().for_each(|it| shares.entry(&*it.part).or_default().empty_rows.push(it));
         shares
-    }
-
-    /// For each part, a hash of the file's patches through its first. Rows that are added to a log change none.
-    pub fn starts(&self) -> BTreeMap<&'a str, [u8; 8]> {
-        let (mut starts, mut hash) = (BTreeMap::new(), Sha256::new());
-        for draft in self.drafts {
-            let (patch, mut bytes) = (draft.given(), draft.part.to_cbor());
-            // Outside JSON Lines, these may say only who loaded the file, and under which name.
-            let [by, source] = [patch.by, patch.source].map(|it| it.filter(|_| self.outline.text.is_none()));
-            Patch { by, source, ..patch }.encode(&mut Writer::new(&mut bytes));
-            hash.update(bytes);
-            starts
-                .entry(&*draft.part)
-                .or_insert_with(|| *hash.clone().finalize().first_chunk().expect("8 of 32 bytes"));
-        }
-        starts
     }
 
     pub fn rows(&self, share: &Share<'_>) -> Vec<FileRow<'a>> {

@@ -8,8 +8,10 @@ use std::collections::hash_map::Entry as Slot;
 use twinlaw_files::Source;
 use twinlaw_history::entry::{Body, Correction, Decimal, Entry, Patch, Tie, Time, Verdict};
 use twinlaw_history::{EntryId, Lane, Nonce, Run, WriterId};
-use twinlaw_laws::{REPLACED, State, is_of_a_load, place_in_call};
+use twinlaw_laws::{is_of_a_load, place_in_call};
 
+/// The text of the withdrawals that a corrected file makes. A later correction of the file goes by it.
+pub(super) const REPLACED: &str = "replaced by a corrected file";
 /// The first schema whose runs say whether they are of a load, and which values are one result.
 pub(super) const STATING_SCHEMA: u64 = 4;
 
@@ -34,8 +36,6 @@ pub(super) struct Held<'a> {
     pub standing: Standing,
     /// Its values, and those that corrections gave them.
     pub values: Vec<Value>,
-    /// Its copies with other marks, which a replacement of it alone might leave standing.
-    restated: Vec<EntryId>,
 }
 
 impl<'a> Held<'a> {
@@ -55,7 +55,7 @@ impl<'a> Held<'a> {
     /// What must be withdrawn to take it back. Only a stated tie is sure to take a further value along.
     pub fn targets(&self) -> Vec<EntryId> {
         let untied = self.row.patches().filter(|(_, patch)| measure(patch).is_some_and(|it| it.tie.is_none()));
-        untied.map(|((id, _), _)| *id).chain(self.restated.iter().copied()).collect()
+        untied.map(|((id, _), _)| *id).collect()
     }
 
     /// Where it is from, for a message.
@@ -86,17 +86,11 @@ pub(super) fn file_of<'a>(patch: &Patch<'a>) -> Option<&'a str> {
 }
 
 /// Copies count once. A row is of the log of the first of its copies that this tablet remembers loading.
-pub(super) fn rows<'a>(
-    lane: &'a Lane,
-    state: &State,
-    unmarked: Unmarked,
-    memory: &Memory<'_>,
-) -> Result<Vec<Held<'a>>> {
+pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) -> Result<Vec<Held<'a>>> {
     let (mut rows, mut corrections) = (Vec::new(), Vec::new());
     let mut gatherers = HashMap::<(WriterId, Nonce), _>::default();
     let (mut firsts, mut copies) = (HashMap::default(), HashMap::default());
     let mut later_loads = HashMap::<EntryId, Vec<Nonce>>::default();
-    let mut restated = HashMap::<EntryId, Vec<EntryId>>::default();
     for (run, held) in lane.runs().iter().map(|it| (&*it.run, it.held as usize)).filter(|(run, _)| !run.is_order()) {
         let (is_loaded, is_earlier, nonce) = (is_of_a_load(run), run.schema() < STATING_SCHEMA, run.header().nonce);
         let counts_all =
@@ -104,31 +98,21 @@ pub(super) fn rows<'a>(
         let (call, first_place) = (((!is_loaded).then(|| run.writer()), nonce), place_in_call(run));
         for (index, (position, entry)) in (0..).zip(run.entries()).skip(held) {
             let Entry::Patch(patch) = entry else { continue };
-            if let Body::Correct(correction) = patch.body
-                && (!correction.is_withdrawal() || state.is_withdrawn(&correction.target))
-            {
+            if let Body::Correct(correction) = patch.body {
                 corrections.push(correction);
             }
-            if (!counts_all && file_of(&patch).is_none()) || state.is_apart(&position.id) {
+            if !counts_all && file_of(&patch).is_none() {
                 continue;
             }
             let in_call = first_place.map(|first| (Some(call), first + index, None));
             let by_mark = (patch.row_mark != 0).then(|| (None, patch.row_mark, patch.marked_value()));
-            // The laws know of further copies among the measurements and flags of loads.
-            let is_a_subject = is_loaded && matches!(patch.body, Body::Measure(_) | Body::Flag(_));
-            let by_laws = is_a_subject.then(|| state.copies(&position.id).next().unwrap_or(position.id));
-            let by_marks = by_mark.or(in_call);
-            match by_marks.map(|it| firsts.entry(by_laws.ok_or(it))) {
+            match by_mark.or(in_call).map(|it| firsts.entry(it)) {
                 Some(Slot::Occupied(first)) => {
-                    let (first, its_marks) = *first.get();
-                    copies.insert(position.id, first);
-                    later_loads.entry(first).or_default().push(nonce);
-                    if its_marks != by_marks {
-                        restated.entry(first).or_default().push(position.id);
-                    }
+                    copies.insert(position.id, *first.get());
+                    later_loads.entry(*first.get()).or_default().push(nonce);
                     continue;
                 }
-                Some(Slot::Vacant(first)) => _ = first.insert((position.id, by_marks)),
+                Some(Slot::Vacant(first)) => _ = first.insert(position.id),
                 None => {}
             }
             let by_name =
@@ -163,7 +147,6 @@ pub(super) fn rows<'a>(
             loaded_at: loaded.map(|it| it.at),
             standing: standing.min().unwrap_or(Standing::Stands),
             values: values.chain(fixes.map(|&Correction { value, verdict, .. }| (value, verdict))).collect(),
-            restated: restated.get(id).cloned().unwrap_or_default(),
             row,
         }
     };

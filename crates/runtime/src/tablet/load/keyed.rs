@@ -1,13 +1,15 @@
 //! The mark that a load's key leaves in each of its runs.
 //!
 //! A restore takes the key's memo, but the runs come back from a plant. Their nonce cannot show the key, since it is mostly
-//! the file's, and a replacement may save nothing but withdrawals.
+//! the file's, and a replacement may save nothing but withdrawals. The mark is an id in `seen` that means nothing to the laws.
 
 use crate::Result;
 use crate::tablet::keys::{Key, key_reused};
 use std::collections::BTreeMap;
 use twinlaw_history::{EffectId, EntryId, Lane, Nonce, WriterId};
-use twinlaw_laws::{KeyMark, place_in_call};
+use twinlaw_laws::place_in_call;
+
+const PREFIX: [u8; 15] = [250; 15];
 
 /// What a repeat must know of a load, in order to give the same answer, and to save the same in a lane that lacks it.
 #[derive(Debug, Clone, Copy)]
@@ -20,8 +22,8 @@ pub(super) struct Manner {
 }
 
 pub(super) fn mark(key: &Key, Manner { is_whole, has_row_marks, is_in_vain }: Manner) -> EffectId {
-    let flags = u8::from(is_whole) | u8::from(has_row_marks) << 1 | u8::from(is_in_vain) << 2;
-    KeyMark { key: key.mark(), content: *key.content.0.first_chunk().expect("8 of 32 bytes"), flags }.id()
+    let flags = [u8::from(is_whole) | u8::from(has_row_marks) << 1 | u8::from(is_in_vain) << 2];
+    EffectId([&PREFIX[..], &key.mark(), &key.content.0[..8], &flags].concat().try_into().expect("these are 32 bytes"))
 }
 
 /// What one lane has of a keyed load.
@@ -35,13 +37,12 @@ pub(super) struct Saved {
 
 /// It fails if the key was used for another file or mode.
 pub(super) fn find(lane: &Lane, writer: WriterId, key: &Key) -> Result<Option<Saved>> {
-    let mut saved = None;
+    let (start, mut saved) = ([&PREFIX[..], &key.mark()].concat(), None);
     for run in lane.runs().iter().map(|held| &held.run).filter(|run| run.writer() == writer) {
-        let Some(KeyMark { content, flags, .. }) = KeyMark::of(&run.header().seen).filter(|it| it.key == key.mark())
-        else {
+        let Some([content @ .., flags]) = run.header().seen.iter().find_map(|id| id.0.strip_prefix(&*start)) else {
             continue;
         };
-        if !key.content.0.starts_with(&content) {
+        if !key.content.0.starts_with(content) {
             return Err(key_reused());
         }
         let manner = Manner { is_whole: flags & 1 != 0, has_row_marks: flags & 2 != 0, is_in_vain: flags & 4 != 0 };

@@ -26,23 +26,22 @@ use crate::read::extended;
 use crate::{Code, Error, Replica, Result};
 use compare::{Comparison, Findings, Nonces};
 use file::File;
-use held::{Unmarked, nonce_of};
+use held::{REPLACED, Unmarked, nonce_of};
 use keyed::{Manner, Saved};
 use memory::{Known, Log, Memory};
 use refusal::Doubt;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce};
-use twinlaw_laws::{Draft, REPLACED, mark_as_keyed, mark_as_loaded, parse_patches};
+use twinlaw_laws::{Draft, mark_as_keyed, mark_as_loaded, parse_patches};
 
 pub use raw::RawFile;
 pub(crate) use subjects::Subjects;
 
 const NOT_AT_A_PLANT: &str = "this node is a plant, which takes orders: load files at a tablet";
 const LOADED: &str = "the file has been loaded";
-const UNCHANGED: &str = "a corrected file changed nothing on this part";
 const NOTHING_TO_REPLACE: &str =
     "this tablet holds no value from an earlier file for these parts and characteristics, so none was withdrawn";
 
@@ -108,7 +107,7 @@ impl Replica {
         self.with_passing_lane(part, memory.snapshot, |cached| {
             cached.all.state(self, lanes.get(part))?;
             let lane = extended(cached.all.lane(), lanes.get(part))?;
-            work(&held::rows(&lane, cached.all.current(), unmarked, &memory)?, cached.all.current())
+            work(&held::rows(&lane, unmarked, &memory)?, cached.all.current())
         })
     }
 
@@ -168,7 +167,6 @@ impl Transaction<'_> {
             self.check_unmarked_keys(&file)?;
         }
         let nonces = self.nonces(&known);
-        let mut unchanged = BTreeSet::from_iter(file.shares().into_keys().map(str::to_owned));
         let found = self.compare(file, &known, &nonces)?;
         found.doubts.check(outline)?;
         let replaced = self.replaced_log(&found)?;
@@ -189,17 +187,7 @@ impl Transaction<'_> {
         stage.add(Call::of_drafts(self.withdrawals(lacking, REPLACED)?, None, now).marked(mark))?;
         self.mark(&mut drafts, (nonce, is_shared), manner, &found);
         let (new, mut old) = self.settle(drafts, &found)?;
-        if mark.is_some() && load.mode == Mode::Replace {
-            // A repeat could withdraw a later value from any of the file's parts, so each must show the key.
-            let changed = new.iter().map(|it| &it.part).chain(lacking.iter().map(|(part, _)| part));
-            changed.for_each(|part| _ = unchanged.remove(part));
-            let notes =
-                unchanged.iter().map(|part| serde_json::json!({"kind": "note", "part": part, "text": UNCHANGED}));
-            stage.add(Call::of_drafts(drafts_of(notes)?, None, now).marked(mark))?;
-        }
-        let mut call = Call::of_drafts(new, Some(nonce), now).marked(mark);
-        call.text_marks = found.text_marks.clone();
-        let mut recorded = stage.add(call)?;
+        let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark))?;
         // These come after the failures, so that damage to the journal's end cannot leave a part with neither.
         stage.add(Call::of_drafts(self.withdrawals(&found.stand_ins, LOADED)?, None, now))?;
         stage.keep_lost_photos(&mut old)?;
@@ -386,8 +374,7 @@ impl Transaction<'_> {
     fn compare(&self, file: File<'_>, known: &Known, nonces: &Nonces) -> Result<Findings> {
         let (mode, writer, shares) = (self.load.mode, self.replica.identity.id(), file.shares());
         let unmarked = if self.outline.text.is_some() { Unmarked::None } else { Unmarked::OfEarlierReleases };
-        let starts = file.starts();
-        let (comparison, mut found) = (Comparison { file, mode, known, nonces, starts, writer }, Findings::default());
+        let (comparison, mut found) = (Comparison { file, mode, known, nonces, writer }, Findings::default());
         let gone = self.replica.gone(self.memory.snapshot);
         for (part, share) in &shares {
             if mode == Mode::Replace {
@@ -449,7 +436,8 @@ impl Transaction<'_> {
             let target = target.to_string();
             serde_json::json!({"kind": "correct", "part": part, "target": target, "text": text, "source": source})
         };
-        drafts_of(lacking.iter().flat_map(|(part, targets)| targets.iter().map(move |it| withdrawal(part, it))))
+        let each = lacking.iter().flat_map(|(part, targets)| targets.iter().map(move |it| withdrawal(part, it)));
+        Ok(parse_patches(String::from_iter(each.map(|patch| format!("{patch}\n"))).as_bytes())?)
     }
 
     /// A value with no `at` would count as measured just now: after any recall of its gauge, and after any rework.
@@ -476,10 +464,6 @@ impl Transaction<'_> {
         let (old, new): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_old.next() == Some(true));
         Ok((new, old))
     }
-}
-
-fn drafts_of(patches: impl Iterator<Item = serde_json::Value>) -> Result<Vec<Draft>> {
-    Ok(parse_patches(String::from_iter(patches.map(|patch| format!("{patch}\n"))).as_bytes())?)
 }
 
 /// The log that a file goes on with: the one whose text it starts with, or the only one that it repeats, if it has all of that.

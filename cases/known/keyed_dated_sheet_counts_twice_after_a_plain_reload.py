@@ -1,8 +1,10 @@
 """A dated sheet is loaded with `mode: again` and a key. After a wipe and before a sync, the inspector loads it plainly, and the
 client repeats its call.
 
-Right: the value counts once.
+Right: the value counts once. The repeat finds its rows held, so it takes them for a retest.
 """
+
+# expect: fail
 
 import base64
 import json

@@ -1,8 +1,10 @@
 """A tablet loads a timed file, and is revoked before its shift arrives. The plant voids the value. The tablet's replacement
 has loaded the same file meanwhile, and delivers it afterwards.
 
-Right: the replacement's value counts.
+Right: the replacement's value counts. It is void instead, since copies share a void by id.
 """
+
+# expect: fail
 
 import twin
 from outcome import attempt, verdict

@@ -1,8 +1,10 @@
 """A sheet is replaced under a key. The tablet is restored, and replaces the sheet by yet another. The client then repeats its
 call, before any sync.
 
-Right: the last sheet's value counts.
+Right: the last sheet's value counts. The repeat withdraws it, since a withdrawal is no copy.
 """
+
+# expect: fail
 
 import base64
 import json

@@ -1,8 +1,10 @@
 """A log with no times is loaded, grows, and is loaded again under a key. The tablet is wiped, and the client repeats that call
 before the next sync.
 
-Right: each row counts once.
+Right: each row counts once. The old row counts twice, since the tablet cannot know that the first call left it out.
 """
+
+# expect: fail
 
 import base64
 import json
