@@ -3,6 +3,8 @@
 Right: the row that it did not change still counts. With CONTROL=1 no tablet is revoked.
 """
 
+# expect: fail
+
 import os
 
 import twin
