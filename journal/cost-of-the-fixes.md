@@ -17,3 +17,18 @@ twinlaw fleet --plants 8 --sites 4 --tablets 100 --patches 50000 --order-rate 10
 
 Catch-up is the same. Receipts were about 9 ms slower in two runs, and the third run was not sound because of them. That was not traced.
 The later commit also has the changes of `f2223b22`, so these figures do not tell the fixes' cost from those. The runs had no archives, whose signers now read each era back once more.
+
+## With the later fixes
+
+The same command ran for `b026280d` and `db193b58`. Every plant came to one history in each run.
+
+| p99, in ms | `b026280d` | `db193b58` |
+| --- | --- | --- |
+| Until the tablet reads its work list | 98, 94, 96 | 109, 104, 115 |
+| Reconnect until saved | 45, 64, 65 | 54, 55, 43 |
+| Order to receipt | 49, 48, 48 | 98, 96, 100 |
+| The same for releases | 270, 270, 270 | 270, 270, 270 |
+| Hold readable at every plant | 127, 129, 129 | 127, 125, 131 |
+
+Receipts miss their target of 60 ms, and the third run was not sound because of them. `288d6b03` already has that, with 80, 100 and 94 ms. There the slow receipts were
+all in the first 10 s, after which the figure was 45 to 48 ms.

@@ -1,6 +1,6 @@
 """A full plant has no room for 3 MB of another plant's orders. That plant then holds a released part.
 
-Right: the full plant does not list that part as released. With CONTROL=1 there are no such orders. It needs the right to mount.
+Right: the full plant does not list that part as released, and makes no table. With CONTROL=1 there are no such orders. It needs the right to mount.
 """
 
 import json
@@ -31,4 +31,6 @@ with _faults.fleet() as fleet, small_disk(fleet.root / "disk") as disk:
         return answer.get("parts") != [] and "may no longer be released" not in answer.get("detail", "")
 
     is_right = within(10, lambda: not lists_it())
+    table = twin.cli("table", "findings", "--output", "-", "--data", full.data, check=False)
+    is_right = is_right and (CONTROL or b"may no longer be released" in table.stderr)
     verdict(is_right, f"the full plant {'does not list' if is_right else 'lists'} the held part as released")

@@ -43,6 +43,13 @@ impl Replica {
         released.try_for_each(|part| self.refuse_doubtful_release(part))
     }
 
+    /// The same for a table, whose rows are sent before all their parts have been read.
+    pub(crate) fn refuse_doubtful_table(&self) -> Result<()> {
+        let refuse =
+            |it: &Unsaved| Err(it.refusal("its parts may no longer be released. Make the table at another plant"));
+        self.unsaved_history.lock().as_ref().filter(|it| it.is_at_a_plant).map_or(Ok(()), refuse)
+    }
+
     /// Call it last before a stop, so that the next start reports what another program has cut off a log.
     pub fn look_for_cuts(&self) {
         let of_journal = self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut(true));
