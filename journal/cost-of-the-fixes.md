@@ -32,3 +32,6 @@ The same command ran for `b026280d` and `db193b58`. Every plant came to one hist
 
 Receipts miss their target of 60 ms, and the third run was not sound because of them. `288d6b03` already has that, with 80, 100 and 94 ms. There the slow receipts were
 all in the first 10 s, after which the figure was 45 to 48 ms.
+
+Its parent gave 74, 49 and 47 ms. Joins now take longer, so a first list of keepers probably has far plants that were ready sooner, and only a busy plant changes it.
+Letting `nearer` in `keepers/lists.rs` hold for an idle plant too, with a margin of 100 ms, gave 47, 48 and 49 ms. That change has not been tested, and is not in.

@@ -146,7 +146,7 @@ pub(crate) fn place_in_log(cursor: &str) -> Option<Cursor> {
 }
 
 fn stale_cursor() -> Error {
-    let detail = "this cursor is from another node, or from before this one was restored or let go of a part: start again with none";
+    let detail = "this cursor is from another node, or from before this one was restored: start again with none";
     Error::new(Code::StaleCursor, detail)
 }
 
@@ -184,12 +184,6 @@ impl Replica {
         // A feed that goes back has also heard how parts stood since.
         let since = |cursor: Option<&str>| self.turned(turn_in(cursor?), reader.following.as_ref());
         let turned = since(after).zip(since(latest)).map(|(first, then)| [first, then].concat());
-        // A feed that starts again cannot name what was let go of, and this subscriber may take some of that for current.
-        let floor = reader.snapshot.floor_position();
-        let has_let_go = || floor.0 > 0 && latest.and_then(place_in_log).is_some_and(|it| it.position() <= floor);
-        if since(latest).is_none() && has_let_go() {
-            return Err(stale_cursor());
-        }
         let mut let_go = BTreeSet::new();
         for part in turned.iter().flatten() {
             let_go.extend(withheld.is_let_go(part)?.then(|| part.clone()));
