@@ -1,9 +1,7 @@
 """P2, P4, P6 and the laws: each answer during the run, against the final history."""
 
 import hashlib
-import math
 
-from check_fresh import LET_GO_S, lettings_go
 from checking import Judge, place
 from laws import WORST_FIRST, reach
 from parts import CHANGING_LISTS, LAWS, SHOP
@@ -112,14 +110,6 @@ def deep_again(judge: Judge) -> None:
         judge.demand("P2 one hash", call["named"] == due["named"], f"{place(call)} and {place(due)}")
 
 
-def has_let_go_unheard(judge: Judge, stale: Json, given: float) -> bool:
-    """docs/api.md: since the cursor was given, a part has left the tablet's list, and the tablet has then let go."""
-    node, record = stale["node"], judge.record
-    given = max([given, *(it["t1"] for it in record.of("stale") if it["node"] == node and it["t1"] < stale["t0"])])
-    left = min((it["t0"] for it in record.of("unfollow") if it["node"] == node and given < it["t1"]), default=math.inf)
-    return any(it["node"] == node and left < it["t"] < stale["t1"] + LET_GO_S for it in lettings_go(judge))
-
-
 def pages(judge: Judge) -> None:
     for paged in judge.record.of("paged"):
         if state := judge.state(paged["part"], paged["basis"]):
@@ -139,5 +129,5 @@ def pages(judge: Judge) -> None:
         given = max((time for time in pages if time < stale["t0"]), default=0)
         is_cut = any(given < cut["t"] < stale["t1"] for cut in judge.losses.cuts(stale["node"]))
         told = f"{place(stale)}: a sound cursor was refused"
-        is_due = stale["life"] != stale["cursor_life"] or is_cut or has_let_go_unheard(judge, stale, given)
+        is_due = stale["life"] != stale["cursor_life"] or is_cut
         judge.demand("feed", is_due, told)
