@@ -114,3 +114,18 @@ fn two_mates_that_are_far_behind_hold_up_only_the_first_order_and_count_again_on
     world.run_for(2_000);
     assert!(world.order(plants[0], &hold("last")).unwrap().copies >= 4);
 }
+
+#[test]
+fn an_idle_plant_gives_up_far_keepers_once_near_plants_are_back() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 2), (Site(10), 2), (Site(100), 2), (Site(120), 2)]);
+    world.run_for(30_000);
+    plants[1..4].iter().for_each(|near| world.kill(*near));
+    world.run_for(60_000);
+    plants[1..4].iter().for_each(|near| world.start(*near).unwrap());
+    world.run_for(60_000);
+    let began_ms = world.now_ms();
+    assert!(world.order(plants[0], &hold("first")).unwrap().copies >= 3);
+    let took_ms = world.now_ms() - began_ms;
+    assert!(took_ms < 60, "{took_ms} ms");
+}

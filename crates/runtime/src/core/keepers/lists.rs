@@ -23,6 +23,9 @@ const QUORUM_WITH_SPARE: usize = 2;
 /// The least time between declarations that only bring better keepers. It doubles while they follow each other closely.
 const IMPROVE_MS_MIN: u64 = 500;
 const IMPROVE_MS_MAX: u64 = 16_000;
+/// Keepers give way to nearer ones if they take twice as long and this much more. An idle plant writes no tick for jitter.
+const NEARER_MS_BUSY: u64 = 10;
+const NEARER_MS_IDLE: u64 = 100;
 
 type Plants = Vec<WriterId>;
 
@@ -278,7 +281,8 @@ impl Core {
         // The slowest of the quorum sets the time to a receipt.
         let cost_ms = |plant: &Neighbour| if plant.ready { plant.round_trip_ms.unwrap_or(1_000) } else { 1_000 };
         let slowest = list.quorum - 1;
-        let nearer = || busy && 2 * cost_ms(best[slowest]) + 10 < cost_ms(current[slowest]);
+        let margin_ms = if busy { NEARER_MS_BUSY } else { NEARER_MS_IDLE };
+        let nearer = || 2 * cost_ms(best[slowest]) + margin_ms < cost_ms(current[slowest]);
         let rested = keepers.lists.may_improve(self.now.steady_ms);
         let longer =
             || best.len() > current.len() && (rested || keepers.uncopied.most_copies_wanted() > 1 + current.len());
