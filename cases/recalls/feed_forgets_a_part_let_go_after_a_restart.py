@@ -4,8 +4,6 @@ The tablet then restarts. With ALL=1 it does not, but its list was `--all` at fi
 Right: going on from its cursor, the subscriber hears of P again, or its cursor is refused. CONTROL=1 has neither.
 """
 
-# expect: fail
-
 import json
 import os
 import urllib.parse

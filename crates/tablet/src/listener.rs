@@ -3,6 +3,7 @@
 use crate::host::{Host, Open};
 use crate::{Component, PartStatus, Result, Status, Tablet, TabletError};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
@@ -77,11 +78,39 @@ impl Drop for Herald {
     }
 }
 
+/// What a listener was last told of each part that it takes for current.
+#[derive(Default)]
+struct Current(BTreeMap<String, Change>);
+
+impl Current {
+    /// A part that is withheld has no status, so it keeps its last one and is stale.
+    fn news_in(&mut self, page: ChangesPage) -> Vec<Change> {
+        let withheld = page.withheld.iter().filter_map(|part| self.0.remove(part));
+        let mut news = Vec::from_iter(withheld.map(|last| Change { stale: true, ..last }));
+        for it in page.changes.into_iter().filter(|it| it.part != twinlaw_laws::RECALLS) {
+            let change = Change {
+                part: it.part,
+                status: it.status,
+                unreleased_component: it.unreleased_component,
+                stale: it.stale,
+            };
+            if change.stale {
+                self.0.remove(&change.part);
+            } else {
+                self.0.insert(change.part.clone(), change.clone());
+            }
+            news.push(change);
+        }
+        news
+    }
+}
+
 struct Telling {
     host: Arc<Host>,
     listener: Box<dyn Listener>,
     wanted: Weak<SyncSender<()>>,
     cursor: String,
+    current: Current,
     status: Option<Status>,
 }
 
@@ -112,14 +141,8 @@ impl Telling {
 
     fn tell_of_parts(&mut self) -> Result<()> {
         loop {
-            let ChangesPage { changes, cursor, more, .. } = self.host.read(|open| changes(open, &self.cursor))?;
-            let changes = changes.into_iter().filter(|it| it.part != twinlaw_laws::RECALLS);
-            let changes = Vec::from_iter(changes.map(|it| Change {
-                part: it.part,
-                status: it.status,
-                unreleased_component: it.unreleased_component,
-                stale: it.stale,
-            }));
+            let page = self.host.read(|open| changes(open, &self.cursor))?;
+            let (cursor, more, changes) = (page.cursor.clone(), page.more, self.current.news_in(page));
             if !changes.is_empty() {
                 self.tell(|listener| listener.parts_changed(changes));
             }
@@ -147,7 +170,14 @@ impl Tablet {
         let (sender, rings) = sync_channel(1);
         let sender = Arc::new(sender);
         let wanted = Arc::downgrade(&sender);
-        let telling = Telling { host: self.host.clone(), listener, wanted: wanted.clone(), cursor, status: None };
+        let telling = Telling {
+            host: self.host.clone(),
+            listener,
+            wanted: wanted.clone(),
+            cursor,
+            current: Current::default(),
+            status: None,
+        };
         let thread = thread::Builder::new().name("twinlaw-listener".into()).spawn(move || telling.run(rings));
         let thread = thread.map_err(|cause| TabletError::Busy(format!("there is no room for a thread: {cause}")))?;
         let mut herald = self.herald.lock();
@@ -162,5 +192,24 @@ impl Tablet {
     pub fn remove_listener(&self) {
         let herald = self.herald.lock().take();
         drop(herald);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_that_was_told_as_current_and_is_then_withheld_is_told_as_stale_once() {
+        let told = Change { part: "A".into(), status: PartStatus::Released, unreleased_component: None, stale: false };
+        let mut current = Current([(told.part.clone(), told.clone())].into());
+        let page = ChangesPage {
+            changes: Vec::new(),
+            cursor: String::new(),
+            more: false,
+            withheld: vec!["A".into(), "B".into()],
+        };
+        assert_eq!(current.news_in(page.clone()), [Change { stale: true, ..told }]);
+        assert_eq!(current.news_in(page), []);
     }
 }

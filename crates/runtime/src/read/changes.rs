@@ -1,9 +1,10 @@
 //! The feed of parts that changed.
 
 use super::archived::Place;
+use super::retelling::Retelling;
 use super::{Reader, no_such_part};
 use crate::driver::pool::lower_priority;
-use crate::{At, Code, Component, Error, Replica, Result, Showing};
+use crate::{At, Code, Component, Error, Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_laws::{Laws, RECALLS, Status};
@@ -45,7 +46,7 @@ pub struct ChangesPage {
     pub cursor: String,
     /// Whether the next page is already there.
     pub more: bool,
-    /// The parts that have left or joined the list, and that this tablet has let go of. What was heard of them may be of any age.
+    /// Parts that may have changed, and that this tablet does not show. What was heard of them may be of any age.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<String>,
 }
@@ -81,9 +82,9 @@ impl Reader<'_> {
 
     /// The journal's writes count from the start of a life, so a tablet's cursor names that. A later life must be able to
     /// tell whether it still has the journal's patches. So while there are any, a cursor also has the number of all entries.
-    fn cursor(&self, stored: Place, write: u64) -> String {
+    fn cursor(&self, stored: Place, write: u64, retelling: &Retelling) -> String {
         let turn = self.following.as_ref().and_then(|following| self.replica.turn_of(following));
-        let turn = turn.map(|turn| format!("{turn:x}{UNDER_LAWS}")).unwrap_or_default();
+        let turn = turn.map(|turn| format!("{turn:x}{retelling}{UNDER_LAWS}")).unwrap_or_default();
         let stored = format!("{}{UNDER_LAWS}{turn}{stored}", Laws::NEWEST.number());
         let Some(journal) = self.journal() else { return stored };
         let cursor = format!("{stored}~{}~{write}", self.replica.life());
@@ -97,8 +98,30 @@ impl Reader<'_> {
     /// Where the feed goes on from what is shown now. That leaves out any withheld part, so after a wait it starts again.
     pub(crate) fn cursor_at_end(&self) -> Result<String> {
         let withheld = self.withheld()?;
-        let end = self.cursor(Place::end(&self.snapshot), self.writes());
+        let end = self.cursor(Place::end(&self.snapshot), self.writes(), &Retelling::None);
         Ok(if withheld.is_waiting() { format!("{end}{OWED}{}", Cursor::default()) } else { end })
+    }
+
+    /// The parts that may have come to be withheld since a cursor, with nothing in the log to show for it. Also what
+    /// later pages then owe. `turned` is None if the parts that have turned are not known.
+    fn out_of_sight(
+        &self,
+        cursor: Option<&str>,
+        turned: Option<Vec<String>>,
+        limit: usize,
+    ) -> Result<(BTreeSet<String>, Retelling)> {
+        let (Some(cursor), Some(following)) = (cursor, &self.following) else {
+            return Ok((BTreeSet::new(), Retelling::None));
+        };
+        let owed = turn_in(cursor).map(|(_, owed)| owed);
+        // An earlier release's cursor has no turn, and its feed named nothing that was let go of.
+        let has_let_go = self.has_let_go_since(owed.as_ref().and(place_in_log(cursor)).unwrap_or_default());
+        let mut owed = owed.unwrap_or(Retelling::None).now(turned.is_none(), has_let_go);
+        let mut parts = BTreeSet::from_iter(self.retell_gone(&mut owed, limit)?.ok_or_else(stale_cursor)?);
+        parts.extend(turned.into_iter().flatten());
+        // One that has left the list and joined it again has not turned.
+        parts.extend(following.listed().filter(|_| has_let_go).into_iter().flatten().cloned());
+        Ok((parts, owed))
     }
 
     /// The store's cursor, and the journal's last write that the caller has seen.
@@ -135,9 +158,9 @@ fn place_in(cursor: &str) -> Option<Place> {
 }
 
 /// A tablet's cursor has its [turn](Replica::turn) between the laws and the place.
-fn turn_in(cursor: &str) -> Option<u64> {
+fn turn_in(cursor: &str) -> Option<(u64, Retelling)> {
     let [_, turn, _] = Vec::from_iter(cursor.split('~').next()?.split(UNDER_LAWS))[..] else { return None };
-    u64::from_str_radix(turn, 16).ok()
+    Retelling::parse(turn)
 }
 
 /// The store's share of a cursor.
@@ -182,24 +205,21 @@ impl Replica {
             });
         }
         // A feed that goes back has also heard how parts stood since.
-        let since = |cursor: Option<&str>| self.turned(turn_in(cursor?), reader.following.as_ref());
-        let turned = since(after).zip(since(latest)).map(|(first, then)| [first, then].concat());
-        let mut let_go = BTreeSet::new();
-        for part in turned.iter().flatten() {
-            let_go.extend(withheld.is_let_go(part)?.then(|| part.clone()));
-        }
-        let mut page = self.page_of_changes(reader, after, turned, limit)?;
-        page.withheld = Vec::from_iter(let_go);
+        let since = |cursor: Option<&str>| self.turned(turn_in(cursor?).map(|it| it.0), reader.following.as_ref());
+        let (unheard, limit) = (since(latest), limit.clamp(1, PAGE_PARTS_MAX));
+        let turned = since(after).zip(unheard.clone()).map(|(first, then)| [first, then].concat());
+        let (mut unshown, retelling) = reader.out_of_sight(latest, unheard, limit)?;
+        let mut page = self.page_of_changes(reader, after, (turned, retelling), limit)?;
         let start = Cursor::default().to_string();
         // The wait may also have begun while the page was made.
         if !page.changes.is_empty() && (withheld.is_waiting() || self.reader().withheld()?.is_waiting()) {
             owed = owed.or(after).or(Some(&start));
         }
-        for change in std::mem::take(&mut page.changes) {
-            if withheld.showing(&change.part)? != Showing::Withheld {
-                page.changes.push(change);
-            }
+        unshown.extend(page.changes.iter().filter(|_| self.tablet.is_some()).map(|it| it.part.clone()));
+        for part in unshown {
+            page.withheld.extend(withheld.has(&part)?.then_some(part));
         }
+        page.changes.retain(|it| page.withheld.binary_search(&it.part).is_err());
         page.cursor.extend(owed.into_iter().flat_map(|owed| [OWED, owed]));
         Ok(page)
     }
@@ -209,7 +229,7 @@ impl Replica {
         &self,
         reader: Reader<'_>,
         after: Option<&str>,
-        turned: Option<Vec<String>>,
+        (turned, retelling): (Option<Vec<String>>, Retelling),
         limit: usize,
     ) -> Result<ChangesPage> {
         let end = reader.snapshot.cursor();
@@ -219,17 +239,19 @@ impl Replica {
         let yields =
             self.tablet.is_none() && after.stored.position().0.saturating_add(PROMPT_BYTES_MAX) < end.position().0;
         let snapshot = &reader.snapshot;
-        let skim = || after.changes(snapshot, limit.clamp(1, PAGE_PARTS_MAX));
+        let skim = || after.changes(snapshot, limit);
         let (mut parts, next) = if yields { yielding(skim) } else { skim() }?.ok_or_else(stale_cursor)?;
-        let more = !next.is_end(snapshot);
-        if !more {
+        let is_at_end = next.is_end(snapshot);
+        let retelling = retelling.after(is_at_end);
+        let more = !is_at_end || !matches!(retelling, Retelling::None);
+        if is_at_end {
             parts.extend(reader.unsealed_parts(write).map(str::to_owned));
             write = reader.writes();
         }
         parts.extend(turned.into_iter().flatten());
         parts.sort_unstable();
         parts.dedup();
-        let cursor = reader.cursor(next, write);
+        let cursor = reader.cursor(next, write, &retelling);
         // Ticks wait for the locks of folded lanes, so those are not taken at low priority.
         let (prompt, cold): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| !yields || self.is_folded(part));
         let mut changes = reader.statuses(&prompt)?;

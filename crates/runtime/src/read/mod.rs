@@ -5,6 +5,7 @@ mod changes;
 mod deep;
 mod frontier;
 mod reader;
+mod retelling;
 mod trail;
 mod trust;
 mod writers;

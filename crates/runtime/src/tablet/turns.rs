@@ -27,10 +27,14 @@ impl Following {
         self.served.is_stale(&self.list, part)
     }
 
+    /// None if it follows everything.
+    pub fn listed(&self) -> Option<&BTreeSet<String>> {
+        if let WorkList::Parts(parts) = &*self.list { Some(parts) } else { None }
+    }
+
     /// None stands for every part.
     fn sets(&self) -> [Option<&BTreeSet<String>>; 3] {
-        let listed = if let WorkList::Parts(parts) = &*self.list { Some(parts) } else { None };
-        [listed, self.joined.as_ref().map(|growth| &growth.settled), self.served.0.as_deref()]
+        [self.listed(), self.joined.as_ref().map(|growth| &growth.settled), self.served.0.as_deref()]
     }
 
     fn is(&self, other: &Following) -> bool {

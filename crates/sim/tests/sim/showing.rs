@@ -68,18 +68,26 @@ struct Subscriber {
 
 impl Subscriber {
     fn poll(&mut self, world: &World, node: NodeId) {
-        let page = world.replica(node).changes(self.cursor.as_deref(), 10_000).unwrap();
+        while self.turn_page(world, node, 10_000) {}
+    }
+
+    /// True if there is more.
+    fn turn_page(&mut self, world: &World, node: NodeId, limit: usize) -> bool {
+        let page = world.replica(node).changes(self.cursor.as_deref(), limit).unwrap();
         self.heard.extend(page.changes.into_iter().map(|it| (it.part, (it.status.to_string(), it.stale))));
+        self.heard.retain(|part, _| !page.withheld.contains(part));
         self.cursor = Some(page.cursor);
-        if page.more {
-            self.poll(world, node);
-        }
+        page.more
+    }
+
+    fn takes_for_current(&self, part: &str) -> bool {
+        self.heard.get(part).is_some_and(|(_, is_stale)| !is_stale)
     }
 }
 
 #[test]
 fn a_lane_from_any_other_tablet_is_stale_until_a_plant_serves_it_also_across_a_restart() {
-    for list in [WorkList::Parts(["A".to_owned()].into()), WorkList::All] {
+    for list in [only_a(), WorkList::All] {
         let (mut world, plants, [tablet, colleague]) = fleet(1);
         world.order(plants[0], &hold("A", "h-1")).unwrap();
         world.set_work_list(colleague, list).unwrap();
@@ -174,9 +182,7 @@ fn a_sync_fails_if_its_plant_lacks_what_the_tablet_once_had_of_a_followed_part()
     world.isolate(&[plants[1]]);
     world.heal_between(plants[1], tablet);
     world.run_for(30_000);
-    world.order(plants[0], &hold("A", "h-1")).unwrap();
-    world.follow(tablet, &["A"]).unwrap();
-    world.sync(tablet, plants[0]).unwrap();
+    let mut feed = subscriber_of_a(&mut world, tablet, plants[0], only_a());
     // Fetched lanes fill the budget, so that the tablet has no shift which the cut-off plant would defer.
     let mut rng = fastrand::Rng::with_seed(4);
     while !world.replica(tablet).has_let_go_of("A").unwrap() {
@@ -192,6 +198,8 @@ fn a_sync_fails_if_its_plant_lacks_what_the_tablet_once_had_of_a_followed_part()
     }
     world.follow(tablet, &["A"]).unwrap();
     assert!(world.sync(tablet, plants[1]).unwrap_err().to_string().contains("has let go of the history of part \"A\""));
+    feed.poll(&world, tablet);
+    assert!(!feed.takes_for_current("A"));
     world.sync(tablet, plants[0]).unwrap();
     assert_eq!(world.read(tablet, "A").unwrap()["status"], "held");
 }
@@ -225,6 +233,67 @@ fn a_part_that_was_let_go_is_in_no_view_until_it_is_back_and_the_feed_then_names
     world.follow(tablet, &["A"]).unwrap();
     assert_eq!(world.sync(tablet, plants[0]).unwrap().received, 0);
     assert_eq!(check(&mut world, tablet, &mut feed, "in the end")[0], Showing::Current);
+}
+
+/// A subscriber that has heard of the held part A as current.
+fn subscriber_of_a(world: &mut World, tablet: NodeId, plant: NodeId, list: WorkList) -> Subscriber {
+    let mut feed = Subscriber::default();
+    world.order(plant, &hold("A", "h-1")).unwrap();
+    world.set_work_list(tablet, list).unwrap();
+    world.sync(tablet, plant).unwrap();
+    feed.poll(world, tablet);
+    assert!(feed.takes_for_current("A"));
+    feed
+}
+
+fn only_a() -> WorkList {
+    WorkList::Parts(["A".to_owned()].into())
+}
+
+#[test]
+fn a_paused_subscriber_hears_of_a_part_let_go_though_the_tablet_has_forgotten_its_turn() {
+    for (list, restarts) in [(only_a(), true), (WorkList::All, false)] {
+        let (mut world, plants, [tablet, _]) = fleet(7);
+        let mut feed = subscriber_of_a(&mut world, tablet, plants[0], list);
+        world.follow(tablet, &[]).unwrap();
+        let_go(&mut world, tablet, plants[0], "A");
+        if restarts {
+            world.restart(tablet);
+        }
+        while feed.turn_page(&world, tablet, 1) {}
+        assert!(!feed.takes_for_current("A"));
+        world.restart(tablet);
+        world.follow(tablet, &["B"]).unwrap();
+        let again = world.replica(tablet).changes(feed.cursor.as_deref(), 100).unwrap();
+        assert!(again.withheld.is_empty(), "nothing more was let go of");
+    }
+}
+
+#[test]
+fn a_feed_that_starts_again_names_a_part_that_is_let_go_before_its_page() {
+    let (mut world, plants, [tablet, _]) = fleet(8);
+    for part in ["B", "C", "D"] {
+        world.record(tablet, &flag(part)).unwrap();
+        world.sync(tablet, plants[0]).unwrap();
+    }
+    let mut feed = subscriber_of_a(&mut world, tablet, plants[0], only_a());
+    world.follow(tablet, &[]).unwrap();
+    world.restart(tablet);
+    assert!(feed.turn_page(&world, tablet, 1) && feed.takes_for_current("A"));
+    let_go(&mut world, tablet, plants[0], "A");
+    feed.poll(&world, tablet);
+    assert!(!feed.takes_for_current("A"));
+}
+
+#[test]
+fn a_paused_subscriber_hears_of_a_part_that_has_left_the_list_and_waits_to_come_back() {
+    let (mut world, plants, [_, tablet]) = fleet(9);
+    let mut feed = subscriber_of_a(&mut world, tablet, plants[0], only_a());
+    world.follow(tablet, &[]).unwrap();
+    world.set_work_list(tablet, WorkList::All).unwrap();
+    assert_eq!(world.replica(tablet).showing("A").unwrap(), Showing::Withheld);
+    feed.poll(&world, tablet);
+    assert!(!feed.takes_for_current("A"));
 }
 
 const PARTS: [&str; 4] = ["A", "B", "C", "D"];
@@ -266,6 +335,7 @@ fn every_view_agrees_and_a_part_is_current_only_if_a_plant_has_served_it_since_i
         let (mut world, plants, [tablet, colleague]) = fleet(seed);
         let (mut rng, mut feed) = (fastrand::Rng::with_seed(seed), Subscriber::default());
         let (mut list, mut served) = (Vec::new(), BTreeSet::new());
+        let (mut pauses, mut slow) = (fastrand::Rng::with_seed(!seed), Subscriber::default());
         if seed % 3 == 0 {
             world.set_work_list(colleague, WorkList::All).unwrap();
         }
@@ -294,6 +364,14 @@ fn every_view_agrees_and_a_part_is_current_only_if_a_plant_has_served_it_since_i
             }
             world.run_for(1_000);
             let when = format!("after step {step} of seed {seed}");
+            let is_at_end = pauses.u8(..4) == 0 && (0..pauses.u8(1..30)).any(|_| !slow.turn_page(&world, tablet, 2));
+            for part in PARTS.iter().filter(|_| is_at_end) {
+                assert_eq!(
+                    slow.takes_for_current(part),
+                    served.contains(part) && world.read(tablet, part).is_ok(),
+                    "{when}, {part}"
+                );
+            }
             for (part, showing) in PARTS.iter().zip(check(&mut world, tablet, &mut feed, &when)) {
                 assert_eq!(showing == Showing::Current, served.contains(part), "{when}, {part} is {showing:?}");
                 met[showing as usize] += 1;

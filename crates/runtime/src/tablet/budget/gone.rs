@@ -36,6 +36,11 @@ impl Gone {
         Ok(log.memo(&served_key(part))?.is_none().then_some(trace))
     }
 
+    /// By name, the parts that are gone or once were. None if damage has taken some of them.
+    pub fn names_from(&self, from: &str, limit: usize) -> twinlaw_store::Result<Option<Vec<String>>> {
+        self.0.as_ref().map_or(Ok(Some(Vec::new())), |(_, log, ..)| super::names::names_from(log, from, limit))
+    }
+
     /// A new patch on a part that is gone cannot build on what went, so its round must be above all of that.
     pub fn least_round(&self, part: &str) -> twinlaw_store::Result<Round> {
         match &self.0 {

@@ -101,6 +101,20 @@ fn firsts(log: &Snapshot) -> Result<Vec<String>> {
     log.memo(FIRSTS_KEY)?.map_or(Ok(Vec::from_iter(lost)), |bytes| Vec::from_cbor(&bytes).map_err(|_| damaged()))
 }
 
+/// The first `limit` of the names that are not before `from`. None if damage has taken some of those.
+pub(super) fn names_from(log: &Snapshot, from: &str, limit: usize) -> Result<Option<Vec<String>>> {
+    let (firsts, mut names) = (firsts(log)?, Vec::new());
+    for first in &firsts[firsts.partition_point(|first| **first <= *from).saturating_sub(1)..] {
+        let Some(page) = stored_page(log, first)?.and_then(|bytes| decode(&bytes)) else { return Ok(None) };
+        let room = limit - names.len();
+        names.extend(page.into_iter().map(|(name, _)| name).filter(|name| **name >= *from).take(room));
+        if names.len() == limit {
+            break;
+        }
+    }
+    Ok(Some(names))
+}
+
 pub(super) fn greatest_round(log: &Snapshot) -> Result<Round> {
     log.memo(ROUND_KEY)?.map_or(Ok(0), |bytes| u64::from_cbor(&bytes).map_err(|_| damaged())).map(Stated)
 }
@@ -274,6 +288,10 @@ mod tests {
         }
         let (names, log) = (Names::default(), store.snapshot());
         assert!(firsts(&log).unwrap().len() > 2);
+        for from in ["", "SN-", "è5", "\u{10ffff}"] {
+            let due = model.range(from.to_owned()..).map(|(name, _)| name.clone()).take(3_000);
+            assert_eq!(names_from(&log, from, 3_000).unwrap(), Some(due.collect()), "{from}");
+        }
         for part in std::collections::BTreeSet::from_iter((0..20_011).map(name)) {
             assert_eq!(names.get(&log, &part).unwrap().map(|it| it.loads), model.get(&part).copied(), "{part}");
         }
