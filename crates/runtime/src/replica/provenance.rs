@@ -14,7 +14,7 @@ const LOST_NOTE: &str = "lost";
 /// A tablet has started with an empty store in place of a lost one.
 const WIPED_NOTE: &str = "wiped";
 /// The notes that are true only of the very disk that they were written on.
-pub(crate) const UNCOPIED_NOTES: [&str; 2] = [STANDING_NOTE, NEW_NOTE];
+pub(crate) const UNCOPIED_NOTES: [&str; 3] = [STANDING_NOTE, NEW_NOTE, COPIED_NOTE];
 
 impl Replica {
     /// Call this first at each opening of a plant's store. `mark` is what the plant's enrolment has left, if no start
@@ -47,11 +47,16 @@ impl Replica {
     /// Call this next. A fleet is founded unasked only by its first plant with its first store, or by a store that has run
     /// under an earlier release, which may have kept no list of the plants that count.
     pub(crate) fn settle_founding(&self, is_first_plant: bool) -> Result<()> {
-        let is_restored = [NEW_NOTE, COPIED_NOTE].into_iter().all(|note| self.note(note).is_none());
+        let is_restored = !self.has_first_store();
         let has_run =
             is_restored || self.note(STANDING_NOTE).is_some() || self.store.snapshot().all_tips().next().is_some();
         let may_found = (is_first_plant || has_run) && self.provenance() != Provenance::Lost;
         if self.role() != Role::Plant || may_found { Ok(()) } else { self.forbid_founding() }
+    }
+
+    /// Whether this is the very store that the folder's first start made.
+    pub(crate) fn has_first_store(&self) -> bool {
+        [NEW_NOTE, COPIED_NOTE].into_iter().any(|note| self.note(note).is_some())
     }
 
     /// This plant's fleet may exist already. A note says so, since a backup takes that along.

@@ -1,6 +1,7 @@
 //! Making eras, dropping, and going on from the latest.
 
 use crate::keepers::{hold, is_ready};
+use crate::regressions::file_of;
 use bytes::Bytes;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use twinlaw_archive::{Archive, Attestation, Certificate, EraId, EraWriter, Fault
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
 use twinlaw_runtime::folder::Archived;
-use twinlaw_runtime::{ArchiveStatus, Archiving, WorkList};
+use twinlaw_runtime::{ArchiveStatus, Archiving, Contents, Provenance, Replica, WorkList};
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::{Disk, MemoryDisk, NewEra, Source};
 
@@ -836,4 +837,23 @@ fn a_key_is_known_at_every_moment_of_its_orders_drop() {
         }
     }
     panic!("nothing is dropped");
+}
+
+#[test]
+fn a_copied_folder_that_gets_history_in_its_first_start_founds_its_archives() {
+    let mut world = World::new(1);
+    let (plant, tablet) = (world.enrol("plant", Role::Plant), world.add_tablet("bay", &[]));
+    world.record(tablet, r#"{"kind":"note","part":"A","text":"early"}"#).unwrap();
+    let file = file_of(&world, tablet, &Contents::Everything);
+    let (disk, identity) = (Arc::new(world.disk(plant).clone()), world.identity(plant).clone());
+    let unstarted = Replica::open(disk, identity, 1, world.options(plant).clone()).unwrap();
+    unstarted.settle_provenance(Some(Provenance::Copied)).unwrap();
+    drop(unstarted);
+    world.give_archive(plant, &[0, 1], Archiving::default());
+    world.start(plant).unwrap();
+    world.begin_import(plant, &file);
+    assert!(world.run_until(2_000, |world| world.replica(plant).entries() > 0) && !is_ready(&world, plant));
+    await_ready(&mut world, plant);
+    world.run_for(5_000);
+    assert!(archive(&mut world, plant).places.iter().all(|place| place.id.is_some()));
 }
