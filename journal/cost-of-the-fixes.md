@@ -30,8 +30,21 @@ The same command ran for `b026280d` and `db193b58`. Every plant came to one hist
 | The same for releases | 270, 270, 270 | 270, 270, 270 |
 | Hold readable at every plant | 127, 129, 129 | 127, 125, 131 |
 
-Receipts miss their target of 60 ms, and the third run was not sound because of them. `288d6b03` already has that, with 80, 100 and 94 ms. There the slow receipts were
+Receipts missed their target of 60 ms, and the third run was not sound because of them. `288d6b03` already has that, with 80, 100 and 94 ms. There the slow receipts were
 all in the first 10 s, after which the figure was 45 to 48 ms.
 
 Its parent gave 74, 49 and 47 ms. Joins now take longer, so a first list of keepers probably has far plants that were ready sooner, and only a busy plant changes it.
-Letting `nearer` in `keepers/lists.rs` hold for an idle plant too, with a margin of 100 ms, gave 47, 48 and 49 ms. That change has not been tested, and is not in.
+Letting `nearer` in `keepers/lists.rs` hold for an idle plant too, with a margin of 100 ms, gave 47, 48 and 49 ms. That is [the fix](bugs/idle-plant-keeps-far-keepers.md).
+
+## With near keepers again
+
+The same command ran for `b026280d` and `d77b2204`. Every run was sound, and every plant came to one history.
+
+| p99, in ms | `b026280d` | `d77b2204` |
+| --- | --- | --- |
+| Catch-up | 184, 193, 336 | 172, 193, 319 |
+| Until the tablet reads its work list | 117, 119, 100 | 117, 127, 100 |
+| Reconnect until saved | 55, 55, 53 | 51, 53, 45 |
+| Order to receipt | 53, 51, 50 | 50, 53, 48 |
+| The same for releases | 279, 270, 270 | 270, 279, 270 |
+| Hold readable at every plant | 135, 131, 129 | 129, 131, 127 |
