@@ -6,4 +6,4 @@ A model found it as a developer, when the fault run `eras` failed on a loaded ma
 
 **Fix.** A plant goes by the note that its first start wrote. A backup or a later copy of the store now leaves that note out.
 
-**Test.** The simulator's `a_copied_folder_that_gets_history_in_its_first_start_founds_its_archives`. The fix costs nothing.
+**Test.** The simulator's `a_copied_folder_that_gets_history_in_its_first_start_founds_its_archives`, and `cases/archive/copied_folder_founds_its_archives.py`. A first fix passed the former alone, since a real first start wiped the note again. The fix costs nothing.

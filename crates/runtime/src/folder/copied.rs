@@ -10,6 +10,7 @@ use crate::{Code, Replica, Result};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
+use twinlaw_exchange::Provenance;
 use twinlaw_history::Role;
 use twinlaw_history::cbor::Codec;
 
@@ -45,13 +46,15 @@ impl Births {
         Some(Births { folder_ns: changed_ns.try_into().ok()?, copied_file_ns: 0 })
     }
 
-    /// At a node's `first_start` the store is new, and no copy. A tablet's store that is new at a later start has been wiped.
-    pub fn distrust_if_new(self, replica: &Replica, first_start: bool) -> Result<()> {
+    /// The store that a start with a `mark` has made is no copy. A tablet's store that is new at any start but the first in its
+    /// own folder has been wiped.
+    pub fn distrust_if_new(self, replica: &Replica, mark: Option<Provenance>) -> Result<()> {
+        let first_start = mark == Some(Provenance::New);
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
             let is_tablet = replica.role() == Role::Tablet;
             replica.forget_served();
-            if !is_tablet && (!first_start || noted.is_some()) {
+            if !is_tablet && (matches!(mark, None | Some(Provenance::Lost)) || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }
             let raised = if is_tablet && (noted.is_some() || (!first_start && replica.generation() == 0)) {

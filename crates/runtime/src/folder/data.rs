@@ -7,7 +7,6 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Identity, Invalid, PublicKey, Role, SecretKey};
 use twinlaw_store::{FileLock, RealDisk};
@@ -160,7 +159,7 @@ impl DataFolder {
             replica.note_wipe();
         }
         replica.settle_founding(self.path.join(FOUNDS).try_exists().map_err(FolderError::at(&self.path))?)?;
-        births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;
+        births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark))?;
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)
     }
