@@ -7,7 +7,7 @@ use regex::{Captures, Regex};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::Measure;
-use crate::{Options, fits, units, wording, words};
+use crate::{Options, fits, thousands, units, wording, words};
 
 #[derive(Clone)]
 pub(crate) enum Callout {
@@ -125,6 +125,7 @@ pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers, options: 
         return Ok(Callout::Words);
     }
     let text = text.replace(['−', '–'], "-").replace("+/-", "±").replace("+ / -", "±").replace("+-", "±");
+    let text = text.replace(['≦', '⩽'], "≤").replace(['≧', '⩾'], "≥");
     let text = COUNT.replace_all(&text, " ");
     if REFERENCE.is_match(&text) {
         return Ok(Callout::Reference);
@@ -247,6 +248,8 @@ pub(crate) fn unit_of_nominal(text: &str) -> Option<&'static str> {
     wording::unknown(&text, NUMBER.find(&text)?.range(), true).is_empty().then_some(unit)
 }
 
+/// A number beside these alone is a nominal.
+const SIGNS_OF_SIZES: &str = ".,;:()[]|-—_/=#&*×°%'\"′″”⌀∅⌴⌵↧□";
 const SMALL_UNITS: &str = "µ μ u my micron microns thou mil mils tenths arcmin arcsec minutes sec seconds moa mrad";
 /// A number after one of these names a document or a place in it.
 pub(crate) const CITATIONS: &str = "per iaw note section para rev class type grade iso din astm ams asme no";
@@ -254,7 +257,10 @@ pub(crate) const CITATIONS: &str = "per iaw note section para rev class type gra
 fn doubt(text: &str, is_requirement: bool) -> Option<Callout> {
     let numbers: Vec<_> = NUMBER.find_iter(text).collect();
     let is_unknown = |word: &String| !words::listed(wording::SIZES, word) && words::unit(word).is_none();
-    let has_unknown_words = words::split(&NUMBER.replace_all(text, " ")).iter().any(is_unknown);
+    // A save in a smaller set of characters leaves `?` or `=` of a `≤`.
+    let has_unknown_signs = text.trim_start().starts_with('=')
+        || text.contains(|c: char| !c.is_alphanumeric() && !c.is_whitespace() && !SIGNS_OF_SIZES.contains(c));
+    let has_unknown_words = has_unknown_signs || words::split(&NUMBER.replace_all(text, " ")).iter().any(is_unknown);
     let is_cited = words::split(&text[..numbers.first()?.start()]).iter().any(|word| words::listed(CITATIONS, word));
     let may_limit = match is_requirement {
         true => numbers.len() > 1 || has_unknown_words && !is_cited,
@@ -345,6 +351,8 @@ fn may_differ_in_unit(found: &Captures, text: &str, unit: Option<&str>) -> bool 
     }
 }
 
+const SIGNS_OF_LIMITS: [char; 9] = ['±', '≤', '≦', '⩽', '≥', '≧', '⩾', '<', '>'];
+
 /// Limits that a name, or a text that is not read for limits, may give.
 pub(crate) enum Named {
     /// As in `Bore 10 ±0.05`, `Wall 1.2 MIN` and `Ra 1.6`.
@@ -359,11 +367,11 @@ pub(crate) enum Named {
 impl Named {
     /// `read` reads the text as a requirement or not. A code such as `C17-18` or `1.1/1.2` is not read at all.
     pub fn of(text: &str, read: impl Fn(bool) -> Result<Callout, String>) -> Option<Self> {
-        let is_a_code = !text.contains([' ', '±', '≤', '≥', '<', '>', 'Ø', '⌀']) && !ROUGHNESS.is_match(text);
+        let is_a_code = !text.contains([' ', 'Ø', '⌀']) && !text.contains(SIGNS_OF_LIMITS) && !ROUGHNESS.is_match(text);
         if is_a_code || !text.contains(char::is_numeric) {
             return None;
         }
-        let (lower, has_sign) = (text.to_lowercase(), text.contains(['±', '+', '≤', '≥', '<', '>']));
+        let (lower, has_sign) = (text.to_lowercase(), text.contains('+') || text.contains(SIGNS_OF_LIMITS));
         let fractions = NUMBER.find_iter(text).filter(|number| number.as_str().contains(['.', ','])).count();
         let has_fraction = fractions > 0;
         let is_plain = |it: &Stated| match it.is_zone {
@@ -448,7 +456,7 @@ pub(crate) fn check_each<'a>(
         let Some(named) = Named::of(text, |is_requirement| read(text, is_requirement, &numbers, options)) else {
             continue;
         };
-        if matter(&named) {
+        if matter(&named) || thousands::check_words(text, '.').is_err() && matter(&Named::Unreadable) {
             return Err(named.refusal(text));
         }
     }

@@ -7,7 +7,7 @@ use regex::Regex;
 use twinlaw_history::entry::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
 
 use crate::report::{or_ignore, quoted};
-use crate::words;
+use crate::{lots, words};
 
 pub(crate) const OPERATION: &str = "operation";
 pub(crate) const PART_NUMBER: &str = "part_number";
@@ -37,9 +37,6 @@ pub(crate) const DOUBTFUL_RANK: usize = usize::MAX - 1;
 
 /// The most fields that free text may state for one value.
 pub(crate) const MENTIONS_MAX: usize = 256;
-
-/// The most names that one cell may list.
-const LISTED_MAX: usize = 32;
 
 pub(crate) type Fields = BTreeMap<String, String>;
 
@@ -100,52 +97,25 @@ pub fn is_an_echo<'a>((name, text): (&str, &str), mut all: impl Iterator<Item = 
     STAND_INS.iter().find(|it| it.0 == name).is_some_and(|it| all.any(|other| other == (it.1, text)))
 }
 
+/// Whether a spreadsheet has written this in place of a formula's result, as it does `#NAME?` for `+Tol`.
+pub(crate) fn is_an_error(text: &str) -> bool {
+    static ERROR: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"^(?:##+|#[^!?]+[!?]|#N/?[A-Z]|Err:[0-9]+)$").expect("the pattern is fixed"));
+    ERROR.is_match(text)
+}
+
 /// Refuses what a spreadsheet has written in place of a name: an error, a rounded number, a formula, or its mark of text.
 pub(crate) fn check_unspoilt(what: &str, text: &str) -> Result<(), String> {
     static SPOILT: LazyLock<Regex> = LazyLock::new(|| {
-        let pattern =
-            r"^(?:[='].|##+$|#[^!?]+[!?]$|#N/?[A-Z]$|Err:[0-9]+$|(?<rounded>[0-9](?:[.,][0-9]+)?[Ee]\+[0-9]+$))";
+        let pattern = r"^(?:[='].|(?<rounded>[0-9](?:[.,][0-9]+)?[Ee]\+[0-9]+$))";
         Regex::new(pattern).expect("the pattern is fixed")
     });
-    let Some(found) = SPOILT.captures(text) else { return Ok(()) };
-    let done = if found.name("rounded").is_some() { "rounded" } else { "changed" };
-    Err(format!("a spreadsheet has {done} the {what} to {}; write it out, and save the cell as text", quoted(text)))
-}
-
-/// The parts of a text between the signs of a list.
-pub(crate) fn pieces(text: &str) -> Vec<&str> {
-    let pieces =
-        text.split([',', ';', '&', '+', '|', '\n']).flat_map(|it| it.split(" and ")).flat_map(|it| it.split(" / "));
-    pieces.map(str::trim).filter(|it| !it.is_empty()).collect()
-}
-
-/// Whether these are several codes of one make, as `H-8` and `H-10` are, and `2026` and `14` are not.
-pub(crate) fn are_alike(codes: &[&str]) -> bool {
-    let shape = |code: &str| {
-        let mut shape = Vec::from_iter(code.chars().map(|c| (c.is_numeric(), c.is_alphabetic())));
-        if code.contains(char::is_alphabetic) {
-            shape.dedup();
-        }
-        shape
+    let done = match SPOILT.captures(text) {
+        Some(found) if found.name("rounded").is_some() => "rounded",
+        None if !is_an_error(text) => return Ok(()),
+        _ => "changed",
     };
-    codes.len() > 1 && codes[0].contains(char::is_numeric) && codes.iter().all(|it| shape(it) == shape(codes[0]))
-}
-
-/// Each name that a text may list, as `H-8, H-9` and `H-8/H-9` do. `H-9 (coil 2)` has one.
-fn listed_in(text: &str) -> Vec<&str> {
-    let names = pieces(text).into_iter().flat_map(|piece| {
-        let codes = Vec::from_iter(piece.split(['/', '\\', ' ', '(', ')']).filter(|it| it.contains(char::is_numeric)));
-        if are_alike(&codes) { codes } else { vec![piece.split(" (").next().unwrap_or(piece).trim_end_matches('.')] }
-    });
-    names.filter(|&name| name != text && !name.is_empty()).collect()
-}
-
-/// The `4711` that a spreadsheet may have saved as `4,711` or `4711.0`.
-fn unformatted(text: &str) -> Option<String> {
-    static FORMATTED: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"^([1-9][0-9]{0,2}(?:[.,'\s][0-9]{3})+|[0-9]+)(?:[.,]00?)?$").expect("the pattern is fixed")
-    });
-    Some(FORMATTED.captures(text)?[1].replace(|c: char| !c.is_ascii_digit(), "")).filter(|digits| digits != text)
+    Err(format!("a spreadsheet has {done} the {what} to {}; write it out, and save the cell as text", quoted(text)))
 }
 
 /// Each name and text by which a recall must find a value's part. A patch has room for only one text of a name.
@@ -156,13 +126,11 @@ pub(crate) fn sought(all: &[Kept]) -> Result<Vec<(&'static str, String)>, String
     let mut sought = Vec::new();
     for kept in all.iter().filter(|it| is_stated(it)) {
         let Some((name, (usual, rank))) = kept.recalled_name().zip(kept.usual) else { continue };
-        let listed = listed_in(&kept.text);
-        if listed.len() > LISTED_MAX {
-            return Err(format!("the {name} lists more than {LISTED_MAX} names; {}", or_ignore(&kept.title)));
-        }
+        let further = lots::further_names(&kept.text);
+        let further = further.map_err(|cause| format!("the {name} {cause}; {}", or_ignore(&kept.title)))?;
         let is_better = |it: &Kept| !it.is_mentioned && it.usual.is_some_and(|it| it.0 == usual && it.1 < rank);
         let stands_in = name != usual && !all.iter().any(is_better);
-        for text in [&*kept.text].into_iter().chain(listed).chain(unformatted(&kept.text).as_deref()) {
+        for text in [&kept.text].into_iter().chain(&further) {
             sought.extend([name].into_iter().chain(stands_in.then_some(usual)).map(|name| (name, text.to_owned())));
         }
     }

@@ -6,7 +6,7 @@ use regex::Regex;
 
 use crate::kept::{self, Kept};
 use crate::words::{self, listed};
-use crate::{Options, table, units};
+use crate::{Options, lots, table, units};
 
 const CODE: &str = r"[\p{L}\p{N}]+(?:[./_-][\p{L}\p{N}]+)*";
 /// The next code of a list.
@@ -16,11 +16,15 @@ static FURTHER: LazyLock<Regex> = LazyLock::new(|| {
     );
     Regex::new(&pattern).expect("the pattern is fixed")
 });
+/// The end of a range.
+static LAST: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(&format!("(?i)^(?:{})(?<code>{CODE})", lots::UP_TO)).expect("the pattern is fixed"));
+const FILE_ENDINGS: &str = "csv tsv txt dfq dfd dfx qif xml xls xlsx pdf";
 /// A number before one of these is a count.
 const COUNTED: &str = "pc pcs piece pieces part parts off of ea each places samples x";
 /// A heading, and a code after it.
 static MENTION: LazyLock<Regex> = LazyLock::new(|| {
-    let heading = r"lot|batch|heat|cavity|cavities|nest|work\s?order|wo|order|job|machine|operation|op|revision|rev|issue|iss|version";
+    let heading = r"lot|l/n|batch|charge|heat|ht|cavity|cavities|nest|work\s?order|wo|order|job|machine|operation|op|revision|rev|issue|iss|version";
     let gap = r"(?:/(?:lot|heat|batch))?(?:[\s.:=#_-]|\bn[°º]|\b(?:no|nr|number|code|id)\b)*";
     let pattern = format!(r"(?i)(?:^|[^\p{{L}}\p{{N}}])(?<heading>{heading})(?:e?s)?(?<gap>{gap})(?<code>{CODE})");
     Regex::new(&pattern).expect("the pattern is fixed")
@@ -69,7 +73,7 @@ fn further_codes<'a>(first: &'a str, mut after: &'a str) -> impl Iterator<Item =
         after = &after[code.end()..];
         let (code, next) = (code.as_str(), after.trim_start().split(|c: char| !c.is_alphanumeric()).next()?);
         let are_letters = |it: &str| it.len() == first.len() && it.bytes().all(|byte| byte.is_ascii_uppercase());
-        let is_alike = kept::are_alike(&[first, code]) || [first, code].into_iter().all(are_letters) && code != "OK";
+        let is_alike = lots::are_alike(&[first, code]) || [first, code].into_iter().all(are_letters) && code != "OK";
         let is_a_number = !code.contains(char::is_alphabetic);
         let is_a_quantity = starts_with_a_unit(after) || listed(COUNTED, &next.to_lowercase());
         let is_a_date = code.matches(['-', '.', '/']).count() == 2;
@@ -106,6 +110,10 @@ fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
                 &word,
                 label.is_some(),
             ),
+            "l/n" => Some(("lot", false)),
+            "charge" => Some(("batch", false)),
+            // `Ht 25` may be a height.
+            "ht" => found["gap"].contains(['#', 'n', 'N']).then_some(("heat", false)),
             "cavities" => Some(("cavity", false)),
             word => Some((word, false)),
         };
@@ -116,9 +124,13 @@ fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
         let usual = Some((name, if is_in_doubt { kept::DOUBTFUL_RANK } else { rank }));
         // As in `Lot 4711/Heat H9`.
         let cut = code.as_str().split_once('/').filter(|it| table::usual_of(it.1).is_some());
+        let last = LAST.captures(after).filter(|_| kept::RECALLED.contains(&name));
+        let range = last.and_then(|last| lots::between(code.as_str(), &last["code"])).unwrap_or_default();
         let further =
             further_codes(code.as_str(), after).take_while(|_| cut.is_none() && kept::RECALLED.contains(&name));
-        for code in [cut.map_or(code.as_str(), |it| it.0)].into_iter().chain(further) {
+        let of_a_file = || code.as_str().rsplit_once('.').filter(|it| listed(FILE_ENDINGS, &it.1.to_lowercase()));
+        let first = cut.or_else(of_a_file).map_or(code.as_str(), |it| it.0);
+        for code in [first].into_iter().chain(further).chain(range.iter().skip(1).map(String::as_str)) {
             all.push(Kept { is_mentioned: true, ..Kept::new(heading, usual, code).ignored_as(text) });
             if all.len() > kept::MENTIONS_MAX {
                 return all;

@@ -8,7 +8,7 @@ use super::keys::{self, *};
 use crate::callout::{self, Callout};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
-use crate::{Error, Options};
+use crate::{Error, Options, thousands};
 
 pub(super) struct Characteristic {
     pub name: String,
@@ -136,7 +136,10 @@ impl<'a> Described<'_, 'a> {
         for key in WORDS.into_iter().filter(|_| !self.file.is_counted(self.index)) {
             let Some(Field { text, .. }) = self.field(key) else { continue };
             match self.callout(key, text)? {
-                Callout::Stated(stated) => return Ok((stated.limits, stated.unit)),
+                Callout::Stated(stated) => {
+                    thousands::check_words(text, self.file.decimal_mark).map_err(|cause| self.error(key, cause))?;
+                    return Ok((stated.limits, stated.unit));
+                }
                 Callout::Unsure(_, refusal) => return Err(self.error(key, refusal)),
                 Callout::Reference => {}
                 Callout::Words | Callout::Doubtful { .. } if key != TOLERANCE_TEXT => {}

@@ -58,6 +58,8 @@ pub(super) struct File<'a> {
     /// Each characteristic's part.
     pub parts: BTreeMap<usize, usize>,
     pub values: Vec<Value<'a>>,
+    /// That of the file's values and limits.
+    pub decimal_mark: char,
     current_part: usize,
     /// How many characteristics each part has.
     part_sizes: HashMap<usize, usize>,
@@ -101,6 +103,7 @@ impl<'a> File<'a> {
             fields,
             parts,
             values,
+            decimal_mark: '.',
             current_part: 1,
             part_sizes,
             series,
@@ -124,6 +127,11 @@ impl<'a> File<'a> {
         }
         let entries = file.entries.iter().rev().filter_map(|it| Some((it.0, filled(it.2.text)?)));
         file.catalogues = entries.collect();
+        let limits = file.fields.iter().filter(|((key, _), _)| *key == NOMINAL || LIMITS.contains(key));
+        let mut numbers = limits.map(|it| it.1.text).chain(file.values.iter().filter_map(|it| it.get(VALUE)));
+        if numbers.any(|it| it.contains(',')) {
+            file.decimal_mark = ',';
+        }
         Ok(file)
     }
 

@@ -8,7 +8,7 @@ use crate::gauges::GAUGES_MAX;
 use crate::kept::{self, Kept};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
-use crate::{Error, Options, fits, words};
+use crate::{Error, Options, fits, thousands, words};
 
 const FIT: &str = "LimitsAndFitsSpecification";
 
@@ -149,7 +149,13 @@ impl<'a> Requirement<'a> {
     fn limits_in_words(&self, options: &Options) -> Result<Option<callout::Stated>, String> {
         for text in &self.descriptions {
             match callout::read(text, false, &|text| Ok(number::parse(&text.replace(',', "."))), options) {
-                Ok(Callout::Stated(it)) if words::one_unit([self.unit, it.unit]).is_ok() => return Ok(Some(it)),
+                Ok(Callout::Stated(it)) if words::one_unit([self.unit, it.unit]).is_ok() => {
+                    match thousands::check_words(text, '.') {
+                        Ok(()) => return Ok(Some(it)),
+                        Err(_) if options.ignores(text) => {}
+                        Err(cause) => return Err(format!("{cause}; {}", or_ignore(text))),
+                    }
+                }
                 Ok(Callout::Unsure(_, refusal)) if self.quantity != "Attribute" && !options.ignores(text) => {
                     return Err(format!("{refusal}; {}", or_ignore(text)));
                 }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::LazyLock;
 
 use crate::report::{or_ignore, quoted};
-use crate::{asides, words};
+use crate::{asides, kept, words};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Field {
@@ -226,6 +226,9 @@ pub(super) struct Heading {
 
 impl Heading {
     pub fn of(heading: &str) -> Self {
+        if kept::is_an_error(heading.trim()) {
+            return Self { name: heading.trim().to_owned(), unit: None };
+        }
         let text = heading.trim().to_lowercase().replace('−', "-").replace('#', "no");
         let is_form_number = |number: &str| number.len() <= 3 && number.starts_with(|c: char| c.is_ascii_digit());
         let mut text = text.split_once(". ").filter(|(number, _)| is_form_number(number)).map_or(&*text, |cut| cut.1);
@@ -236,8 +239,8 @@ impl Heading {
         {
             (text, unit) = (name, Some(known));
         }
+        let text = without_punctuation(text);
         // A hyphen between words is punctuation. At either end it is a sign.
-        let text: String = text.chars().filter(|&c| c.is_alphanumeric() || "+-±/".contains(c)).collect();
         let is_sign = |at: usize| at == 0 || at + 1 == text.len() || text[..at].ends_with('/');
         Self { name: text.char_indices().filter(|&(at, c)| c != '-' || is_sign(at)).map(|(_, c)| c).collect(), unit }
     }
@@ -273,8 +276,24 @@ impl Heading {
             let fix = format!("if it does, give --column gauge={}; {}", quoted(title), or_ignore(title));
             return Err(format!("{} may name a gauge; {fix}", quoted(text)));
         }
+        if self.name == "no" && !text.contains(char::is_numeric) {
+            let fix = format!("if it is one, give --column failed={}; {}", quoted(title), or_ignore(title));
+            return Err(format!("{} is no number, and may be a tick for the answer no; {fix}", quoted(text)));
+        }
         asides::check_harmless(title, text)
     }
+}
+
+/// Beside a number, a sign may make that a limit or a scale, as in `Actual (≤0.5)`. So it stays, and the heading is not known.
+fn without_punctuation(text: &str) -> String {
+    let has_a_number = text.contains(|c: char| c.is_ascii_digit());
+    let stays = |&(at, c): &(usize, char)| match c {
+        _ if c.is_alphanumeric() || "+-±/".contains(c) => true,
+        '.' if text[..at].ends_with(char::is_alphabetic) => false,
+        '.' | ',' | '*' => text[at + 1..].trim_start().starts_with(|c: char| c.is_ascii_digit()),
+        _ => has_a_number && !c.is_whitespace() && !"_()[]:'\"%".contains(c),
+    };
+    text.char_indices().filter(stays).map(|it| it.1).collect()
 }
 
 fn exact_rank(name: &str, field: Field) -> Option<usize> {

@@ -81,6 +81,9 @@ impl Headings {
             .filter(|column| column.heading.is_empty())
             .any(|column| column.field == field || (column.field, field) == (Tolerance, ToleranceText));
         let mut free = self.free(|heading| heading.rank(field).is_some());
+        if field == Other {
+            free.retain(|&at| !self.is_the_answer_no(at));
+        }
         if matches!(field, Gauge | At) {
             free.sort_by_key(|&at| self.headings[at].rank(field));
         }
@@ -92,6 +95,12 @@ impl Headings {
             let best = free.iter().filter_map(|&at| self.headings[at].rank(field)).min();
             self.take(field, free.into_iter().filter(|&at| self.headings[at].rank(field) == best).collect());
         }
+    }
+
+    /// A bare `No` after `Yes` or `OK` heads ticks, and no numbers of rows.
+    fn is_the_answer_no(&self, at: usize) -> bool {
+        let is_yes = |it: &Heading| it.name == "yes" || it.rank(Conforms).is_some();
+        self.cells[at].trim().eq_ignore_ascii_case("no") && self.headings[..at].last().is_some_and(is_yes)
     }
 
     fn take(&mut self, field: Field, columns: Vec<usize>) -> bool {

@@ -140,6 +140,7 @@ impl<'o> Numbers<'o> {
                 format_args!("a limit looks like an offset from the nominal {nominal}; {fix}"),
             ));
         }
+        nominal.map(|nominal| self.check_are_offsets(row, nominal, judging)).transpose()?;
         let limits = stated.agreed(self.tolerances(row, nominal)?);
         let limits = limits.ok_or_else(|| row.error("the limits disagree with the nominal and its tolerances"))?;
         let mut required = Required { nominal, limits, ..Required::default() };
@@ -159,13 +160,28 @@ impl<'o> Numbers<'o> {
     /// An offset from the nominal, which the file may give in percent.
     fn offset(&self, row: &Row, field: Field, nominal: Decimal) -> Result<Option<Decimal>, Error> {
         let Some(offset) = self.number(row, field)? else { return Ok(None) };
-        if !row.headings.is_percent(field) && !row.get(field).is_some_and(|text| text.ends_with('%')) {
+        if !is_in_percent(row, field) {
             return Ok(Some(offset));
         }
         if row.unit([None; 2], self.options)? == Some("%") || number::sign(nominal).is_eq() {
             return Err(row.error("this tolerance in percent may be no share of the nominal; write the limits instead"));
         }
         number::percent(offset, nominal).map(Some).map_err(|cause| row.error(cause))
+    }
+
+    /// Some forms have their limits under `Upper Tol` and `Lower Tol`.
+    fn check_are_offsets(&self, row: &Row, nominal: Decimal, judging: Judging) -> Result<(), Error> {
+        let sides = [Field::MinusTolerance, Field::PlusTolerance];
+        let written = Limits { lower: self.number(row, sides[0])?, upper: self.number(row, sides[1])? };
+        let is_plain = |field| is_in_percent(row, field) || self.options.given(field).next().is_some();
+        if may_be_limits(written, nominal) && !sides.into_iter().any(is_plain) && judging.any(|it| written.exclude(it))
+        {
+            return Err(row.error(format_args!(
+                "a tolerance looks like a limit of the nominal {nominal}; if so, give --column lower=HEADING \
+                 --column upper=HEADING; otherwise give --column plus-tolerance=HEADING"
+            )));
+        }
+        Ok(())
     }
 
     fn tolerances(&self, row: &Row, nominal: Option<Decimal>) -> Result<Limits, Error> {
@@ -366,10 +382,27 @@ impl<'o> Numbers<'o> {
     }
 }
 
+fn is_in_percent(row: &Row, field: Field) -> bool {
+    row.headings.is_percent(field) || row.get(field).is_some_and(|text| text.ends_with('%'))
+}
+
+/// What lies within so many hundredths of the nominal.
+fn near(nominal: Decimal, percent: i128) -> Result<Limits, String> {
+    Limits::either_way(Decimal::new(percent, 0).expect("it fits")).percent_of(nominal)?.around(nominal)
+}
+
+/// Whether tolerances, as they are written, enclose their nominal or lie close beside it. `0.1 ±0.1` does neither.
+fn may_be_limits(written: Limits, nominal: Decimal) -> bool {
+    let sides = || [written.lower, written.upper].into_iter().flatten();
+    let are_within = |percent| near(nominal, percent).is_ok_and(|near| sides().all(|it| !near.exclude(it)));
+    sides().any(|it| it.compare(nominal).is_ne())
+        && written.checked().is_ok()
+        && (are_within(10) || sides().count() == 2 && !written.exclude(nominal) && are_within(75))
+}
+
 /// A fit's limits lie close beside their nominal. Limits that lie far from it, or around 0, may be its tolerances.
 fn may_be_offsets(limits: Limits, nominal: Decimal) -> bool {
-    let tenth = number::percent(Decimal::new(10, 0).expect("it fits"), nominal);
-    let Ok(near) = tenth.and_then(|tenth| Limits::either_way(tenth).around(nominal)) else { return false };
+    let Ok(near) = near(nominal, 10) else { return false };
     let is_far = [near.lower, Some(nominal), near.upper].into_iter().flatten().all(|it| limits.exclude(it));
     let is_close = [limits.lower, limits.upper].into_iter().flatten().any(|limit| !near.exclude(limit));
     let is_around_zero = limits.lower.is_some_and(|lower| number::sign(lower).is_lt()) && number::sign(nominal).is_gt();

@@ -2,7 +2,10 @@
 
 use crate::DecimalMark;
 use crate::number::{self, Decimal};
-use crate::report::quoted;
+use crate::thousands::{self, is_grouped, last_mark};
+
+/// A whole number of more than so many times a decimal lies nearer to a thousand times that decimal.
+const NEARER_TO_THOUSANDS: i128 = 32;
 
 /// What is known of a file's decimal mark.
 pub(super) struct Marks {
@@ -11,21 +14,9 @@ pub(super) struct Marks {
     comma_is_likely: bool,
     has_point: bool,
     has_comma: bool,
-}
-
-/// Whether the text is digits in groups of three, such as `-12,345,678`.
-fn is_grouped(text: &str, separator: char) -> bool {
-    let mut groups = text.trim_start_matches(['+', '-', '−']).split(separator);
-    let digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
-    let first = groups.next().unwrap_or_default();
-    let leads = (1..=3).contains(&first.len()) && digits(first) && !first.starts_with('0');
-    leads && text.contains(separator) && groups.all(|group| group.len() == 3 && digits(group))
-}
-
-/// The last point or comma, and whether it could as well be a thousands separator.
-fn last_mark(text: &str) -> Option<(char, bool)> {
-    let mark = text.chars().rfind(|c| matches!(c, '.' | ','))?;
-    Some((mark, is_grouped(text, mark)))
+    /// A cell has a mark that can only be decimal, or the file's separator is the comma.
+    is_settled: bool,
+    greatest_whole: i128,
 }
 
 fn read_with(text: &str, mark: char) -> Option<Decimal> {
@@ -43,7 +34,8 @@ fn read_with(text: &str, mark: char) -> Option<Decimal> {
 impl Marks {
     pub fn new(given: Option<DecimalMark>, separator: u8) -> Self {
         // Spreadsheets separate with semicolons where the comma is the decimal mark.
-        Self { given, comma_is_likely: separator == b';', has_point: false, has_comma: false }
+        let (comma_is_likely, is_settled) = (separator == b';', separator == b',');
+        Self { given, comma_is_likely, has_point: false, has_comma: false, is_settled, greatest_whole: 0 }
     }
 
     /// Takes note of a cell. All cells must be seen before any is read.
@@ -52,7 +44,16 @@ impl Marks {
             self.has_point |= mark == '.';
             self.has_comma |= mark == ',';
             self.comma_is_likely |= mark == ',' && !doubtful;
+            self.is_settled |= !doubtful;
+        } else if let Ok(whole) = text.parse() {
+            self.greatest_whole = self.greatest_whole.max(whole);
         }
+    }
+
+    /// Whether a number such as `1.200` fits the file's whole numbers, such as 950, better as thousands.
+    fn fits_as_thousands(&self, text: &str) -> bool {
+        let thousands = || text.replace(|c: char| !c.is_ascii_digit(), "").parse::<i64>().map(i128::from);
+        !self.is_settled && thousands().is_ok_and(|it| it * NEARER_TO_THOUSANDS / 1000 < self.greatest_whole)
     }
 
     /// `None` if the text is no number, and an error if it could be either of two.
@@ -62,12 +63,9 @@ impl Marks {
             (Some((mark, false)), _) => mark,
             (_, Some(DecimalMark::Point)) => '.',
             (_, Some(DecimalMark::Comma)) => ',',
-            (Some(('.', _)), None) if !self.has_comma => '.',
-            (Some((',', _)), None) if !self.has_point && self.comma_is_likely => ',',
-            _ => {
-                let fix = "give --decimal point or --decimal comma";
-                return Err(format!("{} may be a decimal or thousands; {fix}", quoted(text)));
-            }
+            (Some(('.', _)), None) if !self.has_comma && !self.fits_as_thousands(text) => '.',
+            (Some((',', _)), None) if !self.has_point && self.comma_is_likely && !self.fits_as_thousands(text) => ',',
+            _ => return Err(thousands::refusal(text, "give --decimal point or --decimal comma")),
         };
         Ok(read_with(text, mark))
     }

@@ -151,6 +151,9 @@ pub(super) fn record(
     if !values.is_empty() && cells().any(|cell| cell.unit.is_none()) {
         check_unit_label(row, unit)?;
     }
+    if written == Some("%") && row.unit([None, required.unit], options)? != written {
+        check_shares(row, limits, &values)?;
+    }
     let spread = extremes::measured(row, numbers, limits)?;
     let mut extremes = [spread.lower, spread.upper];
     let result = |cell: &Cell, verdict| Measure {
@@ -245,6 +248,21 @@ fn check_unit_label(row: &Row, unit: Option<&str>) -> Result<(), Error> {
         }
         _ => Ok(()),
     }
+}
+
+/// A spreadsheet may show a value as `80%`, and its limit as `0.95`.
+fn check_shares(row: &Row, limits: Limits, values: &[Decimal]) -> Result<(), Error> {
+    let one = Decimal::new(1, 0).expect("it fits");
+    let are_shares = [limits.lower, limits.upper].into_iter().flatten().all(|limit| !number::less(one, limit));
+    let matters = |&value: &Decimal| {
+        number::less(one, value)
+            && !limits.exclude(value)
+            && number::percent(value, one).is_ok_and(|it| limits.exclude(it))
+    };
+    if are_shares && values.iter().any(matters) {
+        return Err(row.two_units("a value in percent, and limits that may be shares of 1"));
+    }
+    Ok(())
 }
 
 /// Whether a whole cell of the row says that its check takes no gauge.

@@ -12,7 +12,7 @@ use super::verdicts;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, Options, asides, callout, parts, sheet};
+use crate::{Error, Options, asides, callout, kept, parts, sheet};
 
 const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
@@ -178,6 +178,13 @@ impl<'a> Row<'a> {
                 .check_harmless(&self.headings.title(at), text)
                 .map_err(|cause| self.error(cause))?;
         }
+        let worded = [Field::Requirement, Field::ToleranceText, Field::Description, Field::Characteristic];
+        for (field, (at, text)) in worded.into_iter().flat_map(|field| self.all(field).map(move |it| (field, it))) {
+            if kept::is_an_error(text) {
+                let refuse = |cause| self.error(format_args!("{cause}; {}", or_ignore(&self.headings.title(at))));
+                kept::check_unspoilt(field.name(), text).map_err(refuse)?;
+            }
+        }
         let copied = [Field::Part, Field::PartNumber, Field::Characteristic, Field::Requirement];
         if let Some((_, text)) = copied.into_iter().flat_map(|it| self.all(it)).find(|it| words::is_ditto(it.1)) {
             return Err(self.error(format_args!("{} stands for another cell; write it out", quoted(text))));
@@ -210,6 +217,8 @@ impl<'a> Row<'a> {
             return Err(self.error(format_args!("{cause}; {}{}", too.unwrap_or_default(), or_ignore(&title))));
         }
         let unread = Vec::from_iter(unread.into_iter().map(|at| self.headings.title(at)));
+        let mut spoilt = unread.iter().filter(|title| kept::is_an_error(title));
+        spoilt.try_for_each(|title| kept::check_unspoilt("heading", title)).map_err(|cause| self.error(cause))?;
         let Some(first) = unread.first() else { return Ok(()) };
         let (titles, first) = (unread.iter().map(|title| quoted(title)).collect::<Vec<_>>().join(", "), quoted(first));
         Err(self.error(format_args!(

@@ -24,6 +24,7 @@ mod recalls;
 mod refusals;
 mod releases;
 mod remarks;
+mod resaved;
 mod shop;
 mod sorting;
 mod spans;

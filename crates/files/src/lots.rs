@@ -1,0 +1,97 @@
+//! The names by which a recall may seek a lot, a heat or the like, given the text that a file has for it.
+
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+use crate::report::quoted;
+
+/// The most names that one text may list.
+const LISTED_MAX: usize = 32;
+/// What stands between the ends of a range.
+pub(crate) const UP_TO: &str = r"\s+(?:to|thru|through|bis)\s+|\s*(?:\.{2,3}|…|~)\s*";
+
+fn fixed(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is fixed")
+}
+
+/// The parts of a text between the signs of a list.
+pub(crate) fn pieces(text: &str) -> Vec<&str> {
+    let pieces =
+        text.split([',', ';', '&', '+', '|', '\n']).flat_map(|it| it.split(" and ")).flat_map(|it| it.split(" / "));
+    pieces.map(str::trim).filter(|it| !it.is_empty()).collect()
+}
+
+/// Whether these are several codes of one make, as `H-8` and `H-10` are, and `2026` and `14` are not.
+pub(crate) fn are_alike(codes: &[&str]) -> bool {
+    let shape = |code: &str| {
+        let mut shape = Vec::from_iter(code.chars().map(|c| (c.is_numeric(), c.is_alphabetic())));
+        if code.contains(char::is_alphabetic) {
+            shape.dedup();
+        }
+        shape
+    };
+    codes.len() > 1 && codes[0].contains(char::is_numeric) && codes.iter().all(|it| shape(it) == shape(codes[0]))
+}
+
+/// Each code from `first` to `last`, if they differ only in the number that ends them, and are few enough.
+pub(crate) fn between(first: &str, last: &str) -> Option<Vec<String>> {
+    let [(stem, from), (own, to)] =
+        [first, last].map(|it| it.split_at(it.trim_end_matches(|c: char| c.is_ascii_digit()).len()));
+    let (width, from, to) = (from.len(), from.parse::<u64>().ok()?, to.parse::<u64>().ok()?);
+    let is_a_range = (own.is_empty() || own == stem) && from < to && to - from < LISTED_MAX as u64;
+    is_a_range.then(|| (from..=to).map(|number| format!("{stem}{number:0width$}")).collect())
+}
+
+/// The `4711` of `Lot 4711`, `No. 4711` and `#4711`.
+fn without_its_heading(text: &str) -> &str {
+    static HEADING: LazyLock<Regex> = LazyLock::new(|| {
+        let words = r"lot|batch|heat|ht|l/n|charge|work|wo|order|job|cavity|cav|nest|machine|no|nr|n[°º]|number|id";
+        fixed(&format!(r"(?i)^(?:(?:{words})(?:e?s)?[\s.:#]+|#\s*)+"))
+    });
+    HEADING.find(text).map(|it| &text[it.end()..]).filter(|it| it.contains(char::is_numeric)).unwrap_or(text)
+}
+
+/// The codes of a range. A dash may also be within one code, so one that makes no range refuses nothing.
+fn in_range(piece: &str) -> Result<Vec<String>, String> {
+    static RANGE: LazyLock<Regex> = LazyLock::new(|| fixed(&format!(r"(?i)^(\S*[0-9]\S*?)(?:{UP_TO})(\S*[0-9]\S*)")));
+    if let Some(found) = RANGE.captures(piece) {
+        return between(&found[1], &found[2]).ok_or_else(|| {
+            format!("{} is no plain range of up to {LISTED_MAX} names, so list each one", quoted(piece))
+        });
+    }
+    let ends = piece.match_indices(['-', '–']).map(|(at, dash)| (piece[..at].trim(), piece[at + dash.len()..].trim()));
+    let mut ends = ends.take(4).filter(|&(first, last)| first.len() > 2 && are_alike(&[first, last]));
+    Ok(ends.find_map(|(first, last)| between(first, last)).unwrap_or_default())
+}
+
+/// Each name that a piece may list, as `H-8/H-9` does. `H-9 (coil 2)` has one.
+fn listed_in(piece: &str) -> Vec<&str> {
+    let codes = Vec::from_iter(piece.split(['/', '\\', ' ', '(', ')']).filter(|it| it.contains(char::is_numeric)));
+    if are_alike(&codes) { codes } else { vec![piece.split(" (").next().unwrap_or(piece).trim_end_matches('.')] }
+}
+
+/// The `4711` that a spreadsheet may have saved as `4,711` or `4711.0`.
+fn unformatted(text: &str) -> Option<String> {
+    static FORMATTED: LazyLock<Regex> =
+        LazyLock::new(|| fixed(r"^([1-9][0-9]{0,2}(?:[.,'\s][0-9]{3})+|[0-9]+)(?:[.,]00?)?$"));
+    Some(FORMATTED.captures(text)?[1].replace(|c: char| !c.is_ascii_digit(), ""))
+}
+
+/// Each name but the text itself. An error goes after the field's name.
+pub(crate) fn further_names(text: &str) -> Result<Vec<String>, String> {
+    let mut names = Vec::new();
+    for piece in pieces(text).into_iter().map(without_its_heading) {
+        let range = in_range(piece)?;
+        let listed = listed_in(piece).into_iter().filter(|it| !range.iter().any(|other| other == it));
+        names.extend(listed.filter(|&it| it != text && !it.is_empty()).map(str::to_owned));
+        names.extend(range);
+        if names.len() > LISTED_MAX {
+            return Err(format!("lists more than {LISTED_MAX} names"));
+        }
+    }
+    // `WO 1, WO 2` may also be recalled as it is written.
+    let headed = pieces(text).into_iter().filter(|&it| it != without_its_heading(it)).flat_map(listed_in);
+    names.extend(headed.map(str::to_owned).chain(unformatted(text)).filter(|it| it != text));
+    Ok(names)
+}
