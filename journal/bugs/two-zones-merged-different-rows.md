@@ -8,6 +8,6 @@
 
 **Fix.** The rule is undone in the laws, the verifier and the manual. No release had it. To go by the written time alone would part `02.03.2026` from `2026-03-02`, and a new load from an earlier release's.
 
-**Test.** `hourly_rows_stay_apart_when_two_zones_an_hour_apart_load_them`.
+**Test.** `hourly_rows_count_once_each_when_zones_an_hour_apart_load_them`.
 
-**Cost.** A row that two zones load [counts twice](row-counted-twice-in-two-zones.md) again. As under laws 4, equal rows that the two zones put at one instant count once between them.
+**Cost.** A row that two zones load counted twice again, until [a third rule](../rows-read-in-two-ways.md).

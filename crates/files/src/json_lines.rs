@@ -36,7 +36,7 @@ pub(crate) fn read(text: &str, options: &Options) -> Result<(String, Outline), E
                 (Some(_), _) => out += patch,
             }
             let clock = named.at.as_ref().and_then(|at| at.as_str()).map_or(Clock::None, clock);
-            places.push(Place { line, clock, number: None });
+            places.push(Place { line, clock, number: None, offset_s: None });
         }
         out.push('\n');
         if out.len() > MAX_JSON_LINES_BYTES {

@@ -15,7 +15,7 @@ pub struct Outline {
 
 /// Where a patch comes from. It travels as a list, since a file may have a million.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(from = "(usize, Clock, Option<usize>)", into = "(usize, Clock, Option<usize>)")]
+#[serde(from = "Listed", into = "Listed")]
 pub struct Place {
     /// In the text, counted from 1.
     pub line: usize,
@@ -23,7 +23,12 @@ pub struct Place {
     /// Its place among the values of its characteristic and feature, if the file gives it no sample. From 2 on, its sample
     /// ends in this number.
     pub number: Option<usize>,
+    /// How far ahead of UTC its time was taken to be, if the file does not say.
+    pub offset_s: Option<i32>,
 }
+
+#[derive(Serialize, Deserialize)]
+struct Listed(usize, Clock, Option<usize>, #[serde(default, skip_serializing_if = "Option::is_none")] Option<i32>);
 
 /// Whose time of day a row has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,15 +50,15 @@ pub struct EmptyRow {
     pub characteristic: String,
 }
 
-impl From<(usize, Clock, Option<usize>)> for Place {
-    fn from((line, clock, number): (usize, Clock, Option<usize>)) -> Place {
-        Place { line, clock, number }
+impl From<Listed> for Place {
+    fn from(Listed(line, clock, number, offset_s): Listed) -> Place {
+        Place { line, clock, number, offset_s }
     }
 }
 
-impl From<Place> for (usize, Clock, Option<usize>) {
-    fn from(Place { line, clock, number }: Place) -> Self {
-        (line, clock, number)
+impl From<Place> for Listed {
+    fn from(Place { line, clock, number, offset_s }: Place) -> Self {
+        Listed(line, clock, number, offset_s)
     }
 }
 

@@ -443,7 +443,7 @@ impl<'a> Sheet<'a> {
                 Some(when) if when.is_inherited => Clock::Inherited,
                 Some(_) => Clock::Own,
             };
-            places.push(Place { line: row.line, clock, number });
+            places.push(Place { line: row.line, clock, number, offset_s: dated.and_then(|it| it.offset_s) });
             let local = dated.map(|it| &*it.text).filter(|text| !time::has_its_own_offset(text));
             check_names(row.line, [local])?;
             // A value with no `at` would count as measured just now.

@@ -222,6 +222,8 @@ pub(crate) struct Dated {
     pub until: Option<String>,
     /// It has one that is not midnight.
     pub has_time_of_day: bool,
+    /// The one that `at` was read with, unless the file gives it.
+    pub offset_s: Option<i32>,
 }
 
 /// All the times of one file. They are worked out together, since one date may show the order of another's fields.
@@ -337,13 +339,14 @@ impl Times {
             let (claims, last) = (claims_of(when), if when.is_inherited { runs[&day_of(when)].2 } else { last });
             let text = claims.iter().map(|claim| &*claim.0.text).collect::<Vec<_>>().join(" ");
             let has_time_of_day = claims.iter().any(|it| it.0.written.clock.is_some_and(|it| it.0 != Time::midnight()));
-            let at = earliest(&claims, options)?;
+            let (at, offset_s) =
+                earliest(&claims, options)?.map_or((None, None), |(at, offset_s)| (Some(at), offset_s));
             let until = match at {
                 None => None,
                 Some(_) if when.is_open => Some("unknown".to_owned()),
                 Some(at) => last.filter(|&it| it > at).map(|it| it.to_string()),
             };
-            Ok(Dated { text, at: at.map(|instant| instant.to_string()), until, has_time_of_day })
+            Ok(Dated { text, at: at.map(|instant| instant.to_string()), until, has_time_of_day, offset_s })
         });
         dated.collect::<Result<_, _>>().map(Settled)
     }
@@ -361,7 +364,8 @@ fn zone_of(claim: &Claim, offset: Option<Offset>, options: &Options) -> Result<O
     }
 }
 
-fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Option<Timestamp>, Error> {
+/// With the instant comes the offset in seconds that was assumed for it.
+fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Option<(Timestamp, Option<i32>)>, Error> {
     let mut instants = Vec::new();
     for &(claim, day) in claims {
         let Some(day) = day else { continue };
@@ -381,7 +385,8 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
             let (text, ignore) = (quoted(&claim.text), or_ignore(&claim.name));
             return Err(Error::at(claim.line, format_args!("the time {text} has not come yet; {fix}; {ignore}")));
         }
-        instants.push(instant);
+        let assumed = Offset::UTC.to_datetime(instant).duration_until(day.to_datetime(time));
+        instants.push((instant, offset.is_none().then_some(assumed.as_secs() as i32)));
     }
     Ok(instants.into_iter().min())
 }

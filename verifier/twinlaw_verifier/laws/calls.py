@@ -6,7 +6,8 @@ from functools import lru_cache
 from ..format.fields import Id, Position
 from ..format.patches import Correct, Flag, Measure, Note, Patch, Untag, is_fix
 from ..format.runs import Entry
-from .bags import Bags
+from .bags import Bag, Bags
+from .rereads import Marked, Rereads, marked
 
 KEYED, SHARED_LOAD = 0, 1
 BIRTH, ROUND = 248, 249
@@ -122,6 +123,9 @@ class Calls:
     """Patches come with the sign 1, and go with -1."""
 
     def __init__(self) -> None:
+        self._rows: dict[Id, Marked] = {}
+        self._manners = Bag[Hashable]()
+        self._rereads: Rereads | None = None
         self._in_call = Bags[Hashable, Id]()
         self._at_place = Bags[Hashable, Id]()
         self._at_height = Bags[Hashable, Id]()
@@ -130,6 +134,11 @@ class Calls:
 
     def change(self, entry: Entry, sign: int) -> None:
         life, mark, said = first_life(entry), entry.call_mark, _said(entry)
+        if row := marked(entry):
+            self._rows[entry.id], self._rereads = row, None
+            self._manners.change([(row.offset, entry.schema < 5)], sign)
+            if sign < 0:
+                del self._rows[entry.id]
         if said is not None and (mark or _row_mark(entry)):
             self._in_call.change(_in_call(entry), entry.id, sign)
         if _is_of_a_load(entry):
@@ -150,10 +159,23 @@ class Calls:
         is_mixed = True in self._marked[life] and len(self._unmarked_starts[life]) > 0
         return is_mixed and not _is_of_a_load(entry)
 
+    def may_be_reread(self, entry: Entry) -> bool:
+        return entry.id in self._rows and len(self._manners) > 1
+
+    def _sorted_rereads(self) -> Rereads:
+        self._rereads = self._rereads or Rereads(self._rows.values())
+        return self._rereads
+
+    def is_misread(self, entry: Entry, laws: int) -> bool:
+        may_be = laws >= 5 and self.may_be_reread(entry)
+        return may_be and entry.id in self._sorted_rereads().misread
+
     def copies(self, entry: Entry, laws: int) -> list[Id]:
         """With the patch itself."""
         if laws < (4 if _is_of_a_load(entry) or _row_mark(entry) else 3):
             return [entry.id]
+        if laws >= 5 and self.may_be_reread(entry):
+            return self._sorted_rereads().copies(entry.id)
         if _row_mark(entry):
             return list(self._in_call[_in_call(entry)]) if _said(entry) else [entry.id]
         mark, is_mixed = entry.call_mark, self.is_mixed(entry)

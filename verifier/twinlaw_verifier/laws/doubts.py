@@ -11,7 +11,8 @@ from ..format.records import Taken
 from ..format.runs import Entry
 from .bags import Bag, Bags
 from .calls import is_late
-from .gauges import BEHIND, UNDATED, span_marks
+from .gauges import BEHIND, SPAN, UNDATED, span_marks
+from .rereads import offsets
 from .written import seen_by
 
 UNSURE = b"\xfd" * 32
@@ -91,6 +92,9 @@ def pool(copies: Sequence[Entry], resolutions: Resolutions, laws: int) -> Pooled
     sights = [frozenset[Id]().union(*map(seen_by, group)) for group in groups]
     seen = frozenset.union(*sights)
     sure = frozenset.intersection(*sights) | (seen & {UNDATED, BEHIND}) | span_marks(seen)
+    if len(zones := offsets(seen)) > 1:
+        longest = int.from_bytes(max(span_marks(sure), default=SPAN)[len(SPAN) :], "big")
+        sure |= {SPAN + min(longest + max(zones) - min(zones), 2**64 - 1).to_bytes(8, "big")}
     unsure = (it.seen for group in groups for it in group if UNSURE in it.seen)
     possible = seen.union(*(map(_complement, ids) for ids in unsure))
     said = {id: resolutions.of(copies, id) for id in possible - sure}

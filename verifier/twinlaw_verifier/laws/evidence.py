@@ -115,7 +115,10 @@ class Evidence:
         """Its copies that are not late. Of a measurement's, the first stands for all."""
         copies = self.copies(entry)
         timely, laws = [it for it in copies if not is_late(it, copies, self._laws)], self._laws
-        return sorted(timely, key=lambda it: (is_passed_over(it, timely, laws), rank_of(it, laws)))
+        misread = [it for it in timely if self._cursor.calls.is_misread(it, laws)]
+        rest = [it for it in timely if it not in misread]
+        ranked = sorted(rest, key=lambda it: (is_passed_over(it, rest, laws), rank_of(it, laws)))
+        return ranked + misread
 
     def _fixes(self, entry: Entry) -> list[Correct]:
         """Those of a measurement and of its copies, each once and in their order."""

@@ -48,6 +48,8 @@ pub struct Draft {
     pub heard: Option<Heard>,
     /// The mark of a run that starts with it, if it is of a keyed call or a load.
     pub(super) call: Option<CallMark>,
+    /// The one in which its time was read, if it has a row mark.
+    pub zone: crate::Zone,
     is_further: bool,
     reads_state: bool,
 }
@@ -125,6 +127,7 @@ impl Draft {
             recalled: None,
             heard: None,
             call: None,
+            zone: crate::Zone::default(),
             is_further,
             reads_state,
         })

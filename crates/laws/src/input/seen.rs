@@ -4,7 +4,7 @@ use super::Draft;
 use super::timing::Sight;
 use crate::State;
 use crate::state::{
-    BEHIND, CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, ascending, longest_span_ms,
+    BEHIND, CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, Zone, ascending, longest_span_ms,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Writer;
@@ -68,6 +68,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     seen.extend(first.is_stamped(state).then_some(STAMPED));
     seen.extend(first.is_behind(state).then_some(BEHIND));
     seen.extend(first.span_mark(state));
+    seen.extend(first.zone.mark());
     seen.extend(first.call.map(CallMark::id));
     ascending(seen).collect()
 }
@@ -106,6 +107,7 @@ impl Draft {
         let (Sight { follows, barred }, has) = (self.needs(state), |id| seen.binary_search(id).is_ok());
         let is_dated_alike = self.follows_no_end() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
         is_dated_alike
+            && self.zone == Zone::of(seen)
             && if self.is_stamped(state) { has(&STAMPED) } else { !has(&STAMPED) || !self.is_dated() }
             && ((self.is_behind(state), self.span_ms(state)) == (has(&BEHIND), longest_span_ms(seen))
                 || !self.is_by_a_gauge())

@@ -157,7 +157,7 @@ impl Saved {
 
 /// What a patch says, apart from its time, its author and what it saw.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-enum Content {
+pub(super) enum Content {
     Measurement([u32; 5], Option<Decimal>, Option<Verdict>),
     Fix(Option<Decimal>, Option<Verdict>),
     Flag(u32, [Option<Box<str>>; 4]),
@@ -373,7 +373,12 @@ impl Evidence {
     fn match_by_content(&mut self, life: u32, call: Option<u32>, place: u64, saved: Saved) {
         let lowest = self.calls.lives[life as usize].lowest_unmarked.filter(|_| call.is_none());
         let place = place - lowest.map_or(0, |height| height.0);
-        let content = match saved {
+        let content = self.calls.contents.insert_full(self.content(saved)).0 as u32;
+        self.fill(Slot::OfMixedNonce(life, place, content), saved);
+    }
+
+    pub(super) fn content(&self, saved: Saved) -> Content {
+        match saved {
             Saved::Subject(Subject::Measurement(index)) => {
                 let it = self.row(index);
                 Content::Measurement([it.characteristic, it.sample, it.unit, it.gauge, it.limits], it.value, it.verdict)
@@ -388,9 +393,20 @@ impl Evidence {
             Saved::Tag(tag, _) => Content::Tag(tag),
             Saved::Untag(index) => Content::Untag(self.tags.tag_of_untag(index)),
             Saved::Count(counter, delta) => Content::Count(counter, delta),
-        };
-        let content = self.calls.contents.insert_full(content).0 as u32;
-        self.fill(Slot::OfMixedNonce(life, place, content), saved);
+        }
+    }
+
+    /// A patch's copies, with itself among them, or none if it is the only one.
+    #[inline]
+    pub fn copies_of(&self, laws: Laws, id: &EntryId) -> &[Saved] {
+        if self.calls.repeats == 0 {
+            return &[];
+        }
+        if let Some((copies, _)) = (laws >= Laws::Five).then(|| self.reread(id)).flatten() {
+            return if copies.len() > 1 { copies } else { &[] };
+        }
+        let set = self.calls.by_id.get(id).and_then(|index| self.calls.copies.get_index(*index as usize));
+        set.filter(|(slot, _)| self.calls.is_known(laws, slot)).map_or(&[], |(_, copies)| copies)
     }
 
     #[inline]
@@ -417,21 +433,13 @@ impl Calls {
         Saved::Count(known.unwrap_or_else(|| self.counters.insert_full(counter.into()).0) as u32, delta)
     }
 
-    /// For a move that no mark shows. It counts as a repeat, as a move mark does.
-    pub(super) fn note_move(&mut self) {
+    /// For what no slot shows: a move with no mark, or a row that may have been read in two ways.
+    pub(super) fn note_repeat(&mut self) {
         self.repeats += 1;
     }
 
     pub fn repeats(&self) -> usize {
         self.repeats
-    }
-
-    /// A patch's copies, with itself among them, or none if it is the only one.
-    #[inline]
-    pub fn copies_of(&self, laws: Laws, id: &EntryId) -> &[Saved] {
-        let index = if self.repeats > 0 { self.by_id.get(id) } else { None };
-        let set = index.and_then(|index| self.copies.get_index(*index as usize));
-        set.filter(|(slot, _)| self.is_known(laws, slot)).map_or(&[], |(_, copies)| copies)
     }
 
     /// Laws 1 and 2 know of no copies, and laws 3 of none that a load has made.

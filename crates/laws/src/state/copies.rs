@@ -13,12 +13,12 @@ use twinlaw_history::entry::Time;
 impl Evidence {
     /// A subject's copies, with itself among them, or none if it was saved once. Fixes are copies only if their targets are.
     pub fn copies(&self, laws: Laws, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'_> {
-        let saved = self.calls.copies_of(laws, id);
+        let saved = self.copies_of(laws, id);
         let target = saved.first().and_then(|_| self.fixes.get(id)).map(|fix| fix.target);
         saved.iter().filter_map(Saved::subject).filter(move |copy| {
             let (Some(target), Subject::Fix(index)) = (target, copy) else { return true };
             let other = self.fixes[*index as usize].target;
-            let mut of_target = self.calls.copies_of(laws, &target).iter().filter_map(Saved::subject);
+            let mut of_target = self.copies_of(laws, &target).iter().filter_map(Saved::subject);
             other == target || of_target.any(|copy| self.origin(copy).0.id == other)
         })
     }
@@ -49,7 +49,8 @@ impl Evidence {
             return row;
         }
         let index = |copy| if let Subject::Measurement(index) = copy { Some(index) } else { None };
-        let originals = self.originals(laws, &row.position.id).filter_map(index);
+        let is_misread = |it| laws >= Laws::Five && self.reread(&self.row(it).position.id).is_some_and(|it| it.1);
+        let originals = self.originals(laws, &row.position.id).filter_map(index).filter(|it| !is_misread(*it));
         // No copy of a row that any tablet may load is late, but those of one tablet have an order.
         let (birth, writer) =
             (|it| Birth::of(&self.views[self.row(it).view as usize]), |it| self.companions.writer_of(it));

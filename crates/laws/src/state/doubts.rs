@@ -5,7 +5,10 @@
 
 use super::decisions::{Decisions, Stance};
 use super::evidence::{Evidence, NONE, Row, Subject};
-use super::{BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, adjust, ascending, complement, span_ms};
+use super::{
+    BEHIND, Map, STAMPED, Set, SortedMap, UNDATED, UNSURE, Zone, adjust, ascending, complement, longest_span_ms,
+    span_mark, span_ms,
+};
 use crate::Laws;
 use crate::input::second;
 use std::borrow::Cow;
@@ -124,7 +127,13 @@ impl Evidence {
                 || span_ms(id).is_some()
                 || originals.iter().all(|it| alike(*it).any(|copy| has(copy, id)))
         };
-        let sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
+        let mut sure = Vec::from_iter(seen.iter().copied().filter(is_sure));
+        // Either zone may be the right one.
+        let mut offsets_ms = seen.iter().filter_map(|id| Zone::of_mark(id)?.offset_ms());
+        if let Some((least, greatest)) = offsets_ms.next().zip(offsets_ms.next_back()) {
+            let span = span_mark(longest_span_ms(&sure).saturating_add(greatest.abs_diff(least)));
+            sure = ascending(sure.into_iter().chain([span])).collect();
+        }
         let ids = Vec::from_iter(copies.iter().map(|copy| self.origin(*copy).0.id));
         let others = ascending(seen.iter().copied().chain(unsure)).filter(|id| sure.binary_search(id).is_err());
         let open = others.map(|id| Open {
@@ -172,8 +181,7 @@ impl Evidence {
     /// No tablet holds a date against a revision, so that is done here. A looser plan must not clear an old file that is loaded again.
     #[inline]
     pub fn renamed(&self, decisions: &Decisions, row: &Row, view: u32) -> Option<Vec<EffectId>> {
-        let has_copies =
-            decisions.laws >= Laws::Four && self.calls.copies_of(decisions.laws, &row.position.id).len() > 1;
+        let has_copies = decisions.laws >= Laws::Four && self.copies_of(decisions.laws, &row.position.id).len() > 1;
         if has_copies && decisions.revisions.count() > 0 { self.latest_revisions(decisions, row, view) } else { None }
     }
 

@@ -1,6 +1,7 @@
 //! Runs that are folded ahead of their causes.
 
 use super::calls::Marked;
+use super::numbers::is_a_number;
 use super::patches::RunHead;
 use super::{BEHIND, GaugeVoids, Moved, STAMPED, State, UNDATED, UNSURE, ascending, complement, span_ms};
 use twinlaw_history::entry::{Body, Correction, Entry, Measure, Patch};
@@ -37,7 +38,10 @@ impl State {
                 || self.evidence.fixes.contains_key(&EntryId(id.0))
         };
         let is_mark = |id: &EffectId| {
-            [UNDATED, UNSURE, STAMPED, BEHIND].contains(id) || span_ms(id).is_some() || is_known(&complement(id))
+            [UNDATED, UNSURE, STAMPED, BEHIND].contains(id)
+                || span_ms(id).is_some()
+                || is_a_number(id)
+                || is_known(&complement(id))
         };
         seen.iter().filter(|id| has_value && !is_known(id) && !is_mark(id)).copied().collect()
     }

@@ -3,8 +3,9 @@
 use super::calls::{Calls, Marked, Placed, Saved, Spot};
 use super::companions::Companions;
 use super::fixes::LastFixes;
-use super::numbers::Round;
+use super::numbers::{Round, Zone};
 use super::patches::RunHead;
+use super::rereads::Rereads;
 use super::sieve::Passed;
 use super::statements::Statements;
 use super::tags::{Life, Tags};
@@ -112,6 +113,13 @@ pub(crate) enum Subject {
     Flag(u32),
 }
 
+impl Subject {
+    pub fn index(self) -> u32 {
+        let (Subject::Measurement(index) | Subject::Fix(index) | Subject::Flag(index)) = self;
+        index
+    }
+}
+
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Evidence {
     pub rows: Vec<Row>,
@@ -147,6 +155,7 @@ pub(crate) struct Evidence {
     pub tags: Tags,
     pub counters: BTreeMap<Box<str>, i128>,
     pub calls: Calls,
+    pub rereads: Rereads,
     pub companions: Companions,
     pub ties: Ties,
     /// Only in a sifted state.
@@ -161,6 +170,7 @@ pub(super) struct Origin {
     life: Life,
     view: u32,
     placed: Placed,
+    zone: Zone,
     schema: u64,
 }
 
@@ -177,7 +187,7 @@ impl Evidence {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
             None => self.view(seen),
         };
-        Origin { life, view, placed: self.place_run(head), schema }
+        Origin { life, view, placed: self.place_run(head), zone: Zone::of(seen), schema }
     }
 
     fn view(&mut self, seen: &[EffectId]) -> u32 {
@@ -230,6 +240,9 @@ impl Evidence {
             }
         };
         self.place_patch(origin.placed, position, patch, saved);
+        if let Some(subject) = saved.subject().filter(|_| patch.row_mark != 0) {
+            self.place_among_rereads(subject, patch, origin.zone, origin.schema);
+        }
         saved.subject()
     }
 
@@ -367,7 +380,7 @@ impl Evidence {
         let (index, seen) = (self.fixes.insert_full(position.id, fix).0 as u32, &self.views[fix.view as usize]);
         // Only a fix that was moved is below one that it lists, or is folded before it.
         if self.mentioned.contains(&EffectId(position.id.0)) || amendment.has_any_above(&fix, seen, &self.fixes) {
-            self.calls.note_move();
+            self.calls.note_repeat();
         }
         let may_come_again = origin.placed.is_of_a_call() || (origin.placed.moved_from.is_some() && number == 0);
         amendment.add(index, &fix, may_come_again || seen.binary_search(&EffectId(target.0)).is_ok());
@@ -407,11 +420,15 @@ impl Evidence {
 
     /// A subject's own.
     pub fn fields_of(&self, subject: Subject) -> FieldsRef<'_> {
-        self.statements.get(match subject {
+        self.statements.get(self.field_set_of(subject))
+    }
+
+    pub(super) fn field_set_of(&self, subject: Subject) -> u32 {
+        match subject {
             Subject::Measurement(index) => self.row(index).fields,
             Subject::Fix(index) => self.fixes[index as usize].fields,
             Subject::Flag(index) => self.flags[index as usize].fields,
-        })
+        }
     }
 
     /// The measurement that a subject is, or corrects.
@@ -448,7 +465,7 @@ impl Evidence {
         if repeated.is_empty() {
             return Cow::Borrowed(&self.tags);
         }
-        let copies = |add: &EntryId| self.calls.copies_of(laws, add).iter().filter_map(|it| it.tag_id()).collect();
+        let copies = |add: &EntryId| self.copies_of(laws, add).iter().filter_map(|it| it.tag_id()).collect();
         Cow::Owned(self.tags.with_each_once(laws, &repeated, copies))
     }
 
@@ -479,6 +496,7 @@ impl Evidence {
             + self.limits.len() * 56
             + self.tags.size_bytes()
             + self.calls.size_bytes()
+            + self.rereads.size_bytes()
             + self.companions.size_bytes()
             + self.ties.size_bytes()
             + self.statements.size_bytes()

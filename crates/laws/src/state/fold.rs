@@ -179,7 +179,7 @@ impl State {
             assessment.take_if(|_| evidence.amendments.contains_key(id) || decisions.dispositions.contains_key(id));
             if let Body::Correct(correction) = &patch.body {
                 assessment.take_if(|_| evidence.flags.contains_key(&correction.target));
-                assessment.take_if(|_| !evidence.calls.copies_of(decisions.laws, &correction.target).is_empty());
+                assessment.take_if(|_| !evidence.copies_of(decisions.laws, &correction.target).is_empty());
             }
             let had_companions = !evidence.companions.is_empty();
             let is_tied = matches!(&patch.body, Body::Measure(it) if it.tie.is_some() || it.further_count > 0);
@@ -197,7 +197,7 @@ impl State {
                     _ => Vec::new(),
                 };
                 let has_copies =
-                    |row: &u32| !evidence.calls.copies_of(decisions.laws, &evidence.row(*row).position.id).is_empty();
+                    |row: &u32| !evidence.copies_of(decisions.laws, &evidence.row(*row).position.id).is_empty();
                 // A new tie changes which sample answers a rework.
                 let may_be_reworked = |row: &u32| {
                     let id = &evidence.row(*row).position.id;
@@ -283,7 +283,7 @@ impl State {
         // What bears on one copy of a patch bears on the others, and one copy of a disposition on another's finding.
         let may_reach_copies = match &effect.outcome {
             Outcome::Disposed { finding, .. } => {
-                after.is_split(id) || !evidence.calls.copies_of(after.laws, finding).is_empty()
+                after.is_split(id) || !evidence.copies_of(after.laws, finding).is_empty()
             }
             _ => evidence.calls.repeats() > 0,
         };

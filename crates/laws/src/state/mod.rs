@@ -26,6 +26,7 @@ mod numbers;
 mod patches;
 mod recalls;
 mod register;
+mod rereads;
 mod samples;
 mod shipped;
 mod sieve;
@@ -53,7 +54,7 @@ pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
 pub(crate) use marks::{BEHIND, BLIND, STAMPED, UNDATED, UNSURE, complement, longest_span_ms, span_mark, span_ms};
 pub use moved::Moved;
-pub use numbers::{Birth, Round, Stated};
+pub use numbers::{Birth, Round, Stated, Zone};
 pub use recalls::{RECALLS, Recall, end_mark};
 pub(crate) use recalls::{Span, covers};
 pub(crate) use sight::{SEEN_MAX, SHORT_LIST_MAX};
@@ -140,7 +141,7 @@ impl State {
         let has_copies = self.laws() >= Laws::Three && evidence.calls.repeats() > 0;
         let removed = if has_copies { tags.removed() } else { Default::default() };
         let is_untagged = |id: &_| {
-            let copies = evidence.calls.copies_of(self.laws(), id).iter().filter_map(|copy| copy.tag_id());
+            let copies = evidence.copies_of(self.laws(), id).iter().filter_map(|copy| copy.tag_id());
             copies.chain([*id]).any(|id| removed.contains(&id))
         };
         ascending(tags.present(self.laws(), is_untagged).map(|tag| evidence.tags.name(tag)))

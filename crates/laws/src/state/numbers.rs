@@ -38,6 +38,44 @@ impl<const BYTE: u8> Stated<BYTE> {
     }
 }
 
+/// The offset from UTC with which a tablet read a time that names none. The default is for a run that states none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Zone(u32);
+
+impl Zone {
+    const BYTE: u8 = 245;
+    /// A mark states this, plus the offset in seconds.
+    const UTC: u32 = 100_000;
+
+    pub fn with_offset(seconds: i32) -> Zone {
+        Zone::UTC.checked_add_signed(seconds).filter(|it| *it < 2 * Zone::UTC).map(Zone).unwrap_or_default()
+    }
+
+    /// The greatest that an ascending `seen` states.
+    #[inline]
+    pub fn of(seen: &[EffectId]) -> Zone {
+        seen.iter().rev().take_while(|id| id.0[0] >= Zone::BYTE).find_map(Zone::of_mark).unwrap_or_default()
+    }
+
+    pub(super) fn of_mark(id: &EffectId) -> Option<Zone> {
+        let number = u32::try_from(Stated::<{ Zone::BYTE }>::of(&[*id]).0).ok()?;
+        (1..2 * Zone::UTC).contains(&number).then_some(Zone(number))
+    }
+
+    pub fn mark(self) -> Option<EffectId> {
+        Stated::<{ Zone::BYTE }>(self.0.into()).mark()
+    }
+
+    pub fn offset_ms(self) -> Option<i64> {
+        (self.0 > 0).then(|| (i64::from(self.0) - i64::from(Zone::UTC)) * 1000)
+    }
+}
+
+/// Whether an id states a number, and so names no effect.
+pub(super) fn is_a_number(id: &EffectId) -> bool {
+    Round::of(&[*id]).0 > 0 || Birth::of(&[*id]).0 > 0 || Zone::of_mark(id).is_some()
+}
+
 impl State {
     /// The greatest round of the patches that are folded.
     pub fn round(&self) -> Round {

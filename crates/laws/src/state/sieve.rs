@@ -14,7 +14,7 @@ use super::evidence::{IndexMap, IndexSet};
 use super::moved::Moved;
 use super::patches::{Patches, RunHead, patch};
 use super::trial::{breaks, has_limits};
-use super::{GaugeVoids, Life, State, UNSURE, ascending};
+use super::{GaugeVoids, Life, State, UNSURE, Zone, ascending};
 use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -79,11 +79,23 @@ pub(crate) struct Passed {
     lives: IndexMap<Life, bool>,
     /// A hash of each marked value, sifted out or not.
     marked: IndexSet<u64>,
+    /// The zone in which those were read, and whether by an earlier release. Two of either may make copies that no mark shows.
+    zone: Option<i64>,
+    is_earlier: Option<bool>,
 }
 
 impl Passed {
     pub fn contains(&self, characteristic: &str) -> bool {
         self.lines.iter().any(|(plan, met)| plan.index_of(characteristic.as_bytes()).is_some_and(|line| met[line]))
+    }
+
+    /// Takes each measurement once.
+    #[inline]
+    fn may_be_a_copy(&mut self, measure: &Sketch<'_>, zone: Zone, schema: u64) -> bool {
+        let Some(value) = measure.marked_value() else { return false };
+        !self.marked.insert(self.marked.hasher().hash_one(value))
+            || zone.offset_ms().is_some_and(|own| *self.zone.get_or_insert(own) != own)
+            || *self.is_earlier.get_or_insert(schema < 5) != (schema < 5)
     }
 
     fn place_of(&mut self, plan: &Arc<Plan>) -> usize {
@@ -243,13 +255,11 @@ impl Sifted {
             has_demanding_lines: decisions.revisions.values().any(|it| it.plan.has_demanding_lines()),
         };
         let (mut kept, mut positions, mut r) = (Vec::new(), run.positions(), Reader::new(run.entry_bytes()));
-        let mut stated = Vec::new();
+        let (mut stated, zone) = (Vec::new(), Zone::of(seen));
         for index in 0..range.end {
             let start = r.clone();
             let sketch = Sketch::take(&mut r);
-            if let Some(value) = sketch.as_ref().and_then(Sketch::marked_value).filter(|_| index >= range.start)
-                && !passed.marked.insert(passed.marked.hasher().hash_one(value))
-            {
+            if sketch.as_ref().is_some_and(|it| index >= range.start && passed.may_be_a_copy(it, zone, head.schema)) {
                 return None;
             }
             if let Some(measure) = sketch

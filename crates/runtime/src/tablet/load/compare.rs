@@ -16,7 +16,7 @@ use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use twinlaw_files::Clock;
 use twinlaw_history::{EntryId, Nonce, WriterId};
-use twinlaw_laws::{Bearing, State};
+use twinlaw_laws::{Bearing, State, Zone};
 
 /// The nonces that a load of one file may have. They show that it was loaded, also after a restore has taken its memos.
 pub(super) struct Nonces {
@@ -44,7 +44,7 @@ pub(super) struct Findings {
     /// The drafts whose samples change.
     pub samples: Vec<(usize, String)>,
     /// The drafts that get a row mark.
-    pub marks: Vec<(usize, u64)>,
+    pub marks: Vec<(usize, u64, Zone)>,
     /// The drafts with no date that would answer a rework.
     pub early: Vec<usize>,
     pub doubts: Doubts,

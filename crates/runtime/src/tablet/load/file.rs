@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use twinlaw_files::{Clock, EmptyRow, Outline};
 use twinlaw_history::cbor::{Codec, Writer};
 use twinlaw_history::entry::{Patch, Time};
-use twinlaw_laws::Draft;
+use twinlaw_laws::{Draft, Zone};
 
 pub(super) struct FileRow<'a> {
     /// With each patch's index among the drafts.
@@ -16,6 +16,7 @@ pub(super) struct FileRow<'a> {
     /// It is a value of JSON Lines that is recorded as taken just now.
     pub is_of_now: bool,
     pub clock: Clock,
+    pub zone: Zone,
     /// Its place among the repeats of its [series](FileRow::series), if only that gave it its sample.
     pub number: Option<usize>,
 }
@@ -48,6 +49,10 @@ impl<'a> File<'a> {
         shares
     }
 
+    fn zone(&self, draft: usize) -> Zone {
+        self.outline.places[draft].offset_s.map(Zone::with_offset).unwrap_or_default()
+    }
+
     pub fn rows(&self, share: &Share<'_>) -> Vec<FileRow<'a>> {
         let (mut gatherer, mut rows) = (Gatherer::new(), Vec::new());
         for &index in &share.patches {
@@ -61,7 +66,16 @@ impl<'a> File<'a> {
             let clock = if date.is_some() { place.clock } else { Clock::None };
             let is_of_now =
                 self.drafts[row.head.0].is_taken_now() && measure(&row.head.1).is_some_and(|it| it.gauge.is_none());
-            FileRow { content: row.content(), line, date, is_of_now, clock, number: place.number, row }
+            FileRow {
+                content: row.content(),
+                line,
+                date,
+                is_of_now,
+                clock,
+                zone: self.zone(row.head.0),
+                number: place.number,
+                row,
+            }
         };
         rows.into_iter().map(row).collect()
     }

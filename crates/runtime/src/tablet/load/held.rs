@@ -4,11 +4,10 @@ use super::memory::{Log, Memory, name};
 use super::row::{Gatherer, Row, measure};
 use crate::Result;
 use foldhash::{HashMap, HashSet};
-use std::collections::hash_map::Entry as Slot;
 use twinlaw_files::Source;
 use twinlaw_history::entry::{Body, Correction, Decimal, Entry, Patch, Tie, Time, Verdict};
 use twinlaw_history::{EntryId, Lane, Nonce, Run, WriterId};
-use twinlaw_laws::{is_of_a_load, place_in_call};
+use twinlaw_laws::{State, is_of_a_load, place_in_call};
 
 /// The text of the withdrawals that a corrected file makes. A later correction of the file goes by it.
 pub(super) const REPLACED: &str = "replaced by a corrected file";
@@ -86,7 +85,12 @@ pub(super) fn file_of<'a>(patch: &Patch<'a>) -> Option<&'a str> {
 }
 
 /// Copies count once. A row is of the log of the first of its copies that this tablet remembers loading.
-pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) -> Result<Vec<Held<'a>>> {
+pub(super) fn rows<'a>(
+    lane: &'a Lane,
+    state: &State,
+    unmarked: Unmarked,
+    memory: &Memory<'_>,
+) -> Result<Vec<Held<'a>>> {
     let (mut rows, mut corrections) = (Vec::new(), Vec::new());
     let mut gatherers = HashMap::<(WriterId, Nonce), _>::default();
     let (mut firsts, mut copies) = (HashMap::default(), HashMap::default());
@@ -106,14 +110,12 @@ pub(super) fn rows<'a>(lane: &'a Lane, unmarked: Unmarked, memory: &Memory<'_>) 
             }
             let in_call = first_place.map(|first| (Some(call), first + index, None));
             let by_mark = (patch.row_mark != 0).then(|| (None, patch.row_mark, patch.marked_value()));
-            match by_mark.or(in_call).map(|it| firsts.entry(it)) {
-                Some(Slot::Occupied(first)) => {
-                    copies.insert(position.id, *first.get());
-                    later_loads.entry(*first.get()).or_default().push(nonce);
-                    continue;
-                }
-                Some(Slot::Vacant(first)) => _ = first.insert(position.id),
-                None => {}
+            let first = by_mark.and_then(|_| state.first_reading(&position.id));
+            let first = first.or_else(|| Some(*firsts.entry(by_mark.or(in_call)?).or_insert(position.id)));
+            if let Some(first) = first.filter(|first| *first != position.id) {
+                copies.insert(position.id, first);
+                later_loads.entry(first).or_default().push(nonce);
+                continue;
             }
             let by_name =
                 |sample: Option<&str>| tie_by_name(sample.filter(|_| is_earlier && file_of(&patch).is_some())?);

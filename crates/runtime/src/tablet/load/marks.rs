@@ -17,6 +17,7 @@ use twinlaw_history::KeyId;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::limits::{MAX_FIELDS, MAX_ROW_MARK};
 use twinlaw_history::entry::{Body, Decimal, Time};
+use twinlaw_laws::Zone;
 
 /// Gives out the marks for one part's new rows.
 pub(super) struct Marks<'t> {
@@ -24,6 +25,10 @@ pub(super) struct Marks<'t> {
     drafts: &'t [usize],
     /// With the content, since a row that damage has left incomplete is mended by a copy.
     held: HashSet<(u64, Time, &'t [u8])>,
+    /// The zones in which the marked rows were read, by their local times and their contents.
+    zones: HashMap<(i64, &'t [u8]), HashSet<Zone>>,
+    /// The marked values that an earlier release read.
+    earlier: HashSet<(Time, &'t [u8])>,
     /// How far each sequence has been used.
     used: HashMap<(KeyId, u64, Time, Option<Decimal>), u64>,
     has_own_sources: bool,
@@ -33,15 +38,32 @@ pub(super) struct Marks<'t> {
 
 impl<'t> Marks<'t> {
     pub fn new(drafts: &'t [usize], held: &'t [Held<'_>], has_own_sources: bool, are_again: bool) -> Self {
-        let held =
-            held.iter().map(|it| (it.row.head.1.row_mark, it.at(), &*it.content)).filter(|(mark, ..)| *mark != 0);
-        Marks { drafts, held: held.collect(), used: HashMap::default(), has_own_sources, are_again }
+        let marked = || held.iter().filter(|it| it.row.head.1.row_mark != 0);
+        let mut zones = HashMap::<_, HashSet<_>>::default();
+        for (it, zone) in marked().map(|it| (it, Zone::of(&it.run().header().seen))) {
+            if let Some(offset_ms) = zone.offset_ms() {
+                zones.entry((it.at().unix_ms() + offset_ms, &*it.content)).or_default().insert(zone);
+            }
+        }
+        let earlier = marked().filter(|it| it.run().schema() < 5 && it.row.characteristic().is_some());
+        let earlier = earlier.map(|it| (it.at(), &*it.content)).collect();
+        let held = marked().map(|it| (it.row.head.1.row_mark, it.at(), &*it.content)).collect();
+        Marks { drafts, held, zones, earlier, used: HashMap::default(), has_own_sources, are_again }
+    }
+
+    /// Whether it corrects the zone or the fields of a recorded row. As that row's copy, it would be withdrawn with it.
+    fn is_held_otherwise(&self, row: &FileRow<'_>, date: Time) -> bool {
+        let local = row.zone.offset_ms().map(|offset_ms| (date.unix_ms() + offset_ms, &*row.content));
+        local.and_then(|it| self.zones.get(&it)).is_some_and(|zones| zones.iter().any(|zone| *zone != row.zone))
+            || self.earlier.contains(&(date, &*row.content))
     }
 
     /// The mark of each draft of a row that is to be saved. A row gets none if it has no time of day of its own, or if it
     /// was measured again and yet restates a recorded row, since its time is then false.
-    pub fn give(&mut self, row: &FileRow<'_>) -> Vec<(usize, u64)> {
-        let Some(date) = row.date.filter(|_| row.clock == Clock::Own) else { return Vec::new() };
+    pub fn give(&mut self, row: &FileRow<'_>) -> Vec<(usize, u64, Zone)> {
+        let Some(date) = row.date.filter(|date| row.clock == Clock::Own && !self.is_held_otherwise(row, *date)) else {
+            return Vec::new();
+        };
         // Ties go by the distances between marks, as they do by those between places in a call.
         let place = |draft: &usize| self.drafts.partition_point(|it| it < draft) as i64;
         let distances = row.row.patches().map(|(draft, _)| (*draft, place(draft) - place(&row.row.head.0)));
@@ -69,7 +91,10 @@ impl<'t> Marks<'t> {
             let mark = MAX_ROW_MARK / 4 + own + of_fields;
             if !self.held.contains(&(mark, date, &*row.content)) {
                 *used += 1;
-                return distances.into_iter().map(|(draft, it)| (draft, mark.wrapping_add_signed(it))).collect();
+                return distances
+                    .into_iter()
+                    .map(|(draft, it)| (draft, mark.wrapping_add_signed(it), row.zone))
+                    .collect();
             } else if self.are_again {
                 return Vec::new();
             }

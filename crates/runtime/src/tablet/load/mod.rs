@@ -107,7 +107,7 @@ impl Replica {
         self.with_passing_lane(part, memory.snapshot, |cached| {
             cached.all.state(self, lanes.get(part))?;
             let lane = extended(cached.all.lane(), lanes.get(part))?;
-            work(&held::rows(&lane, unmarked, &memory)?, cached.all.current())
+            work(&held::rows(&lane, cached.all.current(), unmarked, &memory)?, cached.all.current())
         })
     }
 
@@ -312,8 +312,10 @@ impl Transaction<'_> {
 
     fn mark(&self, drafts: &mut [Draft], (nonce, is_shared): (Nonce, bool), manner: Manner, found: &Findings) {
         mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
-        let marks = found.marks.iter().filter(|_| manner.has_row_marks);
-        marks.for_each(|(index, mark)| drafts[*index].set_row_mark(*mark));
+        for &(index, mark, zone) in found.marks.iter().filter(|_| manner.has_row_marks) {
+            drafts[index].set_row_mark(mark);
+            drafts[index].zone = zone;
+        }
     }
 
     fn nonces(&self, known: &Known) -> Nonces {

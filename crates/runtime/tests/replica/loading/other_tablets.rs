@@ -167,17 +167,59 @@ fn a_row_counts_once_in_any_spelling_of_its_time() {
 }
 
 #[test]
-fn hourly_rows_stay_apart_when_two_zones_an_hour_apart_load_them() {
-    let mut shop = Shop::with_plans(&["S1"]);
-    let rows = ["08", "09", "10"].map(|hour| format!("S1,C1,10.01,2026-03-02 {hour}:00\n")).concat();
-    for offset in ["+01:00", "+02:00"] {
-        shop.options.utc_offset = offset.parse().ok();
-        assert_eq!(shop.load("a.csv", &format!("Serial,Char,Value,Timestamp\n{rows}")), 3);
-        shop.change_tablet();
+fn hourly_rows_count_once_each_when_zones_an_hour_apart_load_them() {
+    for (gauges, comment, values, findings) in [("G-3", "", 3, 0), ("G-3", "cracked", 3, 3), ("\"G-3, G-7\"", "", 6, 0)]
+    {
+        let mut shop = Shop::with_plans(&["S1"]);
+        let rows =
+            ["11:00 AM", "12:00 PM", "1:00 PM"].map(|time| format!("S1,C1,10.01,{gauges},2026-03-02 {time},{comment}"));
+        for offset in ["+01:00", "+02:00", "+01:00", "+13:00"] {
+            shop.options.utc_offset = offset.parse().ok();
+            shop.load("a.csv", &text("Serial,Char,Value,Gauge,Timestamp,Comment\n", &rows.join(";")));
+            shop.sync();
+            assert_eq!(
+                (shop.counting("S1", "C1").0, shop.open_findings("S1")),
+                (values, findings),
+                "{gauges} {offset}"
+            );
+            shop.change_tablet();
+        }
     }
-    shop.sync();
-    let count = shop.counting("S1", "C1").0;
-    assert!((3..=4).contains(&count), "three rows count as {count}");
+}
+
+#[test]
+fn a_recall_spares_a_row_that_two_zones_have_loaded_only_if_it_is_older_in_both() {
+    for (since, count) in [("2026-03-02T07:00:17Z", 0), ("2026-03-02T07:00:18Z", 1)] {
+        for offsets in [["+01:00", "+09:00"], ["+09:00", "+01:00"]] {
+            let mut shop = Shop::with_plans(&["S1"]);
+            for offset in offsets {
+                shop.options.utc_offset = offset.parse().ok();
+                shop.load("a.csv", "Serial,Char,Value,Gauge,Timestamp\nS1,C1,10.01,G-3,2026-03-02 08:00:17\n");
+                shop.change_tablet();
+            }
+            shop.accept(json!({"kind": "recall", "gauge": "G-3", "since": since, "text": "dropped"}));
+            assert_eq!((shop.order(release("S1")) == "accepted", shop.counting("S1", "C1").0), (count == 1, count));
+        }
+    }
+}
+
+#[test]
+fn a_file_that_was_read_in_the_wrong_zone_can_be_replaced() {
+    for gauges in ["G-3", "\"G-3, G-7\""] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        let file = format!("Serial,Char,Value,Gauge,Timestamp\nS1,C1,10.01,{gauges},2026-03-02 08:00:17\n");
+        let count = shop.load("a.csv", &file);
+        shop.options.utc_offset = "+01:00".parse().ok();
+        assert_eq!(shop.load_with("a.csv", &file, Mode::Replace), count);
+        assert_eq!(shop.counting("S1", "C1").0, count as u64);
+    }
+}
+
+#[test]
+fn equal_rows_in_the_hour_that_comes_twice_stay_apart_if_they_name_their_zones() {
+    let shop = Shop::with_plans(&["S1"]);
+    shop.load("a.csv", &text(TIMED_VALUES, "S1,C1,10.20,2026-10-25 02:30 CEST;S1,C1,10.20,2026-10-25 02:30 CET"));
+    assert_eq!(shop.open_findings("S1"), 2);
 }
 
 #[test]

@@ -1,17 +1,17 @@
 """Two tablets load one timed file while they are apart. One has the fourth release, which drops the lot in its title.
 
-The two rows differ in a field, so they are no copies.
 Right: the value counts once. With CONTROL=1 both tablets have this release.
 """
 
-# expect: fail
 # needs: earlier releases
 
-from _faults import CONTROL
+import os
 
 import twin
 from outcome import verdict
 from releases import earlier_release
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     file, tablets = fleet.root / "a.csv", []

@@ -1,6 +1,5 @@
 """Three samples are each `cracked`, at one time. The fourth release loads the log, which then drops its oldest row. This release loads it.
 
-Links by mark and by line alternate, and chain the three flags into one.
 Right: three findings at least. With CONTROL=1 the log keeps its oldest row.
 """
 

@@ -1,15 +1,14 @@
 """Two tablets in different time zones load one timed file while they are apart.
 
-Copies of a row must have one instant, so the two loads are no copies.
 Right: the value counts as often as after one load. With CONTROL=1 the zones are the same.
 """
 
-# expect: fail
-
-from _faults import CONTROL
+import os
 
 import twin
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, file, counts = fleet.lone_plant(), fleet.root / "a.csv", []

@@ -1,10 +1,9 @@
 """A row says that it was inspected to revision B, and the plan is A. This release loads it, and the part's release is rejected.
 
-Then a tablet of the fourth release delivers the same file, without the revision. Its copy meets the plan.
+Then a tablet of the fourth release delivers the same file, without the revision.
 Right: the release is still rejected. With CONTROL=1 both tablets have this release.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import os

@@ -1,6 +1,6 @@
 """A part fails at 08:00, is accepted as it is, and is released. At 09:00 it fails again at another machine, whose file names its offset.
 
-Both tablets are at +01:00. The first row's local time equals the second's UTC, so the laws take them for one row.
+Both tablets are at +01:00, so the first row's local time equals the second's UTC.
 Right: the part is an escape. With CONTROL=1 the second file names no offset.
 """
 
