@@ -46,6 +46,11 @@ pub fn remark_of_flag<'a>(code: &str, text: &'a str) -> Option<&'a str> {
     (code != PART_FAILED).then(|| quotation().unwrap_or(text))
 }
 
+/// Whether the text has a word of trouble that nothing excuses.
+pub(crate) fn tells_of_trouble(text: &str, options: &Options) -> bool {
+    trouble::is_adverse(text) && !options.ignores(text) && !phrases::is_harmless(text, Measure::default())
+}
+
 /// A line, and the serial number and part number that hold there, unless those are in doubt.
 type Place<'a> = (usize, Option<(Option<&'a str>, Option<&'a str>)>);
 
@@ -72,9 +77,8 @@ impl Skim {
         self.push(place, Glimpse { characteristic, sample, value, fails, ..Glimpse::default() });
     }
 
-    /// It fails its part if it has a word of trouble that nothing excuses.
     pub fn remark(&mut self, place: Place, characteristic: Option<&str>, text: &str, options: &Options) {
-        if trouble::is_adverse(text) && !options.ignores(text) && !phrases::is_harmless(text, Measure::default()) {
+        if tells_of_trouble(text, options) {
             let (characteristic, remark) =
                 (characteristic.map(str::to_owned), remark_of_flag("", &quoted(text)).map(str::to_owned));
             self.push(place, Glimpse { characteristic, remark, fails: true, ..Glimpse::default() });

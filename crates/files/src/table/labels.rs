@@ -11,7 +11,7 @@ use crate::kept::{self, Kept};
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
-use crate::{Options, asides, mentions, parts, phrases};
+use crate::{Options, asides, mentions, parts, phrases, skim, trouble};
 
 /// The fields that a label can give, in the order in which a heading is tried as each.
 const LABELS: [Field; 12] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece, Other];
@@ -301,6 +301,8 @@ impl Labels {
         if self.is_skimmed {
             // No refusal bounds these, and nothing reads them.
             (self.kept, self.in_names, self.signed) = Default::default();
+            let fails = read.is_err() && value.is_some_and(|it| skim::tells_of_trouble(it, options));
+            self.fails.extend(fails.then(|| (line, label.to_owned())));
             return Ok(());
         }
         read
@@ -452,6 +454,8 @@ impl Labels {
         options: &Options,
     ) -> Result<(), String> {
         if self.is_skimmed {
+            let fails = skim::tells_of_trouble(text, options) && trouble::condemns(text);
+            self.fails.extend(fails.then(|| (line, TITLE.to_owned())));
             return Ok(());
         }
         mentions::in_remark(text, options).into_iter().try_for_each(|it| self.keep(it))?;

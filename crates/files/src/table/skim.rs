@@ -4,12 +4,25 @@ use std::collections::BTreeSet;
 
 use super::fields::Field;
 use super::limits::Numbers;
+use super::row::Row;
 use super::rows::{Shape, Table};
 use super::{RESULTS, results};
 use crate::sheet::joined;
-use crate::skim::Skim;
-use crate::words::Verdict;
-use crate::{Error, Options, asides};
+use crate::skim::{Skim, tells_of_trouble};
+use crate::words::{self, Verdict};
+use crate::{Error, Options, asides, trouble};
+
+/// Whether a cell that is no remark tells of a failure. That may be just what refused the file.
+fn has_trouble_in_words(row: &Row, options: &Options) -> bool {
+    let texts = (0..).zip(row.cells).filter(|(_, text)| text.contains(char::is_alphabetic));
+    texts.filter(|(_, text)| words::verdict(text).is_none()).any(|(at, text)| match row.headings.field_at(at) {
+        None | Some(Field::Verdict | Field::Conforms | Field::Value) => tells_of_trouble(text, options),
+        Some(Field::Description | Field::Detail | Field::Piece | Field::Other) => {
+            trouble::condemns(text) && tells_of_trouble(text, options)
+        }
+        _ => false,
+    })
+}
 
 pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(), Error> {
     let table = Table::find(text, options, &RESULTS)?.skimmed();
@@ -17,6 +30,8 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
     // If a serial number closes the file, each may be for the rows above it.
     let are_labels_in_doubt = labels.ends_with_a_part() || labels.has_an_empty_part;
     let (mut pieces, mut failing) = (BTreeSet::new(), BTreeSet::new());
+    // A merged cell gives its text only in the first of its rows.
+    let mut above = None;
     table.skim(|row, shape| {
         let is_no_verdict = |field| field == Field::Ignored || (field == Field::Remark && shape == Shape::Whole);
         let mut cells = (0..).zip(row.cells).filter(|(at, _)| !row.headings.field_at(*at).is_some_and(is_no_verdict));
@@ -30,15 +45,19 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         if pieces.len() < 2 {
             pieces.insert(piece.map(|(serial, number)| [serial, number].map(|it| it.map(str::to_owned))));
         }
-        let (characteristic, sample) =
-            (row.characteristic().ok(), joined([row.feature().as_deref(), row.get(Field::Sample)]));
+        if row.get(Field::Characteristic).is_some_and(|it| !words::is_ditto(it)) {
+            above = row.characteristic().ok();
+        }
+        let (characteristic, sample) = (&above, joined([row.feature().as_deref(), row.get(Field::Sample)]));
         let (place, names) = ((row.line, piece), [characteristic.as_deref(), sample.as_deref()]);
         if shape == Shape::Slipped {
             return skim.add(place, names, None, says_fail);
         }
         row.all(Field::Remark).for_each(|(_, text)| skim.remark(place, names[0], text, options));
         let values = results::plain_values(row, &numbers);
-        let says_fail = says_fail || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail));
+        let says_fail = says_fail
+            || has_trouble_in_words(row, options)
+            || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail));
         let all_fail = says_fail && !values.iter().any(|it| it.1);
         values.iter().for_each(|&(value, is_outside)| skim.add(place, names, Some(value), is_outside || all_fail));
         if values.is_empty() {

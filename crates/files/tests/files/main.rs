@@ -26,6 +26,7 @@ mod releases;
 mod remarks;
 mod resaved;
 mod shop;
+mod skimmed;
 mod sorting;
 mod spans;
 mod ties;
