@@ -31,7 +31,11 @@ impl Replica {
         let (moment, frontier, _) = self.moment()?;
         let shows_all = moment.withheld.left_out(&filter.prefix)?.is_empty();
         let mut counts = self.mending_catalogue(|| moment.counts(filter, limit.max(1)))?;
-        counts.iter_mut().for_each(|count| count.exact &= shows_all);
+        let lacks_nothing = self.refuse_doubtful_answer();
+        counts.iter_mut().for_each(|count| count.exact &= shows_all && lacks_nothing.is_ok());
+        if counts.iter().any(|count| count.status == Status::Released && count.parts > 0) {
+            lacks_nothing?;
+        }
         Ok(Counts { counts, frontier })
     }
 }

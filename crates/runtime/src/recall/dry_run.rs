@@ -151,6 +151,9 @@ impl Replica {
                 return Ok((DryRun::new(bookmark.frontier, blockers.collect()), None));
             }
         };
+        if waiting.releases() {
+            self.refuse_doubtful_answer()?;
+        }
         let recalling = states.remove(RECALLS).and_then(|after| {
             let changed = Vec::from_iter(after.recalls().filter(|it| recalls.recall(&it.id) != Some(*it)));
             let clue = (!changed.is_empty()).then(|| clue_of(&changed))?;

@@ -52,7 +52,7 @@ impl Replica {
             moment.lane(part, &at)?;
         }
         let all_before = match frontier {
-            None => self.refuse_doubtful_table().map(|()| moment.end)?,
+            None => self.refuse_doubtful_answer().map(|()| moment.end)?,
             Some(named) if self.tablet.is_none() => named.first_unnamed(&moment.snapshot).min(moment.end),
             Some(_) => LogPosition::default(),
         };

@@ -43,10 +43,9 @@ impl Replica {
         released.try_for_each(|part| self.refuse_doubtful_release(part))
     }
 
-    /// The same for a table, whose rows are sent before all their parts have been read.
-    pub(crate) fn refuse_doubtful_table(&self) -> Result<()> {
-        let refuse =
-            |it: &Unsaved| Err(it.refusal("its parts may no longer be released. Make the table at another plant"));
+    /// The same for an answer that rests on parts which it does not name, or has yet to read.
+    pub(crate) fn refuse_doubtful_answer(&self) -> Result<()> {
+        let refuse = |it: &Unsaved| Err(it.refusal("its parts may no longer be released. Ask another plant"));
         self.unsaved_history.lock().as_ref().filter(|it| it.is_at_a_plant).map_or(Ok(()), refuse)
     }
 
