@@ -2,8 +2,8 @@
 
 **Built and undone.** The rule below ended five bugs in which a row counted twice or a later value was withdrawn. Its first tester found seven ways in which it lost a value or a
 failure. Those were mended, and a second tester found six more, of which two came from the mends and four released a failed part. That is worse than the old bugs, and a law
-cannot be taken back once it is released. The thirteen cases are in `cases/known/`, where they share `_reloads.py`, and any further try must pass them.
-The rule for a revoked tablet's copies went with it, and could be tried alone. So could a refusal of any load but a plain one until a wiped or restored tablet has synced.
+cannot be taken back once it is released. The thirteen cases are in `cases/reloads/`, and any further try must pass them.
+The rule for a revoked tablet's copies went with it, and could be tried alone. [A refusal](forgotten-loads.md) has since taken its place.
 
 A tablet decides which of a file's rows are old by what it holds. After a wipe or a restore it holds less, so the same call saves other patches.
 

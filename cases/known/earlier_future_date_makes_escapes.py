@@ -9,10 +9,10 @@ Right: P stays released, and Q's value is void. R can be released once the end i
 # needs: earlier releases
 
 import _faults
-from _clock import Clock
 from _old_ends import outcome, resolve
 
 import twin
+from clocks import Clock
 from entries import release
 from outcome import given, verdict, within
 from releases import earlier_release

@@ -9,10 +9,10 @@ Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 # needs: earlier releases
 
 import _faults
-from _clock import Clock
 from _faults import CONTROL
 
 import twin
+from clocks import Clock
 from entries import release
 from outcome import given, verdict
 from releases import earlier_release

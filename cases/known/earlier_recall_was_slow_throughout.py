@@ -12,10 +12,10 @@ Right: the first value is void. A release on the second is rejected and names th
 from datetime import UTC, datetime
 
 import _faults
-from _clock import Clock
 from _old_ends import outcome, resolve
 
 import twin
+from clocks import Clock
 from entries import release
 from outcome import given, verdict
 from releases import earlier_release

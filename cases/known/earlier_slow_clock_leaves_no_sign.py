@@ -11,10 +11,10 @@ Right: the release is rejected and names the recall. Once the end is corrected, 
 from datetime import UTC, datetime
 
 import _faults
-from _clock import Clock
 from _old_ends import outcome, resolve
 
 import twin
+from clocks import Clock
 from outcome import verdict
 from releases import earlier_release
 

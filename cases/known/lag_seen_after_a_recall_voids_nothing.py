@@ -8,10 +8,10 @@ Right: the part becomes an escape. With CONTROL=1 the plant sees the clock befor
 
 from datetime import UTC, datetime, timedelta
 
-from _clock import Clock
 from _faults import CONTROL
 
 import twin
+from clocks import Clock
 from entries import release
 from nodes import status_of
 from outcome import given, verdict, within

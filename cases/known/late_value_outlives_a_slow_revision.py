@@ -11,9 +11,8 @@ With CONTROL=1 the plant's clock is right when it ends the release.
 import os
 from datetime import UTC, datetime, timedelta
 
-from _clock import Clock
-
 import twin
+from clocks import Clock
 from entries import release, require
 from outcome import given, verdict
 

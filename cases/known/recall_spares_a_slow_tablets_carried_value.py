@@ -7,10 +7,10 @@ Right: a recall since half an hour ago voids the value. With CONTROL=1 the table
 
 from datetime import UTC, datetime, timedelta
 
-from _clock import Clock
 from _faults import CONTROL
 
 import twin
+from clocks import Clock
 from outcome import verdict
 
 with twin.fleet() as fleet:

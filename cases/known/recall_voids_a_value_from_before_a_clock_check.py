@@ -6,10 +6,10 @@ Right: the recall voids the value. With CONTROL=1 the tablet delivers another va
 
 from datetime import UTC, datetime, timedelta
 
-from _clock import Clock
 from _faults import CONTROL
 
 import twin
+from clocks import Clock
 from outcome import verdict
 
 with twin.fleet() as fleet:

@@ -10,10 +10,10 @@ Right: R can be released, and Q cannot.
 # needs: earlier releases
 
 import _faults
-from _clock import Clock
 from _old_ends import outcome, resolve
 
 import twin
+from clocks import Clock
 from outcome import given, verdict, within
 from releases import earlier_release
 

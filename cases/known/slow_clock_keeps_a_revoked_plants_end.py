@@ -9,10 +9,10 @@ Right: the value is void, and P is not released. With CONTROL=1 north's clock is
 
 import time
 
-from _clock import Clock
 from _faults import CONTROL
 
 import twin
+from clocks import Clock
 from entries import release
 from outcome import given, verdict, within
 

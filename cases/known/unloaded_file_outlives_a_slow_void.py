@@ -8,10 +8,10 @@ Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 
 import time
 
-from _clock import Clock
 from _faults import CONTROL
 
 import twin
+from clocks import Clock
 from entries import release
 from outcome import verdict
 

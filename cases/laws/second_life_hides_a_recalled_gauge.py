@@ -1,7 +1,7 @@
 """A part stays released on a recalled gauge, if a restored tablet recorded its value once more (P8).
 
 A tablet loads a log whose value for P rests on G-1 and G-2, and delivers it. It is restored from an earlier backup, and loads the log
-again offline, which has grown by a row for P. So both lives have the value and its companion at the same heights. Both companions are
+offline with `--again`, when it has grown by a row for P. So both lives have the value and its companion at the same heights. Both companions are
 tied to the first of the two values, and the other has none. G-2 is then recalled.
 
 Right: P is an escape, and a new release is rejected. Wrong: it stays released. With CONTROL=1 the tablet is not restored.
@@ -25,7 +25,7 @@ with twin.fleet() as fleet:
     if not CONTROL:
         restore(tablet, copy)
     log.write_text(log.read_text() + "P,C2,10.01,G-1\n")
-    twin.cli("record", "--data", tablet.data, log)
+    twin.cli("record", "--data", tablet.data, log, *([] if CONTROL else ["--again"]))
     tablet.sync(plant)
     given(plant.order(release("P"))["verdict"] == "accepted", "it was not released")
 

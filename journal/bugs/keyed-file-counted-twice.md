@@ -16,4 +16,4 @@ Giving every keyed load its key's nonce would have been simpler. But two tablets
 
 **Cost.** 32 bytes in each such run before compression, and one more pass over the headers of the file's lanes.
 
-**What stays.** A load that saved and withdrew nothing leaves no mark. A tablet that holds nothing of a load cannot know which rows that load left out or withdrew. Three cases in `cases/known` are marked for that: `repeated_grown_log_counts_old_rows_twice`, `replace_repeated_before_a_sync_withdraws_a_later_one` and `keyed_dated_sheet_counts_twice_after_a_plain_reload`.
+**What stays.** A load that saved and withdrew nothing leaves no mark. A tablet that does not have its loads back [refuses the repeat](load-after-a-wipe-went-by-a-guess.md).

@@ -13,4 +13,4 @@
 **Cost.** After a restore, a passing sheet that was written again with the same text is taken for a possible retest.
 
 **What the fix broke (open).** `b026280d` gave a passing sheet the other nonce. If a tablet is upgraded, restored from before that load, and loads the sheet again before a sync, the values count twice. A run has only one nonce, and
-the restored tablet cannot know which release made the first load. The fix stays, since the old bug could strike after any restore. `cases/upgrade/sheet_counts_twice_across_an_upgrade.py` is marked for this.
+the restored tablet cannot know which release made the first load. The fix stays, since the old bug could strike after any restore. Such a load now [waits for a sync](load-after-a-wipe-went-by-a-guess.md).

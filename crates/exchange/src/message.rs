@@ -187,6 +187,9 @@ pub(crate) enum Message {
         number: u64,
         answers: Vec<bool>,
     },
+    /// A tablet asks a plant on which parts its own chain has loads of files, beyond these seals.
+    WhatWasLoaded(Vec<Tip>),
+    Loaded(crate::follow::LoadedParts),
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -217,6 +220,8 @@ cbor_enum!(Message, "a kind of message" {
     58 => Clock(wall_ms),
     90 => AreAssured { number, things, plants },
     91 => Assured { number, answers },
+    96 => WhatWasLoaded(known),
+    97 => Loaded(parts),
     52 => Referral { mate, address },
     53 => Load(load),
     56 => Neighbours(neighbours),

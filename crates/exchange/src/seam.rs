@@ -46,6 +46,14 @@ pub trait Host: Send + Sync {
         false
     }
     fn save_list_fetched(&self) {}
+    /// None unless this is a tablet whose folder may have lost work.
+    fn past(&self) -> Option<crate::Past> {
+        None
+    }
+    /// Whether the outcome of a later load of a file can depend on this run.
+    fn bears_on_loads(&self, _run: &twinlaw_history::Run) -> bool {
+        true
+    }
     /// False if it is known to show every part that has been served.
     fn may_withhold(&self) -> bool {
         false

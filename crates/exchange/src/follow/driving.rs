@@ -82,6 +82,7 @@ impl Follower {
 
     pub fn sweep_links(&mut self, node: &mut Node) {
         self.sweep_former_lanes(node);
+        self.past.sweep(node);
         // A plant may have no other way to learn of those runs.
         let is_due = |link: &Link| !link.once && link.peer.role() == Role::Plant && self.has_news_for(link.peer.id());
         node.link_ids(is_due).into_iter().for_each(|id| self.on_changed(node, id));
@@ -379,6 +380,7 @@ impl Follower {
         let answered = fetch.filter(|it| matches!(ending, Ending::Level(_)) && it.refusal.is_none());
         let answered = answered.map(|it| (it.list.clone(), it.carried.clone()));
         let Some(sequel) = self.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
+        self.past.on_fetch_ended(id, &sequel);
         let first_ms = node.tuning().list_retry_ms;
         let mut is_overtaken = false;
         if let Some((list, carried)) = answered {

@@ -8,11 +8,13 @@
 //! | `token` | keeping tokens across a restart |
 //! | `carried` | the lanes that it wants once, for suffixes that it carries |
 //! | `former` | the lanes that have left the list |
+//! | `past` | the lanes that it wants once, after a wipe or a restore |
 //! | `driving` | the questions and jobs of a fetch on one link |
 
 mod carried;
 mod driving;
 mod former;
+mod past;
 mod receiving;
 mod statement;
 #[cfg(test)]
@@ -20,6 +22,8 @@ mod tests;
 mod token;
 
 pub(crate) use former::{Fate, Named};
+pub(crate) use past::LoadedParts;
+pub use past::Past;
 pub use token::moved_tokens;
 
 use crate::watch::message::{Change, Ending, Page, Token};
@@ -144,6 +148,7 @@ pub(crate) struct Follower {
     /// The last wait on each link to a tablet whose answers have failed with nothing new between them.
     retry_ms: BTreeMap<LinkId, u64>,
     unread: carried::Unread,
+    past: past::Stages,
     /// See [`Follower::closed_list`].
     closed: Option<Arc<WorkList>>,
     /// The last list that was asked for, with its digest.
@@ -331,7 +336,8 @@ impl Follower {
         let listed = self.digested.get_or_insert_with(|| (list.clone(), digest(0, parts(list)))).1;
         self.closed.take_if(|closed| !Arc::ptr_eq(closed, list));
         // A carried suffix may write to a part that has joined.
-        let (carried, once) = if refusal.is_none() { self.unread.take(link) } else { Default::default() };
+        let (carried, mut once) = if refusal.is_none() { self.unread.take(link) } else { Default::default() };
+        once.extend(refusal.is_none().then(|| self.past.take(link)).into_iter().flatten());
         let memory = self.memory_for(peer);
         let fetch = Fetch {
             link,

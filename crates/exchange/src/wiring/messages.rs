@@ -211,6 +211,8 @@ impl Exchange {
                 let carried = self.seeking.on_answer(&mut self.node, id, number, &answers)?;
                 carried.into_iter().for_each(|(writer, safe)| self.held.release(writer, safe));
             }
+            Message::WhatWasLoaded(known) => self.tell_what_was_loaded(id, known)?,
+            Message::Loaded(parts) => self.follower.on_loaded_parts(&mut self.node, id, parts),
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,
             Message::Credit { transfer, bytes } => self.uploads.on_credit(id, transfer, bytes),

@@ -80,7 +80,10 @@ impl Exchange {
         opening.caught_up |= link.behind.is_admitted();
         let (is_whole_tablet, is_once) = (link.peer_whole && !link.mesh, link.once);
         // A dated file is often loaded as soon as a sync returns.
-        if self.asking.ask(&mut self.node, id) | (self.seeking.ask(&mut self.node, &self.carrier, id) && is_once) {
+        if self.asking.ask(&mut self.node, id)
+            | self.follower.regain_past(&mut self.node, id, self.carrier.saved())
+            | (self.seeking.ask(&mut self.node, &self.carrier, id) && is_once)
+        {
             return;
         }
         let opening = &mut self.node.links.get_mut(&id).expect("asking leaves the link open").opening;

@@ -1,8 +1,10 @@
 //! Seals a tablet's patches, holds its hellos back until they would be true, and acts on how its fetches end.
 
-use crate::follow::Event;
+use crate::follow::{Event, Follower, LoadedParts};
+use crate::message::Message;
 use crate::transfer::Cargo;
-use crate::{Class, Exchange, Problem};
+use crate::{Class, Exchange, LinkId, Patience, Problem};
+use twinlaw_history::{Role, Tip};
 
 impl Exchange {
     /// Whether this node's hello would tell the whole truth.
@@ -44,6 +46,22 @@ impl Exchange {
                 Event::Close(id, reason) => self.close(id, reason),
             }
         }
+    }
+
+    pub(super) fn tell_what_was_loaded(&mut self, id: LinkId, known: Vec<Tip>) -> Result<(), &'static str> {
+        let asker = self.node.tablet_at(id).filter(|_| self.node.role == Role::Plant);
+        let tablet = asker.ok_or("only a plant tells a tablet what that has loaded")?;
+        let is_sure = self.node.host.is_ready()
+            && self.told_unsaved_history.is_none()
+            && self.doubt.is_none()
+            && self.touch_lease().is_some_and(|lease| lease.covers(self.node.now_ms()))
+            && self.held.shelf().tips(Some(tablet)).iter().all(|(_, tip)| known.contains(tip));
+        self.node.read_within(
+            (Class::Bulk, Patience::Short),
+            move |host| LoadedParts::read(host, tablet, &known, is_sure),
+            move |_: &mut Follower, node, parts| node.send(id, &Message::Loaded(parts)),
+        );
+        Ok(())
     }
 
     pub(super) fn seal_if_due(&mut self) {

@@ -112,6 +112,14 @@ impl twinlaw_exchange::Host for Host {
         self.0.on_rest_fetched(list, rest)
     }
 
+    fn past(&self) -> Option<twinlaw_exchange::Past> {
+        self.0.past()
+    }
+
+    fn bears_on_loads(&self, run: &twinlaw_history::Run) -> bool {
+        crate::tablet::bears_on_loads(run)
+    }
+
     fn may_withhold(&self) -> bool {
         match *self.0.work_list() {
             WorkList::All => self.0.tablet.is_some() && !self.0.is_known_to_have_all_packs(),

@@ -52,7 +52,7 @@ impl Births {
         let first_start = mark == Some(Provenance::New);
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
-            let is_tablet = replica.role() == Role::Tablet;
+            let (is_tablet, is_backup) = (replica.role() == Role::Tablet, replica.generation() > 0);
             replica.forget_served();
             if !is_tablet && (matches!(mark, None | Some(Provenance::Lost)) || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
@@ -62,6 +62,10 @@ impl Births {
             } else {
                 Ok(())
             };
+            // A store that has lost only its notes still has its history.
+            let has_lost = is_tablet && (noted.is_some() || is_backup || (mark.is_none() && replica.entries() == 0));
+            let now_ms = since_1970_ns(SystemTime::now()).map_or(i64::MAX, |ns| (ns / 1_000_000) as i64);
+            let raised = if has_lost { replica.forget_past(now_ms).and(raised) } else { raised };
             match raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))) {
                 // A tablet must deliver whatever is wrong with its disk.
                 Err(error) if is_tablet => tracing::warn!(%error, "cannot note which copy of the folder this is"),

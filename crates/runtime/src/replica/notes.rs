@@ -28,6 +28,12 @@ impl Replica {
         self.notes.lock().retain(|key, _| !keys.contains(&key.as_str()));
     }
 
+    /// If the disk does not take the note, it gets it with the next change to any note.
+    pub(crate) fn set_note_at_least_in_memory(&self, key: &str, value: &[u8]) -> Result<()> {
+        let keep = |_: &Error| _ = self.notes.lock().insert(key.to_owned(), Bytes::copy_from_slice(value));
+        self.set_note(key, Some(value)).inspect_err(keep)
+    }
+
     /// Durably sets a note, or removes it. All notes are written again, so this is for rare changes.
     pub fn set_note(&self, key: &str, value: Option<&[u8]>) -> Result<()> {
         let mut notes = self.notes.lock();

@@ -35,6 +35,7 @@ pub use work_list::WORK_LIST_PARTS_MAX;
 
 pub(crate) use brief::Brief;
 pub(crate) use journal::Journal;
+pub(crate) use load::bears_on_loads;
 pub(crate) use rescue::rescue;
 pub(crate) use unsealed::UnsealedLane;
 

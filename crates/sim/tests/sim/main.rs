@@ -14,6 +14,7 @@ mod field_links;
 mod filling;
 mod first_contact;
 mod floods;
+mod forgetting;
 mod former_lanes;
 mod founding;
 mod hard_cases;

@@ -5,6 +5,7 @@
 
 mod compare;
 mod file;
+mod forgotten;
 mod gists;
 mod held;
 mod keyed;
@@ -37,6 +38,7 @@ use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce};
 use twinlaw_laws::{Draft, mark_as_keyed, mark_as_loaded, parse_patches};
 
+pub(crate) use forgotten::bears_on_loads;
 pub use raw::RawFile;
 pub(crate) use subjects::Subjects;
 
@@ -119,12 +121,14 @@ impl Replica {
             return Err(Error::new(Code::BadInput, "the outline needs one place for each patch"));
         }
         let now = Time::saturating_from_unix_ms(now_ms);
+        // The snapshot must have all that was fetched before the doubt ended, so it is taken after this.
+        let forgot_until = self.forgot_until();
         let journal = tablet.journal.lock();
         let mut stage = Stage::new(self, &journal.unsealed);
         let snapshot = stage.snapshot().clone();
         let memory = Memory { unsealed: &journal.unsealed, snapshot: &snapshot };
         let text = &stand_ins::Text::new(outline.text.as_deref().unwrap_or(json_lines));
-        let transaction = Transaction { replica: self, memory, outline, text, load, now };
+        let transaction = Transaction { replica: self, memory, outline, text, load, now, forgot_until };
         let mut loaded = transaction.run(&mut stage, json_lines, drafts).map_err(located)?;
         let staged = stage.finish();
         self.commit_staged(tablet, journal, staged)?;
@@ -141,6 +145,7 @@ struct Transaction<'a> {
     text: &'a stand_ins::Text<'a>,
     load: &'a Load,
     now: Time,
+    forgot_until: Option<Time>,
 }
 
 impl Transaction<'_> {
@@ -168,6 +173,8 @@ impl Transaction<'_> {
         }
         let nonces = self.nonces(&known);
         let found = self.compare(file, &known, &nonces)?;
+        let file = File { outline, drafts: &drafts };
+        self.forgot_until.map_or(Ok(()), |until| forgotten::check(&file, load.mode, &found, until))?;
         found.doubts.check(outline)?;
         let replaced = self.replaced_log(&found)?;
         let (nonce, is_shared) = self.choose_nonce(&drafts, key, &found, &known, &nonces)?;

@@ -1,9 +1,9 @@
 """One row of a passing sheet is corrected. The tablet is wiped, and loads the corrected sheet with no option before a sync.
 
-Right: each row counts once. The unchanged row counts twice, since only the first text's load has it.
+Right: each row counts once.
 """
 
-# expect: fail
+from _reloads import record
 
 import twin
 from nodes import wipe
@@ -14,7 +14,7 @@ with twin.fleet() as fleet:
 
     def load(value: str, *options: str) -> None:
         file.write_text(f"part,characteristic,value,lower,upper\nP,C1,{value},9.95,10.05\nP,C2,10.03,9.95,10.05\n")
-        twin.cli("record", "--data", tablet.data, file, *options)
+        record(tablet, plant, file, *options, if_asked="--only-new")
         tablet.sync(plant)
 
     load("10.01")

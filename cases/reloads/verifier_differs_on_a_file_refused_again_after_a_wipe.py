@@ -3,13 +3,11 @@
 Right: the verifier gives the plant's reading. With CONTROL=1 there is no wipe.
 """
 
-import contextlib
 import json
 import os
 import subprocess
-import urllib.error
 
-from _reloads import load, sync_and_wipe
+from _reloads import load, sheet, sync_and_wipe, try_call
 
 import twin
 from outcome import verdict
@@ -18,9 +16,8 @@ with twin.fleet() as fleet:
     plant, tablet, export = fleet.lone_plant(), fleet.tablet(), fleet.root / "export"
 
     def refuse() -> None:
-        load(tablet, "only-new", "P,C1,10.01")
-        with contextlib.suppress(urllib.error.HTTPError):
-            load(tablet, "plain", "P,C1,10.07")
+        load(tablet, plant, "only-new", "P,C1,10.01")
+        try_call(tablet, plant, sheet("P,C1,10.07"), "plain")
 
     refuse()
     sync_and_wipe(tablet, plant)

@@ -4,9 +4,7 @@ tablet is wiped, and loads a longer sheet that starts with the same value, with 
 Right: the load is refused, or its failure stops the release. With CONTROL=1 there is no wipe.
 """
 
-import urllib.error
-
-from _reloads import load, sync_and_wipe
+from _reloads import load, sheet, sync_and_wipe, try_call
 
 import twin
 from outcome import verdict
@@ -15,15 +13,13 @@ with twin.fleet() as fleet:
     plant, tablet = fleet.lone_plant(), fleet.tablet()
     plant.order(twin.plan("P") | {"characteristics": [{"characteristic": "C1", "upper": "10.03"}]})
     tablet.record([twin.measure("P", "C1", "10.01")])
-    load(tablet, "plain", "P,C1,10.04")
+    load(tablet, plant, "plain", "P,C1,10.04")
     tablet.follow("P")
     sync_and_wipe(tablet, plant)
     (finding,) = plant.reading("P")["open_findings"]
     plant.order({"kind": "dispose", "part": "P", "finding": finding["id"], "verdict": "no-defect"})
-    try:
-        load(tablet, "plain", "P,C1,10.04", "P,C2,10.01")
-    except urllib.error.HTTPError as error:
-        verdict(error.code < 500, f"the load is refused with {error.code}")
+    if code := try_call(tablet, plant, sheet("P,C1,10.04", "P,C2,10.01"), "plain").get("http"):
+        verdict(code < 500, f"the load is refused with {code}")
     tablet.sync(plant)
     answer = plant.order({"kind": "release", "part": "P"})["verdict"]
     verdict(answer == "rejected", f"after the second failure was saved, the release is {answer}")

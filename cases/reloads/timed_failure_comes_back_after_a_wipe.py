@@ -1,9 +1,9 @@
 """A timed, failing sheet is replaced by mistake. The tablet is wiped, and replaces that by the first sheet before a sync.
 
-Right: the failing value counts again. Its row mark makes it a copy of the withdrawn one.
+Right: the failing value counts again.
 """
 
-# expect: fail
+from _reloads import record
 
 import twin
 from nodes import wipe
@@ -14,7 +14,7 @@ with twin.fleet() as fleet:
 
     def replace_by(value: str) -> None:
         file.write_text(f"part,characteristic,value,upper,at\nP,C1,{value},10.05,2026-01-05T10:15:00Z\n")
-        twin.cli("record", "--data", tablet.data, file, "--replace")
+        record(tablet, plant, file, "--replace")
         tablet.sync(plant)
 
     replace_by("10.30")

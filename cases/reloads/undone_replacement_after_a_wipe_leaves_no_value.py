@@ -10,11 +10,11 @@ from outcome import verdict
 
 with twin.fleet() as fleet:
     plant, tablet = fleet.lone_plant(), fleet.tablet()
-    load(tablet, "plain", "P,C1,10.01")
+    load(tablet, plant, "plain", "P,C1,10.01")
     sync_and_wipe(tablet, plant)
-    load(tablet, "plain", "P,C1,10.01")
-    load(tablet, "replace", "P,C1,10.02")
-    load(tablet, "replace", "P,C1,10.01")
+    load(tablet, plant, "plain", "P,C1,10.01")
+    load(tablet, plant, "replace", "P,C1,10.02")
+    load(tablet, plant, "replace", "P,C1,10.01")
     tablet.sync(plant)
     values = [(it["count"], it["max"]) for it in plant.reading("P")["measurements"].values()]
     verdict(values == [(1, "10.01")], f"the values that count are {values}")

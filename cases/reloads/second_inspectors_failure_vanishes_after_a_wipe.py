@@ -4,7 +4,7 @@ and loads that sheet with `--only-new`.
 Right: the second failure stops the release. With CONTROL=1 there is no wipe.
 """
 
-from _reloads import sync_and_wipe
+from _reloads import record, sync_and_wipe
 
 import twin
 from outcome import given, verdict
@@ -15,7 +15,7 @@ with twin.fleet() as fleet:
     def fail_by(inspector: str) -> None:
         file = fleet.root / f"{inspector}.csv"
         file.write_text(f"Serial,Characteristic,Value,Lower,Upper,Inspector\nP,C1,10.06,9.95,10.05,{inspector}\n")
-        twin.cli("record", "--data", tablet.data, file, "--only-new")
+        record(tablet, plant, file, "--only-new")
 
     plant.order({"kind": "revise", "part": "P", "revision": "A", "characteristics": []})
     fail_by("ana")

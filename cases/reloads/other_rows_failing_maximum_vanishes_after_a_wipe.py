@@ -4,7 +4,7 @@
 Right: the second failure stops the release. With CONTROL=1 there is no wipe.
 """
 
-from _reloads import sync_and_wipe
+from _reloads import record, sync_and_wipe
 
 import twin
 from outcome import verdict
@@ -12,17 +12,17 @@ from outcome import verdict
 with twin.fleet() as fleet:
     plant, tablet = fleet.lone_plant(), fleet.tablet()
 
-    def record(name: str, values: str) -> None:
+    def load(name: str, values: str) -> None:
         file = fleet.root / name
         file.write_text(f"Serial,Characteristic,Value,Min,Max,Lower,Upper\nP,C1,{values},9.95,10.05\n")
-        twin.cli("record", "--data", tablet.data, file, "--only-new")
+        record(tablet, plant, file, "--only-new")
 
     plant.order({"kind": "revise", "part": "P", "revision": "A", "characteristics": []})
-    record("first.csv", "10.01,9.99,10.06")
+    load("first.csv", "10.01,9.99,10.06")
     sync_and_wipe(tablet, plant)
     (finding,) = plant.reading("P")["open_findings"]
     plant.order({"kind": "dispose", "part": "P", "finding": finding["id"], "verdict": "no-defect"})
-    record("second.csv", "10.04,10.02,10.06")
+    load("second.csv", "10.04,10.02,10.06")
     tablet.sync(plant)
     answer = plant.order({"kind": "release", "part": "P"})["verdict"]
     verdict(answer == "rejected", f"after the second row's failure, the release is {answer}")

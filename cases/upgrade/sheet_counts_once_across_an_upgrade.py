@@ -1,10 +1,9 @@
 """The fourth release loads a passing sheet with no times. After an upgrade and a restore, it is loaded again before a sync.
 
-Right: the value counts once. It counts twice, since the two releases give such a load different nonces.
+Right: the value counts once.
 """
 
 # needs: earlier releases
-# expect: fail
 
 from _reload import count_after_a_repeat
 

@@ -1,13 +1,10 @@
 """A part is tested twice. The second log then gains a row with the first test's value, and `only-new` leaves that out. The
 tablet is wiped, and the client repeats that call before the next sync.
 
-Right: the count stays. The row counts now, since it has another sample number than the row that it was left out for.
+Right: the count stays.
 """
 
-# expect: fail
-
-import base64
-import json
+from _reloads import call
 
 import twin
 from nodes import wipe
@@ -17,9 +14,8 @@ with twin.fleet() as fleet:
     plant, tablet = fleet.lone_plant(), fleet.tablet()
 
     def load(mode: str, *rows: str) -> int:
-        text = "\n".join(["part,characteristic,value", *rows, ""]).encode()
-        call = {"name": "log.csv", "base64": base64.b64encode(text).decode(), "mode": mode}
-        tablet.call("POST", "files", json.dumps(call).encode(), headers={"Idempotency-Key": mode})
+        text = "\n".join(["part,characteristic,value", *rows, ""])
+        call(tablet, plant, text, mode, key=mode)
         tablet.sync(plant)
         return int(plant.reading("P")["measurements"]["C1"]["count"])
 

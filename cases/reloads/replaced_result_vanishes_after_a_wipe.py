@@ -3,7 +3,7 @@
 Right: the corrected row's three values count. With CONTROL=1 there is no wipe.
 """
 
-from _reloads import sync_and_wipe
+from _reloads import record, sync_and_wipe
 
 import twin
 from outcome import verdict
@@ -11,11 +11,11 @@ from outcome import verdict
 with twin.fleet() as fleet:
     plant, tablet, file = fleet.lone_plant(), fleet.tablet(), fleet.root / "sheet.csv"
     file.write_text("Serial,Characteristic,Value,Min,Max,Lower,Upper\nP,C1,10.01,9.99,10.02,9.95,10.05\n")
-    twin.cli("record", "--data", tablet.data, file)
+    record(tablet, plant, file)
     sync_and_wipe(tablet, plant)
-    twin.cli("record", "--data", tablet.data, file)
+    record(tablet, plant, file)
     file.write_text(file.read_text().replace("10.02", "10.04"))
-    twin.cli("record", "--data", tablet.data, file, "--replace")
+    record(tablet, plant, file, "--replace")
     tablet.sync(plant)
     values = [(it["count"], it["max"]) for it in plant.reading("P")["measurements"].values()]
     verdict(values == [(3, "10.04")], f"the values that count are {values}")

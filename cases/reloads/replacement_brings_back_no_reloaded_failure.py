@@ -12,13 +12,13 @@ from outcome import verdict
 with twin.fleet() as fleet:
     plant, tablet = fleet.lone_plant(), fleet.tablet()
     plant.order({"kind": "revise", "part": "P", "revision": "A", "characteristics": []})
-    load(tablet, "plain", "P,C1,10.01", "P,C2,10.30")
-    load(tablet, "replace", "P,C1,10.01")
+    load(tablet, plant, "plain", "P,C1,10.01", "P,C2,10.30")
+    load(tablet, plant, "replace", "P,C1,10.01")
     sync_and_wipe(tablet, plant)
     (finding,) = plant.reading("P")["open_findings"]
     plant.order({"kind": "dispose", "part": "P", "finding": finding["id"], "verdict": "no-defect"})
     for mode in "only-new", "replace":
-        load(tablet, mode, "P,C1,10.01", "P,C2,10.30", "P,C3,10.02")
+        load(tablet, plant, mode, "P,C1,10.01", "P,C2,10.30", "P,C3,10.02")
     tablet.sync(plant)
     measured = list(plant.reading("P")["measurements"])
     answer = plant.order({"kind": "release", "part": "P"})["verdict"]

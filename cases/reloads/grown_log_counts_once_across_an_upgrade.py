@@ -1,10 +1,11 @@
 """The fourth release loads a passing log with no times. After an upgrade and a wipe, the grown log is loaded before a sync.
 
-Right: each row counts once. The old row counts twice, since that release's run does not name its text's start.
+Right: each row counts once.
 """
 
 # needs: earlier releases
-# expect: fail
+
+from _reloads import record
 
 import twin
 from nodes import wipe
@@ -15,7 +16,7 @@ from releases import earlier_release
 def load(tablet: twin.Node, *rows: str) -> None:
     file = tablet.data.with_name("log.csv")
     file.write_text("part,characteristic,value,lower,upper\n" + "".join(f"{row},9.95,10.05\n" for row in rows))
-    twin.cli("record", "--data", tablet.data, file)
+    record(tablet, plant, file, if_asked="--only-new")
 
 
 with twin.fleet() as fleet:

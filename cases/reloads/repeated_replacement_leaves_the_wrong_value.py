@@ -3,7 +3,7 @@
 Right: the replaced value does not count. With CONTROL=1 the replacement has no key.
 """
 
-from _reloads import CONTROL, load
+from _reloads import CONTROL, load, reload
 
 import twin
 from nodes import wipe
@@ -12,8 +12,8 @@ from outcome import verdict
 with twin.fleet() as fleet:
     plant, tablet = fleet.lone_plant(), fleet.enrol("tablet")
     for _ in range(2):
-        load(tablet.start(), "plain", "P,C1,10.30")
-        load(tablet, "replace", "P,C1,10.03", key=None if CONTROL else "key")
+        reload(tablet.start(), plant, "P,C1,10.30")
+        load(tablet, plant, "replace", "P,C1,10.03", key=None if CONTROL else "key")
         tablet.sync(plant)
         wipe(tablet)
     greatest = plant.reading("P")["measurements"]["C1"]["max"]
