@@ -15,15 +15,24 @@ The rule refuses as little as it can. A row with its own time has a row mark, so
 the inspector's way on while offline. A job that is dated after the folder came back cannot have been loaded before. That rests on the tablet's clock, so it only spares
 a load with no option or with `--only-new`, where a wrong clock can count a row twice and lose none.
 
+The lanes come back, but the memos do not, and only those said which loads were of one growing file. So `--replace` withdrew only from the load that it overlapped.
+A later load of a file now names the first in its `seen`.
+
+A random test gives the same keyed calls to a tablet that is restored again and again, and to a twin that is not. Of 600 histories, 304 differed without the refusal, and one with it (seed 582, below).
+Its first version passed without the fix, since the reader refused its parts' names. The mark's first prefix was that of the span marks, which a search showed before it was used.
+
 ## Costs
 
 - Offline, a wiped, restored or copied tablet refuses some loads that it used to take. A tablet that never meets a plant goes on refusing them, unless it is enrolled anew.
 - Each later sync of such a tablet has one more round trip. Other tablets ask nothing.
+- Each run of a file's later loads has one more id.
 - A wiped tablet fetches each lane that it ever loaded a file on, from the archive if need be.
 
 ## What stays
 
 - Work that is only at a carrier, or at a plant that is cut off, is unknown to the plant that ends the doubt. That plant gives the same bytes as if the work had never been
   done. A refusal could never end, since nothing says that no carrier has more. The first sync after the work arrives brings it back.
+- A tablet does not get its texts back. A file that starts with one but drops later rows then counts as another file, as it would at another tablet. So does a timed file that is loaded
+  before the sync. A later `--replace` then withdraws from only one of the two.
 - A snapshot of a whole disk looks like the disk itself.
 - A copy of a folder that has never run looks like a new tablet that was enrolled on another machine. It refuses nothing, but it asks at its first sync.

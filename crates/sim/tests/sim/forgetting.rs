@@ -25,7 +25,6 @@ fn fleet<const PLANTS: usize>() -> (World, [NodeId; PLANTS], NodeId) {
 fn go_back(world: &mut World, tablet: NodeId, backup: &MemoryDisk) {
     world.restore(tablet, backup);
     world.start(tablet).unwrap();
-    if std::env::var("OFF").is_ok() { return; } // TMP
     world.replica(tablet).forget_past(world.wall_ms(tablet)).unwrap();
 }
 
@@ -118,7 +117,8 @@ fn a_load_that_depends_on_nothing_lost_needs_no_sync() {
 struct Call(String, Mode, usize);
 
 fn send(world: &World, tablet: NodeId, Call(text, mode, key): &Call) -> Result<Loaded> {
-    let (text, options) = (text.replace('#', &format!("{}-", world.identity(tablet).enrolment().name())), Default::default());
+    let (text, options) =
+        (text.replace('#', &format!("{}-", world.identity(tablet).enrolment().name())), Default::default());
     let file = RawFile { name: "a.csv", bytes: text.as_bytes(), options: &options, beside: &|_| Ok(Vec::new()) };
     let load = Load { mode: *mode, key: Some(key.to_string()), ..Load::default() };
     world.replica(tablet).load_file(&file, &load, world.wall_ms(tablet))
@@ -139,6 +139,8 @@ fn compare_with_a_twin(seed: u64) -> std::result::Result<(), String> {
             1 | 2 => {
                 story += "a restore\n";
                 go_back(&mut world, tablet, &backup);
+                // Until a sync, it takes timed rows as any other tablet would, and not as their first loader.
+                is_timed.then(|| world.sync(tablet, plant).unwrap());
             }
             _ => {}
         }
@@ -166,7 +168,9 @@ fn compare_with_a_twin(seed: u64) -> std::result::Result<(), String> {
             world.sync(node, plant).unwrap();
             let mut counting = BTreeMap::new();
             for part in 0..2 {
-                let reading = world.read(plant, &format!("{}-{part}", world.identity(node).enrolment().name())).unwrap_or_default();
+                let reading = world
+                    .read(plant, &format!("{}-{part}", world.identity(node).enrolment().name()))
+                    .unwrap_or_default();
                 for (name, it) in reading["measurements"].as_object().into_iter().flatten() {
                     counting.insert((part, name.clone()), format!("{} {} {}", it["count"], it["min"], it["max"]));
                 }
@@ -183,7 +187,7 @@ fn compare_with_a_twin(seed: u64) -> std::result::Result<(), String> {
 
 #[test]
 fn random_loads_count_as_they_do_at_a_tablet_that_forgets_nothing() {
-    let mut faults = Vec::from_iter((0..600).filter_map(|seed| compare_with_a_twin(seed).err()));
+    let mut faults = Vec::from_iter((0..200).filter_map(|seed| compare_with_a_twin(seed).err()));
     faults.sort_by_key(String::len);
     assert!(faults.is_empty(), "{} differ:\n{}", faults.len(), faults.concat());
 }

@@ -1,6 +1,6 @@
 //! The rows that a part has from files, by any writer and in any state.
 
-use super::memory::{Log, Memory, name};
+use super::memory::{Log, Memory, marked_log, name};
 use super::row::{Gatherer, Row, measure};
 use crate::Result;
 use foldhash::{HashMap, HashSet};
@@ -84,10 +84,11 @@ pub(super) fn file_of<'a>(patch: &Patch<'a>) -> Option<&'a str> {
     Some(Source::parse(patch.source?)?.file)
 }
 
-/// Copies count once. A row is of the log of the first of its copies that this tablet remembers loading.
+/// Copies count once. A row is of the log of the first of its copies that this tablet remembers loading, or has marked.
 pub(super) fn rows<'a>(
     lane: &'a Lane,
     state: &State,
+    me: WriterId,
     unmarked: Unmarked,
     memory: &Memory<'_>,
 ) -> Result<Vec<Held<'a>>> {
@@ -132,6 +133,8 @@ pub(super) fn rows<'a>(
         gatherers.into_keys().map(|(_, nonce)| nonce).chain(later_loads.values().flatten().copied()),
     );
     let loads = nonces.into_iter().map(|nonce| Ok((nonce, memory.load(&nonce)?))).collect::<Result<HashMap<_, _>>>()?;
+    let own = lane.runs().iter().map(|it| &*it.run).filter(|run| run.writer() == me);
+    let marked = HashMap::from_iter(own.filter_map(|run| Some((run.header().nonce, marked_log(run)?))));
     let held = |row: Row<'a, (EntryId, &'a Run)>| {
         let of = |id: &EntryId| corrected.get(id).into_iter().flatten();
         let ((id, run), patch) = &row.head;
@@ -141,11 +144,12 @@ pub(super) fn rows<'a>(
         let values = row.patches().filter_map(|(_, patch)| measure(patch)).map(|it| (it.value, it.verdict));
         let nonce = run.header().nonce;
         let mut of_copies = [&nonce].into_iter().chain(later_loads.get(id).into_iter().flatten());
-        let loaded = of_copies.find_map(|nonce| *loads.get(nonce)?);
+        let loaded = of_copies.clone().find_map(|nonce| *loads.get(nonce)?);
+        let log = loaded.map(|it| it.log).or_else(|| of_copies.find_map(|nonce| marked.get(nonce).copied()));
         let by_name = |file: &str| nonce_of(name("earlier", &[&run.writer().0, &nonce, file.as_bytes()]));
         Held {
             content: row.content(),
-            log: if is_of_a_load(run) { Some(loaded.map_or(nonce, |it| it.log)) } else { file_of(patch).map(by_name) },
+            log: if is_of_a_load(run) { Some(log.unwrap_or(nonce)) } else { file_of(patch).map(by_name) },
             loaded_at: loaded.map(|it| it.at),
             standing: standing.min().unwrap_or(Standing::Stands),
             values: values.chain(fixes.map(|&Correction { value, verdict, .. }| (value, verdict))).collect(),

@@ -8,7 +8,7 @@ use crate::tablet::keys::Memo;
 use crate::tablet::unsealed::Unsealed;
 use sha2::{Digest, Sha256};
 use twinlaw_history::entry::Time;
-use twinlaw_history::{Hash, KeyId, Nonce};
+use twinlaw_history::{EffectId, Hash, KeyId, Nonce, Run};
 use twinlaw_store::Snapshot;
 
 /// How much of a line may have been written when its file was loaded.
@@ -16,6 +16,18 @@ const HALF_LINE_BYTES_MAX: usize = 4096;
 
 /// One file through all its loads, as it grows or is corrected. It is named by its first load.
 pub(super) type Log = Nonce;
+
+/// It starts as a [key's mark](super::keyed) does, since neither claims that its run saw anything.
+const LOG_MARK_PREFIX: [u8; 24] = *b"\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfaof a log:";
+
+/// An id for the `seen` of a log's later loads, which means nothing to the laws. A wipe takes the memos, but the runs come back.
+pub(super) fn log_mark(log: Log) -> EffectId {
+    EffectId([&LOG_MARK_PREFIX[..], &log].concat().try_into().expect("these are 32 bytes"))
+}
+
+pub(super) fn marked_log(run: &Run) -> Option<Log> {
+    run.header().seen.iter().find_map(|id| id.0.strip_prefix(&LOG_MARK_PREFIX)?.try_into().ok())
+}
 
 /// The content of each memo.
 #[derive(Debug, Clone, Copy)]

@@ -109,7 +109,7 @@ impl Replica {
         self.with_passing_lane(part, memory.snapshot, |cached| {
             cached.all.state(self, lanes.get(part))?;
             let lane = extended(cached.all.lane(), lanes.get(part))?;
-            work(&held::rows(&lane, cached.all.current(), unmarked, &memory)?, cached.all.current())
+            work(&held::rows(&lane, cached.all.current(), self.identity.id(), unmarked, &memory)?, cached.all.current())
         })
     }
 
@@ -194,7 +194,8 @@ impl Transaction<'_> {
         stage.add(Call::of_drafts(self.withdrawals(lacking, REPLACED)?, None, now).marked(mark))?;
         self.mark(&mut drafts, (nonce, is_shared), manner, &found);
         let (new, mut old) = self.settle(drafts, &found)?;
-        let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark))?;
+        let of_log = (loaded.log != nonce).then(|| memory::log_mark(loaded.log));
+        let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark).marked(of_log))?;
         // These come after the failures, so that damage to the journal's end cannot leave a part with neither.
         stage.add(Call::of_drafts(self.withdrawals(&found.stand_ins, LOADED)?, None, now))?;
         stage.keep_lost_photos(&mut old)?;
