@@ -15,6 +15,7 @@ mod restated;
 use crate::site::*;
 use serde_json::{Value, json};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use twinlaw_runtime::{At, Code, Load, Loaded, Mode, RawFile, Result, TickInput};
 
 const VALUES: &str = "Serial,Char,Value\n";
@@ -124,20 +125,26 @@ impl Shop {
         self.load_with(name, text, Mode::Plain)
     }
 
-    /// The refusal must have these words, and save nothing but flags for its failures, so that it comes a second time too.
+    /// The refusal must have these words, and save at most one flag for each row that it names as failing. It must come a second
+    /// time too, and then save nothing.
     #[track_caller]
     fn refuses_with(&self, name: &str, text: &str, mode: Mode, words: &[&str]) {
         let flags = || {
             let parts = ["S1", "S2", "P", "Q"].into_iter().filter(|part| self.tablet.trail(part, &At::Latest).is_ok());
-            parts.flat_map(|part| self.entries(part, "flag")).filter(|it| it["code"] == "refused-file").count() as u64
+            let flags = parts.flat_map(|part| self.entries(part, "flag")).filter(|it| it["code"] == "refused-file");
+            Vec::from_iter(flags)
         };
         let (before, flags_before) = (self.tablet.entries(), flags());
-        for _ in 0..2 {
+        for is_first in [true, false] {
+            let entries = self.tablet.entries();
             let error = self.try_load(name, text, mode).expect_err(text);
             assert_eq!(error.kind(), Code::MayBeRecorded, "{error}");
             assert!(words.iter().all(|word| error.detail().contains(word)), "{error}\nlacks one of {words:?}");
-            let stand_ins = if error.detail().starts_with("these rows fail") { flags() - flags_before } else { 0 };
-            assert_eq!(self.tablet.entries(), before + stand_ins);
+            let failing = error.detail().strip_prefix("these rows fail").and_then(|it| it.split(". ").next());
+            let new = flags().into_iter().filter(|it| flags_before.iter().all(|old| old["id"] != it["id"]));
+            let rows = BTreeSet::from_iter(new.map(|it| it["source"].as_str().unwrap().to_owned()));
+            assert!(rows.iter().all(|row| failing.is_some_and(|it| it.contains(row))), "{error}\nflags {rows:?}");
+            assert_eq!(self.tablet.entries(), if is_first { before + rows.len() as u64 } else { entries });
         }
     }
 
