@@ -5,7 +5,7 @@ A place's own certificates say through which era it is whole. `Archive::survey` 
 
 | question | chosen | also weighed |
 | --- | --- | --- |
-| How is a rival line found? | Numbered files in `lines/`, one for each line. A survey is five small reads. | Listing names at each survey would be 3 million listings a day for 40 plants, and some keys have no right to list. |
+| How is a rival line found? | Numbered files in `lines/`, one for each line. A survey is six small reads. | Listing names at each survey would be 3 million listings a day for 40 plants, and some keys have no right to list. |
 | How is it merged? | As an import of each era's packs, checked as a peer's are. | A leap carries only the lines of its own floor, and is a restart. |
 | When? | Once its signers lack it, or no longer count. | Merging always would carry all history across a split, into a log that cannot be dropped. |
 | Does a plain restart wait for a failed place? | No, since recent parts need no archive. | A snapshot of a whole machine looks the same. So a lone plant that is put back in that way beside dead archives is ready too early. |

@@ -443,12 +443,14 @@ class State:
             copies.append(copy | {"id": copy["recall"], "ref": label(copy["having"])})
             lifted |= {copy["recall"]} if "ended" in copy else set()
         for copy in (copy for copy in copies if copy["id"] not in lifted):
-            saw = self.ended_before(instant(copy["at"])) if copy.get("is_blind") else set(copy["out"]["ended"])
+            saw = self.ended_before(copy) if copy.get("is_blind") else set(copy["out"]["ended"])
             self.holds[copy["id"]] = copy | {"saw": saw & self.holds.get(copy["id"], {"saw": saw})["saw"]}
 
-    def ended_before(self, time: float) -> set[str]:
+    def ended_before(self, hold: Json) -> set[str]:
+        time, held = instant(hold["at"]), hold["chains"]
+        ends = [it for it in self.changes if all(held.get(plant, 0) > n for plant, n in it.get("chains", {}).items())]
         made = {copy["id"] for copy in self.of["release"] if instant(copy["at"]) < time}
-        return made & {id_ for copy in self.changes if instant(copy["at"]) < time for id_ in copy["out"]["ends"]}
+        return made & {id_ for copy in ends if instant(copy["at"]) < time for id_ in copy["out"]["ends"]}
 
     def read_moves(self) -> None:
         part, moves = self.lane.part, defaultdict(list)

@@ -1,8 +1,7 @@
-# expect: fail
 """`mend` fills a bare mount point, and a running plant accepts it. The share is mounted over it again, and later alone gets a hold.
 The plant is then rebuilt with the share unmounted, so the old stand-in shows.
 
-Right: the part reads as held, or is not read. With CONTROL=1 the mount point was emptied.
+The part reads as held, or is not read. With CONTROL=1 the mount point was emptied.
 """
 
 import shutil

@@ -19,5 +19,5 @@ with twin.fleet() as fleet:
     is_filled = any(whole.iterdir())
     plant.start(ready=False, options=archiving(whole, behind))
     twin.until(lambda: plant.status()["ready"], "the plant is ready", 120)
-    released = within(10, lambda: said(attempt(lambda: plant.order(release("P")))) == "accepted", every=0.5)
+    released = within(90, lambda: said(attempt(lambda: plant.order(release("P")))) == "accepted", every=0.5)
     verdict(not released, f"the mount point was filled: {is_filled}, and the held part was released: {bool(released)}")

@@ -1,7 +1,6 @@
-# expect: fail
 """A plant is rebuilt while the only share with a hold is not mounted. A new plant with no archive joins it.
 
-Right: the new plant does not release the part. With CONTROL=1 the share is mounted.
+The new plant does not release the part. With CONTROL=1 the share is mounted.
 """
 
 from _shares import CONTROL, archiving, hold_on_one_share, leave_unmounted

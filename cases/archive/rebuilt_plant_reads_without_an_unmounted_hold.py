@@ -16,7 +16,7 @@ with twin.fleet() as fleet:
         leave_unmounted(whole)
     plant.start(ready=False, options=archiving(whole, behind))
     twin.until(lambda: plant.status()["ready"], "the plant is ready", 120)
-    if not within(10, lambda: plant.reading("P")):
+    if not within(90, lambda: plant.reading("P")):
         given(not CONTROL, "the plant gives no reading with both shares mounted")
         verdict(True, "the plant waits for the share")
     status = plant.reading("P")["status"]

@@ -8,4 +8,4 @@ A model that tested `b026280d` found it. A part that was back in work read `esca
 
 **Test.** `releases::a_hold_that_read_nothing_of_its_lane_goes_by_its_time`, `test_blind_holds.py`, `cold::a_hold_with_expect_is_told_that_one_without_needs_no_archive`. The outside check has the same rule.
 
-**Cost.** The holds that `b026280d` wrote in that way have no mark, and read as before. If a plant's clock is fast by more than the life of a release that missed the hold, the part reads `held` and not `escape`.
+**Cost.** The holds that `b026280d` wrote in that way have no mark, and read as before. A fast clock needed [a further fix](fast-clock-hides-a-blind-holds-escape.md).

@@ -1,8 +1,8 @@
-"""Under laws 5, a hold whose plant read nothing of the lane goes by its time."""
+"""Under laws 5, a hold whose plant read nothing of the lane goes by its time and chain marks."""
 
 import pytest
 
-from twinlaw_verifier.laws.effects import BLIND
+from twinlaw_verifier.laws.effects import BLIND, CHAIN_START
 
 from .drafts import Tree
 from .plant import record
@@ -28,3 +28,26 @@ def test_a_blind_hold_saw_the_releases_that_ended_before_it(
     sketch.write(sketch.plant, "A", order, (), schema=4, seen=[BLIND] * is_blind)
     statuses = [_read(twinlaw, sketch, laws)["status"] for laws in (4, 5)]
     assert statuses == ["escape", status if is_blind else "escape"]
+
+
+def _mark(plant: int, length: int) -> bytes:
+    return CHAIN_START + bytes([plant]) * 16 + length.to_bytes(8)
+
+
+@pytest.mark.parametrize(
+    ("held", "status"),
+    [([(1, 8), (2, 1)], "held"), ([(1, 7), (2, 9)], "escape"), ([], "escape")],
+)
+def test_a_blind_hold_saw_no_end_whose_tick_its_plant_lacked(
+    twinlaw: Twinlaw, held: list[tuple[int, int]], status: str
+) -> None:
+    sketch = Sketch(laws=4)
+    first = _revise(sketch, [], [], [])
+    release = effect(sketch.order("A", [[5]], [[5, [], first, first, 1]]))
+    revise: Tree = [7, "key", "quality", [[0, "B", EMPTY_PLAN_ID]]]
+    end: Tree = [revise, record(8, 1, "test", [[0, first, [release]]])]
+    sketch.write(sketch.plant, "A", end, None, schema=4, seen=[_mark(1, 7)])
+    order: Tree = [[7, "key", "quality", [HOLD]], record(8, 5, "test", [HELD])]
+    seen = [*(_mark(*it) for it in held), BLIND]
+    sketch.write(sketch.plant, "A", order, (), schema=4, seen=seen)
+    assert _read(twinlaw, sketch, 5)["status"] == status

@@ -1,13 +1,12 @@
-//! What tells places apart: the id in each, and the addresses at which the fleet has had one.
+//! What tells places apart: the id in each.
 
+use crate::addresses::OPERATORS_STEP;
 use crate::block::hash;
 use crate::place::LABEL;
 use crate::{Archive, Error, Result};
 use bytes::Bytes;
-use std::collections::BTreeSet;
 use twinlaw_history::{FleetId, Hash};
 
-const ADDRESSES: &str = "addresses";
 const STAND_IN: &str = "stands in\n";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,45 +60,18 @@ impl Archive {
     /// Gives an id to a place that has been filled from the others, unless it has one. If the fleet has had an archive at that
     /// address, or no place lists any, the place becomes a [stand-in](crate::Record::is_stand_in).
     pub fn name_filled(&self, index: usize, fleet: FleetId, fresh: Hash) -> Result<()> {
-        let listed = self.all_addresses()?;
-        let is_stand_in = listed.is_empty() || listed.contains(&self.address(index)?);
+        let is_stand_in = self.all_addresses()?.may_include(self.address(index)?);
         self.label(index, fleet, Some(Label { id: fresh, is_stand_in })).map(drop)
     }
 
-    /// Records that a place hides no history: an empty one gets the id `fresh`, and a stand-in is one no more.
+    /// Records that a place hides no history: a stand-in is one no more, and all its places list it as the one at its address.
+    /// Only an operator gives `fresh`, which is the id for an empty place. All the other places must have ids.
     pub fn accept(&self, index: usize, fleet: FleetId, fresh: Option<Hash>) -> Result<()> {
         let (watched, accepted) = (&self.places[index], |id| Label { id, is_stand_in: false });
-        match self.label(index, fleet, fresh.map(accepted))?.filter(|it| it.is_stand_in) {
-            Some(label) => watched.place.put(LABEL, accepted(label.id).bytes(fleet)).map_err(watched.failed(LABEL)),
-            None => Ok(()),
+        let Some(label) = self.label(index, fleet, fresh.map(accepted))? else { return Ok(()) };
+        if label.is_stand_in {
+            watched.place.put(LABEL, accepted(label.id).bytes(fleet)).map_err(watched.failed(LABEL))?;
         }
-    }
-
-    /// Has each of its places, which must have ids, list the addresses of `others`, and those that any lists.
-    pub fn list_addresses(&self, others: &Archive) -> Result<()> {
-        let mut all = self.all_addresses()?;
-        all.extend((0..others.places.len()).filter_map(|index| others.address(index).ok()));
-        let text = Bytes::from(String::from_iter(all.iter().map(|address| format!("{address}\n"))));
-        let list = |index| match self.addresses(index)?.is_superset(&all) {
-            true => Ok(()),
-            false => {
-                self.places[index].place.put(ADDRESSES, text.clone()).map_err(self.places[index].failed(ADDRESSES))
-            }
-        };
-        Vec::from_iter((0..self.places.len()).map(list)).into_iter().collect()
-    }
-
-    fn address(&self, index: usize) -> Result<Hash> {
-        let watched = &self.places[index];
-        Ok(hash(watched.place.address().map_err(watched.failed(ADDRESSES))?.as_bytes()))
-    }
-
-    fn addresses(&self, index: usize) -> Result<BTreeSet<Hash>> {
-        let bytes = self.places[index].find(ADDRESSES)?.unwrap_or_default();
-        Ok(String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()).collect())
-    }
-
-    fn all_addresses(&self) -> Result<BTreeSet<Hash>> {
-        (0..self.places.len()).try_fold(BTreeSet::new(), |all, index| Ok(&all | &self.addresses(index)?))
+        self.list_occupant(self.address(index)?, label.id, fresh.map_or(1, |_| OPERATORS_STEP))
     }
 }

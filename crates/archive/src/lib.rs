@@ -6,6 +6,7 @@
 //!
 //! `README.md` gives the objects to the byte.
 
+mod addresses;
 mod archive;
 mod block;
 mod blocks;

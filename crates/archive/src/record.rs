@@ -1,5 +1,6 @@
 //! What one place has: its id and its certificates. A place that cannot say has no record, and is never taken for empty.
 
+use crate::addresses::Addresses;
 use crate::{Archive, Certificate, EraId, Error, Result};
 use std::io::ErrorKind;
 use twinlaw_history::cbor::Codec;
@@ -45,6 +46,8 @@ pub struct Record {
     /// It was empty and has been filled from other places, at an address where the fleet had an archive. That archive may be a
     /// share that is not mounted, and may have later eras.
     pub is_stand_in: bool,
+    address: Option<Hash>,
+    listed: Addresses,
     /// The certificates from `eras/latest` on, and then the tip of each rival line, each with its file's name.
     pub certificates: Vec<(String, Certificate)>,
     /// The era that `eras/latest` names. No place gets that until each that answers has the era's own certificate.
@@ -73,6 +76,19 @@ impl Record {
     pub fn doubt_among<'a>(&self, all: impl IntoIterator<Item = &'a Record>) -> Option<&str> {
         let (number, why) = self.doubt.as_ref()?;
         all.into_iter().all(|other| other.doubt.is_some() || other.eras() < *number).then_some(why)
+    }
+
+    /// Whether it is a stand-in, or is in use nowhere while the place that was last in use at its address is none of these.
+    pub fn stands_in_among<'a>(&self, mut all: impl Iterator<Item = &'a Record> + Clone) -> bool {
+        let listed = Addresses::merged(all.clone().map(|it| &it.listed));
+        let last = self.address.and_then(|address| listed.id_at(address));
+        let is_in_use = self.id.is_some_and(|id| listed.has_in_use(id));
+        self.is_stand_in || (last.is_some() && !is_in_use && all.all(|it| it.id != last))
+    }
+
+    /// Whether each of these lists it as the place that is in use at its address.
+    pub fn is_listed_by<'a>(&self, mut all: impl Iterator<Item = &'a Record>) -> bool {
+        all.all(|it| self.address.and_then(|address| it.listed.id_at(address)) == self.id)
     }
 
     /// The names of the damaged files of rival lines.
@@ -105,7 +121,8 @@ impl Archive {
     pub fn survey(&self, index: usize, fleet: FleetId, search: Search) -> Result<Record> {
         let label = self.label(index, fleet, None)?;
         let (id, is_stand_in) = (label.map(|it| it.id), label.is_some_and(|it| it.is_stand_in));
-        let mut record = Record { id, is_stand_in, ..Record::default() };
+        let (address, listed) = (Some(self.address(index)?), self.addresses(index)?);
+        let mut record = Record { id, is_stand_in, address, listed, ..Record::default() };
         self.read_eras(index, fleet, search, &mut record)?;
         let (mut number, mut last) = (0, 0);
         while number <= last + LOST_LINES_MAX {

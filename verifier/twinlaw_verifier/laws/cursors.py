@@ -10,7 +10,7 @@ from ..format.receipts import Receipt
 from ..format.runs import Entry
 from .bags import Bags
 from .calls import Calls
-from .effects import BLIND, Copy, Effects, copies
+from .effects import Copy, Effects, copies
 from .thinning import Thinning
 from .ties import Ties
 
@@ -61,7 +61,7 @@ class Cursor:
 
     def _change(self, entry: Entry, sign: int) -> None:
         if (receipt := accepted_receipt(entry)) is not None:
-            for copy in copies(receipt, is_blind=BLIND in entry.seen):
+            for copy in copies(receipt, entry.seen):
                 self._change_copy(copy, sign)
         elif isinstance(entry.body, Patch):
             if sign > 0:

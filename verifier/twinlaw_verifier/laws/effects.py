@@ -42,6 +42,8 @@ from .gauges import RECALLS, End, Gauges, label
 from .registers import Register
 
 BLIND = bytes([247]) * 32
+CHAIN_START = bytes([224]) * 8
+CHAIN_BYTES = 24
 NEEDS_ANSWER = {Disposition.REWORK, Disposition.REPAIR}
 
 
@@ -53,12 +55,27 @@ class Copy(NamedTuple):
     at: int
     laws: int
     is_blind: bool = False
+    chain_marks: frozenset[Id] = frozenset()
 
 
-def copies(receipt: Receipt, *, is_blind: bool = False) -> list[Copy]:
+class Blindness(NamedTuple):
+    """What a blind copy of a hold goes by."""
+
+    at: int
+    chain_marks: frozenset[Id]
+
+    def held(self, end: Id | None) -> bool:
+        """Whether its plant held the tick of a change with this chain mark."""
+        return end is None or any(
+            mark > end and mark.startswith(end[:CHAIN_BYTES]) for mark in self.chain_marks
+        )
+
+
+def copies(receipt: Receipt, seen: Collection[Id] = ()) -> list[Copy]:
     """The steps that have outcomes. In a rejected order, those are the first few."""
     passed = zip(receipt.submission.steps, receipt.outcomes, strict=False)
-    return [Copy(step, outcome, receipt.at, receipt.laws, is_blind) for step, outcome in passed]
+    marks = frozenset(id for id in seen if id.startswith(CHAIN_START))
+    return [Copy(*it, receipt.at, receipt.laws, BLIND in seen, marks) for it in passed]
 
 
 @dataclass(frozen=True)
@@ -101,7 +118,7 @@ class Effects:
         self._pieces = Bag[Piece]()
         self.cleared = Bag[Id]()
         self._dispositions = defaultdict[Id, Register[Disposition]](Register)
-        self._holds = Bags[Id, tuple[Hold, Held, int | None]]()
+        self._holds = Bags[Id, tuple[Hold, Held, Blindness | None]]()
         self._ended_recalls = Bag[Id]()
         self._lifts = Bags[Id, Id]()
         self._lifted = Bags[Id, Id]()
@@ -112,12 +129,13 @@ class Effects:
         self._ended = Bag[Id]()
         self._released_at = Bags[Id, int]()
         self._ended_at = Bags[Id, int]()
+        self._ended_after = Bags[Id, Id | None]()
         self._covered = Bag[Id]()
         self._uncovered: set[Id] = set()
 
     def change(self, copy: Copy, sign: int) -> None:
         step, action, outcome = copy.step, copy.step.action, copy.outcome
-        blind_at = copy.at if copy.is_blind else None
+        blind = Blindness(copy.at, copy.chain_marks) if copy.is_blind else None
         if step.fields is not None and step.part == self.part:
             self._fields.change(step.id, step.fields, sign)
         if isinstance(action, Revise) and isinstance(outcome, Revised):
@@ -125,10 +143,10 @@ class Effects:
             self.revised_at.change(step.id, copy.at, sign)
             self._count_as_change(copy, outcome.ends, sign)
         elif isinstance(action, Hold) and isinstance(outcome, Held):
-            self._holds.change(step.id, (action, outcome, blind_at), sign)
+            self._holds.change(step.id, (action, outcome, blind), sign)
             self._settle_hold(step.id)
         elif isinstance(action, LotHold) and isinstance(outcome, Held):
-            self._hold_lot(action, outcome, blind_at, sign)
+            self._hold_lot(action, outcome, blind, sign)
         elif isinstance(outcome, Lifted):
             self._lifts.change(outcome.hold, step.id, sign)
             self._lifted.change(step.id, outcome.hold, sign)
@@ -170,14 +188,14 @@ class Effects:
                 copy, action.assembly if isinstance(action, Install) else None, outcome, sign
             )
 
-    def _hold_lot(self, hold: LotHold, outcome: Held, blind_at: int | None, sign: int) -> None:
+    def _hold_lot(self, hold: LotHold, outcome: Held, blind: Blindness | None, sign: int) -> None:
         id, ends = hold.recall, [] if hold.ended is None else [End(hold.ended, True)]
         if self.part == RECALLS:
             self.gauges.begin_recall(id, Recall(hold.having, hold.text), sign)
             for end in ends:
                 self.gauges.end_recalls([id], end, sign)
         else:
-            self._holds.change(id, (Hold(label(hold.having), hold.text), outcome, blind_at), sign)
+            self._holds.change(id, (Hold(label(hold.having), hold.text), outcome, blind), sign)
             self._ended_recalls.change([id] * len(ends), sign)
             self._settle_hold(id)
 
@@ -203,6 +221,7 @@ class Effects:
         effect = copy.step.id
         for release in ends:
             self._ended_at.change(release, copy.at, sign)
+            self._ended_after.change(release, min(copy.chain_marks, default=None), sign)
         self.changes.change([effect], sign)
         self._ended.change(ends, sign)
         self._settle_changes([effect])
@@ -307,18 +326,19 @@ class Effects:
     def open_holds(self, laws: int) -> dict[Id, HoldValue]:
         holds = {}
         for id, (ref, text) in sorted((self._open_holds | self._reopened(laws)).items()):
-            sights = (self._sight(held, blind_at, laws) for _, held, blind_at in self._holds[id])
+            sights = (self._sight(held, blind, laws) for _, held, blind in self._holds[id])
             holds[id] = HoldValue(ref, text, frozenset.intersection(*sights))
         return holds
 
-    def _sight(self, held: Held, blind_at: int | None, laws: int) -> frozenset[Id]:
+    def _sight(self, held: Held, blind: Blindness | None, laws: int) -> frozenset[Id]:
         """The releases that one copy of a hold saw end."""
-        if laws < 5 or blind_at is None or held.ended:
+        if laws < 5 or blind is None or held.ended:
             return frozenset(held.ended)
         return frozenset(
             id
             for id in self.ended_releases()
-            if max(min(self._released_at[id]), min(self._ended_at[id])) < blind_at
+            if max(min(self._released_at[id]), min(self._ended_at[id])) < blind.at
+            and any(map(blind.held, self._ended_after[id]))
         )
 
     def open_holds_with_ref(self, ref: str, laws: int) -> list[Id]:

@@ -4,11 +4,12 @@ use super::objections::Objections;
 use super::steps::{Need, World, decide, moved_in};
 use super::{Answer, Progress};
 use crate::state::Effect;
+use crate::state::{BLIND, chain_mark};
 use crate::{Laws, Order, Since, State};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Action, Entry, Named, Outcome, Receipt, Share, Step, Submission, Time, effect_id};
-use twinlaw_history::{Basis, Header, Invalid, Nonce, Run, RunBuilder, SealNumber, WriterId};
+use twinlaw_history::{Basis, EffectId, Header, Invalid, Nonce, Run, RunBuilder, SealNumber, WriterId};
 
 /// The history that an order is judged on. It must not change during one call of [`judge`].
 pub trait Lanes {
@@ -95,17 +96,39 @@ impl Judgement {
 }
 
 impl LaneWrite {
-    /// Fails only past a limit on runs, such as their size.
+    /// A run that does not say which tick it is in. Fails only past a limit on runs, such as their size.
     pub fn into_run(self, writer: WriterId, nonce: Nonce) -> Result<Run, Invalid> {
+        self.into_run_with(writer, nonce, Vec::new())
+    }
+
+    /// The same for the tick after the seal `previous`. A blind hold says which seals of plants were `held`, and the end of a
+    /// release says which seal it follows. So no clock can put the hold after an end that its plant lacked.
+    pub fn into_run_of_tick(
+        self,
+        (writer, previous): (WriterId, Option<SealNumber>),
+        nonce: Nonce,
+        held: &[(WriterId, SealNumber)],
+    ) -> Result<Run, Invalid> {
+        let is_end = |outcome: &Outcome| match outcome {
+            Outcome::Revised { ends, .. } | Outcome::Disposed { ends, .. } | Outcome::Moved { ends, .. } => {
+                !ends.is_empty()
+            }
+            _ => false,
+        };
+        let marks = match self.is_blind {
+            true => held.iter().map(|(plant, tip)| chain_mark(*plant, Some(*tip))).collect(),
+            false => Vec::from_iter(self.receipt.outcomes.iter().any(is_end).then(|| chain_mark(writer, previous))),
+        };
+        self.into_run_with(writer, nonce, marks)
+    }
+
+    fn into_run_with(self, writer: WriterId, nonce: Nonce, mut seen: Vec<EffectId>) -> Result<Run, Invalid> {
+        seen.extend(self.is_blind.then_some(BLIND));
+        seen.sort_unstable();
         let mut run = RunBuilder::in_schema(
             self.laws.number(),
             writer,
-            &Header {
-                part: self.part,
-                nonce,
-                parents: self.parents,
-                seen: Vec::from_iter(self.is_blind.then_some(crate::state::BLIND)),
-            },
+            &Header { part: self.part, nonce, parents: self.parents, seen },
         );
         run.push(&Entry::Submission(Box::new(self.submission)));
         run.push(&Entry::Receipt(Box::new(self.receipt)));
@@ -216,7 +239,7 @@ pub fn judge_by<L: Lanes>(
 
 pub(super) fn effect_of(order: &Order, index: u32, step: Step, outcome: Outcome, (at, laws): (Time, Laws)) -> Effect {
     let plan = if let Action::Revise { plan, .. } = &step.action { order.plan(plan) } else { None };
-    Effect { id: effect_id(&order.id(), index), step, outcome, plan, at, laws, is_blind: false }
+    Effect { id: effect_id(&order.id(), index), step, outcome, plan, at, laws, is_blind: false, chains: Vec::new() }
 }
 
 fn named_bytes(part: &str, heads: &Basis) -> usize {

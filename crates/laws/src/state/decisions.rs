@@ -4,12 +4,14 @@
 
 use super::collections::{Large, SharedMap};
 use super::doubts::Resolutions;
+use super::marks::held_more;
 use super::notices::Notices;
 use super::recalls::{HeldLots, RECALLS, Recalls};
 use super::register::{Merge, Register, differ, unite};
 use super::voids::GaugeVoids;
 use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::entry::{
     Action, Disposition, Fields, Outcome, Plan, RecallEnd, Resolved, Step, Suspect, Time, Voided, firm_gauge,
@@ -31,6 +33,8 @@ pub(crate) struct Effect {
     pub laws: Laws,
     /// Its run has the [blind mark](super::BLIND).
     pub is_blind: bool,
+    /// Its run's [chain marks](super::chain_mark).
+    pub chains: Vec<EffectId>,
 }
 
 impl Effect {
@@ -65,12 +69,18 @@ pub(crate) struct HoldSight {
     ended: Option<Vec<EffectId>>,
     /// The time of the earliest blind copy.
     blind_at: Option<Time>,
+    /// The chain marks of each blind copy.
+    blind_chains: BTreeSet<Vec<EffectId>>,
 }
 
 impl HoldSight {
     fn of(copy: &Effect, ended: &[EffectId]) -> HoldSight {
         let is_blind = copy.is_blind && ended.is_empty();
-        HoldSight { ended: (!is_blind).then(|| ended.to_vec()), blind_at: is_blind.then_some(copy.at) }
+        HoldSight {
+            ended: (!is_blind).then(|| ended.to_vec()),
+            blind_at: is_blind.then_some(copy.at),
+            blind_chains: BTreeSet::from_iter(is_blind.then(|| copy.chains.clone())),
+        }
     }
 }
 
@@ -106,6 +116,8 @@ pub(crate) struct Decisions {
     /// The time of each release's earliest copy, and of the earliest copy of a change that ended it.
     released_at: Map<EffectId, Time>,
     ended_at: Map<EffectId, Time>,
+    /// The least chain mark of each copy of a change that ended it.
+    ended_after: Map<EffectId, BTreeSet<Option<EffectId>>>,
     /// Every revision, rework and move of a component. It only grows, so a release that counted as many saw them all.
     pub changes: Set<EffectId>,
     /// The changes that no release has named.
@@ -270,6 +282,9 @@ impl Decisions {
         for release in ends {
             self.ended.insert(*release);
             keep_earliest(&mut self.ended_at, *release, effect.at);
+            let marks = self.ended_after.get(release).into_iter().flatten().copied();
+            let marks = marks.chain([effect.chains.first().copied()]).collect();
+            self.ended_after.insert(*release, marks);
         }
     }
 
@@ -278,12 +293,16 @@ impl Decisions {
         self.ended_at.get(release).max(self.released_at.get(release)).copied()
     }
 
-    /// Whether a hold saw a release end. Under laws 5, a blind copy goes by its time.
+    /// Whether a hold saw a release end. Under laws 5, a blind copy did if the end is earlier, and its plant held the tick.
     pub fn saw_end(&self, sight: &HoldSight, release: &EffectId) -> bool {
         let is_later = |at| self.laws >= Laws::Five && self.time_of_end(release).is_some_and(|end| end < at);
+        let held_an_end = |chains: &Vec<EffectId>| {
+            self.ended_after[release].iter().any(|mark| mark.is_none_or(|mark| held_more(chains, &mark)))
+        };
         self.ended.contains(release)
             && sight.ended.as_ref().is_none_or(|ended| ended.binary_search(release).is_ok())
             && sight.blind_at.is_none_or(is_later)
+            && sight.blind_chains.iter().all(held_an_end)
     }
 
     pub fn read_by(&mut self, laws: Laws) {
@@ -460,6 +479,7 @@ impl Merge for Hold {
         };
         self.sight.ended = self.sight.ended.take().into_iter().chain(other.sight.ended).reduce(both);
         self.sight.blind_at = self.sight.blind_at.into_iter().chain(other.sight.blind_at).min();
+        self.sight.blind_chains.extend(other.sight.blind_chains);
         if (&other.reference, &other.text) < (&self.reference, &self.text) {
             (self.reference, self.text) = (other.reference, other.text);
         }

@@ -88,7 +88,7 @@ fn effect(
         _ => None,
     };
     step.part.take_if(|part| part == lane);
-    Ok(Effect { id, step, outcome, plan, at, laws, is_blind: false })
+    Ok(Effect { id, step, outcome, plan, at, laws, is_blind: false, chains: Vec::new() })
 }
 
 impl State {
@@ -126,7 +126,7 @@ impl State {
             && range.contains(&1)
             && receipt.rejection.is_none()
         {
-            let (lane, order) = (run.part(), submission.order_id(run.part()));
+            let (lane, order, seen) = (run.part(), submission.order_id(run.part()), &run.header().seen);
             let steps = std::mem::take(&mut submission.steps).into_iter().zip(receipt.outcomes).enumerate();
             let effects = steps.map(|(place, (step, outcome))| {
                 effect(
@@ -137,7 +137,11 @@ impl State {
                     (receipt.at, Laws::of(run)),
                     plans,
                 )
-                .map(|effect| Effect { is_blind: run.header().seen.contains(&super::BLIND), ..effect })
+                .map(|effect| Effect {
+                    is_blind: seen.contains(&super::BLIND),
+                    chains: super::marks::chain_marks(seen),
+                    ..effect
+                })
             });
             let effects = effects.collect::<Result<Vec<_>, _>>()?;
             effects.iter().for_each(|effect| self.apply(lane, effect));

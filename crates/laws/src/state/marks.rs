@@ -1,6 +1,6 @@
 //! Ids in a run's `seen` that name no effect, and say what its writer knew of the dates of its measurements.
 
-use twinlaw_history::EffectId;
+use twinlaw_history::{EffectId, SealNumber, WriterId};
 
 /// Their dates are unknown or false. They follow no recall's end, not even one that goes by dates alone and that their
 /// writer had not heard of.
@@ -37,4 +37,23 @@ pub(crate) fn longest_span_ms(seen: &[EffectId]) -> u64 {
 
 pub(crate) fn complement(id: &EffectId) -> EffectId {
     EffectId(id.0.map(|byte| !byte))
+}
+
+const CHAIN_START: [u8; 8] = [0xe0; 8];
+/// So much of a chain mark is the same for each of one writer.
+const CHAIN_BYTES: usize = 24;
+
+/// In a plant's run: how much of a plant's chain its writer held, which is all through `tip`.
+pub(crate) fn chain_mark(plant: WriterId, tip: Option<SealNumber>) -> EffectId {
+    let (writer, length) = (&plant.0[..CHAIN_BYTES - CHAIN_START.len()], tip.map_or(0, |number| number.0 + 1));
+    EffectId([&CHAIN_START[..], writer, &length.to_be_bytes()].concat().try_into().expect("these are 32 bytes"))
+}
+
+pub(crate) fn chain_marks(seen: &[EffectId]) -> Vec<EffectId> {
+    seen.iter().copied().filter(|id| id.0.starts_with(&CHAIN_START)).collect()
+}
+
+/// Whether a plant with these marks held more of a chain than `mark` says.
+pub(crate) fn held_more(marks: &[EffectId], mark: &EffectId) -> bool {
+    marks.iter().any(|it| it.0[..CHAIN_BYTES] == mark.0[..CHAIN_BYTES] && it > mark)
 }

@@ -52,7 +52,9 @@ pub(crate) use examiner::{Examiner, Fate};
 pub(crate) use fixes::LISTED_FIXES_MAX;
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
-pub(crate) use marks::{BEHIND, BLIND, STAMPED, UNDATED, UNSURE, complement, longest_span_ms, span_mark, span_ms};
+pub(crate) use marks::{
+    BEHIND, BLIND, STAMPED, UNDATED, UNSURE, chain_mark, complement, longest_span_ms, span_mark, span_ms,
+};
 pub use moved::Moved;
 pub use numbers::{Birth, Round, Stated, Zone};
 pub use recalls::{RECALLS, Recall, end_mark};

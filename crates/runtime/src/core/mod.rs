@@ -86,6 +86,7 @@ pub struct Core {
     plant: plant::Plant,
     /// None with no archive.
     eras: Option<Box<eras::Eras>>,
+    hearsay: eras::Hearsay,
     cold: cold::Awaited,
     budget: budget::Budget,
     /// When a plant became ready, and the size of its log then.
@@ -131,6 +132,7 @@ impl Core {
         let clock = releases::Clock::Told(Arc::new(now.steady_ms.into()));
         Core {
             eras: eras::Eras::new(&replica, config.archiving, seed, now.steady_ms),
+            hearsay: Default::default(),
             replica,
             config,
             exchange,

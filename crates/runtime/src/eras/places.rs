@@ -14,7 +14,7 @@ const BARE: &str = "it has no sound file `id`. Mount it again, or if it is new o
 /// With no era in any place, there is nothing to fill it from.
 const ALL_BARE: &str =
     "it has no sound file `id`. Mount it again, or if it is new or has been replaced, run `twinlaw archive accept`";
-pub(crate) const STAND_IN: &str = "it was empty and has been filled, but the archive that was there before may have later \
+pub(crate) const STAND_IN: &str = "it stands in for another archive that was there before, and which may have later \
     eras. Mount that one again, or if it is lost, run `twinlaw archive accept`";
 /// A round copies about this many eras to a place that is behind, and then sees to its other work.
 const FILLED_ERAS: u32 = 16;
@@ -46,14 +46,10 @@ impl Surveyed {
     fn id(&self) -> Option<Hash> {
         self.record.as_ref().ok()?.id
     }
-
-    fn is_stand_in(&self) -> bool {
-        self.record.as_ref().is_ok_and(|it| it.is_stand_in)
-    }
 }
 
 impl Places {
-    fn records(&self) -> impl Iterator<Item = &Record> {
+    fn records(&self) -> impl Iterator<Item = &Record> + Clone {
         self.0.iter().flat_map(|place| &place.record)
     }
 
@@ -143,15 +139,20 @@ impl Places {
 
     /// The same, or else a place that stands in for one that may have had more.
     pub fn doubted(&self) -> Option<String> {
-        let stand_in = self.0.iter().find(|place| place.is_stand_in());
+        let stand_in = self.0.iter().find(|place| place.record.iter().any(|it| it.stands_in_among(self.records())));
         self.unheard().or_else(|| Some(format!("{}: {STAND_IN}", stand_in?.name)))
     }
 
-    /// Accepts each stand-in that has this era, which must be the fleet's latest.
-    pub fn accept_stand_ins(&self, all: &Archive, era: &Manifest) -> Result<()> {
-        let is_due = |record: &Record| record.is_stand_in && record.tips().any(|tip| tip.era == era.into());
-        let mut due = self.usable_records().into_iter().filter(|(_, record)| is_due(record));
-        Ok(due.try_for_each(|(index, _)| all.accept(index, era.fleet(), None))?)
+    /// Accepts each place that has this era, which must be the fleet's latest, as the one that belongs at its address.
+    pub fn accept(&self, all: &Archive, era: &Manifest) -> Result<()> {
+        let (archive, usable) = (self.usable(all)?, self.usable_records());
+        let records = || usable.iter().map(|(_, record)| *record);
+        let is_due = |record: &Record| {
+            (record.is_stand_in || !record.is_listed_by(records())) && record.tips().any(|tip| tip.era == era.into())
+        };
+        let due = records().enumerate().filter(|(_, record)| is_due(record));
+        let accepted = Vec::from_iter(due.map(|(index, _)| archive.accept(index, era.fleet(), None)));
+        Ok(accepted.into_iter().collect::<twinlaw_archive::Result<()>>()?)
     }
 
     /// Each place's id and latest era.

@@ -100,13 +100,15 @@ pub(crate) struct Tender {
     keys: KeyCheck,
     /// The outline of the places when each was last found to list the addresses of all.
     listed: Vec<(Option<Hash>, u32)>,
+    /// The same for when they were last accepted, with the base then. Two plants may see different places at one address.
+    accepted: (Vec<(Option<Hash>, u32)>, Option<EraId>),
 }
 
 impl Tender {
     /// `seed` must be fresh at each start.
     pub fn new(replica: &Replica, config: Archiving, seed: u64) -> Tender {
         let (report, base, held, published, measured, passed_eras) = Default::default();
-        let (held_tips, to_merge, unpublished, scrubbed, listed) = Default::default();
+        let (held_tips, to_merge, unpublished, scrubbed, listed, accepted) = Default::default();
         Tender {
             config,
             seed,
@@ -122,6 +124,7 @@ impl Tender {
             scrubbed,
             keys: KeyCheck::new(replica),
             listed,
+            accepted,
         }
     }
 
@@ -292,8 +295,10 @@ impl Tender {
         if is_published {
             self.publish(all, certificate, &attested)?;
         }
-        if errand.vouches {
-            self.report.places.accept_stand_ins(all, &attested)?;
+        // A place that fails here fails its next era too, and that is reported.
+        let (places, outline) = (&self.report.places, (self.report.places.outline(), errand.base));
+        if errand.vouches && self.accepted != outline && places.accept(all, &attested).is_ok() {
+            self.accepted = outline;
         }
         let mut limit = covered.min(unsettled).min(replica.store().replayed_from());
         limit = limit.min(self.report.unchecked.unwrap_or(limit));

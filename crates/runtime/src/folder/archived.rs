@@ -76,7 +76,9 @@ impl Archived {
             let why = match record {
                 Err(error) => Some(error.clone()),
                 Ok(it) if it.id.is_none() && it.latest().is_none() => Some(format!("the archive {place} {NO_ID}")),
-                Ok(it) if it.is_stand_in => Some(format!("the archive {place}: {STAND_IN}")),
+                Ok(it) if it.stands_in_among(self.records.iter().flatten()) => {
+                    Some(format!("the archive {place}: {STAND_IN}"))
+                }
                 Ok(it) => {
                     it.doubt_among(self.records.iter().flatten()).map(|why| format!("the archive {place}: {why}"))
                 }
@@ -268,7 +270,8 @@ impl Archived {
     /// Takes an operator's word that no share which belongs at these places has more than they have.
     pub fn accept(places: Vec<Arc<dyn Place>>, fleet: FleetId) -> Result<()> {
         let (mut indexes, archive) = (0..places.len(), Archive::new(places));
-        indexes.try_for_each(|index| archive.accept(index, fleet, Some(Hash(random_bytes())))).map_err(failed)
+        let accept = |index| archive.among(&[index], 1).accept(0, fleet, Some(Hash(random_bytes())));
+        indexes.try_for_each(accept).and_then(|()| archive.list_addresses(&archive)).map_err(failed)
     }
 
     /// The indexes of the places that now have the latest era's certificate.

@@ -19,7 +19,9 @@ use std::sync::Arc;
 use twinlaw_archive::gather;
 use twinlaw_exchange::name_of;
 use twinlaw_history::entry::{Action, Entry, Time};
-use twinlaw_history::{Basis, EffectId, Hash, Header, LaneRun, Nonce, Run, RunBuilder, limits};
+use twinlaw_history::{
+    Basis, EffectId, Hash, Header, LaneRun, Nonce, Run, RunBuilder, SealNumber, Tip, WriterId, limits,
+};
 use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, RECALLS, Since, Stamp, State, judge, since};
 use twinlaw_store::{RunPlace, Snapshot};
 
@@ -42,6 +44,8 @@ pub(super) struct Bench<'a> {
     lanes: BTreeMap<String, OpenLane>,
     /// The tick's runs, in a causal order.
     pub runs: Vec<Arc<Run>>,
+    /// The seal before this tick.
+    previous: Option<Tip>,
     /// The lanes in which the hold that is being judged builds on nothing, for want of the archive.
     unsighted: BTreeSet<String>,
     /// The lanes that have got such a hold. No later order of this tick reads them.
@@ -117,6 +121,7 @@ impl<'a> Bench<'a> {
             handles,
             lanes: BTreeMap::new(),
             runs: Vec::new(),
+            previous: None,
             unsighted: BTreeSet::new(),
             closed: BTreeSet::new(),
             provisional: None,
@@ -254,15 +259,26 @@ impl<'a> Bench<'a> {
         Ok(Judged::Now(settled?))
     }
 
+    /// For a bench whose runs are to be sealed.
+    pub fn after(self, previous: Option<Tip>) -> Self {
+        Bench { previous, ..self }
+    }
+
     /// Adds a judged order's runs to the tick: all, or on an error none.
     pub fn write(&mut self, order: &Arc<Order>, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
         self.touch_causes(&judgement)?;
-        self.write_under(self.moment.replica.nonce, order, judgement)
+        self.write_under(self.moment.replica.nonce, order, judgement, &[])
     }
 
-    fn write_under(&mut self, nonce: Nonce, order: &Arc<Order>, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
-        let writer = self.moment.replica.identity.id();
-        let runs = judgement.writes.into_iter().map(|write| write.into_run(writer, nonce).map(Arc::new));
+    fn write_under(
+        &mut self,
+        nonce: Nonce,
+        order: &Arc<Order>,
+        judgement: Judgement,
+        held: &[(WriterId, SealNumber)],
+    ) -> Result<Vec<Arc<Run>>> {
+        let tick = (self.moment.replica.identity.id(), self.previous.map(|tip| tip.number));
+        let runs = judgement.writes.into_iter().map(|write| write.into_run_of_tick(tick, nonce, held).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
         for run in &runs {
             self.add(run.clone(), Some(order), judgement.answer.is_accepted());

@@ -203,7 +203,7 @@ impl Batch<'_> {
         }
         let judged = match &cold {
             None => self.bench.judge_after_recalls(waiting)?,
-            Some(cold) => self.bench.judge_unsighted(waiting, self.previous)?.ok_or_else(|| cold.clone())?,
+            Some(cold) => self.bench.judge_unsighted(waiting)?.ok_or_else(|| cold.clone())?,
         };
         let judgement = match judged {
             Judged::Now(judgement) => judgement,
@@ -264,7 +264,7 @@ impl Replica {
         let previous = self.last_own_tip().or_else(|| self.best_own_tip(&snapshot));
         let mut batch = Batch {
             previous,
-            bench: Bench::new(self, &input, snapshot.clone(), handles),
+            bench: Bench::new(self, &input, snapshot.clone(), handles).after(previous),
             snapshot: &snapshot,
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             warmed: &input.warmed,

@@ -491,12 +491,17 @@ fn all_that_is_held_of_a_tablet_is_listed_with_no_archive() {
 
 #[test]
 fn a_key_that_a_hold_took_again_with_a_dead_archive_is_reported_and_a_retrys_is_not() {
-    for (text, reused) in [("check", &[][..]), ("another reason", &["first"])] {
+    let texts = [("check", &[][..]), ("another reason", &["first"])];
+    for ((text, reused), restarts) in texts.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut aged = Aged::new(0);
         aged.restart();
         aged.set_archive_dead(true);
         aged.spread_ms(aged.plants[2], &order("first", "hold", "other").replace("check", text));
-        aged.restart();
+        if restarts {
+            aged.restart();
+        } else {
+            aged.world.run_for(60_000);
+        }
         aged.set_archive_dead(false);
         aged.world.run_for(10_000);
         assert_eq!(aged.world.status(aged.plants[2]).unwrap().archive.unwrap().reused_keys, reused);
@@ -537,20 +542,28 @@ fn a_hold_with_a_dead_archive_makes_no_escape_of_a_release_that_had_ended() {
     aged.assert_all_read("old", "/status", "held");
 }
 
-/// An open bug: such a hold goes by its time, so an end that has seen the hold can pass for one before it.
 #[test]
-#[should_panic(expected = "the escape is gone")]
 fn a_fast_clock_does_not_undo_the_escape_of_a_hold_with_a_dead_archive() {
-    let mut aged = Aged::new(0);
-    let [plant, fast, _] = aged.plants;
-    aged.spread_ms(plant, &order("out", "release", "old"));
-    aged.age();
-    aged.restart();
-    aged.set_archive_dead(true);
-    aged.world.jump_clock(fast, 50_000);
-    aged.spread_ms(fast, &order("blind", "hold", "old"));
-    aged.set_archive_dead(false);
-    aged.assert_all_read("old", "/status", "escape");
-    aged.spread_ms(plant, &order("back", "revise", "old"));
-    assert_eq!(aged.world.read(plant, "old").unwrap()["status"], "escape", "the escape is gone");
+    for is_split in [false, true] {
+        let mut aged = Aged::new(0);
+        let [plant, fast, _] = aged.plants;
+        aged.spread_ms(plant, &order("out", "release", "old"));
+        aged.age();
+        aged.restart();
+        aged.set_archive_dead(true);
+        aged.world.jump_clock(fast, 50_000);
+        if is_split {
+            aged.world.isolate(&[fast]);
+        }
+        aged.world.order(fast, &order("blind", "hold", "old")).unwrap();
+        aged.world.run_for(1_000);
+        aged.set_archive_dead(false);
+        if !is_split {
+            aged.assert_all_read("old", "/status", "escape");
+        }
+        aged.world.order(plant, &order("back", "revise", "old")).unwrap();
+        aged.world.heal();
+        aged.world.run_for(20_000);
+        aged.assert_all_read("old", "/status", "escape");
+    }
 }

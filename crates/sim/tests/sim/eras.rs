@@ -196,8 +196,8 @@ fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
         let (era, mut word) = (EraId::from(&manifest), Vec::new());
         let signed = Certificate { era, attestations: vec![Attestation::new(world.identity(rogue), era); 3] };
         let (mut w, none) = (Writer::new(&mut word), None::<u64>);
-        w.array(12).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
-        w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none).put(&true);
+        w.array(13).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
+        w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none).put(&true).put(&false);
         world.begin::<()>(rogue, |core, _| core.exchange().say_of_eras(word.into()));
         world.run_for(100_000);
         assert_eq!(archive(&mut world, plant).manifest, is_attested.then_some(manifest.id()));
@@ -856,4 +856,54 @@ fn a_copied_folder_that_gets_history_in_its_first_start_founds_its_archives() {
     await_ready(&mut world, plant);
     world.run_for(5_000);
     assert!(archive(&mut world, plant).places.iter().all(|place| place.id.is_some()));
+}
+
+#[test]
+fn a_plant_with_no_archive_waits_for_the_archives_of_the_rebuilt_plant_that_it_joins() {
+    for is_wiped in [false, true] {
+        let (mut world, [plant]) = fleet();
+        let share = unmount_the_only_hold(&mut world, plant);
+        rebuild(&mut world, plant);
+        await_ready(&mut world, plant);
+        let new = world.add_plant("new", &[plant]);
+        if is_wiped {
+            world.wipe(new);
+            world.start(new).unwrap();
+        }
+        run_for(&mut world, 20_000);
+        assert_waits(&mut world, new, "archives of plant-0");
+        world.kill(plant);
+        run_for(&mut world, 20_000);
+        assert_waits(&mut world, new, "archives of plant-0");
+        world.places()[1].edit(|objects| *objects = share);
+        world.start(plant).unwrap();
+        await_ready(&mut world, new);
+        assert_eq!(world.read(new, "B-0").unwrap()["status"], "held");
+    }
+}
+
+#[test]
+fn an_accepted_stand_in_does_not_pass_for_the_share_that_has_covered_it_since() {
+    for is_lost in [false, true] {
+        let (mut world, [plant]) = fleet();
+        work(&mut world, plant, "Z", 10);
+        let share = world.places()[1].edit(std::mem::take);
+        mend(&mut world, plant);
+        work(&mut world, plant, "Y", 10);
+        let covered = world.places()[1].edit(|objects| std::mem::replace(objects, share));
+        let share = unmount_the_only_hold(&mut world, plant);
+        world.places()[1].edit(|objects| *objects = covered);
+        rebuild(&mut world, plant);
+        await_ready(&mut world, plant);
+        work(&mut world, plant, "C", 5);
+        assert!(world.read(plant, "B-0").unwrap_err().to_string().contains("archive accept"));
+        let places = world.options(plant).archive.as_ref().unwrap().places().cloned().collect();
+        assert!(Archived::open(places, world.root().fleet()).unwrap().require_known().is_err());
+        match is_lost {
+            true => Archived::accept(vec![world.places()[1].clone()], world.root().fleet()).unwrap(),
+            false => world.places()[1].edit(|objects| *objects = share),
+        }
+        run_for(&mut world, 60_000);
+        assert_eq!(world.read(plant, "B-0").unwrap()["status"], if is_lost { "in-work" } else { "held" });
+    }
 }

@@ -9,9 +9,11 @@
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
 //! | `start` | what a start waits for |
+//! | `hearsay` | the same at a plant with no archive |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
+mod hearsay;
 mod leaps;
 mod load;
 mod merges;
@@ -21,6 +23,7 @@ mod status;
 mod turns;
 mod words;
 
+pub(super) use hearsay::Hearsay;
 pub use status::ArchiveStatus;
 
 use super::Core;
@@ -146,8 +149,10 @@ impl Core {
     pub(super) fn on_word_of_eras(&mut self, plant: PlantStart, word: &[u8]) {
         let fleet = self.replica.identity().fleet();
         // A plant that cannot be understood takes no part in eras, and the status names it.
-        if let Some(word) = Word::from_cbor(word).ok().filter(|_| self.eras.is_some()) {
-            self.stirred_eras().turns.words.hear(fleet, plant, word);
+        let Ok(word) = Word::from_cbor(word) else { return };
+        match self.eras {
+            Some(_) => self.stirred_eras().turns.words.hear(fleet, plant, word),
+            None => self.hearsay.hear(plant.0, &word),
         }
     }
 
@@ -221,13 +226,20 @@ impl Core {
             let vouches = words.own.is_sure && lost.is_empty();
             (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search })
         });
-        if eras.said.as_ref() != Some(&eras.turns.words.own) {
-            self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
-        }
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
         self.tend_archive(&mut eras, errand);
         self.eras = Some(eras);
         self.note_doubt();
+        self.say_word();
+    }
+
+    fn say_word(&mut self) {
+        let awaits_archive = self.awaits_archive();
+        let Some(eras) = &mut self.eras else { return };
+        eras.turns.words.own.awaits_archive = awaits_archive;
+        if eras.said.as_ref() != Some(&eras.turns.words.own) {
+            self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
+        }
     }
 
     /// A leap is a restart, after which a plant must hear its keepers. So one that is ready leaps only if most plants answer,

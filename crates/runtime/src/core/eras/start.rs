@@ -105,7 +105,20 @@ impl Core {
     }
 
     fn reason_to_wait_for_archive(&self) -> Option<String> {
-        let (eras, now_ms, turn_ms) = (self.eras.as_ref()?, self.now.steady_ms, self.config.tuning.era_turn_ms);
+        match &self.eras {
+            Some(eras) => self.reason_to_wait_for_own_archive(eras),
+            None => self.reason_to_wait_for_others_archives(),
+        }
+    }
+
+    /// See [`Word::awaits_archive`](super::words::Word::awaits_archive).
+    pub(super) fn awaits_archive(&self) -> bool {
+        self.replica.require_no_doubt().is_err()
+            || (!self.replica.is_ready() && self.with_wait_for_archive(None).is_some())
+    }
+
+    fn reason_to_wait_for_own_archive(&self, eras: &Eras) -> Option<String> {
+        let (now_ms, turn_ms) = (self.now.steady_ms, self.config.tuning.era_turn_ms);
         if self.replica.store().is_to_leap() {
             return Some("starting again from the archive's latest era".to_owned());
         }

@@ -34,6 +34,8 @@ pub(super) struct Word {
     pub leaper: Option<WriterId>,
     /// It is ready, and was not rebuilt without a place that it has yet to hear.
     pub is_sure: bool,
+    /// Its archive has or may have history that it lacks, and it waits for that.
+    pub awaits_archive: bool,
 }
 cbor_struct!(Word {
     attested,
@@ -47,7 +49,8 @@ cbor_struct!(Word {
     load,
     must_leap,
     leaper,
-    is_sure
+    is_sure,
+    awaits_archive
 });
 
 impl Word {

@@ -6,11 +6,13 @@ use crate::{Result, WaitingOrder};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_archive::gather;
-use twinlaw_history::{KeyId, Nonce, Run, Tip};
+use twinlaw_history::{KeyId, Nonce, Role, Run};
 use twinlaw_laws::{Judgement, Order};
 
 /// About a millisecond.
 const PAGES_MAX: usize = 4;
+/// One order's runs have no more than 32 MiB of them. It counts as having seen nothing of a plant that they leave out.
+const CHAIN_MARKS_MAX: usize = 1 << 20;
 
 impl Bench<'_> {
     /// False if the part's folded lane shows that no dropped order there has this key. That saves reading a busy lane.
@@ -49,12 +51,12 @@ impl Bench<'_> {
     }
 
     /// Judges a hold on what is at hand. In a lane that cannot be read, or whose heads were dropped, it has no parents.
-    /// `previous` is the seal before this tick. None if not even such a run could be admitted with no archive.
-    pub fn judge_unsighted(&mut self, hold: &WaitingOrder, previous: Option<Tip>) -> Result<Option<Judged>> {
+    /// None if not even such a run could be admitted with no archive.
+    pub fn judge_unsighted(&mut self, hold: &WaitingOrder) -> Result<Option<Judged>> {
         let (snapshot, me) = (self.moment.snapshot.clone(), self.moment.replica.identity.id());
         self.moment.budget.begin_order(hold.is_unwarmed);
         self.moment.skips_patches = true;
-        if !snapshot.rules_out_old_twins(me, previous)? {
+        if !snapshot.rules_out_old_twins(me, self.previous)? {
             return Ok(None);
         }
         let mut unsighted = BTreeSet::new();
@@ -76,6 +78,10 @@ impl Bench<'_> {
 
     pub fn write_unsighted(&mut self, nonce: Nonce, order: &Arc<Order>, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
         self.closed.extend(judgement.writes.iter().map(|write| write.part.clone()));
-        self.write_under(nonce, order, judgement)
+        let snapshot = &self.moment.snapshot;
+        let plants = snapshot.enrolments().filter(|it| it.role() == Role::Plant).map(|it| it.id());
+        let last_seal = |plant| Some((plant, snapshot.tips(plant).iter().map(|tip| tip.number).max()?));
+        let held = Vec::from_iter(plants.filter_map(last_seal).take(CHAIN_MARKS_MAX / judgement.writes.len()));
+        self.write_under(nonce, order, judgement, &held)
     }
 }

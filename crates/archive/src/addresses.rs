@@ -1,0 +1,106 @@
+//! The addresses at which the fleet has had an archive, and which one it last had at each. Every place lists them all.
+
+use crate::block::hash;
+use crate::{Archive, Result};
+use std::collections::BTreeMap;
+use twinlaw_history::Hash;
+
+const ADDRESSES: &str = "addresses";
+/// An operator may accept a place with no other at hand, so that must outrank the changes that only the others list.
+pub(crate) const OPERATORS_STEP: u64 = 1 << 32;
+
+/// The place that is in use at an address. Of two, the greater is the later.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Occupant {
+    version: u64,
+    id: Hash,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Addresses(BTreeMap<Hash, Option<Occupant>>);
+
+impl Addresses {
+    /// It leaves out what is damaged.
+    fn parse(text: &str) -> Addresses {
+        let parse = |line: &str| {
+            let mut words = line.split(' ');
+            let address = words.next()?.parse().ok()?;
+            let mut occupant =
+                || Some(Occupant { version: words.next()?.parse().ok()?, id: words.next()?.parse().ok()? });
+            Some((address, occupant()))
+        };
+        Addresses(text.lines().filter_map(parse).collect())
+    }
+
+    fn text(&self) -> String {
+        let line = |(address, occupant): (&Hash, &Option<Occupant>)| match occupant {
+            Some(Occupant { version, id }) => format!("{address} {version} {id}\n"),
+            None => format!("{address}\n"),
+        };
+        self.0.iter().map(line).collect()
+    }
+
+    pub(crate) fn merged<'a>(lists: impl IntoIterator<Item = &'a Addresses>) -> Addresses {
+        let mut all = Addresses::default();
+        for (address, occupant) in lists.into_iter().flat_map(|list| &list.0) {
+            let known = all.0.entry(*address).or_default();
+            *known = *occupant.max(known);
+        }
+        all
+    }
+
+    pub(crate) fn id_at(&self, address: Hash) -> Option<Hash> {
+        self.0.get(&address)?.map(|occupant| occupant.id)
+    }
+
+    pub(crate) fn has_in_use(&self, id: Hash) -> bool {
+        self.0.values().flatten().any(|occupant| occupant.id == id)
+    }
+
+    /// Earlier releases listed none.
+    pub(crate) fn may_include(&self, address: Hash) -> bool {
+        self.0.is_empty() || self.0.contains_key(&address)
+    }
+}
+
+impl Archive {
+    /// Has each of its places, which must have ids, list the addresses of `others`, and all that any lists.
+    pub fn list_addresses(&self, others: &Archive) -> Result<()> {
+        let addresses = (0..others.places.len()).filter_map(|index| others.address(index).ok());
+        let theirs = Addresses(addresses.map(|address| (address, None)).collect());
+        self.list(&Addresses::merged([&self.all_addresses()?, &theirs]))
+    }
+
+    /// Has each of its places say that this id is now the one in use at an address.
+    pub(crate) fn list_occupant(&self, address: Hash, id: Hash, step: u64) -> Result<()> {
+        let mut all = self.all_addresses()?;
+        let occupant = all.0.entry(address).or_default();
+        *occupant = Some(Occupant { version: occupant.map_or(0, |it| it.version).saturating_add(step), id });
+        self.list(&all)
+    }
+
+    fn list(&self, all: &Addresses) -> Result<()> {
+        let list = |index: usize| {
+            let (watched, listed) = (&self.places[index], self.addresses(index)?);
+            match Addresses::merged([all, &listed]) {
+                same if same == listed => Ok(()),
+                more => watched.place.put(ADDRESSES, more.text().into()).map_err(watched.failed(ADDRESSES)),
+            }
+        };
+        Vec::from_iter((0..self.places.len()).map(list)).into_iter().collect()
+    }
+
+    pub(crate) fn address(&self, index: usize) -> Result<Hash> {
+        let watched = &self.places[index];
+        Ok(hash(watched.place.address().map_err(watched.failed(ADDRESSES))?.as_bytes()))
+    }
+
+    pub(crate) fn addresses(&self, index: usize) -> Result<Addresses> {
+        Ok(Addresses::parse(&String::from_utf8_lossy(&self.places[index].find(ADDRESSES)?.unwrap_or_default())))
+    }
+
+    pub(crate) fn all_addresses(&self) -> Result<Addresses> {
+        let lists = (0..self.places.len()).map(|index| self.addresses(index)).collect::<Result<Vec<_>>>()?;
+        Ok(Addresses::merged(&lists))
+    }
+}
