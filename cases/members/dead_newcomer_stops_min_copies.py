@@ -8,10 +8,9 @@ Right: the hold is accepted, since all plants that count run. With CONTROL=1 the
 
 import time
 
-from _sites import CONTROL, Net, fleet, hold, send
-
 import twin
 from outcome import said, verdict, within
+from splits import CONTROL, Net, fleet, hold, send
 
 with fleet() as made:
     net = Net(made)

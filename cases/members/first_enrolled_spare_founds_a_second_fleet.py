@@ -10,9 +10,8 @@ Right: the release is withheld. With CONTROL=1 the spare is enrolled last.
 
 import time
 
-from _sites import CONTROL, empty_plan, fleet, hold, release, send
-
 from outcome import given, said, verdict, withheld, within
+from splits import CONTROL, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     spare = None if CONTROL else made.enrol("plant")

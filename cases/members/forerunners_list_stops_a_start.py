@@ -1,21 +1,18 @@
-"""One dead plant of four stops a wiped plant that was once a replacement.
+"""One dead plant of four does not stop a wiped plant that was once a replacement.
 
 One of five plants is revoked and replaced, as the guide says. Later another is retired, and all lists of keepers follow.
-One of the four dies, and the replacement loses its disk. It goes by its forerunner's last list too, which names the
+One of the four dies, and the replacement loses its disk. Its forerunner's last list names the
 retired plant and so has no keeper to spare.
 
 Right: it starts (guarantees.md, "A dead neighbour"). With CONTROL=1 the plant was never replaced.
 """
 
-# expect: fail
-
 import time
-
-from _sites import CONTROL, fleet, hold
 
 import twin
 from nodes import mesh, wipe
 from outcome import verdict, within
+from splits import CONTROL, fleet, hold
 
 with fleet() as made:
     first, second, dead, closed, plant = plants = mesh(made, 5)

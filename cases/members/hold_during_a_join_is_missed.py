@@ -9,10 +9,9 @@ Right: the release is withheld. With CONTROL=1 the hold is answered before the f
 import os
 import time
 
-from _sites import CONTROL, Net, backlog, empty_plan, fleet, hold, release, send
-
 import twin
 from outcome import given, said, verdict, withheld, within
+from splits import CONTROL, Net, backlog, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     net = Net(made)

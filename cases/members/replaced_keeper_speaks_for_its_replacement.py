@@ -9,11 +9,10 @@ Right: the plant waits, or shows the hold. With CONTROL=1 the forerunner stays o
 
 import time
 
-from _sites import CONTROL, empty_plan, fleet, hold, release, send
-
 import twin
 from nodes import mesh, status_of, wipe
 from outcome import said, verdict, within
+from splits import CONTROL, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     plant, old, third = mesh(made, 3)

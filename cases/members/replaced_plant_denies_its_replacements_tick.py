@@ -6,11 +6,10 @@ replacement is stopped, and its repaired forerunner is switched on.
 Right: a plant shows both holds or neither. With CONTROL=1 the forerunner stays off.
 """
 
-from _sites import CONTROL, Net, empty_plan, fleet, hold, release, send
-
 import twin
 from nodes import status_of
 from outcome import given, reply, said, verdict, within
+from splits import CONTROL, Net, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     net = Net(made)

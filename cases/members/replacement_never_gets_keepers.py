@@ -6,11 +6,10 @@ run and count.
 Right: its holds get two copies. With CONTROL=1 the plant is replaced once.
 """
 
-from _sites import CONTROL, fleet, hold, send
-
 import twin
 from nodes import mesh
 from outcome import said, verdict, within
+from splits import CONTROL, fleet, hold, send
 
 with fleet() as made:
     *others, plant = mesh(made, 3)

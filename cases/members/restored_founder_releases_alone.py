@@ -1,21 +1,17 @@
-"""A founder that `twinlaw restore` puts back to its first backup counts only itself, and releases over the fleet's hold.
+"""A founder that `twinlaw restore` puts back to its first backup does not release over the fleet's hold.
 
 The first plant is backed up before the others join. Two join, and a hold is answered with `copies: 3`. The founder's
-machine fails, and the backup is restored and started with the founder's usual options, so with no `--peer`, while its
-line is down. The plant knows that it was restored, but 3.5 s later it has "heard all the others" of its list of one.
+machine fails, and the backup is restored and started with no `--peer`, while its line is down.
 
-Right: the release is withheld, as at a wiped founder. With CONTROL=1 the backup is made after the others have joined.
+Right: the release is withheld. With CONTROL=1 the backup is made after the others have joined.
 """
-
-# expect: fail
 
 import shutil
 import time
 
-from _sites import CONTROL, Net, empty_plan, fleet, hold, release, send
-
 import twin
 from outcome import given, said, verdict, withheld, within
+from splits import CONTROL, Net, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     net, backup = Net(made), made.root / "backup"

@@ -1,18 +1,14 @@
-"""Two founders that are restored to when they were the whole fleet release over a hold, though each has a `--peer`.
+"""Two founders are restored to when they were the whole fleet, and name only each other as `--peer`.
 
-Right: the release is withheld, since guarantees.md excepts only a plant that was alone and has no `--peer`.
-With CONTROL=1 the backups are from after the fleet grew.
+Right: a release is withheld. With CONTROL=1 the backups are from after the fleet grew.
 """
-
-# expect: fail
 
 import shutil
 import time
 
-from _sites import CONTROL, Net, empty_plan, fleet, hold, release, send
-
 import twin
 from outcome import said, verdict, withheld, within
+from splits import CONTROL, Net, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     net = Net(made)

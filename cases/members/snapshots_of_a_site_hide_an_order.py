@@ -10,11 +10,10 @@ Right: the plant waits, or shows the hold. With CONTROL=1 the link is up.
 import shutil
 from pathlib import Path
 
-from _sites import CONTROL, Net, empty_plan, fleet, hold, release, send
-
 import twin
 from nodes import status_of
 from outcome import said, verdict, within
+from splits import CONTROL, Net, empty_plan, fleet, hold, release, send
 
 
 def put_back(snapshot: Path, store: Path) -> None:

@@ -11,9 +11,8 @@ Right: the release is withheld. With CONTROL=1 this release enrolled the spare l
 import os
 import time
 
-from _sites import CONTROL, empty_plan, fleet, hold, release, send
-
 from outcome import given, said, verdict, withheld, within
+from splits import CONTROL, empty_plan, fleet, hold, release, send
 
 NEW = os.environ["TWINLAW"]
 

@@ -9,11 +9,10 @@ Right: the newcomer counts and releases. With CONTROL=1 the survivor has had no 
 import shutil
 import time
 
-from _sites import CONTROL, empty_plan, fleet, release, send
-
 import twin
 from nodes import mesh, wipe
 from outcome import said, verdict, within
+from splits import CONTROL, empty_plan, fleet, release, send
 
 
 def is_sound(plant: twin.Node) -> bool:

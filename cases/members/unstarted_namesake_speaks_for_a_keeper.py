@@ -9,11 +9,10 @@ Right: the plant waits, or shows the hold. With CONTROL=1 the forerunner stays o
 
 import time
 
-from _sites import CONTROL, Net, empty_plan, fleet, hold, release, send
-
 import twin
 from nodes import status_of, wipe
 from outcome import said, verdict, within
+from splits import CONTROL, Net, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     net = Net(made)

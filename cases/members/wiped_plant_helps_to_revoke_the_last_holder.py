@@ -9,10 +9,9 @@ Right: `revoke` refuses, or the release is withheld. With CONTROL=1 the plant is
 import shutil
 import time
 
-from _sites import CONTROL, Net, empty_plan, fleet, hold, release, send
-
 import twin
 from outcome import given, said, verdict, withheld, within
+from splits import CONTROL, Net, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     net = Net(made)

@@ -10,11 +10,10 @@ With REVOKE=1 east is revoked first.
 import os
 import time
 
-from _sites import CONTROL, Net, empty_plan, fleet, hold, release, send
-
 import twin
 from nodes import status_of, wipe
 from outcome import given, said, verdict, withheld, within
+from splits import CONTROL, Net, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
     net = Net(made)

@@ -6,10 +6,9 @@ returns, and catches up with its mates. It is sent `min_copies: 2`.
 Right: 503 `too-few-copies`, as at its mates (sites.md). With CONTROL=1 it is switched off only after the move.
 """
 
-from _sites import CONTROL, Net, fleet, hold, send
-
 import twin
 from outcome import given, said, verdict, within
+from splits import CONTROL, Net, fleet, hold, send
 
 with fleet() as made:
     net = Net(made)

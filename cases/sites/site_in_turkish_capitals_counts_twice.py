@@ -3,9 +3,8 @@
 Case does not matter (sites.md), so no receipt may say `sites: 2`. With CONTROL=1 both have the first spelling.
 """
 
-from _sites import CONTROL, Net, fleet, hold
-
 from outcome import verdict
+from splits import CONTROL, Net, fleet, hold
 
 with fleet() as made:
     plants = Net(made).plants("İzmir", "İzmir" if CONTROL else "İZMİR")

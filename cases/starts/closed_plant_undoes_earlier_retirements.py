@@ -1,13 +1,12 @@
 """A retired plant is not awaited.
 
 Under the previous release, three plants of five are closed and retired, one after the other. The last two are upgraded. Somebody
-switches the first closed plant on. That release did not note which retirements were agreed, so none is taken to be. The other closed
-plants count again, and the two refuse every release until those are retired once more.
+switches the first closed plant on. That release did not note which retirements were agreed, so the returning plant undoes them all,
+and must retire the other closed plants again.
 
 Right: a release is accepted. With CONTROL=1 the closed plant stays off.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import time

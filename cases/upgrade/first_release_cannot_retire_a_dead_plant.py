@@ -1,9 +1,8 @@
-"""Three plants of four are upgraded from release 0.1.0, and cannot retire the dead fourth as the changelog says.
+"""Three plants of four are upgraded from release 0.1.0, and retire the dead fourth as the changelog says.
 
 Right: `retire` needs no `--force`. With CONTROL=1 the fleet is upgraded from the next release.
 """
 
-# expect: fail
 # needs: earlier releases
 
 from collections.abc import Iterator

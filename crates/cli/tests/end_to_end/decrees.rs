@@ -158,15 +158,17 @@ fn a_tablets_trust_is_not_taken_from_a_node_that_may_lack_its_shifts() {
 fn a_plant_that_is_in_touch_takes_no_trust_away_until_it_holds_what_every_other_does() {
     let site = Site::new();
     let (lyon, lost) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
-    let [graz, turin] = ["graz", "turin"].map(|name| site.plant(name, &[&lyon]));
+    let [graz, turin, brno] = ["graz", "turin", "brno"].map(|name| site.plant(name, &[&lyon]));
     graz.accept("k", revise("P"));
-    converge(&[&lyon, &graz, &turin]);
-    drop((lyon, turin));
+    converge(&[&lyon, &graz, &turin, &brno]);
+    eventually("all counted", || [&graz, &turin, &brno].iter().all(|it| it.status()["counts"] == true).then_some(()));
+    drop((lyon, turin, brno));
     lost.record(&[measure("P", "bore", "10.00")]);
     lost.sync(&graz).json();
     drop(graz);
     let lyon = site.launch("lyon", "--start-alone", &[]);
-    let _turin = site.launch("turin", &format!("--start-alone --peer {}", lyon.address), &[]);
+    let _others =
+        ["turin", "brno"].map(|name| site.launch(name, &format!("--start-alone --peer {}", lyon.address), &[]));
     let is_in_touch = |status: serde_json::Value| status["ready"] == true && status["out_of_touch_with"] == json!([]);
     eventually("lyon was in touch", || is_in_touch(lyon.status()).then_some(()));
     site.run("frontier --data lyon --output early").ok();

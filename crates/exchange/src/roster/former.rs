@@ -1,9 +1,25 @@
 //! The rosters that earlier releases saved.
 
+use super::Saved;
+use super::disks::Disks;
 use super::list::{List, Origin, STAGES, Stage, Step};
 use super::membership::Listing;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, WriterId, cbor_struct};
+
+/// It does not say whether its list may be outdated.
+struct SixthNote {
+    form: u64,
+    listing: Listing,
+    is_in_doubt: bool,
+    disks: Disks,
+}
+cbor_struct!(SixthNote { form, listing, is_in_doubt, disks });
+
+pub(super) fn read_sixth(note: &[u8]) -> Option<Saved> {
+    let SixthNote { form, listing, is_in_doubt, disks } = SixthNote::from_cbor(note).ok()?;
+    (form == 6).then(|| Saved { listing, is_in_doubt, disks, ..Saved::default() })
+}
 
 /// It has no stage for entering plants.
 struct FifthNote {
@@ -44,6 +60,15 @@ cbor_struct!(FirstMember { id, name, turns });
 fn origin_of(plants: impl Iterator<Item = WriterId>) -> Origin {
     let hash = Domain::Key.hash(&Vec::from_iter(plants).to_cbor());
     Origin::from_be_bytes(*hash.first_chunk().expect("a hash is longer"))
+}
+
+/// The plants that were retired with this one before peer protocol 4, with no majority on record, while that is undisputed.
+pub(super) fn retired_with(listing: &Listing, plant: WriterId) -> Option<Vec<WriterId>> {
+    let mut lists = listing.lists.iter().filter(|(_, it)| !it.is_disputed && it.stage(plant) == Some(Stage::ForcedOut));
+    let is_former = |(origin, list): &(&Origin, &List)| {
+        list.steps.keys().any(|least| origin_of(list.at(Stage::ForcedOut).chain([*least])) == **origin)
+    };
+    Some(lists.find(is_former)?.1.at(Stage::ForcedOut).filter(|id| *id != plant).collect())
 }
 
 /// With it goes whether the plant was in doubt. The `revoked` plants stopped counting at once before peer protocol 5.

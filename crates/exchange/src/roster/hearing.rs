@@ -3,6 +3,7 @@
 //! An echo for a release would not do. It counts ticks that wait only in memory, which this plant could not pass on, and a
 //! plant that is starting or in doubt gives none. Nothing is asked while nothing changes.
 
+use super::age::Age;
 use super::disks::Disk;
 use super::handover::{Seat, Word};
 use super::{Roster, Telling};
@@ -21,8 +22,12 @@ pub(crate) enum Talk {
     Account(Box<Account>),
     /// Two processes with the receiver's key have answered the sender, and the other is the one to count.
     RunsTwice,
+    /// A plant whose list may be outdated asks a tablet this.
+    WhichPlants,
+    /// Those that the tablet was last told of.
+    Plants(Vec<WriterId>),
 }
-cbor_enum!(Talk, "a word on a handover" { 0 => Ask(number), 1 => Account(account), 2 => RunsTwice });
+cbor_enum!(Talk, "a word on a handover" { 0 => Ask(number), 1 => Account(account), 2 => RunsTwice, 3 => WhichPlants, 4 => Plants(plants) });
 
 #[derive(Debug, Clone)]
 pub(crate) struct Account {
@@ -120,6 +125,8 @@ impl Roster {
                 tracing::warn!("another process runs as this plant, so this one does not count: stop one of the two");
                 self.doubt();
             }
+            Talk::Plants(plants) if self.age == Age::Unknown => self.set_age(Age::by_tablet(&self.membership, &plants)),
+            Talk::Plants(_) | Talk::WhichPlants => {}
         }
         self.is_stirred = true;
     }

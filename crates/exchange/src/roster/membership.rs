@@ -62,11 +62,14 @@ impl Membership {
         self.succeeded().contains(&self.me)
     }
 
-    /// The plants that have had their turn, and whose names other enrolments have now.
+    /// The plants that have had their turn, and whose names other enrolments have now. A turn ends as the replacement enters,
+    /// since that one fetches no later hold from the old plant.
     pub fn succeeded(&self) -> BTreeSet<WriterId> {
         let Some((_, list)) = self.longest() else { return BTreeSet::new() };
         let past = list.steps.iter().filter(|(_, step)| step.stage() > Stage::Counting).map(|(id, _)| *id);
-        past.filter(|id| self.namesakes(list, *id).any(|(_, stage)| stage <= Stage::Counting)).collect()
+        let past = past.filter(|id| self.namesakes(list, *id).any(|(_, stage)| stage <= Stage::Counting));
+        let yielding = list.at(Stage::Entering).flat_map(|id| self.namesakes(list, id));
+        past.chain(yielding.filter(|(_, stage)| *stage == Stage::Counting).map(|(id, _)| id)).collect()
     }
 
     pub fn longest_of<'a>(&self, listing: &'a Listing) -> Option<(Origin, &'a List)> {

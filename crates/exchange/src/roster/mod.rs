@@ -4,6 +4,7 @@
 //! can write none. So each plant keeps its [`Listing`] in a note, and tells it whole to every plant that it is linked to.
 //! `membership.rs`, `handover.rs` and `quorum.rs` have the rules, and this part gives them their facts.
 
+mod age;
 mod disks;
 mod former;
 mod handover;
@@ -20,7 +21,8 @@ pub use quorum::Quorum;
 pub use retiring::{Leavers, NotRetired, Roll, Shortfall};
 
 use crate::message::Message;
-use crate::{Commit, Host, LinkId, Node, Provenance, note};
+use crate::{Commit, Host, LinkId, Node, Provenance, STANDING_NOTE, note};
+use age::Age;
 use disks::Disks;
 use handover::{Change, Facts, Met, Seat, Word};
 use hearing::Peer;
@@ -34,7 +36,7 @@ const NOTE: &str = "roster";
 /// A plant has this note unless it is known to be its fleet's first. It then founds no fleet unless it is started alone.
 pub const JOINS_NOTE: &str = "joins";
 /// `former.rs` reads the note's earlier forms.
-const NOTE_FORM: u64 = 6;
+const NOTE_FORM: u64 = 7;
 /// Changes are passed on together. The gap is this long for each plant, since a listing grows with the fleet.
 const TELL_MS_PER_PLANT: u64 = 5;
 /// How long a note that could not be saved rests.
@@ -49,16 +51,19 @@ pub(crate) struct Telling {
     is_in_doubt: bool,
     taken_over: BTreeSet<Change>,
     disks: Disks,
+    age: Age,
 }
-cbor_struct!(Telling { listing, is_saved, is_in_doubt, taken_over, disks });
+cbor_struct!(Telling { listing, is_saved, is_in_doubt, taken_over, disks, age });
 
+#[derive(Default)]
 struct Saved {
     form: u64,
     listing: Listing,
     is_in_doubt: bool,
     disks: Disks,
+    age: Age,
 }
-cbor_struct!(Saved { form, listing, is_in_doubt, disks });
+cbor_struct!(Saved { form, listing, is_in_doubt, disks, age });
 
 #[derive(Debug)]
 pub(crate) struct Roster {
@@ -78,6 +83,11 @@ pub(crate) struct Roster {
     /// The plants that have been heard since the start or the doubt began.
     met: Met,
     disks: Disks,
+    age: Age,
+    /// The plants that this start has been linked to, until they are enough to have noticed another process of this plant.
+    too_few_linked: Option<BTreeSet<WriterId>>,
+    /// The retirements of an earlier release that this plant's return has undone, and when to repeat them.
+    undone: Option<(Vec<WriterId>, u64)>,
     /// It is in doubt, and has claimed that its disk stands for the plant.
     has_claimed: bool,
     /// Something has happened that may let this plant take a step.
@@ -97,11 +107,14 @@ impl Roster {
         let saved = Saved::from_cbor(&note).ok().filter(|saved| saved.form == NOTE_FORM);
         // In an earlier form, a plant that is revoked from now on would pass for handed over.
         let is_saved = saved.is_some() || note.is_empty();
-        let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
-        let former = || former::read(&note, |id| host.store().snapshot().is_revoked(id));
-        let (saved, is_in_doubt) = saved.map(|it| (it.listing, it.is_in_doubt)).or_else(former).unwrap_or_default();
+        let former = || {
+            let (listing, is_in_doubt) = former::read(&note, |id| host.store().snapshot().is_revoked(id))?;
+            Some(Saved { listing, is_in_doubt, ..Saved::default() })
+        };
+        let Saved { listing, is_in_doubt, disks, age, .. } =
+            saved.or_else(|| former::read_sixth(&note)).or_else(former).unwrap_or_default();
         let mut roster = Roster {
-            membership: Membership::new(own.id(), own.name(), &saved),
+            membership: Membership::new(own.id(), own.name(), &listing),
             others: BTreeMap::new(),
             retired: BTreeSet::new(),
             succeeded: BTreeSet::new(),
@@ -113,6 +126,9 @@ impl Roster {
             is_in_doubt,
             met: BTreeMap::new(),
             disks,
+            age,
+            too_few_linked: Some(BTreeSet::new()),
+            undone: None,
             has_claimed: false,
             is_stirred: true,
             was_ready: false,
@@ -137,17 +153,38 @@ impl Roster {
         &self.quorums
     }
 
+    /// Those that a release can go by.
     pub fn take_new_quorums(&mut self) -> Option<Vec<Quorum>> {
-        std::mem::take(&mut self.has_new_quorums).then(|| self.quorums.clone())
+        let has_news = std::mem::take(&mut self.has_new_quorums);
+        has_news.then(|| if self.knows_its_fleet() { self.quorums.clone() } else { Vec::new() })
+    }
+
+    pub fn knows_its_fleet(&self) -> bool {
+        !self.quorums.is_empty() && self.age == Age::Current
+    }
+
+    /// Whether it has a list that may be from before the fleet grew.
+    pub fn may_be_outdated(&self) -> bool {
+        !self.quorums.is_empty() && self.age != Age::Current
+    }
+
+    pub fn take_for_current(&mut self) {
+        self.set_age(Age::Current);
+    }
+
+    fn set_age(&mut self, age: Age) {
+        if std::mem::replace(&mut self.age, age) != age {
+            (self.is_saved, self.is_told, self.has_new_quorums, self.is_stirred) = (false, false, true, true);
+        }
     }
 
     pub fn counts(&self) -> bool {
-        self.membership.counts()
+        self.membership.counts() && !self.has_successor(self.membership.me)
     }
 
     /// Whether it may lack holds or joins that its plant is known to have had. It then counts for no release.
     pub fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt
+        self.is_in_doubt || self.too_few_linked.is_some()
     }
 
     /// The plants that this one must still hear before it counts.
@@ -176,6 +213,8 @@ impl Roster {
              enrolled first. To found a fleet here instead, start this plant once with --start-alone and with no silent --peer"
         } else if self.membership.is_replaced() {
             "another enrolment of this plant's name counts in its place. Stop this plant and revoke it, or retire the other"
+        } else if let Some(trouble) = self.age.trouble().filter(|_| self.has_met_all()) {
+            trouble
         } else if self.is_in_doubt && self.is_seen_twice() {
             "another process runs as this plant, and counts in its place. Stop one of the two"
         } else if !leaving.is_empty() {
@@ -187,10 +226,17 @@ impl Roster {
         } else if self.is_in_doubt {
             "this plant may have lost orders, so it counts for no release until it has caught up with over half of the others \
              whose disks are intact, or with all. If too many are gone for good, retire those plants with --force"
+        } else if self.too_few_linked.is_some() && node.host().is_ready() {
+            "this plant counts for no release until it has been linked to over half of the others since its start, as an image \
+             of its disk could be running among those. Bring one of them back, or retire one that is gone for good"
         } else {
             return None;
         };
         Some(said.to_owned())
+    }
+
+    fn has_met_all(&self) -> bool {
+        self.quorums.iter().all(|quorum| quorum.are_all(|id| id == self.membership.me || self.met.contains_key(&id)))
     }
 
     fn is_seen_twice(&self) -> bool {
@@ -231,6 +277,7 @@ impl Roster {
             is_in_doubt: self.is_in_doubt,
             taken_over: self.membership.taken_over.clone(),
             disks: self.disks.clone(),
+            age: self.age,
         }
     }
 
@@ -265,7 +312,11 @@ impl Roster {
 
     pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>, is_established: bool) {
         if node.role() == Role::Plant && !is_established && node.config().provenance != Provenance::New {
-            // A plant that knows of no other must start on a full disk too. It saves this with the first that it meets.
+            // What an earlier release has left may look like a copy though it is none.
+            if node.host().note(STANDING_NOTE).is_none() && self.is_saved && self.age == Age::Current {
+                self.set_age(Age::Unknown);
+            }
+            // A plant that knows of no other saves this with the first that it meets.
             (self.is_in_doubt, self.is_saved) = (true, self.is_saved && self.others.is_empty());
         }
         if node.role() == Role::Plant && node.host().note(NOTE).is_none() {
@@ -293,7 +344,21 @@ impl Roster {
     }
 
     pub fn on_listing(&mut self, link: LinkId, from: WriterId, told: &Telling) {
+        if self.membership.counts() && !self.membership.listing.lists.values().any(|list| list.is_disputed) {
+            self.undone = former::retired_with(&told.listing, self.membership.me).map(|plants| (plants, u64::MAX));
+        }
+        if self.quorums.is_empty() && told.age != Age::Current && !told.listing.lists.is_empty() {
+            self.set_age(Age::Unknown);
+        }
         self.change(|it| it.merge(&told.listing));
+        self.too_few_linked.iter_mut().for_each(|linked| _ = linked.insert(from));
+        let counts_in = |listing| self.membership.longest_of(listing).is_some_and(|(_, list)| list.counts(from));
+        if told.age == Age::Current
+            && self.age != told.age
+            && [&told.listing, &self.membership.listing].into_iter().all(counts_in)
+        {
+            self.take_for_current();
+        }
         if self.disks.merge(&told.disks, |id| self.membership.listing.names.contains_key(&id)) {
             (self.is_saved, self.is_told, self.has_new_quorums) = (false, false, true);
             if self.disks.own < self.disks.latest(self.membership.me) && (self.has_claimed || !self.is_in_doubt) {
@@ -333,6 +398,7 @@ impl Roster {
         // Plants that found a fleet together mostly come to the same origin, which saves them from merging their lists.
         let origin = node.plants().map(|link| link.peer_start).fold(node.start(), u64::min);
         self.change(|it| it.found(origin));
+        self.take_for_current();
     }
 
     /// This plant's start waits only for its join.
@@ -344,6 +410,7 @@ impl Roster {
         let (is_ready, now_ms) = (node.host().is_ready(), node.now_ms());
         self.is_stirred |= std::mem::replace(&mut self.was_ready, is_ready) != is_ready;
         self.is_stirred |= self.ask_ms.is_some_and(|due_ms| due_ms <= now_ms);
+        self.repeat_undone_retirements(node);
         while std::mem::take(&mut self.is_stirred) {
             let (peers, is_in_doubt) = (std::mem::take(&mut self.peers), self.is_in_doubt);
             let ([words, heard], could_be_ready) = (words_of(&peers), is_ready || self.could_be_ready);
@@ -351,7 +418,9 @@ impl Roster {
                 it.hand_over(&Facts { is_ready, could_be_ready, is_in_doubt, words: &words, heard: &heard })
             });
             self.peers = peers;
-            if is_in_doubt && !self.is_seen_twice() && self.membership.ends_doubt(&self.met) {
+            self.count_links(node);
+            if is_in_doubt && self.age == Age::Current && !self.is_seen_twice() && self.membership.ends_doubt(&self.met)
+            {
                 // A plant that alone counts has nobody to tell, and must start on a full disk too.
                 let is_alone = self.counts() && self.quorums.iter().all(|quorum| quorum.names().count() == 1);
                 let needs_no_claim = is_alone && self.disks.own >= self.disks.latest(node.me());
@@ -371,6 +440,7 @@ impl Roster {
                 listing: self.membership.listing.clone(),
                 is_in_doubt: self.is_in_doubt,
                 disks: self.disks.clone(),
+                age: self.age,
             };
             note::save(node, NOTE, &saved, |it: &mut Self, node, worked| {
                 it.is_saved &= worked;
@@ -380,8 +450,22 @@ impl Roster {
         }
     }
 
+    fn count_links(&mut self, node: &Node) {
+        let are_enough = |linked: &mut BTreeSet<WriterId>| {
+            let would_notice =
+                |it: &Quorum| it.would_notice_a_clone(node.me(), |id| linked.contains(&id), node.config().start_alone);
+            !self.quorums.is_empty() && self.quorums.iter().all(would_notice)
+        };
+        self.has_new_quorums |= self.too_few_linked.take_if(are_enough).is_some();
+    }
+
     pub fn wake_ms(&self) -> Option<u64> {
-        (!self.is_told).then_some(self.tell_ms).into_iter().chain(self.ask_ms).min()
+        (!self.is_told)
+            .then_some(self.tell_ms)
+            .into_iter()
+            .chain(self.ask_ms)
+            .chain(self.undone.as_ref().map(|it| it.1))
+            .min()
     }
 }
 

@@ -94,6 +94,21 @@ impl Quorum {
         2 * witnesses > others || self.are_all(|id| id == me || heard(id).is_some())
     }
 
+    /// Whether a start has been linked to so many that no other process of its plant can make a majority with the rest. A plant
+    /// of three must restart beside a dead one, so there its keeper will do, unless the start has not waited for that.
+    pub(super) fn would_notice_a_clone(
+        &self,
+        me: WriterId,
+        is_linked: impl Fn(WriterId) -> bool,
+        started_alone: bool,
+    ) -> bool {
+        let (others, rest) = (
+            self.counting.len() - passing(&self.counting, |id| id == me),
+            self.counting.len() - passing(&self.counting, |id| id == me || is_linked(id)),
+        );
+        others == self.counting.len() || rest == 0 || 2 * rest < others || (others == 2 && !started_alone)
+    }
+
     /// Whether each plant that counts is among these, with those that are entering or leaving.
     pub(crate) fn are_all(&self, is_among: impl Fn(WriterId) -> bool) -> bool {
         let changing = self.entering.iter().chain(&self.leaving).filter(|(name, _)| !self.counting.contains_key(*name));

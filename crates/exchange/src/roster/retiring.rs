@@ -1,7 +1,7 @@
 //! An operator's word that some plants have left.
 
 use super::{Quorum, Roster};
-use crate::Node;
+use crate::{CALLERS_MS, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Enrolment, WriterId};
 
@@ -109,6 +109,25 @@ impl Roster {
         }
     }
 
+    /// An operator has retired those plants already. If they keep this one from starting, and none has called, a majority
+    /// in reach can now do it again with a handover.
+    pub(super) fn repeat_undone_retirements(&mut self, node: &Node) {
+        self.undone.iter_mut().for_each(|(_, due_ms)| *due_ms = (*due_ms).min(node.now_ms() + CALLERS_MS));
+        let Some((plants, _)) = self.undone.take_if(|(_, due_ms)| *due_ms <= node.now_ms()) else { return };
+        let is_linked = |id| node.plants().any(|it| it.peer.id() == id);
+        let in_reach = |id| match id == node.me() {
+            true => Some(self.is_in_doubt),
+            false => is_linked(id).then(|| self.is_peer_in_doubt(id)),
+        };
+        if !node.host().is_ready()
+            && !plants.iter().copied().any(is_linked)
+            && self.membership.has_majority(&plants, in_reach)
+        {
+            tracing::warn!("repeating the retirements of an earlier release, which this plant's return has undone");
+            self.change(|it| it.retire(&plants));
+        }
+    }
+
     /// Without force, this only begins their handover.
     pub fn retire(&mut self, node: &Node, leavers: &Leavers, is_forced: bool) {
         let (Leavers(plants), ids) = (leavers, leavers.ids());
@@ -116,5 +135,8 @@ impl Roster {
             plants.iter().for_each(|(id, name)| it.learn(*id, name));
             if is_forced { it.force_out(&ids, node.start()) } else { it.retire(&ids) }
         });
+        if is_forced {
+            self.take_for_current();
+        }
     }
 }

@@ -26,9 +26,9 @@ impl Exchange {
         Neighbours::new(plants.collect())
     }
 
-    /// Sends the list to those of these tablets that have another. A plant that is catching up may know too few.
+    /// Sends the list to those of these tablets that have another. A plant that is catching up or was restored may know too few.
     pub(super) fn tell_neighbours(&mut self, links: impl IntoIterator<Item = LinkId>) {
-        if self.node.role != Role::Plant || !self.node.host.is_ready() {
+        if self.node.role != Role::Plant || !self.node.host.is_ready() || self.roster.may_be_outdated() {
             return;
         }
         let neighbours = self.neighbours();

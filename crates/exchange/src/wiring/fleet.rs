@@ -26,6 +26,11 @@ impl Exchange {
         self.quorums().iter().flat_map(Quorum::names).cloned().collect()
     }
 
+    /// Whether this plant has a list of the plants that count, and no restore can have outdated that.
+    pub fn knows_its_fleet(&self) -> bool {
+        self.roster.knows_its_fleet()
+    }
+
     /// Whether this is a plant that counts.
     pub fn counts(&self) -> bool {
         self.roster.counts()
@@ -89,6 +94,16 @@ impl Exchange {
 
     /// Asks which plants are in reach. Returns a number for [`Exchange::roll`].
     pub fn call_roll(&mut self) -> u64 {
+        // Release 0.1.0 kept no list, and its plants may be waiting to start for the very plant that is to be retired.
+        let introduced = self.node.plants().filter(|link| link.vouch.introduced).map(|link| link.peer.id());
+        let has_majority = 2 * BTreeSet::from_iter(introduced).len() >= self.known_plants().len();
+        if has_majority
+            && self.quorums().is_empty()
+            && self.has_no_fleet_to_find()
+            && !self.node.view().plants_with_ticks().is_empty()
+        {
+            self.roster.found(&self.node);
+        }
         self.roster.call_roll(&mut self.node)
     }
 
@@ -175,6 +190,10 @@ impl Exchange {
         }
         if self.roster.quorums().is_empty() && self.node.host().is_ready() && self.has_no_fleet_to_find() {
             self.roster.found(&self.node);
+        }
+        let is_told = self.node.config().start_alone && self.roster.may_be_outdated();
+        if is_told && self.known_plants().iter().all(|known| known.writer().is_some()) && self.has_no_fleet_to_find() {
+            self.roster.take_for_current();
         }
         self.settle_accounts();
         self.roster.advance(&mut self.node);

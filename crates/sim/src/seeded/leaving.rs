@@ -122,7 +122,8 @@ impl Run {
         self.settle_departures();
     }
 
-    /// Plants that have lost their disks cannot hand over a plant that has left. The status then asks for `retire --force`.
+    /// Plants that have lost their disks cannot hand over a plant that has left. Where releases wait for that and the status asks
+    /// for it, the operator retires the plant, with force only after a refusal.
     pub(super) fn force_stuck_handovers(&mut self) {
         let (harmed, intact): (Vec<NodeId>, Vec<_>) =
             self.plants.iter().partition(|it| self.check.losses(**it) > 0 || self.check.has_clone(**it));
@@ -133,9 +134,14 @@ impl Run {
         }
         for (index, Departure { node, .. }) in left {
             let name = self.world.identity(node).enrolment().name().to_owned();
-            if self.status(self.plants[0]).counted_plants.contains(&name) {
-                self.check.tally.add("retirements that had to be forced, since too many disks were lost", 1);
-                self.faults.departures[index] = Departure { node, is_retired: true, is_forced: true, told: None };
+            let asks_for_it = |plant| {
+                let status = self.status(plant);
+                let names_it = |it: String| it.contains(&name) && it.contains("--force");
+                !status.out_of_touch_with.is_empty() && status.counting_problem.is_some_and(names_it)
+            };
+            if harmed.iter().chain(&intact).copied().any(asks_for_it) {
+                self.check.tally.add("retirements that a status asked for, since too many disks were lost", 1);
+                self.faults.departures[index] = Departure { node, is_retired: true, is_forced: false, told: None };
             }
         }
         self.settle_departures();

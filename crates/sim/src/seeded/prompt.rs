@@ -20,7 +20,8 @@ impl Run {
     /// Only one process of a plant counts. Where another runs, a plant may be linked to too few of those that do.
     fn awaits_the_end_of_a_clone(&mut self, plant: NodeId) -> bool {
         let unheard = self.status(plant).out_of_touch_with;
-        let statuses = Vec::from_iter(self.plants.clone().into_iter().map(|it| self.status(it)));
+        let cloned = Vec::from_iter(self.plants.iter().copied().filter(|it| self.check.has_clone(*it)));
+        let statuses = Vec::from_iter(cloned.into_iter().map(|it| self.status(it)));
         let displaced =
             statuses.iter().filter(|it| it.counting_problem.as_ref().is_some_and(|it| it.contains("Stop one")));
         !unheard.is_empty() && unheard.iter().all(|name| displaced.clone().any(|it| it.name == *name))

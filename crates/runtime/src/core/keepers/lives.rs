@@ -5,9 +5,10 @@
 
 use super::Core;
 use crate::Replica;
+use std::collections::BTreeSet;
 use twinlaw_exchange::Class;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Keepers, Role, Tip, WriterId};
+use twinlaw_history::{Decree, Keepers, Role, Tip, WriterId};
 
 /// The seals of the declarations that no longer count. It is believed only of a disk that has lost nothing.
 const CLOSED_NOTE: &str = "closed-declarations";
@@ -33,9 +34,18 @@ impl Core {
             plant,
             tip,
             lists: lists.iter().map(|list| Keepers { site: None, ..list.clone() }).collect(),
-            is_open: !closed.contains(&tip),
+            is_open: !(closed.contains(&tip)
+                || (highest.is_some() && plant != me.id() && self.holds_all_of_revoked(plant))),
         };
         declarations.map(declared).collect()
+    }
+
+    /// Whether a revocation says where the plant's chain ends, and this disk has the chain to just there.
+    fn holds_all_of_revoked(&self, plant: WriterId) -> bool {
+        let snapshot = self.replica.store().snapshot();
+        let mut revocations = snapshot.decrees().iter().filter_map(Decree::revocation).filter(|(of, _)| *of == plant);
+        revocations
+            .any(|(_, trusted)| BTreeSet::from_iter(trusted.seals()) == BTreeSet::from_iter(snapshot.tips(plant)))
     }
 
     /// Once this start's own list is in force, closes the declarations that the start knew of and that are still there.

@@ -206,7 +206,8 @@ impl Core {
         let (exchange, may_keep) = (&self.exchange, |name: &str| may_keep(allowed, name));
         let plants = keepers.lists.in_force().flat_map(|list| &list.plants).chain(exchange.other_plants().keys());
         let named = plants.filter_map(|id| Some((*id, exchange.plant_name(*id)?)));
-        let relinked = keepers.reach.look(exchange.plants(), named, may_keep, self.now.steady_ms);
+        let present = exchange.plants().filter(|it| !it.has_successor);
+        let relinked = keepers.reach.look(present, named, may_keep, self.now.steady_ms);
         // A keeper that comes back may have lost its disk, so what it said before no longer counts.
         let stays = |keeper: &WriterId| !relinked.contains(keeper) && keepers.reach.get(*keeper).is_some();
         keepers.kept.retain(|(keeper, ..), _| stays(keeper));
@@ -238,7 +239,7 @@ impl Core {
     fn holders(&self, tick: Tick) -> Holders {
         let lists = &self.plant.keepers.lists;
         let is_declared = |keeper: WriterId| lists.declared_in.is_some_and(|tip| self.has(keeper, self.own(tip)));
-        let keepers = lists.now.keepers.plants.iter().copied();
+        let keepers = lists.now.keepers.plants.iter().copied().filter(|it| !self.exchange.has_successor(*it));
         let on_disk: Vec<_> = keepers.filter(|keeper| self.has(*keeper, tick) && is_declared(*keeper)).collect();
         let copies = match on_disk.iter().filter(|keeper| self.has_at(Depth::Admitted, **keeper, tick)).count() {
             0 => 1 + usize::from(!on_disk.is_empty() && self.exchange.has_shared_causes(tick.1)),

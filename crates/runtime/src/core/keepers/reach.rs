@@ -73,7 +73,7 @@ impl Reach {
         for link in links {
             let (id, name) = (link.enrolment.id(), link.enrolment.name());
             let PlantLink { start, round_trip_ms, responsive, ready, busy, lagging, greeted_ms, .. } = link;
-            let (vouches, may_keep) = (link.standing.vouches, may_keep(name) && !link.has_successor);
+            let (vouches, may_keep) = (link.standing.vouches, may_keep(name));
             let (can_write, stays_ms) = (true, now_ms + if link.is_brokered { BROKERED_RELINK_MS } else { RELINK_MS });
             self.starts.insert(
                 (id, start),
@@ -94,7 +94,7 @@ impl Reach {
                     stays_ms,
                 },
             );
-            names.extend((!link.has_successor).then_some((name, id)));
+            names.insert(name, id);
         }
         let linked = BTreeSet::from_iter(self.starts.keys().map(|(id, _)| *id));
         let absent = named.filter(|(id, _)| !linked.contains(id));

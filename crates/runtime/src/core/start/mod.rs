@@ -148,7 +148,11 @@ impl Core {
         if self.exchange.is_admitting_own() {
             return Some("admitting its own ticks".to_owned());
         }
-        if !self.exchange.is_established() && !self.exchange.is_roster_durable() {
+        // A plant that knows of no other must start on a full disk too.
+        if !self.exchange.is_established()
+            && !self.exchange.is_roster_durable()
+            && !self.exchange.other_plants().is_empty()
+        {
             return Some("saving the list of plants".to_owned());
         }
         let remedy = if self.silent_peers() > 0 { SILENT_REMEDY } else { "" };

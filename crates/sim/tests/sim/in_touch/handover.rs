@@ -397,9 +397,7 @@ fn a_plant_that_has_forced_the_others_out_of_a_wiped_fleet_awaits_no_silent_peer
     assert_eq!(retire(&mut world, plant, &gone, true).unwrap().len(), 1);
 }
 
-/// An open bug. To its side of the split, the image looks like the plant after a restart.
 #[test]
-#[should_panic(expected = "released over a hold")]
 fn an_image_that_is_first_started_in_a_split_counts_for_no_release() {
     let (mut world, west, [original, east]) = fleet::<2>();
     let release = releasable(&mut world, west, "A").to_string();
@@ -413,10 +411,35 @@ fn an_image_that_is_first_started_in_a_split_counts_for_no_release() {
     assert!(world.order(east, &release).is_err(), "released over a hold");
 }
 
-/// An open bug. The replacement cannot know what the plants that it has heard take after that.
 #[test]
-#[should_panic(expected = "released over a hold")]
-fn a_replacement_meets_a_hold_that_the_old_plant_took_just_before_the_replacement_counted() {
+fn an_image_that_starts_beside_its_keepers_in_a_split_counts_for_no_release() {
+    let (mut world, original, others) = fleet::<6>();
+    let release = releasable(&mut world, original, "A");
+    world.run_until_quiet();
+    let image = world.clone_node(original);
+    let east = [&[image], &keepers_of(&world, original)[..3]].concat();
+    world.isolate(&east);
+    world.order(others.into_iter().find(|it| !east.contains(it)).unwrap(), &hold("A")).unwrap();
+    world.start(image).unwrap();
+    assert!(world.run_until(60_000, |world| is_ready(world, image)));
+    east[..2].iter().for_each(|plant| assert_is_not_released(&mut world, *plant, &release));
+    assert!(world.status(image).unwrap().counting_problem.unwrap().contains("retire"));
+}
+
+#[test]
+fn a_bare_majority_that_has_restarted_releases_once_it_has_retired_a_plant() {
+    let (mut world, plant, [mate, dead]) = fleet::<2>();
+    let release = releasable(&mut world, plant, "A");
+    world.kill(dead);
+    world.config(mate).start_alone = true;
+    world.restart(mate);
+    assert_is_not_released(&mut world, plant, &release);
+    retire(&mut world, plant, &[dead], false).unwrap();
+    assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
+fn an_old_plant_adds_nothing_to_a_holds_majority_once_its_replacement_has_entered() {
     let (mut world, plant, [mate, old, _, last]) = fleet::<4>();
     let release = releasable(&mut world, plant, "A").to_string();
     let new = world.enrol(&name(&world, old), Role::Plant);
@@ -431,7 +454,8 @@ fn a_replacement_meets_a_hold_that_the_old_plant_took_just_before_the_replacemen
         assert!((0..30_000).any(is_there));
     }
     world.isolate(&[plant, mate, old]);
-    assert_eq!(world.order(plant, &hold("A")).unwrap().copies, 3);
+    let copies = world.order(plant, &hold("A")).unwrap().copies;
     world.run_for(20_000);
-    assert!(world.order(last, &release).is_err(), "released over a hold");
+    assert!(copies < 3 || world.order(last, &release).is_err(), "released over a hold of three plants of five");
+    assert!(!world.status(old).unwrap().counts);
 }

@@ -1,0 +1,68 @@
+//! Plants that were all restored do not take themselves for the whole fleet.
+
+use super::*;
+
+fn assert_releases(world: &mut World, plant: NodeId, release: &serde_json::Value) {
+    assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+/// The founder is cut off, and back at when it was alone. The first tablet has not synced since then, and the second has.
+fn restored_founder(later_plants: &[&str]) -> (World, NodeId, [NodeId; 2], serde_json::Value) {
+    let mut world = World::new(1);
+    let founder = world.add_plant("founder", &[]);
+    let release = releasable(&mut world, founder, "A");
+    let (early, backup) = (world.add_tablet("early", &[]), world.run_backup(founder));
+    world.sync(early, founder).unwrap();
+    later_plants.iter().for_each(|name| _ = world.add_plant(name, &[founder]));
+    world.run_until_quiet();
+    let late = world.add_tablet("late", &[]);
+    world.sync(late, founder).unwrap();
+    world.isolate(&[founder, early, late]);
+    world.restore(founder, &backup);
+    world.start(founder).unwrap();
+    world.run_for(10_000);
+    assert_is_not_released(&mut world, founder, &release);
+    (world, founder, [early, late], release)
+}
+
+#[test]
+fn a_restored_fleet_of_one_releases_once_a_tablet_that_knew_it_has_synced() {
+    let (mut world, plant, [_, tablet], release) = restored_founder(&[]);
+    world.heal();
+    let new = world.add_tablet("new", &[]);
+    (0..2).for_each(|_| _ = world.sync(new, plant).unwrap());
+    assert_is_not_released(&mut world, plant, &release);
+    world.sync(tablet, plant).unwrap();
+    assert_releases(&mut world, plant, &release);
+}
+
+#[test]
+fn a_restart_does_not_end_a_restored_plants_refusal_and_an_operators_word_does() {
+    let (mut world, plant, _, release) = restored_founder(&[]);
+    world.order(plant, &hold("B")).unwrap();
+    world.restart(plant);
+    world.run_for(10_000);
+    assert_is_not_released(&mut world, plant, &release);
+    assert!(world.status(plant).unwrap().counting_problem.unwrap().contains("--start-alone"));
+    for start_alone in [true, false] {
+        world.config(plant).start_alone = start_alone;
+        world.restart(plant);
+        world.run_for(10_000);
+    }
+    assert_releases(&mut world, plant, &release);
+}
+
+#[test]
+fn a_tablet_that_knows_of_later_plants_outweighs_one_that_does_not() {
+    let (mut world, founder, [early, late], release) = restored_founder(&["a", "b"]);
+    for tablet in [late, late, early] {
+        world.sync(tablet, founder).unwrap();
+        assert_is_not_released(&mut world, founder, &release);
+        world.restart(founder);
+        world.run_for(10_000);
+    }
+    assert!(world.status(founder).unwrap().counting_problem.unwrap().contains("Give it a --peer"));
+    world.heal();
+    world.run_for(10_000);
+    assert_releases(&mut world, founder, &release);
+}

@@ -1,0 +1,9 @@
+# An image of a plant's disk counted on the other side of a split
+
+- **Found by:** A model that tested membership.
+- **How it showed:** A machine was cloned, and the clone was first started during a split. Each side had a bare majority with it, and one released over the other's hold.
+- **Cause:** Only a plant that is linked to both processes notices a clone, and none was.
+- **Fix:** After each start, a plant helps no release until it has been linked to over half of the others. The rest are then too few to make a majority with its twin.
+- **Test:** `an_image_that_is_first_started_in_a_split…` and `an_image_that_starts_beside_its_keepers…` in the simulator.
+- **Cost:** Nothing in a fleet of even size. A bare majority of five or seven that has a restart must retire one plant before it releases. A fleet of three is spared that unless the
+  start had `--start-alone`, since one dead plant and one restart are ordinary there. An end-to-end test of `revoke` started two of three alone, and now starts three of four.
