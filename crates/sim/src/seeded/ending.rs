@@ -8,7 +8,7 @@ use crate::{NodeId, Pending};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use twinlaw_exchange::Tuning;
+use twinlaw_exchange::{CALLERS_MS, Tuning};
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 use twinlaw_store::Disk;
@@ -39,8 +39,10 @@ impl Run {
         self.finish_agenda();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();
+        self.confirm_a_restored_fleet();
         self.force_stuck_handovers();
         self.strike_a_calm_fleet();
+        self.confirm_a_restored_fleet();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
         self.check.on_archive_trouble(false);
         self.find_flipped_bits();
@@ -271,6 +273,30 @@ impl Run {
         syncs.filter_map(|synced| Some(synced.err()?.to_string())).collect()
     }
 
+    /// Where no plant has kept its disk and no tablet knew the fleet, a status asks the operator whether the fleet is whole.
+    fn confirm_a_restored_fleet(&mut self) {
+        if !self.check.has_lost_every_disk() {
+            return;
+        }
+        for plant in self.plants.clone() {
+            let problem = self.status(plant).counting_problem.unwrap_or_default();
+            if problem.contains("start it once with --start-alone") {
+                self.check.tally.add("restored fleets that an operator confirms", 1);
+                self.start_alone(plant);
+                self.converge();
+                self.run_for(CALLERS_MS);
+            }
+        }
+    }
+
+    fn start_alone(&mut self, plant: NodeId) {
+        self.world.kill(plant);
+        self.check.observe(&self.world, plant);
+        self.world.config(plant).start_alone = true;
+        self.start(plant);
+        self.world.config(plant).start_alone = false;
+    }
+
     /// Only an operator can say that no plant has kept its disk.
     fn found_again_if_all_is_lost(&mut self) {
         let is_lost = |plant: &NodeId| {
@@ -288,11 +314,7 @@ impl Run {
         };
         if let Some(plant) = self.plants.iter().copied().find(is_beyond_help).filter(has_its_ticks) {
             self.check.on_founded_again();
-            self.world.kill(plant);
-            self.check.observe(&self.world, plant);
-            self.world.config(plant).start_alone = true;
-            self.start(plant);
-            self.world.config(plant).start_alone = false;
+            self.start_alone(plant);
         }
     }
 

@@ -132,7 +132,7 @@ impl Core {
         let (sites, me) = (&self.plant.keepers.sites, self.replica.identity().id());
         let is_unplaced = |id: WriterId| !sites.are_several && !sites.map.are_together(me, id);
         let unplaced = self.exchange.other_plants().iter().filter(|(id, _)| is_unplaced(**id));
-        let counted = std::cell::LazyCell::new(|| self.exchange.counted_plants());
+        let counted = std::cell::LazyCell::new(|| self.plants_for_releases());
         unplaced
             .filter(|(id, name)| counted.contains(*name) && !self.exchange.has_successor(**id))
             .map(|it| *it.0)
