@@ -6,10 +6,13 @@
 
 **Cause.** Copies share a void by id.
 
-**Fix.** The void leaves out a value that a trusted tablet has loaded too, if it says the same and claims to have seen no more. A law that spared all copies would let a revoked device's copy stand for them.
+**Fix.** Under laws 5, a revocation's void does not strike a value while another writer's copy, which no void lists, says the same and saw as much. The revoked copy then adds nothing to the trusted one.
 
-**Test.** `a_revocation_voids_only_the_rows_that_no_trusted_tablet_has_loaded`.
+The first fix had the plant leave such a value out of its void. That did nothing for a trusted copy that came later. A second set the revoked copy apart from the others, which made `--replace` withdraw unchanged rows, and
+was undone. This rule changes no set of copies. It takes the first fix's place, since a value that was never voided would vouch for the trusted copy once that tablet is revoked too.
 
-**Cost.** A plant reads the lane of each untrusted load.
+**Test.** `loading::other_tablets` on revocations, the verifier's `test_revoked_copies.py`, and two cases in `cases/reloads/`.
 
-**What stays.** A trusted copy that arrives after the void is still struck.
+**Cost.** The trail shows a void of a value that still counts.
+
+**What stays.** The value stays void if the revoked copy claims to have seen more, or was read in another zone. It must then be measured again, or loaded with `--again`.

@@ -75,9 +75,10 @@ class Sketch:
         rejection: Tree | None = None,
         parents: Basis | None = None,
         at: int = 0,
+        key: str = "key",
     ) -> Run:
         """`shared` is the order id and indexes of an order that touches several lanes."""
-        submission = [7, "key", "quality", steps, *(shared or [])]
+        submission = [7, key, "quality", steps, *(shared or [])]
         receipt = record(8, at, "test", outcomes, None, named, rejection)
         return self.write(self.plant, part, [submission, receipt], parents, schema=self.laws)
 

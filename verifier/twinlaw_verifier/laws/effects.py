@@ -56,6 +56,7 @@ class Copy(NamedTuple):
     laws: int
     is_blind: bool = False
     chain_marks: frozenset[Id] = frozenset()
+    is_of_a_revocation: bool = False
 
 
 class Blindness(NamedTuple):
@@ -75,7 +76,8 @@ def copies(receipt: Receipt, seen: Collection[Id] = ()) -> list[Copy]:
     """The steps that have outcomes. In a rejected order, those are the first few."""
     passed = zip(receipt.submission.steps, receipt.outcomes, strict=False)
     marks = frozenset(id for id in seen if id.startswith(CHAIN_START))
-    return [Copy(*it, receipt.at, receipt.laws, BLIND in seen, marks) for it in passed]
+    revokes = receipt.submission.key.startswith("revocation/")
+    return [Copy(*it, receipt.at, receipt.laws, BLIND in seen, marks, revokes) for it in passed]
 
 
 @dataclass(frozen=True)
@@ -110,6 +112,7 @@ class Effects:
         self.doubtful_components: set[str] = set()
         self.scrapped = Bag[Id]()
         self.voided = Bag[Id]()
+        self.voided_by_people = Bag[Id]()
         self.gauges = Gauges()
         self.resolutions = Resolutions()
         self.changes = Bag[Id]()
@@ -163,6 +166,8 @@ class Effects:
                 self._count_as_change(copy, outcome.ends, sign)
         elif isinstance(action, Void):
             self.voided.change(action.measurements or (), sign)
+            if not copy.is_of_a_revocation:
+                self.voided_by_people.change(action.measurements or (), sign)
             self.gauges.void((step.id, action, copy.at, copy.laws), sign)
             if self.part == RECALLS and copy.laws >= 3:
                 self.gauges.put_back(action, sign)

@@ -11,7 +11,7 @@ from ..format.patches import Correct, Flag, Measure, Patch, Tag, is_fix
 from ..format.plans import Line
 from ..format.records import Decimal, Disposition, Taken, Verdict
 from ..format.runs import Entry
-from .calls import first_height, is_late, is_passed_over, rank_of
+from .calls import first_height, is_late, is_passed_over, rank_of, restates
 from .cursors import Cursor
 from .demands import Mismatch, mismatches
 from .doubts import UNSURE, Pooled, Stance, pool
@@ -377,11 +377,17 @@ class Evidence:
         )
         return min(fates, key=lambda fate: fate.value)
 
+    def _is_restated(self, entry: Entry) -> bool:
+        if self._laws < 5 or entry.id in self._effects.voided_by_people:
+            return False
+        voided = self._effects.voided
+        return any(it.id not in voided and restates(it, entry) for it in self.copies(entry))
+
     def _fate(self, entry: Entry, own: Measure) -> Fate:
         assert isinstance(entry.body, Patch)
         if not all(is_fix(correct) for _, correct in self._corrections[entry.id]):
             return Fate.WITHDRAWN
-        if entry.id in self._effects.voided:
+        if entry.id in self._effects.voided and not self._is_restated(entry):
             return Fate.VOIDED_BY_ID
         if own.gauge in self.voidings:
             voiding, (seen, at) = self.voidings[own.gauge], self.followed(entry)

@@ -239,7 +239,18 @@ pub fn judge_by<L: Lanes>(
 
 pub(super) fn effect_of(order: &Order, index: u32, step: Step, outcome: Outcome, (at, laws): (Time, Laws)) -> Effect {
     let plan = if let Action::Revise { plan, .. } = &step.action { order.plan(plan) } else { None };
-    Effect { id: effect_id(&order.id(), index), step, outcome, plan, at, laws, is_blind: false, chains: Vec::new() }
+    let is_of_a_revocation = crate::is_of_a_revocation(order.key());
+    Effect {
+        id: effect_id(&order.id(), index),
+        step,
+        outcome,
+        plan,
+        at,
+        laws,
+        is_blind: false,
+        is_of_a_revocation,
+        chains: Vec::new(),
+    }
 }
 
 fn named_bytes(part: &str, heads: &Basis) -> usize {

@@ -99,7 +99,7 @@ impl Evidence {
         rows.filter(move |row| !self.states_its_ties(laws, row))
     }
 
-    fn writer_of(&self, row: &Row) -> WriterId {
+    pub(super) fn writer_of(&self, row: &Row) -> WriterId {
         self.companions.writer_of(self.row_of(&row.position.id).expect("it is one of the rows"))
     }
 

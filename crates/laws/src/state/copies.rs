@@ -7,8 +7,8 @@ use super::calls::Saved;
 use super::evidence::{Evidence, Row, Subject};
 use super::numbers::Birth;
 use crate::Laws;
-use twinlaw_history::EntryId;
 use twinlaw_history::entry::Time;
+use twinlaw_history::{EffectId, EntryId};
 
 impl Evidence {
     /// A subject's copies, with itself among them, or none if it was saved once. Fixes are copies only if their targets are.
@@ -21,6 +21,19 @@ impl Evidence {
             let mut of_target = self.copies_of(laws, &target).iter().filter_map(Saved::subject);
             other == target || of_target.any(|copy| self.origin(copy).0.id == other)
         })
+    }
+
+    /// Whether another writer's copy says the same as `row`. Copies pool what they saw, so it must have seen as much.
+    pub(super) fn restates(&self, copy: &Row, row: &Row) -> bool {
+        let said = |it: &Row| {
+            let texts = [it.characteristic, it.sample, it.unit, it.gauge, it.limits, it.fields];
+            (texts, it.value, it.verdict, it.at, self.ties.stated_by(it.tied))
+        };
+        let claims_nothing = |id: &EffectId| id.0.starts_with(&[250; 15]) || id.0.starts_with(&[248; 25]);
+        let is_seen = |id: &EffectId| claims_nothing(id) || self.views[copy.view as usize].binary_search(id).is_ok();
+        self.writer_of(copy) != self.writer_of(row)
+            && said(copy) == said(row)
+            && self.views[row.view as usize].iter().all(is_seen)
     }
 
     /// Those that are not late.

@@ -35,6 +35,14 @@ pub(crate) struct Effect {
     pub is_blind: bool,
     /// Its run's [chain marks](super::chain_mark).
     pub chains: Vec<EffectId>,
+    pub is_of_a_revocation: bool,
+}
+
+/// The keys of the orders that plants write about a revoked writer's entries start with this and a slash.
+pub const REVOCATION: &str = "revocation";
+
+pub fn is_of_a_revocation(key: &str) -> bool {
+    key.split_once('/').is_some_and(|(first, _)| first == REVOCATION)
 }
 
 impl Effect {
@@ -148,6 +156,8 @@ pub(crate) struct Decisions {
     pub scrapped: SortedSet<EntryId>,
 
     pub voided: Set<EntryId>,
+    /// Those of them that only revocations have voided.
+    pub distrusted: SortedSet<EntryId>,
     pub voided_gauges: SortedMap<String, GaugeVoids>,
     /// The names that have a plain void, by their firm form.
     spellings: SortedMap<String, SortedSet<String>>,
@@ -222,7 +232,14 @@ impl Decisions {
                 }
             }
             (Action::Void { what: Voided::Measurements(ids), .. }, _) => {
-                ids.iter().for_each(|measurement| self.voided.insert(*measurement));
+                for id in ids {
+                    if !effect.is_of_a_revocation {
+                        self.distrusted.remove(id);
+                    } else if !self.voided.contains(id) {
+                        self.distrusted.insert(*id);
+                    }
+                    self.voided.insert(*id);
+                }
             }
             (Action::Void { what: Voided::Gauge(gauge), text }, _) => {
                 update(&mut self.voided_gauges, gauge, |voids| voids.void(effect, text));

@@ -4,6 +4,7 @@
 //! that the entry is about. An entry that something here already refers to drops the assessment instead.
 
 use super::assessment::{Assessment, Share};
+use super::decisions::is_of_a_revocation;
 use super::decisions::{Decisions, Effect};
 use super::examiner::Examiner;
 use super::patches::{Patches, RunHead, patches_of};
@@ -70,14 +71,15 @@ pub(crate) fn effects_of(
     let order = submission.order_id(lane);
     let effect = |place| {
         let (index, step, outcome) = (submission.index(place), &submission.steps[place], &receipt.outcomes[place]);
-        Ok((index, effect(lane, effect_id(&order, index), step.clone(), outcome.clone(), (receipt.at, laws), plans)?))
+        let name = (&*submission.key, effect_id(&order, index));
+        Ok((index, effect(lane, name, step.clone(), outcome.clone(), (receipt.at, laws), plans)?))
     };
     places.map(effect).collect()
 }
 
 fn effect(
     lane: &str,
-    id: EffectId,
+    (key, id): (&str, EffectId),
     mut step: Step,
     outcome: Outcome,
     (at, laws): (Time, Laws),
@@ -88,7 +90,17 @@ fn effect(
         _ => None,
     };
     step.part.take_if(|part| part == lane);
-    Ok(Effect { id, step, outcome, plan, at, laws, is_blind: false, chains: Vec::new() })
+    Ok(Effect {
+        id,
+        step,
+        outcome,
+        plan,
+        at,
+        laws,
+        is_blind: false,
+        is_of_a_revocation: is_of_a_revocation(key),
+        chains: Vec::new(),
+    })
 }
 
 impl State {
@@ -131,7 +143,7 @@ impl State {
             let effects = steps.map(|(place, (step, outcome))| {
                 effect(
                     lane,
-                    effect_id(&order, submission.index(place)),
+                    (&submission.key, effect_id(&order, submission.index(place))),
                     step,
                     outcome,
                     (receipt.at, Laws::of(run)),

@@ -46,6 +46,7 @@ mod written;
 pub(crate) use calls::{CallKind, CallMark, Saving};
 pub use calls::{is_of_a_load, place_in_call};
 pub(crate) use decisions::{Effect, Release};
+pub use decisions::{REVOCATION, is_of_a_revocation};
 pub(crate) use demands::Mismatch;
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use examiner::{Examiner, Fate};

@@ -57,6 +57,11 @@ impl Ties {
         self.stated.len() * 48 + self.groups.len() * 160
     }
 
+    /// The tie and the count of further values of the row with this index, if it has either.
+    pub fn stated_by(&self, index: u32) -> Option<(Option<Tie>, u32)> {
+        self.stated.get(index as usize).map(|it| (it.tie, it.further_count))
+    }
+
     fn group(&self, spot: Option<Spot>) -> Option<&Group> {
         self.groups.get(&spot?)
     }

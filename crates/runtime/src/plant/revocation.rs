@@ -5,7 +5,6 @@
 //! effect once. A release waits for those of the lanes that it reads.
 
 mod remedies;
-mod restated;
 
 use super::{Decision, WaitingOrder};
 use crate::replica::possible_twins;
@@ -21,7 +20,7 @@ use twinlaw_store::{LoggedPack, Snapshot};
 impl WaitingOrder {
     /// For a client's order. With the key of one of these orders, it would take that one's place.
     pub(crate) fn check_key(&self) -> Result<()> {
-        if self.order.key().split_once('/').is_some_and(|(first, _)| first == AUTHORITY) {
+        if twinlaw_laws::is_of_a_revocation(self.order.key()) {
             let detail =
                 format!("keys that start with \"{AUTHORITY}/\" are for the orders that plants write themselves");
             return Err(Error::new(Code::BadInput, detail));
@@ -163,7 +162,7 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
             if let Some(seal) = seal.filter(|_| awaits_a_seal && parts.is_some()) {
                 trust.require_known(run, seal)?;
             }
-            trust.orders(run, seal, has_branches, decrees, ends)
+            trust.orders(run, seal, has_branches, ends)
         };
         if let Some(runs) = &in_lanes {
             runs.iter()
@@ -297,7 +296,6 @@ impl<'a> Trust<'a> {
         run: &Run,
         seal: Option<Tip>,
         may_have_twins: bool,
-        decrees: &[Decree],
         ends: impl Fn() -> Result<&'e TrustedEnds>,
     ) -> Result<Vec<WaitingOrder>> {
         let is_below = |number: Option<SealNumber>| seal.is_some_and(|seal| Some(seal.number) < number);
@@ -305,9 +303,7 @@ impl<'a> Trust<'a> {
             return Ok(Vec::new());
         }
         let (trusted, mut orders) = (if may_have_twins { self.shared_entries(run)? } else { 0 }, Vec::new());
-        for order in
-            orders_about(run, trusted, &restated::restated(self.snapshot, decrees, run)?, is_below(self.loose), ends)?
-        {
+        for order in orders_about(run, trusted, is_below(self.loose), ends)? {
             if self.snapshot.orders(order.order.key_id(), order.order.parts())?.is_empty() {
                 orders.push(order);
             }

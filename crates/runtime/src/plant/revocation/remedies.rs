@@ -3,11 +3,11 @@
 use crate::{Result, WaitingOrder};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, RecallEnd, Step, Suspect, Time, Voided, effect_id};
-use twinlaw_history::{Domain, EffectId, EntryId, Run};
+use twinlaw_history::{Domain, EffectId, Run};
 use twinlaw_laws::{Laws, Order, RECALLS, end_mark, order_of};
 
 /// Stands for the person and the token in these orders.
-pub(super) const AUTHORITY: &str = "revocation";
+pub(super) const AUTHORITY: &str = twinlaw_laws::REVOCATION;
 
 /// An accepted `end-recall`, or a `resolve` of a recall's end.
 pub(super) struct End {
@@ -61,13 +61,11 @@ pub(super) fn ends_in(run: &Run) -> Vec<End> {
     submission.indexed_steps().zip(receipt.outcomes).filter_map(end).collect()
 }
 
-/// Its first `trusted` entries stay so, as do the `restated` ones.
-/// A run that is only `doubted` may have been sealed before a trusted seal. Its part is
+/// Its first `trusted` entries stay so. A run that is only `doubted` may have been sealed before a trusted seal. Its part is
 /// held, and nothing is voided.
 pub(super) fn orders_about<'e>(
     run: &Run,
     trusted: u32,
-    restated: &BTreeSet<EntryId>,
     doubted: bool,
     trusted_ends: impl Fn() -> Result<&'e TrustedEnds>,
 ) -> Result<Vec<WaitingOrder>> {
@@ -76,7 +74,7 @@ pub(super) fn orders_about<'e>(
     for (position, entry) in run.entries().skip(trusted as usize) {
         match entry {
             Entry::Patch(Patch { body, .. }) => match body {
-                Body::Measure(_) => measurements.extend(Some(position.id).filter(|id| !restated.contains(id))),
+                Body::Measure(_) => measurements.push(position.id),
                 // No order can take these back, or a receipt, so a person must look at the part.
                 Body::Correct(_) | Body::Tag { .. } | Body::Untag { .. } | Body::Count { .. } => needs_hold = true,
                 // A flag stops a release by itself, and nothing rests on a note.

@@ -237,3 +237,34 @@ fn a_revocation_voids_only_the_rows_that_no_trusted_tablet_has_loaded() {
     let counting = &read(&shop.plant, "A")["measurements"]["C1"];
     assert_eq!((&counting["count"], &counting["value"]), (&json!(1), &json!("10.01")));
 }
+
+#[test]
+fn a_trusted_copy_that_comes_after_a_revocation_counts_unless_the_row_is_struck_once_more() {
+    let sheet = text("Serial,Char,Value,Timestamp,Gauge\n", "A,C1,10.01,2026-01-05T10:00:00Z,\"ring-2, cmm-1\"");
+    for (strike, count) in [("nothing", 2), ("void", 0), ("withdrawal", 0), ("revocation", 0)] {
+        let mut shop = Shop::with_plans(&["A"]);
+        shop.options = serde_json::from_value(json!({"gauge_list": "several"})).unwrap();
+        let trusted = shop.site.tablet();
+        send(&shop.plant, &trusted);
+        shop.load("a.csv", &sheet);
+        let revoke = |shop: &Shop| {
+            shop.sync();
+            let decree = twinlaw_history::Decree::Revoke { writer: shop.tablet.identity().id(), last: None };
+            assert_eq!(gists(&tick(&shop.plant, shop.plant.revocation_orders(&[decree]).orders)), ["accepted"]);
+        };
+        revoke(&shop);
+        let id = shop.entries("A", "measure")[1]["id"].clone();
+        shop.tablet = trusted;
+        shop.load("a.csv", &sheet);
+        match strike {
+            "void" => shop.accept(json!({"kind": "void", "part": "A", "measurements": [id], "text": "wrong"})),
+            "withdrawal" => shop.record(json!({"kind": "correct", "part": "A", "target": id, "text": "wrong"})),
+            "revocation" => revoke(&shop),
+            _ => {}
+        }
+        shop.sync();
+        assert_eq!(shop.counting("A", "C1").0, count, "{strike}");
+        assert_eq!(shop.reading("A"), read(&shop.plant, "A"));
+        assert_eq!(shop.try_load("a.csv", &sheet, Mode::Replace).unwrap().withdrawn, [], "{strike}");
+    }
+}

@@ -1,7 +1,6 @@
-"""A tablet loads a timed file, and is revoked before its shift arrives. The plant voids the value. The tablet's replacement
-has loaded the same file meanwhile, and delivers it afterwards.
+"""A tablet that has a part's plan loads a timed file, and is revoked. Its replacement, which lacks the plan, loads the same file.
 
-Right: the replacement's value counts. It is void instead, since copies share a void by id.
+Right: the replacement's value counts. It is void, since the revoked copy claims to have seen more.
 """
 
 # expect: fail
@@ -13,6 +12,9 @@ with twin.fleet() as fleet:
     plant, lost, colleague, replacement = fleet.lone_plant(), fleet.tablet(), fleet.tablet(), fleet.tablet()
     file = fleet.root / "cmm.csv"
     file.write_text("Serial,Characteristic,Value,Time\nP,C1,10.01,2026-01-05T10:00:00Z\n")
+    plant.order(twin.plan("P"))
+    lost.follow("P")
+    lost.sync(plant)
     for tablet in lost, replacement:
         twin.cli("record", "--data", tablet.data, file)
     lost.sync(colleague)

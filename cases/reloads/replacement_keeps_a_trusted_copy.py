@@ -3,8 +3,6 @@
 Right: the row that it did not change still counts. With CONTROL=1 no tablet is revoked.
 """
 
-# expect: fail
-
 import os
 
 import twin

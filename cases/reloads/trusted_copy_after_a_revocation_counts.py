@@ -1,0 +1,22 @@
+"""A tablet loads a timed file, and is revoked before its shift arrives. The plant voids the value. The tablet's replacement
+has loaded the same file meanwhile, and delivers it afterwards.
+
+Right: the replacement's value counts.
+"""
+
+import twin
+from outcome import attempt, verdict
+
+with twin.fleet() as fleet:
+    plant, lost, colleague, replacement = fleet.lone_plant(), fleet.tablet(), fleet.tablet(), fleet.tablet()
+    file = fleet.root / "cmm.csv"
+    file.write_text("Serial,Characteristic,Value,Time\nP,C1,10.01,2026-01-05T10:00:00Z\n")
+    for tablet in lost, replacement:
+        twin.cli("record", "--data", tablet.data, file)
+    lost.sync(colleague)
+    twin.cli("revoke", fleet.root / "fleet", "--name", lost.data.name, "--data", plant.data)
+    attempt(lambda: colleague.sync(plant))
+    twin.until(lambda: any(it.get("by") == "revocation" for it in plant.trail("P")), "the plant voids")
+    replacement.sync(plant)
+    counts = "C1" in plant.reading("P")["measurements"]
+    verdict(counts, f"the trusted value {'counts' if counts else 'is void'}")
