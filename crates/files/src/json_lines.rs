@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use crate::report::quoted;
-use crate::{Clock, Error, Glimpse, MAX_JSON_LINES_BYTES, Options, Outline, Place, number, remark_of_flag};
+use crate::{Clock, Error, Glimpse, MAX_JSON_LINES_BYTES, Options, Outline, Place, Source, number, remark_of_flag};
 
 #[derive(Deserialize)]
 struct Named {
@@ -58,7 +58,9 @@ pub(crate) fn skim<'a>(text: &'a str, part: Option<&'a str>) -> impl Iterator<It
         let remark = patch["code"].as_str().zip(patch["text"].as_str()).and_then(|it| remark_of_flag(it.0, it.1));
         let (value, [part, remark]) =
             (number("value").map(|it| it.to_string()), [own, remark].map(|it| it.map(str::to_owned)));
+        let time = patch["source"].as_str().and_then(|it| Some(Source::parse(it)?.time?.to_owned()));
+        let at_ms = patch["at"].as_str().and_then(crate::skim::unix_ms);
         let is_a_result = (fails || value.is_some()) && patch["further"] != "gauge";
-        is_a_result.then_some(Glimpse { line, part, characteristic, sample, value, remark, fails })
+        is_a_result.then_some(Glimpse { line, part, characteristic, sample, value, remark, time, at_ms, fails })
     })
 }

@@ -74,12 +74,18 @@ pub struct Patches {
 }
 
 impl Patches {
+    /// For a file that [`Patches::check_serials`] has refused.
+    pub fn skimmed(&self) -> Skimmed {
+        let parts_in_doubt = self.in_doubt.iter().map(|it| it.name.clone()).collect();
+        Skimmed { parts_in_doubt, ..Skimmed::of_patches(&self.outline, &self.json_lines) }
+    }
+
     /// Refuses a serial such as `S1/S2` or `2026-0012`, which may be a list, unless the tablet knows or follows its part.
     /// Notes alone do not make a part known. Call this before the patches are saved or shown.
     pub fn check_serials<E: From<Error>>(&self, mut is_known: impl FnMut(&str) -> Result<bool, E>) -> Result<(), E> {
         for part in &self.in_doubt {
             if !is_known(&part.name)? {
-                let skimmed = Some(Box::new(Skimmed::of_patches(&self.outline, &self.json_lines)));
+                let skimmed = Some(Box::new(self.skimmed()));
                 return Err(Error { failing: self.failing.clone(), skimmed, ..part.refusal.clone() }
                     .in_file(&self.outline.name)
                     .into());

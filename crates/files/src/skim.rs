@@ -9,10 +9,16 @@ use crate::parts::Parts;
 use crate::report::quoted;
 use crate::sheet::{Measure, PART_FAILED};
 use crate::text::Format;
-use crate::{Beside, Options, Outline, dfq, json_lines, phrases, qif, table, trouble};
+use crate::time::{Times, When, has_its_own_offset};
+use crate::{Beside, Error, Options, Outline, dfq, json_lines, phrases, qif, table, trouble};
 
 /// This many results that fail are kept, and as many others. No file that could be loaded has more.
 const GLIMPSES_MAX: usize = 500_000;
+
+const UNREADABLE_TIME: &str = "an unreadable time";
+
+/// An error is for a time that cannot be read.
+type Dating = Option<Result<When, ()>>;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,6 +27,9 @@ pub struct Skimmed {
     /// Decoded, and with line feeds for line ends.
     pub text: String,
     pub results: Vec<Glimpse>,
+    /// The parts whose serials may be lists.
+    #[serde(default)]
+    pub parts_in_doubt: Vec<String>,
 }
 
 /// One result, as far as it is understood.
@@ -36,6 +45,10 @@ pub struct Glimpse {
     pub value: Option<String>,
     /// What [a flag](remark_of_flag) would say.
     pub remark: Option<String>,
+    /// Its time as the file writes it, unless that gives its own offset.
+    pub time: Option<String>,
+    /// The instant of that, if it is settled.
+    pub at_ms: Option<i64>,
     /// By the file's own limits or words. A plan may fail any other.
     pub fails: bool,
 }
@@ -59,12 +72,28 @@ type Place<'a> = (usize, Option<(Option<&'a str>, Option<&'a str>)>);
 pub(crate) struct Skim {
     parts: Parts,
     /// With the index of each one's part.
-    results: Vec<(Option<usize>, Glimpse)>,
+    results: Vec<(Option<usize>, Dating, Glimpse)>,
+    times: Times,
+    dating: Dating,
     /// Of those that pass, and of those that fail.
     counts: [usize; 2],
 }
 
 impl Skim {
+    /// Sets the time of the results that follow.
+    pub fn date(&mut self, read: impl FnOnce(&mut Times) -> Result<Option<When>, Error>) {
+        self.dating = read(&mut self.times).map_err(drop).transpose();
+    }
+
+    /// The text of that time.
+    pub fn time(&self) -> Option<String> {
+        self.text_of(self.dating)
+    }
+
+    fn text_of(&self, dating: Dating) -> Option<String> {
+        Some(dating?.map_or_else(|()| UNREADABLE_TIME.to_owned(), |when| self.times.text_of(when)))
+    }
+
     pub fn add(
         &mut self,
         place: Place,
@@ -90,16 +119,26 @@ impl Skim {
         if *count < GLIMPSES_MAX {
             *count += 1;
             let part = piece.map(|(serial, number)| self.parts.index(line, serial, number));
-            self.results.push((part, Glimpse { line, ..result }));
+            self.results.push((part, self.dating, Glimpse { line, ..result }));
         }
     }
 
-    fn finish(self, options: &Options) -> Vec<Glimpse> {
+    fn finish(mut self, options: &Options) -> Vec<Glimpse> {
         let names: HashMap<_, _> = self.parts.sure_names(options);
-        let named =
-            |(part, it): (Option<usize>, _)| Glimpse { part: part.and_then(|at| names.get(&at).cloned()), ..it };
-        self.results.into_iter().map(named).filter(|it| it.fails || it.value.is_some()).collect()
+        let (results, settled) = (std::mem::take(&mut self.results), self.times.settle(options).ok());
+        let at_ms = |dating: Dating| unix_ms(settled.as_ref()?.get(dating?.ok()?).at.as_deref()?);
+        let named = |(part, dating, it): (Option<usize>, _, _)| Glimpse {
+            part: part.and_then(|at| names.get(&at).cloned()),
+            time: self.text_of(dating).filter(|text| !has_its_own_offset(text)),
+            at_ms: at_ms(dating).or_else(|| unix_ms(&self.text_of(dating)?)),
+            ..it
+        };
+        results.into_iter().map(named).filter(|it| it.fails || it.value.is_some()).collect()
     }
+}
+
+pub(crate) fn unix_ms(rfc_3339: &str) -> Option<i64> {
+    Some(rfc_3339.parse::<jiff::Timestamp>().ok()?.as_millisecond())
 }
 
 impl Skimmed {
@@ -114,8 +153,14 @@ impl Skimmed {
             Format::Qif => qif::skim(&text, options, beside, &mut skim),
             Format::Dfq => _ = dfq::skim(&text, options, &mut skim),
         }
+        let in_doubt = skim.parts.in_doubt(skim.results.iter().filter_map(|it| it.0).collect(), options);
         results.extend(skim.finish(options));
-        Skimmed { name: name.to_owned(), text, results }
+        Skimmed {
+            name: name.to_owned(),
+            text,
+            results,
+            parts_in_doubt: in_doubt.into_iter().map(|it| it.name).collect(),
+        }
     }
 
     /// For a file that was converted, and refused after that.
@@ -132,6 +177,7 @@ impl Skimmed {
             name: outline.name.clone(),
             text: outline.text.as_deref().unwrap_or(json_lines).to_owned(),
             results: json_lines::skim(json_lines, None).take(2 * GLIMPSES_MAX).map(placed).collect(),
+            parts_in_doubt: Vec::new(),
         }
     }
 }

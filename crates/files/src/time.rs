@@ -295,7 +295,15 @@ impl Times {
         Ok(self.claims.len() - 1)
     }
 
-    pub fn settle(self, options: &Options) -> Result<Settled, Error> {
+    fn join(&self, when: &Claims) -> String {
+        Vec::from_iter(when.all.iter().map(|&at| &*self.claims[at].text)).join(" ")
+    }
+
+    pub fn text_of(&self, when: When) -> String {
+        self.join(&self.whens[when.place])
+    }
+
+    pub fn settle(&self, options: &Options) -> Result<Settled, Error> {
         let mut orders = vec![DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
         orders.retain(|&order| options.date_order.is_none_or(|given| given == order));
         for Claim { line, text, written, .. } in &self.claims {
@@ -337,7 +345,7 @@ impl Times {
         let dated = self.whens.iter().zip(lasts).map(|(when, last)| {
             // A row with no time of its own may be as late as any other.
             let (claims, last) = (claims_of(when), if when.is_inherited { runs[&day_of(when)].2 } else { last });
-            let text = claims.iter().map(|claim| &*claim.0.text).collect::<Vec<_>>().join(" ");
+            let text = self.join(when);
             let has_time_of_day = claims.iter().any(|it| it.0.written.clock.is_some_and(|it| it.0 != Time::midnight()));
             let (at, offset_s) =
                 earliest(&claims, options)?.map_or((None, None), |(at, offset_s)| (Some(at), offset_s));

@@ -170,14 +170,18 @@ fn describe(loaded: &Value) -> Vec<String> {
 }
 
 /// Has the tablet stop the failing parts of a file that could not be converted, and adds its answer to the refusal.
-fn stop_parts(refusal: anyhow::Error, file: &Path, tablet: Option<&Path>) -> anyhow::Error {
+fn stop_parts(refusal: anyhow::Error, file: &Path, mode: Mode, tablet: Option<&Path>) -> anyhow::Error {
     let skimmed = refusal.downcast_ref().and_then(|it: &twinlaw_files::Error| it.skimmed.as_ref());
     let Some((skimmed, data)) = skimmed.filter(|it| !it.results.is_empty()).zip(tablet) else { return refusal };
     // A script's events are no file, and no later load would answer for them.
     if file == "-" && skimmed.text.trim_start().starts_with('{') {
         return refusal;
     }
-    let answer = || Client::connect(data)?.post_json("/v1/refused-files", &serde_json::to_value(skimmed)?)?.json();
+    let answer = || {
+        Client::connect(data)?
+            .post_json("/v1/refused-files", &serde_json::json!({"file": skimmed, "mode": mode}))?
+            .json()
+    };
     let said = match answer() {
         Ok(answer) => items(&answer["warnings"]).iter().map(words).collect(),
         Err(error) if skimmed.results.iter().any(|it| it.fails) => vec![format!("No part is stopped: {error:#}")],
@@ -208,15 +212,15 @@ impl Record {
         let converted = self.source.convert(of_part, twinlaw_files::patches);
         let checked = converted.and_then(|it| super::serials::check(&it, self.data.as_deref()).map(|()| it));
         let tablet = self.data.as_deref().filter(|_| !self.dry_run);
-        let mut patches = checked.map_err(|refusal| stop_parts(refusal, &file, tablet))?;
+        let modes = [(self.only_new, Mode::OnlyNew), (self.again, Mode::Again), (self.replace, Mode::Replace)];
+        let mode = modes.into_iter().find(|(is_given, _)| *is_given).map_or(Mode::Plain, |(_, mode)| mode);
+        let mut patches = checked.map_err(|refusal| stop_parts(refusal, &file, mode, tablet))?;
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
         let Some(data) = self.data.filter(|_| !self.dry_run) else {
             return print_dry_run(&patches);
         };
-        let modes = [(self.only_new, Mode::OnlyNew), (self.again, Mode::Again), (self.replace, Mode::Replace)];
-        let mode = modes.into_iter().find(|(is_given, _)| *is_given).map_or(Mode::Plain, |(_, mode)| mode);
         let load = Load {
             mode,
             // A file that changes while it is read has no one time of writing.

@@ -148,7 +148,13 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
     let described =
         characteristics::names(&file).map(|(at, name)| (at, (name, characteristics::limits(&file, at, options))));
     let (described, serials) = (HashMap::<_, _>::from_iter(described), pieces::serials(&file, &serial_keys, options));
-    for (at, value) in file.values.iter().enumerate().filter(|(_, value)| !is_filler(value)) {
+    let mut tracing = Tracing::default();
+    for (at, value) in file.values.iter().enumerate() {
+        tracing.pass_on(value);
+        if is_filler(value) {
+            continue;
+        }
+        skim.date(|times| tracing.when(&file, value, times));
         let serial = match &serials {
             Ok(serials) => Some(serials[at].clone()),
             Err(_) => pieces::own_serial(value, &serial_keys).ok().filter(Option::is_some),

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use super::fields::{File, Value};
 use super::keys::{self, *};
 use crate::sheet::Sheet;
-use crate::time::When;
+use crate::time::{Times, When};
 use crate::{Error, Options};
 
 pub(super) struct Trace<'a> {
@@ -63,17 +63,22 @@ impl<'a> Tracing<'a> {
         }
         let listed = own.and_then(|number| number.parse().ok()).map(|at| names(file, &CATALOGUE_GAUGE, at));
         let gauges = [Vec::from_iter(own), described, listed.unwrap_or_default(), names(file, &PART_GAUGE, part)];
+        Ok(Trace { when: self.when(file, value, &mut sheet.times)?, gauges: gauges.concat() })
+    }
 
-        let time = taken_over(TIME).or(last(TIME, 0).filter(|_| value.is_in_a_line)).map(|text| (TIME, text));
+    /// For the value that was passed on last.
+    pub fn when(&self, file: &File<'a>, value: &Value<'a>, times: &mut Times) -> Result<Option<When>, Error> {
+        let (index, part) = (value.characteristic, file.parts[&value.characteristic]);
+        let last = |index| self.0.get(&(TIME, index)).copied().filter(|_| value.is_in_a_line);
+        let time = value.get(TIME).or(last(index)).or(last(0)).map(|text| (TIME, text));
         let of = |keys: &[u16], index| keys.iter().filter_map(|&key| Some((key, file.text(key, index)?))).collect();
         let levels: [Vec<_>; 3] = [Vec::from_iter(time), of(&CHARACTERISTIC_TIMES, index), of(&PART_TIMES, part)];
         let levels = levels.map(|level| {
             Vec::from_iter(
-                level.into_iter().filter(|it| is_set(&it.1)).map(|(key, text)| (keys::name(key), day_of(key, text))),
+                level.into_iter().filter(|it| it.1 != "0").map(|(key, text)| (keys::name(key), day_of(key, text))),
             )
         });
         let levels = levels.each_ref().map(|level| Vec::from_iter(level.iter().map(|(name, text)| (&**name, *text))));
-        let when = sheet.times.add(value.line, &levels.each_ref().map(Vec::as_slice))?;
-        Ok(Trace { when, gauges: gauges.concat() })
+        times.add(value.line, &levels.each_ref().map(Vec::as_slice))
     }
 }

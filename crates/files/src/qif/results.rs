@@ -160,14 +160,14 @@ impl<'a> Reader<'a, '_, '_> {
                     );
                 }
             };
-            let trace = inspection.trace(measurement, component, self.sheet)?;
+            let trace = inspection.trace(measurement, component, &mut self.sheet.times)?;
             let origin = Origin { by, when: trace.when, ..components::origin(piece) };
             let kept = of_components.entry(component.map(Element::identity));
             let kept = kept.or_insert_with(|| self.kept(component, &of_inspection));
             self.measurement(measurement, origin, &trace, kept, &mut previous)?;
         }
         for (piece, component) in pieces {
-            let when = inspection.when(results.line(), &[], component, self.sheet)?;
+            let when = inspection.when(results.line(), &[], component, &mut self.sheet.times)?;
             let fields = self.sheet.keep(results.line(), self.kept(component, &of_inspection))?;
             let origin = Origin { by, when, fields, ..components::origin(piece) };
             self.said.is_its_own = true;

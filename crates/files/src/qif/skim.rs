@@ -1,11 +1,12 @@
 //! The results that can be made out of a refused QIF document.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use super::components;
 use super::document::{self, Element};
 use super::requirement::Requirement;
 use super::status::{self, Status};
+use super::tracing::Inspection;
 use crate::skim::Skim;
 use crate::words::{self, Verdict};
 use crate::{Beside, Options, number};
@@ -34,12 +35,18 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
     // QIF may say each thing twice: of the results and of the component.
     let mut said = HashSet::new();
     let mut of_the_part = |skim: &mut Skim, it: Element<'a>, status, piece| {
-        let place = (it.at(status).unwrap_or(it).line(), piece);
-        skim.add(place, [None; 2], None, fails(it, status) && said.insert((piece, None)));
+        let (place, when) = ((it.at(status).unwrap_or(it).line(), piece), skim.time());
+        skim.add(place, [None; 2], None, fails(it, status) && said.insert((piece, when.clone(), None)));
         remarks(it)
-            .filter(|text| said.insert((piece, Some(*text))))
+            .filter(|text| said.insert((piece, when.clone(), Some(*text))))
             .for_each(|text| skim.remark(place, None, text, options));
     };
+    let mut inspections = HashMap::new();
+    let inspection = |results: Element<'a>| {
+        let traces = [results.at("InspectionTraceability"), root.at("Results/InspectionTraceability")];
+        Inspection::of(root, results, traces, options)
+    };
+    let by_piece = HashMap::<_, _>::from_iter(pieces.iter().copied().zip(all("ActualComponent")));
     for results in all("MeasurementResults") {
         let named = Vec::from_iter(results.list("ActualComponentIds").map(piece_of));
         let own = match (&named[..], &pieces[..]) {
@@ -47,6 +54,10 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
             ([], []) => Some((None, None)),
             _ => None,
         };
+        let inspection = inspection(results);
+        let inspection = || inspection.as_ref().map_err(Clone::clone);
+        inspections.extend(named.iter().chain([&own]).map(|piece| (*piece, results)));
+        skim.date(|times| inspection()?.when(results.line(), &[], by_piece.get(&own).copied(), times));
         of_the_part(skim, results, "InspectionStatus", own);
         for it in results.list("MeasuredCharacteristics/CharacteristicMeasurements") {
             let item = it.follow("CharacteristicItemId", "CharacteristicItem").ok();
@@ -58,10 +69,19 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
                     Requirement::of(item, options).is_ok_and(|required| required.limits.exclude(value))
                 });
             let place = (it.at("Status").unwrap_or(it).line(), it.at("ActualComponentId").map_or(own, piece_of));
+            skim.date(|times| Ok(inspection()?.trace(it, by_piece.get(&place.1).copied(), times)?.when));
             let name = item.map(Element::characteristic);
             skim.add(place, [name.as_deref(), None], value, is_outside || fails(it, "Status"));
             remarks(it).for_each(|text| skim.remark(place, name.as_deref(), text, options));
         }
     }
-    all("ActualComponent").zip(pieces).for_each(|(component, piece)| of_the_part(skim, component, "Status", piece));
+    for (component, piece) in
+        all("ActualComponent").zip(pieces).filter(|it| fails(it.0, "Status") || remarks(it.0).next().is_some())
+    {
+        skim.date(|times| match inspections.get(&piece) {
+            Some(&results) => inspection(results)?.when(results.line(), &[], Some(component), times),
+            None => Ok(None),
+        });
+        of_the_part(skim, component, "Status", piece);
+    }
 }

@@ -5,9 +5,8 @@ use jiff::Timestamp;
 use super::document::Element;
 use crate::gauges::GAUGES_MAX;
 use crate::report::{or_ignore, quoted};
-use crate::sheet::Sheet;
 use crate::table::{self, Field};
-use crate::time::{Stated, When};
+use crate::time::{Stated, Times, When};
 use crate::{Error, Options, asides, words};
 
 const DEVICES: &str = "MeasurementDeviceIds";
@@ -74,7 +73,7 @@ impl<'a, 'o> Inspection<'a, 'o> {
         line: usize,
         stamped: &[Element<'a>],
         component: Option<Element<'a>>,
-        sheet: &mut Sheet,
+        times: &mut Times,
     ) -> Result<Option<When>, Error> {
         let of = |elements: &[Option<Element<'a>>], tags: &[&'static str]| -> Vec<Stated<'a>> {
             let tags = || tags.iter().filter(|tag| !self.options.ignores(tag));
@@ -93,14 +92,14 @@ impl<'a, 'o> Inspection<'a, 'o> {
         points.extend(points.is_empty().then_some(self.first_points));
         let first = levels.iter().position(|level| !level.is_empty()).unwrap_or(0);
         levels[first].extend(of(&points, &["TimeStamp"]).into_iter().filter(|_| !stamped.is_empty()));
-        sheet.times.add(line, &levels.each_ref().map(Vec::as_slice))
+        times.add(line, &levels.each_ref().map(Vec::as_slice))
     }
 
     pub fn trace(
         &self,
         measurement: Element<'a>,
         component: Option<Element<'a>>,
-        sheet: &mut Sheet,
+        times: &mut Times,
     ) -> Result<Trace<'a>, Error> {
         let features = measurement.list("FeatureMeasurementIds").filter_map(|id| id.target().ok());
         let mut features: Vec<_> = features.collect();
@@ -117,7 +116,7 @@ impl<'a, 'o> Inspection<'a, 'o> {
             devices.extend(&self.of_features);
         }
         features.insert(0, measurement);
-        let when = self.when(measurement.line(), &features, component, sheet)?;
+        let when = self.when(measurement.line(), &features, component, times)?;
         Ok(Trace { when, devices, resources: self.resources })
     }
 }

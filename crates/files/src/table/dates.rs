@@ -7,8 +7,7 @@
 use super::fields::{Field, Heading};
 use super::labels::{self, Label};
 use super::row::Row;
-use crate::sheet::Sheet;
-use crate::time::{self, Stated, When};
+use crate::time::{self, Stated, Times, When};
 use crate::{Error, Options};
 
 pub(super) struct Dates {
@@ -26,7 +25,7 @@ impl Dates {
         Self { closing: named.into_iter().map(|label| (label.name, label.value)).collect(), bounds, above: Vec::new() }
     }
 
-    pub fn next(&mut self, row: &Row, options: &Options, sheet: &mut Sheet) -> Result<Option<When>, Error> {
+    pub fn next(&mut self, row: &Row, options: &Options, times: &mut Times) -> Result<Option<When>, Error> {
         let is_signed = |at: usize| {
             let signs = |at| row.headings.field_at(at).is_some_and(|it| it == Field::Other || it == Field::Ignored);
             let mut titles = row.headings.cells.iter().enumerate().filter(|(at, _)| signs(*at));
@@ -56,7 +55,7 @@ impl Dates {
         if own.iter().any(|stated| has_day(stated) && !time::is_an_end(stated.0)) {
             own.extend(beside.iter().map(|it| (it.0, &*it.1)));
         }
-        sheet.times.add(row.line, &[&own, &labelled])
+        times.add(row.line, &[&own, &labelled])
     }
 }
 

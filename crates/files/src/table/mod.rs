@@ -53,7 +53,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let row = &Row { cells: cells.as_ref().unwrap_or(row.cells), ..*row };
         let (serial, number) = (row.serial(options)?, row.of_part(Field::PartNumber)?);
         let serial = serial.as_deref();
-        let when = dates.next(row, options, sheet)?;
+        let when = dates.next(row, options, &mut sheet.times)?;
         let by = row.or_label(Field::By);
         let (characteristic, feature, sample) = (row.characteristic()?, row.feature(), row.get(Field::Sample));
         let named =

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::dates::Dates;
 use super::fields::Field;
 use super::limits::Numbers;
 use super::row::Row;
@@ -32,6 +33,7 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
     let (mut pieces, mut failing) = (BTreeSet::new(), BTreeSet::new());
     // A merged cell gives its text only in the first of its rows.
     let mut above = None;
+    let mut dates = Dates::below(labels.closing_times().unwrap_or_default());
     table.skim(|row, shape| {
         let is_no_verdict = |field| field == Field::Ignored || (field == Field::Remark && shape == Shape::Whole);
         let mut cells = (0..).zip(row.cells).filter(|(at, _)| !row.headings.field_at(*at).is_some_and(is_no_verdict));
@@ -50,6 +52,7 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         }
         let (characteristic, sample) = (&above, joined([row.feature().as_deref(), row.get(Field::Sample)]));
         let (place, names) = ((row.line, piece), [characteristic.as_deref(), sample.as_deref()]);
+        skim.date(|times| dates.next(row, options, times));
         if shape == Shape::Slipped {
             return skim.add(place, names, None, says_fail);
         }
@@ -64,6 +67,7 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
             skim.add(place, names, None, says_fail);
         }
     });
+    skim.date(|_| Ok(None));
     let only = pieces.first().and_then(Option::as_ref).filter(|_| pieces.len() == 1);
     let only = only.map(|[serial, number]| (serial.as_deref(), number.as_deref()));
     for (line, _, text) in labels.remarks.iter().filter(|it| it.1.is_a_remark()) {

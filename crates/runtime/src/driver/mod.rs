@@ -196,8 +196,8 @@ impl Runtime {
     }
 
     /// [`Replica::stop_parts`], for a file that [`twinlaw_files::patches`] has refused.
-    pub fn stop_parts(&self, file: &twinlaw_files::Skimmed) -> Result<Vec<String>> {
-        self.announced(self.0.replica.stop_parts(file, wall_ms()))
+    pub fn stop_parts(&self, file: &twinlaw_files::Skimmed, mode: crate::Mode) -> Result<Vec<String>> {
+        self.announced(self.0.replica.stop_parts(file, mode, wall_ms()))
     }
 
     /// A refused file may have left flags, so an error is announced too.

@@ -91,10 +91,18 @@ async fn converted_file(
     api.writes.run(load).await
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Refused {
+    file: Skimmed,
+    #[serde(default)]
+    mode: Mode,
+}
+
 async fn refused_file(State(api): State<Api>, _: NoQuery, body: Upload<BODY_BYTES_MAX>) -> Answer<Response> {
     let stop = move |runtime: &Runtime| {
-        let file: Skimmed = body.json()?;
-        Ok(Json(serde_json::json!({ "warnings": runtime.stop_parts(&file)? })).into_response())
+        let Refused { file, mode } = body.json()?;
+        Ok(Json(serde_json::json!({ "warnings": runtime.stop_parts(&file, mode)? })).into_response())
     };
     api.writes.run(stop).await
 }

@@ -5,7 +5,7 @@ use super::row::series;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use twinlaw_files::{Glimpse, remark_of_flag};
-use twinlaw_history::entry::{Body, Decimal, Patch};
+use twinlaw_history::entry::{Body, Decimal, Patch, Time};
 
 /// The default is an overall fail.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -57,19 +57,48 @@ impl<'a> Gist<'a> {
     }
 }
 
-/// Failures that are on record. Each accounts for one result, but an overall fail for all that say the same.
+/// One way to know a result's time again. Two results are of one time if they share any.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum Occasion {
+    Any,
+    Undated,
+    Written(String),
+    At(Time),
+    /// In RFC 3339. A spreadsheet that mends a file may respell its times, and cut their seconds.
+    Minute(String),
+}
+
+impl Occasion {
+    /// Those of a time with this text and this instant.
+    pub fn all(text: Option<&str>, at: Option<Time>) -> Vec<Occasion> {
+        let known =
+            Vec::from_iter(text.map(|it| Occasion::Written(it.to_owned())).into_iter().chain(at.map(Occasion::At)));
+        if known.is_empty() { vec![Occasion::Undated] } else { known }
+    }
+
+    pub fn of(result: &Glimpse) -> Vec<Occasion> {
+        Occasion::all(result.time.as_deref(), result.at_ms.map(Time::saturating_from_unix_ms))
+    }
+}
+
+pub(super) fn minute_of(at_ms: i64) -> String {
+    twinlaw_laws::time_text(Time::saturating_from_unix_ms(at_ms.saturating_sub(at_ms.rem_euclid(60_000))))
+}
+
+/// Failures that are on record. Each accounts for one result of its time, but an overall fail for all that say the same.
 pub(super) struct Failures {
-    by_description: HashMap<String, Vec<usize>>,
+    indexes: HashMap<(String, Occasion), Vec<usize>>,
     is_taken: Vec<bool>,
 }
 
 impl Failures {
-    pub fn new<'a>(all: impl Iterator<Item = Gist<'a>>) -> Self {
-        let mut failures = Failures { by_description: HashMap::default(), is_taken: Vec::new() };
-        for (index, gist) in all.enumerate() {
+    pub fn new<'a>(all: impl Iterator<Item = (Gist<'a>, Vec<Occasion>)>) -> Self {
+        let mut failures = Failures { indexes: HashMap::default(), is_taken: Vec::new() };
+        for (index, (gist, occasions)) in all.enumerate() {
             // A refused file's repeats have no numbers, and its samples may not be known.
             for sample in BTreeSet::from([gist.sample, series(gist.sample).0, None]) {
-                failures.by_description.entry(Gist { sample, ..gist }.describe()).or_default().push(index);
+                let keys = occasions.iter().map(|it| (Gist { sample, ..gist }.describe(), it.clone()));
+                keys.for_each(|key| failures.indexes.entry(key).or_default().push(index));
             }
             failures.is_taken.push(false);
         }
@@ -77,16 +106,17 @@ impl Failures {
     }
 
     /// Whether they account for so many results with this description.
-    pub fn have(&self, count: usize, description: &str) -> bool {
-        self.by_description
-            .get(description)
-            .is_some_and(|all| all.len() >= count || description == Gist::default().describe())
+    pub fn have(&self, count: usize, description: &str, occasion: Occasion) -> bool {
+        let all = self.indexes.get(&(description.to_owned(), occasion));
+        all.is_some_and(|all| all.len() >= count || description == Gist::default().describe())
     }
 
-    /// Returns whether one was left that has this description.
-    pub fn take(&mut self, description: &str) -> bool {
-        let Some(indexes) = self.by_description.get_mut(description) else { return false };
-        description == Gist::default().describe()
-            || std::iter::from_fn(|| indexes.pop()).any(|index| !std::mem::replace(&mut self.is_taken[index], true))
+    /// Returns whether one was left that has this gist, on one of these occasions.
+    pub fn take(&mut self, gist: Gist<'_>, occasions: &[Occasion]) -> bool {
+        occasions.iter().any(|occasion| {
+            let Some(indexes) = self.indexes.get_mut(&(gist.describe(), occasion.clone())) else { return false };
+            gist == Gist::default()
+                || std::iter::from_fn(|| indexes.pop()).any(|index| !std::mem::replace(&mut self.is_taken[index], true))
+        })
     }
 }

@@ -92,7 +92,7 @@ impl Replica {
     pub fn load(&self, outline: &Outline, json_lines: &str, load: &Load, now_ms: i64) -> Result<Loaded> {
         self.save_file(outline, json_lines, load, now_ms).map_err(|error| match error.kind() {
             Code::BadInput | Code::MayBeRecorded | Code::TooLarge | Code::Deferred if !load.are_events => {
-                self.refuse(&error, &Skimmed::of_patches(outline, json_lines), now_ms)
+                self.refuse(&error, &Skimmed::of_patches(outline, json_lines), load.mode, now_ms)
             }
             _ => error,
         })
@@ -289,7 +289,10 @@ impl Transaction<'_> {
             // A restored tablet may have refused this very call, while it lacked the load.
             if !is_remembered && saved.contains_key(part) {
                 self.replica.with_held(part, Unmarked::None, self.memory, |held, state| {
-                    stand_ins.push((part.to_owned(), self.text.answered((&file, &share, &share.patches), held, state)));
+                    stand_ins.push((
+                        part.to_owned(),
+                        self.text.answered((&file, &share, &share.patches), self.load.mode, held, state),
+                    ));
                     Ok(())
                 })?;
             }
@@ -394,7 +397,8 @@ impl Transaction<'_> {
             self.replica.with_held(part, unmarked, self.memory, |held, state| {
                 let first_old = found.old.len();
                 comparison.add_part(&mut found, (part, gone), share, held, state)?;
-                let answered = self.text.answered((&comparison.file, share, &found.old[first_old..]), held, state);
+                let answered =
+                    self.text.answered((&comparison.file, share, &found.old[first_old..]), mode, held, state);
                 found.stand_ins.extend((!answered.is_empty()).then(|| ((*part).to_owned(), answered)));
                 Ok(())
             })?;

@@ -3,7 +3,7 @@
 use super::{Load, Loaded};
 use crate::read::extended;
 use crate::{Code, Error, Replica, Result, WorkList};
-use twinlaw_files::{Beside, Options, Skimmed};
+use twinlaw_files::{Beside, Options};
 use twinlaw_history::entry::{Body, Entry, Patch};
 
 /// CSV, QIF, DFQ or JSON Lines.
@@ -27,11 +27,12 @@ impl Replica {
         self.tablet(super::NOT_AT_A_PLANT)?;
         let patches = twinlaw_files::patches(file.name, file.bytes, file.options, file.beside);
         let patches = patches.map_err(|mut error| match error.skimmed.take() {
-            Some(skimmed) => self.refuse(&error.into(), &skimmed, now_ms),
+            Some(skimmed) => self.refuse(&error.into(), &skimmed, load.mode, now_ms),
             None => error.into(),
         })?;
-        let skimmed = || Skimmed::of_patches(&patches.outline, &patches.json_lines);
-        patches.check_serials(|part| self.knows_or_follows(part)).map_err(|it| self.refuse(&it, &skimmed(), now_ms))?;
+        patches
+            .check_serials(|part| self.knows_or_follows(part))
+            .map_err(|it| self.refuse(&it, &patches.skimmed(), load.mode, now_ms))?;
         let mut loaded = self.load(&patches.outline, &patches.json_lines, load, now_ms)?;
         loaded.recorded.warnings.extend(patches.warnings);
         Ok(loaded)

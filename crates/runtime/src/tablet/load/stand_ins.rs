@@ -4,8 +4,9 @@
 //! gives the same flag at any tablet, also after it has grown. A load withdraws the stand-ins that it answers, and the laws
 //! then take them for no findings.
 
+use super::Mode;
 use super::file::{File, Share};
-use super::gists::{Failures, Gist};
+use super::gists::{Failures, Gist, Occasion, minute_of};
 use super::held::{Held, Standing, Unmarked};
 use super::marks;
 use super::memory::Memory;
@@ -24,6 +25,10 @@ use twinlaw_history::entry::{Body, Decimal, Flag, Patch, Tie, Time, Verdict};
 use twinlaw_laws::{Bearing, Draft, STAND_IN, State, parse_patches};
 
 const NUMBER: &str = ", as equal failure number ";
+const AGAIN: &str = ", given as a new inspection at ";
+const READ_AS: &str = "read as ";
+const NOWHERE: Source<'_> = Source { file: "", line: 0, time: None };
+const TIME_BYTES_MAX: usize = 256;
 
 fn draft(patch: &serde_json::Value) -> Option<Draft> {
     parse_patches(patch.to_string().as_bytes()).ok()?.pop()
@@ -34,9 +39,48 @@ fn fails_its_plan(Gist { characteristic, value, .. }: Gist<'_>, state: &State) -
     value.and_then(|it| draft(&patch(it))?.bearing(state).ok()) == Some(Bearing::Fails)
 }
 
-fn stand_in<'h, 'a>(held: &'h Held<'a>) -> Option<&'h Flag<'a>> {
-    let Body::Flag(flag) = &held.row.head.1.body else { return None };
-    (flag.code == STAND_IN && held.row.head.1.row_mark != 0).then_some(flag)
+/// What a recorded stand-in says.
+struct StandIn<'a> {
+    text: &'a str,
+    description: &'a str,
+    number: usize,
+    /// The user said that its file is a new inspection.
+    is_again: bool,
+    source: Source<'a>,
+    mark: u64,
+}
+
+impl<'a> StandIn<'a> {
+    fn of(held: &Held<'a>) -> Option<Self> {
+        let Patch { body: Body::Flag(Flag { code: STAND_IN, text, .. }), source, row_mark: mark @ 1.., .. } =
+            held.row.head.1
+        else {
+            return None;
+        };
+        let (said, is_again) = text.rsplit_once(AGAIN).map_or((text, false), |it| (it.0, true));
+        let numbered = said.rsplit_once(NUMBER).and_then(|it| Some((it.0, it.1.parse().ok()?)));
+        let (description, number) = numbered.unwrap_or((said, 1));
+        let source = source.and_then(Source::parse).unwrap_or(NOWHERE);
+        Some(StandIn { text, description, number, is_again, source, mark })
+    }
+
+    /// Those on which a load of `file` may save its failure. Where the time was not settled, that file may have been given one since.
+    fn occasions(&self, file: &str) -> Vec<Occasion> {
+        match self.source.time.and_then(|time| time.rsplit_once(READ_AS)) {
+            Some((text, minute)) => {
+                vec![Occasion::Written(text.trim_end_matches(", ").into()), Occasion::Minute(minute.into())]
+            }
+            None if self.source.file == file => vec![Occasion::Any],
+            None => Occasion::all(self.source.time, None),
+        }
+    }
+}
+
+/// A stand-in's `source`, as in `a.csv:2 (2026-03-02 09:00, read as 2026-03-02T08:00:00Z)`.
+fn source_of(file: &str, Glimpse { line, time, at_ms, .. }: &Glimpse) -> String {
+    let text = time.clone().filter(|it| it.len() <= TIME_BYTES_MAX && !it.contains('('));
+    let times = Vec::from_iter(text.into_iter().chain(at_ms.map(|it| format!("{READ_AS}{}", minute_of(it)))));
+    if times.is_empty() { format!("{file}:{line}") } else { format!("{file}:{line} ({})", times.join(", ")) }
 }
 
 /// A failure that its file has for the second time, or later, says so. It then takes as many to answer it.
@@ -53,7 +97,7 @@ impl<'a> Text<'a> {
         Text(text, Default::default())
     }
 
-    fn mark(&self, line: usize, description: &str, is_garbled: bool) -> Option<u64> {
+    fn mark(&self, source: Source<'_>, description: &str, is_garbled: bool) -> Option<u64> {
         let hashes = self.1[usize::from(is_garbled)].get_or_init(|| {
             let mut hash = Sha256::new();
             let next = |line: &str| {
@@ -62,7 +106,17 @@ impl<'a> Text<'a> {
             };
             self.0.lines().map(next).collect()
         });
-        Some(marks::of_a_stand_in(hashes.get(line.checked_sub(1)?)?, description))
+        // XML does not grow, and gives a result's value and time after its status.
+        let hash =
+            if self.0.trim_start().starts_with('<') { hashes.last() } else { hashes.get(source.line.checked_sub(1)?) };
+        // The time may stand on a later line. Its instant depends on the tablet's zone.
+        let time = source.time.map_or("", |it| it.rsplit_once(&format!(", {READ_AS}")).map_or(it, |it| it.0));
+        Some(marks::of_a_stand_in(hash?, &format!("{description}{time}")))
+    }
+
+    /// Whether a stand-in is for a failure in this very text.
+    fn has(&self, it: &StandIn<'_>) -> bool {
+        [false, true].into_iter().any(|is_garbled| self.mark(it.source, it.text, is_garbled) == Some(it.mark))
     }
 
     /// The stand-ins of one part that a load of this text answers: they are of this very text, or it saves their failures.
@@ -70,43 +124,70 @@ impl<'a> Text<'a> {
     pub fn answered(
         &self,
         (file, share, old): (&File<'_>, &Share<'_>, &[usize]),
+        mode: Mode,
         held: &[Held<'_>],
         state: &State,
     ) -> Vec<EntryId> {
         let saved = LazyCell::new(|| {
             let old = HashSet::from_iter(old);
             let new = share.patches.iter().filter(|index| !old.contains(index)).map(|index| &file.drafts[*index]);
-            let failing = new.filter(|it| it.bearing(state).is_ok_and(|it| it == Bearing::Fails)).map(Draft::given);
-            Failures::new(failing.filter(is_no_companion).map(|it| Gist::of_patch(&it)))
+            let failing = new.filter(|it| it.bearing(state).is_ok_and(|it| it == Bearing::Fails));
+            Failures::new(
+                failing
+                    .filter(|it| is_no_companion(&it.given()))
+                    .map(|it| (Gist::of_patch(&it.given()), occasions_of_draft(it))),
+            )
+        });
+        let by_line = LazyCell::new(|| {
+            let mut all = HashMap::<_, HashSet<_>>::default();
+            for &index in &share.patches {
+                all.entry(file.outline.places[index].line).or_default().extend(occasions_of_draft(&file.drafts[index]));
+            }
+            all
         });
         let is_answered = |held: &&Held<'_>| {
-            let (Patch { source, row_mark, .. }, Some(flag)) = (&held.row.head.1, stand_in(held)) else { return false };
-            let numbered = flag.text.rsplit_once(NUMBER).and_then(|it| Some((it.0, it.1.parse().ok()?)));
-            let (description, number) = numbered.unwrap_or((flag.text, 1));
-            let line = source.and_then(Source::parse).map_or(0, |it| it.line);
-            let is_its_own = |is_garbled| self.mark(line, flag.text, is_garbled) == Some(*row_mark);
-            held.standing == Standing::Stands
-                && (is_its_own(false) || is_its_own(true) || saved.have(number, description))
+            let Some(it) = StandIn::of(held).filter(|_| held.standing == Standing::Stands) else { return false };
+            // With no option, this may be the earlier inspection's file, which had the same text.
+            let is_its_file = self.has(&it) && !(it.is_again && mode == Mode::Plain);
+            let occasions = it.occasions(&file.outline.name);
+            let is_of_its_time =
+                |all: &HashSet<_>| occasions.iter().chain([&Occasion::Undated]).any(|it| all.contains(it));
+            (is_its_file && by_line.get(&it.source.line).is_none_or(is_of_its_time))
+                || occasions.into_iter().any(|when| saved.have(it.number, it.description, when))
         };
         held.iter().filter(is_answered).map(|it| it.row.head.0.0).collect()
     }
+}
+
+fn occasions_of_draft(draft: &Draft) -> Vec<Occasion> {
+    let minute = draft.given_date().map(|at| Occasion::Minute(minute_of(at.unix_ms())));
+    Occasion::all(time_text(&draft.given()), draft.given_date())
+        .into_iter()
+        .chain(minute)
+        .chain([Occasion::Any])
+        .collect()
 }
 
 fn is_no_companion(patch: &Patch<'_>) -> bool {
     measure(patch).is_none_or(|it| !matches!(it.tie, Some(Tie::Gauge { .. })))
 }
 
-/// Of one part's results, the failures that it does not have from an earlier load. `has_time` says whether the file has a
-/// time that is written so.
-fn new_failures<'r>(
-    results: &[&'r Glimpse],
-    has_time: impl Fn(&str) -> bool,
-    held: &[Held<'_>],
-    state: &State,
-) -> Vec<&'r Glimpse> {
+fn time_text<'a>(patch: &Patch<'a>) -> Option<&'a str> {
+    Source::parse(patch.source?)?.time
+}
+
+/// Only a row mark shows that a recorded time with no text is the file's own, and not that of its load.
+fn occasions(patch: &Patch<'_>) -> Vec<Occasion> {
+    let mut all = Occasion::all(time_text(patch), Some(patch.at));
+    all.extend((time_text(patch).is_none() && patch.row_mark == 0).then_some(Occasion::Undated));
+    all
+}
+
+/// Of one part's results, the failures that it does not have from an earlier load.
+fn new_failures<'r>(results: &[&'r Glimpse], mode: Mode, held: &[Held<'_>], state: &State) -> Vec<&'r Glimpse> {
     let mut failures = results.to_vec();
     failures.retain(|it| it.fails || fails_its_plan(Gist::of(it), state));
-    if failures.is_empty() {
+    if failures.is_empty() || mode == Mode::Again {
         return failures;
     }
     let fails = |patch: &&Patch<'_>| match &patch.body {
@@ -117,48 +198,60 @@ fn new_failures<'r>(
         }
         body => matches!(body, Body::Flag(_)),
     };
-    let rows = || held.iter().filter(|it| stand_in(it).is_none() && it.row.time_text().is_none_or(&has_time));
+    let is_brought_back = |it: &Held<'_>| mode == Mode::Replace && it.standing == Standing::Replaced;
+    let rows = || held.iter().filter(|it| StandIn::of(it).is_none() && !is_brought_back(it));
     let patches = || rows().flat_map(|it| it.row.patches()).map(|it| &it.1).filter(|it| is_no_companion(it));
-    let values = HashSet::from_iter(patches().map(Gist::of_patch).map(|it| (it.characteristic, it.value)));
-    let mut gists = results.iter().map(|it| Gist::of(it));
-    let has_no_new_value = gists.all(|it| it.value.is_none() || values.contains(&(it.characteristic, it.value)));
-    let may_be_its_own = |patch: &&Patch<'_>| {
-        let is_dated = patch.source.and_then(Source::parse).is_some_and(|it| it.time.is_some());
-        is_dated || has_no_new_value || Gist::of_patch(patch).value.is_some()
-    };
-    let mut recorded = Failures::new(patches().filter(fails).filter(may_be_its_own).map(Gist::of_patch));
-    let earlier = rows().filter(|it| it.is_of_an_earlier_reader() && it.row.characteristic().is_some());
-    let mut earlier = Failures::new(earlier.map(|it| &it.row.head.1).filter(fails).map(Gist::of_patch));
+    let dated = |patch| (Gist::of_patch(patch), occasions(patch));
+    let values =
+        patches().map(dated).flat_map(|(it, all)| all.into_iter().map(move |when| (it.characteristic, it.value, when)));
+    let values = HashSet::from_iter(values);
+    let has_no_new_value = results.iter().all(|result| {
+        let Gist { characteristic, value, .. } = Gist::of(result);
+        value.is_none() || Occasion::of(result).into_iter().any(|when| values.contains(&(characteristic, value, when)))
+    });
+    let mut recorded = Failures::new(patches().filter(fails).map(dated).map(|(gist, mut occasions)| {
+        occasions.retain(|it| *it != Occasion::Undated || has_no_new_value || gist.value.is_some());
+        (gist, occasions)
+    }));
+    // The first releases dated some values by their loads.
+    let earlier = || rows().filter(|it| it.is_of_an_earlier_reader()).map(|it| &it.row.head.1);
+    let last_ms = earlier().map(|it| it.at.unix_ms()).max();
+    let mut earlier = Failures::new(earlier().filter(|it| measure(it).is_some()).filter(fails).map(dated));
     failures.retain(|it| {
-        let was_read_earlier = Gist::of(it).as_read_earlier().any(|gist| earlier.take(&gist.describe()));
-        !recorded.take(&Gist::of(it).describe()) && !was_read_earlier
+        let own = Occasion::of(it);
+        let or_undated = Vec::from_iter(
+            own.iter().cloned().chain(it.at_ms.filter(|at| Some(*at) <= last_ms).map(|_| Occasion::Undated)),
+        );
+        let was_read_earlier = Gist::of(it).as_read_earlier().any(|gist| earlier.take(gist, &or_undated));
+        !recorded.take(Gist::of(it), &own) && !was_read_earlier
     });
     failures
 }
 
-fn words(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|c: char| !c.is_alphanumeric() && !":./+-".contains(c)).filter(|word| !word.is_empty())
-}
-
 impl Replica {
-    /// Durably flags each part that fails in a refused file, if this tablet knows or follows that part. Any other name may be
-    /// just what the refusal is about. Returns the sentences that the refusal is to end with.
-    pub fn stop_parts(&self, file: &Skimmed, now_ms: i64) -> Result<Vec<String>> {
+    /// Durably flags each part that fails in a refused file, unless its name may be a list of serials. Returns the sentences that the
+    /// refusal is to end with.
+    pub fn stop_parts(&self, file: &Skimmed, mode: Mode, now_ms: i64) -> Result<Vec<String>> {
         let (tablet, now) = (self.tablet(super::NOT_AT_A_PLANT)?, Time::saturating_from_unix_ms(now_ms));
         let mut by_part = BTreeMap::<_, Vec<_>>::new();
         file.results.iter().for_each(|it| by_part.entry(it.part.as_deref()).or_default().push(it));
-        let known = by_part.keys().flatten().map(|part| Ok((*part, self.knows_or_follows(part)?)));
+        let in_doubt = HashSet::from_iter(file.parts_in_doubt.iter().map(String::as_str));
+        let is_a_part = |part| Result::<_>::Ok(!in_doubt.contains(part) || self.knows_or_follows(part)?);
+        let known = by_part.keys().flatten().map(|&part| Ok((part, is_a_part(part)?)));
         let known = known.collect::<Result<HashMap<_, _>>>()?;
 
         let journal = tablet.journal.lock();
         let mut stage = Stage::new(self, &journal.unsealed);
         let snapshot = stage.snapshot().clone();
         let memory = Memory { unsealed: &journal.unsealed, snapshot: &snapshot };
-        let loaded = memory.look_up(&file.text, &[], None)?.text;
+        let loaded =
+            memory.look_up(&file.text, &[], None)?.text.filter(|_| matches!(mode, Mode::Plain | Mode::OnlyNew));
         let is_new = |result: &Glimpse| loaded.is_none_or(|start| result.line > start.last_line);
-        let (text, all_words) = (Text::new(&file.text), LazyCell::new(|| HashSet::from_iter(words(&file.text))));
+        let text = Text::new(&file.text);
         let is_garbled = file.text.contains(char::REPLACEMENT_CHARACTER);
-        let has_time = |time: &str| words(time).all(|word| all_words.contains(word));
+        // An earlier inspection may have had the same text, and its flag a disposition.
+        let again =
+            if mode == Mode::Again { format!("{AGAIN}{}", twinlaw_laws::time_text(now)) } else { String::new() };
         let (mut flags, mut stopped, mut free) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (part, results) in by_part {
             let Some(part) = part.filter(|part| known[part]) else {
@@ -167,27 +260,37 @@ impl Replica {
             };
             let is_gone = self.gone(&snapshot).loads(part)?.is_some();
             self.with_held(part, Unmarked::OfEarlierReleases, memory, |held, state| {
-                let marks = held.iter().filter_map(|it| stand_in(it).map(|_| (it.row.head.1.row_mark, it.standing)));
-                let mut marks = HashMap::from_iter(marks);
+                let stand_ins = || held.iter().filter_map(|held| Some((StandIn::of(held)?, held)));
+                let mut marks = HashSet::from_iter(stand_ins().map(|(it, _)| it.mark));
+                let is_open =
+                    |it: &Held<'_>| it.standing == Standing::Stands && !state.is_disposed_of(&it.row.head.0.0);
+                let open = stand_ins().filter(|(it, held)| is_open(held) && text.has(it));
+                let open =
+                    HashSet::from_iter(open.map(|(it, _)| (it.source.line, it.source.time, it.description, it.number)));
                 // The same text may have been loaded for another part.
                 let has_its_start = is_gone || held.iter().any(|it| it.log == loaded.map(|start| start.loaded.log));
-                let (failures, mut counts) = (new_failures(&results, has_time, held, state), HashMap::default());
+                let (failures, mut counts) = (new_failures(&results, mode, held, state), HashMap::default());
                 for it in failures.into_iter().filter(|it| is_new(it) || !has_its_start) {
-                    let said = Gist::of(it).describe();
-                    let number = *counts.entry(said.clone()).and_modify(|count| *count += 1).or_insert(1);
-                    let (said, source) = (numbered(&said, number), format!("{}:{}", file.name, it.line));
+                    let (said, occasions) = (Gist::of(it).describe(), Occasion::of(it));
+                    let number = *counts.entry((said.clone(), occasions)).and_modify(|count| *count += 1).or_insert(1);
+                    let source = source_of(&file.name, it);
+                    let place = Source::parse(&source).filter(|place| place.line == it.line).unwrap_or(NOWHERE);
+                    if open.contains(&(it.line, place.time, &*said, number)) {
+                        stopped.insert(part);
+                        continue;
+                    }
+                    let said = numbered(&said, number) + &again;
                     let flag = json!({"kind": "flag", "part": part, "code": STAND_IN, "text": said,
                         "characteristic": it.characteristic, "source": source});
-                    let Some((mut flag, mark)) = draft(&flag).zip(text.mark(it.line, &said, is_garbled)) else {
+                    let Some((mut flag, mark)) = draft(&flag).zip(text.mark(place, &said, is_garbled)) else {
                         free.insert(it.line);
                         continue;
                     };
-                    let standing = marks.entry(mark).or_insert_with(|| {
+                    if marks.insert(mark) {
                         flag.set_row_mark(mark);
                         flags.push(flag);
-                        Standing::Stands
-                    });
-                    stopped.extend((*standing == Standing::Stands).then_some(part));
+                        stopped.insert(part);
+                    }
                 }
                 Ok(())
             })?;
@@ -204,15 +307,16 @@ impl Replica {
             stopped
                 .map(|parts| format!("Only flags are saved, which stop these parts until the file is loaded: {parts}")),
             free.map(|rows| {
-                format!("Hold the parts of these rows, which this tablet does not know and has not stopped: {rows}")
+                format!("Hold the parts of these rows, which this tablet cannot name and has not stopped: {rows}")
             }),
         ];
         Ok(sentences.into_iter().flatten().collect())
     }
 
     /// Stops the failing parts of a file, and says so in its refusal.
-    pub(super) fn refuse(&self, refusal: &Error, file: &Skimmed, now_ms: i64) -> Error {
-        let said = self.stop_parts(file, now_ms).unwrap_or_else(|error| vec![format!("No part is stopped: {error}")]);
+    pub(super) fn refuse(&self, refusal: &Error, file: &Skimmed, mode: Mode, now_ms: i64) -> Error {
+        let said =
+            self.stop_parts(file, mode, now_ms).unwrap_or_else(|error| vec![format!("No part is stopped: {error}")]);
         Error::new(refusal.kind(), [vec![refusal.detail().to_owned()], said].concat().join(". "))
     }
 }

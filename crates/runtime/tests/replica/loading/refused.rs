@@ -97,9 +97,12 @@ fn nothing_is_flagged_where_the_part_or_the_failure_is_in_doubt() {
     ] {
         assert_eq!(shop.adds_by_refusing(file), 0, "{file}");
     }
-    for part in [None, Some("S1".to_owned())] {
+    for (part, file) in [
+        (None, "Serial,Char,Upper,Value,Odd\nS8/S9,C2,5,6,x\n"),
+        (None, "Serial,Char,Upper,Value\nS8/S9,C2,5,6\n"),
+        (Some("S1".to_owned()), "Serial,Char,Upper,Value,Odd\nS9,C2,5,6,x\n"),
+    ] {
         shop.options.part = part;
-        let file = "Serial,Char,Upper,Value,Odd\nS9,C2,5,6,x\n";
         assert_eq!(shop.adds_by_refusing(file), 0);
         assert!(shop.try_load("a", file, Mode::Plain).unwrap_err().detail().ends_with("has not stopped: a:2"));
     }
@@ -160,5 +163,80 @@ fn a_file_that_is_mended_above_its_failures_leaves_no_stand_in_and_gives_none_la
         assert!(["x", "y"].iter().all(|odd| shop.adds_by_refusing(&format!("Odd: {odd}\n{file}")) > 0));
         shop.load("a", file);
         assert_eq!((shop.stand_ins("S1"), shop.adds_by_refusing(&format!("Odd: z\n{file}"))), (0, 0), "{file}");
+    }
+}
+
+#[test]
+fn a_part_that_the_tablet_does_not_know_is_stopped_too() {
+    let mut shop = Shop::new();
+    assert_eq!((shop.adds_by_refusing(ODD), shop.stand_ins("S1")), (1, 1));
+    shop.options.ignore = vec!["Odd".into()];
+    shop.load("a", ODD);
+    assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1));
+}
+
+#[test]
+fn only_an_equal_failure_of_the_same_time_accounts_for_a_refused_one() {
+    let (stamp, job) = (
+        "<TimeStamp>2026-03-DAYT08:00:00Z</TimeStamp>",
+        "<InspectionTraceability><InspectionStart>2026-03-DAYT08:00:00Z</InspectionStart></InspectionTraceability>",
+    );
+    for (file, odd) in [
+        ("ODDSerial,Char,Value,Date\nS2,C1,10,2026-03-01 23:00\nS1,C1,11,2026-03-DAY 08:00\n", "Odd: x\n"),
+        ("ODDSerial,Char,Value,Date\nS1,C1,11,2026-03-DAYT08:00:00Z\n", "Odd: x\n"),
+        ("ODDInspection Date: 2026-03-DAY\nSerial,Char,Value,Time\nS1,C1,11,08:00\n", "Odd: 2026-03-01\n"),
+        ("ODDSerial: S1\nResult: FAIL\nChar,Value,Date\nC1,10,2026-03-DAY\n", "Odd: x\n"),
+        (
+            "K0100 1\nODDK2001/1 C2\nK2111/1 5\nK0001/1 6\nK0004/1 DAY.03.2026/08:00:00\nK0014/1 S1\n",
+            "K9999 01.03.2026/08:00:00\n",
+        ),
+        (
+            &qif("S1", "<Name>G</Name>", &format!("ODD{stamp}"), "PASS", "")
+                .replace("Enum>PASS</Char", "Enum>FAIL</Char"),
+            "<Odd>1</Odd>",
+        ),
+        (&qif("S1", "<Name>G</Name>", "ODD", "FAIL", job), "<Odd>1</Odd>"),
+    ] {
+        for (day, is_refused_first) in [("01", false), ("01", true), ("02", false), ("02", true)] {
+            let shop = Shop::with_plans(&["S1", "S2"]);
+            let refuse = || shop.adds_by_refusing(&file.replace("DAY", day).replace("ODD", odd));
+            is_refused_first.then(refuse);
+            shop.load("a", &file.replace("DAY", "01").replace("ODD", ""));
+            (!is_refused_first).then(refuse);
+            // An overall fail has no time, and the load has saved one as a finding.
+            let is_answered = day == "01" || (is_refused_first && file.contains("Result: FAIL"));
+            assert_eq!(shop.stand_ins("S1"), usize::from(!is_answered), "{day} {is_refused_first} {file}");
+        }
+    }
+}
+
+#[test]
+fn a_file_whose_times_were_respelled_or_mended_answers_its_stand_ins() {
+    for refused in ["2026-03-22 08:00:17", "46103.33", "2099-03-22 08:00"] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        shop.options.loading = Some(twinlaw_files::Loading::here_and_now());
+        assert_eq!(shop.adds_by_refusing(&format!("Odd: x\n{TIMED_VALUES}S1,C1,11,{refused}\n")), 1);
+        shop.load("a", &text(TIMED_VALUES, "S1,C1,11,3/22/2026 8:00"));
+        assert_eq!(shop.stand_ins("S1"), 0, "{refused}");
+    }
+}
+
+#[test]
+fn each_refused_retest_stops_its_part_once_if_it_is_said_to_be_new() {
+    let mut shop = Shop::with_plans(&["S1", "S2"]);
+    let first = Load { written_at_ns: Some(1), ..Load::default() };
+    shop.options.ignore = vec!["Odd".into()];
+    shop.load_as("a", ODD, &first).unwrap();
+    for is_loaded in [false, true, false] {
+        shop.dispose("S1", "use-as-is");
+        let ignored = std::mem::take(&mut shop.options.ignore);
+        assert!((0..2).all(|_| shop.try_load("a", ODD, Mode::Again).is_err()));
+        shop.options.ignore = ignored;
+        shop.load_as("a", ODD, &first).unwrap();
+        assert_eq!(shop.stand_ins("S1"), 1);
+        if is_loaded {
+            shop.load_with("a", ODD, Mode::Again);
+            assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1));
+        }
     }
 }

@@ -1,16 +1,15 @@
 """A file with a failing value is refused at a tablet that neither holds nor follows its part. Nobody loads it again.
 
-The tablet cannot tell that name from a wrong one, so it only says to hold the part.
 Right: the part is not released. With CONTROL=1 the tablet follows the part.
 """
 
-# expect: fail
-
-from _faults import CONTROL
+import os
 
 import twin
 from entries import release, revise
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, tablet, file = fleet.lone_plant(), fleet.tablet(), fleet.root / "a.csv"

@@ -1,10 +1,7 @@
 """A failure of 1 March is disposed of. A second tablet refuses a file with an equal one of 2 March, and then loads that of 1 March.
 
-That load withdraws the flag, though its row is of another day and only a copy of the disposed one.
 Right: the release is rejected. With CONTROL=1 the second tablet does not load the older file.
 """
-
-# expect: fail
 
 import os
 
