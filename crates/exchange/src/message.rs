@@ -174,8 +174,13 @@ pub(crate) enum Message {
     HowLong(Vec<(String, twinlaw_history::Position)>),
     /// One for each of those, or none where the sender lacks the order.
     Ages(Vec<Option<crate::ages::Age>>),
-    /// The time by the sender's wall clock, in milliseconds, between a plant and a tablet.
+    /// The time by the sender's wall clock, in milliseconds.
     Clock(i64),
+    /// The same, with how far behind that clock were those of the tablets whose work the sender offers.
+    Lags {
+        wall_ms: i64,
+        lags: Vec<crate::ages::Lag>,
+    },
     /// Asks a plant which of these it holds. A tablet is answered for that plant's sureties too.
     AreAssured {
         number: u64,
@@ -218,6 +223,7 @@ cbor_enum!(Message, "a kind of message" {
     54 => HowLong(runs),
     55 => Ages(ages),
     58 => Clock(wall_ms),
+    59 => Lags { wall_ms, lags },
     90 => AreAssured { number, things, plants },
     91 => Assured { number, answers },
     96 => WhatWasLoaded(known),

@@ -1,6 +1,9 @@
 //! A plant's record of the tablets that it has found to be slow. What they dated before that check has no mark of it.
+//!
+//! A tablet keeps such a record of those whose work it carries, against its own clock, and passes that on with the work.
 
 use super::{CLOCK_LAG_MS_MAX, Telling};
+use crate::message::{Message, Offer};
 use crate::{Class, LinkId, Node};
 use bytes::Bytes;
 use twinlaw_history::cbor::Codec;
@@ -8,6 +11,9 @@ use twinlaw_history::{Role, WriterId, cbor_struct};
 
 /// Past this, the oldest is forgotten. They take about 50 bytes each.
 const LAGS_MAX: usize = 8_192;
+const CARRIED_LAGS_MAX: usize = 256;
+/// A hello brings no more checks than this.
+const LINK_CHECKS_MAX: usize = 3;
 /// Two checks of one tablet that differ by less are noted as one.
 const PRECISION_MS: u64 = 60_000;
 
@@ -23,54 +29,132 @@ cbor_struct!(Lag { tablet, shown_ms, behind_ms });
 impl Lag {
     pub const NOTE: &str = "slow tablets";
 
+    /// What the other clock showed then.
+    pub fn checked_ms(&self) -> i64 {
+        self.shown_ms.saturating_add(self.behind_ms)
+    }
+
     /// The oldest comes first.
     pub fn all_in(note: Option<Bytes>) -> Vec<Lag> {
         note.and_then(|note| Codec::from_cbor(&note).ok()).unwrap_or_default()
     }
 }
 
-#[derive(Default)]
+/// What one message shows.
+enum Check {
+    Lags(Vec<Lag>),
+    /// This tablet's clock agrees with this node's, which shows this time.
+    Agrees(WriterId, i64),
+}
+
 pub(crate) struct Lags {
-    unsaved: Vec<(LinkId, Lag)>,
-    /// The links whose lags a job is saving.
+    /// As they are saved.
+    all: Vec<Lag>,
+    /// When the latest of them was noted, by this node's clock.
+    latest_ms: Option<i64>,
+    unsaved: Vec<(LinkId, Check)>,
+    /// The links whose checks a job is saving.
     saving: Vec<LinkId>,
+    has_changed: bool,
 }
 
 impl Lags {
-    /// Holds a tablet's clock against this plant's.
-    pub fn check_clock(&mut self, node: &mut Node, link: LinkId, shown_ms: i64) {
-        let behind_ms = node.wall_ms().saturating_sub(shown_ms);
-        let is_news = node.role() == Role::Plant && behind_ms > CLOCK_LAG_MS_MAX && !self.holds_up(link);
-        if let Some(tablet) = node.tablet_at(link).filter(|_| is_news) {
-            self.unsaved.push((link, Lag { tablet, shown_ms, behind_ms }));
-            self.save(node);
+    pub fn new(node: &Node) -> Lags {
+        let all = Lag::all_in(node.host().note(Lag::NOTE));
+        Lags {
+            latest_ms: all.iter().map(Lag::checked_ms).max(),
+            all,
+            unsaved: Vec::new(),
+            saving: Vec::new(),
+            has_changed: false,
         }
     }
 
-    /// A sync ends only once its tablet's lag is saved.
+    /// Holds a tablet's clock against this node's. A tablet notes any difference, since its own clock may be slow too.
+    pub fn check_clock(&mut self, node: &mut Node, link: LinkId, shown_ms: i64) {
+        let Some(tablet) = node.tablet_at(link) else { return };
+        let (now_ms, was_fast) =
+            (node.wall_ms(), self.latest_ms > Some(node.wall_ms().saturating_add(CLOCK_LAG_MS_MAX)));
+        if was_fast && now_ms.abs_diff(shown_ms) <= CLOCK_LAG_MS_MAX as u64 {
+            self.add(node, link, Check::Agrees(tablet, now_ms));
+        }
+        self.on_lags(node, link, shown_ms, vec![Lag { tablet, shown_ms, behind_ms: 0 }]);
+    }
+
+    /// Takes lags against the clock of the tablet on `link`, which now shows `shown_ms`.
+    pub fn on_lags(&mut self, node: &mut Node, link: LinkId, shown_ms: i64, mut lags: Vec<Lag>) {
+        let own_ms = node.wall_ms().saturating_sub(shown_ms);
+        lags.truncate(CARRIED_LAGS_MAX);
+        lags.iter_mut().for_each(|it| it.behind_ms = it.behind_ms.saturating_add(own_ms));
+        lags.retain(|it| it.tablet != node.me() && (node.role() == Role::Tablet || it.behind_ms > CLOCK_LAG_MS_MAX));
+        if !lags.is_empty() && node.tablet_at(link).is_some() {
+            self.add(node, link, Check::Lags(lags));
+        }
+    }
+
+    /// What a tablet knows of the clocks of those whose work it offers.
+    pub fn carried(&self, node: &Node, offers: &[Offer]) -> Option<Message> {
+        let all = if node.role() == Role::Tablet { &self.all[..] } else { &[] };
+        let lags = Vec::from_iter(all.iter().copied().filter(|lag| offers.iter().any(|it| it.writer == lag.tablet)));
+        (!lags.is_empty()).then(|| Message::Lags { wall_ms: node.wall_ms(), lags })
+    }
+
+    /// A sync ends only once its tablet's lags are saved.
     pub fn holds_up(&self, link: LinkId) -> bool {
         self.saving.contains(&link) || self.unsaved.iter().any(|it| it.0 == link)
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    fn add(&mut self, node: &mut Node, link: LinkId, check: Check) {
+        if self.unsaved.iter().filter(|it| it.0 == link).count() < LINK_CHECKS_MAX {
+            self.unsaved.push((link, check));
+            self.save(node);
+        }
     }
 
     fn save(&mut self, node: &mut Node) {
         if !self.saving.is_empty() || self.unsaved.is_empty() {
             return;
         }
-        let news: Vec<_>;
-        (self.saving, news) = self.unsaved.drain(..).unzip();
+        let checks: Vec<_>;
+        (self.saving, checks) = self.unsaved.drain(..).unzip();
+        let (all, most) = (self.all.clone(), if node.role() == Role::Plant { LAGS_MAX } else { CARRIED_LAGS_MAX });
         node.job(
             Class::Commit,
             move |host| {
-                host.set_note(Lag::NOTE, &news.into_iter().fold(Lag::all_in(host.note(Lag::NOTE)), with).to_cbor())
+                let mut all = checks.into_iter().fold(all, after);
+                all.drain(..all.len().saturating_sub(most));
+                (host.set_note(Lag::NOTE, &all.to_cbor()), all)
             },
-            |Telling { lags, .. }: &mut Telling, node, saved| {
+            |Telling { lags, .. }: &mut Telling, node, (saved, all)| {
                 if let Err(error) = saved {
-                    tracing::warn!(reason = error.reason, "cannot note that a tablet's clock is slow");
+                    tracing::warn!(reason = error.reason, "cannot note how far a tablet's clock is behind");
                 }
+                (lags.latest_ms, lags.all, lags.has_changed) = (all.iter().map(Lag::checked_ms).max(), all, true);
                 std::mem::take(&mut lags.saving).into_iter().for_each(|link| node.stir(link));
                 lags.save(node);
             },
         );
+    }
+}
+
+fn after(mut all: Vec<Lag>, check: Check) -> Vec<Lag> {
+    match check {
+        Check::Lags(lags) => lags.into_iter().fold(all, with),
+        // Two clocks say that the time of some checks has not come, so this node's was fast then.
+        Check::Agrees(tablet, now_ms) => {
+            all.retain_mut(|it| {
+                let was_fast = it.checked_ms() > now_ms.saturating_add(CLOCK_LAG_MS_MAX);
+                if was_fast {
+                    it.behind_ms = now_ms.saturating_sub(it.shown_ms);
+                }
+                !was_fast || it.tablet != tablet
+            });
+            all
+        }
     }
 }
 
@@ -82,5 +166,5 @@ fn with(mut all: Vec<Lag>, new: Lag) -> Vec<Lag> {
         ..a
     });
     all.push(joined);
-    all.split_off(all.len().saturating_sub(LAGS_MAX))
+    all
 }

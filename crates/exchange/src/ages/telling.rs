@@ -24,7 +24,7 @@ impl Telling {
     pub fn new(node: &Node) -> Telling {
         Telling {
             timeline: Timeline::new(node.view().position(), node.now_ms()),
-            lags: Lags::default(),
+            lags: Lags::new(node),
             recent: Recent::default(),
             asked: BTreeSet::new(),
         }

@@ -29,6 +29,7 @@ impl Exchange {
             }
         }
         let (offers, standing) = (self.opening_offers(id, theirs), self.vouching.standing_for(&self.node, id));
+        let lags = self.telling.lags.carried(&self.node, &offers);
         let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
         let loose = if self.node.role == Role::Tablet { self.held.loose_digest() } else { 0 };
         let willing = self.willing_to_be_referred(id);
@@ -62,10 +63,15 @@ impl Exchange {
             self.enclose(id);
         }
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
-        let meets_a_plant = self.node.role == Role::Tablet && self.node.tablet_at(id).is_none();
-        if meets_a_plant && !self.carrier.is_own_saved(&self.node, &self.held) {
+        lags.iter().for_each(|lags| self.node.send(id, lags));
+        if self.node.role == Role::Tablet && !self.carrier.is_own_saved(&self.node, &self.held) {
             self.node.send(id, &Message::Clock(self.node.wall_ms()));
         }
+    }
+
+    /// Whether a greeting has changed [`Lag::NOTE`](crate::Lag::NOTE) since the last call.
+    pub fn take_news_of_lags(&mut self) -> bool {
+        self.telling.lags.take_news()
     }
 
     pub(super) fn on_hello(&mut self, id: LinkId, hello: Hello) {

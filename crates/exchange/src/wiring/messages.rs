@@ -206,6 +206,7 @@ impl Exchange {
                 self.asking.check_clock(&mut self.node, id, wall_ms);
                 self.telling.lags.check_clock(&mut self.node, id, wall_ms);
             }
+            Message::Lags { wall_ms, lags } => self.telling.lags.on_lags(&mut self.node, id, wall_ms, lags),
             Message::Ages(ages) => self.asking.on_answer(&mut self.node, id, ages)?,
             Message::AreAssured { .. } if self.node.role != Role::Plant => return Err("only a plant gives assurance"),
             Message::AreAssured { number, things, plants } => {

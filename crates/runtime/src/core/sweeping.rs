@@ -78,6 +78,7 @@ impl Core {
 
     pub(super) fn sweep_for_recalls(&mut self) {
         let sweeping = &mut self.plant.sweeping;
+        sweeping.is_due |= self.exchange.take_news_of_lags() && sweeping.has_recalls;
         let is_due = sweeping.wake_ms().is_some_and(|due_ms| due_ms <= self.now.steady_ms);
         let Some(mut sweep) = sweeping.sweep.take_if(|_| is_due) else { return };
         if sweeping.in_flight.swap(false, Ordering::AcqRel) {

@@ -29,7 +29,7 @@ impl Replica {
         (part, lane): (&str, &State),
         before_loading: impl Fn() -> Result<()>,
     ) -> Result<Vec<Void>> {
-        let mut owed = self.voids_for_slow_clocks(recalls, part, lane);
+        let mut owed = self.voids_for_slow_clocks(snapshot, recalls, (part, lane), &before_loading)?;
         for recall in recalls.old_ends(lane) {
             before_loading()?;
             let enders = self.enders(snapshot, &recall)?;
@@ -64,23 +64,39 @@ impl Replica {
 /// A run that came through another plant has only that one's witness. Then it must be before the end both in this plant's log, which
 /// a restore can reorder, and by the witness's clock, which can be slow.
 fn was_witnessed(snapshot: &Snapshot, place: &RunPlace, recall: &Recall<'_>, enders: &[Ender]) -> Result<bool> {
-    let Some(seal) = snapshot.proof(place)?.map(|proof| proof.seal) else { return Ok(false) };
-    let reaches =
-        |writer, tip, earlier| Result::<_>::Ok(tip == earlier || snapshot.descends(writer, tip, earlier).known()?);
     let is_logged_first = enders.iter().any(|ender| Some(place.position) < ender.position);
-    for found in snapshot.witnesses(seal.writer, seal.tip().number, WITNESSES_MAX)? {
-        let Witness::Suffix { writer, tip, at_ms } = found.witness else { continue };
-        if writer != seal.writer || !reaches(writer, tip, seal.tip())? {
-            continue;
-        }
+    for Witnessed { by, tip, at_ms } in witnesses_of(snapshot, place)? {
         if is_logged_first && recall.end.is_some_and(|end| at_ms <= end.at.unix_ms()) {
             return Ok(true);
         }
-        for end in enders.iter().filter(|ender| ender.plant == found.seal.writer).filter_map(|ender| ender.tick) {
-            if reaches(found.seal.writer, end, found.seal.tip())? {
+        for end in enders.iter().filter(|ender| ender.plant == by).filter_map(|ender| ender.tick) {
+            if reaches(snapshot, by, end, tip)? {
                 return Ok(true);
             }
         }
     }
     Ok(false)
+}
+
+fn reaches(snapshot: &Snapshot, writer: WriterId, tip: Tip, earlier: Tip) -> Result<bool> {
+    Ok(tip == earlier || snapshot.descends(writer, tip, earlier).known()?)
+}
+
+/// A node had a run when it made the seal `tip`.
+pub(super) struct Witnessed {
+    pub by: WriterId,
+    tip: Tip,
+    pub at_ms: i64,
+}
+
+pub(super) fn witnesses_of(snapshot: &Snapshot, place: &RunPlace) -> Result<Vec<Witnessed>> {
+    let mut all = Vec::new();
+    let Some(seal) = snapshot.proof(place)?.map(|proof| proof.seal) else { return Ok(all) };
+    for found in snapshot.witnesses(seal.writer, seal.tip().number, WITNESSES_MAX)? {
+        let Witness::Suffix { writer, tip, at_ms } = found.witness else { continue };
+        if writer == seal.writer && reaches(snapshot, writer, tip, seal.tip())? {
+            all.push(Witnessed { by: found.seal.writer, tip: found.seal.tip(), at_ms });
+        }
+    }
+    Ok(all)
 }

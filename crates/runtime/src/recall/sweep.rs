@@ -6,6 +6,7 @@
 
 use super::layers::{Clue, after};
 use super::row::terms_of_recall;
+use super::slow_clocks::SlowClocks;
 use super::{Moment, Upkeep};
 use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, is_of_a_sweep, voids_owed};
 use crate::{Code, Error, Replica, Result, WaitingOrder};
@@ -65,17 +66,17 @@ type Stage = u64;
 /// Stands for no end. Earlier releases had 0 here and passed over some lanes, so what they listed is listed again.
 const OPEN: i64 = 2;
 
-fn stage(recall: &Recall<'_>) -> Stage {
+fn stage(clocks: &SlowClocks, recall: &Recall<'_>) -> Stage {
     let end = recall.end.map_or(OPEN, |end| end.at.unix_ms() << 2 | i64::from(end.must_be_seen) << 1 | 1);
     let round = recall.end.map_or(0, |end| u64::from(end.round).reverse_bits());
-    // Earlier releases spared more values for their dates, so such a recall is listed again.
-    let spares = u64::from(recall.since.is_some()) << 48;
+    // Earlier releases spared more values for their dates, so such a recall is listed again. So it is after news of a slow clock.
+    let spares = recall.since.map_or(0, |since| 1 << 48 ^ clocks.reach(since));
     u64::from_be_bytes(*recall.id.0.first_chunk().expect("8 of 32 bytes")) ^ end.cast_unsigned() ^ round ^ spares
 }
 
 /// Ascending.
-fn stages_of<'a>(recalls: impl Iterator<Item = Recall<'a>>) -> Vec<Stage> {
-    BTreeSet::from_iter(recalls.map(|recall| stage(&recall))).into_iter().collect()
+fn stages_of<'a>(clocks: &SlowClocks, recalls: impl Iterator<Item = Recall<'a>>) -> Vec<Stage> {
+    BTreeSet::from_iter(recalls.map(|recall| stage(clocks, &recall))).into_iter().collect()
 }
 
 /// Picks each lane that one of these recalls may call for a void in.
@@ -121,8 +122,8 @@ impl Passed {
         !self.stalled.is_empty() || !self.unread.is_empty()
     }
 
-    fn has_listed(&self, recall: &Recall<'_>) -> bool {
-        self.listed.binary_search(&stage(recall)).is_ok()
+    fn has_listed(&self, clocks: &SlowClocks, recall: &Recall<'_>) -> bool {
+        self.listed.binary_search(&stage(clocks, recall)).is_ok()
     }
 }
 
@@ -146,6 +147,8 @@ pub struct Swept {
 pub struct Sweep {
     is_open: bool,
     passed: Passed,
+    /// As of this step.
+    clocks: SlowClocks,
     /// Lanes that got a value in the log before `skimmed`.
     late: VecDeque<String>,
     skimmed: Cursor,
@@ -188,6 +191,7 @@ impl Sweep {
             *self = Sweep { is_open: true, stalled, watched: moment.end, ..Sweep::default() };
             self.go_back(&moment, moment.snapshot.floor_position());
         }
+        self.clocks = replica.slow_clocks();
         if self.late.is_empty() {
             self.skim(&moment, &recalls)?;
         }
@@ -195,7 +199,7 @@ impl Sweep {
             // The catalogue cannot pass a damaged pack, so the whole log is searched instead.
             Err(error) if error.kind() == Code::Damaged => {
                 tracing::warn!(%error, "looking through all of the log for values of recalled gauges");
-                self.page = Some((stages_of(recalls.recalls()), Onward::to_archive(&moment.snapshot)));
+                self.page = Some((stages_of(&self.clocks, recalls.recalls()), Onward::to_archive(&moment.snapshot)));
                 self.go_back(&moment, moment.snapshot.floor_position());
             }
             Err(error) if error.unfetched().is_some() => {}
@@ -204,7 +208,7 @@ impl Sweep {
         let mut owed = self.look(&moment, &recalls)?;
         self.pass(&moment, &recalls)?;
 
-        let is_listed = recalls.recalls().all(|recall| self.passed.has_listed(&recall));
+        let is_listed = recalls.recalls().all(|recall| self.passed.has_listed(&self.clocks, &recall));
         let mut more = !is_listed || !self.late.is_empty() || self.skimmed.position() < moment.end;
         if owed.is_empty() && !more {
             (owed, more) = self.try_stalled(&moment, &recalls);
@@ -349,13 +353,15 @@ impl Sweep {
 
     /// Takes the next lanes of some recalls from the catalogue, once that has caught up. Open recalls go first.
     fn list(&mut self, moment: &Moment<'_>, recalls: &State) -> Result<()> {
-        let mut unlisted: Vec<_> = recalls.recalls().filter(|recall| !self.passed.has_listed(recall)).collect();
+        let mut unlisted: Vec<_> =
+            recalls.recalls().filter(|recall| !self.passed.has_listed(&self.clocks, recall)).collect();
         let has_open = unlisted.iter().any(|recall| recall.end.is_none());
         unlisted.retain(|recall| recall.end.is_none() == has_open);
         if unlisted.is_empty() || moment.replica.skim_for_catalogue()? == Upkeep::More {
             return Ok(());
         }
-        let is_among = |stages: &[Stage], recall: &Recall<'_>| stages.binary_search(&stage(recall)).is_ok();
+        let is_among =
+            |stages: &[Stage], recall: &Recall<'_>| stages.binary_search(&stage(&self.clocks, recall)).is_ok();
         let begun = self.passed.listing.as_ref().filter(|(stages, _)| unlisted.iter().any(|it| is_among(stages, it)));
         // A new recall's recent lanes do not wait for an archive that is down.
         let goes_on =
@@ -375,7 +381,7 @@ impl Sweep {
         };
         let next = parts.get(LISTED_LANES - 1).map(|last| Onward { is_in_archive, from: after(last) });
         let next = next.or(Onward::to_archive(&moment.snapshot).filter(|_| !is_in_archive));
-        (self.page, self.is_in_archive) = (Some((stages_of(unlisted.into_iter()), next)), is_in_archive);
+        (self.page, self.is_in_archive) = (Some((stages_of(&self.clocks, unlisted.into_iter()), next)), is_in_archive);
         self.early = parts.into();
         Ok(())
     }
@@ -397,9 +403,10 @@ impl Sweep {
         }
         if let Some((stages, next)) = self.page.take_if(|_| self.early.is_empty()) {
             if next.is_none() {
-                let is_listed =
-                    |it: &Recall<'_>| self.passed.has_listed(it) || stages.binary_search(&stage(it)).is_ok();
-                self.passed.listed = stages_of(recalls.recalls().filter(is_listed));
+                let is_listed = |it: &Recall<'_>| {
+                    self.passed.has_listed(&self.clocks, it) || stages.binary_search(&stage(&self.clocks, it)).is_ok()
+                };
+                self.passed.listed = stages_of(&self.clocks, recalls.recalls().filter(is_listed));
             }
             (self.passed.listing, is_due) = (next.map(|next| (stages, next)), true);
         }
@@ -474,8 +481,9 @@ impl Moment<'_> {
     fn owed(&self, recalls: &State, part: &str) -> Result<Vec<Void>> {
         // A clone of a busy lane's state makes the next patch copy its measurements.
         let look = |lane: &State| {
-            let owed = [voids_owed(recalls, part, lane, &[]), self.replica.voids_for_slow_clocks(recalls, part, lane)];
-            (owed.concat(), (!recalls.old_ends(lane).is_empty()).then(|| lane.clone()))
+            let may_be_owed_more =
+                !recalls.old_ends(lane).is_empty() || self.replica.slow_clocks().may_bear_on(recalls, lane);
+            (voids_owed(recalls, part, lane, &[]), may_be_owed_more.then(|| lane.clone()))
         };
         match self.state_or_later(part, look)?.unwrap_or_default() {
             (owed, Some(lane)) if owed.is_empty() => {
@@ -551,6 +559,7 @@ impl Replica {
         let (state, (passed, _)) = (moment.recalls()?, Passed::read(self, &moment.snapshot));
         let mut recalls: Vec<_> = state.recalls().collect();
         recalls.sort_by_key(|recall| (recall.of, recall.end.is_none(), recall.end.map(|end| end.at)));
+        let clocks = self.slow_clocks();
         let shown = |recall: &Recall<'_>| ListedRecall {
             id: recall.id,
             gauge: recall.of.gauge().map(str::to_owned),
@@ -559,7 +568,7 @@ impl Replica {
             text: recall.text.to_owned(),
             ended: recall.end.map(|end| twinlaw_laws::time_text(end.at)),
             in_doubt: recall.end.is_some_and(|end| end.is_in_doubt()),
-            applied: passed.has_listed(recall) && passed.again_until == 0 && !passed.is_stalled(),
+            applied: passed.has_listed(&clocks, recall) && passed.again_until == 0 && !passed.is_stalled(),
         };
         Ok(recalls.iter().map(shown).collect())
     }

@@ -282,3 +282,82 @@ fn a_recall_adds_the_lag_that_a_sync_showed_to_the_dates_that_the_tablet_gave_be
         assert_eq!(shop.world.read(shop.plant, "Q").unwrap()["measurements"]["C"].is_object(), is_spared);
     }
 }
+
+impl Shop {
+    fn measure_by_the_gauge(&mut self, part: &str) {
+        let value = json!({"kind": "measure", "part": part, "characteristic": "C", "value": "9", "gauge": "G"});
+        self.world.record(self.tablet, &value.to_string()).unwrap();
+    }
+
+    fn recall_the_last_ten_minutes(&mut self) {
+        let since = time_text(Time::saturating_from_unix_ms(self.world.wall_ms(self.plant) - 10 * MINUTE_MS as i64));
+        assert!(self.order(json!({"kind": "recall", "gauge": "G", "since": since, "text": "dropped"})));
+    }
+
+    fn spares(&mut self, part: &str) -> bool {
+        self.world.run_for(MINUTE_MS);
+        self.world.read(self.plant, part).unwrap()["measurements"]["C"].is_object()
+    }
+}
+
+#[test]
+fn carriers_pass_a_slow_tablets_lag_on_whatever_their_own_clocks_show() {
+    for (hours, of_carriers) in [(-1, [0, 0]), (-1, [-1, 3]), (-1, [-5, -1]), (0, [-5, 3])] {
+        let mut shop = Shop::new(WorkList::Parts(["P".to_owned()].into()));
+        shop.world.jump_clock(shop.tablet, hours * 60 * MINUTE_MS as i64);
+        shop.measure_by_the_gauge("old");
+        shop.world.run_for(20 * MINUTE_MS);
+        shop.measure_by_the_gauge("new");
+        let mut holder = shop.tablet;
+        for (name, hours) in ["one", "two"].into_iter().zip(of_carriers) {
+            let carrier = shop.world.add_tablet(name, &[]);
+            shop.world.jump_clock(carrier, hours * 60 * MINUTE_MS as i64);
+            shop.world.sync(std::mem::replace(&mut holder, carrier), carrier).unwrap();
+            shop.world.restart(carrier);
+        }
+        shop.world.sync(holder, shop.plant).unwrap();
+        shop.recall_the_last_ten_minutes();
+        assert_eq!(["old", "new"].map(|part| shop.spares(part)), [true, false], "{hours} {of_carriers:?}");
+    }
+}
+
+#[test]
+fn a_lag_that_shows_after_a_recall_voids_only_what_no_plant_had_witnessed_in_time() {
+    let mut shop = Shop::new(WorkList::Parts(["P".to_owned()].into()));
+    shop.world.jump_clock(shop.tablet, -60 * MINUTE_MS as i64);
+    shop.measure_by_the_gauge("new");
+    // This carrier's clock is put right on the way, so it cannot tell the lag.
+    let carrier = shop.world.add_tablet("carrier", &[]);
+    shop.world.jump_clock(carrier, -60 * MINUTE_MS as i64);
+    shop.world.sync(shop.tablet, carrier).unwrap();
+    shop.world.jump_clock(carrier, 60 * MINUTE_MS as i64);
+    shop.world.sync(carrier, shop.plant).unwrap();
+    shop.recall_the_last_ten_minutes();
+    shop.world.run_for(MINUTE_MS);
+    shop.world.sync(shop.tablet, shop.plant).unwrap();
+    assert!(!shop.spares("new"));
+
+    let mut shop = Shop::new(WorkList::Parts(["P".to_owned()].into()));
+    shop.measure_by_the_gauge("old");
+    shop.world.sync(shop.tablet, shop.plant).unwrap();
+    shop.world.run_for(65 * MINUTE_MS);
+    shop.world.jump_clock(shop.tablet, -60 * MINUTE_MS as i64);
+    shop.measure_by_the_gauge("new");
+    shop.recall_the_last_ten_minutes();
+    shop.world.sync(shop.tablet, shop.plant).unwrap();
+    assert_eq!(["old", "new"].map(|part| shop.spares(part)), [true, false]);
+}
+
+#[test]
+fn a_plant_forgets_a_lag_that_was_its_own_clocks_lead() {
+    let mut shop = Shop::new(WorkList::Parts(["P".to_owned()].into()));
+    for (part, days) in [("Q", 30), ("R", -30)] {
+        shop.world.jump_clock(shop.plant, days * 24 * 60 * MINUTE_MS as i64);
+        shop.measure_by_the_gauge(part);
+        shop.world.sync(shop.tablet, shop.plant).unwrap();
+        shop.world.restart(shop.plant);
+        shop.world.run_for(20 * MINUTE_MS);
+    }
+    shop.recall_the_last_ten_minutes();
+    assert!(shop.spares("Q"));
+}

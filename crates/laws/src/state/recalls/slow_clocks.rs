@@ -2,14 +2,14 @@
 
 use crate::State;
 use crate::state::ascending;
-use twinlaw_history::WriterId;
 use twinlaw_history::entry::limits::MAX_IDS;
 use twinlaw_history::entry::{Action, Time, Voided};
+use twinlaw_history::{EntryId, WriterId};
 
 impl State {
     /// For the state of [`RECALLS`](crate::RECALLS): the voids that `lane` is owed for such values. `latest` gives the latest
-    /// true time at which a writer's clock may have shown a date.
-    pub fn voids_for_slow_clocks(&self, lane: &State, latest: impl Fn(WriterId, Time) -> Time) -> Vec<Action> {
+    /// true time at which a value with this writer, id and date may have been taken.
+    pub fn voids_for_slow_clocks(&self, lane: &State, latest: impl Fn(WriterId, EntryId, Time) -> Time) -> Vec<Action> {
         if self.recalls().all(|recall| recall.since.is_none()) {
             return Vec::new();
         }
@@ -21,7 +21,10 @@ impl State {
                     let covers = |at| recall.covers(at, &evidence.views[row.view as usize]);
                     let is_spared = Some(row.at) < recall.since && !covers(row.at);
                     let may_be_covered = || {
-                        covers(latest(evidence.companions.writer_of(index), row.at).min(recall.since.unwrap_or(row.at)))
+                        covers(
+                            latest(evidence.companions.writer_of(index), row.position.id, row.at)
+                                .min(recall.since.unwrap_or(row.at)),
+                        )
                     };
                     (is_spared && may_be_covered() && !lane.decisions.voided.contains(&row.position.id))
                         .then_some(row.position.id)

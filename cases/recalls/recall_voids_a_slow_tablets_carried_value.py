@@ -3,15 +3,14 @@
 Right: a recall since half an hour ago voids the value. With CONTROL=1 the tablet delivers the value itself.
 """
 
-# expect: fail
-
+import os
 from datetime import UTC, datetime, timedelta
-
-from _faults import CONTROL
 
 import twin
 from clocks import Clock
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, tablet, clock = fleet.lone_plant(), fleet.enrol("tablet"), Clock(fleet.root, "tablet")

@@ -1,14 +1,11 @@
 """A plant's clock is a month fast for one sync, and is put right. The tablet's clock is always right, as its next sync shows.
 
-A later recall since half an hour ago voids a value of 20 days ago, which the plant had before its clock jumped.
+A later recall is since half an hour ago, and the value is of 20 days ago.
 Right: the part stays released. With CONTROL=1 the plant's clock does not jump.
 """
 
-# expect: fail
-
+import os
 from datetime import UTC, datetime, timedelta
-
-from _faults import CONTROL
 
 import twin
 from clocks import Clock
@@ -20,6 +17,8 @@ from outcome import given, verdict
 def ago(span: timedelta) -> str:
     return f"{datetime.now(UTC) - span:%Y-%m-%dT%H:%M:%SZ}"
 
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     clock = Clock(fleet.root, "plant")

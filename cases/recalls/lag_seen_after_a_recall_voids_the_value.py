@@ -1,20 +1,18 @@
 """A slow tablet's value is carried to the plant, and its part is released. The gauge is recalled. Then the plant sees the slow clock.
 
-Nothing sweeps the recall again, so the part reads as released until some order names it.
 Right: the part becomes an escape. With CONTROL=1 the plant sees the clock before the recall.
 """
 
-# expect: fail
-
+import os
 from datetime import UTC, datetime, timedelta
-
-from _faults import CONTROL
 
 import twin
 from clocks import Clock
 from entries import release
 from nodes import status_of
 from outcome import given, verdict, within
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, carrier, clock = fleet.lone_plant(), fleet.tablet(), Clock(fleet.root, "tablet")
