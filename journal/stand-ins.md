@@ -16,3 +16,4 @@ has that failure with the same time. Each recorded failure accounts for one row.
 **What stays.** A tablet that loads the file without holding the flag cannot withdraw it. Loading the file again after a sync does. Broken XML and a table with no header show no part.
 
 **Changed test.** The runtime's `refuses` demanded that a refusal saves nothing. It now allows these flags alone, and only if the refusal names failing rows.
+It compares a flag's file and line, since its `source` also has the failure's time.

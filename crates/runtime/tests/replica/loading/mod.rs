@@ -142,7 +142,9 @@ impl Shop {
             assert!(words.iter().all(|word| error.detail().contains(word)), "{error}\nlacks one of {words:?}");
             let failing = error.detail().strip_prefix("these rows fail").and_then(|it| it.split(". ").next());
             let new = flags().into_iter().filter(|it| flags_before.iter().all(|old| old["id"] != it["id"]));
-            let rows = BTreeSet::from_iter(new.map(|it| it["source"].as_str().unwrap().to_owned()));
+            let rows = BTreeSet::from_iter(
+                new.map(|it| it["source"].as_str().unwrap().split(" (").next().unwrap().to_owned()),
+            );
             assert!(rows.iter().all(|row| failing.is_some_and(|it| it.contains(row))), "{error}\nflags {rows:?}");
             assert_eq!(self.tablet.entries(), if is_first { before + rows.len() as u64 } else { entries });
         }
