@@ -69,6 +69,15 @@ impl<'a> Value<'a> {
         Some(self.label()?).filter(|name| !name.is_empty()).ok_or_else(|| "it must not be empty".into())
     }
 
+    pub fn part(&self) -> Result<&str, Fault> {
+        match self.name()? {
+            crate::RECALLS => {
+                Err(format!("{:?} is no part: the plants keep their recalls under that name", crate::RECALLS).into())
+            }
+            name => Ok(name),
+        }
+    }
+
     /// A label that users also write as a whole number, such as a sample.
     pub fn label_or_integer(&self) -> Result<Cow<'_, str>, Fault> {
         match self {

@@ -187,7 +187,7 @@ impl Order {
                 text: text()?,
             },
             "release" => Action::Release { certificate: o.optional("certificate", Value::label)?.map(str::to_owned) },
-            "install" => Action::Install { assembly: name("assembly")? },
+            "install" => Action::Install { assembly: o.required("assembly", Value::part)?.to_owned() },
             "remove" => Action::Remove { assembly: name("assembly")? },
             "clear" => Action::Clear { suffix: o.required("suffix", |it| it.parsed("id", str::parse))?, text: text()? },
             "resolve" => Action::Resolve { what: resolved(value)?, text: text()? },
@@ -204,7 +204,11 @@ impl Order {
                     Some(_) => return Err("a recall covers every part, so it takes no \"part\"".into()),
                 }
             }
-            _ => name("part")?,
+            // The lane of recalls can have a stuck suffix, and whatever an earlier release let users write there.
+            Action::Clear { .. } | Action::Lift { .. } | Action::Dispose { .. } | Action::Remove { .. } => {
+                name("part")?
+            }
+            _ => o.required("part", Value::part)?.to_owned(),
         };
         let expect = o.optional("expect", |value| value.parsed("basis", str::parse))?;
         self.steps.push((part, Step { action, part: None, expect, fields: o.fields("fields")? }));

@@ -73,7 +73,7 @@ impl Draft {
         })?;
         let o = value.object()?;
         let kind = o.kind(KINDS, COMMON)?;
-        let part = o.required("part", Value::name)?.to_owned();
+        let part = o.required("part", Value::part)?.to_owned();
         let (attachment, bytes) = o.optional("attachment", attachment)?.unzip();
         let (sample, severity) =
             (o.optional("sample", Value::label_or_integer)?, o.optional("severity", Value::label_or_integer)?);

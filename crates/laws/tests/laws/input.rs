@@ -1,5 +1,5 @@
 use crate::*;
-use twinlaw_laws::{Order, Place, Warning, parse_patches};
+use twinlaw_laws::{Order, Place, RECALLS, Warning, parse_patches};
 
 const GOOD: &str = r#"{"kind":"tag","part":"P","tag":"t"}"#;
 
@@ -28,6 +28,7 @@ fn a_bad_patch_is_refused_with_its_line_and_cause() {
         (with(note(), "at", "2027-02-30T10:00:00Z"), "bad time"),
         (with(note(), "at", "0000-01-01T10:00:00Z"), "bad time"),
         (with(note(), "part", ""), "field \"part\": it must not be empty"),
+        (with(note(), "part", RECALLS), "field \"part\": \"twinlaw/recalls\" is no part"),
         (with(note(), "by", "x".repeat(1025)), "field \"by\": too long"),
         (with(note(), "text", "x".repeat((1 << 20) + 1)), "field \"text\": too long"),
         (with(note(), "attachment", json!({"name": "a", "type": "b", "base64": "%"})), "bad base64"),
@@ -58,6 +59,9 @@ fn a_bad_order_is_refused_with_its_step_and_cause() {
     for (step, cause) in [
         (json!({"kind": "ship"}), "unknown kind"),
         (with(release(), "expect", "nonsense"), "bad basis"),
+        (json!({"kind": "hold", "part": RECALLS, "ref": "H", "text": "t"}), "is no part"),
+        (with(release(), "part", RECALLS), "is no part"),
+        (json!({"kind": "install", "assembly": RECALLS}), "field \"assembly\""),
         (dispose("N", "pass"), "expected one of use-as-is"),
         (json!({"kind": "void", "text": "t"}), "either"),
         (json!({"kind": "void", "text": "t", "measurements": []}), "must not be empty"),
@@ -77,6 +81,17 @@ fn a_bad_order_is_refused_with_its_step_and_cause() {
         let error = Order::parse(json.as_bytes()).unwrap_err();
         assert!(error.place == Place::Order && error.cause.contains(cause), "{error} lacks {cause}");
     }
+}
+
+#[test]
+fn what_an_earlier_release_took_for_the_lane_of_recalls_can_be_undone() {
+    let steps = [
+        json!({"kind": "lift", "hold": "H"}),
+        json!({"kind": "remove", "assembly": RECALLS}),
+        dispose("N", "no-defect"),
+    ];
+    let order = Order::parse(order_json("k", steps.map(|step| with(step, "part", RECALLS))).as_bytes()).unwrap();
+    assert_eq!(Vec::from_iter(order.parts()), [RECALLS]);
 }
 
 #[test]

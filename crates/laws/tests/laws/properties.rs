@@ -7,7 +7,7 @@ use fastrand::Rng;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Receipt, Share, Voided};
+use twinlaw_history::entry::{Action, Body, Disposition, Entry, Law, Outcome, Receipt, Share, Voided};
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
 use twinlaw_laws::testing::{History, doubting};
 use twinlaw_laws::{
@@ -119,10 +119,11 @@ fn a_sifted_state_has_the_status_and_the_verdicts_of_a_folded_one() {
                 assert_eq!(fresh().status(), folded.status(), "seed {seed}");
                 assert_eq!(fresh().status_and_tags(), folded.status_and_tags(), "seed {seed}");
                 let entries = lane.runs().iter().flat_map(|held| held.run.entries()).step_by(7);
-                let dispose = |id: String| json!({"kind": "dispose", "part": part, "finding": id, "verdict": "repair"});
+                let dispose =
+                    |finding| order_on(part, Action::Dispose { finding, verdict: Disposition::Repair, text: None });
                 let steps = entries.map(|(position, _)| dispose(position.id.to_string()));
-                for step in steps.chain([json!({"kind": "release", "part": part})]) {
-                    assert_eq!(verdict(&step, fresh()), verdict(&step, folded.clone()), "seed {seed}: {step}");
+                for step in steps.chain([order_on(part, RELEASE)]) {
+                    assert_eq!(verdict(&step, fresh()), verdict(&step, folded.clone()), "seed {seed}: {step:?}");
                 }
             }
         }
@@ -152,7 +153,7 @@ fn a_sifting_that_is_kept_up_agrees_with_the_full_fold_after_every_run() {
             if seed % 3 == 0 {
                 runs.chunks_mut(6).for_each(|nearby| rng.shuffle(nearby));
             }
-            let release = json!({"kind": "release", "part": part});
+            let release = order_on(part, RELEASE);
             let answers = |state: &State| (state.status_and_tags(), verdict(&release, state.clone()));
             let (mut kept, mut full) = (State::default(), State::default());
             for (index, held) in runs.iter().enumerate() {
@@ -173,8 +174,15 @@ fn a_sifting_that_is_kept_up_agrees_with_the_full_fold_after_every_run() {
     }
 }
 
+const RELEASE: Action = Action::Release { certificate: None };
+
+/// The part may be the lane of recalls, which no JSON can release.
+fn order_on(part: &str, action: Action) -> Order {
+    Order::of_a_plant("k".to_owned(), part, action)
+}
+
 /// The receipt of one step, if every lane had this state.
-fn verdict(step: &Value, state: State) -> Receipt {
+fn verdict(order: &Order, state: State) -> Receipt {
     struct Only(State);
     impl Lanes for Only {
         type Error = std::convert::Infallible;
@@ -187,9 +195,8 @@ fn verdict(step: &Value, state: State) -> Receipt {
             unreachable!("no step expects a basis")
         }
     }
-    let order = Order::parse(json!({"key": "k", "by": "q", "steps": [step]}).to_string().as_bytes()).unwrap();
     let stamp = Stamp { at: Default::default(), token: "test", root: None };
-    judge_by(state.laws(), &order, &stamp, &mut Only(state)).unwrap().writes.remove(0).receipt
+    judge_by(state.laws(), order, &stamp, &mut Only(state)).unwrap().writes.remove(0).receipt
 }
 
 #[test]
@@ -293,7 +300,7 @@ fn doubts_read_the_same_however_they_were_folded() {
     for seed in seeds(600) {
         let (whole, mut rng) = (doubting(seed, [1, 2].map(|id| site(id).writer), site(3).writer), Rng::with_seed(seed));
         let (lane, plans) = (whole.lane(P).unwrap(), |id: &_| whole.plan(id));
-        let (mut kept, release) = (State::default(), about_p(release()));
+        let (mut kept, release) = (State::default(), order_on(P, RELEASE));
         for (index, held) in lane.runs().iter().enumerate() {
             kept.fold(&held.run, held.held..held.run.count(), &plans).unwrap();
             let mut fresh = State::default();
