@@ -56,9 +56,11 @@ impl Addresses {
         Some(Addresses(Issuer::new(issuer(node).ok()?, key_of(key).ok()?)))
     }
 
-    /// It has the node's own key.
+    /// It has the node's own key. It has no common name, which GnuTLS would take for a host's name that the issuer cannot vouch for.
     pub fn certify(&self, ip: IpAddr) -> Option<CertificateDer<'static>> {
-        let mut wanted = subject(vec![ip.to_string()], "at one address").ok()?;
+        let mut wanted = CertificateParams::new(vec![ip.to_string()]).ok()?;
+        wanted.distinguished_name.remove(DnType::CommonName);
+        wanted.distinguished_name.push(DnType::OrganizationName, format!("{SUBJECT}at one address"));
         wanted.use_authority_key_identifier_extension = true;
         wanted.serial_number = Some(fastrand::u64(1..).into());
         Some(wanted.signed_by(self.0.key(), &self.0).ok()?.into())

@@ -77,3 +77,12 @@ async fn a_renewal_is_served_once_both_of_its_files_are_there() {
     tls.renew();
     assert!(is_trusted(&tls, &new, "192.0.2.7", "erp").await && !is_trusted(&tls, &old, "192.0.2.7", "erp").await);
 }
+
+#[test]
+fn the_only_common_name_in_a_certificate_for_an_address_is_its_issuers() {
+    const COMMON_NAME_OID: &[u8] = b"\x06\x03\x55\x04\x03";
+    let (_scratch, data, _) = folder();
+    let addresses = own::Addresses::of(&own::keep(&data, "lyon", |_| true).unwrap(), "lyon").unwrap();
+    let certificate = addresses.certify([192, 0, 2, 7].into()).unwrap();
+    assert_eq!(certificate.windows(COMMON_NAME_OID.len()).filter(|bytes| *bytes == COMMON_NAME_OID).count(), 1);
+}
