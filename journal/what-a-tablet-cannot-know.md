@@ -1,6 +1,6 @@
 # What a tablet cannot know
 
-A model reasoned through these four from the code. None is changed.
+A model reasoned through these three from the code. None is changed.
 
 ## A repeat makes a dated value count after a void
 
@@ -17,10 +17,14 @@ The guarantees now say where the copies are after a tablet has let go.
 
 ## A part that joins a list with only the tablet's own patches
 
-A tablet shows all of a tick or a shift for its parts, or none. Take a tick that holds A and B, and another that holds A and C. The run that the tablet fetched for A names neither B nor C, and its proof has only hashes of the rest.
-So the tablet cannot tell whether B lacks a hold. It would take a new format.
+A tablet shows all of a tick or a shift for its parts, or none. It has fetched A, and then measures and follows B while offline.
 
-## The old list of an upgraded tablet
+| history | the right answer for B |
+| --- | --- |
+| One tick held A and C. B is new. | In work |
+| One tick held A and B. | Held. To say "in work" beside the held A shows half of the tick. |
 
-Release 0.2.0-dev kept only a hash of the list that it last fetched. That can confirm a guess, and the one guess at hand is every part with a fetched run.
-It is right only if no part ever left the list and each listed part had history, as in the marked case and hardly at a tablet in use. For any other list the folder does not tell, and one sync ends the wait.
+The run that the tablet fetched for A names neither B nor C. The two folders differ only in hashes of the tick's other run. To test such a hash, the tablet would need that run's text and parents, which it lacks.
+So it refuses B in both, says that a sync ends the wait, and shows the inspector's own values with `as_held`.
+
+A new format would not end this. Each run would have to name every part of its tick or shift, which may be 200,000 names beside a patch of 10 bytes. And every run that is already signed would still lack them.

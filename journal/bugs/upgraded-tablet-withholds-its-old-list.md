@@ -1,13 +1,17 @@
-# An upgraded tablet withholds its old list too
-
-This bug is open.
+# An upgraded tablet withheld its old list too
 
 **Found by** a tester, a model, as a lead from reading. The case then showed it.
 
-**How it shows.** Under 0.2.0-dev a tablet fetches its list, and changes to following everything while offline. After the upgrade it answers 503 for the parts of that list too. A sync with a plant that has their packs ends that.
+**How it showed.** Under 0.2.0-dev a tablet fetches its list, and changes to following everything while offline. After the upgrade it answered 503 for the parts of that list too, until it had synced.
 
-**Cause.** The tablet has runs without their packs, so it [withholds](whole-tablet-shows-half-an-order.md) all but its old list. The earlier releases kept no note of that list.
+**Cause.** The tablet has runs without their packs, so it [withholds](whole-tablet-shows-half-an-order.md) all but its old list. The first two releases kept no note of that list.
 
-**Why it stays.** The lanes with such runs could be taken for the old list. But the tablet may have followed A and B together, or B before an order on both and A after it. The second would show half of that order, and no note says which it was. So it waits. [A hash of the list](../what-a-tablet-cannot-know.md#the-old-list-of-an-upgraded-tablet) is all that the folder has.
+**Fix.** Their folders have two facts about the list. The parts in the last answer that brought runs were on it. And the saved tokens have its hash, which can confirm that it was just the parts with fetched runs.
+The tablet shows the parts that either fact names, as stale. It would have done the same if its list had changed after the upgrade.
 
-**Test.** `cases/known/upgraded_tablet_withholds_its_old_list.py`, which is expected to fail.
+**What no fix can reach.** Take two tablets that have fetched A and B. The first goes on to follow A, B and a new part X, and an order holds A. The second follows A and X, and an order holds A and B. Both fetch one run, for A.
+The first may show B, and the second would show half an order. The folders differ only in hashes: that of the list, which cannot be checked without the name X, and those of the order and its tick. So both withhold B, and one sync ends that.
+
+**Cost.** Such a tablet copies those names for each read, until it syncs.
+
+**Test.** `cases/upgrade/upgraded_tablet_withholds_its_old_list.py`

@@ -46,7 +46,7 @@ pub use assurance::Thing;
 pub use cold::Patience;
 pub use dial::{AddressNews, KnownPlant, reachable};
 pub use fetch::compare::converse;
-pub use follow::{Past, moved_tokens};
+pub use follow::{Past, moved_tokens, was_last_list};
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
 pub use level::{SyncWith, Synced};

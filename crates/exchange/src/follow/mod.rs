@@ -24,7 +24,7 @@ mod token;
 pub(crate) use former::{Fate, Named};
 pub(crate) use past::LoadedParts;
 pub use past::Past;
-pub use token::moved_tokens;
+pub use token::{moved_tokens, was_last_list};
 
 use crate::watch::message::{Change, Ending, Page, Token};
 use crate::{LinkId, Problem, WorkList};

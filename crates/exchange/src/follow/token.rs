@@ -6,6 +6,7 @@
 use super::{PEERS_MAX, parts};
 use crate::watch::message::Token;
 use crate::{Deferral, Host, WorkList};
+use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
 use twinlaw_store::{LogPosition, Snapshot, TOKENS_MEMO};
@@ -24,9 +25,21 @@ pub(super) struct Saved {
 }
 cbor_struct!(Saved { peer, token, position, is_closed });
 
+fn digest(parts: &BTreeSet<String>) -> Hash {
+    Hash(Domain::Key.hash(&Vec::from_iter(parts.iter().cloned()).to_cbor()))
+}
+
+/// Whether the saved tokens, of any release, are for just these parts. Release 0.1.0 followed no lane of recalls.
+pub fn was_last_list(snapshot: &Snapshot, parts: &BTreeSet<String>) -> bool {
+    let Ok(Some(memo)) = snapshot.memo(TOKENS_MEMO) else { return false };
+    let with_recalls = parts | &BTreeSet::from([twinlaw_laws::RECALLS.to_owned()]);
+    let after_head = memo.get(1..).unwrap_or_default();
+    [parts, &with_recalls].into_iter().any(|list| after_head.starts_with(&digest(list).to_cbor()))
+}
+
 /// A digest of the list, and the tokens that were saved for that very list, newest first.
 fn read(snapshot: &Snapshot, list: &WorkList) -> (Hash, Vec<Saved>) {
-    let digest = Hash(Domain::Key.hash(&Vec::from_iter(parts(list).iter().cloned()).to_cbor()));
+    let digest = digest(parts(list));
     let memo = snapshot.memo(TOKENS_MEMO).ok().flatten().and_then(|bytes| <(Hash, Vec<Saved>)>::from_cbor(&bytes).ok());
     (digest, memo.filter(|(listed, _)| *listed == digest).map(|(_, tokens)| tokens).unwrap_or_default())
 }

@@ -20,6 +20,8 @@ pub(super) struct LooseHeads {
     lanes: BTreeMap<String, Basis>,
     /// The lanes that have a run without its pack, even under a head that is not loose.
     partial: BTreeSet<String>,
+    /// Lanes that were on the list when it was last fetched.
+    last_fetched: BTreeSet<String>,
     /// Whether the log has been looked at since the list was given up.
     is_known: bool,
     through: LogPosition,
@@ -30,16 +32,25 @@ pub(super) struct LooseHeads {
 impl LooseHeads {
     /// After an error it can be called again.
     fn follow(&mut self, snapshot: &Snapshot) -> Result<()> {
-        let mut moved = BTreeSet::new();
+        let (mut moved, mut all_fetched) = (BTreeSet::new(), BTreeSet::new());
         for pack in snapshot.packs_between(self.through..snapshot.position()) {
             let pack = Pack::parse(pack?.1, snapshot.fleet())?;
             let is_unsealed = pack.seal().is_none();
+            let mut fetched = BTreeSet::new();
             if is_unsealed || !self.lanes.is_empty() || !self.partial.is_empty() {
                 pack.skim(|_, part, _| {
                     let is_loose = self.lanes.contains_key(part) || self.partial.contains(part);
                     moved.extend((is_unsealed || is_loose).then(|| part.to_owned()));
+                    fetched.extend((is_unsealed && part != twinlaw_laws::RECALLS).then(|| part.to_owned()));
                 })?;
             }
+            if !fetched.is_empty() {
+                all_fetched.extend(fetched.iter().cloned());
+                self.last_fetched = fetched;
+            }
+        }
+        if all_fetched.len() > self.last_fetched.len() && twinlaw_exchange::was_last_list(snapshot, &all_fetched) {
+            self.last_fetched = all_fetched;
         }
         for part in moved {
             let (heads, is_partial) = loose_heads(snapshot, &part)?;
@@ -118,6 +129,12 @@ impl Replica {
     /// The first part that has a run without its pack.
     pub(crate) fn part_without_pack(&self, reader: &Reader<'_>) -> Result<Option<String>> {
         Ok(self.with_loose(reader, |loose| loose.partial.first().cloned())?.flatten())
+    }
+
+    /// Parts of the list that it gave up. There are none once it has had all packs, since damage may then have taken any.
+    pub(crate) fn parts_last_fetched(&self, reader: &Reader<'_>) -> Result<BTreeSet<String>> {
+        let parts = self.with_loose(reader, |loose| loose.last_fetched.clone())?;
+        Ok(parts.filter(|_| self.note(NOTE).is_some_and(|note| note.is_empty())).unwrap_or_default())
     }
 
     /// Whether it had no such part when it last looked. It never waits.

@@ -27,6 +27,12 @@ pub(crate) struct Growth {
     was_level: AtomicBool,
 }
 
+impl Growth {
+    pub fn beyond(settled: BTreeSet<String>) -> Growth {
+        Growth { settled, ..Growth::default() }
+    }
+}
+
 /// `held`, `settled` and `may_be_halved`. An earlier release's file has only this.
 type StoredGrowth = ((Vec<String>, Vec<String>), bool);
 

@@ -143,10 +143,18 @@ impl Reader<'_> {
 
     fn wait_among(&self, only: Option<&str>) -> Result<Option<Wait>> {
         let replica = self.replica;
-        let Some(Following { joined: growth, list, .. }) = self.following.clone() else { return Ok(None) };
+        let Some(Following { joined: growth, list, served }) = self.following.clone() else { return Ok(None) };
         let is_whole = *list == WorkList::All;
         let cause = if is_whole { replica.part_without_pack(self)? } else { None };
-        let Some(growth) = growth.or_else(|| cause.is_some().then(Default::default)) else { return Ok(None) };
+        let growth = match (growth, &cause) {
+            (Some(growth), _) => growth,
+            // The first releases kept no note of the list that they gave up.
+            (None, Some(_)) => {
+                let listed = replica.parts_last_fetched(self)?.into_iter();
+                Arc::new(Growth::beyond(listed.filter(|part| served.is_stale(&list, part)).collect()))
+            }
+            (None, None) => return Ok(None),
+        };
         let is_new = |part: &&str| has_joined(&list, &growth, part);
         if cause.is_some() || (!is_whole && growth.may_be_halved) {
             let unsealed = match only {
