@@ -65,6 +65,8 @@ pub struct Judgement {
     pub writes: Vec<LaneWrite>,
     /// Every lane that the judgement rests on, those written among them, ascending.
     pub read: Vec<String>,
+    /// How much it took to judge, as the limit on an order's reads counts that.
+    pub reads: usize,
 }
 
 /// One lane's run of an order.
@@ -234,6 +236,7 @@ pub fn judge_by<L: Lanes>(
         writes: writes.collect(),
         answer: Answer { order: order.id(), rejection: rejection.map(|(_, rejection)| rejection) },
         read: bench.open.into_keys().collect(),
+        reads,
     })
 }
 

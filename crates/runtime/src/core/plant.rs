@@ -307,7 +307,9 @@ impl Core {
             core.note_loading(was_slow_disk);
             core.plant.under_way.end(&baton, (given, output), core.now.steady_ms);
             while let Some((given, output)) = core.plant.under_way.take_ended() {
+                let warmed = given.warmed();
                 core.on_tick(given, output);
+                core.free_apart(warmed);
             }
         });
     }

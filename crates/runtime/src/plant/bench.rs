@@ -5,7 +5,10 @@
 
 mod recalled;
 mod stated;
+mod trial;
 mod unsighted;
+
+pub(super) use trial::Trial;
 
 use super::culprit::Grounds;
 use super::folded::{FoldedLane, Moment, Unsettled, in_causal_order};
@@ -48,13 +51,17 @@ pub(super) struct Bench<'a> {
     previous: Option<Tip>,
     /// The lanes in which the hold that is being judged builds on nothing, for want of the archive.
     unsighted: BTreeSet<String>,
-    /// The lanes that have got such a hold. No later order of this tick reads them.
+    /// The lanes that have got such a hold, or a trial's runs. No later order of this tick reads them.
     closed: BTreeSet<String>,
     provisional: Option<stated::Provisional>,
+    /// The lanes that its judgements have read, counted again for each step.
+    reads: usize,
 }
 
 pub(super) enum Judged {
     Now(Judgement),
+    /// By its trial.
+    Already(trial::Written),
     /// For these of the tick's unsettled ranges and deferred suffixes.
     Waits {
         unsettled: Vec<usize>,
@@ -125,6 +132,7 @@ impl<'a> Bench<'a> {
             unsighted: BTreeSet::new(),
             closed: BTreeSet::new(),
             provisional: None,
+            reads: 0,
         }
     }
 
@@ -219,6 +227,7 @@ impl<'a> Bench<'a> {
         let stamp = Stamp { at, token: &waiting.token_name, root: self.moment.replica.root_seal() };
         let mut source = Source { bench: self, widest: false, read: BTreeSet::new() };
         let settled = judge(&waiting.order, &stamp, &mut source);
+        source.bench.reads += settled.as_ref().map_or(source.read.len() * waiting.order.steps().len(), |it| it.reads);
         if let Err(JudgeError::Lanes(error)) = &settled
             && error.unfetched().is_some()
             && waiting.releases()

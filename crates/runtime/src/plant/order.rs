@@ -41,6 +41,8 @@ pub struct WaitingOrder {
     is_own: bool,
     /// How often this hold has given up waiting for the archive. From the first time on, it is written without that.
     pub unsighted_tries: u32,
+    /// How often it has been judged outside a tick, and its parts have then changed before one could write it.
+    pub lost_trials: u32,
 }
 
 impl WaitingOrder {
@@ -72,6 +74,7 @@ impl WaitingOrder {
             came_ms: 0,
             is_own: true,
             unsighted_tries: 0,
+            lost_trials: 0,
         }
     }
 

@@ -1,7 +1,7 @@
 //! One tick, from waiting orders to a committed pack.
 
 use super::Copies;
-use super::bench::{Bench, Handles, Judged};
+use super::bench::{Bench, Handles, Judged, Trial};
 use super::budget::is_cold;
 use super::order::key_reused;
 use super::{Answer, Decision, WaitingOrder};
@@ -11,13 +11,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_exchange::{Deferred, Lease, name_of};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Item, KeyId, PlanId, Role, Run, Tip, seal_suffix};
+use twinlaw_history::{Item, KeyId, OrderId, PlanId, Role, Run, Tip, seal_suffix};
 use twinlaw_store::{Appended, LogPosition, Missing, Snapshot, nonce_after};
 
 /// A tick takes no further orders once its runs and plans have this many bytes.
 const TICK_TARGET_BYTES: usize = 2 << 20;
 /// The most cached lanes that are given a tick's runs before the next tick can start. The rest load them if they are used.
 const HANDED_LANES_MAX: usize = 512;
+const QUICKLY_FREED_LANES_MAX: usize = 4_096;
 
 #[derive(Default)]
 pub struct TickInput {
@@ -57,9 +58,23 @@ pub struct Warmed {
     /// The keys under which the log had no order before this place.
     unused_keys: Vec<(KeyId, LogPosition)>,
     /// The orders that are past a limit. Finding that out can take seconds, for which no other order should wait.
-    too_large: Vec<(twinlaw_history::OrderId, Error)>,
+    too_large: Vec<(OrderId, Error)>,
+    /// Of the other orders that take long to judge.
+    trials: BTreeMap<OrderId, Trial>,
     /// Those of the input's `joins` that have too many heads.
     pub joins: Vec<String>,
+}
+
+impl Warmed {
+    /// Such a judgement serves for one tick only.
+    pub(crate) fn has_judged(&self, order: &WaitingOrder) -> bool {
+        self.trials.contains_key(&order.id())
+    }
+
+    /// Freeing it may take more than a few milliseconds.
+    pub(crate) fn is_large(&self) -> bool {
+        self.handles.len() > QUICKLY_FREED_LANES_MAX || !self.trials.is_empty()
+    }
 }
 
 pub struct TickOutput {
@@ -201,16 +216,14 @@ impl Batch<'_> {
         if self.size_bytes >= TICK_TARGET_BYTES {
             return Ok(Pending::Final(Answer::Later));
         }
-        let judged = match &cold {
-            None => self.bench.judge_after_recalls(waiting)?,
-            Some(cold) => self.bench.judge_unsighted(waiting)?.ok_or_else(|| cold.clone())?,
+        let judged = match (&cold, self.warmed.iter().find_map(|it| it.trials.get(&order.id()))) {
+            (None, None) => self.bench.judge_after_recalls(waiting)?,
+            (None, Some(trial)) => self.bench.judge_by(trial, waiting)?,
+            (Some(cold), _) => self.bench.judge_unsighted(waiting)?.ok_or_else(|| cold.clone())?,
         };
-        let judgement = match judged {
-            Judged::Now(judgement) => judgement,
-            Judged::Waits { unsettled, deferred } => {
-                return Ok(Pending::Final(Answer::Waiting { unsettled, deferred }));
-            }
-        };
+        if let Judged::Waits { unsettled, deferred } = judged {
+            return Ok(Pending::Final(Answer::Waiting { unsettled, deferred }));
+        }
         // A held tick that it should have been judged against may have been dropped just now.
         if is_out_of_touch() {
             return Ok(Pending::Final(Answer::OutOfTouch));
@@ -221,10 +234,13 @@ impl Batch<'_> {
                 plans.push((*id, plan.to_cbor()));
             }
         }
-        let answer = judgement.answer.clone();
-        let runs = match cold {
-            None => self.bench.write(order, judgement)?,
-            Some(_) => self.bench.write_unsighted(nonce_after(self.previous), order, judgement)?,
+        let (answer, runs) = match (judged, cold) {
+            (Judged::Now(it), None) => (it.answer.clone(), self.bench.write(order, it)?),
+            (Judged::Now(it), Some(_)) => {
+                (it.answer.clone(), self.bench.write_unsighted(nonce_after(self.previous), order, it)?)
+            }
+            (Judged::Already(written), _) => self.bench.write_tried(written),
+            (Judged::Waits { .. }, _) => unreachable!("it has had its answer"),
         };
         self.bench.settle_provisional();
         let sizes = runs.iter().map(|run| run.bytes().len()).chain(plans.iter().map(|(_, bytes)| bytes.len()));
@@ -318,8 +334,14 @@ impl Replica {
     pub fn warm(&self, input: &TickInput) -> Warmed {
         let snapshot = self.store().ahead();
         let mut bench = Bench::new(self, input, snapshot.clone(), BTreeMap::new());
-        let errors = input.orders.iter().filter_map(|it| Some((it.order.id(), bench.judge_after_recalls(it).err()?)));
-        let too_large = errors.filter(|(_, error)| error.kind() == Code::TooLarge).collect();
+        let (mut too_large, mut trials) = (Vec::new(), BTreeMap::new());
+        for order in &input.orders {
+            match bench.judge_after_recalls(order) {
+                Err(error) if error.kind() == Code::TooLarge => too_large.push((order.id(), error)),
+                judged => trials.extend(bench.end_trial(order, judged).map(|trial| (order.id(), trial))),
+            }
+            bench = Bench::new(self, input, snapshot.clone(), bench.finish().1);
+        }
         let wants_join = |part: &&String| {
             let before = bench.runs.len();
             self.may_need_join(&snapshot, part).unwrap_or(false)
@@ -331,6 +353,7 @@ impl Replica {
             unused_keys: unused_keys(&snapshot, &bench, input.orders.iter()),
             handles: bench.finish().1,
             too_large,
+            trials,
             joins,
         }
     }

@@ -21,5 +21,6 @@ mod site;
 mod slices;
 mod spreading;
 mod ticks;
+mod trials;
 mod verify;
 mod wide_damage;

@@ -74,6 +74,11 @@ impl Submitted {
         if self.warmed.is_none() && (self.is_large() || warms_all) { Stage::Cold } else { Stage::Ready }
     }
 
+    /// True if its trial had judged it.
+    fn drop_trial(&mut self) -> bool {
+        self.warmed.take_if(|warmed| warmed.has_judged(&self.order)).is_some()
+    }
+
     pub fn is_large(&self) -> bool {
         self.order.size_bytes() >= LARGE_ORDER_BYTES
     }
@@ -118,8 +123,10 @@ pub(super) struct Queue {
     /// Those that a tick can take now, and the holds among them.
     due: BTreeSet<Ticket>,
     due_holds: BTreeSet<Ticket>,
-    /// The small orders that are cold, and the large ones.
+    /// The small orders that are cold and are no holds, and the large ones.
     cold: [BTreeSet<Ticket>; 2],
+    /// These share a job with no other order, since even a small one can take seconds to judge.
+    cold_holds: BTreeSet<Ticket>,
     held_up: BTreeSet<Ticket>,
     look_ms: u64,
     warm_large_bytes: usize,
@@ -191,6 +198,7 @@ impl Queue {
 
     /// For an order that must wait. It gets its old place, and no tick takes it before [`Queue::wake`].
     pub fn park(&mut self, mut submitted: Submitted) -> Ticket {
+        submitted.drop_trial();
         submitted.warmed = submitted.warmed.take().filter(|_| !submitted.is_large());
         let ticket = submitted.ticket;
         self.insert(submitted, Stage::Parked);
@@ -249,7 +257,8 @@ impl Queue {
     }
 
     /// For an order that a tick did not decide. It gets its old place.
-    pub fn put_back(&mut self, submitted: Submitted, is_cold: bool) {
+    pub fn put_back(&mut self, mut submitted: Submitted, is_cold: bool) {
+        submitted.order.lost_trials += u32::from(is_cold && submitted.drop_trial());
         self.insert(submitted, if is_cold { Stage::Cold } else { Stage::Ready });
     }
 
@@ -286,6 +295,7 @@ impl Queue {
             self.asked = if is_added { self.asked + 1 } else { self.asked - 1 };
         }
         match entry.stage {
+            Stage::Cold if order.is_hold() && !is_large => return mark(&mut self.cold_holds),
             Stage::Cold if entry.behind == 0 || !is_large => return mark(&mut self.cold[usize::from(is_large)]),
             Stage::Cold | Stage::Parked => return,
             Stage::Warming | Stage::Ready => {}
@@ -360,15 +370,18 @@ impl Queue {
     }
 
     /// The orders for one job to warm. [`Queue::on_warmed`] must follow, unless there are none.
-    fn take_cold(&mut self) -> Vec<(Ticket, WaitingOrder)> {
-        let mut orders = Vec::new();
+    fn take_cold(&mut self, is_only_for_holds: bool) -> Vec<(Ticket, WaitingOrder)> {
+        let is_oldest = |hold| self.cold[0].first().is_none_or(|other| hold < other);
+        let (mut orders, takes_holds) =
+            (Vec::new(), is_only_for_holds || self.cold_holds.first().is_some_and(is_oldest));
         while orders.len() < WARM_ORDERS_MAX {
             let has_room = |ticket: &&Ticket| {
                 let size_bytes = self.entries[*ticket].submitted.order.size_bytes();
                 self.warm_large_bytes == 0 || self.warm_large_bytes + size_bytes <= WARM_LARGE_BYTES_MAX
             };
             let large = || self.cold[1].first().filter(|_| orders.is_empty()).filter(has_room);
-            let Some(ticket) = self.cold[0].first().or_else(large).copied() else { break };
+            let next = if takes_holds { self.cold_holds.first() } else { self.cold[0].first().or_else(large) };
+            let Some(ticket) = next.copied() else { break };
             if self.is_unwanted(ticket) {
                 self.remove(ticket);
                 continue;

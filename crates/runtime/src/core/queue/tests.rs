@@ -47,13 +47,13 @@ fn one_very_large_order_is_warm_at_a_time_and_holds_up_no_small_one() {
     let mut queue = Queue::default();
     ["A", "B"].into_iter().for_each(|part| queue.submit(order(part, "hold", &[part], 3 << 20), None, 0));
     queue.submit(order("small", "release", &["C"], 0), None, 0);
-    let first = queue.take_cold();
-    assert_eq!((first.len(), queue.take_cold().len()), (1, 0));
+    let first = queue.take_cold(false);
+    assert_eq!((first.len(), queue.take_cold(false).len()), (1, 0));
     assert_eq!(keys(&queue.take(8, &NONE)), ["small"]);
     queue.on_warmed(&[first[0].0], &Arc::default());
-    assert!(queue.take_cold().is_empty());
+    assert!(queue.take_cold(false).is_empty());
     assert_eq!(keys(&queue.take(8, &NONE)), ["A"]);
-    assert_eq!(queue.take_cold()[0].1.key(), "B");
+    assert_eq!(queue.take_cold(false)[0].1.key(), "B");
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_parked_and_put_
                     (["hold", "release"][rng.usize(..2)], LARGE_ORDER_BYTES * usize::from(rng.u8(..9) == 0));
                 queue.submit(order("key", kind, &[&parts[0], &parts[1]], padding), Some(Box::new(drop)), 0);
             }
-            warming.extend(queue.take_cold().into_iter().map(|(ticket, _)| ticket));
+            warming.extend(queue.take_cold(false).into_iter().map(|(ticket, _)| ticket));
             queue.on_warmed(&Vec::from_iter(warming.extract_if(.., |_| rng.bool())), &Arc::default());
             let mut taken = queue.take(rng.usize(..8), &NONE);
             for submitted in taken.split_off(rng.usize(..=taken.len())) {
@@ -95,7 +95,7 @@ fn a_large_order_behind_a_parked_one_takes_no_room_from_it() {
     let mut queue = Queue::default();
     queue.submit(order("first", "release", &["A"], 3 << 20), None, 0);
     let warm = |queue: &mut Queue| {
-        let tickets = Vec::from_iter(queue.take_cold().into_iter().map(|(ticket, _)| ticket));
+        let tickets = Vec::from_iter(queue.take_cold(false).into_iter().map(|(ticket, _)| ticket));
         queue.on_warmed(&tickets, &Arc::default());
     };
     warm(&mut queue);
@@ -104,7 +104,7 @@ fn a_large_order_behind_a_parked_one_takes_no_room_from_it() {
     warm(&mut queue);
     let ticket = queue.park(first);
     queue.submit(order("third", "hold", &["A"], 0), Some(Box::new(drop)), 0);
-    assert!(queue.take_cold().is_empty() && queue.take(8, &NONE).is_empty());
+    assert!(queue.take_cold(false).is_empty() && queue.take(8, &NONE).is_empty());
     queue.wake(ticket, 0);
     for expected in [&["first"][..], &["second", "third"]] {
         warm(&mut queue);
@@ -144,4 +144,18 @@ fn an_order_that_is_held_up_leaves_its_line_once_its_token_is_removed() {
     queue.drop_abandoned(0);
     assert_eq!(keys(&queue.take(8, &NONE)), ["hold"]);
     assert_eq!(answers.try_recv(), Ok(Some(crate::Code::Unauthorized)));
+}
+
+#[test]
+fn a_cold_hold_shares_its_job_with_no_other_kind_of_order() {
+    let mut queue = Queue { all_cold_until_ms: 1, ..Queue::default() };
+    let take = |queue: &mut Queue, is_only_for_holds| {
+        String::from_iter(queue.take_cold(is_only_for_holds).iter().map(|(_, order)| order.key()))
+    };
+    for (part, kind) in [("A", "release"), ("B", "hold"), ("C", "release"), ("D", "hold")] {
+        queue.submit(order(part, kind, &[part], 0), None, 0);
+    }
+    assert_eq!(take(&mut queue, false), "AC");
+    queue.submit(order("E", "release", &["E"], 0), None, 0);
+    assert_eq!([true, true, false].map(|is_only_for_holds| take(&mut queue, is_only_for_holds)), ["BD", "", "E"]);
 }

@@ -6,7 +6,7 @@ use crate::{Replica, TickInput, WaitingOrder, Warmed};
 use std::sync::Arc;
 use twinlaw_exchange::Class;
 
-/// Jobs that warm orders at once.
+/// Jobs that warm orders at once. Holds may have one more.
 const WARMING_MAX: usize = 5;
 /// A tick that spent longer than this on loading, and half a millisecond for each order, may have waited for the disk.
 const SLOW_LOADING_MS: u64 = 10;
@@ -54,8 +54,9 @@ impl Core {
     }
 
     pub(in crate::core) fn warm_queue(&mut self) {
-        while self.plant.queue.warming_jobs < WARMING_MAX {
-            let (tickets, orders): (Vec<_>, Vec<_>) = self.plant.queue.take_cold().into_iter().unzip();
+        while self.plant.queue.warming_jobs <= WARMING_MAX {
+            let is_last = self.plant.queue.warming_jobs == WARMING_MAX;
+            let (tickets, orders): (Vec<_>, Vec<_>) = self.plant.queue.take_cold(is_last).into_iter().unzip();
             if tickets.is_empty() {
                 return;
             }
@@ -73,6 +74,14 @@ impl Core {
                     }
                 },
             );
+        }
+    }
+
+    /// Every order would wait while the core freed a large order's lanes.
+    pub(in crate::core) fn free_apart(&mut self, mut warmed: Vec<Arc<Warmed>>) {
+        warmed.retain(|it| it.is_large());
+        if !warmed.is_empty() {
+            self.job(Class::Urgent, move |_| drop(warmed), |_, ()| {});
         }
     }
 

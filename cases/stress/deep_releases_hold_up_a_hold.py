@@ -3,20 +3,18 @@
 Right: no hold on another part waits for a second. With CONTROL=1 there are 140.
 """
 
-# expect: fail at times
 # run: by hand
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-from _faults import CONTROL
 
 import twin
 from entries import hold, release, revise
 from outcome import given, said, verdict
 
 with twin.fleet() as fleet, ThreadPoolExecutor() as pool:
-    plant, count, waits = fleet.lone_plant(), 140 if CONTROL else 1400, [0.0]
+    plant, count, waits = fleet.lone_plant(), 140 if os.environ.get("CONTROL") else 1400, [0.0]
     plant.order(*(revise(f"A{n}") for n in range(count)))
     plant.order(*({"kind": "install", "part": f"A{n}", "assembly": f"A{n + 1}"} for n in range(count - 1)))
     released = pool.submit(lambda: plant.order(*(release(f"A{n}") for n in range(count))))
