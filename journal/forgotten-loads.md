@@ -24,7 +24,7 @@ Its first version passed without the fix, since the reader refused its parts' na
 ## Costs
 
 - Offline, a wiped, restored or copied tablet refuses some loads that it used to take. A tablet that never meets a plant goes on refusing them, unless it is enrolled anew.
-- Each later sync of such a tablet has one more round trip. Other tablets ask nothing.
+- Each later sync of such a tablet has one more question, which goes with its hello. At first it went last, and seeded runs showed that this broke P7's one round trip. Other tablets ask nothing.
 - Each run of a file's later loads has one more id.
 - A wiped tablet fetches each lane that it ever loaded a file on, from the archive if need be.
 

@@ -16,4 +16,4 @@ Giving every keyed load its key's nonce would have been simpler. But two tablets
 
 **Cost.** 32 bytes in each such run before compression, and one more pass over the headers of the file's lanes.
 
-**What stays.** A load that saved and withdrew nothing leaves no mark. A tablet that does not have its loads back [refuses the repeat](load-after-a-wipe-went-by-a-guess.md).
+**What stays.** A tablet that does not have its loads back [refuses the repeat](load-after-a-wipe-went-by-a-guess.md).

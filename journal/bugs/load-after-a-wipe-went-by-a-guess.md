@@ -11,4 +11,4 @@ replacement withdrew a later one. Old rows of a grown or corrected file counted 
 
 **Test.** The simulator's `forgetting` tests, `cases/reloads/`, and `cases/upgrade/sheet_counts_once_across_an_upgrade.py`.
 
-**Cost.** Some loads wait for a sync, and each sync of such a tablet has one more round trip.
+**Cost.** Some loads wait for a sync, and each sync of such a tablet has one more question.

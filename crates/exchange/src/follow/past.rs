@@ -105,6 +105,8 @@ impl LoadedParts {
 enum Stage {
     /// It waits for an answer, or for its note to be saved.
     Busy,
+    /// The exchange has yet to come to this page.
+    Told(LoadedParts),
     Named(LoadedParts),
     Fetching(LoadedParts),
     Fetched(LoadedParts),
@@ -171,6 +173,12 @@ impl Follower {
                 node.send(id, &Message::WhatWasLoaded(known.into_iter().collect()));
                 Stage::Busy
             }
+            Stage::Told(page) => {
+                self.ask_at(id, 0);
+                node.opening_mut(id).into_iter().for_each(|opening| opening.followed &= !is_once);
+                node.stir(id);
+                Stage::Named(page)
+            }
             // The exchange has given up on the work list.
             Stage::Named(_) if is_once => Stage::Done,
             Stage::Failed if is_once => Stage::Done,
@@ -214,10 +222,7 @@ impl Follower {
             // It gets whole packs, and those have yet to come.
             *stage = Stage::Fetched(LoadedParts { through: None, rest: Rest::Unknown, ..page });
         } else {
-            *stage = Stage::Named(page);
-            self.ask_at(id, 0);
-            let is_once = node.link(id).is_some_and(|link| link.once);
-            node.opening_mut(id).into_iter().for_each(|opening| opening.followed &= !is_once);
+            *stage = Stage::Told(page);
         }
     }
 }

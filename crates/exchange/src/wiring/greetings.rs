@@ -67,6 +67,10 @@ impl Exchange {
         if self.node.role == Role::Tablet && !self.carrier.is_own_saved(&self.node, &self.held) {
             self.node.send(id, &Message::Clock(self.node.wall_ms()));
         }
+        // The answer is mostly empty, so it must cost no round trip of its own.
+        if meets_a_plant && self.node.host.past().is_some_and(|past| past.lost_ms.is_none()) {
+            self.follower.regain_past(&mut self.node, id, self.carrier.saved());
+        }
     }
 
     /// Whether a greeting has changed [`Lag::NOTE`](crate::Lag::NOTE) since the last call.

@@ -55,6 +55,7 @@ fn one_sync_brings_back_the_loads_of_many_shifts_whatever_the_tablet_follows() {
         world.restart(tablet);
         assert_eq!(saved(&mut world, tablet, &log(3_001)), None);
         world.sync(tablet, plant).unwrap();
+        assert_eq!(world.sync(tablet, plant).unwrap().round_trips, 1);
         world.restart(tablet);
         assert_eq!(saved(&mut world, tablet, &log(3_001)), Some(1));
     }
@@ -122,6 +123,19 @@ fn send(world: &World, tablet: NodeId, Call(text, mode, key): &Call) -> Result<L
     let file = RawFile { name: "a.csv", bytes: text.as_bytes(), options: &options, beside: &|_| Ok(Vec::new()) };
     let load = Load { mode: *mode, key: Some(key.to_string()), ..Load::default() };
     world.replica(tablet).load_file(&file, &load, world.wall_ms(tablet))
+}
+
+#[test]
+fn the_repeat_of_a_replacement_that_changed_nothing_undoes_no_later_one() {
+    let (mut world, [plant], tablet) = fleet();
+    let call = |value: &str, key| Call(sheet([format!("#0,C1,{value}")]), Mode::Replace, key);
+    for (key, value) in ["10.01", "10.01", "10.30"].into_iter().enumerate() {
+        assert_eq!(send(&world, tablet, &call(value, key)).unwrap().recorded.repeated, key == 1);
+    }
+    world.sync(tablet, plant).unwrap();
+    wipe(&mut world, tablet);
+    world.sync(tablet, plant).unwrap();
+    assert!(send(&world, tablet, &call("10.01", 1)).unwrap().recorded.repeated);
 }
 
 /// A twin that forgets nothing gets each call that the tablet has taken, on parts of its own.

@@ -19,7 +19,10 @@ const SYNC: &str = "Sync with a plant that is not cut off from the others, and l
 /// Whether a later load's outcome can depend on this run.
 pub(crate) fn bears_on_loads(run: &Run) -> bool {
     let bears = |entry| matches!(entry, Entry::Patch(it) if it.row_mark != 0 || matches!(it.body, Body::Correct(_)));
-    run.schema() < STATING_SCHEMA || twinlaw_laws::is_of_a_load(run) || run.decoded().any(|(entry, _)| bears(entry))
+    run.schema() < STATING_SCHEMA
+        || twinlaw_laws::is_of_a_load(run)
+        || super::keyed::is_marked(run)
+        || run.decoded().any(|(entry, _)| bears(entry))
 }
 
 impl Replica {

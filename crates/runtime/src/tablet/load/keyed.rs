@@ -6,7 +6,7 @@
 use crate::Result;
 use crate::tablet::keys::{Key, key_reused};
 use std::collections::BTreeMap;
-use twinlaw_history::{EffectId, EntryId, Lane, Nonce, WriterId};
+use twinlaw_history::{EffectId, EntryId, Lane, Nonce, Run, WriterId};
 use twinlaw_laws::place_in_call;
 
 const PREFIX: [u8; 15] = [250; 15];
@@ -24,6 +24,11 @@ pub(super) struct Manner {
 pub(super) fn mark(key: &Key, Manner { is_whole, has_row_marks, is_in_vain }: Manner) -> EffectId {
     let flags = [u8::from(is_whole) | u8::from(has_row_marks) << 1 | u8::from(is_in_vain) << 2];
     EffectId([&PREFIX[..], &key.mark(), &key.content.0[..8], &flags].concat().try_into().expect("these are 32 bytes"))
+}
+
+pub(super) fn is_marked(run: &Run) -> bool {
+    let is_a_span = |id: &EffectId| id.0.starts_with(&[250; 24]);
+    run.header().seen.iter().any(|id| id.0.starts_with(&PREFIX) && !is_a_span(id))
 }
 
 /// What one lane has of a keyed load.

@@ -44,6 +44,7 @@ pub(crate) use subjects::Subjects;
 
 const NOT_AT_A_PLANT: &str = "this node is a plant, which takes orders: load files at a tablet";
 const LOADED: &str = "the file has been loaded";
+const UNCHANGED: &str = "a corrected file was loaded, and changed no value";
 const NOTHING_TO_REPLACE: &str =
     "this tablet holds no value from an earlier file for these parts and characteristics, so none was withdrawn";
 
@@ -196,6 +197,15 @@ impl Transaction<'_> {
         let (new, mut old) = self.settle(drafts, &found)?;
         let of_log = (loaded.log != nonce).then(|| memory::log_mark(loaded.log));
         let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark).marked(of_log))?;
+        // A replacement that changes nothing now could withdraw a later one when it is repeated.
+        let changes_nothing = load.mode == Mode::Replace
+            && recorded.ids.is_empty()
+            && lacking.is_empty()
+            && std::env::var("OFF").is_err();
+        if let Some(first) = old.first().filter(|_| changes_nothing && mark.is_some()) {
+            let note = serde_json::json!({"kind": "note", "part": &*first.part, "text": UNCHANGED});
+            stage.add(Call::of_drafts(parse_patches(note.to_string().as_bytes())?, None, now).marked(mark))?;
+        }
         // These come after the failures, so that damage to the journal's end cannot leave a part with neither.
         stage.add(Call::of_drafts(self.withdrawals(&found.stand_ins, LOADED)?, None, now))?;
         stage.keep_lost_photos(&mut old)?;
