@@ -11,7 +11,8 @@ A tablet decides which of a file's rows are old, and what a replacement withdraw
 | Refuse only the loads that have an option | A plain load of a grown log with no times counts its old rows twice, and looks just like a new sheet. |
 | **Fetch every lane that the lost chain has loads on** | Chosen. The tablet keeps only a few seals, and its budget lets go of those lanes in the usual way. |
 
-The rule refuses as little as it can. A row with its own time has a row mark, so it counts once anyway. `--again` with no times saves every row whatever is held, so it is
+The rule refuses as little as it can. A row with its own time has a row mark, so it counts once anyway. A tester, a model, showed that a failing one must wait all the same, since it may be the copy of a withdrawn row.
+`--again` with no times saves every row whatever is held, so it is
 the inspector's way on while offline. A job that is dated after the folder came back cannot have been loaded before. That rests on the tablet's clock, so it only spares
 a load with no option or with `--only-new`, where a wrong clock can count a row twice and lose none.
 
@@ -34,5 +35,6 @@ Its first version passed without the fix, since the reader refused its parts' na
   done. A refusal could never end, since nothing says that no carrier has more. The first sync after the work arrives brings it back.
 - A tablet does not get its texts back. A file that starts with one but drops later rows then counts as another file, as it would at another tablet. So does a timed file that is loaded
   before the sync. A later `--replace` then withdraws from only one of the two.
+- A load that left all of a part's rows out for another tablet's wrote nothing there, so that lane comes back only if it is followed again. Otherwise the same load then counts those rows twice.
 - A snapshot of a whole disk looks like the disk itself.
 - A copy of a folder that has never run looks like a new tablet that was enrolled on another machine. It refuses nothing, but it asks at its first sync.

@@ -68,7 +68,7 @@ impl Exchange {
             self.node.send(id, &Message::Clock(self.node.wall_ms()));
         }
         // The answer is mostly empty, so it must cost no round trip of its own.
-        if meets_a_plant && self.node.host.past().is_some_and(|past| past.lost_ms.is_none()) {
+        if self.node.host.past().is_some_and(|past| past.lost_ms.is_none()) {
             self.follower.regain_past(&mut self.node, id, self.carrier.saved());
         }
     }

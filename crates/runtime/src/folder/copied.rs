@@ -48,7 +48,7 @@ impl Births {
 
     /// The store that a start with a `mark` has made is no copy. A tablet's store that is new at any start but the first in its
     /// own folder has been wiped.
-    pub fn distrust_if_new(self, replica: &Replica, mark: Option<Provenance>) -> Result<()> {
+    pub fn distrust_if_new(self, replica: &Replica, mark: Option<Provenance>, has_run: bool) -> Result<()> {
         let first_start = mark == Some(Provenance::New);
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
@@ -63,7 +63,8 @@ impl Births {
                 Ok(())
             };
             // A store that has lost only its notes still has its history.
-            let has_lost = is_tablet && (noted.is_some() || is_backup || (mark.is_none() && replica.entries() == 0));
+            let has_lost =
+                is_tablet && (noted.is_some() || is_backup || (has_run && mark.is_none() && replica.entries() == 0));
             let now_ms = since_1970_ns(SystemTime::now()).map_or(i64::MAX, |ns| (ns / 1_000_000) as i64);
             let raised = if has_lost { replica.forget_past(now_ms).and(raised) } else { raised };
             match raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))) {

@@ -147,8 +147,8 @@ impl DataFolder {
         let (identity, seed, mut options) = self.new_life()?;
         change(&mut options);
         let disk = Arc::new(RealDisk::open_as(&self.store_path(), fuse.map(Fuse::guest))?);
-        let was_wiped =
-            spare::exists(&self.path) && twinlaw_store::Disk::list(&*disk).is_ok_and(|files| files.is_empty());
+        let has_run = spare::exists(&self.path);
+        let was_wiped = has_run && twinlaw_store::Disk::list(&*disk).is_ok_and(|files| files.is_empty());
         let of_a_tablet = || Births::by_lock_file(&self.store_path()).filter(|_| identity.role() == Role::Tablet);
         let births = Births::of(&self.store_path()).or_else(of_a_tablet);
         let replica = Replica::start(disk, identity, seed, options)?;
@@ -159,7 +159,7 @@ impl DataFolder {
             replica.note_wipe();
         }
         replica.settle_founding(self.path.join(FOUNDS).try_exists().map_err(FolderError::at(&self.path))?)?;
-        births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark))?;
+        births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark, has_run))?;
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)
     }

@@ -108,6 +108,9 @@ fn a_load_that_depends_on_nothing_lost_needs_no_sync() {
         [Mode::Plain, Mode::OnlyNew, Mode::Again, Mode::Replace].map(|mode| takes(text, mode))
     };
     assert_eq!(by_mode(&|_| timed.to_owned()), [true, true, false, false]);
+    let failure = |at: &str| format!("part,characteristic,verdict,at\nP,C1,fail,{at}\n");
+    assert_eq!(by_mode(&failure), [true, true, false, false]);
+    assert_eq!(by_mode(&|_| failure("2020-01-05T10:15:00Z")), [false; 4]);
     assert_eq!(by_mode(&report), [true, true, false, false]);
     assert_eq!(by_mode(&|_| report("2020-01-05T10:15:00Z")), [false; 4]);
     assert_eq!(by_mode(&|_| sheet(["P,C1,10.01"])), [false, false, true, false]);

@@ -55,13 +55,14 @@ pub(super) fn check(file: &File<'_>, mode: Mode, found: &Findings, until: Time) 
         Mode::Again => new
             .find(|index| clock(*index) != Clock::None)
             .map(|index| (name(index), "whether this row's time is that of an earlier test", "")),
-        // A row with its own time has a row mark, and so counts once.
+        // A row with its own time has a row mark, and so counts once. But a failure could be the copy of a withdrawn one.
         Mode::Plain | Mode::OnlyNew => {
-            let is_new = |index: usize| clock(index) == Clock::Inherited && drafts[index].given_date() > Some(until);
+            let is_new = |index: usize| clock(index) != Clock::None && drafts[index].given_date() > Some(until);
+            let fails = |index: usize| found.doubts.fails(outline.places[index].line);
             let is_untimed = (0..drafts.len()).all(|index| clock(index) == Clock::None);
             let or_again =
                 if is_untimed && old.is_empty() { ". Or give --again if none of its rows was ever loaded" } else { "" };
-            let first = new.find(|index| clock(*index) != Clock::Own && !is_new(*index));
+            let first = new.find(|index| (clock(*index) != Clock::Own || fails(*index)) && !is_new(*index));
             first.map(|index| (name(index), "whether this row is recorded already", or_again))
         }
     };

@@ -83,6 +83,10 @@ impl Doubts {
         self.failing.extend(fails.then_some(line));
     }
 
+    pub fn fails(&self, line: usize) -> bool {
+        self.failing.contains(&line)
+    }
+
     pub fn add(&mut self, line: usize, part: &str, characteristic: Option<&str>, doubt: Doubt) {
         self.is_restated |= matches!(doubt, Doubt::Restates(_));
         let first = if matches!(doubt, Doubt::Early) { &mut self.early } else { &mut self.first };
