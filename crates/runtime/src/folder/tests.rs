@@ -343,3 +343,16 @@ fn each_part_is_stale_in_a_copy_of_a_tablets_folder() {
     let is_stale = |tablet: crate::Replica| tablet.served().is_stale(&tablet.work_list(), "A");
     assert_eq!([is_stale(open(&path)), is_stale(open(&copy))], [false, true]);
 }
+
+#[test]
+fn an_empty_tablet_has_forgotten_its_loads_only_if_it_has_run_before() {
+    let (scratch, fleet) = founded();
+    let path = scratch.path().join("data");
+    fleet.enrol_node(&path, key(1), "bay", Role::Tablet).unwrap();
+    // Earlier releases left no such file at a tablet.
+    std::fs::remove_file(path.join("first-start")).unwrap();
+    let has_forgotten = || DataFolder::open(&path).unwrap().open_replica().unwrap().forgot_until().is_some();
+    assert_eq!([has_forgotten(), has_forgotten()], [false; 2]);
+    std::fs::remove_dir_all(path.join("store")).unwrap();
+    assert_eq!([has_forgotten(), has_forgotten()], [true; 2]);
+}

@@ -55,7 +55,6 @@ fn one_sync_brings_back_the_loads_of_many_shifts_whatever_the_tablet_follows() {
         world.restart(tablet);
         assert_eq!(saved(&mut world, tablet, &log(3_001)), None);
         world.sync(tablet, plant).unwrap();
-        assert_eq!(world.sync(tablet, plant).unwrap().round_trips, 1);
         world.restart(tablet);
         assert_eq!(saved(&mut world, tablet, &log(3_001)), Some(1));
     }
@@ -89,6 +88,7 @@ fn a_load_that_a_carrier_delivers_late_comes_back_with_the_next_sync() {
     for node in [tablet, carrier, tablet] {
         world.sync(node, plant).unwrap();
     }
+    assert_eq!(world.sync(tablet, plant).unwrap().round_trips, 1);
     assert_eq!(saved(&mut world, tablet, &grown), Some(1));
 }
 

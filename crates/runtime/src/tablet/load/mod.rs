@@ -198,10 +198,7 @@ impl Transaction<'_> {
         let of_log = (loaded.log != nonce).then(|| memory::log_mark(loaded.log));
         let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark).marked(of_log))?;
         // A replacement that changes nothing now could withdraw a later one when it is repeated.
-        let changes_nothing = load.mode == Mode::Replace
-            && recorded.ids.is_empty()
-            && lacking.is_empty()
-            && std::env::var("OFF").is_err();
+        let changes_nothing = load.mode == Mode::Replace && recorded.ids.is_empty() && lacking.is_empty();
         if let Some(first) = old.first().filter(|_| changes_nothing && mark.is_some()) {
             let note = serde_json::json!({"kind": "note", "part": &*first.part, "text": UNCHANGED});
             stage.add(Call::of_drafts(parse_patches(note.to_string().as_bytes())?, None, now).marked(mark))?;
