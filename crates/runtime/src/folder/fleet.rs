@@ -1,7 +1,8 @@
 use super::files::{self, ENROLMENT};
-use super::{DataFolder, EnrolmentFile, FolderError};
+use super::{DataFolder, EnrolmentFile, FolderError, mark};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
     Decree, Domain, Enrolment, FleetId, Identity, Item, Pack, PackBuilder, PublicKey, Role, SecretKey, limits,
@@ -26,7 +27,8 @@ fn check_name(name: &str) -> Result<(), FolderError> {
 impl FleetFolder {
     /// Founds a fleet. Its id follows from `key` alone.
     pub fn create(path: &Path, key: SecretKey) -> Result<FleetFolder, FolderError> {
-        FleetFolder::create_with(path, Identity::found(key), &[])
+        let folder = FleetFolder::create_with(path, Identity::found(key), &[])?;
+        mark::leave(path).map(|()| folder)
     }
 
     /// Makes a folder for a successor root of the same fleet, which knows what this one enrolled and decreed.
@@ -81,7 +83,10 @@ impl FleetFolder {
         let may_be_plant = |path: &PathBuf| {
             files::read_enrolment(path).ok().is_none_or(|it| it.role() == Role::Plant && is_other(&it))
         };
-        let founds = role == Role::Plant && !enrolment_files(&self.path)?.iter().any(may_be_plant);
+        // A copy of this folder does not list the plants that were enrolled after it was made.
+        let founds = role == Role::Plant
+            && mark::read(&self.path)? != Some(Provenance::Copied)
+            && !enrolment_files(&self.path)?.iter().any(may_be_plant);
         let (earlier, enrolment) = (self.enrolled(name)?, self.enrol(key, name, role)?);
         Ok(EnrolmentFile { is_first: earlier.iter().all(|it| *it == enrolment), enrolment, founds })
     }

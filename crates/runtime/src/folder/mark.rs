@@ -1,7 +1,8 @@
 //! The file that enrolment leaves in a node's folder, and that the node's first start uses up.
 //!
 //! Only with it may an empty plant found a fleet. It names the folder that it was left in, since a copy of a folder
-//! that has never been started may be the way in which a plant is set up again after a loss.
+//! that has never been started may be the way in which a plant is set up again after a loss. A fleet's folder keeps
+//! one for good, to tell itself from its copies.
 
 use super::{FolderError, files};
 use std::os::unix::fs::MetadataExt;

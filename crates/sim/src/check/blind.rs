@@ -33,14 +33,27 @@ impl Checker {
 
     /// Only a release is refused for being out of touch, only after its wait or to let another order by, and only if a
     /// fault is behind it.
-    pub fn check_out_of_touch(&mut self, plant: NodeId, key: KeyId, sent_ms: u64, now_ms: u64, is_in_the_way: bool) {
+    pub fn check_out_of_touch(
+        &mut self,
+        plant: NodeId,
+        key: KeyId,
+        sent_ms: u64,
+        now_ms: u64,
+        is_in_the_way: bool,
+        detail: &str,
+    ) {
         let (writers, first_sent_ms) = (self.plant_writers().len(), self.first_sent_ms_of_release(key));
         let has_waited = first_sent_ms.is_some_and(|first_ms| is_in_the_way || first_ms + WAIT_MS <= now_ms);
-        // A fleet of one waits only after a restore, until it knows that it has not grown since.
-        let may_wait = writers > 1 || self.has_lost_every_disk();
+        // A fleet that was all restored waits until it knows that it has not grown since.
+        let is_restored = self.has_lost_every_disk() && detail.contains("start it once with --start-alone");
+        let may_wait = writers > 1 || is_restored;
         demand!("P9", has_waited && may_wait, "{plant} refused the order with key {key:?} as out of touch");
         let is_calm = self.reach.are_all_linked_since(sent_ms) && self.reach.overloaded_until_ms <= sent_ms;
-        demand!("P9", !is_calm, "{plant} is out of touch, though every plant has been in reach since {sent_ms} ms");
+        demand!(
+            "P9",
+            !is_calm || is_restored,
+            "{plant} is out of touch, though every plant has been in reach since {sent_ms} ms"
+        );
         self.tally.add("releases refused as out of touch", 1);
     }
 

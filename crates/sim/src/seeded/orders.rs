@@ -222,7 +222,14 @@ impl Run {
                 }
                 Err(error) if error.kind() == Code::OutOfTouch => {
                     let is_in_the_way = run.is_in_the_way(plant, turn);
-                    run.check.check_out_of_touch(plant, key, sent_ms, run.world.now_ms(), is_in_the_way);
+                    run.check.check_out_of_touch(
+                        plant,
+                        key,
+                        sent_ms,
+                        run.world.now_ms(),
+                        is_in_the_way,
+                        error.detail(),
+                    );
                 }
                 Err(error) if error.kind() == Code::Busy && may_be_busy => {}
                 Err(error)

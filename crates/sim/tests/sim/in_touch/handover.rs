@@ -459,3 +459,20 @@ fn an_old_plant_adds_nothing_to_a_holds_majority_once_its_replacement_has_entere
     assert!(copies < 3 || world.order(last, &release).is_err(), "released over a hold of three plants of five");
     assert!(!world.status(old).unwrap().counts);
 }
+
+/// An open bug. The plant still calls the shift safe, but has no second plant to assure the carrier of that.
+#[test]
+#[should_panic(expected = "an empty sync takes one round trip")]
+fn a_carrier_asks_for_no_assurance_that_the_last_plant_cannot_give() {
+    let (mut world, plant, closed) = fleet::<1>();
+    let [writer, carrier] = ["writer", "carrier"].map(|name| world.add_tablet(name, &[]));
+    world.record(writer, r#"{"kind":"count","part":"A","counter":"cycles","delta":1}"#).unwrap();
+    world.sync(writer, carrier).unwrap();
+    world.sync(carrier, plant).unwrap();
+    world.run_for(30_000);
+    world.kill(closed[0]);
+    world.run_for(10_000);
+    retire(&mut world, plant, &closed, true).unwrap();
+    world.sync(carrier, plant).unwrap();
+    assert_eq!(world.sync(carrier, plant).unwrap().round_trips, 1, "an empty sync takes one round trip");
+}
