@@ -1,6 +1,6 @@
 """A part is released. One plant's disk fills, and another plant holds the part.
 
-Right: the full plant does not count the part as released, deny that there are escapes, or foresee a release.
+Right: the full plant does not count the part as released, leave it out of its escapes, or foresee a release.
 With CONTROL=1 the disk does not fill.
 """
 
@@ -15,6 +15,7 @@ from outcome import attempt, finish
 with twin.fleet() as fleet:
     plants = writer, _, full = mesh(fleet, 3)
     writer.order(revise("SN-1"), release("SN-1"), revise("A-1"), install("SN-1", "A-1"))
+    writer.order(revise("SN-0"), release("SN-0"), hold("SN-0"))
     twin.converge(plants)
     if not os.environ.get("CONTROL"):
         room(full, 1)
@@ -26,7 +27,7 @@ with twin.fleet() as fleet:
     tried = attempt(lambda: json.loads(full.call("POST", "dry-run", order)))
     faults = {
         "it counts a released part": any(it["status"] == "released" and it["parts"] for it in counts),
-        "it lists no escape": escapes.get("parts") == [],
+        "it lists only the older escape": "parts" in escapes and len(escapes["parts"]) < 2,
         "its dry run releases the assembly": tried.get("would_be") == "accepted",
     }
     finish([fault for fault, shows in faults.items() if shows], "no answer takes the part for released")

@@ -103,6 +103,8 @@ static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 static ZONE_NAME: LazyLock<Regex> = LazyLock::new(|| pattern(&format!(r"(?:{ZONES})(?:\P{{L}}|$)")));
+/// A save in a smaller set of characters leaves `?` or `=` of a `≤`.
+static LOST_SIGN: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\s*=|\s[=?\x{fffd}]#"));
 static NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern("#"));
 /// These have several numbers, and none is a limit.
 static THREAD_OR_CHAMFER: LazyLock<Regex> = LazyLock::new(|| {
@@ -125,7 +127,7 @@ pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers, options: 
         return Ok(Callout::Words);
     }
     let text = text.replace(['−', '–'], "-").replace("+/-", "±").replace("+ / -", "±").replace("+-", "±");
-    let text = text.replace(['≦', '⩽'], "≤").replace(['≧', '⩾'], "≥");
+    let text = text.replace(['≦', '⩽'], "≤").replace(['≧', '⩾'], "≥").replace('＜', "<").replace('＞', ">");
     let text = COUNT.replace_all(&text, " ");
     if REFERENCE.is_match(&text) {
         return Ok(Callout::Reference);
@@ -249,7 +251,7 @@ pub(crate) fn unit_of_nominal(text: &str) -> Option<&'static str> {
 }
 
 /// A number beside these alone is a nominal.
-const SIGNS_OF_SIZES: &str = ".,;:()[]|-—_/=#&*×°%'\"′″”⌀∅⌴⌵↧□";
+const SIGNS_OF_SIZES: &str = ".,;:()[]|-—_/=#&*×°˚◆◇%'\"′″”⌀∅⌴⌵↧□";
 const SMALL_UNITS: &str = "µ μ u my micron microns thou mil mils tenths arcmin arcsec minutes sec seconds moa mrad";
 /// A number after one of these names a document or a place in it.
 pub(crate) const CITATIONS: &str = "per iaw note section para rev class type grade iso din astm ams asme no";
@@ -257,8 +259,7 @@ pub(crate) const CITATIONS: &str = "per iaw note section para rev class type gra
 fn doubt(text: &str, is_requirement: bool) -> Option<Callout> {
     let numbers: Vec<_> = NUMBER.find_iter(text).collect();
     let is_unknown = |word: &String| !words::listed(wording::SIZES, word) && words::unit(word).is_none();
-    // A save in a smaller set of characters leaves `?` or `=` of a `≤`.
-    let has_unknown_signs = text.trim_start().starts_with('=')
+    let has_unknown_signs = LOST_SIGN.is_match(text)
         || text.contains(|c: char| !c.is_alphanumeric() && !c.is_whitespace() && !SIGNS_OF_SIZES.contains(c));
     let has_unknown_words = has_unknown_signs || words::split(&NUMBER.replace_all(text, " ")).iter().any(is_unknown);
     let is_cited = words::split(&text[..numbers.first()?.start()]).iter().any(|word| words::listed(CITATIONS, word));
@@ -388,7 +389,9 @@ impl Named {
             // As in `Hardness 58-62 HRC` and `Bore 9.9 bis 10.1`.
             _ => match read(true) {
                 Ok(Callout::Stated(it) | Callout::Unsure(it, _)) if it.unit.is_some() => Some(Self::Possible(it)),
-                Ok(Callout::Doubtful { is_fraction: true }) if fractions > 1 => Some(Self::Unreadable),
+                Ok(Callout::Doubtful { is_fraction: true }) if fractions > 1 || LOST_SIGN.is_match(text) => {
+                    Some(Self::Unreadable)
+                }
                 _ => None,
             },
         }

@@ -47,24 +47,31 @@ fn as_list(text: &str) -> Vec<&str> {
 }
 
 /// The `G-7` of `Mic G-7`. A recall may name either.
-fn code_in(name: &str) -> Option<&str> {
+fn codes_in(name: &str) -> impl Iterator<Item = &str> {
+    // `QA/1042` and `No.1042` may each be a code, or end with one.
+    let whole = first_code(name.split([' ', '\t', ',', ':', '#', '(', ')']));
     let tokens = name.split(|c: char| c.is_whitespace() || ",:#()[]{}/\\=".contains(c)).map(|token| {
         let abbreviated = token.split_once('.').filter(|it| it.0.len() > 1 && it.0.chars().all(char::is_alphabetic));
         abbreviated.map_or(token, |it| if it.1.is_empty() { it.0 } else { it.1 }).trim_end_matches('.')
     });
+    let within = first_code(tokens.map(|token| unformatted(token).unwrap_or(token)));
+    whole.into_iter().chain(within).filter(|_| !phrases::is_a_thread(name))
+}
+
+fn first_code<'a>(tokens: impl Iterator<Item = &'a str>) -> Option<&'a str> {
     let tokens = Vec::from_iter(tokens.filter(|token| !token.is_empty()));
     let is_code = |&(at, token): &(usize, &&str)| {
         let is_a_number = token.len() >= 3 && token.chars().all(|c| c.is_ascii_digit());
         let is_a_measure = asides::is_a_size(token) || tokens.get(at + 1).is_some_and(|it| words::unit(it).is_some());
         (is_a_number || token.starts_with(char::is_alphabetic) && has_digit(token)) && !is_a_measure
     };
-    tokens.iter().enumerate().find(is_code).map(|it| *it.1).filter(|_| !phrases::is_a_thread(name))
+    tokens.iter().enumerate().find(is_code).map(|it| *it.1)
 }
 
 /// The `1042` that a spreadsheet or a data frame has saved as `1042.0`.
 fn unformatted(name: &str) -> Option<&str> {
     let (whole, zeros) = name.split_once(['.', ','])?;
-    (whole.parse::<u64>().is_ok() && matches!(zeros, "0" | "00")).then_some(whole)
+    (whole.parse::<u64>().is_ok() && matches!(zeros, "0" | "00" | "000")).then_some(whole)
 }
 
 /// Each gauge that the texts name, once.
@@ -84,7 +91,7 @@ pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a st
                     return Err(format!("{} may be one gauge or several; {fix}", quoted(piece)));
                 }
                 (_, Some(GaugeList::One)) => vec![piece],
-                _ => [piece].into_iter().chain(code_in(piece)).collect(),
+                _ => [piece].into_iter().chain(codes_in(piece)).collect(),
             };
             for name in names.into_iter().chain(unformatted(piece)) {
                 if gauges.contains(&name) {

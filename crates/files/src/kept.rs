@@ -100,7 +100,7 @@ pub fn is_an_echo<'a>((name, text): (&str, &str), mut all: impl Iterator<Item = 
 /// Whether a spreadsheet has written this in place of a formula's result, as it does `#NAME?` for `+Tol`.
 pub(crate) fn is_an_error(text: &str) -> bool {
     static ERROR: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"^(?:##+|#[^!?]+[!?]|#N/?[A-Z]|Err:[0-9]+)$").expect("the pattern is fixed"));
+        LazyLock::new(|| Regex::new(r"^(?:##+|#[^!?\s]+[!?]|#N/?[A-Z]|Err:[0-9]+)$").expect("the pattern is fixed"));
     ERROR.is_match(text)
 }
 

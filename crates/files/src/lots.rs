@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use regex::Regex;
+use twinlaw_history::entry::limits::MAX_FIELD_TEXT_BYTES;
 
 use crate::report::quoted;
 
@@ -39,7 +40,8 @@ pub(crate) fn between(first: &str, last: &str) -> Option<Vec<String>> {
     let [(stem, from), (own, to)] =
         [first, last].map(|it| it.split_at(it.trim_end_matches(|c: char| c.is_ascii_digit()).len()));
     let (width, from, to) = (from.len(), from.parse::<u64>().ok()?, to.parse::<u64>().ok()?);
-    let is_a_range = (own.is_empty() || own == stem) && from < to && to - from < LISTED_MAX as u64;
+    let is_a_range =
+        width <= MAX_FIELD_TEXT_BYTES && (own.is_empty() || own == stem) && from < to && to - from < LISTED_MAX as u64;
     is_a_range.then(|| (from..=to).map(|number| format!("{stem}{number:0width$}")).collect())
 }
 
@@ -54,14 +56,18 @@ fn without_its_heading(text: &str) -> &str {
 
 /// The codes of a range. A dash may also be within one code, so one that makes no range refuses nothing.
 fn in_range(piece: &str) -> Result<Vec<String>, String> {
-    static RANGE: LazyLock<Regex> = LazyLock::new(|| fixed(&format!(r"(?i)^(\S*[0-9]\S*?)(?:{UP_TO})(\S*[0-9]\S*)")));
+    static RANGE: LazyLock<Regex> =
+        LazyLock::new(|| fixed(&format!(r"(?i)^(\S*[0-9]\S*?)(?:{UP_TO})(?:\p{{L}}+\.? )?(\S*[0-9]\S*)")));
     if let Some(found) = RANGE.captures(piece) {
         return between(&found[1], &found[2]).ok_or_else(|| {
             format!("{} is no plain range of up to {LISTED_MAX} names, so list each one", quoted(piece))
         });
     }
+    let is_a_number = |it: &str| it.len() > 2 && it.parse::<u64>().is_ok();
     let ends = piece.match_indices(['-', '–']).map(|(at, dash)| (piece[..at].trim(), piece[at + dash.len()..].trim()));
-    let mut ends = ends.take(4).filter(|&(first, last)| first.len() > 2 && are_alike(&[first, last]));
+    let mut ends = ends.take(4).filter(|&(first, last)| {
+        last.len() > 2 && (are_alike(&[first, last]) || [first, last].into_iter().all(is_a_number))
+    });
     Ok(ends.find_map(|(first, last)| between(first, last)).unwrap_or_default())
 }
 

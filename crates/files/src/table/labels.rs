@@ -301,7 +301,8 @@ impl Labels {
         if self.is_skimmed {
             // No refusal bounds these, and nothing reads them.
             (self.kept, self.in_names, self.signed) = Default::default();
-            let fails = read.is_err() && value.is_some_and(|it| skim::tells_of_trouble(it, options));
+            let says_no = |value| label.eq_ignore_ascii_case("no") && verdicts::is_a_tick(value);
+            let fails = read.is_err() && value.is_some_and(|it| says_no(it) || skim::tells_of_trouble(it, options));
             self.fails.extend(fails.then(|| (line, label.to_owned())));
             return Ok(());
         }

@@ -85,6 +85,7 @@ impl<'o> Numbers<'o> {
                         .map_err(|cause| row.error(cause))?;
                 }
             }
+            marks.borrow_mut().end_row();
             has_minus |= row.headings.has(Field::MinusTolerance);
             Ok(())
         })?;
@@ -397,7 +398,10 @@ fn may_be_limits(written: Limits, nominal: Decimal) -> bool {
     let are_within = |percent| near(nominal, percent).is_ok_and(|near| sides().all(|it| !near.exclude(it)));
     sides().any(|it| it.compare(nominal).is_ne())
         && written.checked().is_ok()
-        && (are_within(10) || sides().count() == 2 && !written.exclude(nominal) && are_within(75))
+        && (are_within(10)
+            || sides().filter(|it| it.compare(nominal).is_ne()).count() == 2
+                && !written.exclude(nominal)
+                && are_within(75))
 }
 
 /// A fit's limits lie close beside their nominal. Limits that lie far from it, or around 0, may be its tolerances.

@@ -5,7 +5,7 @@ use crate::number::{self, Decimal};
 use crate::thousands::{self, is_grouped, last_mark};
 
 /// A whole number of more than so many times a decimal lies nearer to a thousand times that decimal.
-const NEARER_TO_THOUSANDS: i128 = 32;
+const NEARER_TO_THOUSANDS: u64 = 32;
 
 /// What is known of a file's decimal mark.
 pub(super) struct Marks {
@@ -16,7 +16,11 @@ pub(super) struct Marks {
     has_comma: bool,
     /// A cell has a mark that can only be decimal, or the file's separator is the comma.
     is_settled: bool,
-    greatest_whole: i128,
+    /// Some row has a number such as `1.200` that fits its whole numbers, such as 950, better as thousands.
+    has_thousands: bool,
+    /// Of this row. Each is in thousandths.
+    least_doubtful: Option<u64>,
+    greatest_whole: u64,
 }
 
 fn read_with(text: &str, mark: char) -> Option<Decimal> {
@@ -35,7 +39,16 @@ impl Marks {
     pub fn new(given: Option<DecimalMark>, separator: u8) -> Self {
         // Spreadsheets separate with semicolons where the comma is the decimal mark.
         let (comma_is_likely, is_settled) = (separator == b';', separator == b',');
-        Self { given, comma_is_likely, has_point: false, has_comma: false, is_settled, greatest_whole: 0 }
+        Self {
+            given,
+            comma_is_likely,
+            has_point: false,
+            has_comma: false,
+            is_settled,
+            has_thousands: false,
+            least_doubtful: None,
+            greatest_whole: 0,
+        }
     }
 
     /// Takes note of a cell. All cells must be seen before any is read.
@@ -45,26 +58,28 @@ impl Marks {
             self.has_comma |= mark == ',';
             self.comma_is_likely |= mark == ',' && !doubtful;
             self.is_settled |= !doubtful;
-        } else if let Ok(whole) = text.parse() {
-            self.greatest_whole = self.greatest_whole.max(whole);
+            let thousandths = doubtful.then(|| text.replace(mark, "").parse().ok()).flatten();
+            self.least_doubtful = self.least_doubtful.into_iter().chain(thousandths).min();
+        } else if let Ok(whole) = text.parse::<u64>() {
+            self.greatest_whole = self.greatest_whole.max(whole.saturating_mul(1000));
         }
     }
 
-    /// Whether a number such as `1.200` fits the file's whole numbers, such as 950, better as thousands.
-    fn fits_as_thousands(&self, text: &str) -> bool {
-        let thousands = || text.replace(|c: char| !c.is_ascii_digit(), "").parse::<i64>().map(i128::from);
-        !self.is_settled && thousands().is_ok_and(|it| it * NEARER_TO_THOUSANDS / 1000 < self.greatest_whole)
+    pub fn end_row(&mut self) {
+        let (doubtful, whole) = (self.least_doubtful.take(), std::mem::take(&mut self.greatest_whole));
+        self.has_thousands |= doubtful.is_some_and(|it| it.saturating_mul(NEARER_TO_THOUSANDS) < whole);
     }
 
     /// `None` if the text is no number, and an error if it could be either of two.
     pub fn read(&self, text: &str) -> Result<Option<Decimal>, String> {
+        let is_decimal = self.is_settled || !self.has_thousands;
         let mark = match (last_mark(text), self.given) {
             (None, _) => '.',
             (Some((mark, false)), _) => mark,
             (_, Some(DecimalMark::Point)) => '.',
             (_, Some(DecimalMark::Comma)) => ',',
-            (Some(('.', _)), None) if !self.has_comma && !self.fits_as_thousands(text) => '.',
-            (Some((',', _)), None) if !self.has_point && self.comma_is_likely && !self.fits_as_thousands(text) => ',',
+            (Some(('.', _)), None) if !self.has_comma && is_decimal => '.',
+            (Some((',', _)), None) if !self.has_point && self.comma_is_likely && is_decimal => ',',
             _ => return Err(thousands::refusal(text, "give --decimal point or --decimal comma")),
         };
         Ok(read_with(text, mark))

@@ -7,20 +7,27 @@ use super::fields::Field;
 use super::limits::Numbers;
 use super::row::Row;
 use super::rows::{Shape, Table};
-use super::{RESULTS, results};
+use super::{RESULTS, results, verdicts};
 use crate::sheet::joined;
 use crate::skim::{Skim, tells_of_trouble};
 use crate::words::{self, Verdict};
 use crate::{Error, Options, asides, trouble};
+
+fn condemns(text: &str, options: &Options) -> bool {
+    trouble::condemns(text) && tells_of_trouble(text, options)
+}
+
+fn has_a_tick_for_no(row: &Row) -> bool {
+    let mut unread = (0..row.headings.cells.len()).filter(|&at| row.headings.field_at(at).is_none());
+    unread.any(|at| row.headings.is_the_answer_no(at) && row.cells.get(at).is_some_and(verdicts::is_a_tick))
+}
 
 /// Whether a cell that is no remark tells of a failure. That may be just what refused the file.
 fn has_trouble_in_words(row: &Row, options: &Options) -> bool {
     let texts = (0..).zip(row.cells).filter(|(_, text)| text.contains(char::is_alphabetic));
     texts.filter(|(_, text)| words::verdict(text).is_none()).any(|(at, text)| match row.headings.field_at(at) {
         None | Some(Field::Verdict | Field::Conforms | Field::Value) => tells_of_trouble(text, options),
-        Some(Field::Description | Field::Detail | Field::Piece | Field::Other) => {
-            trouble::condemns(text) && tells_of_trouble(text, options)
-        }
+        Some(Field::Description | Field::Detail | Field::Piece | Field::Other) => condemns(text, options),
         _ => false,
     })
 }
@@ -54,11 +61,12 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         let (place, names) = ((row.line, piece), [characteristic.as_deref(), sample.as_deref()]);
         skim.date(|times| dates.next(row, options, times));
         if shape == Shape::Slipped {
-            return skim.add(place, names, None, says_fail);
+            return skim.add(place, names, None, says_fail || row.cells.iter().any(|it| condemns(it, options)));
         }
         row.all(Field::Remark).for_each(|(_, text)| skim.remark(place, names[0], text, options));
         let values = results::plain_values(row, &numbers);
         let says_fail = says_fail
+            || has_a_tick_for_no(row)
             || has_trouble_in_words(row, options)
             || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail));
         let all_fail = says_fail && !values.iter().any(|it| it.1);

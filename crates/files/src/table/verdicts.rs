@@ -15,6 +15,10 @@ pub(crate) fn yes_or_no(text: &str) -> Option<bool> {
     }
 }
 
+pub(super) fn is_a_tick(text: &str) -> bool {
+    matches!(text.trim(), "x" | "X" | "1" | "✓" | "✔" | "✗" | "✘" | "☒" | "☑")
+}
+
 pub(crate) fn read(field: Field, text: &str) -> Result<Option<Verdict>, String> {
     let verdict = match (field, words::verdict(text), yes_or_no(text)) {
         // Nothing out of tolerance is no pass: machines also write that where there is no tolerance.

@@ -34,6 +34,8 @@ fn a_number_in_a_heading_counts_readings_only_if_it_is_plain() {
 fn a_tick_for_no_is_not_taken_for_a_rows_number() {
     assert_csv_refused("Char,Upper,Value\nC1,11,10\n\nConforms:,Yes,,No,X\n", "may be a tick");
     assert_csv_refused("No,Char,Upper,Value\nX,C1,11,10\n", "may be a tick");
+    assert_csv_refused("Char,Upper,Value,No,Yes\nC1,11,10,1,\n", "a column that is not known");
+    assert_twins("a.csv", "No.,Char,Upper,Value\na,#10-32 thread present?,11,@\nii,C2,11,1\n", "12", "10");
     for headings in ["Yes,No", "OK,NO", "Accept,No"] {
         assert_csv_refused(&format!("Char,Upper,Value,{headings}\nC1,11,10,,1\n"), "a column that is not known");
     }
@@ -51,6 +53,7 @@ fn thousands_do_not_pass_for_a_decimal() {
     assert_twins("a.csv", "Char;Upper;Value\nC1;10;@\n", "10.012", "9.998");
     assert_twins("a.csv", "Char;Upper;Value\nC1;2;@\nC2;950;0.050\n", "2.012", "1.200");
 
+    assert_twins("a.csv", "Char\tUpper\tValue\nC1\t1.255\t@\nAngle\t46\t45\n", "1.261", "1.251");
     let dfq = |words: &str, value: &str| format!("K0100 1\nK2001/1 C1\nK2002/1 {words}\nK0001/1 {value}\n");
     for (words, value) in [("Load 1,200 lbf MIN", "950.5"), ("Load 1,200 lbf MIN", "950"), ("min. 1.200 N", "950,5")] {
         assert_refused("a.dfq", dfq(words, value), &for_part("S1"), "may be a decimal or thousands");
@@ -69,6 +72,7 @@ fn limits_under_the_headings_of_tolerances_are_refused() {
     }
     assert_twins("a.csv", &format!("{HEADER}\nS1,C1,0.1,0.1,0.1,@\n"), "0.3", "0.15");
     assert_twins("a.csv", &format!("{HEADER}\nS1,C1,0.2,0.3,-0.2,@\n"), "0.6", "0.45");
+    assert_twins("a.csv", &format!("{HEADER}\nS1,C1,.010,.010,.005,@\nS1,C2,5,.1,.1,5\n"), "0.03", "0.015");
     let meant = format!("{HEADER}\nS1,C1,0.2,0.3,0.2,0.45\nS1,C2,5,0.1,0.1,5\n");
     assert!(!stops(&convert("a.csv", meant, &with_columns(&["plus-tolerance=Upper Tol"]))));
 }
@@ -89,10 +93,13 @@ fn a_sign_before_a_requirements_number_is_read_or_refused() {
     for sign in ["≧", "⩾"] {
         assert_twins("a.csv", &file(&format!("{sign}0.5")), "0.4", "0.9");
     }
-    for sign in ["?", "=", "＜", "≯", "\u{fffd}", "Depth ?", "£"] {
+    for sign in ["?", "=", "＜", "≯", "\u{fffd}", "Depth ?", "Depth =", "£"] {
         assert_csv_refused(&file(&format!("{sign}0.5")).replace('@', "0.9"), "cannot be read");
     }
-    for nominal in ["Depth = 0.9", "⌀0.9", "R0.9 (typ.)", "0.9°"] {
+    for name in ["Runout ?0.5", "Runout ＜0.5"] {
+        assert_csv_refused(&format!("Char,Value,Status\n{name},0.9,OK\n"), "may give limits");
+    }
+    for nominal in ["Depth = 0.9", "⌀0.9", "R0.9 (typ.)", "0.9°", "0.9˚", "0.9 ◆", "D=0.9"] {
         assert!(!stops(&convert("a.csv", file(nominal).replace('@', "0.9"), &for_part("S1"))));
     }
 }
@@ -101,9 +108,28 @@ fn a_sign_before_a_requirements_number_is_read_or_refused() {
 fn a_recall_finds_a_lot_behind_a_prefix_or_within_a_range() {
     let has = |text: String, field: &str| convert("a.csv", text, &for_part("S1")).json_lines.contains(field);
     let with_lot = |cell: &str| format!("Char,Value,Lot\nC1,10,{cell}\n");
-    for cell in ["Lot 4711", "No. 4711", "#4711", "Lot # 4711", "4710 to 4712", "4710-4712", "Lots 4709 thru 4713"] {
+    for cell in [
+        "Lot 4711",
+        "No. 4711",
+        "#4711",
+        "Lot # 4711",
+        "4710 to 4712",
+        "4710-4712",
+        "Lots 4709 thru 4713",
+        "Lot 4710 to Lot 4712",
+    ] {
         assert!(has(with_lot(cell), r#""lot":"4711""#), "{cell}");
     }
+    assert!(has(with_lot("H8-H10"), r#""lot":"H9""#) && has(with_lot("998-1002"), r#""lot":"1000""#));
+    assert!(
+        twinlaw_files::patches(
+            "a.csv",
+            with_lot(&format!("{}1 to 3", "0".repeat(70_000))).as_bytes(),
+            &for_part("S1"),
+            &crate::alone
+        )
+        .is_err()
+    );
     assert!(has(with_lot("H-08 to H-11"), r#""lot":"H-09""#));
     for cell in ["AB 4711", "2026-4712"] {
         assert!(!has(with_lot(cell), r#""lot":"4711""#), "{cell}");
@@ -124,8 +150,14 @@ fn a_recall_finds_a_lot_behind_a_prefix_or_within_a_range() {
 
 #[test]
 fn a_recall_finds_a_gauge_by_its_bare_number() {
-    for cell in ["1042.0", "1042.00", "Mic No.1042", "Mic [1042]", "Mic/1042", "Mic 1042.", "ID=1042"] {
+    for cell in
+        ["1042.0", "1042.00", "Mic No.1042", "Mic [1042]", "Mic/1042", "Mic 1042.", "ID=1042", "Mic 1042.0", "1042.000"]
+    {
         let patches = convert("a.csv", format!("Serial,Char,Value,Gauge\nS1,C1,10,{cell}\n"), &Options::default());
         assert!(fields(&patches, "gauge").contains(&"1042".into()), "{cell}");
+    }
+    for code in ["QC/MIC/07", "QA/1042", "PM.07", "G-7/2"] {
+        let text = format!("Serial,Char,Value,Gauge\nS1,C1,10,Micrometer {code}\n");
+        assert!(fields(&convert("a.csv", text, &Options::default()), "gauge").contains(&code.into()), "{code}");
     }
 }

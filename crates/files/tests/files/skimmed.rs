@@ -18,6 +18,9 @@ fn a_file_that_is_refused_for_the_words_of_its_failure_fails_its_part() {
     for text in [
         "Serial,Char,Value,Status\nP,C1,10,FAIL - see NCR\n",
         "Serial,Char,Value,Status\nP,C1,10,FAILED!\n",
+        "Serial,Char,Value,Status\nP,C1,10,FAIL - see NCR, burr\n",
+        "Serial,Char,Value,Yes,No\nP,C1,10,,X\n",
+        "Serial,Char,Value\nP,C1,10\n\nConforms:,Yes,,No,X\n",
         "Serial,Char,Value,Conforms\nP,C1,10,out of tol (minor)\n",
         "Serial,Char,Value,Finding\nP,C1,10,cracked\n",
         "Serial,Char,Description,Value\nP,C1,thread damaged,10\n",

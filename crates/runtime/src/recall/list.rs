@@ -91,7 +91,7 @@ impl Replica {
         }
         drop(moment);
         self.refuse_doubtful_releases(parts.iter().filter(|it| it.status == Status::Released).map(|it| &it.part))?;
-        if parts.is_empty() && filter.statuses.contains(&Status::Escape) {
+        if filter.statuses.contains(&Status::Escape) {
             self.refuse_doubtful_answer()?;
         }
         parts.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
