@@ -45,6 +45,9 @@ impl Replica {
 
 /// Refuses a load whose outcome depends on what the tablet loaded `until` then.
 pub(super) fn check(file: &File<'_>, mode: Mode, found: &Findings, until: Time) -> Result<()> {
+    if found.doubts.is_let_go {
+        return found.doubts.check(file.outline);
+    }
     let (File { outline, drafts }, old) = (file, HashSet::from_iter(&found.old));
     let mut new = (0..drafts.len()).filter(|index| !old.contains(index));
     let clock = |index: usize| drafts[index].given_date().map_or(Clock::None, |_| outline.places[index].clock);

@@ -70,6 +70,8 @@ pub(super) struct Doubts {
     early: Option<(usize, String)>,
     /// `--only-new` is no way on.
     is_restated: bool,
+    /// A sync alone is no way on.
+    pub is_let_go: bool,
     rows: usize,
     recorded_rows: usize,
     failing: BTreeSet<usize>,
@@ -88,6 +90,7 @@ impl Doubts {
     }
 
     pub fn add(&mut self, line: usize, part: &str, characteristic: Option<&str>, doubt: Doubt) {
+        self.is_let_go |= matches!(doubt, Doubt::LetGo);
         self.is_restated |= matches!(doubt, Doubt::Restates(_));
         let first = if matches!(doubt, Doubt::Early) { &mut self.early } else { &mut self.first };
         if first.as_ref().is_none_or(|(first, _)| line < *first) {
