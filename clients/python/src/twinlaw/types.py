@@ -407,6 +407,7 @@ class Archive(TypedDict):
     bad_copies: int
     mended_copies: int
     reused_keys: list[str]
+    lacks: str | None
     stalled: str | None
 
 

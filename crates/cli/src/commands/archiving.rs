@@ -110,6 +110,9 @@ struct Export {
     /// Include the attachments' bytes
     #[arg(long)]
     photos: bool,
+    /// Export from an earlier era if the latest ones are in no place
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -262,6 +265,11 @@ impl Export {
     fn run(self) -> Result<()> {
         let exporter = DataFolder::open(&self.data)?.identity()?;
         let archived = Archived::open(self.places.open()?, exporter.fleet())?;
+        if let Some(loss) = archived.loss().filter(|_| !self.accept_loss) {
+            anyhow::bail!(
+                "{loss}, so the export may lack history. Add an archive that has them, or give --accept-loss"
+            );
+        }
         require_known(&archived)?;
         let (at, now_ms) =
             (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);

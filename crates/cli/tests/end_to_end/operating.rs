@@ -72,3 +72,14 @@ fn metrics_follow_the_node() {
     }
     assert!(plant.get("/v1/progress").json()["bytes_received"].as_u64() > Some(0));
 }
+
+#[test]
+fn a_restored_plant_gives_no_backup_until_it_has_caught_up() {
+    let site = Site::new();
+    site.plant("lyon", &[]).accept("k", hold("P", "H-1"));
+    site.run("backup --data lyon --output old").ok();
+    site.run("restore old --data again").ok();
+    site.run("backup --data again --output new").fails(&["has not caught up"]);
+    site.serve("again", "").accept("later", hold("P", "H-2"));
+    site.run("backup --data again --output new").ok();
+}

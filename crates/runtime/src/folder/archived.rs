@@ -256,7 +256,9 @@ impl Archived {
             named.push(index);
         }
         let named = (!named.is_empty()).then(|| archive.among(&named, 1));
-        named.map_or(Ok(()), |named| named.list_addresses(&named))
+        // A source may be mounted read-only, and is whole without this.
+        let _ = named.map(|named| named.list_addresses(&named));
+        Ok(())
     }
 
     /// Says which places now stand in for an archive that may have had more.

@@ -60,6 +60,10 @@ impl DataFolder {
     /// As [`DataFolder::back_up`]. It also names the store's files that have damage, which the copy does not.
     pub fn back_up_stopped(&self, backup: &Path, report: Report<'_>) -> Result<(Manifest, BTreeSet<String>)> {
         let stopped = self.open_stopped()?;
+        if stopped.replica.role() == Role::Plant && stopped.replica.is_restored() {
+            let detail = "this plant was restored, and has not caught up: start it, and back it up once it is ready";
+            return Err(Error::new(Code::CatchingUp, detail));
+        }
         Ok((self.write_backup(&stopped.replica, backup, report)?, stopped.overlay.mended()))
     }
 }

@@ -3,18 +3,11 @@
 use super::Moment;
 use crate::read::place_in_log;
 use crate::{At, Code, Error, FrontierFile, Replica, Result};
-use std::collections::VecDeque;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, cbor_struct};
 use twinlaw_store::{Cursor, LogPosition};
 use xxhash_rust::xxh3::xxh3_64;
-
-/// A plant remembers the frontiers of so many listings. Each takes about 100 bytes for each writer.
-const LISTINGS_MAX: usize = 64;
-
-/// The frontiers of the listings that have a further page, by their cursors. The one that was last used comes first.
-pub(crate) type Listings = parking_lot::Mutex<VecDeque<(String, Arc<At>)>>;
 
 /// What a pass through the parts carries from page to page.
 pub(super) struct Bookmark {
@@ -74,19 +67,11 @@ impl Replica {
     pub(super) fn resume_listing(&self, next: Option<&str>) -> Result<(Moment<'_>, Bookmark)> {
         self.resume(next).or_else(|error| {
             let stale = next.filter(|_| error.kind() == Code::StaleCursor).and_then(Bookmark::parse);
-            let find = |cursor: &str| self.listings.lock().iter().find(|it| it.0 == cursor).map(|it| it.1.clone());
-            let (at, bookmark) = stale.and_then(|(it, _)| Some((find(&it.cursor)?, it))).ok_or(error)?;
-            Ok((Moment { dropped: Some(at), ..self.moment()?.0 }, bookmark))
+            let Some((bookmark, _)) = stale.filter(|_| self.archive().is_some()) else { return Err(error) };
+            let (moment, ..) = self.moment()?;
+            let at = self.frontier_of_listing(&bookmark, &moment.snapshot)?.ok_or(error)?;
+            Ok((Moment { dropped: Some(Arc::new(at)), ..moment }, bookmark))
         })
-    }
-
-    /// Call it after each page but the last. Only the `first` page's moment has the listing's own frontier.
-    pub(super) fn remember_listing(&self, bookmark: &Bookmark, first: Option<&Moment<'_>>) {
-        let mut listings = self.listings.lock();
-        let known = listings.iter().position(|it| it.0 == bookmark.cursor).and_then(|index| listings.remove(index));
-        let new = || Some((bookmark.cursor.clone(), Arc::new(Anchor::new(first?, bookmark).chains?)));
-        known.or_else(new).into_iter().for_each(|listing| listings.push_front(listing));
-        listings.truncate(LISTINGS_MAX);
     }
 
     /// With no bookmark, it begins at all that is held now.

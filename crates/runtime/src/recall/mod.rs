@@ -17,6 +17,7 @@ mod dry_run;
 mod hearing;
 mod layers;
 mod list;
+mod listings;
 mod long_notes;
 mod old_ends;
 mod row;
@@ -28,7 +29,6 @@ mod upkeep;
 mod uses;
 
 pub(crate) use arrivals::Arrivals;
-pub(crate) use bookmark::Listings;
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
 pub use counts::{Count, Counts};
@@ -36,6 +36,7 @@ pub use dry_run::{Blocking, DryRun, DryRunRest, DryRunShare, Reached, StatusChan
 pub(crate) use hearing::GIVEN_KEY;
 pub(crate) use hearing::Hearing;
 pub use list::{Filter, Listed, PartsPage};
+pub(crate) use listings::Listings;
 pub use survey::{Survey, Surveyed};
 pub use sweep::{ListedRecall, Sweep, Swept};
 pub use upkeep::Upkeep;

@@ -63,6 +63,9 @@ impl Replica {
         self.disk.check_names().map_err(twinlaw_store::Error::from)?;
         // The node may be killed before it next writes. If this fails, that write says why.
         let _ = self.store.look_for_cuts();
+        if self.store.is_cut_short() {
+            return Err(Error::new(Code::Storage, "a log has been cut short, so the node is about to restart"));
+        }
         if let Some(tablet) = &self.tablet {
             let _ = tablet.look_for_cut(false);
             return Ok(());

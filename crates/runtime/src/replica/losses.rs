@@ -142,4 +142,9 @@ impl Replica {
     pub(crate) fn is_unproven_copy(&self) -> bool {
         self.provenance() == Provenance::Copied && !self.is_ready() && self.note(STANDING_NOTE).is_none()
     }
+
+    /// The same, unless that disk is its first, and so has forgotten nothing.
+    pub(crate) fn is_restored(&self) -> bool {
+        self.is_unproven_copy() && !self.has_first_store()
+    }
 }

@@ -368,6 +368,22 @@ fn a_listing_keeps_its_frontier_when_the_log_there_is_dropped() {
     }
 }
 
+#[test]
+fn a_listing_keeps_its_frontier_across_a_drop_and_a_restart_in_either_order() {
+    let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+    let (mut plant, filter) = (archiving(&site, &archive), Filter::default());
+    site.accept(&plant, &["A", "B", "D"].map(revise));
+    let (all, next) = (plant.parts(&filter, None, 9).unwrap(), plant.parts(&filter, None, 1).unwrap().next);
+    plant = site.restart(plant);
+    site.accept(&plant, &[hold("B", "H"), revise("C")]);
+    archive_and_drop(&plant, &archive);
+    for _ in 0..2 {
+        let rest = warm(&plant, &archive, || plant.parts(&filter, next.as_deref(), 9));
+        assert_eq!((&rest.parts[..], rest.frontier), (&all.parts[1..], all.frontier));
+        plant = site.restart(plant);
+    }
+}
+
 /// Does something before it takes each piece.
 struct Meanwhile<F>(F);
 

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_archive::{Archive, Attestation, Certificate, EraId, EraWriter, Fault, Place, Search};
+use twinlaw_archive::{
+    Archive, Attestation, Certificate, EraId, EraWriter, Fault, MemoryPlace, Place, ReadOnly, Search,
+};
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
 use twinlaw_runtime::folder::Archived;
@@ -906,4 +908,34 @@ fn an_accepted_stand_in_does_not_pass_for_the_share_that_has_covered_it_since() 
         run_for(&mut world, 60_000);
         assert_eq!(world.read(plant, "B-0").unwrap()["status"], if is_lost { "in-work" } else { "held" });
     }
+}
+
+#[test]
+fn a_survivor_says_that_it_lacks_eras_until_it_has_merged_them() {
+    let (mut world, [lost @ .., survivor]) = fleet::<4>();
+    work(&mut world, lost[0], "A", 5);
+    assert_eq!(archive(&mut world, survivor).lacks, None);
+    world.isolate(&[survivor]);
+    world.run_for(20_000);
+    work(&mut world, lost[0], "B", 10);
+    lost.iter().for_each(|plant| world.kill(*plant));
+    world.run_for(10_000);
+    assert!(archive(&mut world, survivor).lacks.unwrap().contains("lacks era"));
+    world.config(survivor).start_alone = true;
+    world.restart(survivor);
+    await_ready(&mut world, survivor);
+    assert_eq!(archive(&mut world, survivor).lacks, None);
+    assert_eq!(world.read(survivor, "B-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn mend_copies_from_a_place_that_it_may_only_read() {
+    let (mut world, [plant]) = fleet();
+    work(&mut world, plant, "A", 10);
+    let (source, copy) = (Arc::new(ReadOnly(world.places()[0].clone())), Arc::new(MemoryPlace::new(9)));
+    let archived = Archived::open(vec![source, copy], world.root().fleet()).unwrap();
+    let numbers = 1..=archived.latest().era();
+    numbers.clone().for_each(|number| _ = archived.mend(&archived.era(number).unwrap()).unwrap());
+    archived.declare_whole(&numbers).unwrap();
+    assert_eq!(archived.whole_places(), [0, 1]);
 }

@@ -70,7 +70,9 @@ impl Log {
     pub fn look_for_cut(&self) -> Result<()> {
         let end = self.committed_end.load(SeqCst);
         let Some((start, file)) = self.file_at(end.saturating_sub(1))? else { return Ok(()) };
-        if matches!(look_before(&*file, end - start), Found::Zeros | Found::Nothing) {
+        let found = look_before(&*file, end - start);
+        self.is_shortened.fetch_or(found == Found::Nothing && self.layout.is_some(), SeqCst);
+        if matches!(found, Found::Zeros | Found::Nothing) {
             self.save_sign()?;
         }
         Ok(())

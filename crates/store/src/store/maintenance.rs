@@ -103,8 +103,7 @@ impl Store {
         (self.has_given_up.load(Relaxed) && self.maintainer.try_lock().is_some_and(|maintainer| maintainer.abandoned))
             || stalls >= MAX_STALLS
             || self.is_to_leap.load(Relaxed)
-            || self.shelf.log().must_be_reopened()
-            || self.snapshot().shared.packs.log.must_be_reopened()
+            || self.is_cut_short()
             || (self.require_one_log().is_err()
                 && self.maintainer.try_lock().is_some_and(|_| self.require_one_log().is_err()))
             || self.disk.has_more_room()

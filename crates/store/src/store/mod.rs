@@ -205,6 +205,11 @@ impl Store {
         self.shelf.log().look_for_cut().and(self.snapshot().shared.packs.log.look_for_cut())
     }
 
+    /// Whether the log or the shelf was found too short, so that the store must be opened again.
+    pub fn is_cut_short(&self) -> bool {
+        self.shelf.log().must_be_reopened() || self.snapshot().shared.packs.log.must_be_reopened()
+    }
+
     /// Whether a batch is [only in memory](Writer::begin_in_memory).
     pub fn has_unsaved(&self) -> bool {
         self.latest.read().shared.packs.log.has_unsaved()

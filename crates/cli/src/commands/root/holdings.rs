@@ -84,6 +84,8 @@ pub(in crate::commands) fn why_stale(status: &Value) -> Option<String> {
     let unheard: Vec<_> = items(&status["out_of_touch_with"]).iter().map(words).collect();
     if status["role"] != "plant" {
         Some("is a tablet, which need not have the whole history".to_owned())
+    } else if let Some(why) = status["archive"]["lacks"].as_str() {
+        Some(format!("has yet to catch up with its archives ({why})"))
     } else if status["ready"] != true {
         Some(format!("is not ready ({})", words(&status["waiting_for"])))
     } else {

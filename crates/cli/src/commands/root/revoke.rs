@@ -188,7 +188,8 @@ impl Revoke {
                 let unheard = census(node, &status, Some(writer))?;
                 let has_others = items(&status["peers"]).iter().any(|peer| peer["name"] != self.name);
                 let may_be_emptied = status["entries"] == 0 && status["ready"] != true && has_others;
-                let matters = role != Role::Plant || status["role"] != "plant" || may_be_emptied;
+                let lacks_eras = status["archive"]["lacks"].is_string();
+                let matters = role != Role::Plant || status["role"] != "plant" || may_be_emptied || lacks_eras;
                 ("that node", why_stale(&status).filter(|_| matters), unheard)
             }
             Holdings::Frontier(frontier) => {

@@ -5,7 +5,7 @@ use super::{Eras, STALE_TURNS};
 use crate::PlaceStatus;
 use crate::core::Core;
 use crate::core::start::listed;
-use twinlaw_archive::Certificate;
+use twinlaw_archive::{Attestation, Certificate};
 use twinlaw_history::Hash;
 
 #[derive(Debug, Clone, serde::Serialize)]
@@ -30,6 +30,8 @@ pub struct ArchiveStatus {
     pub mended_copies: u64,
     /// The keys that this plant took though a dropped order had used them for other content.
     pub reused_keys: Vec<String>,
+    /// Why an archive may have history that neither this plant nor any in its reach has.
+    pub lacks: Option<String>,
     /// Why eras cannot be made, or history cannot be dropped.
     pub stalled: Option<String>,
 }
@@ -64,11 +66,26 @@ impl Core {
             bad_copies: eras.archive.bad_copies(),
             mended_copies: eras.archive.mended_copies(),
             reused_keys: eras.report.reused_keys.clone(),
+            lacks: doubt.clone().or_else(|| self.lacked_era(eras)),
             stalled: [doubt, self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
                 .into_iter()
                 .flatten()
                 .reduce(|a, b| format!("{a}. Also, {b}")),
         })
+    }
+
+    fn lacked_era(&self, eras: &Eras) -> Option<String> {
+        let is_in_reach = |signer: &Attestation| {
+            self.exchange.plants().any(|it| it.responsive && it.ready && it.enrolment.id() == signer.plant.id())
+        };
+        let is_lacked = |tip: &&Certificate| {
+            eras.report.lacked.contains(&tip.era)
+                && !eras.merges.is_refused(tip.era)
+                && !tip.attestations.iter().any(is_in_reach)
+        };
+        let lacked = eras.report.places.tips().into_values().rfind(is_lacked);
+        let awaited = || self.with_wait_for_archive(None).filter(|_| !self.replica.is_ready());
+        lacked.map(|tip| format!("it lacks era {}", tip.era.number)).or_else(awaited)
     }
 
     fn why_eras_stall(&self, eras: &Eras) -> Option<String> {
