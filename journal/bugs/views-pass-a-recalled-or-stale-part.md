@@ -5,6 +5,8 @@ Models that tested the recalls and the clients found these. Each view had to ask
 | view | fix | test, in `cases/recalls/` |
 | --- | --- | --- |
 | A tablet's work, feed and listing, while it holds a recall that the lane lacks | They set `stale`. The feed names such parts when the recall comes. | `tablets_list_passes_a_recalled_part.py` |
+| A tablet's work, readings and Form 3, of a part in work whose value the recall will void | The warning went only by the status. It now also goes by the values, and the work asks for a new one. | `a_value_that_a_held_recall_will_void_finishes_no_work` |
+| A tablet's list of parts in the browser | It goes by each row's `stale`. | `pages.test.js` |
 | `why` and `export` | They ask for the reading's warning. | `why_passes_a_recalled_part.py` |
 | The feed, of an assembly whose component has turned stale | It looks above stale parts too. | `feed_keeps_an_assembly_good_over_a_stale_component.py` |
 | The feed, of a part that left the list and was let go of while its subscriber paused | The page names it in `withheld`. A 409 broke ordinary subscribers, and was undone. [A restart](feed-forgets-a-part-that-was-let-go.md) needed more. | `feed_never_says_that_a_part_let_go_is_stale.py` |

@@ -5,7 +5,7 @@ import { statusButtons } from "./counts.js";
 import { el, fill, loader, refill } from "./dom.js";
 import { statusPill } from "./facts.js";
 import { findLink, partLink } from "./place.js";
-import { RECALLING, reach, warning } from "./reach.js";
+import { RECALLED, RECALLING, reach, warning } from "./reach.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
 import { number } from "./words.js";
 
@@ -100,7 +100,9 @@ export function findPage(main, asked, page) {
     /** @type {(name: string, state: HTMLElement) => HTMLElement} */
     const row = (name, state) => el("a", { href: partLink(name), onclick }, el("bdi", "", name), state);
     /** @type {(it: Parts["parts"][number]) => import("./reach.js").Staleness | undefined} */
-    const doubt = (it) => node.staleness(it.part) ?? (isRecalling && it.status === "released" ? RECALLING : undefined);
+    const doubt = (it) =>
+      node.staleness(it.part) ??
+      (it.stale ? RECALLED : isRecalling && it.status === "released" ? RECALLING : undefined);
     refill(doubts, warning(node.isolation), warning(isRecalling && RECALLING.notice));
     return [
       !filters.field &&

@@ -137,7 +137,7 @@ export type Search = { prefix: string; status: string; field: string };
 export type Counts = { counts: { status: string; parts: number; exact: boolean }[] };
 
 export type Parts = {
-  parts: { part: string; status: string; unreleased_component?: Component }[];
+  parts: { part: string; status: string; unreleased_component?: Component; stale?: boolean }[];
   withheld?: string[];
   next: string | null;
 };

@@ -38,6 +38,10 @@ impl State {
         self.decisions.revisions.groups().flatten().find_map(|(_, it)| it.plan.get(characteristic)?.fields.get(field))
     }
 
+    pub fn voided_measurements(&self) -> u64 {
+        self.characteristics().map(|(_, index)| u64::from(self.assessment().tally(index).counts.voided)).sum()
+    }
+
     /// Each characteristic and sample once, ascending. A scrapped part has none.
     pub fn to_do(&self) -> Vec<ToDo> {
         if self.is_scrapped() {

@@ -843,6 +843,8 @@ test("a part is not green at a node that holds its recall, although no plant has
     await hasStatus(page, "released, as last known: now recalled");
     await page.getByText("A recall covers this part").waitFor();
     assert.equal(await card(page, "Part").locator(".pill.good").count(), 0);
+    await page.goto(tablet.url + findLink("bar"));
+    await page.getByRole("link", { name: "bar released, as last known: now recalled" }).locator(".pill.warn").waitFor();
   };
   await visit(partLink("bar"), use, tablet, tablet.token);
 });

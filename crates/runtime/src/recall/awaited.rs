@@ -3,10 +3,23 @@
 use crate::{Replica, Result};
 use std::collections::BTreeSet;
 use twinlaw_history::entry::Time;
-use twinlaw_laws::{RECALLS, State};
+use twinlaw_laws::{RECALLS, State, Status};
+
+/// A part's state with the holds and voids that it is owed for these recalls. None if it is owed nothing.
+pub(crate) fn once_recalled(recalls: &State, part: &str, state: &State) -> Option<State> {
+    let owed = recalls.steps_owed(part, state).into_iter().filter(|(lane, _)| *lane == part);
+    let owed = Vec::from_iter(owed.map(|(_, step)| step));
+    (!owed.is_empty()).then(|| state.clone().once_paid(part, owed, Time::default()))
+}
+
+/// A part that stays released does not rest on the values that it loses.
+fn is_worse(then: &State, now: &State) -> bool {
+    then.status() < now.status()
+        || (then.status() != Status::Released && then.voided_measurements() > now.voided_measurements())
+}
 
 impl Replica {
-    /// Whether the holds and voids that plants have yet to write will make the status of this part worse, or if `deep`, that of any
+    /// Whether the holds and voids that plants have yet to write will make this part [worse](is_worse), or if `deep`, any
     /// of its components. Ask before reading the part, since they may be written at any time. A lane that cannot be read without a
     /// fetch is passed over, so ask again whenever that read is tried again.
     pub fn awaits_a_recall(&self, part: &str, deep: bool) -> bool {
@@ -25,10 +38,7 @@ impl Replica {
         let (mut waiting, mut met) = (vec![part.to_owned()], BTreeSet::new());
         while let Some(part) = waiting.pop() {
             let look = |state: &State, _: &_| {
-                let owed = recalls.steps_owed(&part, state).into_iter().filter(|(lane, _)| *lane == part);
-                let owed = Vec::from_iter(owed.map(|(_, step)| step));
-                let is_worse =
-                    !owed.is_empty() && state.clone().once_paid(&part, owed, Time::default()).status() < state.status();
+                let is_worse = once_recalled(&recalls, &part, state).is_some_and(|then| is_worse(&then, state));
                 (is_worse, Vec::from_iter(state.components().take_while(|_| deep).map(str::to_owned)))
             };
             let (is_worse, components) = reader.state(&part, None, look).ok().flatten().unwrap_or_default();

@@ -8,7 +8,7 @@
 
 mod archived;
 mod arrivals;
-mod awaited;
+pub(crate) mod awaited;
 mod bookmark;
 mod catalogue;
 mod components;

@@ -1,5 +1,6 @@
 //! The work list as an inspector needs it: how each part stands, what is still to measure, and what is still to send.
 
+use crate::recall::awaited::once_recalled;
 use crate::{Component, Replica, Result, Showing, WorkList};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +31,7 @@ pub struct Work {
     pub stale: bool,
     /// The names of those in force. With none, the tablet does not know what to measure.
     pub revisions: Vec<String>,
-    /// In [the plan's order](plan_order).
+    /// In [the plan's order](plan_order). A value that a recall will void does not count.
     pub to_do: Vec<ToDo>,
     /// Its entries and photos that no plant is known to have saved.
     pub unsent: u64,
@@ -45,8 +46,9 @@ pub struct WorkPage {
 }
 
 /// With whether it is an assembly.
-fn of_state(state: &State) -> (Work, bool) {
-    let placed = state.to_do().into_iter().map(|it| (state.field_of_line(&it.characteristic, SEQUENCE), it));
+fn of_state(part: &str, state: &State, recalls: &State) -> (Work, bool) {
+    let to_do = once_recalled(recalls, part, state).as_ref().unwrap_or(state).to_do();
+    let placed = to_do.into_iter().map(|it| (state.field_of_line(&it.characteristic, SEQUENCE), it));
     let mut placed = Vec::from_iter(placed);
     placed.sort_by(|a, b| plan_order((a.0, &a.1.characteristic), (b.0, &b.1.characteristic)));
     let to_do = placed.into_iter().map(|(_, it)| it).collect();
@@ -66,11 +68,12 @@ impl Replica {
         for part in names {
             let is_recalled = self.awaits_a_recall(&part, true);
             let mut reader = self.reader();
+            let recalls = reader.state(twinlaw_laws::RECALLS, None, |state, _| state.clone())?.unwrap_or_default();
             reader.passing = true;
             let showing = withheld.showing(&part)?;
             let shown = match showing {
                 Showing::Withheld => None,
-                _ => reader.state(&part, None, |state, _| of_state(state))?,
+                _ => reader.state(&part, None, |state, _| of_state(&part, state, &recalls))?,
             };
             let (work, is_assembly) = shown.unwrap_or_default();
             assemblies.extend(is_assembly.then(|| part.clone()));

@@ -492,3 +492,19 @@ fn a_dated_value_follows_a_void_a_rework_or_a_releases_end_only_from_when_its_ta
         assert_eq!(gists(&tick(&plant, parts.map(|part| site.order(&[release(part)])).to_vec())), statuses);
     }
 }
+
+#[test]
+fn a_value_that_a_held_recall_will_void_finishes_no_work() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    site.accept(&plant, &[revise("P"), recall("recall")]);
+    fetch(&tablet, &plant, &["P", RECALLS]);
+    let query = WorkQuery { parts: Some(["P".to_owned()].into()), after: String::new(), limit: 1 };
+    let to_do = || json!(tablet.work(&Default::default(), &query).unwrap().parts[0].to_do);
+    assert!(!tablet.awaits_a_recall("P", false));
+    record(&tablet, &[live("P")]);
+    assert_eq!(to_do(), json!([{ "characteristic": "C1", "sample": null, "why": "voided" }]));
+    assert!(tablet.awaits_a_recall("P", false));
+    record(&tablet, &[measure("P", "1.5")]);
+    assert_eq!(to_do(), json!([]));
+}
