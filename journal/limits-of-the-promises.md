@@ -8,7 +8,7 @@ arguments, so that nobody tries again to close a gap that cannot be closed.
 
 | case | why no design avoids it |
 | --- | --- |
-| Every other copy was lost. | There is nowhere left to fetch the order from. |
+| Every other plant's copy was lost. | A tablet may have the order, but no plant knows which, and tablets may stay offline for ever. |
 | `--start-alone`, or the only holder was revoked or retired | The operator has told the plant not to wait. |
 | So many cut-off keepers were retired that no quorum was left. | To an old disk, this looks like a restart beside one dead keeper. The plant also could not tell those keepers from dead ones, after whose retirement it must have copies again. |
 | A clone | Two processes with one key cannot be told apart, so the one that lacks the order may speak for both. |
