@@ -150,6 +150,9 @@ def changed_since_listing(judge: Judge, node: str) -> set[str]:
 
 def feeds(judge: Judge) -> None:
     lasts = {feed["node"]: feed["last"] for feed in judge.record.of("feed")}
+    for feed in judge.record.of("feed-failed"):
+        is_gone = all(final["node"] != feed["node"] for final in judge.finals("plant") + judge.finals("tablet"))
+        judge.demand("feed", is_gone, f"the last call of a feed failed: {feed}")
     watched = [tablet for tablet in judge.finals("tablet") if tablet["node"] in WATCHED_TABLETS]
     for final in judge.finals("plant") + watched:
         changed = changed_since_listing(judge, final["node"])

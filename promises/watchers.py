@@ -37,12 +37,14 @@ def feed(fleet: Fleet, node: Node, ended: threading.Event) -> None:
             page = json.loads(answer)
             cursor, life = page["cursor"], stamp["life"]
             last |= {change["part"]: change for change in page["changes"]}
+            last |= {part: {"withheld": True} for part in page.get("withheld", [])}
             sample = [change for change in page["changes"] if change["part"] in SHOP][:1]
             fleet.events.append(stamp | {"is": "changes", "changes": sample})
             if is_over and not page["more"]:
                 fleet.events.append({"is": "feed", "node": node.name, "last": last})
                 return
         elif is_over:
+            fleet.events.append(stamp | {"is": "feed-failed"})
             return
 
 
