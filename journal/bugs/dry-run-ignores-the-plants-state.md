@@ -6,4 +6,4 @@ function, which the tick and the dry run both call.
 Another model found that it met an `expect` which the tick's own voids would spoil. A lane that is owed any now counts as changed
 (`a_hold_that_is_owed_spoils_an_expect_in_a_dry_run_too`).
 
-Tests: `cases/known/dry_run_ignores_min_copies.py` and `dry_run_ignores_stopped_releases.py`.
+Tests: `cases/orders/dry_run_ignores_min_copies.py` and `dry_run_ignores_stopped_releases.py`.

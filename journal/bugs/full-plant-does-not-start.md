@@ -7,6 +7,6 @@ The tester `known`, a model, found it. A plant exited at its start, so its only 
 **Fix.** The file keeps its room between runs under a hidden name. If there is still none, the node serves without it and tries again each
 second. The note may wait.
 
-**Test.** `cases/known/full_plant_does_not_start.py`.
+**Test.** `cases/disk/full_plant_does_not_start.py`.
 
 **Cost and notes.** Commands cannot find a node that runs without that file.

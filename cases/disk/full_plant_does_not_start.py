@@ -11,7 +11,6 @@ import time
 
 import _faults
 from _faults import CONTROL
-
 from entries import hold, release
 from mounts import small_disk
 from nodes import serve, start_all, status_of

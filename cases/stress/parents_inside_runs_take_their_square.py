@@ -10,10 +10,10 @@ Right: the second takes under five times the processor time of the first, or und
 
 import os
 
-import _faults
-from _faults import CONTROL
 from _packs import Writer, receive
 
+import _faults
+from _faults import CONTROL
 from nodes import pid
 from outcome import given, verdict
 

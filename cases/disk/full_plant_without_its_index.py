@@ -10,7 +10,6 @@ import os
 
 import _faults
 from _faults import CONTROL
-
 from entries import hold
 from mounts import small_disk
 from nodes import serve, status_of

@@ -12,9 +12,8 @@ With CONTROL=1 the present version records them.
 import contextlib
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from mounts import small_disk
 from nodes import serve
 from outcome import reply, verdict

@@ -7,7 +7,6 @@ import json
 
 import _faults
 from _faults import CONTROL
-
 from entries import hold
 from outcome import attempt, given, said, verdict
 

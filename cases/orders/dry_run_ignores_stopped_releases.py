@@ -6,9 +6,8 @@ Right: the dry run ends as the order does. With CONTROL=1 no unreadable schema i
 import json
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from entries import release
 from outcome import attempt, given, said, verdict
 

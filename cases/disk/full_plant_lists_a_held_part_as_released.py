@@ -7,9 +7,8 @@ import json
 import os
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from entries import hold, release, revise
 from mounts import small_disk
 from nodes import start_all
