@@ -2,7 +2,7 @@
 
 See "Releases" in docs/laws.md. Every clock is right. P is released, and then revised to wider limits. A machine measures it within
 those and outside the old ones. Then the tablet syncs and loads the dated file. It heard of the revision after the value's date, and
-only the order's age at the plant tells this from known/late_value_outlives_a_slow_revision.py.
+only the order's age at the plant tells this from late_value_outlives_a_slow_revision.py.
 
 Right: P can be released again. Wrong: it reads `escape`. With CONTROL=1 the tablet also syncs before the machine measures.
 """

@@ -56,6 +56,8 @@ impl Loading {
         let names_one = cfg!(any(not(unix), target_os = "android", target_os = "ios"))
             || std::env::var_os("TZ").is_some_and(|name| !name.is_empty())
             || std::fs::symlink_metadata("/etc/localtime").is_ok();
+        // A running tablet may have been given another since its last file.
+        jiff::tz::db().reset_system_time_zone_cache();
         let zone = TimeZone::try_system().ok().filter(|zone| !zone.is_unknown());
         Loading { zone: zone.or((!names_one).then_some(TimeZone::UTC)), now: Timestamp::now() }
     }

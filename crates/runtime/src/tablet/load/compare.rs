@@ -14,7 +14,7 @@ use crate::Result;
 use crate::tablet::budget::Loads;
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
-use twinlaw_files::Clock;
+use twinlaw_files::{Clock, Source};
 use twinlaw_history::{EntryId, Nonce, WriterId};
 use twinlaw_laws::{Bearing, State, Zone};
 
@@ -151,7 +151,10 @@ impl<'a> Comparison<'a> {
                 true if twin.is_some_and(|it| it.standing == Standing::Replaced) => Some(Doubt::Replaced),
                 true if bearing == Bearing::Harmless || self.is_surely_old(row, twin) => None,
                 true => Some(Doubt::WrittenSince),
-                false => rivals.clash(row).map(|(clash, held)| Doubt::Clash(clash, held.origin())),
+                false => match rivals.clash(row) {
+                    Some((clash, held)) => Some(Doubt::Clash(clash, held.origin())),
+                    None => self.read_in_part(row, &mut rivals).map(Doubt::Restates),
+                },
             };
             let is_old = skipped[index] || (twin.is_some() && self.mode != Mode::Plain);
             found.doubts.count(
@@ -203,6 +206,15 @@ impl<'a> Comparison<'a> {
             logs.extend(held.iter().map(|it| it.log).filter(|log| !with_values.contains(log)));
         }
         logs
+    }
+
+    /// Where the value is from that a row's own line gave, when the file was loaded before all of that row was written.
+    fn read_in_part<'h>(&self, row: &FileRow<'h>, rivals: &mut Rivals<'_, 'h>) -> Option<String> {
+        let log = self.known.text.filter(|start| row.line <= start.last_line)?.loaded.log;
+        let line = |source: Option<&str>| source.and_then(Source::parse).map(|it| it.line);
+        let own = line(row.row.head.1.source)?;
+        let mut recorded = rivals.of(row.row.characteristic()?).iter();
+        recorded.find(|it| it.log == Some(log) && line(it.row.head.1.source) == Some(own)).map(|it| it.origin())
     }
 
     /// The worst of its patches'.

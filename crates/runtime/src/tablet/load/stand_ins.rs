@@ -25,7 +25,8 @@ use twinlaw_history::entry::{Body, Decimal, Flag, Patch, Tie, Time, Verdict};
 use twinlaw_laws::{Bearing, Draft, STAND_IN, State, parse_patches};
 
 const NUMBER: &str = ", as equal failure number ";
-const AGAIN: &str = ", given as a new inspection at ";
+const AGAIN: &str = ", given anew at ";
+const FORGOT: &str = ", by a tablet that lacked its loads until ";
 const READ_AS: &str = "read as ";
 const NOWHERE: Source<'_> = Source { file: "", line: 0, time: None };
 const TIME_BYTES_MAX: usize = 256;
@@ -58,6 +59,7 @@ impl<'a> StandIn<'a> {
             return None;
         };
         let (said, is_again) = text.rsplit_once(AGAIN).map_or((text, false), |it| (it.0, true));
+        let said = said.rsplit_once(FORGOT).map_or(said, |it| it.0);
         let numbered = said.rsplit_once(NUMBER).and_then(|it| Some((it.0, it.1.parse().ok()?)));
         let (description, number) = numbered.unwrap_or((said, 1));
         let source = source.and_then(Source::parse).unwrap_or(NOWHERE);
@@ -240,6 +242,9 @@ impl Replica {
         let known = by_part.keys().flatten().map(|&part| Ok((part, is_a_part(part)?)));
         let known = known.collect::<Result<HashMap<_, _>>>()?;
 
+        let forgot_until = self.forgot_until();
+        // An earlier life may have replaced any row that this one holds.
+        let mode = if mode == Mode::Replace && forgot_until.is_some() { Mode::Again } else { mode };
         let journal = tablet.journal.lock();
         let mut stage = Stage::new(self, &journal.unsealed);
         let snapshot = stage.snapshot().clone();
@@ -250,8 +255,8 @@ impl Replica {
         let text = Text::new(&file.text);
         let is_garbled = file.text.contains(char::REPLACEMENT_CHARACTER);
         // An earlier inspection may have had the same text, and its flag a disposition.
-        let again =
-            if mode == Mode::Again { format!("{AGAIN}{}", twinlaw_laws::time_text(now)) } else { String::new() };
+        let occasion = if mode == Mode::Again { Some((AGAIN, now)) } else { forgot_until.map(|at| (FORGOT, at)) };
+        let again = occasion.map(|(words, at)| format!("{words}{}", twinlaw_laws::time_text(at))).unwrap_or_default();
         let (mut flags, mut stopped, mut free) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (part, results) in by_part {
             let Some(part) = part.filter(|part| known[part]) else {

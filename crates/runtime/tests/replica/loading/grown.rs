@@ -312,3 +312,17 @@ fn an_option_that_gives_a_row_a_gauge_or_an_operation_makes_it_another_row() {
         assert_eq!((shop.load_with("d.csv", &sheet, Mode::Replace), shop.counting("T", "C1").0), (1, 1));
     }
 }
+
+#[test]
+fn a_row_that_was_cut_inside_its_date_is_not_its_own_retest() {
+    for (start, end) in [
+        ("Serial,Char,Value,Timestamp\nP,C1,10.01,2026-03-1", "2 10:00:05\n"),
+        ("K0100 1\nK2001/1 C1\nK0001/1 10.01\nK0014/1 P\nK0004/1 01.03.20", "26/10:00:05\n"),
+    ] {
+        let (shop, whole) = (Shop::with_plans(&["P"]), format!("{start}{end}"));
+        shop.load("log", start);
+        shop.refuses("log", &whole, &["may be that one with another time", "--replace"]);
+        shop.load_with("log", &whole, Mode::Replace);
+        assert_eq!(shop.counting("P", "C1").0, 1);
+    }
+}

@@ -240,3 +240,18 @@ fn each_refused_retest_stops_its_part_once_if_it_is_said_to_be_new() {
         }
     }
 }
+
+#[test]
+fn a_wiped_tablets_flag_is_no_copy_of_one_that_its_earlier_life_withdrew() {
+    let mut shop = Shop::with_plans(&["S1", "S2"]);
+    let wiped = shop.site.copy(&shop.tablet);
+    assert_eq!(shop.adds_by_refusing(ODD), 1);
+    shop.options.ignore = vec!["Odd".into()];
+    shop.load("a", ODD);
+    shop.dispose("S1", "use-as-is");
+    wiped.forget_past(shop.tick()).unwrap();
+    shop.tablet = wiped;
+    assert_eq!(shop.adds_by_refusing(ODD), 1);
+    shop.sync();
+    assert_eq!(shop.stand_ins("S1"), 1);
+}

@@ -7,12 +7,13 @@ Right: the release is rejected. With CONTROL=1 the file has its date.
 """
 
 import json
-
-from _faults import CONTROL
+import os
 
 import twin
 from entries import release
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, tablet = fleet.lone_plant(), fleet.tablet()

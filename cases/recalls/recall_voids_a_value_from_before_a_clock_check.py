@@ -4,13 +4,14 @@ The value has no mark of that, and its gauge is recalled since half an hour ago.
 Right: the recall voids the value. With CONTROL=1 the tablet delivers another value before it measures.
 """
 
+import os
 from datetime import UTC, datetime, timedelta
-
-from _faults import CONTROL
 
 import twin
 from clocks import Clock
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     plant, tablet, clock = fleet.lone_plant(), fleet.enrol("tablet"), Clock(fleet.root, "tablet")

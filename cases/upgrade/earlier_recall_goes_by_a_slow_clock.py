@@ -8,14 +8,17 @@ Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 
 # needs: earlier releases
 
+import os
+
 import _faults
-from _faults import CONTROL
 
 import twin
 from clocks import Clock
 from entries import release
 from outcome import given, verdict
 from releases import earlier_release
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with _faults.fleet() as fleet:
     clock = Clock(fleet.root, "plant")

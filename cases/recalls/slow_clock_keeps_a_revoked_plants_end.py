@@ -7,9 +7,8 @@ too. South is revoked with nothing trusted. North's end has the earlier date, so
 Right: the value is void, and P is not released. With CONTROL=1 north's clock is right.
 """
 
+import os
 import time
-
-from _faults import CONTROL
 
 import twin
 from clocks import Clock
@@ -20,6 +19,8 @@ from outcome import given, verdict, within
 def carry(source: twin.Node, sink: twin.Node) -> None:
     sink.call("POST", "receive", source.call("POST", "send", b"{}"), "application/octet-stream")
 
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     clock = Clock(fleet.root, "north")

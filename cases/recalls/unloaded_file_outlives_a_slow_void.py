@@ -6,14 +6,15 @@ gauge on P. The tablet syncs, and then loads the file.
 Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 """
 
+import os
 import time
-
-from _faults import CONTROL
 
 import twin
 from clocks import Clock
 from entries import release
 from outcome import verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
     clock = Clock(fleet.root, "plant")
