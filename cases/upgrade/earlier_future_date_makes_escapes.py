@@ -8,7 +8,6 @@ Right: P stays released, and Q's value is void. R can be released once the end i
 
 # needs: earlier releases
 
-import _faults
 from _old_ends import outcome, resolve
 
 import twin
@@ -17,7 +16,7 @@ from entries import release
 from outcome import given, verdict, within
 from releases import earlier_release
 
-with _faults.fleet() as fleet:
+with twin.fleet() as fleet:
     clock = Clock(fleet.root, "fast")
     with earlier_release("TWINLAW_PREVIOUS"):
         plant, tablet = fleet.lone_plant(), fleet.tablet()

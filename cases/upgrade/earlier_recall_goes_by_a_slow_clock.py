@@ -10,8 +10,6 @@ Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 
 import os
 
-import _faults
-
 import twin
 from clocks import Clock
 from entries import release
@@ -20,7 +18,7 @@ from releases import earlier_release
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
-with _faults.fleet() as fleet:
+with twin.fleet() as fleet:
     clock = Clock(fleet.root, "plant")
     with earlier_release("TWINLAW_PREVIOUS"):
         plant, tablet = fleet.enrol("plant").start(env=clock.env), fleet.tablet()

@@ -11,7 +11,6 @@ Right: the first value is void. A release on the second is rejected and names th
 
 from datetime import UTC, datetime
 
-import _faults
 from _old_ends import outcome, resolve
 
 import twin
@@ -22,7 +21,7 @@ from releases import earlier_release
 
 
 def verdicts(is_one_order: bool) -> list[str]:
-    with _faults.fleet() as fleet:
+    with twin.fleet() as fleet:
         clock = Clock(fleet.root, "plant")
         with earlier_release("TWINLAW_PREVIOUS"):
             plant, tablet, offline = fleet.enrol("plant").start(env=clock.env), fleet.tablet(), fleet.tablet()

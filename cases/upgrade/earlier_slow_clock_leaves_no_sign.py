@@ -10,7 +10,6 @@ Right: the release is rejected and names the recall. Once the end is corrected, 
 
 from datetime import UTC, datetime
 
-import _faults
 from _old_ends import outcome, resolve
 
 import twin
@@ -18,7 +17,7 @@ from clocks import Clock
 from outcome import verdict
 from releases import earlier_release
 
-with _faults.fleet() as fleet:
+with twin.fleet() as fleet:
     clock = Clock(fleet.root, "plant")
     with earlier_release("TWINLAW_PREVIOUS"):
         plant, tablet = fleet.enrol("plant").start(env=clock.env), fleet.tablet()

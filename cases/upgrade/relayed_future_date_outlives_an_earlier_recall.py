@@ -9,7 +9,6 @@ Right: R can be released, and Q cannot.
 
 # needs: earlier releases
 
-import _faults
 from _old_ends import outcome, resolve
 
 import twin
@@ -24,7 +23,7 @@ def measure(tablet: twin.Node, part: str) -> None:
     twin.converge(plants)
 
 
-with _faults.fleet() as fleet:
+with twin.fleet() as fleet:
     clock = Clock(fleet.root, "tablet")
     with earlier_release("TWINLAW_PREVIOUS"):
         ender, other = plants = fleet.plants(2)

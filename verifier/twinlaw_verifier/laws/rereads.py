@@ -80,7 +80,7 @@ def _rezoned(readings: Iterable[Reading]) -> list[list[Reading]]:
         row = first.patch.at + (first.offset or 0), likeness
         counts[row, first.offset] += 1
         rows.setdefault((row, counts[row, first.offset]), []).append(reading)
-    return [row for row in rows.values() if len(row) > 1]
+    return list(rows.values()) if any(len(row) > 1 for row in rows.values()) else []
 
 
 def _misread(readings: Iterable[Reading]) -> Iterator[tuple[Reading, Reading]]:

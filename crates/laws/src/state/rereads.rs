@@ -32,7 +32,7 @@ struct Marked {
 enum Kinship {
     Flag(u64),
     Value(u64, Time, Option<Decimal>),
-    /// The index of a row that several zones have read, and a distance from its least mark.
+    /// The index of a row that goes by its local time, and a distance from its least mark.
     Rezoned(usize, u64),
 }
 
@@ -161,7 +161,8 @@ impl<'a> Sorting<'a> {
         reading.by_distance().map(said).collect()
     }
 
-    /// The readings of each row that several zones have read. Equal rows at one time pair off in their order.
+    /// The readings of each row, by its local time. Equal rows at one time pair off in their order. There are none unless several
+    /// zones have read some row, which shows that one instant no longer means one row.
     fn rezoned(&self) -> impl Iterator<Item = Vec<&Reading>> {
         let (mut counts, mut rows) = (IndexMap::<_, usize>::default(), IndexMap::<_, Vec<_>>::default());
         for reading in &self.readings {
@@ -175,7 +176,8 @@ impl<'a> Sorting<'a> {
             let number = *counts.entry((zone, row.clone())).and_modify(|count| *count += 1).or_default();
             rows.entry((row, number)).or_default().push(reading);
         }
-        rows.into_values().filter(|readings| readings.len() > 1)
+        let is_any_reread = rows.values().any(|readings| readings.len() > 1);
+        rows.into_values().filter(move |_| is_any_reread)
     }
 
     /// Each misread reading, with the one that has more of its fields.

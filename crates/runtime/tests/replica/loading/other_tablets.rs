@@ -268,3 +268,15 @@ fn a_trusted_copy_that_comes_after_a_revocation_counts_unless_the_row_is_struck_
         assert_eq!(shop.try_load("a.csv", &sheet, Mode::Replace).unwrap().withdrawn, [], "{strike}");
     }
 }
+
+#[test]
+fn a_log_that_drops_its_oldest_row_between_two_zones_keeps_each_failure() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    for (offset, times) in [("+01:00", ["08:00", "08:30"]), ("+02:00", ["08:30", "09:00"])] {
+        shop.options.utc_offset = offset.parse().ok();
+        shop.load("a.csv", &text(TIMED_VALUES, &times.map(|time| format!("S1,C1,11,2026-03-02 {time}")).join(";")));
+        shop.change_tablet();
+    }
+    shop.sync();
+    assert_eq!(shop.open_findings("S1"), 3);
+}
