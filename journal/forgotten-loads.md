@@ -22,6 +22,8 @@ A later load of a file now names the first in its `seen`.
 A random test gives the same keyed calls to a tablet that is restored again and again, and to a twin that is not. Of 600 histories, 304 differed without the refusal, and one with it (seed 582, below).
 Its first version passed without the fix, since the reader refused its parts' names. The mark's first prefix was that of the span marks, which a search showed before it was used.
 
+A tester also found that an adopted shift, which stays on the shelf, kept the plant unsure for good. The plant now names such a shift's parts.
+
 ## Costs
 
 - Offline, a wiped, restored or copied tablet refuses some loads that it used to take. A tablet that never meets a plant goes on refusing them, unless it is enrolled anew.

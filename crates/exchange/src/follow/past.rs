@@ -8,8 +8,10 @@ use super::Follower;
 use crate::message::Message;
 use crate::{Class, Deferral, Host, LinkId, Node};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Item, Pack, Role, Tip, WriterId, cbor_enum, cbor_struct};
+use twinlaw_store::Verified;
 
 /// A page ends with the pack by which it has this many parts, or this many bytes have been read for it.
 const PAGE_PARTS: usize = 1_024;
@@ -78,6 +80,15 @@ impl LoadedParts {
             Err(error) => tracing::debug!(%error, "cannot read all of a tablet's chain"),
         }
         page
+    }
+
+    /// The runs of an adopted shift are in the plants' chains, and not in the tablet's. So the last page names their parts.
+    pub fn with_adopted(mut self, known: &[Tip], tips: &[Tip], shifts: &[Arc<Verified>]) -> LoadedParts {
+        if self.rest == Rest::Nothing && !shifts.is_empty() {
+            self.parts.extend(shifts.iter().flat_map(|shift| shift.parts()).map(str::to_owned));
+            self.through.get_or_insert_with(|| known.to_vec()).extend(tips);
+        }
+        self
     }
 
     fn fill(&mut self, host: &dyn Host, tablet: WriterId, known: &[Tip]) -> twinlaw_store::Result<Rest> {

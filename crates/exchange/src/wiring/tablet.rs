@@ -51,14 +51,20 @@ impl Exchange {
     pub(super) fn tell_what_was_loaded(&mut self, id: LinkId, known: Vec<Tip>) -> Result<(), &'static str> {
         let asker = self.node.tablet_at(id).filter(|_| self.node.role == Role::Plant);
         let tablet = asker.ok_or("only a plant tells a tablet what that has loaded")?;
+        let shelved = self.held.shelf().tips(Some(tablet)).into_iter().map(|(_, tip)| tip);
+        let shelved = Vec::from_iter(shelved.filter(|tip| !known.contains(tip)));
+        // A tablet that follows everything gets the ticks that adopted them.
+        let ends = shelved.iter().filter(|_| !self.node.links[&id].peer_whole);
+        let ends = ends.flat_map(|tip| self.held.shelf().stretch(tablet, *tip));
+        let adopted = Vec::from_iter(ends.filter_map(|tip| self.held.adopted((tablet, tip)).cloned()));
         let is_sure = self.node.host.is_ready()
             && self.told_unsaved_history.is_none()
             && self.doubt.is_none()
             && self.touch_lease().is_some_and(|lease| lease.covers(self.node.now_ms()))
-            && self.held.shelf().tips(Some(tablet)).iter().all(|(_, tip)| known.contains(tip));
+            && shelved.iter().all(|tip| self.held.adopted((tablet, *tip)).is_some());
         self.node.read_within(
             (Class::Bulk, Patience::Short),
-            move |host| LoadedParts::read(host, tablet, &known, is_sure),
+            move |host| LoadedParts::read(host, tablet, &known, is_sure).with_adopted(&known, &shelved, &adopted),
             move |_: &mut Follower, node, parts| node.send(id, &Message::Loaded(parts)),
         );
         Ok(())
