@@ -1,9 +1,11 @@
-"""A timed log is loaded. The tablet is wiped, and loads the grown log before a sync. After one, it replaces the log by its last row.
+"""A timed log is loaded, and grows. The tablet is wiped. It loads a version with another last row before a sync, and then gives `--replace`.
 
-Right: only that row counts. The first counts too, since the tablet takes its two loads for two files.
+Right: the row that was dropped is withdrawn. It counts, since the tablet takes its loads for two files. With CONTROL=1 there is no wipe.
 """
 
 # expect: fail
+
+import os
 
 import twin
 from nodes import wipe
@@ -19,9 +21,11 @@ with twin.fleet() as fleet:
         tablet.sync(plant)
 
     load([1])
-    wipe(tablet)
-    tablet.start()
     load([1, 2])
-    load([2], "--replace")
+    if os.environ.get("CONTROL") != "1":
+        wipe(tablet)
+        tablet.start()
+    load([1, 3], "--only-new")
+    load([1, 3], "--replace")
     counting = list(plant.reading("P")["measurements"])
-    verdict(counting == ["C2"], f"these characteristics count: {counting}")
+    verdict(counting == ["C1", "C3"], f"these characteristics count: {counting}")
