@@ -9,3 +9,5 @@ A model found it as a tester. A rebuilt plant refused releases, since the only s
 **Tests.** The simulator's `a_plant_with_no_archive_waits_for_the_archives_of_the_rebuilt_plant_that_it_joins`, and `cases/archive/plant_in_doubt_vouches_for_one_without_archives.py`.
 
 **Cost.** That plant takes no holds meanwhile. The rebuilt one does.
+
+**Later.** A tester restarted the waiting plant with no archive, and its old word stood for ever. A word now counts only for the start that said it. The test is `a_plant_awaits_no_archive_that_another_has_given_up`.

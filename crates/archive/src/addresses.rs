@@ -6,8 +6,12 @@ use std::collections::BTreeMap;
 use twinlaw_history::Hash;
 
 const ADDRESSES: &str = "addresses";
-/// An operator may accept a place with no other at hand, so that must outrank the changes that only the others list.
-pub(crate) const OPERATORS_STEP: u64 = 1 << 32;
+/// A version's bits from this one on are the latest era that the place had while in use.
+const ERA_SHIFT: u32 = 32;
+/// An operator may accept a place with no other at hand, so that must outrank what only the others list of the same era.
+pub(crate) const OPERATORS_STEP: u64 = 1 << 16;
+/// The version of a place that was accepted while empty. It comes just after whichever other version it first meets.
+const UNDATED: u64 = 0;
 
 /// The place that is in use at an address. Of two, the greater is the later.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,15 +46,26 @@ impl Addresses {
 
     pub(crate) fn merged<'a>(lists: impl IntoIterator<Item = &'a Addresses>) -> Addresses {
         let mut all = Addresses::default();
-        for (address, occupant) in lists.into_iter().flat_map(|list| &list.0) {
+        let mut listed = Vec::from_iter(lists.into_iter().flat_map(|list| &list.0));
+        listed.sort_by_key(|(_, occupant)| std::cmp::Reverse(**occupant));
+        for (address, occupant) in listed {
             let known = all.0.entry(*address).or_default();
-            *known = *occupant.max(known);
+            *known = match (*occupant.min(known), *occupant.max(known)) {
+                (Some(Occupant { version: UNDATED, id }), Some(last)) if last.id != id => {
+                    Some(Occupant { version: last.version.saturating_add(OPERATORS_STEP), id })
+                }
+                (_, last) => last,
+            };
         }
         all
     }
 
     pub(crate) fn id_at(&self, address: Hash) -> Option<Hash> {
         self.0.get(&address)?.map(|occupant| occupant.id)
+    }
+
+    pub(crate) fn era_at(&self, address: Hash) -> u32 {
+        self.0.get(&address).copied().flatten().map_or(0, |occupant| (occupant.version >> ERA_SHIFT) as u32)
     }
 
     pub(crate) fn has_in_use(&self, id: Hash) -> bool {
@@ -71,11 +86,12 @@ impl Archive {
         self.list(&Addresses::merged([&self.all_addresses()?, &theirs]))
     }
 
-    /// Has each of its places say that this id is now the one in use at an address.
-    pub(crate) fn list_occupant(&self, address: Hash, id: Hash, step: u64) -> Result<()> {
+    /// Has each of its places say that this id is now the one in use at an address, and has this era.
+    pub(crate) fn list_occupant(&self, address: Hash, id: Hash, era: u32, step: u64) -> Result<()> {
         let mut all = self.all_addresses()?;
         let occupant = all.0.entry(address).or_default();
-        *occupant = Some(Occupant { version: occupant.map_or(0, |it| it.version).saturating_add(step), id });
+        let last = occupant.map_or(UNDATED, |it| it.version).max(u64::from(era) << ERA_SHIFT);
+        *occupant = Some(Occupant { version: if last == UNDATED { last } else { last.saturating_add(step) }, id });
         self.list(&all)
     }
 

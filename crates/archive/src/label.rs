@@ -3,7 +3,7 @@
 use crate::addresses::OPERATORS_STEP;
 use crate::block::hash;
 use crate::place::LABEL;
-use crate::{Archive, Error, Result};
+use crate::{Archive, Error, Result, Search};
 use bytes::Bytes;
 use twinlaw_history::{FleetId, Hash};
 
@@ -72,6 +72,7 @@ impl Archive {
         if label.is_stand_in {
             watched.place.put(LABEL, accepted(label.id).bytes(fleet)).map_err(watched.failed(LABEL))?;
         }
-        self.list_occupant(self.address(index)?, label.id, fresh.map_or(1, |_| OPERATORS_STEP))
+        let era = self.survey(index, fleet, Search::Quick)?.eras();
+        self.list_occupant(self.address(index)?, label.id, era, fresh.map_or(1, |_| OPERATORS_STEP))
     }
 }

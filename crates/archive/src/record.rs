@@ -46,6 +46,7 @@ pub struct Record {
     /// It was empty and has been filled from other places, at an address where the fleet had an archive. That archive may be a
     /// share that is not mounted, and may have later eras.
     pub is_stand_in: bool,
+    /// None with no id.
     address: Option<Hash>,
     listed: Addresses,
     /// The certificates from `eras/latest` on, and then the tip of each rival line, each with its file's name.
@@ -86,9 +87,10 @@ impl Record {
         self.is_stand_in || (last.is_some() && !is_in_use && all.all(|it| it.id != last))
     }
 
-    /// Whether each of these lists it as the place that is in use at its address.
+    /// Whether each of these lists it as the place that is in use at its address, as of its latest era.
     pub fn is_listed_by<'a>(&self, mut all: impl Iterator<Item = &'a Record>) -> bool {
-        all.all(|it| self.address.and_then(|address| it.listed.id_at(address)) == self.id)
+        let Some(address) = self.address else { return false };
+        all.all(|it| it.listed.id_at(address) == self.id && it.listed.era_at(address) >= self.eras())
     }
 
     /// The names of the damaged files of rival lines.
@@ -121,7 +123,7 @@ impl Archive {
     pub fn survey(&self, index: usize, fleet: FleetId, search: Search) -> Result<Record> {
         let label = self.label(index, fleet, None)?;
         let (id, is_stand_in) = (label.map(|it| it.id), label.is_some_and(|it| it.is_stand_in));
-        let (address, listed) = (Some(self.address(index)?), self.addresses(index)?);
+        let (address, listed) = (id.map(|_| self.address(index)).transpose()?, self.addresses(index)?);
         let mut record = Record { id, is_stand_in, address, listed, ..Record::default() };
         self.read_eras(index, fleet, search, &mut record)?;
         let (mut number, mut last) = (0, 0);

@@ -272,8 +272,9 @@ impl Archived {
     /// Takes an operator's word that no share which belongs at these places has more than they have.
     pub fn accept(places: Vec<Arc<dyn Place>>, fleet: FleetId) -> Result<()> {
         let (mut indexes, archive) = (0..places.len(), Archive::new(places));
-        let accept = |index| archive.among(&[index], 1).accept(0, fleet, Some(Hash(random_bytes())));
-        indexes.try_for_each(accept).and_then(|()| archive.list_addresses(&archive)).map_err(failed)
+        let fresh = || Some(Hash(random_bytes()));
+        indexes.clone().try_for_each(|index| archive.place_id(index, fleet, fresh()).map(drop)).map_err(failed)?;
+        indexes.try_for_each(|index| archive.accept(index, fleet, fresh())).map_err(failed)
     }
 
     /// The indexes of the places that now have the latest era's certificate.

@@ -939,3 +939,45 @@ fn mend_copies_from_a_place_that_it_may_only_read() {
     archived.declare_whole(&numbers).unwrap();
     assert_eq!(archived.whole_places(), [0, 1]);
 }
+
+#[test]
+fn an_operators_word_counts_only_until_the_share_is_in_use_again() {
+    for is_covered in [false, true] {
+        let (mut world, [plant]) = fleet();
+        let accept = |world: &mut World| {
+            let place = world.options(plant).archive.as_ref().unwrap().places().nth(1).unwrap().clone();
+            Archived::accept(vec![place], world.root().fleet()).unwrap();
+        };
+        work(&mut world, plant, "Z", 10);
+        let share = world.places()[1].edit(std::mem::take);
+        mend(&mut world, plant);
+        accept(&mut world);
+        let covered = world.places()[1].edit(|objects| std::mem::replace(objects, share));
+        unmount_the_only_hold(&mut world, plant);
+        match is_covered {
+            true => world.places()[1].edit(|objects| *objects = covered),
+            false => accept(&mut world),
+        }
+        rebuild(&mut world, plant);
+        await_ready(&mut world, plant);
+        work(&mut world, plant, "C", 5);
+        assert_eq!(world.read(plant, "B-0").is_err(), is_covered);
+    }
+}
+
+#[test]
+fn a_plant_awaits_no_archive_that_another_has_given_up() {
+    let (mut world, [plant]) = fleet_with(&[0, 1], 8 << 20);
+    let other = world.add_plant("other", &[plant]);
+    await_ready(&mut world, other);
+    work(&mut world, plant, "A", 1);
+    world.places()[1].set_faults(&[Fault::Failure], 1.0);
+    let backups = [plant, other].map(|it| (it, world.run_backup(it)));
+    backups.iter().for_each(|(it, backup)| world.restore(*it, backup));
+    backups.iter().for_each(|(it, _)| world.start(*it).unwrap());
+    world.run_for(20_000);
+    assert_waits(&mut world, other, "archives of plant-0");
+    world.options(plant).archive = None;
+    world.restart(plant);
+    await_ready(&mut world, other);
+}

@@ -152,7 +152,7 @@ impl Core {
         let Ok(word) = Word::from_cbor(word) else { return };
         match self.eras {
             Some(_) => self.stirred_eras().turns.words.hear(fleet, plant, word),
-            None => self.hearsay.hear(plant.0, &word),
+            None => self.hearsay.hear(plant, &word),
         }
     }
 
