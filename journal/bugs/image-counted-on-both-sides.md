@@ -5,5 +5,6 @@
 - **Cause:** Only a plant that is linked to both processes notices a clone, and none was.
 - **Fix:** After each start, a plant helps no release until it has been linked to over half of the others. The rest are then too few to make a majority with its twin.
 - **Test:** `an_image_that_is_first_started_in_a_split…` and `an_image_that_starts_beside_its_keepers…` in the simulator.
-- **Cost:** Nothing in a fleet of even size. A bare majority of five or seven that has a restart must retire one plant before it releases. A fleet of three is spared that unless the
-  start had `--start-alone`, since one dead plant and one restart are ordinary there. An end-to-end test of `revoke` started two of three alone, and now starts three of four.
+- **Cost:** Nothing in a fleet of even size. A bare majority of seven or more that has a restart must retire one plant before it releases. Fleets of three and five are spared that unless the
+  start had `--start-alone`, since a lost site and one restart are ordinary there, as a tester showed, and their keepers are usually all the other plants. An end-to-end test of `revoke` started two of three alone, and now starts three of four.
+- **Still open:** An image can make the majority for a `retire` (`image_helps_to_retire_a_holder.py`). Refusing that would leave a restarted bare majority only `--force`.

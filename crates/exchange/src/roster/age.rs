@@ -18,12 +18,14 @@ pub(super) enum Age {
 cbor_enum!(Age, "a list's age" { 0 => Current, 1 => Unknown, 2 => Outdated });
 
 impl Age {
-    /// What follows from the plants that a tablet was last told of. One that lacks some is older than the list.
-    pub fn by_tablet(membership: &Membership, plants: &[WriterId]) -> Age {
+    /// What follows from the plants that a tablet was last told of. If it differs on who counts, either may be the older.
+    pub fn by_tablet(membership: &Membership, told: &[WriterId]) -> Age {
         let Some((_, list)) = membership.longest() else { return Age::Unknown };
-        if plants.iter().any(|id| !membership.listing.names.contains_key(id)) {
+        let succeeded = membership.succeeded();
+        let is_settled = |id: &WriterId| list.counts(*id) || membership.revoked.contains(id) || succeeded.contains(id);
+        if told.iter().any(|id| !membership.listing.names.contains_key(id)) {
             Age::Outdated
-        } else if list.at(Stage::Counting).all(|id| plants.contains(&id)) {
+        } else if list.at(Stage::Counting).all(|id| told.contains(&id)) && told.iter().all(is_settled) {
             Age::Current
         } else {
             Age::Unknown

@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::WriterId;
 
+/// A plant takes up to this many others for its keepers.
+const ALL_KEEPERS_MAX: usize = 4;
+
 type Plants = BTreeMap<String, Vec<WriterId>>;
 
 /// The plants of one list, by name. A plant and its replacement have one name, and count once.
@@ -95,7 +98,7 @@ impl Quorum {
     }
 
     /// Whether a start has been linked to so many that no other process of its plant can make a majority with the rest. A plant
-    /// of three must restart beside a dead one, so there its keeper will do, unless the start has not waited for that.
+    /// of a small fleet has usually heard that many as its keepers, unless the start has not waited for them.
     pub(super) fn would_notice_a_clone(
         &self,
         me: WriterId,
@@ -106,7 +109,7 @@ impl Quorum {
             self.counting.len() - passing(&self.counting, |id| id == me),
             self.counting.len() - passing(&self.counting, |id| id == me || is_linked(id)),
         );
-        others == self.counting.len() || rest == 0 || 2 * rest < others || (others == 2 && !started_alone)
+        others == self.counting.len() || rest == 0 || 2 * rest < others || (others <= ALL_KEEPERS_MAX && !started_alone)
     }
 
     /// Whether each plant that counts is among these, with those that are entering or leaving.

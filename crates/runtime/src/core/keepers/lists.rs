@@ -162,6 +162,10 @@ impl Core {
     fn candidates(&self) -> (Vec<&Neighbour>, Vec<&Neighbour>) {
         let keepers = &self.plant.keepers;
         let mut able: Vec<_> = keepers.reach.all().filter(|it| it.is_able()).collect();
+        // A list with a plant and its replacement would lose both with one fault.
+        let mut names = BTreeSet::new();
+        able.sort_by_key(|it| !keepers.lists.now.keepers.plants.contains(&it.id));
+        able.retain(|it| self.exchange.plant_name(it.id).is_none_or(|name| names.insert(name)));
         // Plants that are all slow must not keep passing their keepers on to each other.
         let minds_lateness = keepers.lists.may_improve(self.now.steady_ms);
         if minds_lateness && able.iter().any(|plant| !keepers.late.contains(&plant.id)) {

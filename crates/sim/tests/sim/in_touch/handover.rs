@@ -427,6 +427,16 @@ fn an_image_that_starts_beside_its_keepers_in_a_split_counts_for_no_release() {
 }
 
 #[test]
+fn three_plants_of_five_go_on_releasing_after_a_restart() {
+    let (mut world, plant, [mate, _, lost @ ..]) = fleet::<4>();
+    let release = releasable(&mut world, plant, "A");
+    lost.into_iter().for_each(|plant| world.kill(plant));
+    world.run_for(30_000);
+    world.restart(mate);
+    assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
 fn a_bare_majority_that_has_restarted_releases_once_it_has_retired_a_plant() {
     let (mut world, plant, [mate, dead]) = fleet::<2>();
     let release = releasable(&mut world, plant, "A");
@@ -441,7 +451,6 @@ fn a_bare_majority_that_has_restarted_releases_once_it_has_retired_a_plant() {
 #[test]
 fn an_old_plant_adds_nothing_to_a_holds_majority_once_its_replacement_has_entered() {
     let (mut world, plant, [mate, old, _, last]) = fleet::<4>();
-    let release = releasable(&mut world, plant, "A").to_string();
     let new = world.enrol(&name(&world, old), Role::Plant);
     world.set_distance(new, last, 500);
     world.set_peers(new, &[plant]);
@@ -454,9 +463,12 @@ fn an_old_plant_adds_nothing_to_a_holds_majority_once_its_replacement_has_entere
         assert!((0..30_000).any(is_there));
     }
     world.isolate(&[plant, mate, old]);
-    let copies = world.order(plant, &hold("A")).unwrap().copies;
-    world.run_for(20_000);
-    assert!(copies < 3 || world.order(last, &release).is_err(), "released over a hold of three plants of five");
+    assert!(
+        world.order(plant, &hold("A")).unwrap().copies < 3,
+        "the replacement's side is a majority without the hold"
+    );
+    let sure = hold("B").replacen('{', r#"{"min_copies":3,"min_sites":1,"#, 1);
+    assert_eq!(world.order(plant, &sure).unwrap_err().kind(), Code::TooFewCopies);
     assert!(!world.status(old).unwrap().counts);
 }
 
