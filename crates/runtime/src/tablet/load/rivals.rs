@@ -7,7 +7,7 @@ use super::row::measure;
 use super::twins::When;
 use foldhash::HashMap;
 use twinlaw_files::Clock;
-use twinlaw_history::entry::{Decimal, Verdict};
+use twinlaw_history::entry::{Decimal, Measure, Verdict};
 
 /// Time zones are up to 26 hours apart, and a time may have been rounded too.
 const SAME_TIME_MS: i64 = 27 * 3_600_000;
@@ -155,10 +155,23 @@ impl<'t, 'a> Rivals<'t, 'a> {
     }
 }
 
-fn only_gains_fields(row: &FileRow<'_>, held: &Held<'_>) -> bool {
+/// Whether a row says all that a recorded one does, and has more fields, gauges or limits.
+fn only_gains(row: &FileRow<'_>, held: &Held<'_>) -> bool {
     let ((by, _, fields), (held_by, _, held_fields)) = (row.row.details(false), held.row.details(false));
-    let has_more = held_fields.len() < fields.len() && held_fields.iter().all(|it| fields.contains(it));
-    row.content == held.content && by == held_by && has_more
+    let is_kept = |old: &Measure<'_>| {
+        row.row.patches().filter_map(|(_, patch)| measure(patch)).any(|new| {
+            let [old_numbers, numbers] =
+                [old, new].map(|it| [it.value, it.lower, it.upper].map(|it| it.map(Decimal::without_zeros)));
+            let gains_limits = old_numbers[1..] == [None; 2]
+                && numbers[1..] != [None; 2]
+                && old.unit.is_none_or(|it| new.unit == Some(it));
+            let keeps_limits = gains_limits || (old_numbers, old.unit) == (numbers, new.unit);
+            (old_numbers[0], old.verdict, old.gauge) == (numbers[0], new.verdict, new.gauge) && keeps_limits
+        })
+    };
+    let keeps_all = held.row.patches().filter_map(|(_, patch)| measure(patch)).all(is_kept)
+        && held_fields.iter().all(|it| fields.contains(it));
+    keeps_all && by == held_by && (held_fields.len() < fields.len() || row.content != held.content)
 }
 
 /// What shows two rows with one value to be of one measurement.
@@ -170,7 +183,7 @@ enum Occasion<'a> {
     Written(&'a str),
     /// The row lies in the text that this log was loaded from.
     Text(Log),
-    /// The two have this day or none, and the row only has more fields.
+    /// The two have this day or none, and the row only says more.
     Day(Option<&'a str>),
 }
 
@@ -210,8 +223,7 @@ impl<'t, 'a> Restated<'t, 'a> {
         signs_of_row(row).find_map(|sign| {
             let held = |occasion| self.0.get(&(characteristic, occasion, sign)).copied();
             let of_its_day = || {
-                held(Occasion::Day(row.row.time_text()))
-                    .filter(|it| row.clock == Clock::None && only_gains_fields(row, it))
+                held(Occasion::Day(row.row.time_text())).filter(|it| row.clock == Clock::None && only_gains(row, it))
             };
             occasions.iter().copied().find_map(held).or_else(of_its_day)
         })

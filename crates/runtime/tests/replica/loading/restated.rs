@@ -85,3 +85,12 @@ fn only_new_does_not_double_an_undated_row_below_a_new_label() {
     shop.load("a.csv", &sheet);
     shop.refuses_with("a.csv", &format!("Lot: 4711\n{sheet}"), Mode::OnlyNew, &["Give --replace"]);
 }
+
+#[test]
+fn an_untimed_row_that_gains_a_gauge_or_a_limit_is_not_new() {
+    for fuller in ["S1,C1,10.00,\"G-3, G-7\",", "S1,C1,10.00,G-3,11"] {
+        let (shop, head) = (Shop::with_plans(&["S1"]), "Serial,Char,Value,Gauge,Upper\n");
+        shop.load("a.csv", &text(head, "S1,C1,10.00,G-3,"));
+        shop.refuses_with("a.csv", &text(head, fuller), Mode::OnlyNew, &["may be that one", "--replace"]);
+    }
+}
