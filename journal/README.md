@@ -175,6 +175,8 @@ For a first look, read these in order:
 - [The promises of eras, budgets and lots, checked from outside](promises-for-years.md)
 - [Why the promises end where they do](limits-of-the-promises.md)
 - [Files that are loaded again after a wipe](reloads.md)
+- [Loads that a wiped tablet has forgotten](forgotten-loads.md)
+- [Planted faults](planted-faults.md)
 - [Rows that are read in two ways](rows-read-in-two-ways.md)
 - [Stand-ins for a refused file](stand-ins.md)
 - [What a tablet cannot know](what-a-tablet-cannot-know.md)
