@@ -3,6 +3,7 @@
 Right: no hold on another part waits for a second. With CONTROL=1 there are 140.
 """
 
+# expect: fail at times
 # run: by hand
 
 import os

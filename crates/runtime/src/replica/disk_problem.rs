@@ -49,6 +49,10 @@ impl Replica {
         self.unsaved_history.lock().as_ref().filter(|it| it.is_at_a_plant).map_or(Ok(()), refuse)
     }
 
+    pub(crate) fn obstacle_to_catching_up(&self) -> Option<Error> {
+        self.unsaved_history.lock().as_ref().filter(|it| it.is_at_a_plant).map(|it| it.refusal("it cannot catch up"))
+    }
+
     /// Call it last before a stop, so that the next start reports what another program has cut off a log.
     pub fn look_for_cuts(&self) {
         let of_journal = self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut(true));

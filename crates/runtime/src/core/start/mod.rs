@@ -156,7 +156,10 @@ impl Core {
             return Some("saving the list of plants".to_owned());
         }
         let remedy = if self.silent_peers() > 0 { SILENT_REMEDY } else { "" };
-        let unheard = self.unheard_plants().map(|reason| format!("waiting for {reason}. {remedy}{REMEDY}"));
+        let unheard = self.unheard_plants().map(|reason| match self.replica.obstacle_to_catching_up() {
+            Some(obstacle) => format!("waiting for {reason}. But {obstacle}"),
+            None => format!("waiting for {reason}. {remedy}{REMEDY}"),
+        });
         let absent = unheard.or_else(|| self.unheard_named_keepers()).or_else(|| self.unknown_fleet());
         let absent = absent.map(|reason| self.exchange.with_dial_trouble(reason));
         absent.or_else(|| self.plants_in_reach()).or_else(|| self.recent_majority())
