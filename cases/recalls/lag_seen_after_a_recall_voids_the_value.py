@@ -1,4 +1,4 @@
-"""A slow tablet's value is carried to the plant, and its part is released. The gauge is recalled. Then the plant sees the slow clock.
+"""A slow tablet's value reaches the plant in a file, and its part is released. The gauge is recalled. Then the plant sees the slow clock.
 
 Right: the part becomes an escape. With CONTROL=1 the plant sees the clock before the recall.
 """
@@ -15,12 +15,12 @@ from outcome import given, verdict, within
 CONTROL = os.environ.get("CONTROL") == "1"
 
 with twin.fleet() as fleet:
-    plant, carrier, clock = fleet.lone_plant(), fleet.tablet(), Clock(fleet.root, "tablet")
+    plant, clock = fleet.lone_plant(), Clock(fleet.root, "tablet")
     tablet = fleet.enrol("tablet").start(env=clock.env)
     clock.set(-3600)
     tablet.record([twin.measure("P", "C1", "10.00") | {"gauge": "G-3"}])
-    tablet.sync(carrier)
-    carrier.sync(plant)
+    twin.cli("send", "--data", tablet.data, "--output", fleet.root / "suffix")
+    twin.cli("receive", "--data", plant.data, fleet.root / "suffix")
     given(plant.order(twin.plan("P"), release("P"))["verdict"] == "accepted", "no release")
     tablet.record([twin.measure("Q", "C1", "10.00")])
     if CONTROL:

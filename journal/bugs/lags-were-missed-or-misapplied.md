@@ -11,4 +11,6 @@
 **Test.** The last three tests of the simulator's `ages.rs`, and three cases in `cases/recalls/`.
 
 **Cost.** A tablet writes a note when it meets one with unsent work, and sends about 50 bytes for each tablet that it carries. A new lag lists the recall's lanes again.
-A carrier whose clock is changed on the way tells a wrong lag, and a file of work tells none. The tablet's own next sync with a plant mends both, if its clock is still slow.
+
+**Still open.** A tablet tells its time only with a hello that has unsent work. So no lag is known for work that goes in a file, or over a standing link to a carrier. A carrier whose clock
+is set forward on the way tells too short a lag. The tablet's own next sync with a plant mends these, if it has unsent work and is still slow.

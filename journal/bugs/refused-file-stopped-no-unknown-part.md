@@ -11,3 +11,5 @@
 **Test.** `a_part_that_the_tablet_does_not_know_is_stopped_too`. `nothing_is_flagged_where_the_part_or_the_failure_is_in_doubt` demanded the bug for `S9`, and now has `S8/S9` there.
 
 **Cost.** With a wrong `--part`, a stray part keeps a flag until someone disposes of it. An old file that is refused at a tablet which lacks its part makes that part an escape until the file is loaded.
+
+**Still open.** A value that only its plan fails gets no flag at a tablet that lacks the plan. Flagging every such value would stop each good part of the file too.

@@ -11,3 +11,5 @@
 **Test.** `a_row_that_was_cut_inside_its_date_is_not_its_own_retest`.
 
 **Cost.** That refusal.
+
+**Still open.** The rule needs the loaded text, so it misses a log that has also dropped its oldest row, and a second tablet. Next, doubt an equal value whose recorded time is the start of the row's.

@@ -85,9 +85,16 @@ impl Lags {
     pub fn on_lags(&mut self, node: &mut Node, link: LinkId, shown_ms: i64, mut lags: Vec<Lag>) {
         let own_ms = node.wall_ms().saturating_sub(shown_ms);
         lags.truncate(CARRIED_LAGS_MAX);
-        lags.iter_mut().for_each(|it| it.behind_ms = it.behind_ms.saturating_add(own_ms));
+        // No check was made later than now, but a carrier's clock may have been set back since.
+        for it in &mut lags {
+            it.behind_ms = it.behind_ms.saturating_add(own_ms).min(node.wall_ms().saturating_sub(it.shown_ms));
+        }
         lags.retain(|it| it.tablet != node.me() && (node.role() == Role::Tablet || it.behind_ms > CLOCK_LAG_MS_MAX));
         if !lags.is_empty() && node.tablet_at(link).is_some() {
+            // These plants have had their hellos, and are about to get the work.
+            for plant in node.link_ids(|it| node.role() == Role::Tablet && it.spoke && it.peer.role() == Role::Plant) {
+                node.send(plant, &Message::Lags { wall_ms: node.wall_ms(), lags: lags.clone() });
+            }
             self.add(node, link, Check::Lags(lags));
         }
     }
