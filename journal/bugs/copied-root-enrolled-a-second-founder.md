@@ -3,6 +3,7 @@
 - **Found by:** A model that tested the operator's guide.
 - **How it showed:** The folder was copied just after `init`, and put back later. The next plant founded a fleet of its own when started with no `--peer`, and released over a hold.
 - **Cause:** A plant was taken for the first if the folder listed no other.
-- **Fix:** `init` leaves the mark that tells a folder from its copies. A copy enrols no founder.
+- **Fix:** `init` leaves the mark that tells a folder from its copies. A copy enrols no founder. Nor does its successor, which a tester found that the first fix had missed.
 - **Test:** `cases/members/plant_of_a_restored_root_founds_a_second_fleet.py`.
-- **Cost:** If the folder is moved to another disk before any plant is enrolled, one plant needs `--start-alone` once. Folders of earlier releases have no mark, and behave as before.
+- **Cost:** If the folder is moved to another disk before any plant is enrolled, one plant needs `--start-alone` once. Folders of earlier releases have no mark, so the bug is open for them (`copy_of_an_earlier_root_enrols_a_founder.py`).
+- **Still open:** A copy that is put back into the original folder passes for the original (`root_restored_in_place_enrols_a_founder.py`).

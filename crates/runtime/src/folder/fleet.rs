@@ -39,7 +39,9 @@ impl FleetFolder {
         inherited.extend(enrolment_files(&self.path)?);
         let relative = |file: PathBuf| (path.join(file.strip_prefix(&self.path).expect("listed under it")), file);
         let copies: Vec<_> = inherited.into_iter().map(relative).collect();
-        FleetFolder::create_with(path, self.root.enrol_with_secret(key, "root", Role::Root)?, &copies)
+        let is_copy = mark::read(&self.path)? == Some(Provenance::Copied);
+        let folder = FleetFolder::create_with(path, self.root.enrol_with_secret(key, "root", Role::Root)?, &copies)?;
+        if is_copy { mark::leave_as_copied(path) } else { mark::leave(path) }.map(|()| folder)
     }
 
     fn create_with(path: &Path, root: Identity, copies: &[(PathBuf, PathBuf)]) -> Result<FleetFolder, FolderError> {

@@ -21,6 +21,11 @@ pub(super) fn leave(folder: &Path) -> Result<(), FolderError> {
     files::write_over(&folder.join(MARK), describe(folder)?.as_bytes())
 }
 
+/// For a folder that knows no more than a copy does.
+pub(super) fn leave_as_copied(folder: &Path) -> Result<(), FolderError> {
+    files::write_over(&folder.join(MARK), b"copied\n")
+}
+
 pub(super) fn read(folder: &Path) -> Result<Option<Provenance>, FolderError> {
     match fs::read(folder.join(MARK)) {
         Ok(bytes) if bytes == describe(folder)?.as_bytes() => Ok(Some(Provenance::New)),

@@ -436,6 +436,20 @@ fn three_plants_of_five_go_on_releasing_after_a_restart() {
     assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
 }
 
+/// An open bug. The restart has the bytes of an image that is started beside its keepers in a split.
+#[test]
+#[should_panic(expected = "a majority goes on unaided")]
+fn four_plants_of_seven_go_on_releasing_after_a_restart() {
+    let (mut world, plant, _) = fleet::<6>();
+    let release = releasable(&mut world, plant, "A");
+    let keepers = keepers_of(&world, plant);
+    world.isolate(&[&[plant], &keepers[..3]].concat());
+    world.run_for(30_000);
+    world.restart(plant);
+    assert!(world.run_until(60_000, |world| is_ready(world, plant)));
+    assert!(world.order(plant, &release.to_string()).is_ok(), "a majority goes on unaided");
+}
+
 #[test]
 fn a_bare_majority_that_has_restarted_releases_once_it_has_retired_a_plant() {
     let (mut world, plant, [mate, dead]) = fleet::<2>();
