@@ -54,7 +54,7 @@ fn codes_in(name: &str) -> impl Iterator<Item = &str> {
         let abbreviated = token.split_once('.').filter(|it| it.0.len() > 1 && it.0.chars().all(char::is_alphabetic));
         abbreviated.map_or(token, |it| if it.1.is_empty() { it.0 } else { it.1 }).trim_end_matches('.')
     });
-    let within = first_code(tokens.map(|token| unformatted(token).unwrap_or(token)));
+    let within = first_code(tokens.clone()).or_else(|| first_code(tokens.map(|it| unformatted(it).unwrap_or(it))));
     whole.into_iter().chain(within).filter(|_| !phrases::is_a_thread(name))
 }
 

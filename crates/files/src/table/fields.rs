@@ -276,7 +276,8 @@ impl Heading {
             let fix = format!("if it does, give --column gauge={}; {}", quoted(title), or_ignore(title));
             return Err(format!("{} may name a gauge; {fix}", quoted(text)));
         }
-        let is_a_letter = text.len() <= 4 && text.bytes().all(|it| it.is_ascii_alphabetic());
+        let is_a_letter =
+            text.len() <= 4 && text.bytes().all(|it| it.is_ascii_alphabetic()) && !super::verdicts::is_a_tick(text);
         let is_a_number = text.contains(char::is_numeric) || is_a_letter && !title.eq_ignore_ascii_case("no");
         if self.name == "no" && !is_a_number {
             let fix = format!("if it is one, give --column failed={}; {}", quoted(title), or_ignore(title));

@@ -100,7 +100,7 @@ impl Headings {
     /// A bare `No` after `OK`, or beside `Yes`, heads ticks, and no numbers of rows.
     pub fn is_the_answer_no(&self, at: usize) -> bool {
         let is_yes = |it: &Heading| it.name == "yes" || it.rank(Conforms).is_some();
-        self.cells[at].trim().eq_ignore_ascii_case("no")
+        self.cells[at].trim().trim_end_matches(['?', ':']).eq_ignore_ascii_case("no")
             && (self.headings[..at].last().is_some_and(is_yes)
                 || self.headings.get(at + 1).is_some_and(|it| it.name == "yes"))
     }

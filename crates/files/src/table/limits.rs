@@ -72,20 +72,20 @@ impl<'o> Numbers<'o> {
             for text in NUMBERS.iter().chain(&[Field::Deviation]).flat_map(|&field| row.cells_of(field)).flatten() {
                 marks.borrow_mut().see(text.trim_matches(|c: char| !c.is_ascii_digit() && !".,".contains(c)));
             }
+            let characteristic = row.get(Field::Characteristic).unwrap_or_default();
             // Of the numbers in words, only those of limits show the mark. `Note 3.1` does not.
             let see = |text: &str| {
                 marks.borrow_mut().see(text);
                 Ok(None)
             };
             for (field, text) in IN_WORDS.into_iter().filter_map(|field| Some((field, row.get(field)?))) {
-                if !seen.contains(text) {
-                    seen.insert(text.to_owned());
+                if seen.insert([characteristic, text].map(str::to_owned)) {
                     let text = if field == Field::ToleranceText { format!("1 {text}") } else { text.to_owned() };
                     callout::read(&text, field != Field::Description, &see, options)
                         .map_err(|cause| row.error(cause))?;
                 }
             }
-            marks.borrow_mut().end_row();
+            marks.borrow_mut().end_row(characteristic);
             has_minus |= row.headings.has(Field::MinusTolerance);
             Ok(())
         })?;

@@ -1,5 +1,7 @@
 //! Decimal points, decimal commas and thousands separators in CSV.
 
+use std::collections::HashMap;
+
 use crate::DecimalMark;
 use crate::number::{self, Decimal};
 use crate::thousands::{self, is_grouped, last_mark};
@@ -16,9 +18,15 @@ pub(super) struct Marks {
     has_comma: bool,
     /// A cell has a mark that can only be decimal, or the file's separator is the comma.
     is_settled: bool,
-    /// Some row has a number such as `1.200` that fits its whole numbers, such as 950, better as thousands.
+    /// Some characteristic has a number such as `1.200` that fits its whole numbers, such as 950, better as thousands.
     has_thousands: bool,
-    /// Of this row. Each is in thousandths.
+    of_row: Sizes,
+    of_characteristic: HashMap<String, Sizes>,
+}
+
+/// Each is in thousandths.
+#[derive(Default)]
+struct Sizes {
     least_doubtful: Option<u64>,
     greatest_whole: u64,
 }
@@ -46,8 +54,8 @@ impl Marks {
             has_comma: false,
             is_settled,
             has_thousands: false,
-            least_doubtful: None,
-            greatest_whole: 0,
+            of_row: Sizes::default(),
+            of_characteristic: HashMap::new(),
         }
     }
 
@@ -59,14 +67,23 @@ impl Marks {
             self.comma_is_likely |= mark == ',' && !doubtful;
             self.is_settled |= !doubtful;
             let thousandths = doubtful.then(|| text.replace(mark, "").parse().ok()).flatten();
-            self.least_doubtful = self.least_doubtful.into_iter().chain(thousandths).min();
+            self.of_row.least_doubtful = self.of_row.least_doubtful.into_iter().chain(thousandths).min();
         } else if let Ok(whole) = text.parse::<u64>() {
-            self.greatest_whole = self.greatest_whole.max(whole.saturating_mul(1000));
+            self.of_row.greatest_whole = self.of_row.greatest_whole.max(whole.saturating_mul(1000));
         }
     }
 
-    pub fn end_row(&mut self) {
-        let (doubtful, whole) = (self.least_doubtful.take(), std::mem::take(&mut self.greatest_whole));
+    pub fn end_row(&mut self, characteristic: &str) {
+        if self.is_settled {
+            return;
+        }
+        let (row, all) =
+            (std::mem::take(&mut self.of_row), self.of_characteristic.entry(characteristic.into()).or_default());
+        let (doubtful, whole) = (
+            all.least_doubtful.into_iter().chain(row.least_doubtful).min(),
+            all.greatest_whole.max(row.greatest_whole),
+        );
+        *all = Sizes { least_doubtful: doubtful, greatest_whole: whole };
         self.has_thousands |= doubtful.is_some_and(|it| it.saturating_mul(NEARER_TO_THOUSANDS) < whole);
     }
 

@@ -39,6 +39,9 @@ fn a_tick_for_no_is_not_taken_for_a_rows_number() {
     for headings in ["Yes,No", "OK,NO", "Accept,No"] {
         assert_csv_refused(&format!("Char,Upper,Value,{headings}\nC1,11,10,,1\n"), "a column that is not known");
     }
+    for headings in ["OK?,No?", "OK,No.", "Note,#"] {
+        assert_csv_refused(&format!("Char,Upper,Value,{headings}\nC1,11,10,,X\n"), "--ignore");
+    }
     let ticked = "Serial,Char,Upper,Value,Yes,No\nS1,C1,11,10,,X\n";
     assert!(stops(&convert("a.csv", ticked, &with_columns(&["failed=No"]))));
     assert_twins("a.csv", "No,Char,Upper,Value,OK,No.\n1a,C1,11,@,,7\n", "12", "10");
@@ -46,7 +49,13 @@ fn a_tick_for_no_is_not_taken_for_a_rows_number() {
 
 #[test]
 fn thousands_do_not_pass_for_a_decimal() {
-    for rows in ["Lower;Value\nC1;1.200;950", "Upper;Value\nC1;950;1.200", "Upper;Value\nC1;950;1,200"] {
+    for rows in [
+        "Lower;Value\nC1;1.200;950",
+        "Upper;Value\nC1;950;1.200",
+        "Upper;Value\nC1;950;1,200",
+        "Spec;Value\nC1;max. 950;9\nC2;max. 950;1.200",
+        "Value\nC1;950\nC1;1.200",
+    ] {
         assert_csv_refused(&format!("Char;{rows}\n"), "may be a decimal or thousands");
         assert_csv_refused(&format!("Char;{rows}\n").replace(';', "\t"), "may be a decimal or thousands");
     }
@@ -150,9 +159,19 @@ fn a_recall_finds_a_lot_behind_a_prefix_or_within_a_range() {
 
 #[test]
 fn a_recall_finds_a_gauge_by_its_bare_number() {
-    for cell in
-        ["1042.0", "1042.00", "Mic No.1042", "Mic [1042]", "Mic/1042", "Mic 1042.", "ID=1042", "Mic 1042.0", "1042.000"]
-    {
+    for cell in [
+        "1042.0",
+        "1042.00",
+        "Mic No.1042",
+        "Mic [1042]",
+        "Mic/1042",
+        "Mic 1042.",
+        "ID=1042",
+        "Mic 1042.0",
+        "1042.000",
+        "Ring 125.00 No.1042",
+        "Ring 125.0 [1042]",
+    ] {
         let patches = convert("a.csv", format!("Serial,Char,Value,Gauge\nS1,C1,10,{cell}\n"), &Options::default());
         assert!(fields(&patches, "gauge").contains(&"1042".into()), "{cell}");
     }
