@@ -18,7 +18,9 @@ An order that neither releases nor walks through assemblies costs no more than i
 | One assembly of 10,000, released 100 times | 2.4 s | 0.04 s |
 
 Each is one run on a busy machine, of a release build before and a debug build after. What is left is the writing of the receipts, which a hold's tick must follow in its chain.
-A release build gave 1.1 s under a load average of 148. The case allows 1 s, so it stays marked.
+A release build gave 0.9 to 1.1 s in three runs. The case allows 1 s, so it stays marked.
+
+A tester, a model, then saw that a trial cannot give the end of a release its [chain mark](fast-clock-hides-a-blind-holds-escape.md). So the tick still judges an order that ends a release, and holds wait for that.
 
 **Other ways.** A lower limit would have refused orders that work today. A tick that gives way to each hold would never finish among many holds.
 

@@ -4,7 +4,7 @@ This bug is open.
 
 **Found by** a model, as developer, when it tried the limit on a work list.
 
-**How it shows.** A tablet follows a million parts, and syncs. Holds at its plant waited 4.8 s with a debug build, and 7.1 s with a release build under a load average of about 150.
+**How it shows.** A tablet follows a million parts, and syncs. Holds at its plant waited 1.6 s in three runs of a release build, and 7.1 s under a load average of about 150.
 
 **Cause.** `Lists::requests` applies the whole statement on the core's thread, which also starts ticks. It took 69% of the plant's time in a profile.
 

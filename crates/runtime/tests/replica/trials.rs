@@ -97,3 +97,15 @@ fn an_order_whose_parts_change_during_each_trial_is_refused_with_no_receipt() {
     assert_eq!(run(&plant, input), ["deferred"]);
     assert_eq!(run(&plant, tried(&plant, &order, &[])), ["accepted"]);
 }
+
+#[test]
+fn an_order_that_ends_a_release_is_written_by_its_tick() {
+    let site = Site::new();
+    let (plant, _) = built(&site);
+    let order = site.order(&[vec![release("A"); 300], vec![revise("C7")]].concat());
+    let mut input = TickInput { now_ms: NOW_MS + 60_000, ..tried(&plant, &order, &[]) };
+    input.orders.push(site.order(&[hold("other", "H")]));
+    assert_eq!(run(&plant, input), ["accepted"; 2]);
+    let last_time = |part| trail(&plant, part).pop().unwrap()["at"].take();
+    assert_eq!(last_time("C7"), last_time("other"));
+}

@@ -64,7 +64,7 @@ impl Bench<'_> {
         }
     }
 
-    /// For a bench that has judged this order alone. None if a tick has the time to do so again.
+    /// For a bench that has judged this order alone. None if a tick is to do so again.
     pub fn end_trial(&mut self, waiting: &WaitingOrder, judged: Result<Judged>) -> Option<Trial> {
         if self.reads + self.lanes.len() * READS_PER_LANE <= TICK_READS_MAX {
             return None;
@@ -76,6 +76,12 @@ impl Bench<'_> {
             self.settle_provisional();
             Ok(Judged::Already(Written { answer, own_runs, all_runs: std::mem::take(&mut self.runs) }))
         });
+        // A run that ends a release names the seal before its tick, which only that tick knows.
+        if let Ok(Judged::Already(written)) = &outcome
+            && written.all_runs.iter().any(|run| !run.header().seen.is_empty())
+        {
+            return None;
+        }
         let lanes = self.lanes.keys().cloned().collect();
         Some(Trial {
             position: self.moment.snapshot.position(),
