@@ -46,7 +46,9 @@ pub(crate) struct Report {
     pub places: Places,
     /// Those of the places' tips of which this plant lacks something.
     pub lacked: BTreeSet<EraId>,
-    /// Why that is not known of another.
+    /// Their certificates, and while some place is away, those of the tips that it lacked when it last saw them.
+    pub missed: Vec<Certificate>,
+    /// Why that is not known of another tip.
     pub unread: Option<String>,
     /// This plant is starting, and its disk has gone back, as to a snapshot.
     pub is_put_back: bool,
@@ -205,7 +207,7 @@ impl Tender {
         let floor = store.snapshot().floor().map(|(_, era)| EraId::from(era));
         self.held_tips.retain(|(tip, _)| tips.contains_key(tip));
         (report.lacked, report.unread) = Default::default();
-        for (rank, tip) in tips.into_keys().rev().enumerate() {
+        for (rank, tip) in tips.keys().copied().rev().enumerate() {
             // The latest era's photos may be on their way, and a floor comes to rest on them in any case.
             let is_passed = rank > 0;
             if Some(tip) == floor || self.held_tips.contains(&(tip, is_passed)) {
@@ -233,6 +235,9 @@ impl Tender {
                 }
             }
         }
+        let is_any_away = report.places.unheard().is_some();
+        report.missed.retain(|it| is_any_away && tips.keys().all(|tip| *tip < it.era));
+        report.missed.extend(report.lacked.iter().map(|tip| tips[tip].clone()));
         let Some(tip) = errand.merge.filter(|tip| report.lacked.contains(tip)) else { return Ok(()) };
         let (era, limits) = (replica.manifest(archive, tip)?, (self.config.kept_bytes(), self.config.era_bytes_max()));
         let may_leap = errand.leap.as_ref().is_some_and(|(it, _)| it.era >= tip && self.held != Some(it.era));

@@ -56,6 +56,10 @@ impl DataFolder {
 
     pub(super) fn write_backup(&self, replica: &Replica, backup: &Path, report: Report<'_>) -> Result<Manifest> {
         replica.require_whole()?;
+        if replica.note(crate::eras::DOUBT_NOTE).is_some() && (!replica.is_ready() || replica.archive().is_some()) {
+            let detail = "this plant was rebuilt, and still waits for an archive: its status says what ends that";
+            return Err(crate::Error::new(crate::Code::CatchingUp, detail));
+        }
         // A folder with a key is another node's, or a fleet's.
         files::require_absent(backup, &[Manifest::FILE, DATA, files::KEY])?;
         let copy = DataFolder { path: backup.join(DATA) };

@@ -921,6 +921,10 @@ fn a_survivor_says_that_it_lacks_eras_until_it_has_merged_them() {
     lost.iter().for_each(|plant| world.kill(*plant));
     world.run_for(10_000);
     assert!(archive(&mut world, survivor).lacks.unwrap().contains("lacks era"));
+    world.cut_off_from_archive(survivor, true);
+    world.run_for(20_000);
+    assert!(archive(&mut world, survivor).lacks.is_some());
+    world.cut_off_from_archive(survivor, false);
     world.config(survivor).start_alone = true;
     world.restart(survivor);
     await_ready(&mut world, survivor);

@@ -27,7 +27,7 @@ pub(super) use hearsay::Hearsay;
 pub use status::ArchiveStatus;
 
 use super::Core;
-use crate::eras::{Attested, Errand, LeapRule, Report, Tender, Writing};
+use crate::eras::{Attested, DOUBT_NOTE, Errand, LeapRule, Report, Tender, Writing};
 use crate::{Archiving, Replica, Result};
 use rule::Fleet;
 use std::sync::Arc;
@@ -75,7 +75,7 @@ pub(super) struct Eras {
     report: Report,
     /// Some round has ended.
     has_looked: bool,
-    /// See [`start::DOUBT_NOTE`].
+    /// See [`DOUBT_NOTE`].
     is_in_doubt: bool,
     /// The last of the rounds' problems that was logged.
     logged: Option<String>,
@@ -90,7 +90,7 @@ impl Eras {
     /// None for a node with no archive.
     pub fn new(replica: &Replica, config: Archiving, seed: u64, now_ms: u64) -> Option<Box<Eras>> {
         let archive = replica.archive().filter(|_| replica.role() == twinlaw_history::Role::Plant)?.clone();
-        let is_in_doubt = replica.note(start::DOUBT_NOTE).is_some();
+        let is_in_doubt = replica.note(DOUBT_NOTE).is_some();
         replica.set_doubt(is_in_doubt.then(|| start::describe_doubt(None)));
         Some(Box::new(Eras {
             archive,

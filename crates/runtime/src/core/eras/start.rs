@@ -3,10 +3,9 @@
 use super::Eras;
 use crate::Result;
 use crate::core::Core;
+use crate::eras::DOUBT_NOTE;
 use twinlaw_exchange::{Class, Provenance};
 
-/// This plant was rebuilt from the archive while some place was an empty folder or a stand-in, and has yet to hear that place.
-pub(super) const DOUBT_NOTE: &str = "archive-unheard";
 const REMEDY: &str = "To give that archive up, start this plant without its --archive, but it may then answer without \
     history that only that archive has";
 const UNTRUSTING: &str = "it must first hear a plant that knows the fleet. If there is none, start this plant once with \

@@ -78,12 +78,9 @@ impl Core {
         let is_in_reach = |signer: &Attestation| {
             self.exchange.plants().any(|it| it.responsive && it.ready && it.enrolment.id() == signer.plant.id())
         };
-        let is_lacked = |tip: &&Certificate| {
-            eras.report.lacked.contains(&tip.era)
-                && !eras.merges.is_refused(tip.era)
-                && !tip.attestations.iter().any(is_in_reach)
-        };
-        let lacked = eras.report.places.tips().into_values().rfind(is_lacked);
+        let is_lacked =
+            |tip: &&Certificate| !eras.merges.is_refused(tip.era) && !tip.attestations.iter().any(is_in_reach);
+        let lacked = eras.report.missed.iter().filter(is_lacked).max_by_key(|tip| tip.era);
         let awaited = || self.with_wait_for_archive(None).filter(|_| !self.replica.is_ready());
         lacked.map(|tip| format!("it lacks era {}", tip.era.number)).or_else(awaited)
     }
