@@ -48,3 +48,16 @@ The same command ran for `b026280d` and `d77b2204`. Every run was sound, and eve
 | Order to receipt | 53, 51, 50 | 50, 53, 48 |
 | The same for releases | 279, 270, 270 | 270, 279, 270 |
 | Hold readable at every plant | 135, 131, 129 | 129, 131, 127 |
+
+## With zone marks, chain marks and trials
+
+The same again for `b026280d` and `0116c9a9`. Every run was sound. These runs have no archives and load no files, so they do not show what the marks cost there.
+
+| p99, in ms | `b026280d` | `0116c9a9` |
+| --- | --- | --- |
+| Catch-up | 287, 180, 180 | 172, 197, 180 |
+| Until the tablet reads its work list | 109, 96, 98 | 117, 113, 109 |
+| Reconnect until saved | 60, 66, 57 | 50, 56, 47 |
+| Order to receipt | 51, 50, 50 | 49, 49, 48 |
+| The same for releases | 270, 270, 270 | 270, 270, 270 |
+| Hold readable at every plant | 129, 129, 129 | 129, 125, 127 |
