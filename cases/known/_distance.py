@@ -6,9 +6,8 @@ import socket
 import time
 import uuid
 
-from _faults import Door, Network
-
 import twin
+from _faults import Door, Network
 from entries import hold
 from outcome import attempt
 from twin import Fleet, Json, Node

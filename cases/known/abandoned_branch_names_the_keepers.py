@@ -15,9 +15,8 @@ With CONTROL=1 the 40 orders come after the restore, so that the abandoned branc
 import time
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from entries import revise
 from nodes import wipe
 

@@ -12,9 +12,8 @@ With CONTROL=1 the first tablet does not fetch the order, so its shift does not 
 # expect: fail
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from nodes import wipe
 from outcome import given, reply, verdict, within
 

@@ -14,9 +14,8 @@ import http.client
 import json
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from outcome import given, verdict
 from releases import earlier_release
 

@@ -9,9 +9,8 @@ Right: within three starts the plant reads its part. With CONTROL=1 the signal i
 import os
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from entries import hold, photo
 from nodes import preload, serve, status_of
 from outcome import given, verdict, within

@@ -11,9 +11,8 @@ With CONTROL=1 the lost order is on X, to which the shift also writes.
 # expect: fail
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from entries import hold
 from nodes import wipe
 from outcome import given, reply, verdict, within

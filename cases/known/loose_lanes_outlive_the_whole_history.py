@@ -7,9 +7,8 @@ Right: within 10 s nothing is deferred. With CONTROL=1 the part is on its list.
 """
 
 import _faults
-from _faults import CONTROL
-
 import twin
+from _faults import CONTROL
 from entries import hold
 from outcome import given, reply, verdict, within
 

@@ -5,11 +5,11 @@ Right: no receipt says `sites: 2`. With CONTROL=1 both plants name their one sit
 
 # run: last
 
-import _faults
 from _distance import hold_twice_copied, slow_pair
-from _faults import CONTROL
 
+import _faults
 import twin
+from _faults import CONTROL
 from outcome import verdict, within
 
 with _faults.fleet() as fleet:

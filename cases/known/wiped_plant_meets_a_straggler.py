@@ -13,7 +13,6 @@ import time
 
 import _faults
 from _faults import CONTROL
-
 from nodes import wipe
 
 with _faults.fleet() as fleet:
