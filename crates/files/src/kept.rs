@@ -7,7 +7,7 @@ use regex::Regex;
 use twinlaw_history::entry::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
 
 use crate::report::{or_ignore, quoted};
-use crate::{lots, words};
+use crate::{Options, lots, words};
 
 pub(crate) const OPERATION: &str = "operation";
 pub(crate) const PART_NUMBER: &str = "part_number";
@@ -119,14 +119,14 @@ pub(crate) fn check_unspoilt(what: &str, text: &str) -> Result<(), String> {
 }
 
 /// Each name and text by which a recall must find a value's part. A patch has room for only one text of a name.
-pub(crate) fn sought(all: &[Kept]) -> Result<Vec<(&'static str, String)>, String> {
+pub(crate) fn sought(all: &[Kept], options: &Options) -> Result<Vec<(&'static str, String)>, String> {
     if let Some(kept) = all.iter().filter(|it| it.is_mentioned).nth(MENTIONS_MAX) {
         return Err(format!("its texts state more than {MENTIONS_MAX} fields; {}", or_ignore(&kept.title)));
     }
     let mut sought = Vec::new();
     for kept in all.iter().filter(|it| is_stated(it)) {
         let Some((name, (usual, rank))) = kept.recalled_name().zip(kept.usual) else { continue };
-        let further = lots::further_names(&kept.text);
+        let further = lots::further_names(usual, &kept.text, options);
         let further = further.map_err(|cause| format!("the {name} {cause}; {}", or_ignore(&kept.title)))?;
         let is_better = |it: &Kept| !it.is_mentioned && it.usual.is_some_and(|it| it.0 == usual && it.1 < rank);
         let stands_in = name != usual && !all.iter().any(is_better);

@@ -6,6 +6,7 @@ use regex::Regex;
 use twinlaw_history::entry::limits::MAX_FIELD_TEXT_BYTES;
 
 use crate::report::quoted;
+use crate::{Options, kept};
 
 /// The most names that one text may list.
 const LISTED_MAX: usize = 32;
@@ -35,14 +36,33 @@ pub(crate) fn are_alike(codes: &[&str]) -> bool {
     codes.len() > 1 && codes[0].contains(char::is_numeric) && codes.iter().all(|it| shape(it) == shape(codes[0]))
 }
 
-/// Each code from `first` to `last`, if they differ only in the number that ends them, and are few enough.
-pub(crate) fn between(first: &str, last: &str) -> Option<Vec<String>> {
-    let [(stem, from), (own, to)] =
-        [first, last].map(|it| it.split_at(it.trim_end_matches(|c: char| c.is_ascii_digit()).len()));
-    let (width, from, to) = (from.len(), from.parse::<u64>().ok()?, to.parse::<u64>().ok()?);
-    let is_a_range =
-        width <= MAX_FIELD_TEXT_BYTES && (own.is_empty() || own == stem) && from < to && to - from < LISTED_MAX as u64;
-    is_a_range.then(|| (from..=to).map(|number| format!("{stem}{number:0width$}")).collect())
+/// Codes that differ only in the rising number that ends them.
+struct Range<'a> {
+    stem: &'a str,
+    width: usize,
+    from: u64,
+    to: u64,
+}
+
+impl<'a> Range<'a> {
+    fn between(first: &'a str, last: &'a str) -> Option<Self> {
+        let [(stem, from), (own, to)] =
+            [first, last].map(|it| it.split_at(it.trim_end_matches(|c: char| c.is_ascii_digit()).len()));
+        let (width, from, to) = (from.len(), from.parse::<u64>().ok()?, to.parse::<u64>().ok()?);
+        let is_a_range = width <= MAX_FIELD_TEXT_BYTES && (own.is_empty() || own == stem) && from < to;
+        is_a_range.then_some(Self { stem, width, from, to })
+    }
+
+    /// `None` if there are too many.
+    fn names(&self) -> Option<Vec<String>> {
+        let Self { stem, width, from, to } = *self;
+        (to - from < LISTED_MAX as u64).then(|| (from..=to).map(|number| format!("{stem}{number:0width$}")).collect())
+    }
+
+    /// Whether its ends look like two of a series, as in `H1-H90` and `4710-4750`, and unlike `2026-4712`.
+    fn is_of_one_series(&self) -> bool {
+        !self.stem.is_empty() || self.to - self.from <= (self.from / 10).max(100)
+    }
 }
 
 /// The `4711` of `Lot 4711`, `No. 4711` and `#4711`.
@@ -54,21 +74,29 @@ fn without_its_heading(text: &str) -> &str {
     HEADING.find(text).map(|it| &text[it.end()..]).filter(|it| it.contains(char::is_numeric)).unwrap_or(text)
 }
 
-/// The codes of a range. A dash may also be within one code, so one that makes no range refuses nothing.
-fn in_range(piece: &str) -> Result<Vec<String>, String> {
+/// The codes of a range of the field `name`. A dash may also be within one code, so one that makes no range refuses nothing.
+pub(crate) fn in_range(name: &str, piece: &str, options: &Options) -> Result<Vec<String>, String> {
     static RANGE: LazyLock<Regex> =
         LazyLock::new(|| fixed(&format!(r"(?i)^(\S*[0-9]\S*?)(?:{UP_TO})(?:\p{{L}}+\.? )?(\S*[0-9]\S*)")));
+    let refusal = || format!("{} is no plain range of up to {LISTED_MAX} names, so list each one", quoted(piece));
     if let Some(found) = RANGE.captures(piece) {
-        return between(&found[1], &found[2]).ok_or_else(|| {
-            format!("{} is no plain range of up to {LISTED_MAX} names, so list each one", quoted(piece))
-        });
+        return Range::between(&found[1], &found[2]).and_then(|it| it.names()).ok_or_else(refusal);
     }
-    let is_a_number = |it: &str| it.len() > 2 && it.parse::<u64>().is_ok();
-    let ends = piece.match_indices(['-', '–']).map(|(at, dash)| (piece[..at].trim(), piece[at + dash.len()..].trim()));
+    // The lot `26-41` is a year and a week.
+    let digits_min = if [kept::CAVITY, kept::MACHINE].contains(&name) { 1 } else { 3 };
+    let is_a_number = |it: &str| it.len() >= digits_min && it.parse::<u64>().is_ok();
+    let ends = piece
+        .match_indices(['-', '–'])
+        .map(|(at, dash)| (piece[..at].trim(), without_its_heading(piece[at + dash.len()..].trim())));
     let mut ends = ends.take(4).filter(|&(first, last)| {
-        last.len() > 2 && (are_alike(&[first, last]) || [first, last].into_iter().all(is_a_number))
+        last.len() >= digits_min && (are_alike(&[first, last]) || [first, last].into_iter().all(is_a_number))
     });
-    Ok(ends.find_map(|(first, last)| between(first, last)).unwrap_or_default())
+    let Some(range) = ends.find_map(|(first, last)| Range::between(first, last)) else { return Ok(Vec::new()) };
+    let doubt = format!("{} range", name.replace('_', " "));
+    if !range.is_of_one_series() || options.ignores(&doubt) {
+        return Ok(Vec::new());
+    }
+    range.names().ok_or_else(|| format!("{}; if it is one name, give --ignore {}", refusal(), quoted(&doubt)))
 }
 
 /// Each name that a piece may list, as `H-8/H-9` does. `H-9 (coil 2)` has one.
@@ -85,10 +113,10 @@ fn unformatted(text: &str) -> Option<String> {
 }
 
 /// Each name but the text itself. An error goes after the field's name.
-pub(crate) fn further_names(text: &str) -> Result<Vec<String>, String> {
+pub(crate) fn further_names(name: &str, text: &str, options: &Options) -> Result<Vec<String>, String> {
     let mut names = Vec::new();
     for piece in pieces(text).into_iter().map(without_its_heading) {
-        let range = in_range(piece)?;
+        let range = in_range(name, piece, options)?;
         let listed = listed_in(piece).into_iter().filter(|it| !range.iter().any(|other| other == it));
         names.extend(listed.filter(|&it| it != text && !it.is_empty()).map(str::to_owned));
         names.extend(range);

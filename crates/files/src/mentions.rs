@@ -16,9 +16,11 @@ static FURTHER: LazyLock<Regex> = LazyLock::new(|| {
     );
     Regex::new(&pattern).expect("the pattern is fixed")
 });
-/// The end of a range.
-static LAST: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(&format!("(?i)^(?:{})(?<code>{CODE})", lots::UP_TO)).expect("the pattern is fixed"));
+/// What may be the end of a range.
+static LAST: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = format!(r"(?i)^(?<joint>{}|\s*[-–]\s*)(?:(?<heading>\p{{L}}+) )?(?<code>{CODE})", lots::UP_TO);
+    Regex::new(&pattern).expect("the pattern is fixed")
+});
 const FILE_ENDINGS: &str = "csv tsv txt dfq dfd dfx qif xml xls xlsx pdf";
 /// A number before one of these is a count.
 const COUNTED: &str = "pc pcs piece pieces part parts off of ea each places samples x";
@@ -65,19 +67,24 @@ fn starts_with_a_unit(after: &str) -> bool {
     units::among_words(near).next().is_some_and(|(place, unit)| near[..place.start].trim().is_empty() && unit.is_some())
 }
 
+/// The same, or a count, as in `20 pcs`.
+fn is_a_quantity(after: &str) -> bool {
+    let next = after.trim_start().split(|c: char| !c.is_alphanumeric()).next().unwrap_or_default();
+    starts_with_a_unit(after) || listed(COUNTED, &next.to_lowercase())
+}
+
 /// The codes that follow the `first` of a list, as in `Heat H9; H10 and 4410`.
 fn further_codes<'a>(first: &'a str, mut after: &'a str) -> impl Iterator<Item = &'a str> {
     std::iter::from_fn(move || {
         let found = FURTHER.captures(after)?;
         let code = found.name("code")?;
         after = &after[code.end()..];
-        let (code, next) = (code.as_str(), after.trim_start().split(|c: char| !c.is_alphanumeric()).next()?);
+        let code = code.as_str();
         let are_letters = |it: &str| it.len() == first.len() && it.bytes().all(|byte| byte.is_ascii_uppercase());
         let is_alike = lots::are_alike(&[first, code]) || [first, code].into_iter().all(are_letters) && code != "OK";
         let is_a_number = !code.contains(char::is_alphabetic);
-        let is_a_quantity = starts_with_a_unit(after) || listed(COUNTED, &next.to_lowercase());
         let is_a_date = code.matches(['-', '.', '/']).count() == 2;
-        let may_be_one = code.contains(char::is_numeric) && !(is_a_number && (is_a_quantity || is_a_date));
+        let may_be_one = code.contains(char::is_numeric) && !(is_a_number && (is_a_quantity(after) || is_a_date));
         let is_a_time = after.strip_prefix(':').is_some_and(|rest| rest.starts_with(char::is_numeric));
         // As the `OP20` of `Heat H9, OP20` is.
         let is_another_field = MENTION.is_match(code) && !MENTION.is_match(first);
@@ -85,8 +92,23 @@ fn further_codes<'a>(first: &'a str, mut after: &'a str) -> impl Iterator<Item =
     })
 }
 
+/// The range that starts with `first`, as in `lots 4710 to 4712`. `heading` is the word before it.
+fn range_from(name: &str, heading: &str, first: &str, after: &str, options: &Options) -> Option<String> {
+    let found = LAST.captures(after)?;
+    let (last, is_ours) = (found.name("code")?, |word: &str| word.eq_ignore_ascii_case(heading));
+    let range = [first, &found["joint"], last.as_str()].concat();
+    let is_a_range = lots::in_range(name, &range, options).map_or_else(
+        |_| {
+            lots::are_alike(&[first, last.as_str()]) || last.len() > first.len() && last.as_str().parse::<u64>().is_ok()
+        },
+        |names| !names.is_empty(),
+    );
+    let is_a_code = found.name("heading").is_none_or(|it| is_ours(it.as_str())) && !is_a_quantity(&after[last.end()..]);
+    (is_a_range && is_a_code).then_some(range)
+}
+
 /// What a text states. A name comes with its `label`, which may be empty.
-fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
+fn all_in(label: Option<&str>, text: &str, options: &Options) -> Vec<Kept> {
     let (mut all, mut from) = (Vec::new(), 0);
     while let Some(found) = MENTION.captures_at(text, from) {
         let [heading, code] = ["heading", "code"].map(|name| found.name(name).expect("it is in each match"));
@@ -124,13 +146,12 @@ fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
         let usual = Some((name, if is_in_doubt { kept::DOUBTFUL_RANK } else { rank }));
         // As in `Lot 4711/Heat H9`.
         let cut = code.as_str().split_once('/').filter(|it| table::usual_of(it.1).is_some());
-        let last = LAST.captures(after).filter(|_| kept::RECALLED.contains(&name));
-        let range = last.and_then(|last| lots::between(code.as_str(), &last["code"])).unwrap_or_default();
+        let range = range_from(name, &word, code.as_str(), after, options).filter(|_| kept::RECALLED.contains(&name));
         let further =
             further_codes(code.as_str(), after).take_while(|_| cut.is_none() && kept::RECALLED.contains(&name));
         let of_a_file = || code.as_str().rsplit_once('.').filter(|it| listed(FILE_ENDINGS, &it.1.to_lowercase()));
         let first = cut.or_else(of_a_file).map_or(code.as_str(), |it| it.0);
-        for code in [first].into_iter().chain(further).chain(range.iter().skip(1).map(String::as_str)) {
+        for code in [first].into_iter().chain(further).chain(range.as_deref()) {
             all.push(Kept { is_mentioned: true, ..Kept::new(heading, usual, code).ignored_as(text) });
             if all.len() > kept::MENTIONS_MAX {
                 return all;
@@ -142,7 +163,7 @@ fn all_in(label: Option<&str>, text: &str) -> Vec<Kept> {
 
 /// A title or a remark states a field as a label does.
 pub(crate) fn in_remark(text: &str, options: &Options) -> Vec<Kept> {
-    let mut all = all_in(None, text);
+    let mut all = all_in(None, text, options);
     all.retain(|it| !options.ignores(text) && !options.ignores(it.heading()));
     all
 }
@@ -158,7 +179,7 @@ pub(crate) fn in_name(label: &str, text: &str, options: &Options) -> Vec<Kept> {
         (name @ kept::REVISION, _) => Some(Kept { usual: Some((name, kept::LAST_RANK)), ..kept }),
         _ => None,
     };
-    all_in(Some(label), text).into_iter().filter_map(weighed).collect()
+    all_in(Some(label), text, options).into_iter().filter_map(weighed).collect()
 }
 
 /// For a field of no known meaning, whose revision may be that of anything.

@@ -199,7 +199,7 @@ impl<'a> Sheet<'a> {
     /// Takes what the file says that some patches belong to.
     pub fn keep(&mut self, line: usize, all: impl IntoIterator<Item = Kept>) -> Result<Option<FieldsId>, Error> {
         let all = Vec::from_iter(all);
-        let sought = kept::sought(&all).map_err(|cause| Error::at(line, cause))?;
+        let sought = kept::sought(&all, self.options).map_err(|cause| Error::at(line, cause))?;
         let fields = kept::fields(all).map_err(|cause| Error::at(line, cause))?;
         if fields.is_empty() {
             return Ok(None);

@@ -25,6 +25,8 @@ pub(super) struct Numbers<'o> {
     pub marks: Marks,
     /// `None` if the file does not show it.
     lower_tolerance: Option<LowerTolerance>,
+    /// Some row has an upper tolerance that is too small to be a limit.
+    shows_offsets: bool,
     /// The callouts that have been read. Each part of a file repeats the same ones.
     callouts: RefCell<HashMap<(String, bool), Callout>>,
 }
@@ -67,7 +69,7 @@ impl<'o> Numbers<'o> {
     /// Also returns the labels as they stand at the end of the file.
     pub fn survey(table: &Table, options: &'o Options) -> Result<(Self, Labels), Error> {
         let marks = RefCell::new(Marks::new(options.decimal, table.separator));
-        let (mut has_minus, mut seen) = (false, HashSet::new());
+        let (mut has_sides, mut seen) = (false, HashSet::new());
         let labels = table.each_row(|row| {
             for text in NUMBERS.iter().chain(&[Field::Deviation]).flat_map(|&field| row.cells_of(field)).flatten() {
                 marks.borrow_mut().see(text.trim_matches(|c: char| !c.is_ascii_digit() && !".,".contains(c)));
@@ -86,14 +88,17 @@ impl<'o> Numbers<'o> {
                 }
             }
             marks.borrow_mut().end_row(characteristic);
-            has_minus |= row.headings.has(Field::MinusTolerance);
+            has_sides |= row.headings.has(Field::MinusTolerance) || row.headings.has(Field::PlusTolerance);
             Ok(())
         })?;
         let (marks, lower_tolerance) = (marks.into_inner(), options.lower_tolerance);
-        let mut this = Self { options, marks, lower_tolerance, callouts: RefCell::default() };
-        if has_minus && this.lower_tolerance.is_none() {
-            let (mut signed, mut unsigned) = (false, false);
+        let mut this = Self { options, marks, lower_tolerance, shows_offsets: false, callouts: RefCell::default() };
+        if has_sides {
+            let (mut signed, mut unsigned, mut shows_offsets) = (false, false, false);
             table.each_row(|row| {
+                let [nominal, plus] = [Field::Nominal, Field::PlusTolerance].map(|it| this.number(row, it).ok()?);
+                let half = nominal.and_then(|it| near(it, 50).ok()?.lower);
+                shows_offsets |= plus.zip(half).is_some_and(|(plus, half)| number::less(plus, half));
                 if let Some(minus) = this.number(row, Field::MinusTolerance)? {
                     let plus = this.number(row, Field::PlusTolerance)?;
                     signed |= number::sign(minus).is_lt();
@@ -102,11 +107,12 @@ impl<'o> Numbers<'o> {
                 }
                 Ok(())
             })?;
-            this.lower_tolerance = match (signed, unsigned) {
+            this.shows_offsets = shows_offsets;
+            this.lower_tolerance = lower_tolerance.or(match (signed, unsigned) {
                 (true, false) => Some(LowerTolerance::Signed),
                 (false, true) => Some(LowerTolerance::Unsigned),
                 _ => None,
-            };
+            });
         }
         Ok((this, labels))
     }
@@ -175,8 +181,10 @@ impl<'o> Numbers<'o> {
         let sides = [Field::MinusTolerance, Field::PlusTolerance];
         let written = Limits { lower: self.number(row, sides[0])?, upper: self.number(row, sides[1])? };
         let is_plain = |field| is_in_percent(row, field) || self.options.given(field).next().is_some();
-        if may_be_limits(written, nominal) && !sides.into_iter().any(is_plain) && judging.any(|it| written.exclude(it))
-        {
+        let is_close = may_be_limits(written, nominal) && judging.any(|it| written.exclude(it));
+        let gained = gained_as_an_offset(written, nominal).filter(|_| !self.shows_offsets);
+        let is_wide = gained.is_some_and(|gained| judging.any(|it| written.exclude(it) && !gained.exclude(it)));
+        if (is_close || is_wide) && !sides.into_iter().any(is_plain) {
             return Err(row.error(format_args!(
                 "a tolerance looks like a limit of the nominal {nominal}; if so, give --column lower=HEADING \
                  --column upper=HEADING; otherwise give --column plus-tolerance=HEADING"
@@ -402,6 +410,13 @@ fn may_be_limits(written: Limits, nominal: Decimal) -> bool {
             || sides().filter(|it| it.compare(nominal).is_ne()).count() == 2
                 && !written.exclude(nominal)
                 && are_within(75))
+}
+
+/// The values that pass only if an upper tolerance above its nominal is an offset: 12 to 22, for `10` and `12`.
+fn gained_as_an_offset(written: Limits, nominal: Decimal) -> Option<Limits> {
+    let is_unsigned = number::sign(nominal).is_gt() && written.lower.is_none_or(|it| number::sign(it).is_ge());
+    let upper = written.upper.filter(|&it| is_unsigned && number::less(nominal, it))?;
+    Some(Limits { lower: Some(upper), upper: number::add(nominal, upper).ok() })
 }
 
 /// A fit's limits lie close beside their nominal. Limits that lie far from it, or around 0, may be its tolerances.

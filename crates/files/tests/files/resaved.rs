@@ -180,3 +180,59 @@ fn a_recall_finds_a_gauge_by_its_bare_number() {
         assert!(fields(&convert("a.csv", text, &Options::default()), "gauge").contains(&code.into()), "{code}");
     }
 }
+
+#[test]
+fn a_range_gives_its_middle_or_refuses_the_file() {
+    let forms = ["Char,Value,Lot\nC1,10,@", "Char,Value,Lot\nC1,10,Lot @", "Material: Ti lots @\nChar,Value\nC1,10"];
+    for form in forms {
+        for joint in ["-", " - ", " – ", " to ", " to lot ", " - Lot ", "..", " thru "] {
+            let file = |last: u32| form.replace('@', &format!("4710{joint}{last}")) + "\n";
+            assert!(
+                convert("a.csv", file(4712), &for_part("S1")).json_lines.contains(r#""lot":"4711""#),
+                "{}",
+                file(4712)
+            );
+            assert_csv_refused(&file(4750), "list each one");
+        }
+    }
+    for file in [
+        "Char,Value,Cavity\nC1,10,1-4\n",
+        "Char,Value,Cavity\nC1,10,2 - 12\n",
+        "Char,Value,Note\nC1,10,cavities 1 - 4\n",
+    ] {
+        assert!(convert("a.csv", file, &for_part("S1")).json_lines.contains(r#""cavity":"3""#), "{file}");
+    }
+}
+
+#[test]
+fn a_code_with_a_dash_stays_one_name() {
+    let count = |text: &str, options| convert("a.csv", text, options).json_lines.matches(r#""lot":"#).count();
+    let plain = for_part("S1");
+    for cell in ["26-41", "2026-4712", "4710-12", "2601-0450", "260114-260114"] {
+        assert_eq!(count(&format!("Char,Value,Lot\nC1,10,{cell}\n"), &plain), 1, "{cell}");
+    }
+    for words in
+        ["lot 100 - 120 pcs", "lot 100 - 110 mm", "lot 4710 - heat 4712", "lot 4710 to cell 3", "lot 4710 to OP20"]
+    {
+        assert_eq!(count(&format!("Material: Ti {words}\nChar,Value\nC1,10\n"), &plain), 1, "{words}");
+    }
+    let told = Options { ignore: vec!["lot range".into()], ..for_part("S1") };
+    for cell in ["2601-2745", "2601-2605"] {
+        assert_eq!(count(&format!("Char,Value,Lot\nC1,10,{cell}\n"), &told), 1, "{cell}");
+    }
+}
+
+#[test]
+fn a_tolerance_above_its_nominal_is_refused_unless_another_row_shows_what_it_is() {
+    for rows in [
+        "Value\nC1,10,12,@",
+        "Value\nC1,0.8,3.2,3.9",
+        "Lower Tol,Value\nC1,10,12,0,@",
+        "Value\nC1,10,12,@\nFlat,0,0.1,0",
+    ] {
+        let file = format!("Char,Nominal,Upper Tol,{rows}\n");
+        assert_csv_refused(&file.replace('@', "15"), "looks like a limit");
+    }
+    assert_twins("a.csv", "Char,Nominal,Upper Tol,Value\nC1,10,12,@\n", "23", "11");
+    assert_twins("a.csv", "Char,Nominal,Upper Tol,Lower Tol,Value\nC1,0.1,0.2,0,@\nC2,25,0.1,0,25\n", "0.35", "0.25");
+}
