@@ -23,6 +23,7 @@ Each file was converted by f2223b22 and by the new readers, with the same option
 | 40 more, written when it grew | 38 | 6, whose words were then added |
 
 A later count, against b026280d, gave the same: none of 35 samples and inputs, and those 2 of 336 conversions.
+At f157af25, 157 conversions of two CSV files, a DFQ and a QIF gave 29 refusals, as many for each file as b026280d gave.
 
 The table's last two rows are the real cost. The first guess was that a few hundred words would do. A shop will still meet nouns that are not listed, and must give them to `--ignore`.
 
