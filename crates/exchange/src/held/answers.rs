@@ -99,7 +99,9 @@ impl Held {
         let has_lost_some = is_after_gap || line().any(Waiting::lacks_support);
         // Its gap is gone for good, so it will be adopted as those before it were.
         let is_next = room.follows_adoption((writer, tip)) && line().all(|it| it.is_shelved() && !it.lacks_support());
-        let is_over = is_next || line().all(Waiting::is_given_up) || (has_lost_some && node.role() == Role::Tablet);
+        let may_be_filled = || line().last().is_some_and(|first| self.is_empty_after_an_open_gap(node, writer, first));
+        let is_given_up = line().all(Waiting::is_given_up) && !(line().all(Waiting::is_adopted) && may_be_filled());
+        let is_over = is_next || is_given_up || (has_lost_some && node.role() == Role::Tablet);
         Some(if line().any(is_unasked) {
             // This is put off until the tablet has been asked for the causes, and then worked out again.
             Outcome::Shelved(Some(problem))

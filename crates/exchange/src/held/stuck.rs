@@ -89,6 +89,10 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> 
     Ok(Some(findings))
 }
 
+fn gap_before(writer: WriterId, waiting: &Waiting) -> Lack {
+    Lack { writer, is_plants: false, what: waiting.missing().clone() }
+}
+
 /// The writers of some sealed suffixes, and the parts of the shelved ticks among them.
 #[derive(Default)]
 pub(super) struct Unlisted {
@@ -278,16 +282,35 @@ impl Held {
             held.stuck.is_stale = true;
             return held.stuck.look_at_once();
         }
-        // A writer denies a gap once, or each of its later shifts would wait for another sync.
-        let gaps = held.room.heads().filter(|(_, it)| it.is_adopted());
-        let gaps = gaps.map(|((writer, _), it)| Lack { writer: *writer, is_plants: false, what: it.missing().clone() });
-        let gone = Vec::from_iter(gaps.filter(|gap| held.inquiry.is_denied_by_writer(gap)));
-        held.inquiry.set_lacks(findings.iter().flat_map(|finding| &finding.lacks).chain(&gone));
+        held.inquire_into(node, &findings);
         held.copies.set_stuck(suffixes.iter().map(|suffix| Listed::of(suffix)));
         held.vigil.on_survey();
         let stuck = &mut held.stuck;
         (stuck.suffixes, stuck.ids, stuck.findings, stuck.surveyed_ms) = (suffixes, ids, findings, now_ms);
         self.events.push(Event::Surveyed);
+    }
+
+    /// Has the inquiry go on with what these findings lack, and with the gaps before adopted suffixes.
+    fn inquire_into(&mut self, node: &Node, findings: &[Finding]) {
+        // A writer denies a gap once, or each of its later shifts would wait for another sync.
+        let is_kept = |it: &Waiting, gap: &Lack| {
+            self.inquiry.is_denied_by_writer(gap) || self.is_empty_after_an_open_gap(node, gap.writer, it)
+        };
+        let adopted = self.room.heads().filter(|(_, it)| it.is_adopted());
+        let gaps = adopted.filter_map(|((writer, _), it)| Some(gap_before(*writer, it)).filter(|gap| is_kept(it, gap)));
+        let gaps = Vec::from_iter(gaps);
+        self.inquiry.set_lacks(findings.iter().flat_map(|finding| &finding.lacks).chain(&gaps));
+    }
+
+    /// A shift with no entries counts as adopted at once, though the packs before it may still come. A tablet that has let
+    /// go of all its shifts ends its chain with such a one.
+    pub(super) fn is_empty_after_an_open_gap(&self, node: &Node, writer: WriterId, waiting: &Waiting) -> bool {
+        node.role() == Role::Plant
+            && waiting.is_adopted()
+            && waiting.awaited().is_some()
+            && waiting.suffix().entries() == 0
+            && waiting.suffix().seals().iter().all(|seal| seal.role == Role::Tablet)
+            && !self.inquiry.is_gone(&gap_before(writer, waiting))
     }
 
     /// A tablet adopts nothing. It only has to notice when a plant has.
@@ -297,6 +320,11 @@ impl Held {
             self.seek_packs(node, roster);
             if !self.stuck.is_stale {
                 self.gather_orphans(node);
+            }
+        } else if node.role() == Role::Plant && !self.inquiry.is_empty() {
+            self.inquire_into(node, &[]);
+            if self.room.heads().any(|((writer, _), it)| self.is_empty_after_an_open_gap(node, *writer, it)) {
+                self.seek_packs(node, roster);
             }
         }
     }

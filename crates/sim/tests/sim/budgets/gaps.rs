@@ -117,3 +117,52 @@ fn it_keeps_its_log_if_the_files_of_the_next_one_are_removed() {
     assert_eq!(world.read(plants[0], "old").unwrap()["counters"]["c"], "1");
     assert!(world.replica(tablet).has_let_go_of("P0").unwrap());
 }
+
+/// The tablet's last shift is a pack with no entries, and it has let go of all before that.
+fn let_go_of_every_shift(world: &mut World, tablet: NodeId, plant: NodeId) {
+    world.config(tablet).disk_budget_bytes = Some(4_096);
+    world.restart(tablet);
+    world.record(tablet, COUNT).unwrap();
+    work(world, tablet, plant, 0..1);
+    for _ in 0..4 {
+        world.sync(tablet, plant).unwrap();
+        world.run_for(5_000);
+    }
+    assert!(["old", "P0"].iter().all(|part| world.replica(tablet).has_let_go_of(part).unwrap()));
+}
+
+#[test]
+fn no_sync_succeeds_at_a_plant_that_has_yet_to_get_what_went() {
+    let (mut world, plants, tablet) = fleet(25);
+    world.isolate(&[plants[1]]);
+    world.run_for(20_000);
+    let_go_of_every_shift(&mut world, tablet, plants[0]);
+    world.heal();
+    world.isolate(&[plants[1], tablet]);
+    for _ in 0..4 {
+        assert_eq!(world.sync(tablet, plants[1]).unwrap_err().kind(), Code::Deferred);
+        world.run_for(20_000);
+    }
+    world.heal();
+    world.run_for(20_000);
+    world.sync(tablet, plants[1]).unwrap();
+    assert_eq!(world.read(plants[1], "old").unwrap()["counters"]["c"], "1");
+}
+
+#[test]
+fn an_idle_tablet_syncs_again_once_what_went_is_gone_for_good() {
+    let (mut world, plants, tablet) = fleet(26);
+    let backups = Vec::from_iter(plants.iter().map(|plant| world.run_backup(*plant)));
+    let_go_of_every_shift(&mut world, tablet, plants[0]);
+    plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    for plant in [plants[0], plants[0], plants[2]] {
+        for _ in 0..2 {
+            world.run_for(20_000);
+            let _ = world.sync(tablet, plant);
+        }
+        world.run_for(20_000);
+        world.sync(tablet, plant).unwrap();
+        world.restart(plant);
+    }
+}
