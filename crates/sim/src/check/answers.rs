@@ -140,8 +140,7 @@ impl Checker {
         let (stranded, saved): (Vec<_>, Vec<_>) = saved.into_iter().partition(is_stranded);
         let unsaved =
             stranded.iter().flat_map(|it| &it.patches).find(|(_, id)| lacks(&id.0) && !shelved.contains(&id.0));
-        // No sync can bring what the tablet has let go of, once every other copy is destroyed too.
-        let is_owed = |thing| lacks(thing) && !(ours.is_gone(thing) && self.ledger.destroyed.contains(thing));
+        let is_owed = |thing| lacks(thing) && !self.is_past_bringing(tablet, thing);
         let patch = unsaved.or(saved.iter().flat_map(|saved| &saved.patches).find(|(_, id)| is_owed(&id.0)));
         demand!("P1", patch.is_none(), "{tablet} was told that {plant} has saved its suffix, which lacks {patch:?}");
         // A photo that the tablet has let go of must come from the plants that have it.

@@ -5,7 +5,7 @@
 //! which it could have refused, so a pause before then is no excuse.
 
 use super::facts::PackFacts;
-use super::{Checker, Machine, demand};
+use super::{Checker, Machine, NOTED_MS, demand};
 use crate::{NodeId, World};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -27,8 +27,23 @@ impl Checker {
         2 * (all.len() - lacking.len()) > all.len()
     }
 
-    pub fn has_lost_every_disk(&self) -> bool {
-        self.plants().all(|(plant, _)| self.losses(plant) > 0 || self.has_clone(plant))
+    /// An operator has told the plant that its fleet is whole, or it has released a part.
+    pub fn on_fleet_known(&mut self, plant: NodeId, now_ms: u64) {
+        self.machine(plant).knew_fleet_ms.get_or_insert(now_ms);
+    }
+
+    /// The plant has started again, and may not have saved what it had just learned.
+    pub(super) fn forget_an_unnoted_fleet(&mut self, plant: NodeId) {
+        let (has_failed, ran_ms) = (self.has_failed(plant), self.machines[&plant].ran_ms);
+        self.machine(plant).knew_fleet_ms.take_if(|ms| *ms > 0 && (has_failed || ran_ms < *ms + NOTED_MS));
+    }
+
+    /// A fleet that was all restored waits until it knows that it has not grown since. That is over for a plant once it
+    /// knows so, or is linked with one that does.
+    fn may_await_an_operator(&self, plant: NodeId, since_ms: u64) -> bool {
+        let is_heard = |other| other == plant || self.reach.are_linked_since(plant, other, since_ms);
+        let has_told = |other, it: &Machine| is_heard(other) && it.knew_fleet_ms.is_some_and(|ms| ms <= since_ms);
+        self.plants().all(|(other, it)| (it.losses > 0 || self.has_clone(other)) && !has_told(other, it))
     }
 
     /// Only a release is refused for being out of touch, only after its wait or to let another order by, and only if a
@@ -44,8 +59,9 @@ impl Checker {
     ) {
         let (writers, first_sent_ms) = (self.plant_writers().len(), self.first_sent_ms_of_release(key));
         let has_waited = first_sent_ms.is_some_and(|first_ms| is_in_the_way || first_ms + WAIT_MS <= now_ms);
-        // A fleet that was all restored waits until it knows that it has not grown since.
-        let is_restored = self.has_lost_every_disk() && detail.contains("start it once with --start-alone");
+        // The refusal's words excuse nothing by themselves, but they must say what ends the wait.
+        let is_restored =
+            self.may_await_an_operator(plant, sent_ms) && detail.contains("start it once with --start-alone");
         let may_wait = writers > 1 || is_restored;
         demand!("P9", has_waited && may_wait, "{plant} refused the order with key {key:?} as out of touch");
         let is_calm = self.reach.are_all_linked_since(sent_ms) && self.reach.overloaded_until_ms <= sent_ms;
@@ -59,6 +75,7 @@ impl Checker {
 
     /// The plant has accepted a release of the part, in a job that it handed out at `decided_ms`.
     pub(super) fn check_not_blind(&mut self, world: &World, plant: NodeId, part: &str, decided_ms: u64) {
+        self.on_fleet_known(plant, world.now_ms());
         let Some(before_ms) = decided_ms.checked_sub(BEFORE_MS) else { return };
         let held = &self.machines[&plant].holdings;
         let at_hand = held.shelved_with_causes().flat_map(|pack| pack.things()).collect::<BTreeSet<_>>();

@@ -144,10 +144,10 @@ impl Checker {
         !self.unadmitted().is_empty()
     }
 
-    /// Whether the tablet has acknowledged patches that the plants lack.
+    /// Whether the tablet has acknowledged patches that the plants lack, and that it is bound to bring them.
     pub fn is_stranded(&self, tablet: NodeId) -> bool {
         let mut patches = self.machines[&tablet].saved.iter().flat_map(|saved| &saved.patches);
-        patches.any(|(_, id)| !self.first_plant().things.contains(&id.0))
+        patches.any(|(_, id)| !self.first_plant().things.contains(&id.0) && !self.is_past_bringing(tablet, &id.0))
     }
 
     /// Whether the node has a clone, or has lost a disk.

@@ -96,6 +96,8 @@ struct Machine {
     ready_ms: Option<u64>,
     /// It has been ready since its disk was last replaced, for long enough to note that there.
     is_established: bool,
+    /// Since when it must know that its fleet has not grown behind its back. A copy or a replaced disk does not at first.
+    knew_fleet_ms: Option<u64>,
     /// It has been destroyed, and will never start again.
     has_left: bool,
 }
@@ -154,6 +156,7 @@ impl Checker {
             ran_ms: 0,
             ready_ms: None,
             is_established: false,
+            knew_fleet_ms: self.machines.values().all(|it| it.writer != writer).then_some(0),
             has_left: false,
         };
         self.machines.insert(node, machine);
@@ -191,9 +194,12 @@ impl Checker {
         if !world.is_running(node) {
             return;
         }
-        self.machine(node).ran_ms = world.now_ms();
         let seen = (world.life(node), world.disk(node).operations());
         let before = std::mem::replace(&mut self.machine(node).seen, seen);
+        if before.0 != seen.0 {
+            self.forget_an_unnoted_fleet(node);
+        }
+        self.machine(node).ran_ms = world.now_ms();
         if before != seen {
             self.note_lacking(node, world.now_ms());
             self.look_at_disk(world, node, before.0 != seen.0);

@@ -65,6 +65,11 @@ impl Checker {
         &self.machines[&node].saved
     }
 
+    /// No sync can bring what the tablet has let go of, once every other copy is destroyed too.
+    pub(super) fn is_past_bringing(&self, tablet: NodeId, thing: &Thing) -> bool {
+        self.machines[&tablet].holdings.is_gone(thing) && self.ledger.destroyed.contains(thing)
+    }
+
     pub fn has_logged(&self, node: NodeId, ids: &[EntryId]) -> bool {
         ids.iter().all(|id| self.machines[&node].holdings.things.contains(&id.0))
     }
@@ -84,6 +89,7 @@ impl Checker {
         let machine = self.machine(node);
         (machine.holdings, machine.saved) = (kept.holdings, kept.saved);
         (machine.is_whole, machine.losses) = (kept.is_whole || machine.role == Role::Plant, machine.losses + 1);
+        machine.knew_fleet_ms = None;
         (machine.is_established, machine.went_back_waiting) = (false, kept.went_back_waiting);
         machine.forget_what_is_gone();
         self.note_losses();

@@ -7,6 +7,9 @@ use twinlaw_history::entry::{Time, key_id};
 use twinlaw_laws::{RECALLS, time_text};
 use twinlaw_runtime::{Filter, StatusChange, WaitingOrder};
 
+/// A tablet whose clock is further behind than this is slow.
+const SLOW_MS: i64 = 300_000;
+
 /// The longest pause between two things that happen to a lot.
 const PAUSE_MS: u64 = 600;
 
@@ -72,6 +75,8 @@ impl Run {
         self.converge();
         let heard = self.world.read(tablet, twinlaw_laws::RECALLS).ok()?;
         heard["recalls"].as_array()?.iter().find(|recall| recall["gauge"] == "since")?;
+        // No node can tell a slow tablet from a fast plant. A recall spares nothing that a tablet dates after such a check.
+        let may_seem_slow = self.world.lag_ms_max(tablet) > SLOW_MS;
         self.world.jump_clock(tablet, since_ms - 3_600_000 - self.world.wall_ms(tablet));
         let values = vec![value("older", Some(since_ms - 1)), value("later", Some(since_ms)), value("slow", None)];
         self.record_call(tablet, values, Vec::new(), false);
@@ -79,6 +84,10 @@ impl Run {
         self.go_quiet();
         let reading = self.world.read(plant, "since").ok()?;
         let counting = Vec::from_iter(reading["measurements"].as_object()?.keys());
+        if may_seem_slow && counting.is_empty() {
+            self.check.tally.add("excused: older values that were voided, since their tablet had seemed slow", 1);
+            return Some(());
+        }
         demand!("recalls", counting == ["older"], "{plant} counts {counting:?} after a recall since a time");
         self.check.tally.add("recalls since a time checked", 1);
         Some(())

@@ -141,7 +141,9 @@ impl Run {
             json!({"steps": [{"kind": "clear", "part": part, "suffix": suffix.id, "text": "lost"}]}),
         );
         let (other, delay_ms) = (self.plants[self.rng.usize(..self.plants.len())], self.rng.u64(..2_000));
-        self.later(delay_ms, move |run| run.order_release(other, &part));
+        if part != twinlaw_laws::RECALLS {
+            self.later(delay_ms, move |run| run.order_release(other, &part));
+        }
     }
 
     /// Only a failure or a hold can stand in the way of this release.
