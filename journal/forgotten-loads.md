@@ -24,6 +24,9 @@ Its first version passed without the fix, since the reader refused its parts' na
 
 A tester also found that an adopted shift, which stays on the shelf, kept the plant unsure for good. The plant now names such a shift's parts.
 
+Three more gaps were closed later: [a replaced row](bugs/wiped-tablet-took-a-replaced-row.md), [a lost text](bugs/replacement-missed-a-load-from-before-a-wipe.md) and
+[a row that was left out](bugs/left-out-row-counted-twice-after-a-wipe.md).
+
 ## Costs
 
 - Offline, a wiped, restored or copied tablet refuses some loads that it used to take. A tablet that never meets a plant goes on refusing them, unless it is enrolled anew.
@@ -35,8 +38,5 @@ A tester also found that an adopted shift, which stays on the shelf, kept the pl
 
 - Work that is only at a carrier, or at a plant that is cut off, is unknown to the plant that ends the doubt. That plant gives the same bytes as if the work had never been
   done. A refusal could never end, since nothing says that no carrier has more. The first sync after the work arrives brings it back.
-- A tablet does not get its texts back. A file that starts with one but drops later rows then counts as another file, as it would at another tablet. So does a timed file that is loaded
-  before the sync. A later `--replace` then withdraws from only one of the two.
-- A load that left all of a part's rows out for another tablet's wrote nothing there, so that lane comes back only if it is followed again. Otherwise the same load then counts those rows twice.
 - A snapshot of a whole disk looks like the disk itself.
 - A copy of a folder that has never run looks like a new tablet that was enrolled on another machine. It refuses nothing, but it asks at its first sync.

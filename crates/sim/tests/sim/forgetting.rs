@@ -94,7 +94,7 @@ fn a_load_that_a_carrier_delivers_late_comes_back_with_the_next_sync() {
 
 #[test]
 fn a_load_that_depends_on_nothing_lost_needs_no_sync() {
-    let timed = "part,characteristic,value,at\nP,C1,10.01,2020-01-05T10:15:00Z\n";
+    let timed = |at: &str| format!("part,characteristic,value,at\nP,C1,10.01,{at}\n");
     let report = |at: &str| format!("Date,{at}\npart,characteristic,value\nP,C1,10.01\n");
     let (mut world, [_], tablet) = fleet();
     let mut takes = |text: &dyn Fn(&str) -> String, mode| {
@@ -107,13 +107,50 @@ fn a_load_that_depends_on_nothing_lost_needs_no_sync() {
     let mut by_mode = |text: &dyn Fn(&str) -> String| {
         [Mode::Plain, Mode::OnlyNew, Mode::Again, Mode::Replace].map(|mode| takes(text, mode))
     };
-    assert_eq!(by_mode(&|_| timed.to_owned()), [true, true, false, false]);
+    assert_eq!(by_mode(&timed), [true, true, false, false]);
+    assert_eq!(by_mode(&|_| timed("2020-01-05T10:15:00Z")), [false, true, false, false]);
     let failure = |at: &str| format!("part,characteristic,verdict,at\nP,C1,fail,{at}\n");
     assert_eq!(by_mode(&failure), [true, true, false, false]);
     assert_eq!(by_mode(&|_| failure("2020-01-05T10:15:00Z")), [false; 4]);
     assert_eq!(by_mode(&report), [true, true, false, false]);
     assert_eq!(by_mode(&|_| report("2020-01-05T10:15:00Z")), [false; 4]);
     assert_eq!(by_mode(&|_| sheet(["P,C1,10.01"])), [false, false, true, false]);
+}
+
+#[test]
+fn a_replacement_reaches_across_a_wipe_only_within_one_file() {
+    // The second file starts with the first load, or only overlaps it.
+    for (later, withdrawn) in [([1, 2, 4], Some(1)), ([2, 4, 5], None)] {
+        let (mut world, [plant], tablet) = fleet();
+        let load = |world: &mut World, rows: &[u8], mode| {
+            let text = sheet(rows.iter().map(|row| format!("2020-01-05T10:0{row}:01Z,P,C{row},10.01")));
+            let loaded = world.load(tablet, "log.csv", &format!("at,{text}"), mode);
+            world.sync(tablet, plant).unwrap();
+            loaded.map(|it| it.withdrawn.len())
+        };
+        load(&mut world, &[1, 2], Mode::Plain).unwrap();
+        load(&mut world, &[1, 2, 3], Mode::Plain).unwrap();
+        wipe(&mut world, tablet);
+        load(&mut world, &later, Mode::OnlyNew).unwrap();
+        let replaced = load(&mut world, &later, Mode::Replace);
+        assert_eq!(replaced.inspect_err(|it| assert!(it.detail().contains("several earlier loads"))).ok(), withdrawn);
+    }
+}
+
+#[test]
+fn a_load_notes_once_that_it_left_out_another_tablets_row() {
+    let (mut world, [plant], tablet) = fleet();
+    let (other, text) = (world.add_tablet("other", &[]), sheet(["P,C1,10.01"]));
+    saved(&mut world, other, &text);
+    world.sync(other, plant).unwrap();
+    world.set_work_list(tablet, WorkList::Parts(["P".to_owned()].into())).unwrap();
+    for _ in 0..3 {
+        world.sync(tablet, plant).unwrap();
+        assert_eq!(saved(&mut world, tablet, &text), Some(0));
+        world.sync(tablet, plant).unwrap();
+        assert_eq!(world.read(plant, "P").unwrap()["entries"], 2);
+        wipe(&mut world, tablet);
+    }
 }
 
 /// A keyed call, whose text has `#` for the start of each part's name.
@@ -142,7 +179,7 @@ fn the_repeat_of_a_replacement_that_changed_nothing_undoes_no_later_one() {
 }
 
 /// A twin that forgets nothing gets each call that the tablet has taken, on parts of its own.
-fn compare_with_a_twin(seed: u64) -> std::result::Result<(), String> {
+fn compare_with_a_twin(seed: u64, syncs_first: bool) -> std::result::Result<(), String> {
     let ((mut world, [plant], tablet), mut rng) = (fleet(), fastrand::Rng::with_seed(seed));
     let (twin, is_timed) = (world.add_tablet("twin", &[]), rng.bool());
     let (mut rows, mut calls, mut backup) = (Vec::<String>::new(), Vec::<Call>::new(), MemoryDisk::new(0));
@@ -156,8 +193,7 @@ fn compare_with_a_twin(seed: u64) -> std::result::Result<(), String> {
             1 | 2 => {
                 story += "a restore\n";
                 go_back(&mut world, tablet, &backup);
-                // Until a sync, it takes timed rows as any other tablet would, and not as their first loader.
-                is_timed.then(|| world.sync(tablet, plant).unwrap());
+                (is_timed && syncs_first).then(|| world.sync(tablet, plant).unwrap());
             }
             _ => {}
         }
@@ -204,7 +240,16 @@ fn compare_with_a_twin(seed: u64) -> std::result::Result<(), String> {
 
 #[test]
 fn random_loads_count_as_they_do_at_a_tablet_that_forgets_nothing() {
-    let mut faults = Vec::from_iter((0..200).filter_map(|seed| compare_with_a_twin(seed).err()));
+    compare_with_twins((0..200).chain([582]), true);
+}
+
+#[test]
+fn random_loads_count_the_same_if_timed_ones_come_before_a_sync() {
+    compare_with_twins(0..200, false);
+}
+
+fn compare_with_twins(seeds: impl Iterator<Item = u64>, syncs_first: bool) {
+    let mut faults = Vec::from_iter(seeds.filter_map(|seed| compare_with_a_twin(seed, syncs_first).err()));
     faults.sort_by_key(String::len);
     assert!(faults.is_empty(), "{} differ:\n{}", faults.len(), faults.concat());
 }

@@ -36,7 +36,7 @@ pub(super) struct Tally {
 fn loads_of(run: &Run) -> Loads {
     match run.schema() < STATING_SCHEMA {
         true => Loads::Unmarked,
-        false if twinlaw_laws::is_of_a_load(run) => Loads::Marked,
+        false if crate::tablet::load::is_of_a_file(run) => Loads::Marked,
         false => Loads::None,
     }
 }

@@ -13,7 +13,7 @@ use super::twins::Twins;
 use crate::Result;
 use crate::tablet::budget::Loads;
 use foldhash::{HashMap, HashSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Clock, Source};
 use twinlaw_history::{EntryId, Nonce, WriterId};
 use twinlaw_laws::{Bearing, State, Zone};
@@ -41,6 +41,8 @@ pub(super) struct Comparison<'a> {
 pub(super) struct Findings {
     /// The indexes of the drafts that are left out.
     pub old: Vec<usize>,
+    /// The parts of which it leaves out a row that would count twice if it were saved.
+    pub spared: BTreeSet<String>,
     /// The drafts whose samples change.
     pub samples: Vec<(usize, String)>,
     /// The drafts that get a row mark.
@@ -166,6 +168,8 @@ impl<'a> Comparison<'a> {
             found.repeated.extend(twin.filter(|it| it.row.characteristic().is_some()).map(|it| it.log));
             if !is_old {
                 found.marks.extend(marks.give(row));
+            } else if twin.is_some_and(|it| it.run().writer() != self.writer && !self.would_be_a_copy(row, it)) {
+                found.spared.insert(part.to_owned());
             }
             for (draft, patch) in row.row.patches() {
                 let own = measure(patch).and_then(|it| it.sample);
@@ -262,6 +266,15 @@ impl<'a> Comparison<'a> {
     fn may_count_twice(&self, row: &FileRow<'_>, loads: Loads) -> bool {
         let is_marked = row.clock == Clock::Own && loads != Loads::Unmarked && !is_in(self.known.text, row.line);
         !is_marked && (self.mode == Mode::OnlyNew || (self.mode == Mode::Plain && loads != Loads::None))
+    }
+
+    /// Whether row marks would make the laws count a row and its twin once.
+    fn would_be_a_copy(&self, row: &FileRow<'_>, twin: &Held<'_>) -> bool {
+        let has_own_source = self.file.outline.text.is_none();
+        row.clock == Clock::Own
+            && twin.row.head.1.row_mark != 0
+            && (row.date, &row.content) == (Some(twin.at()), &twin.content)
+            && row.row.details(has_own_source) == twin.row.details(has_own_source)
     }
 
     /// Whether no later test can have written a skipped row again.

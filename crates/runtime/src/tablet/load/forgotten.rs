@@ -15,6 +15,7 @@ use twinlaw_history::entry::{Body, Entry, Time};
 
 const CAUSE: &str = "this tablet was wiped, restored or copied, and does not have its earlier loads back";
 const SYNC: &str = "Sync with a plant that is not cut off from the others, and load the file again";
+const OR_ONLY_NEW: &str = ". Or give --only-new, by which a row that was replaced stays so";
 
 /// Whether a later load's outcome can depend on this run.
 pub(crate) fn bears_on_loads(run: &Run) -> bool {
@@ -58,15 +59,21 @@ pub(super) fn check(file: &File<'_>, mode: Mode, found: &Findings, until: Time) 
         Mode::Again => new
             .find(|index| clock(*index) != Clock::None)
             .map(|index| (name(index), "whether this row's time is that of an earlier test", "")),
-        // A row with its own time has a row mark, and so counts once. But a failure could be the copy of a withdrawn one.
+        // A row with its own time has a row mark, and so counts once. But it could be the copy of a replaced one, and only the
+        // lost plans may show that it fails. So it takes the user's word that a row which equals a recorded one is old.
         Mode::Plain | Mode::OnlyNew => {
             let is_new = |index: usize| clock(index) != Clock::None && drafts[index].given_date() > Some(until);
             let fails = |index: usize| found.doubts.fails(outline.places[index].line);
             let is_untimed = (0..drafts.len()).all(|index| clock(index) == Clock::None);
             let or_again =
                 if is_untimed && old.is_empty() { ". Or give --again if none of its rows was ever loaded" } else { "" };
-            let first = new.find(|index| (clock(*index) != Clock::Own || fails(*index)) && !is_new(*index));
-            first.map(|index| (name(index), "whether this row is recorded already", or_again))
+            let mut earlier = new.filter(|index| !is_new(*index));
+            let needs_a_sync = earlier.clone().find(|index| clock(*index) != Clock::Own || fails(*index));
+            let needs_a_word = earlier.next().filter(|_| mode == Mode::Plain);
+            let doubt = needs_a_sync.map(|index| (name(index), "whether this row is recorded already", or_again));
+            doubt
+                .or(needs_a_word
+                    .map(|index| (name(index), "whether a corrected file has replaced this row", OR_ONLY_NEW)))
         }
     };
     doubt.map_or(Ok(()), |(place, what, other_fix)| {

@@ -1,6 +1,7 @@
 //! The rows that a part has from files, by any writer and in any state.
 
-use super::memory::{Log, Memory, marked_log, name};
+use super::logs::log_of;
+use super::memory::{Log, Memory, name};
 use super::row::{Gatherer, Row, measure};
 use crate::Result;
 use foldhash::{HashMap, HashSet};
@@ -30,6 +31,8 @@ pub(super) struct Held<'a> {
     pub content: Vec<u8>,
     /// None if nothing shows which file it is from, or that it is from one.
     pub log: Option<Log>,
+    /// The other logs in which this tablet has a copy of it, by loads that it does not remember.
+    pub further_logs: Vec<Log>,
     /// By this tablet's clock, if this tablet remembers the load.
     pub loaded_at: Option<Time>,
     pub standing: Standing,
@@ -84,7 +87,7 @@ pub(super) fn file_of<'a>(patch: &Patch<'a>) -> Option<&'a str> {
     Some(Source::parse(patch.source?)?.file)
 }
 
-/// Copies count once. A row is of the log of the first of its copies that this tablet remembers loading, or has marked.
+/// Copies count once. A row is of the log of the first of its copies that this tablet remembers loading, or else has written.
 pub(super) fn rows<'a>(
     lane: &'a Lane,
     state: &State,
@@ -134,7 +137,11 @@ pub(super) fn rows<'a>(
     );
     let loads = nonces.into_iter().map(|nonce| Ok((nonce, memory.load(&nonce)?))).collect::<Result<HashMap<_, _>>>()?;
     let own = lane.runs().iter().map(|it| &*it.run).filter(|run| run.writer() == me);
-    let marked = HashMap::from_iter(own.filter_map(|run| Some((run.header().nonce, marked_log(run)?))));
+    let mut own_logs = HashMap::<_, Vec<_>>::default();
+    for run in own.filter(|run| is_of_a_load(run)) {
+        let logs = own_logs.entry(run.header().nonce).or_default();
+        logs.extend(Some(log_of(run)).filter(|log| !logs.contains(log)));
+    }
     let held = |row: Row<'a, (EntryId, &'a Run)>| {
         let of = |id: &EntryId| corrected.get(id).into_iter().flatten();
         let ((id, run), patch) = &row.head;
@@ -143,13 +150,17 @@ pub(super) fn rows<'a>(
         let fixes = row.patches().flat_map(|((id, _), _)| of(id)).filter(|it| !it.is_withdrawal());
         let values = row.patches().filter_map(|(_, patch)| measure(patch)).map(|it| (it.value, it.verdict));
         let nonce = run.header().nonce;
-        let mut of_copies = [&nonce].into_iter().chain(later_loads.get(id).into_iter().flatten());
+        let of_copies = [&nonce].into_iter().chain(later_loads.get(id).into_iter().flatten());
         let loaded = of_copies.clone().find_map(|nonce| *loads.get(nonce)?);
-        let log = loaded.map(|it| it.log).or_else(|| of_copies.find_map(|nonce| marked.get(nonce).copied()));
+        let is_forgotten = |nonce, log: &Log| loads.get(nonce).copied().flatten().is_none_or(|it| it.log != *log);
+        let forgotten = |nonce| own_logs.get(nonce).into_iter().flatten().filter(move |log| is_forgotten(nonce, log));
+        let mut logs = loaded.map(|it| it.log).into_iter().chain(of_copies.flat_map(forgotten).copied());
+        let log = logs.next();
         let by_name = |file: &str| nonce_of(name("earlier", &[&run.writer().0, &nonce, file.as_bytes()]));
         Held {
             content: row.content(),
             log: if is_of_a_load(run) { Some(log.unwrap_or(nonce)) } else { file_of(patch).map(by_name) },
+            further_logs: logs.filter(|it| Some(*it) != log).collect(),
             loaded_at: loaded.map(|it| it.at),
             standing: standing.min().unwrap_or(Standing::Stands),
             values: values.chain(fixes.map(|&Correction { value, verdict, .. }| (value, verdict))).collect(),

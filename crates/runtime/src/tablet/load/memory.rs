@@ -3,12 +3,13 @@
 //! It keeps a few memos for each load, however many rows that had. They are written with the load's patches and are kept
 //! like those of idempotency keys. A memo never changes, and its name is a stored format.
 
+use super::logs::TextId;
 use crate::Result;
 use crate::tablet::keys::Memo;
 use crate::tablet::unsealed::Unsealed;
 use sha2::{Digest, Sha256};
 use twinlaw_history::entry::Time;
-use twinlaw_history::{EffectId, Hash, KeyId, Nonce, Run};
+use twinlaw_history::{Hash, KeyId, Nonce};
 use twinlaw_store::Snapshot;
 
 /// How much of a line may have been written when its file was loaded.
@@ -16,18 +17,6 @@ const HALF_LINE_BYTES_MAX: usize = 4096;
 
 /// One file through all its loads, as it grows or is corrected. It is named by its first load.
 pub(super) type Log = Nonce;
-
-/// It starts as a [key's mark](super::keyed) does, since neither claims that its run saw anything.
-const LOG_MARK_PREFIX: [u8; 24] = *b"\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfa\xfaof a log:";
-
-/// An id for the `seen` of a log's later loads, which means nothing to the laws. A wipe takes the memos, but the runs come back.
-pub(super) fn log_mark(log: Log) -> EffectId {
-    EffectId([&LOG_MARK_PREFIX[..], &log].concat().try_into().expect("these are 32 bytes"))
-}
-
-pub(super) fn marked_log(run: &Run) -> Option<Log> {
-    run.header().seen.iter().find_map(|id| id.0.strip_prefix(&LOG_MARK_PREFIX)?.try_into().ok())
-}
 
 /// The content of each memo.
 #[derive(Debug, Clone, Copy)]
@@ -68,6 +57,10 @@ pub(super) struct Print {
 }
 
 impl Print {
+    pub fn text_id(&self) -> TextId {
+        *self.text.first_chunk().expect("8 of 32 bytes")
+    }
+
     pub fn name(&self, kind: &str, further: &[u8]) -> KeyId {
         name(kind, &[&self.text, &self.rows, further])
     }
@@ -88,7 +81,9 @@ pub(super) struct Known {
     pub text: Option<Start>,
     /// The longest that was also read as the same rows.
     pub rows: Option<Start>,
-    /// That is the whole file.
+    /// The starts that are longer than that, from the shortest.
+    pub longer: Vec<TextId>,
+    /// The start in `rows` is the whole file.
     pub is_whole: bool,
     /// And it has not been written since.
     pub is_unwritten: bool,
@@ -144,6 +139,10 @@ impl Memory<'_> {
                 known.text = Some(Start { last_line, loaded });
                 known.rows =
                     self.get(print.name("rows", &[]))?.map(|loaded| Start { last_line, loaded }).or(known.rows);
+            }
+            known.longer.push(known.print.text_id());
+            if known.rows.is_some_and(|start| start.last_line == last_line) {
+                known.longer.clear();
             }
             above = Some(name("above an unended line", &[&known.print.text]));
         }

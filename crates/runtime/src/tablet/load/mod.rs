@@ -9,6 +9,7 @@ mod forgotten;
 mod gists;
 mod held;
 mod keyed;
+mod logs;
 mod marks;
 mod memory;
 mod raw;
@@ -29,22 +30,25 @@ use compare::{Comparison, Findings, Nonces};
 use file::File;
 use held::{REPLACED, Unmarked, nonce_of};
 use keyed::{Manner, Saved};
+use logs::Overlaps;
 use memory::{Known, Log, Memory};
 use refusal::Doubt;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
-use twinlaw_history::{EntryId, Nonce};
+use twinlaw_history::{EntryId, Nonce, Run};
 use twinlaw_laws::{Draft, mark_as_keyed, mark_as_loaded, parse_patches};
 
 pub(crate) use forgotten::bears_on_loads;
+pub(crate) use logs::is_of_a_file;
 pub use raw::RawFile;
 pub(crate) use subjects::Subjects;
 
 const NOT_AT_A_PLANT: &str = "this node is a plant, which takes orders: load files at a tablet";
 const LOADED: &str = "the file has been loaded";
 const UNCHANGED: &str = "a corrected file was loaded, and changed no value";
+const LEFT_OUT: &str = "a file was loaded, whose rows for this part another tablet has recorded";
 const NOTHING_TO_REPLACE: &str =
     "this tablet holds no value from an earlier file for these parts and characteristics, so none was withdrawn";
 
@@ -180,7 +184,7 @@ impl Transaction<'_> {
         let replaced = self.replaced_log(&found)?;
         let (nonce, is_shared) = self.choose_nonce(&drafts, key, &found, &known, &nonces)?;
         let loaded = memory::Loaded {
-            log: replaced.or(continued_log(&found)).unwrap_or(nonce),
+            log: replaced.or(self.forgotten_log(&file, &known)?).or(continued_log(&found)).unwrap_or(nonce),
             at: now,
             was_harmless: !found.has_untimed_harm,
         };
@@ -192,16 +196,20 @@ impl Transaction<'_> {
             is_in_vain: load.mode == Mode::Replace && replaced.is_none(),
         };
         let mark = key.map(|key| keyed::mark(&key, manner));
-        stage.add(Call::of_drafts(self.withdrawals(lacking, REPLACED)?, None, now).marked(mark))?;
+        let of_this_file = |drafts, nonce: Option<Nonce>| {
+            let of_log = (nonce != Some(loaded.log)).then(|| logs::log_mark(loaded.log));
+            Call::of_drafts(drafts, nonce, now).marked(of_log).marked(Some(logs::text_mark(known.print.text_id())))
+        };
+        stage.add(of_this_file(self.withdrawals(lacking, REPLACED)?, None).marked(mark))?;
         self.mark(&mut drafts, (nonce, is_shared), manner, &found);
         let (new, mut old) = self.settle(drafts, &found)?;
-        let of_log = (loaded.log != nonce).then(|| memory::log_mark(loaded.log));
-        let mut recorded = stage.add(Call::of_drafts(new, Some(nonce), now).marked(mark).marked(of_log))?;
+        let untouched = self.untouched_parts(&found, &new, lacking)?;
+        let mut recorded = stage.add(of_this_file(new, Some(nonce)).marked(mark))?;
+        stage.add(of_this_file(notes(untouched, LEFT_OUT)?, None))?;
         // A replacement that changes nothing now could withdraw a later one when it is repeated.
         let changes_nothing = load.mode == Mode::Replace && recorded.ids.is_empty() && lacking.is_empty();
         if let Some(first) = old.first().filter(|_| changes_nothing && mark.is_some()) {
-            let note = serde_json::json!({"kind": "note", "part": &*first.part, "text": UNCHANGED});
-            stage.add(Call::of_drafts(parse_patches(note.to_string().as_bytes())?, None, now).marked(mark))?;
+            stage.add(Call::of_drafts(notes([&*first.part], UNCHANGED)?, None, now).marked(mark))?;
         }
         // These come after the failures, so that damage to the journal's end cannot leave a part with neither.
         stage.add(Call::of_drafts(self.withdrawals(&found.stand_ins, LOADED)?, None, now))?;
@@ -215,6 +223,48 @@ impl Transaction<'_> {
         let is_in_vain = manner.is_in_vain && !recorded.ids.is_empty();
         recorded.warnings.extend(is_in_vain.then(|| NOTHING_TO_REPLACE.to_owned()));
         Ok(Loaded::of(recorded, old.len(), lacking.iter().flat_map(|(_, targets)| targets.iter().copied()).collect()))
+    }
+
+    /// The log of the longest loaded text that the file starts with, if only this tablet's runs still show that load.
+    fn forgotten_log(&self, file: &File<'_>, known: &Known) -> Result<Option<Log>> {
+        if self.replica.past().is_none() || !matches!(self.load.mode, Mode::Plain | Mode::OnlyNew) {
+            return Ok(None);
+        }
+        let mut by_text = foldhash::HashMap::default();
+        for part in file.shares().into_keys() {
+            self.for_own_runs(part, |run| {
+                logs::text_of(run).into_iter().for_each(|text| _ = by_text.entry(text).or_insert(logs::log_of(run)));
+            })?;
+        }
+        Ok(known.longer.iter().rev().find_map(|text| by_text.get(text).copied()))
+    }
+
+    /// The parts whose rows are left out for another tablet's, and on which this tablet's chain would show no load. Each
+    /// needs a note, or a sync after a wipe would not bring its lane back.
+    fn untouched_parts<'f>(
+        &self,
+        found: &'f Findings,
+        new: &[Draft],
+        lacking: &[(String, Vec<EntryId>)],
+    ) -> Result<Vec<&'f str>> {
+        let mut parts = BTreeSet::from_iter(found.spared.iter().map(String::as_str));
+        new.iter().map(|it| &*it.part).chain(lacking.iter().map(|it| &*it.0)).for_each(|part| _ = parts.remove(part));
+        let mut untouched = Vec::new();
+        for part in parts {
+            let mut has_a_load = false;
+            self.for_own_runs(part, |run| has_a_load = has_a_load || bears_on_loads(run))?;
+            untouched.extend((!has_a_load).then_some(part));
+        }
+        Ok(untouched)
+    }
+
+    fn for_own_runs(&self, part: &str, visit: impl FnMut(&Run)) -> Result<()> {
+        self.replica.with_passing_lane(part, self.memory.snapshot, |cached| {
+            let lane = extended(cached.all.lane(), self.memory.unsealed.lanes.get(part))?;
+            let runs = lane.runs().iter().map(|it| &*it.run);
+            runs.filter(|run| run.writer() == self.replica.identity.id()).for_each(visit);
+            Ok(())
+        })
     }
 
     /// With a key, they are saved as any keyed call is.
@@ -395,13 +445,16 @@ impl Transaction<'_> {
         let (mode, writer, shares) = (self.load.mode, self.replica.identity.id(), file.shares());
         let unmarked = if self.outline.text.is_some() { Unmarked::None } else { Unmarked::OfEarlierReleases };
         let (comparison, mut found) = (Comparison { file, mode, known, nonces, writer }, Findings::default());
-        let gone = self.replica.gone(self.memory.snapshot);
+        let (gone, mut overlaps) = (self.replica.gone(self.memory.snapshot), Overlaps::default());
         for (part, share) in &shares {
             if mode == Mode::Replace {
                 gone.refuse(part, "tell which values this file replaces")?;
             }
             let gone = gone.trace(part)?.map(|it| (it.loads, it.subjects));
             self.replica.with_held(part, unmarked, self.memory, |held, state| {
+                if mode == Mode::Replace {
+                    overlaps.add_part(held);
+                }
                 let first_old = found.old.len();
                 comparison.add_part(&mut found, (part, gone), share, held, state)?;
                 let answered =
@@ -410,6 +463,7 @@ impl Transaction<'_> {
                 Ok(())
             })?;
         }
+        overlaps.join(&mut found);
         Ok(found)
     }
 
@@ -485,6 +539,11 @@ impl Transaction<'_> {
         let (old, new): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_old.next() == Some(true));
         Ok((new, old))
     }
+}
+
+fn notes<'p>(parts: impl IntoIterator<Item = &'p str>, text: &str) -> Result<Vec<Draft>> {
+    let note = |part| format!("{}\n", serde_json::json!({"kind": "note", "part": part, "text": text}));
+    Ok(parse_patches(String::from_iter(parts.into_iter().map(note)).as_bytes())?)
 }
 
 /// The log that a file goes on with: the one whose text it starts with, or the only one that it repeats, if it has all of that.

@@ -1,12 +1,12 @@
 """A timed row fails its plan. It is replaced by mistake, and disposed of. After a wipe, the tablet loads the first file again.
 
-It has lost the plan too, so it sees no failure, and says that it saved the row. That is the copy of a withdrawn one.
-Right: the release is rejected. With CONTROL=1 the file has the limit too.
+It has lost the plan too, so it sees no failure. If it saved the row, that would be the copy of a withdrawn one.
+Right: once the tablet has taken the file, the release is rejected. With CONTROL=1 the file has the limit too.
 """
 
-# expect: fail
-
 import os
+
+from _reloads import record
 
 import twin
 from entries import release
@@ -32,7 +32,8 @@ with twin.fleet() as fleet:
     plant.order({"kind": "dispose", "part": "P", "finding": finding["id"], "verdict": "no-defect"})
     wipe(tablet)
     tablet.start()
-    load(11)
+    file.write_text(file.read_text().replace(",10,", ",11,"))
+    record(tablet, plant, file, if_asked="--replace")
     tablet.sync(plant)
     answer = plant.order(release("P"))["verdict"]
     verdict(answer == "rejected", f"the release is {answer}")

@@ -1,10 +1,8 @@
 """A tablet loads a log with --only-new, which leaves out P's row, since another tablet has loaded that.
 
-It is wiped, syncs, and loads the log in the same way. Its own chain has nothing on P, so the sync does not bring P back.
+It is wiped, syncs, and loads the log in the same way. It has saved no row of P, and no longer follows that part.
 Right: P's value counts once. With CONTROL=1 there is no wipe.
 """
-
-# expect: fail
 
 import os
 

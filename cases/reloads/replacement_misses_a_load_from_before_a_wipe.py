@@ -1,9 +1,7 @@
 """A timed log is loaded, and grows. The tablet is wiped. It loads a version with another last row before a sync, and then gives `--replace`.
 
-Right: the row that was dropped is withdrawn. It counts, since the tablet takes its loads for two files. With CONTROL=1 there is no wipe.
+Right: the row that was dropped is withdrawn. With CONTROL=1 there is no wipe.
 """
-
-# expect: fail
 
 import os
 
