@@ -1,12 +1,10 @@
 """Three plants are destroyed. The survivor was cut off, and lacks their last era. It restarts while its shares are away.
 
 The operator follows "Replacing a site": `retire --force`, and `revoke` for each plant. The survivor knows nothing of the era,
-so `revoke` passes with no warning, and the archived release loses its trust for good.
+so a `revoke` that passed would take the archived release's trust for good.
 
 Right: `revoke` refuses, and the part is released once the shares are back. With CONTROL=1 the shares stay.
 """
-
-# expect: fail
 
 from functools import partial
 from pathlib import Path

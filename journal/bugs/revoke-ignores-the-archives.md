@@ -10,4 +10,4 @@ A model found it as a tester. A site was destroyed, and its plants were retired 
 
 **Cost.** Such a revocation waits for the merge, which took 28 s in the tester's run, or needs `--last-seal` or `--allow-stale`.
 
-**Later.** A tester took the shares away, and the plant forgot what it lacked. It now remembers that until it restarts, which the simulator's test checks too. A plant that has not seen those eras since its start still revokes while the archives are away. That is open, and `cases/archive/revoke_passes_over_eras_that_it_never_saw.py` shows it. The next thing to try is a refusal until each place has answered since the last forced retirement.
+**Later.** A tester took the shares away, and the plant forgot what it lacked. It now remembers that until it restarts, which the simulator's test checks too. [A later fix](revoke-passes-over-unseen-eras.md) covers eras that it has not seen.

@@ -267,7 +267,8 @@ impl Frontier {
     pub fn run(self) -> Result<()> {
         let node = self.target.connect()?;
         let status = self.target.format.checked(node.get("/v1/status"))?.json()?;
-        let (stale, unheard) = (super::root::why_stale(&status), super::root::census(&node, &status, None)?);
+        let (status, unheard) = super::root::census(&node, status, None)?;
+        let stale = super::root::why_stale(&status);
         let mut text = self.target.format.checked(node.get("/v1/frontier"))?.text()?;
         let frontier: twinlaw_runtime::FrontierFile = serde_json::from_str(&text)?;
         output::warn(frontier.only.is_some().then_some(

@@ -12,8 +12,15 @@ use twinlaw_history::{Role, WriterId};
 pub(super) const REVOKED: &str =
     "it is revoked, so no other node will take its orders or give it history. Stop it, and enrol a replacement";
 
-/// With the number of each.
-pub(super) type Censuses = Vec<(u64, Reply<BTreeMap<WriterId, String>>)>;
+pub(super) struct Census {
+    number: u64,
+    began_ms: u64,
+    /// The plants that may hold more, once that is known.
+    unheard: Option<BTreeMap<WriterId, String>>,
+    reply: Reply<BTreeMap<WriterId, String>>,
+}
+
+pub(super) type Censuses = Vec<Census>;
 
 impl Core {
     /// Asks the other plants what they hold of one writer, or of all. It answers with those that may hold more.
@@ -22,7 +29,9 @@ impl Core {
             return reply(Err(Error::new(Code::WrongRole, "a tablet counts no plants: ask a plant")));
         }
         self.plant.strangers.hurry();
-        self.plant.censuses.push((self.exchange.begin_census(of), reply));
+        self.begin_census_of_archives();
+        let (number, began_ms) = (self.exchange.begin_census(of), self.now.steady_ms);
+        self.plant.censuses.push(Census { number, began_ms, unheard: None, reply });
     }
 
     pub(super) fn answer_censuses(&mut self) {
@@ -31,10 +40,10 @@ impl Core {
         if self.plant.strangers.is_due() && can_tick {
             return;
         }
-        for (number, reply) in std::mem::take(&mut self.plant.censuses) {
-            match self.exchange.end_census(number) {
-                Some(unheard) => reply(Ok(unheard)),
-                None => self.plant.censuses.push((number, reply)),
+        for census in std::mem::take(&mut self.plant.censuses) {
+            match census.unheard.or_else(|| self.exchange.end_census(census.number)) {
+                Some(unheard) if !self.census_awaits_archives(census.began_ms) => (census.reply)(Ok(unheard)),
+                unheard => self.plant.censuses.push(Census { unheard, ..census }),
             }
         }
     }

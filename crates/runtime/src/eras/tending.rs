@@ -17,6 +17,9 @@ const PASSED_ERAS_MAX: u32 = 2;
 
 /// A start has found that this disk lacks an era that this plant signed. The note outlasts a leap, and goes once the plant is ready.
 const PUT_BACK_NOTE: &str = "archive-ahead";
+/// With this disk, the plant has once held all that each place had. The note has the [holders](Errand::holders) of that time, until
+/// those change.
+const HEARD_NOTE: &str = "archives-heard";
 
 /// What one round goes by.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,6 +41,8 @@ pub(crate) struct Errand {
     /// This plant knows of no history that only a lost archive has.
     pub vouches: bool,
     pub search: Search,
+    /// It stands for the other plants and their disks.
+    pub holders: Hash,
 }
 
 /// What the last round found.
@@ -50,6 +55,10 @@ pub(crate) struct Report {
     pub missed: Vec<Certificate>,
     /// Why that is not known of another tip.
     pub unread: Option<String>,
+    /// See [`HEARD_NOTE`].
+    pub has_heard: bool,
+    /// The errand's holders, if they have any era that a place has and that this plant neither holds nor knows itself to lack.
+    pub heard_with: Option<Hash>,
     /// This plant is starting, and its disk has gone back, as to a snapshot.
     pub is_put_back: bool,
     /// The base, if each place has answered, and none has it or its certificate.
@@ -75,6 +84,11 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// Why some place may have an era of which this plant cannot tell whether it holds it.
+    pub fn unheard(&self) -> Option<String> {
+        self.places.doubted().or_else(|| self.places.unknown()).or_else(|| self.unread.clone())
+    }
+
     pub fn unarchived_bytes(&self, end: LogPosition) -> u64 {
         self.covered.map_or(0, |(_, covered)| end.0 - covered.0)
     }
@@ -85,6 +99,8 @@ pub(crate) struct Tender {
     config: Archiving,
     seed: u64,
     pub report: Report,
+    /// What [`HEARD_NOTE`] is to have.
+    heard: Option<Vec<u8>>,
     base: Option<Manifest>,
     /// The last era of a leap's that was found to be held.
     held: Option<EraId>,
@@ -109,12 +125,16 @@ pub(crate) struct Tender {
 impl Tender {
     /// `seed` must be fresh at each start.
     pub fn new(replica: &Replica, config: Archiving, seed: u64) -> Tender {
-        let (report, base, held, published, measured, passed_eras) = Default::default();
+        let heard = replica.note(HEARD_NOTE).filter(|_| !replica.is_unproven_copy()).map(|note| note.to_vec());
+        let heard_with = heard.as_deref().and_then(|note| note.try_into().ok()).map(Hash);
+        let report = Report { has_heard: heard.is_some(), heard_with, ..Report::default() };
+        let (base, held, published, measured, passed_eras) = Default::default();
         let (held_tips, to_merge, unpublished, scrubbed, listed, accepted) = Default::default();
         Tender {
             config,
             seed,
             report,
+            heard,
             base,
             held,
             held_tips,
@@ -144,6 +164,7 @@ impl Tender {
         let seed = errand.is_founding.then_some(self.seed);
         self.report.places = replica.survey_places(archive, &self.report.places, errand.search, seed);
         let merged = self.look_at_tips(replica, archive, errand);
+        self.note_heard(replica, errand.holders);
         self.list_addresses(archive);
         self.check_keys(replica, archive);
         let outcome = self.note_put_back(replica).and_then(|()| self.measure(replica));
@@ -179,6 +200,19 @@ impl Tender {
         let step = usable.and_then(|archive| self.keys.step(replica, &archive, self.config.key_reach()));
         self.report.unchecked = step.inspect_err(|error| tracing::debug!(%error, "keys stay unchecked")).ok().flatten();
         self.report.reused_keys = self.keys.reused().to_vec();
+    }
+
+    fn note_heard(&mut self, replica: &Replica, holders: Hash) {
+        let is_heard = self.report.unheard().is_none();
+        match is_heard && self.report.lacked.is_empty() {
+            true => self.heard = Some(holders.0.to_vec()),
+            false => self.heard.iter_mut().filter(|noted| **noted != holders.0).for_each(Vec::clear),
+        }
+        let is_noted = self.heard.as_ref().is_some_and(|noted| *noted == holders.0);
+        self.report.has_heard = self.heard.is_some();
+        self.report.heard_with = (is_heard || is_noted).then_some(holders);
+        // A full disk must not keep a plant from dropping. The next round tries again.
+        let _: Result<()> = replica.set_note(HEARD_NOTE, self.heard.as_deref());
     }
 
     fn note_put_back(&mut self, replica: &Replica) -> Result<()> {

@@ -198,8 +198,8 @@ fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
         let (era, mut word) = (EraId::from(&manifest), Vec::new());
         let signed = Certificate { era, attestations: vec![Attestation::new(world.identity(rogue), era); 3] };
         let (mut w, none) = (Writer::new(&mut word), None::<u64>);
-        w.array(13).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
-        w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none).put(&true).put(&false);
+        w.array(14).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
+        w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none).put(&true).put(&false).put(&true);
         world.begin::<()>(rogue, |core, _| core.exchange().say_of_eras(word.into()));
         world.run_for(100_000);
         assert_eq!(archive(&mut world, plant).manifest, is_attested.then_some(manifest.id()));
@@ -908,6 +908,27 @@ fn an_accepted_stand_in_does_not_pass_for_the_share_that_has_covered_it_since() 
         run_for(&mut world, 60_000);
         assert_eq!(world.read(plant, "B-0").unwrap()["status"], if is_lost { "in-work" } else { "held" });
     }
+}
+
+#[test]
+fn an_archive_that_is_away_may_have_more_only_if_a_plant_has_lost_its_disk_since_it_answered() {
+    let (mut world, plants @ [first, _, wiped]) = fleet_with::<3>(&[0, 1], 1 << 20);
+    work(&mut world, first, "A", 5);
+    plants.iter().for_each(|plant| world.cut_off_from_archive(*plant, true));
+    world.restart(first);
+    await_ready(&mut world, first);
+    world.run_for(20_000);
+    assert_eq!(plants.map(|plant| archive(&mut world, plant).lacks), [None, None, None]);
+    world.wipe(wiped);
+    world.start(wiped).unwrap();
+    await_ready(&mut world, wiped);
+    world.run_for(20_000);
+    for plant in plants {
+        assert!(archive(&mut world, plant).lacks.unwrap().contains("not every archive has answered"));
+    }
+    world.cut_off_from_archive(first, false);
+    world.run_for(20_000);
+    assert_eq!(plants.map(|plant| archive(&mut world, plant).lacks.is_some()), [false, true, true]);
 }
 
 #[test]

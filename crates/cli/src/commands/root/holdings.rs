@@ -93,16 +93,17 @@ pub(in crate::commands) fn why_stale(status: &Value) -> Option<String> {
     }
 }
 
-/// Has the node with this status fetch what the other plants hold now, of one writer or of all. Gives the plants that
-/// may still hold more.
+/// Has the node with this status fetch what the other plants hold now, of one writer or of all. Gives its status after
+/// that, and the plants that may still hold more.
 pub(in crate::commands) fn census(
     node: &Client,
-    status: &Value,
+    status: Value,
     of: Option<WriterId>,
-) -> Result<BTreeMap<WriterId, String>> {
+) -> Result<(Value, BTreeMap<WriterId, String>)> {
     if status["role"] != "plant" {
-        return Ok(BTreeMap::new());
+        return Ok((status, BTreeMap::new()));
     }
     let query = of.map(|writer| format!("?writer={writer}")).unwrap_or_default();
-    Ok(serde_json::from_value(node.get(&format!("/v1/census{query}"))?.json()?["unheard"].take())?)
+    let unheard = serde_json::from_value(node.get(&format!("/v1/census{query}"))?.json()?["unheard"].take())?;
+    Ok((node.get("/v1/status")?.json()?, unheard))
 }

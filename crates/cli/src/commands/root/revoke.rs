@@ -184,8 +184,7 @@ impl Revoke {
     fn check_current(&self, holdings: &Holdings<'_>, writer: WriterId, role: Role) -> Result<()> {
         let (who, stale, mut unheard) = match holdings {
             Holdings::Node(node) => {
-                let status = node.get("/v1/status")?.json()?;
-                let unheard = census(node, &status, Some(writer))?;
+                let (status, unheard) = census(node, node.get("/v1/status")?.json()?, Some(writer))?;
                 let has_others = items(&status["peers"]).iter().any(|peer| peer["name"] != self.name);
                 let may_be_emptied = status["entries"] == 0 && status["ready"] != true && has_others;
                 let lacks_eras = status["archive"]["lacks"].is_string();

@@ -10,9 +10,11 @@
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
 //! | `start` | what a start waits for |
 //! | `hearsay` | the same at a plant with no archive |
+//! | `departures` | what a revocation waits for |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
+mod departures;
 mod hearsay;
 mod leaps;
 mod load;
@@ -35,6 +37,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use turns::{Facts, STALE_TURNS, Task, Turns, number};
 use twinlaw_archive::{Archive, Attestation, Certificate, EraId, Search};
 use twinlaw_exchange::{Class, PlantStart};
+use twinlaw_history::Hash;
 use twinlaw_history::cbor::Codec;
 use twinlaw_store::{LogPosition, Rise};
 use words::Word;
@@ -73,8 +76,8 @@ pub(super) struct Eras {
     round: Option<(Errand, u64, u64)>,
     round_due_ms: u64,
     report: Report,
-    /// Some round has ended.
-    has_looked: bool,
+    /// The holders that the last finished round went by, and when it began.
+    asked: Option<(Hash, u64)>,
     /// See [`DOUBT_NOTE`].
     is_in_doubt: bool,
     /// The last of the rounds' problems that was logged.
@@ -92,6 +95,7 @@ impl Eras {
         let archive = replica.archive().filter(|_| replica.role() == twinlaw_history::Role::Plant)?.clone();
         let is_in_doubt = replica.note(DOUBT_NOTE).is_some();
         replica.set_doubt(is_in_doubt.then(|| start::describe_doubt(None)));
+        let tender = Tender::new(replica, config, seed);
         Some(Box::new(Eras {
             archive,
             turns: Turns::default(),
@@ -104,12 +108,12 @@ impl Eras {
             writes_from_ms: now_ms,
             problem: None,
             problem_until_ms: 0,
-            tender: Some(Tender::new(replica, config, seed)),
+            report: tender.report.clone(),
+            tender: Some(tender),
             leash: Leash::default(),
             round: None,
             round_due_ms: now_ms,
-            report: Report::default(),
-            has_looked: false,
+            asked: None,
             is_in_doubt,
             logged: None,
             started_ms: now_ms,
@@ -197,6 +201,7 @@ impl Core {
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
+            own.has_heard_archives = report.has_heard;
             own.load = eras.load.class(facts.now_ms, facts.turn_ms);
             (own.must_leap, own.is_sure) = (report.must_leap, self.replica.is_ready() && !eras.is_in_doubt);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
@@ -224,7 +229,8 @@ impl Core {
             let words = &eras.turns.words;
             let lost = Vec::from_iter(words.lost.iter().copied().filter(|lost| lost.number > number(base)));
             let vouches = words.own.is_sure && lost.is_empty();
-            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search })
+            let holders = self.holders_of_eras(&eras);
+            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search, holders })
         });
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
         self.tend_archive(&mut eras, errand);
@@ -296,7 +302,7 @@ impl Core {
         let unarchived_bytes = eras.report.unarchived_bytes(end);
         let excess_bytes = eras.report.kept_bytes.saturating_sub(config.kept_bytes());
         let is_late = unarchived_bytes.max(excess_bytes) >= config.late_bytes() || !self.replica.is_ready();
-        match is_late {
+        match is_late || !self.plant.censuses.is_empty() {
             // With its cache, the store is then past the budget.
             true if excess_bytes >= 2 * config.late_bytes() || !self.replica.is_ready() => Class::Fetch,
             true => Class::LateEra,
@@ -406,7 +412,7 @@ impl Core {
     fn end_round(&mut self, mut tender: Tender, has_risen: bool) {
         let (now_ms, tuning, is_ready) = (self.now.steady_ms, self.config.tuning, self.replica.is_ready());
         let (eras, report, to_merge) = (self.stirred_eras(), tender.report.clone(), tender.to_merge.take());
-        let (errand, ..) = eras.round.as_ref().expect("a round has begun");
+        let (errand, _, began_ms) = eras.round.as_ref().expect("a round has begun");
         // A start says what it waits for, and new places get their ids only after it.
         if errand.base.is_some() || errand.is_founding {
             report.problem.iter().filter(|_| report.problem != eras.logged).for_each(|it| tracing::warn!("{it}"));
@@ -424,7 +430,7 @@ impl Core {
         let rest_ms = if report.problem.is_some() { tuning.era_retry_ms } else { rest_ms };
         eras.round_due_ms =
             now_ms + if has_risen || report.is_filling || report.unchecked.is_some() { 0 } else { rest_ms };
-        (eras.report, eras.tender, eras.has_looked) = (report, Some(tender), true);
+        (eras.report, eras.tender, eras.asked) = (report, Some(tender), Some((errand.holders, *began_ms)));
         if let Some((tip, (era, suffix))) = errand.merge.zip(to_merge)
             && let Some(reply) = eras.merges.begin(tip, era, now_ms)
         {

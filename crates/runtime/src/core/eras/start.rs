@@ -50,8 +50,7 @@ impl Core {
     pub(super) fn review_doubt(&mut self) {
         let Some(eras) = self.eras.as_ref().filter(|eras| eras.is_in_doubt) else { return };
         let doubted = eras.report.places.doubted().or_else(|| eras.report.places.unknown());
-        let is_heard = doubted.is_none() && eras.report.unread.is_none();
-        match is_heard && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
+        match eras.report.unheard().is_none() && eras.report.lacked.iter().all(|tip| eras.merges.is_refused(*tip)) {
             true => self.set_doubt(false),
             false => self.replica.set_doubt(Some(describe_doubt(doubted))),
         }
@@ -122,7 +121,7 @@ impl Core {
             return Some("starting again from the archive's latest era".to_owned());
         }
         let (report, relies_on_archive) = (&eras.report, self.relies_on_archive());
-        if !eras.has_looked {
+        if eras.asked.is_none() {
             // A snapshot leaves no trace, so even a plain restart looks, unless a running plant has done that.
             let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant(false);
             let is_looking = relies_on_archive || (is_curious && now_ms < eras.started_ms + turn_ms);

@@ -66,7 +66,7 @@ impl Core {
             bad_copies: eras.archive.bad_copies(),
             mended_copies: eras.archive.mended_copies(),
             reused_keys: eras.report.reused_keys.clone(),
-            lacks: doubt.clone().or_else(|| self.lacked_era(eras)),
+            lacks: doubt.clone().or_else(|| self.lacked_era(eras)).or_else(|| self.unheard_since_departure(eras)),
             stalled: [doubt, self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
                 .into_iter()
                 .flatten()
@@ -75,8 +75,10 @@ impl Core {
     }
 
     fn lacked_era(&self, eras: &Eras) -> Option<String> {
+        let has_its_eras = |plant| eras.turns.words.others.get(&plant).is_some_and(|word| word.has_heard_archives);
         let is_in_reach = |signer: &Attestation| {
-            self.exchange.plants().any(|it| it.responsive && it.ready && it.enrolment.id() == signer.plant.id())
+            let mut lives = self.exchange.plants().filter(|it| it.enrolment.id() == signer.plant.id());
+            lives.any(|it| it.responsive && it.ready && has_its_eras((it.enrolment.id(), it.start)))
         };
         let is_lacked =
             |tip: &&Certificate| !eras.merges.is_refused(tip.era) && !tip.attestations.iter().any(is_in_reach);

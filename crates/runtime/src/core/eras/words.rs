@@ -36,6 +36,8 @@ pub(super) struct Word {
     pub is_sure: bool,
     /// Its archive has or may have history that it lacks, and it waits for that.
     pub awaits_archive: bool,
+    /// With its present disk, it has once held all that each archive had.
+    pub has_heard_archives: bool,
 }
 cbor_struct!(Word {
     attested,
@@ -50,7 +52,8 @@ cbor_struct!(Word {
     must_leap,
     leaper,
     is_sure,
-    awaits_archive
+    awaits_archive,
+    has_heard_archives
 });
 
 impl Word {
