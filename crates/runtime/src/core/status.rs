@@ -146,11 +146,7 @@ impl Core {
         let grown = self.ready_at.map(|(ms, bytes)| (status.log_bytes.saturating_sub(bytes), self.now.steady_ms - ms));
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = replica.entries_and_hash()?;
-            status.disk_problem = replica
-                .require_working_disk()
-                .err()
-                .map(|error| error.to_string())
-                .or_else(|| replica.tablets_want_of_room());
+            status.disk_problem = replica.disk_problem();
             status.recovery = Recovery::of(replica)?;
             if let Some(budget) = &mut status.budget {
                 budget.used_bytes = replica.used_bytes()?;

@@ -56,9 +56,16 @@ impl Replica {
     /// Call it last before a stop, so that the next start reports what another program has cut off a log.
     pub fn look_for_cuts(&self) {
         let of_journal = self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut(true));
-        if let Err(error) = self.store.look_for_cuts().and(of_journal) {
+        if let Err(error) = self.store.look_for_cuts().map_err(Error::from).and(of_journal) {
             tracing::warn!(%error, "cannot check that the logs are whole");
         }
+    }
+
+    /// For the status. Unlike a health check, it waits for a journal that is in use.
+    pub(crate) fn disk_problem(&self) -> Option<String> {
+        let of_journal = || self.tablet.as_ref().map_or(Ok(()), |tablet| tablet.look_for_cut(true));
+        let problem = self.require_working_disk().and_then(|()| of_journal()).err();
+        problem.map(|error| error.to_string()).or_else(|| self.tablets_want_of_room())
     }
 
     /// Fails if the store's files have been taken away, or if a plant cannot save history. A tablet with a full disk
@@ -71,8 +78,7 @@ impl Replica {
             return Err(Error::new(Code::Storage, "a log has been cut short, so the node is about to restart"));
         }
         if let Some(tablet) = &self.tablet {
-            let _ = tablet.look_for_cut(false);
-            return Ok(());
+            return tablet.look_for_cut(false);
         }
         if let Some(unsaved) = &*self.unsaved_history.lock() {
             return Err(unsaved.refusal("its readings may be old"));

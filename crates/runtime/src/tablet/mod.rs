@@ -128,9 +128,9 @@ impl Tablet {
     }
 
     /// Unless it `may_wait`, it passes over a journal that is in use.
-    pub fn look_for_cut(&self, may_wait: bool) -> twinlaw_store::Result<()> {
+    pub fn look_for_cut(&self, may_wait: bool) -> Result<()> {
         let journal = if may_wait { Some(self.journal.lock()) } else { self.journal.try_lock() };
-        journal.map_or(Ok(()), |journal| journal.file.look_for_cut())
+        journal.map_or(Ok(()), |mut journal| journal.look_for_cut())
     }
 
     pub fn undo_refused(&self) -> twinlaw_store::Result<()> {

@@ -81,6 +81,8 @@ pub(crate) struct Log {
     committed_end: AtomicU64,
     /// The latest end that this process has saved in the sign of a cut.
     signed_end: AtomicU64,
+    /// The end that it had when a cut was last noticed, whether or not the disk could take the sign.
+    cut_end: AtomicU64,
     /// Held while parity is written or used. It is taken before `lost_writes`. It has what came with adopted files, by their starts.
     protecting: Mutex<BTreeMap<u64, staged::StagedParity>>,
     /// The latest end that parity has been asked to cover. It says which stripe the last file's head is for.
@@ -137,6 +139,7 @@ impl Log {
             is_shortened: AtomicBool::new(false),
             committed_end: AtomicU64::new(0),
             signed_end: AtomicU64::new(0),
+            cut_end: AtomicU64::new(0),
             protecting: Mutex::default(),
             repaired_bits: AtomicU64::new(0),
             losses: AtomicU64::new(0),

@@ -2,7 +2,7 @@ use super::frame::MAX_PAYLOAD_BYTES;
 use super::{Appender, End, Ending, Kind, Log, Scan};
 use crate::{Disk, Error, Loss, Result};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 const CANCELLED_BYTES_MAX: u64 = 32 << 10;
 /// Before the name of a loss at the file's end, it names an empty file that stands for that gap once it has been cut off.
@@ -14,6 +14,8 @@ pub struct RecordFile {
     size_bytes: u64,
     gaps: Vec<Gap>,
     batch_ends: Vec<usize>,
+    /// Where the file of the last replacement since the opening starts.
+    replaced_at: u64,
 }
 
 /// Batches that were acknowledged and cannot be read.
@@ -82,7 +84,7 @@ impl RecordFile {
         log.keep_tail(scan.end)?;
         let mut appender = Appender::recover(log.clone(), &scan)?;
         let _ = appender.drop_before(cancelled_end);
-        let mut file = RecordFile { appender, size_bytes: size_of_all(&records)?, gaps, batch_ends };
+        let mut file = RecordFile { appender, size_bytes: size_of_all(&records)?, gaps, batch_ends, replaced_at: 0 };
         if is_damaged && file.gaps.is_empty() {
             // If this fails, the next start passes over the damage again.
             let _ = file.replace(&file.batches(&records));
@@ -120,6 +122,11 @@ impl RecordFile {
         self.appender.log().look_for_cut()
     }
 
+    /// Whether a look or a write has found it cut short since it was last replaced.
+    pub fn is_cut_short(&self) -> bool {
+        self.appender.log().cut_end.load(SeqCst) > self.replaced_at
+    }
+
     pub fn undo_refused(&mut self) -> Result<()> {
         self.appender.undo_refused()
     }
@@ -147,7 +154,7 @@ impl RecordFile {
             appender.append(Kind::Note, &[])?;
             batches.iter().try_for_each(|batch| append_all(appender, batch.as_ref())).map(|()| start)
         })?;
-        self.size_bytes = size_bytes;
+        (self.size_bytes, self.replaced_at) = (size_bytes, start);
         // The note has already cancelled the old files. Any that stay are dropped next time.
         let _ = self.appender.drop_before(start);
         self.gaps.iter().for_each(|gap| drop(self.appender.log().disk.remove(&format!("{GAP_PREFIX}{}", gap.copy))));

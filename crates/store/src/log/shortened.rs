@@ -49,7 +49,7 @@ impl Log {
         self.is_shortened.load(SeqCst) && self.save_sign().is_ok()
     }
 
-    /// A journal may go on, since a start reads past its holes and the next seal takes its records from memory.
+    /// A journal may go on, since a start reads past its holes and its owner writes its records again from memory.
     pub(super) fn note_shortened(&self) {
         self.is_shortened.fetch_or(self.layout.is_some(), SeqCst);
         if let Err(error) = self.save_sign() {
@@ -81,6 +81,7 @@ impl Log {
     /// Does nothing before an appender has taken the log over, since the end is not known until then.
     fn save_sign(&self) -> io::Result<()> {
         let end = self.committed_end.load(SeqCst);
+        self.cut_end.fetch_max(end, SeqCst);
         if self.signed_end.load(SeqCst) < end {
             self.disk.create(&format!("{}{end:012x}", sign_prefix(&self.name)))?;
             self.disk.sync_folder()?;

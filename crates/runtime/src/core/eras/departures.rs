@@ -35,7 +35,8 @@ impl Core {
     /// Whether a census that began then is to wait for a round.
     pub(in crate::core) fn census_awaits_archives(&self, began_ms: u64) -> bool {
         self.eras.as_ref().is_some_and(|eras| {
-            let has_asked = eras.asked.is_some_and(|(holders, ms)| ms >= began_ms && holders == self.holders_of_eras(eras));
+            let has_asked =
+                eras.asked.is_some_and(|(holders, ms)| ms >= began_ms && holders == self.holders_of_eras(eras));
             !has_asked && self.now.steady_ms < began_ms + LOOK_MS_MAX && self.unheard_since_departure(eras).is_some()
         })
     }

@@ -177,6 +177,33 @@ impl Journal {
         });
         self.batches.push(entries.inspect(|(_, count)| self.entries += count), batch);
         self.unsealed.absorb(change);
+        // The change is saved in any case, and the status tries again.
+        let _ = self.undo_cut();
+        Ok(())
+    }
+
+    /// Fails if another program has cut the file short, and it cannot be written again.
+    pub(super) fn look_for_cut(&mut self) -> Result<()> {
+        if let Err(error) = self.file.look_for_cut() {
+            tracing::warn!(%error, "cannot check that the journal is whole");
+        }
+        self.undo_cut().map_err(|error| {
+            let detail =
+                "the journal has been cut short, so sync this tablet before it stops. It cannot be written again";
+            Error::new(Code::Storage, format!("{detail}: {error}"))
+        })
+    }
+
+    fn undo_cut(&mut self) -> Result<()> {
+        if !self.file.is_cut_short() {
+            return Ok(());
+        }
+        // A new file would hide the loss of those, if the log lacks them too.
+        if self.has_sealed {
+            return Err(Error::new(Code::DiskFull, "it has sealed patches that wait for room on the disk"));
+        }
+        self.file.replace(&self.batches.encode(&self.unsealed)?)?;
+        tracing::warn!("another program had cut the journal short, and it has been written again from memory");
         Ok(())
     }
 
