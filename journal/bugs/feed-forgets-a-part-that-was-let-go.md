@@ -12,7 +12,7 @@
 | The tablet went on to follow everything, and so withheld the part. | `withheld` named only what was let go of. | It names each withheld part that has turned or changed. |
 
 The library's listener ignored `withheld`. It now repeats its last word on such a part, with `stale`.
-It has no last word on a part that the app only read before it set the listener, and a `Change` needs a status. That case is open.
+A part that the app had only read needed [a further fix](listener-misses-a-part-that-was-only-read.md).
 
 **Other ways.** A 409 for the cursor broke ordinary subscribers. Saving the turns in a file would have left the limit on their number, and the change from following everything.
 

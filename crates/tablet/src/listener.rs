@@ -78,9 +78,9 @@ impl Drop for Herald {
     }
 }
 
-/// What a listener was last told of each part that it takes for current.
+/// What the app last heard or read of each part that it takes for current.
 #[derive(Default)]
-struct Current(BTreeMap<String, Change>);
+pub(crate) struct Current(BTreeMap<String, Change>);
 
 impl Current {
     /// A part that is withheld has no status, so it keeps its last one and is stale.
@@ -110,7 +110,7 @@ struct Telling {
     listener: Box<dyn Listener>,
     wanted: Weak<SyncSender<()>>,
     cursor: String,
-    current: Current,
+    current: Arc<Mutex<Current>>,
     status: Option<Status>,
 }
 
@@ -142,7 +142,7 @@ impl Telling {
     fn tell_of_parts(&mut self) -> Result<()> {
         loop {
             let page = self.host.read(|open| changes(open, &self.cursor))?;
-            let (cursor, more, changes) = (page.cursor.clone(), page.more, self.current.news_in(page));
+            let (cursor, more, changes) = (page.cursor.clone(), page.more, self.current.lock().news_in(page));
             if !changes.is_empty() {
                 self.tell(|listener| listener.parts_changed(changes));
             }
@@ -162,6 +162,15 @@ impl Telling {
     }
 }
 
+impl Tablet {
+    /// The app is about to be shown a part as current. True if the part has just gone stale, of which no listener may hear.
+    pub(crate) fn note_as_current(&self, part: &str, status: PartStatus, worst: &Option<Component>) -> Result<bool> {
+        let change = Change { part: part.to_owned(), status, unreleased_component: worst.clone(), stale: false };
+        self.current.lock().0.insert(part.to_owned(), change);
+        self.host.read(|open| Ok(open.runtime.replica().is_stale(part)))
+    }
+}
+
 #[uniffi::export]
 impl Tablet {
     /// Tells `listener` of every change from now on, in place of any earlier listener.
@@ -175,7 +184,7 @@ impl Tablet {
             listener,
             wanted: wanted.clone(),
             cursor,
-            current: Current::default(),
+            current: self.current.clone(),
             status: None,
         };
         let thread = thread::Builder::new().name("twinlaw-listener".into()).spawn(move || telling.run(rings));

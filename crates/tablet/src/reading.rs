@@ -275,6 +275,9 @@ impl Tablet {
         if at == At::Latest && !reading.components.is_empty() {
             reading.unreleased_component = self.work(part.to_owned())?.unreleased_component;
         }
+        if at == At::Latest && !reading.stale {
+            reading.stale = self.note_as_current(part, reading.status, &reading.unreleased_component)?;
+        }
         Ok(reading)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::error::bad;
 use crate::host::Host;
-use crate::listener::Herald;
+use crate::listener::{Current, Herald};
 use crate::{Result, TabletError};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -32,6 +32,7 @@ pub struct Settings {
 pub struct Tablet {
     pub(crate) host: Arc<Host>,
     pub(crate) herald: Mutex<Option<Herald>>,
+    pub(crate) current: Arc<Mutex<Current>>,
 }
 
 pub(crate) fn address(text: &str) -> Result<String> {
@@ -53,7 +54,7 @@ impl Tablet {
         let folder = DataFolder::open(&std::path::absolute(folder).map_err(bad("the folder"))?)?;
         crate::enrolling::require_tablet(folder.identity()?.role())?;
         let listen = settings.listen.as_deref().map(address).transpose()?;
-        Ok(Tablet { host: Host::start(folder, config, listen)?, herald: Mutex::default() })
+        Ok(Tablet { host: Host::start(folder, config, listen)?, herald: Mutex::default(), current: Arc::default() })
     }
 
     /// Ends the tablet's threads and links, and frees its folder. Nothing that was saved depends on this call.

@@ -1,14 +1,15 @@
 //! What the bindings cannot reach. `clients/tablet` tests the rest against a real plant.
 
-use crate::host::Open;
+use crate::host::{Host, Open};
 use crate::*;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use twinlaw_history::{Role, SecretKey};
-use twinlaw_runtime::folder::FleetFolder;
+use twinlaw_runtime::Config;
+use twinlaw_runtime::folder::{DataFolder, FleetFolder};
 
 /// Two tablets of one fleet, each of which listens.
 fn tablets() -> (TempDir, [Tablet; 2]) {
@@ -140,4 +141,68 @@ fn a_time_whose_sign_the_bindings_lose_is_refused() {
     };
     assert!(matches!(record_at(500), Err(TabletError::BadInput(_))));
     assert!(record_at(0).is_ok() && record_at(1_000).is_ok());
+}
+
+/// Stays in its first call until its gate is dropped.
+struct Busy {
+    gate: parking_lot::Mutex<Receiver<()>>,
+    entered: Sender<()>,
+    heard: Sender<Change>,
+}
+
+impl Listener for Busy {
+    fn parts_changed(&self, changes: Vec<Change>) {
+        changes.into_iter().for_each(|change| _ = self.heard.send(change));
+    }
+
+    fn status_changed(&self, _: Status) {
+        let _ = (self.entered.send(()), self.gate.lock().recv());
+    }
+}
+
+#[test]
+fn a_busy_listener_hears_that_a_part_was_let_go_of_which_the_app_had_only_read() {
+    let site = tempfile::tempdir().unwrap();
+    let fleet = FleetFolder::create(&site.path().join("fleet"), SecretKey::from_seed([0; 32])).unwrap();
+    let start = |seed: u8, role, config| {
+        let folder = site.path().join(seed.to_string());
+        fleet.enrol_node(&folder, SecretKey::from_seed([seed; 32]), &seed.to_string(), role).unwrap();
+        let host = Host::start(DataFolder::open(&folder).unwrap(), config, Some("127.0.0.1:0".into())).unwrap();
+        Tablet { host, herald: Default::default(), current: Default::default() }
+    };
+    let north = start(1, Role::Plant, Config { site: Some("north".into()), ..Config::default() });
+    let address = north.host.call(|open| Ok(open.listening_at.map(|it| it.to_string()))).unwrap();
+    let peers = Vec::from_iter(address.clone());
+    let _south = start(2, Role::Plant, Config { site: Some("south".into()), peers, ..Config::default() });
+    let tablet = start(3, Role::Tablet, Config { disk_budget_bytes: Some(4_096), ..Config::default() });
+    let patience = Duration::from_secs(120);
+    let sync_until = |is_done: &dyn Fn() -> bool| {
+        let deadline = Instant::now() + patience;
+        while tablet.sync(address.clone()).is_err() || !is_done() {
+            assert!(Instant::now() < deadline, "{:?}", tablet.status());
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+
+    let parts = ["A", "B", "C"].map(String::from);
+    tablet.follow(parts.to_vec()).unwrap();
+    let mut rng = fastrand::Rng::with_seed(1);
+    for part in parts.clone() {
+        let text = std::iter::repeat_with(|| rng.alphanumeric()).take(30_000).collect();
+        let (attachment, by, taken, source, fields) = Default::default();
+        tablet.record(vec![Patch::Note { part, text, attachment, by, taken, source, fields }], None).unwrap();
+    }
+    sync_until(&|| true);
+    assert!(!tablet.work_list(None, Some(1)).unwrap()[0].stale);
+    assert!(!tablet.reading("B", None).unwrap().stale && !tablet.work("C".into()).unwrap().stale);
+
+    let ((opener, gate), (entered, has_entered), (heard, changes)) = (channel(), channel(), channel());
+    tablet.set_listener(Box::new(Busy { gate: gate.into(), entered, heard })).unwrap();
+    has_entered.recv().unwrap();
+    tablet.unfollow(parts.to_vec()).unwrap();
+    let has_let_go_of = |part: &String| tablet.host.read(|open| open.runtime.replica().has_let_go_of(part)).unwrap();
+    sync_until(&|| parts.iter().all(has_let_go_of));
+    drop(opener);
+    let heard = std::iter::from_fn(|| changes.recv_timeout(patience).ok());
+    assert_eq!(Vec::from_iter(heard.filter(|it| it.stale).map(|it| it.part).take(parts.len())), parts);
 }

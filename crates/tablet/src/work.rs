@@ -70,6 +70,18 @@ pub struct Work {
     pub unsent: u64,
 }
 
+impl Tablet {
+    fn show_work(&self, query: &WorkQuery) -> Result<Vec<Work>> {
+        let mut parts = self.host.read(|open| open.runtime.work(query))?.parts;
+        for work in &mut parts {
+            if let Some(status) = work.status.filter(|_| !work.stale) {
+                work.stale = self.note_as_current(&work.part, status, &work.unreleased_component)?;
+            }
+        }
+        Ok(parts)
+    }
+}
+
 #[uniffi::export]
 impl Tablet {
     /// Adds parts to the work list. The next sync brings their history.
@@ -92,13 +104,13 @@ impl Tablet {
     pub fn work_list(&self, after: Option<String>, limit: Option<u32>) -> Result<Vec<Work>, TabletError> {
         let limit = limit.map_or(usize::MAX, |limit| limit as usize);
         let query = WorkQuery { parts: None, after: after.unwrap_or_default(), limit };
-        Ok(self.host.read(|open| open.runtime.work(&query))?.parts)
+        self.show_work(&query)
     }
 
     /// The same for one part, whether or not it is on the list.
     pub fn work(&self, part: String) -> Result<Work, TabletError> {
         let query = WorkQuery { parts: Some([part].into()), after: String::new(), limit: 1 };
-        let found = self.host.read(|open| open.runtime.work(&query))?.parts.pop();
+        let found = self.show_work(&query)?.pop();
         found.ok_or_else(|| TabletError::BadInput("a part's name is not empty".into()))
     }
 }
