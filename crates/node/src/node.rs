@@ -128,6 +128,7 @@ async fn run_once(
     signalled: impl Future<Output = ()>,
 ) -> Result<Option<(Running, Stopped, bool)>, NodeError> {
     let folder = DataFolder::open(&settings.data)?;
+    folder.note_an_earlier_run();
     let (identity, tokens) = (folder.identity()?, Tokens::open(&folder)?);
     let (peers, listen) = match &settings.listen {
         Some(address) => Some(bind(address)?),

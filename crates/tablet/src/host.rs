@@ -130,6 +130,7 @@ impl Host {
     }
 
     fn run(&self, folder: &DataFolder, config: &Config, mut listen: Option<String>) {
+        folder.note_an_earlier_run();
         let mut pause = PAUSE_MIN;
         while self.enter(State::Opening) {
             let (began, ending, mut has_opened) = (Instant::now(), Arc::new(Notify::new()), false);

@@ -1,12 +1,15 @@
 //! Second copies of the files without which a node cannot start. Each of those is one sector, and a tablet that lost its
 //! key could never deliver what it holds.
 
-use super::FolderError;
 use super::files::{self, API_PEMS, API_TOKEN, ENROLMENT, KEY, parent};
+use super::{DataFolder, FolderError, mark};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const SPARE: &str = "spare";
+/// One step can give a file and its folder times that are this far apart.
+const SAME_STEP_MS: i64 = 20;
 
 fn spare_of(path: &Path) -> PathBuf {
     parent(path).join(SPARE).join(path.file_name().unwrap_or_default())
@@ -15,6 +18,26 @@ fn spare_of(path: &Path) -> PathBuf {
 /// Whether a node has ever been started in this folder.
 pub(super) fn exists(folder: &Path) -> bool {
     folder.join(SPARE).exists()
+}
+
+impl DataFolder {
+    /// The first two releases kept no copies. Once its store is wiped, such a folder differs from an unused one only in that it
+    /// was changed after its enrolment. This writes that down, so call it before a start changes the folder.
+    pub fn note_an_earlier_run(&self) {
+        let is_empty = fs::read_dir(self.store_path()).map_or(true, |mut files| files.next().is_none());
+        if is_empty
+            && matches!(mark::read(&self.path), Ok(None))
+            && was_changed_after_enrolment(&self.path).unwrap_or(false)
+        {
+            keep(&self.path);
+        }
+    }
+}
+
+fn was_changed_after_enrolment(folder: &Path) -> io::Result<bool> {
+    let (enrolment, folder) = (folder.join(ENROLMENT).metadata()?, folder.metadata()?);
+    let ms = |seconds: i64, ns: i64| seconds.saturating_mul(1_000).saturating_add(ns / 1_000_000);
+    Ok(ms(folder.mtime(), folder.mtime_nsec()) > ms(enrolment.ctime(), enrolment.ctime_nsec()) + SAME_STEP_MS)
 }
 
 /// These files are text. One that is missing or has been edited is somebody's doing, and no copy overrules that.

@@ -378,3 +378,32 @@ fn a_carrier_frees_the_lanes_that_a_delivered_shift_has_kept() {
     idle(&mut world);
     assert_eq!(over(&mut world, carrier), "");
 }
+
+/// A tablet loads three budgets' worth of files, is wiped, and syncs once.
+fn synced_after_a_wipe() -> (World, NodeId, NodeId) {
+    let (mut world, plants, tablet) = fleet(1);
+    for number in 0..120 {
+        world.load(tablet, "a.jsonl", &shift(number), Mode::Plain).unwrap();
+        world.sync(tablet, plants[0]).unwrap();
+        world.run_for(3_000);
+    }
+    crate::forgetting::wipe(&mut world, tablet);
+    world.sync(tablet, plants[0]).unwrap();
+    world.run_for(30_000);
+    (world, plants[0], tablet)
+}
+
+#[test]
+#[should_panic = "over its budget"]
+fn it_stays_within_its_budget_while_it_gets_its_loads_back() {
+    let (world, _, tablet) = synced_after_a_wipe();
+    assert!(world.disk(tablet).used_bytes() <= BUDGET_BYTES, "over its budget");
+}
+
+#[test]
+fn it_lets_go_of_the_loads_that_it_got_back_at_its_next_sync() {
+    let (mut world, plant, tablet) = synced_after_a_wipe();
+    world.sync(tablet, plant).unwrap();
+    world.run_for(30_000);
+    assert!(world.disk(tablet).used_bytes() <= BUDGET_BYTES);
+}

@@ -28,7 +28,7 @@ fn go_back(world: &mut World, tablet: NodeId, backup: &MemoryDisk) {
     world.replica(tablet).forget_past(world.wall_ms(tablet)).unwrap();
 }
 
-fn wipe(world: &mut World, tablet: NodeId) {
+pub fn wipe(world: &mut World, tablet: NodeId) {
     go_back(world, tablet, &MemoryDisk::new(0));
 }
 

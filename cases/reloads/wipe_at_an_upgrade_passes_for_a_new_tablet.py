@@ -1,10 +1,9 @@
 """A tablet of release 0.2.0-dev loads an untimed log. It is wiped and upgraded, and loads the log with one more row.
 
-That release left no spare file, so the folder passes for an unused one.
+That release left no spare file, so only the folder's time shows that it has run.
 Right: the first row counts once. With CONTROL=1 the tablet starts once between the upgrade and the wipe.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import os
@@ -23,6 +22,9 @@ with twin.fleet() as fleet:
         plant, tablet = fleet.lone_plant(), fleet.tablet()
         twin.cli("record", "--data", tablet.data, file)
         tablet.sync(plant)
+        unused = fleet.enrol("tablet")
+    if twin.cli("record", "--data", unused.start().data, file, check=False).returncode:
+        verdict(False, "an unused tablet refuses the file")
     plant.kill()
     tablet.kill()
     plant.start(options=["--start-alone"])
