@@ -11,6 +11,8 @@ const SAFE_TIPS_MAX: usize = 4;
 pub(crate) struct Safe {
     /// The latest seals of each writer that this plant and another are known to hold.
     tips: BTreeMap<WriterId, Vec<Tip>>,
+    /// The other plants whose word that rests on, each with whether it has left the fleet.
+    plants: BTreeMap<WriterId, bool>,
     /// What each sync under way has handed over, and until when it waits for a second plant to have that.
     uncopied: BTreeMap<LinkId, (Vec<ChainTip>, u64)>,
 }
@@ -18,7 +20,8 @@ pub(crate) struct Safe {
 impl Safe {
     /// The plant on this link has this chain in its log through `tip`.
     pub fn note(&mut self, node: &mut Node, link: LinkId, writer: WriterId, tip: Tip) {
-        let is_other = node.link(link).is_some_and(|link| link.peer.id() != node.me());
+        let plant = node.link(link).map(|link| link.peer.id()).filter(|plant| *plant != node.me());
+        let is_other = plant.is_some_and(|plant| !*self.plants.entry(plant).or_default());
         let is_noted = self.tips.get(&writer).is_some_and(|safe| safe.contains(&tip));
         if is_other && !is_noted && node.holds(writer, tip).is_yes() {
             let safe = self.tips.entry(writer).or_default();
@@ -26,6 +29,16 @@ impl Safe {
             safe.truncate(SAFE_TIPS_MAX);
             let waiting = self.uncopied.iter().filter(|(_, (tips, _))| tips.iter().any(|it| it.0 == writer));
             waiting.for_each(|(id, _)| node.stir(*id));
+        }
+    }
+
+    /// A plant that has left is no second copy. The others are asked again when a tablet next offers its seal.
+    pub fn forget_plants(&mut self, is_gone: impl Fn(WriterId) -> bool) {
+        for (plant, has_left) in &mut self.plants {
+            let had_left = std::mem::replace(has_left, is_gone(*plant));
+            if *has_left && !had_left {
+                self.tips.clear();
+            }
         }
     }
 

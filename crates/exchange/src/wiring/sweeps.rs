@@ -91,6 +91,7 @@ impl Exchange {
         self.sweep_downloads();
         self.carrier.set_importing(self.intake.is_busy());
         self.carrier.sweep(&mut self.node, || self.held.shelf().offers());
+        self.safe.forget_plants(|plant| self.roster.is_gone(plant));
         self.sweep_photos();
         self.seeking.sweep(&mut self.node);
         self.assuring.sweep(&mut self.node);

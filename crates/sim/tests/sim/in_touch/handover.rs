@@ -486,9 +486,7 @@ fn an_old_plant_adds_nothing_to_a_holds_majority_once_its_replacement_has_entere
     assert!(!world.status(old).unwrap().counts);
 }
 
-/// An open bug. The plant still calls the shift safe, but has no second plant to assure the carrier of that.
 #[test]
-#[should_panic(expected = "an empty sync takes one round trip")]
 fn a_carrier_asks_for_no_assurance_that_the_last_plant_cannot_give() {
     let (mut world, plant, closed) = fleet::<1>();
     let [writer, carrier] = ["writer", "carrier"].map(|name| world.add_tablet(name, &[]));
