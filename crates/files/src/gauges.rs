@@ -54,8 +54,19 @@ fn codes_in(name: &str) -> impl Iterator<Item = &str> {
         let abbreviated = token.split_once('.').filter(|it| it.0.len() > 1 && it.0.chars().all(char::is_alphabetic));
         abbreviated.map_or(token, |it| if it.1.is_empty() { it.0 } else { it.1 }).trim_end_matches('.')
     });
-    let within = first_code(tokens.clone()).or_else(|| first_code(tokens.map(|it| unformatted(it).unwrap_or(it))));
+    let within =
+        first_code(tokens.clone()).or_else(|| first_code(tokens.clone().map(|it| unformatted(it).unwrap_or(it))));
+    let within =
+        within.or_else(|| tokens.into_iter().rfind(|it| !it.is_empty()).filter(|it| is_a_closing_code(it, name)));
     whole.into_iter().chain(within).filter(|_| !phrases::is_a_thread(name))
+}
+
+/// The `07-114` of `Micrometer 07-114` is one, and so is the `12` of `Mic #12`. The range of `Mic 25-50` is not.
+fn is_a_closing_code(token: &str, name: &str) -> bool {
+    let is_a_range = token.split('-').all(|it| it.parse::<u32>().is_ok_and(|it| it % 25 == 0 || it <= 12));
+    let is_plain = token.chars().all(|c| c.is_ascii_alphanumeric() || c == '-') && !asides::is_a_size(token);
+    let is_marked = name.strip_suffix(token).is_some_and(|it| it.trim_end().ends_with('#'));
+    has_digit(token) && is_plain && (is_marked || token.len() >= 4 && !is_a_range)
 }
 
 fn first_code<'a>(tokens: impl Iterator<Item = &'a str>) -> Option<&'a str> {

@@ -99,10 +99,16 @@ pub(crate) fn in_range(name: &str, piece: &str, options: &Options) -> Result<Vec
     range.names().ok_or_else(|| format!("{}; if it is one name, give --ignore {}", refusal(), quoted(&doubt)))
 }
 
-/// Each name that a piece may list, as `H-8/H-9` does. `H-9 (coil 2)` has one.
+/// Each name that a piece may list, as `H-8/H-9` does. `H-9 (coil 2)` and `Acme H-9` have one.
 fn listed_in(piece: &str) -> Vec<&str> {
     let codes = Vec::from_iter(piece.split(['/', '\\', ' ', '(', ')']).filter(|it| it.contains(char::is_numeric)));
-    if are_alike(&codes) { codes } else { vec![piece.split(" (").next().unwrap_or(piece).trim_end_matches('.')] }
+    let is_a_name = |it: &str| it.len() > 2 && codes.contains(&it);
+    if are_alike(&codes) || (2..=LISTED_MAX).contains(&codes.len()) && piece.split(['/', '\\']).all(is_a_name) {
+        return codes;
+    }
+    let whole = piece.split(" (").next().unwrap_or(piece).trim_end_matches('.');
+    let first = codes.first().map(|it| it.trim_end_matches('.'));
+    [whole].into_iter().chain(first.filter(|&it| it != whole && it.starts_with(char::is_alphabetic))).collect()
 }
 
 /// The `4711` that a spreadsheet may have saved as `4,711` or `4711.0`.

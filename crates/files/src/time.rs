@@ -382,10 +382,16 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
         // A bare day takes its time from a `Time` beside it, or from another time of the same day that is no end.
         let others = claims.iter().filter(|other| other.1.is_none_or(|other| other == day));
         let others = others.filter(|other| is_an_end(&claim.name) || !is_an_end(&other.0.name));
-        // One that is written as its midnight takes only that of a `Time`.
+        // One that is written as its midnight takes only that of a `Time`. Any other may be when the file was saved, so
+        // it yields to an earlier `Time`, unless it says that it is the start.
         let own = claim.written.clock;
-        let others = others.filter(|other| own.is_none() || own == Some(FILLER) && other.1.is_none());
-        let clock = others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0).or(own);
+        let others = others
+            .filter(|other| own.is_none() || other.1.is_none() && (own == Some(FILLER) || !is_a_start(&claim.name)));
+        let clock = others
+            .filter_map(|it| it.0.written.clock)
+            .chain(own.filter(|&it| it != FILLER))
+            .min_by_key(|it| it.0)
+            .or(own);
         let (time, offset) = clock.unwrap_or((Time::midnight(), None));
         let zone = zone_of(claim, offset, options)?;
         let instant = zone.and_then(|zone| zone.to_ambiguous_timestamp(day.to_datetime(time)).earlier().ok());

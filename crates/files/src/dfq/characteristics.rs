@@ -58,9 +58,10 @@ pub(super) fn read(file: &File, options: &Options) -> Result<HashMap<usize, Char
     described.collect()
 }
 
-/// They are open if they cannot be read.
-pub(super) fn limits(file: &File, index: usize, options: &Options) -> Limits {
-    Described { file, index, options }.limits().unwrap_or_default().0
+/// Its own, and those of scrap. Each is open if it cannot be read.
+pub(super) fn limits(file: &File, index: usize, options: &Options) -> [Limits; 2] {
+    let described = Described { file, index, options };
+    [described.limits().unwrap_or_default().0, described.bounds(SCRAP_LIMITS).unwrap_or_default()]
 }
 
 struct Described<'f, 'a> {

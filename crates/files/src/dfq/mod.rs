@@ -162,7 +162,8 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         let number = file.text(PART_NUMBER, file.parts[&value.characteristic]);
         let (name, limits) = &described[&value.characteristic];
         let [measured, defects] = [VALUE, DEFECTS].map(|key| value.get(key).and_then(decimal));
-        let fails = measured.is_some_and(|it| limits.exclude(it)) || defects.is_some_and(|it| number::sign(it).is_gt());
+        let fails = measured.is_some_and(|it| limits.iter().any(|limits| limits.exclude(it)))
+            || defects.is_some_and(|it| number::sign(it).is_gt());
         let measured = measured.filter(|_| !file.is_counted(value.characteristic));
         let place = (value.line, serial.as_ref().map(|it| (it.as_deref(), number)));
         skim.add(place, [Some(name), None], measured, fails);

@@ -62,11 +62,12 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
         for it in results.list("MeasuredCharacteristics/CharacteristicMeasurements") {
             let item = it.follow("CharacteristicItemId", "CharacteristicItem").ok();
             let value = it.text_at("Value").and_then(number::parse);
-            // A bonus may widen the limits, so a machine's pass is taken at its word.
-            let is_outside = !matches!(Status::of(it.at("Status")), Status::Judged(_))
-                && it.at("Bonus").is_none()
+            // A bonus may widen the limits, so a machine's pass is taken at its word where one is allowed.
+            let is_judged = matches!(Status::of(it.at("Status")), Status::Judged(_));
+            let is_vouched_for = |it: &Requirement| is_judged && it.zone.is_some_and(|zone| zone.bonus_at.is_some());
+            let is_outside = it.at("Bonus").is_none()
                 && item.zip(value).is_some_and(|(item, value)| {
-                    Requirement::of(item, options).is_ok_and(|required| required.limits.exclude(value))
+                    Requirement::of(item, options).is_ok_and(|it| it.limits.exclude(value) && !is_vouched_for(&it))
                 });
             let place = (it.at("Status").unwrap_or(it).line(), it.at("ActualComponentId").map_or(own, piece_of));
             skim.date(|times| Ok(inspection()?.trace(it, by_piece.get(&place.1).copied(), times)?.when));

@@ -164,6 +164,20 @@ impl<'o> Numbers<'o> {
         Ok(required)
     }
 
+    /// What holds of a row's limits however its error is mended.
+    pub fn surely_required(&self, row: &Row) -> Required {
+        let read = |field| self.number(row, field).ok().flatten();
+        let nominal = read(Field::Nominal);
+        let widest = |field| {
+            let offset = [field, Field::Tolerance].into_iter().find_map(|it| self.offset(row, it, nominal?).ok()?)?;
+            Limits::either_way(offset).around(nominal?).ok()
+        };
+        let lower = read(Field::Lower).or_else(|| widest(Field::MinusTolerance)?.lower);
+        let limits = Limits { lower, upper: read(Field::Upper).or_else(|| widest(Field::PlusTolerance)?.upper) };
+        let is_in_doubt = limits.checked().is_err() || nominal.is_some_and(|it| may_be_offsets(limits, it));
+        Required { nominal, limits: if is_in_doubt { Limits::default() } else { limits }, ..Required::default() }
+    }
+
     /// An offset from the nominal, which the file may give in percent.
     fn offset(&self, row: &Row, field: Field, nominal: Decimal) -> Result<Option<Decimal>, Error> {
         let Some(offset) = self.number(row, field)? else { return Ok(None) };

@@ -17,7 +17,7 @@ mod skim;
 mod sorting;
 mod verdicts;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use belonging::Belonging;
 pub(crate) use belonging::{given_as, of_label as kept_of_label, usual_of};
@@ -76,7 +76,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         features.of_feature(
             row,
             &name,
-            &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
+            &[Field::Detail, Field::Description, Field::Requirement, Field::Remark, Field::Nominal, Field::Lower],
             "feature",
         )?;
         let fields = sheet.keep(row.line, belonging.next(row, [serial, number], options)?)?;
@@ -127,14 +127,22 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
     let (mut belonging, mut revisions) = (Belonging::below(labels.closing_kept()), Vec::new());
     let (mut zero, mut has_a_one) = (None, false);
     let (mut plan, mut features, mut part_numbers) = (Vec::new(), Sameness::default(), PartNumbers::new());
-    let mut merged = Merged::of_a_plan();
+    let (mut merged, mut lines, mut above) = (Merged::of_a_plan(), HashMap::new(), None);
     table.each_row(|row| {
         let cells = merged.fill(row, true, options)?;
         let row = &Row { cells: cells.as_ref().unwrap_or(row.cells), ..*row };
         let characteristic = row.characteristic()?;
         // One line of a plan is met by one measurement, so it cannot stand for two features.
         features.of_feature(row, &[Some(&characteristic)], &[Field::Feature, Field::Detail], "axis")?;
+        let has_results = RESULTS.into_iter().chain([Field::Part]).any(|field| row.stated(field).is_some());
         let stated = numbers.required(row, Judging::AnyValue)?;
+        let earlier = lines.insert(characteristic.clone(), (row.line, stated.limits));
+        let is_doubled =
+            above.replace((row.line + 1, row.cells.clone())).is_some_and(|it| it.0 == row.line && it.1 == *row.cells);
+        if let Some((line, _)) = earlier.filter(|it| it.1 == stated.limits && !has_results && !is_doubled) {
+            let fix = "give each feature its own name, or --column axis=HEADING";
+            return Err(row.error(format_args!("{} is also on line {line}; {fix}", quoted(&characteristic))));
+        }
         if row.stated(Field::Value).is_none() || stated.limits.is_open() {
             extremes::measured(row, &numbers, stated.limits)?;
         }

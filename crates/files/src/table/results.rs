@@ -125,8 +125,28 @@ fn readings<'a>(row: &Row<'a>, numbers: &Numbers) -> Result<Vec<Option<Cell<'a>>
 pub(super) fn plain_values(row: &Row, numbers: &Numbers) -> Vec<(Decimal, bool)> {
     let cells = readings(row, numbers).unwrap_or_default();
     let values = cells.iter().flatten().flat_map(|cell| [cell.value, cell.last]).flatten();
-    let limits = numbers.required(row, Judging::These(&[])).and_then(|it| with_bonus(row, numbers, &it, &[]));
-    values.map(|value| (value, limits.as_ref().is_ok_and(|limits| limits.exclude(value)))).collect()
+    let required = numbers.required(row, Judging::These(&[])).unwrap_or_else(|_| numbers.surely_required(row));
+    let limits = with_bonus(row, numbers, &required, &[]).unwrap_or_default();
+    let spread = extremes::measured(row, numbers, limits).unwrap_or_default();
+    let of_extremes = around_a_zone(&required, limits).unwrap_or(limits);
+    let extremes = [spread.lower, spread.upper].into_iter().flatten().filter(|&it| of_extremes.exclude(it));
+    let judged = values.map(|value| (value, limits.exclude(value) || is_too_wide(row, &required, limits, value)));
+    judged.chain(extremes.map(|it| (it, true))).collect()
+}
+
+fn is_too_wide(row: &Row, required: &Required, limits: Limits, value: Decimal) -> bool {
+    let is_width = required.is_zone || required.nominal.is_some_and(|nominal| number::sign(nominal).is_eq());
+    let names = [Field::Characteristic, Field::Description, Field::Requirement, Field::Feature, Field::Detail];
+    let names = names.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
+    is_width && number::sign(value).is_lt() && limits.exclude_by_size(value)
+        || callout::is_wider_than_named_zone(value, limits, names)
+}
+
+/// Beside the width of a zone, a row's extremes are signed distances, and none can be greater than the widest zone.
+fn around_a_zone(required: &Required, limits: Limits) -> Option<Limits> {
+    let is_from_zero = limits.lower.is_none_or(|lower| number::sign(lower).is_eq());
+    (is_zone(required.nominal, required.limits) && is_from_zero)
+        .then(|| limits.upper.map(Limits::either_way).unwrap_or_default())
 }
 
 pub(super) fn record(
@@ -173,16 +193,7 @@ pub(super) fn record(
         sheet.flag(origin, UNCLEAR_STATUS, Some(named.characteristic), text)?;
     }
 
-    let is_width = required.is_zone || required.nominal.is_some_and(|nominal| number::sign(nominal).is_eq());
-    let is_too_wide = |value| {
-        let names = [Field::Characteristic, Field::Description, Field::Requirement, Field::Feature, Field::Detail];
-        let names = names.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
-        is_width && number::sign(value).is_lt() && limits.exclude_by_size(value)
-            || callout::is_wider_than_named_zone(value, limits, names)
-    };
-    if is_zone(required.nominal, required.limits) && limits.lower.is_none_or(|lower| number::sign(lower).is_eq()) {
-        // Beside the width of a zone, they are signed distances, and none can be greater than the widest zone.
-        let widest = limits.upper.map(Limits::either_way).unwrap_or_default();
+    if let Some(widest) = around_a_zone(&required, limits) {
         if extremes.iter().flatten().any(|&extreme| widest.exclude(extreme)) {
             verdict = Some(Verdict::Fail);
         }
@@ -202,7 +213,11 @@ pub(super) fn record(
         let Some(cell) = cell else { continue };
         sheet.skip(origin, named, place - 1 - std::mem::replace(&mut taken, place))?;
         let is_a_gap = readings.len() > 1 && cell.text.is_none() && cell.verdict.is_none();
-        let verdict = if cell.value.is_some_and(is_too_wide) { Some(Verdict::Fail) } else { verdict };
+        let verdict = if cell.value.is_some_and(|it| is_too_wide(row, &required, limits, it)) {
+            Some(Verdict::Fail)
+        } else {
+            verdict
+        };
         let measure = Measure { gauges, ..result(cell, verdict.filter(|_| !is_a_gap)) };
         // The row's extremes go with its first reading.
         let [min, max] = if is_a_gap { [None; 2] } else { std::mem::take(&mut extremes) };

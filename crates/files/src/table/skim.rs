@@ -68,7 +68,9 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         let says_fail = says_fail
             || has_a_tick_for_no(row)
             || has_trouble_in_words(row, options)
-            || row.verdict().is_ok_and(|verdict| verdict == Some(Verdict::Fail));
+            || verdicts::FIELDS
+                .into_iter()
+                .any(|field| row.all(field).any(|it| verdicts::read(field, it.1) == Ok(Some(Verdict::Fail))));
         let all_fail = says_fail && !values.iter().any(|it| it.1);
         values.iter().for_each(|&(value, is_outside)| skim.add(place, names, Some(value), is_outside || all_fail));
         if values.is_empty() {

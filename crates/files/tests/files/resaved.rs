@@ -236,3 +236,10 @@ fn a_tolerance_above_its_nominal_is_refused_unless_another_row_shows_what_it_is(
     assert_twins("a.csv", "Char,Nominal,Upper Tol,Value\nC1,10,12,@\n", "23", "11");
     assert_twins("a.csv", "Char,Nominal,Upper Tol,Lower Tol,Value\nC1,0.1,0.2,0,@\nC2,25,0.1,0,25\n", "0.35", "0.25");
 }
+
+#[test]
+fn rows_of_one_name_and_two_sizes_are_refused() {
+    for rows in ["Lower,Upper\nDia,10,9.9,10.1\nDia,20,19.9,20.1", "Nominal,+/-\nDia,10,10,0.1\nDia,20,20,0.1"] {
+        assert_csv_refused(&format!("Char,Value,{rows}\n"), "different features");
+    }
+}
