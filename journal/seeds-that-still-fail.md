@@ -1,16 +1,17 @@
 # Seeds that still fail
 
-Models found these while they fixed other bugs. A seed is another run at each commit, so look for its message and not for its number.
-The latest sweep ran seeds 0 to 499 of `losses`, `clones`, `leaving` and `budgets`, at about `b22ae59b`. That of `beats` was stopped after 170 s with no failure.
+Models found these. A seed is another run at each commit, so look for its message and not for its number.
+One sweep ran 500 plain seeds and 500 of each theme but `beats`, at `b0b53c93`. Another ran 600 plain seeds and 600 each of `budgets`, `losses`, `clones`, `leaving`, `disks` and `links`, at about `3f3dbde5`.
 
-| theme and seed | what fails | what is known |
+| theme and seed | what failed | what is known |
 | --- | --- | --- |
-| `leaving` 114, 128, 140, 287, 433 | An empty sync takes two round trips. | Traced in 128. The last plant of a fleet still calls a carried shift safe, but has no second plant to assure the carrier, which asks at every sync. `a_carrier_asks_for_no_assurance…` is its marked test. |
-| `budgets` 351 | A sync succeeds, though the plant lacks a patch. | The plant had the shift on its shelf and asked the tablet for a cause. The sync ended 50 ms after that cause had come. Whether it was saved by then is not traced. |
-| `budgets` 396 | A stranded tablet's shift is still being adopted when the checker gives up. | Not traced. The seed passes at `edb814ec`. |
-| `clones` 115 | A recall since a time also voids the older value. | Not traced. A clock had jumped earlier in the run. |
+| `budgets` 351 | A sync succeeds, though the plant lacks a patch. | [Fixed](bugs/sync-succeeded-past-what-was-let-go.md). |
+| `leaving` 128 and others | An empty sync takes two round trips. | [Fixed](bugs/carrier-asked-the-last-plant-in-vain.md). |
+| `clones` 115, `budgets` 396, `leaving` 1021 | A recall voids an older value, a tablet stays stranded, or an order gets 400. | [The simulator was wrong](bugs/simulator-blamed-the-product-wrongly.md). |
+| `losses` 1155, `links` 1226, `sites` 1305, `leaving` 3103 | A restored plant waits for an operator, though another plant has its disk. | In 1155 and 3103 that other plant was still joining, so its word did not count. It has no scripted test. |
+| `losses` 1385, `eras` 1156 | A restored plant waits for an operator, though a tablet knew its fleet. | In 1385 one plant was still joining. It was not traced further. It has no scripted test. |
 
-Two messages of earlier sweeps did not come again: an idle fleet's traffic over its bound (`budgets` 61000736 at `210a56ac`), and failures of starts and counting (`losses` 61000601 and 11 seeds of `clones`).
-A tablet that goes on carrying (`losses` 61000990, `beats` 520000249) came once, in a restored fleet that awaited its operator. The earlier seeds cannot have had that cause.
+Two messages of earlier sweeps did not come again: an idle fleet's traffic over its bound (`budgets` 61000736 at `210a56ac`), and a tablet that goes on carrying (`losses` 61000990, `beats` 520000249).
 
-In `promises/`, one run of `places` broke `feed`, as a tablet's watcher left no last record. One of `sites` broke `P8 recovers` on a starved machine.
+In `promises/`, one run of `places` broke `feed`, as a tablet's watcher left no last record. A watcher leaves none if a call after the fleet has come to rest gets neither 200 nor 409. Why that call failed is not traced.
+One run of `sites` broke `P8 recovers` on a starved machine.
