@@ -18,7 +18,7 @@ Each of the plant's own ticks is also checked once more, from the log, and a not
 
 **Cost.** Up to 64 MB of memory, and three times that for a moment at each drop. Each start reads the side tables again, 32 eras a round. An order costs one binary search, and its tick is decoded once more.
 
-**Left.** Beyond 8 million dropped orders or 4,096 eras, a key is still refused only on its own parts.
+**Left.** Beyond 8 million dropped orders or 4,096 eras, a key is still refused only on its own parts. The simulator's `a_key_from_beyond_the_eras_that_a_plant_remembers…` shows that, and is expected to fail.
 
 **Why that stays.** A plant's room is fixed, and the sets of keys that a fleet may have used are not. So two histories with different old keys leave a plant the same bytes, but for hashes that cannot be searched. Some key is used in one and new in the other, and needs another answer in each.
 Only the archive tells them apart. Every new key looks like that, so a refusal or a wait would hit every order while the archives are away, and new parts must need no archive.

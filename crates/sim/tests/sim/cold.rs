@@ -542,6 +542,26 @@ fn a_hold_with_a_dead_archive_makes_no_escape_of_a_release_that_had_ended() {
     aged.assert_all_read("old", "/status", "held");
 }
 
+/// An open bug. The lane is the same if a restored plant ended the release later, under a seal's number that it had used before.
+#[test]
+#[should_panic(expected = "the hold came after the release had ended")]
+fn a_slow_clock_makes_no_escape_of_a_hold_with_a_dead_archive() {
+    let mut aged = Aged::new(0);
+    let [plant, slow, _] = aged.plants;
+    aged.spread_ms(plant, &order("out", "release", "old"));
+    aged.spread_ms(plant, &order("back", "revise", "old"));
+    aged.age();
+    aged.world.jump_clock(slow, -3_600_000);
+    aged.restart();
+    aged.set_archive_dead(true);
+    aged.spread_ms(slow, &order("blind", "hold", "old"));
+    aged.set_archive_dead(false);
+    aged.world.run_for(10_000);
+    let status = &aged.world.read(plant, "old").unwrap()["status"];
+    assert!(status == "held" || status == "escape", "{status}");
+    assert_eq!(status, "held", "the hold came after the release had ended");
+}
+
 #[test]
 fn a_fast_clock_does_not_undo_the_escape_of_a_hold_with_a_dead_archive() {
     for is_split in [false, true] {

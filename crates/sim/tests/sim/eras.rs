@@ -931,6 +931,18 @@ fn an_archive_that_is_away_may_have_more_only_if_a_plant_has_lost_its_disk_since
     assert_eq!(plants.map(|plant| archive(&mut world, plant).lacks.is_some()), [false, true, true]);
 }
 
+/// An open bug. At this budget a plant knows the keys of two dropped eras, where a real one knows those of 1,024 or more.
+#[test]
+#[should_panic(expected = "a key is refused however old it is")]
+fn a_key_from_beyond_the_eras_that_a_plant_remembers_is_refused_on_another_part() {
+    let (mut world, [plant, ..]) = fleet::<3>();
+    let hold = |part| hold(part).replacen(part, "once", 1);
+    world.order(plant, &hold("first")).unwrap();
+    assert!(world.order(plant, &hold("second")).is_err());
+    work(&mut world, plant, "A", 100);
+    assert!(world.order(plant, &hold("second")).is_err(), "a key is refused however old it is");
+}
+
 #[test]
 fn a_survivor_says_that_it_lacks_eras_until_it_has_merged_them() {
     let (mut world, [lost @ .., survivor]) = fleet::<4>();
