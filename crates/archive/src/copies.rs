@@ -2,6 +2,7 @@
 
 use crate::place::{Watched, name_of};
 use crate::{Archive, Error, Manifest, Result};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use twinlaw_history::Hash;
 
@@ -52,7 +53,25 @@ impl Archive {
         lacking.try_for_each(|(it, _)| it.place.put_if_absent(&name, bytes.clone()).map(drop).map_err(it.failed(&name)))
     }
 
-    /// The same. With a `source`, these places are getting the era for the first time, so a copy does not count as mended.
+    /// Gives each place every object that another lists. Nothing else finds those of an era whose manifest is lost.
+    pub fn copy_listed(&self) -> Result<()> {
+        for folder in (0..=u8::MAX).map(|first| format!("objects/{first:02x}")) {
+            let mut copies = BTreeMap::<Hash, usize>::new();
+            for it in self.places.iter() {
+                let names = it.place.list(&folder, "").map_err(it.failed(&folder))?;
+                names.iter().flat_map(|name| name.parse()).for_each(|object| *copies.entry(object).or_default() += 1);
+            }
+            for (object, _) in copies.into_iter().filter(|(_, count)| *count < self.places.len()) {
+                match Error::unless_lost(self.get(object))? {
+                    Some(bytes) => _ = self.put(bytes)?,
+                    None => self.copy_remains(object)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`Archive::secure`]. With a `source`, these places are getting the era for the first time, so a copy does not count as mended.
     pub(crate) fn secure_from(&self, source: Option<&Archive>, manifest: &Manifest, depth: Depth) -> Result<Secured> {
         let mut secured = Secured::default();
         for (object, size_bytes) in manifest.objects() {

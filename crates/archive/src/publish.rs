@@ -52,7 +52,10 @@ impl Archive {
     fn fill(&self, index: usize, record: &Record, line: &Line<'_>, eras_max: u32) -> Result<Option<Certificate>> {
         let (kept, last, place) = (line.kept_by(record)?, line.tip().era(), self.among(&[index], 1));
         for number in kept + 1..=last {
-            let era = line.era(number)?;
+            let era = match line.era(number) {
+                Err(error) if self.accepts_loss && error.is_bad_copy() => continue,
+                era => era?,
+            };
             place.secure_from(Some(self), &era, if last - number < READ_ERAS { Depth::Bytes } else { Depth::Size })?;
             if number < last
                 && number - kept >= eras_max

@@ -6,7 +6,7 @@ use crate::{output, progress};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -173,7 +173,8 @@ impl Slice {
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(CHECKERS_MAX);
         let found =
             each(&numbers, "verifying eras", threads, |it| problems_of(&archived, it, |era| archived.verify(era)));
-        let problems = [archived.verify_places(), archived.verify_lines(), found.concat()].concat();
+        let of_rivals = problems_of_rivals(&archived, &numbers, |era| archived.verify_rival(era));
+        let problems = [archived.verify_places(), archived.verify_lines(), found.concat(), of_rivals].concat();
         self.conclude(&numbers, json!({}), describe_latest(&archived), problems)
     }
 
@@ -192,21 +193,33 @@ impl Slice {
                 .map(|it| format!("no archive here has a sound copy of object {it}{advice}"))
                 .collect())
         };
-        let mut problems =
-            each(&numbers, "mending eras", COPIERS, |number| problems_of(&archived, number, mend)).concat();
+        let found = each(&numbers, "mending eras", COPIERS, |number| match archived.is_manifest_lost(number) {
+            true => {
+                (Some(number), vec![format!("era {number}: no archive here has a sound copy of its manifest{advice}")])
+            }
+            false => (None, problems_of(&archived, number, mend)),
+        });
+        let unlisted = BTreeSet::from_iter(found.iter().filter_map(|(number, _)| *number));
+        let mut problems = Vec::from_iter(found.into_iter().flat_map(|(_, problems)| problems));
+        problems.extend(problems_of_rivals(&archived, &numbers, mend));
         let copied = copied.into_inner();
-        let accepted = if accepts_loss { lost.into_inner() as usize } else { 0 };
+        let accepted = if accepts_loss { lost.into_inner() as usize + unlisted.len() } else { 0 };
+        if problems.len() == accepted && !unlisted.is_empty() {
+            problems.extend(archived.mend_unlisted().err().map(|error| error.to_string()));
+        }
         if problems.len() == accepted {
             problems.extend(archived.declare_whole(&numbers).err().map(|error| error.to_string()));
         }
         let whole = archived.whole_places();
         let mend = |era: &Manifest| archived.mend_certificate(&whole, era).map(|()| Vec::new());
         if problems.len() == accepted {
-            problems.extend(
-                each(&numbers, "mending certificates", COPIERS, |it| problems_of(&archived, it, mend)).concat(),
-            );
+            let mend = |it| if unlisted.contains(&it) { Vec::new() } else { problems_of(&archived, it, mend) };
+            problems.extend(each(&numbers, "mending certificates", COPIERS, mend).concat());
         }
         problems.extend(archived.verify_places());
+        let obstacle = archived.obstacle_to_copies().filter(|_| whole.len() < self.places.all.len());
+        let remedy = "Add an archive that has the last eras, or run this again with --accept-loss";
+        problems.extend(obstacle.map(|why| format!("no new archive becomes a copy, since {why}. {remedy}")));
         archived.stand_ins().iter().for_each(|it| output::tell(it));
         let summary = format!("copied {}", output::counted(copied, "object", "objects"));
         self.conclude(&numbers, json!({"copied": copied}), summary, problems)
@@ -235,6 +248,21 @@ fn problems_of(
 ) -> Vec<String> {
     let problems = archived.era(number).and_then(|era| look(&era)).unwrap_or_else(|error| vec![error.to_string()]);
     problems.into_iter().map(|problem| format!("era {number}: {problem}")).collect()
+}
+
+fn problems_of_rivals(
+    archived: &Archived,
+    numbers: &RangeInclusive<u32>,
+    look: impl Fn(&Manifest) -> twinlaw_runtime::Result<Vec<String>>,
+) -> Vec<String> {
+    let problems = |era: Manifest| {
+        let problems = look(&era).unwrap_or_else(|error| vec![error.to_string()]);
+        problems.into_iter().map(move |problem| format!("era {} of a rival line: {problem}", era.era()))
+    };
+    match archived.rival_eras(numbers) {
+        Ok(eras) => eras.into_iter().flat_map(problems).collect(),
+        Err(error) => vec![format!("the eras of a rival line cannot be listed: {error}")],
+    }
 }
 
 /// Works on several eras at once. The newest one's result comes first.

@@ -66,7 +66,7 @@ impl Replica {
                 planned => planned?,
             };
             for number in (present + 1..=number).filter(|_| rise.is_some()) {
-                let secured = archive.secure(&self.manifest_among(archive, &era, number)?, Depth::Bytes)?;
+                let secured = self.secure_era(archive, &self.manifest_among(archive, &era, number)?, Depth::Bytes)?;
                 if secured.mended > 0 {
                     tracing::warn!(era = number, objects = secured.mended, "copied what an archive lacked");
                 }

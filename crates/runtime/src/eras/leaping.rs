@@ -71,7 +71,7 @@ impl Replica {
         let first_rival = self.store().rival_eras(archive, latest)?.first().map(Manifest::era);
         numbers.extend(first_rival.unwrap_or(latest.era())..=latest.era());
         for number in numbers {
-            archive.secure(&self.manifest_among(archive, latest, number)?, depth)?;
+            self.secure_era(archive, &self.manifest_among(archive, latest, number)?, depth)?;
         }
         Ok(())
     }

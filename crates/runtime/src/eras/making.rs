@@ -1,10 +1,10 @@
 //! Writing an era from the log, and attesting another plant's by writing it again.
 
-use crate::{Replica, Result};
+use crate::{Code, Replica, Result};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use twinlaw_archive::{Archive, EraId, Manifest, Shape};
+use twinlaw_archive::{Archive, Depth, EraId, Manifest, Secured, Shape};
 use twinlaw_history::Hash;
 use twinlaw_store::{Comparison, Error, LogPosition, MemoryDisk, NewEra, Options, Source};
 
@@ -71,6 +71,40 @@ impl Replica {
         let manifest =
             self.new_era(archive, base.as_ref(), writing.shape, Source::Own).write_up_to(writing.size_bytes, packs)?;
         Ok(Some(Written { era: (&manifest).into(), end: held.compare(archive, Some(&manifest))?.first_sealed() }))
+    }
+
+    /// As [`Archive::secure`], for an era whose history this plant is about to drop. If an object is sound in no place, it writes
+    /// the era again from its log. That gives the same objects if the log has the packs in the era's order, as its writer's does.
+    pub(super) fn secure_era(&self, archive: &Archive, era: &Manifest, depth: Depth) -> Result<Secured> {
+        let lost = match archive.secure(era, depth) {
+            Err(error) if error.is_bad_copy() => error,
+            secured => return Ok(secured?),
+        };
+        if let Err(error) = self.write_from_log(archive, era) {
+            tracing::debug!(%error, era = era.era(), "cannot write an era again from the log");
+        }
+        twinlaw_archive::Error::unless_lost(archive.secure(era, depth))?.ok_or_else(|| {
+            let detail = format!(
+                "{lost}. This plant keeps its log, which may have the last sound copy of era {}. Bring back an archive that \
+                 has that era, or the plant that wrote it. Failing that, keep a backup of this plant, and wipe it once other \
+                 plants have all its history",
+                era.era()
+            );
+            crate::Error::new(Code::Damaged, detail)
+        })
+    }
+
+    fn write_from_log(&self, archive: &Archive, era: &Manifest) -> Result<()> {
+        let held = self.store().snapshot();
+        let is_logged = held.floor().is_none_or(|(_, floor)| floor.era() < era.era());
+        if is_logged && self.store().rival_eras(archive, era)?.is_empty() && self.holds_era(archive, era)? {
+            let (previous, eras) = (era.previous().map(|id| archive.manifest(id)).transpose()?, held.eras(era));
+            let count = self.store().warm(archive, || Ok(eras.packs_in(era.era())?))?;
+            let comparison = held.compare(archive, previous.as_ref())?;
+            let packs = comparison.lacked(held.floor_position()..held.position()).map(|pack| Ok(pack?.1));
+            self.new_era(archive, previous.as_ref(), era.shape(), Source::Own).write(packs.take(count as usize))?;
+        }
+        Ok(())
     }
 
     /// Those that are valid, have no seal, and are in no era.

@@ -110,7 +110,34 @@ impl Archived {
         Ok(rivals)
     }
 
-    /// Those of which the latest era lacks something.
+    /// The eras with these numbers that only a rival line has.
+    pub fn rival_eras(&self, numbers: &RangeInclusive<u32>) -> Result<Vec<Manifest>> {
+        let (line, mut eras) = (self.archive.line(&self.latest), BTreeMap::new());
+        for tip in self.rivals().map_err(failed)? {
+            let rival = self.archive.line(&self.archive.manifest(tip.era.manifest).map_err(failed)?);
+            let own = line.shared_with(tip.era).map_err(failed)? + 1..=tip.era.number;
+            for number in own.filter(|number| numbers.contains(number)) {
+                let era = rival.era(number).map_err(failed)?;
+                eras.insert(EraId::from(&era), era);
+            }
+        }
+        Ok(eras.into_values().collect())
+    }
+
+    /// What is wrong with such an era, in the places whose certificates say that they have it.
+    pub fn verify_rival(&self, era: &Manifest) -> Result<Vec<String>> {
+        let mut problems = Vec::new();
+        for (index, record) in self.records.iter().enumerate() {
+            if let Ok(record) = record
+                && self.archive.line(era).kept_by(record).map_err(failed)? == era.era()
+            {
+                problems.extend(self.archive.among(&[index], 1).faults(era).map(|fault| fault.to_string()));
+            }
+        }
+        Ok(problems)
+    }
+
+    /// The rival lines of which the latest era lacks something.
     fn unmerged(&self) -> Found<Vec<(&Certificate, Manifest)>> {
         let (line, mut unmerged) = (self.archive.line(&self.latest), Vec::new());
         for certificate in self.rivals()? {
@@ -146,6 +173,22 @@ impl Archived {
     /// `number` is from 1 to that of the latest.
     pub fn era(&self, number: u32) -> Result<Manifest> {
         self.archive.line(&self.latest).era(number).map_err(failed)
+    }
+
+    pub fn is_manifest_lost(&self, number: u32) -> bool {
+        self.archive.line(&self.latest).era(number).is_err_and(|error| error.is_bad_copy())
+    }
+
+    /// Copies what is left of such eras.
+    pub fn mend_unlisted(&self) -> Result<()> {
+        Archive::new(self.places.clone()).copy_listed().map_err(failed)
+    }
+
+    /// Why a new place that got all that can be read would still hide the last eras, if that loss is not accepted.
+    pub fn obstacle_to_copies(&self) -> Option<String> {
+        let records = || self.records.iter().flatten();
+        let doubt = || records().find_map(|it| it.doubt_among(records())).map(ToString::to_string);
+        self.loss().or_else(doubt).filter(|_| !self.accepts_loss)
     }
 
     /// Why some place would not count as a copy, or would not give the latest era by itself, even if it had every object.
@@ -231,6 +274,9 @@ impl Archived {
         let mut named = Vec::new();
         for index in 0..self.places.len() {
             let survey = || archive.survey(index, fleet, Search::Thorough);
+            if self.obstacle_to_copies().is_some() && survey()?.latest().is_none() {
+                continue;
+            }
             let (alone, mut others) =
                 (self.archive.among(&[index], 1), line.kept_by(&survey()?)? + 1..=self.latest.era());
             let look_for = |number| match mended.contains(&number) {
