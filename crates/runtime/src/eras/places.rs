@@ -137,10 +137,12 @@ impl Places {
         Some(format!("{}: {}", self.0[index].name, self.unusable(index)?))
     }
 
-    /// The same, or else a place that stands in for one that may have had more.
+    /// The same, or else a place that stands in for one that may have had more. A copy of another place, with its id, does too.
     pub fn doubted(&self) -> Option<String> {
         let stand_in = self.0.iter().find(|place| place.record.iter().any(|it| it.stands_in_among(self.records())));
-        self.unheard().or_else(|| Some(format!("{}: {STAND_IN}", stand_in?.name)))
+        let copy =
+            || (0..self.0.len()).find_map(|index| Some(format!("{}: {}", self.0[index].name, self.unusable(index)?)));
+        self.unheard().or_else(copy).or_else(|| Some(format!("{}: {STAND_IN}", stand_in?.name)))
     }
 
     /// Accepts each place that has this era, which must be the fleet's latest, as the one that belongs at its address.

@@ -72,10 +72,14 @@ impl Archived {
 
     /// Fails if some place may have a later era than any shows.
     pub fn require_known(&self) -> Result<()> {
+        let mut ids = BTreeSet::new();
         for (place, record) in self.places.iter().zip(&self.records) {
             let why = match record {
                 Err(error) => Some(error.clone()),
                 Ok(it) if it.id.is_none() && it.latest().is_none() => Some(format!("the archive {place} {NO_ID}")),
+                Ok(it) if it.id.is_some_and(|id| !ids.insert(id)) => {
+                    Some(format!("the archive {place} has the same id as another, so a share may not be mounted"))
+                }
                 Ok(it) if it.stands_in_among(self.records.iter().flatten()) => {
                     Some(format!("the archive {place}: {STAND_IN}"))
                 }

@@ -506,7 +506,11 @@ fn a_plant_does_not_leap_from_the_last_sound_copy() {
     let rotten = early.iter().map(|(name, bytes)| (name.clone(), vec![0; bytes.len()].into()));
     world.places().iter().for_each(|place| place.edit(|objects| objects.extend(rotten.clone())));
     world.start(absent).unwrap();
-    assert_eq!(run_for(&mut world, 30_000), 0);
+    // It may leap once it has written those objects again from its log.
+    let is_mended = |place: &MemoryPlace| early.iter().all(|(name, bytes)| place.objects().get(name) == Some(bytes));
+    for _ in 0..300 {
+        assert!(run_for(&mut world, 100) == 0 || world.places().iter().all(|place| is_mended(place)));
+    }
     world.places()[0].edit(|objects| objects.extend(early));
     run_for(&mut world, 60_000);
     assert_level(&mut world, &plants, &["A-0", "A-2", "B-0"]);
