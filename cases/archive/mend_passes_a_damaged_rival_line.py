@@ -43,7 +43,9 @@ with splits.fleet() as fleet:
     lost = longer[0] if CONTROL else shorter
     lost.unlink()
     if archive("mend", fleet_id, shares) == 0 and not lost.exists():
-        faults.append(f"mend exits with 0 and leaves the gap. That share exports P: {exports(plants[0], shares[0], 'P')}")
+        faults.append(
+            f"mend exits with 0 and leaves the gap. That share exports P: {exports(plants[0], shares[0], 'P')}"
+        )
     net.split()
     twin.converge(plants, 90)
     for number in range(2):
