@@ -136,10 +136,11 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
         features.of_feature(row, &[Some(&characteristic)], &[Field::Feature, Field::Detail], "axis")?;
         let has_results = RESULTS.into_iter().chain([Field::Part]).any(|field| row.stated(field).is_some());
         let stated = numbers.required(row, Judging::AnyValue)?;
-        let earlier = lines.insert(characteristic.clone(), (row.line, stated.limits));
+        let demanded = (stated.limits, row.is_required()?);
+        let earlier = lines.insert(characteristic.clone(), (row.line, demanded));
         let is_doubled =
             above.replace((row.line + 1, row.cells.clone())).is_some_and(|it| it.0 == row.line && it.1 == *row.cells);
-        if let Some((line, _)) = earlier.filter(|it| it.1 == stated.limits && !has_results && !is_doubled) {
+        if let Some((line, _)) = earlier.filter(|it| it.1 == demanded && !has_results && !is_doubled) {
             let fix = "give each feature its own name, or --column axis=HEADING";
             return Err(row.error(format_args!("{} is also on line {line}; {fix}", quoted(&characteristic))));
         }
