@@ -87,3 +87,16 @@ Seven public sample files load with the same options as under `7f7db13`, of elev
 ## Not checked
 
 A bucket that lies, Parquet, a start in memory, and whether each fix of a known wrong answer has a test that fails without it.
+
+## At 9ee4b424
+
+A model that wrote none of the fixes had 35 minutes, beside a full CI. The load average passed 200 at first, so the runs' deadlines prove little.
+
+| what | ran | failed |
+| --- | --- | --- |
+| `cases/`, with the upgrades | 343 | One broke as it launched the browser. It passed in CI. |
+| The earlier testers' cases | 366 | None |
+| The simulator | 5,258 seeds. A batch of 1,250 more timed out. | 9: `budgets` 520000119, four of `leaving`, and one each of `disks`, `beats`, `losses` and no theme |
+| `promises/` | 12 themes, of which five timed out | Three: `years` 919300 (P8 recovers), `power-and-loss` 919308 (feed) and `site-loss` 919309 (P7 cost, P9 out-of-touch) |
+
+The second checker gave a verdict on one record, which held. It crashed on the others, at a count with no source.

@@ -97,13 +97,14 @@ fn range_from(name: &str, heading: &str, first: &str, after: &str, options: &Opt
     let found = LAST.captures(after)?;
     let (last, is_ours) = (found.name("code")?, |word: &str| word.eq_ignore_ascii_case(heading));
     let range = [first, &found["joint"], last.as_str()].concat();
-    let is_a_range = lots::in_range(name, &range, options).map_or_else(
-        |_| {
-            lots::are_alike(&[first, last.as_str()]) || last.len() > first.len() && last.as_str().parse::<u64>().is_ok()
-        },
-        |names| !names.is_empty(),
-    );
-    let is_a_code = found.name("heading").is_none_or(|it| is_ours(it.as_str())) && !is_a_quantity(&after[last.end()..]);
+    let (rest, is_a_dash) = (&after[last.end()..], found["joint"].contains(['-', '–']));
+    let is_alike =
+        lots::are_alike(&[first, last.as_str()]) || last.len() > first.len() && last.as_str().parse::<u64>().is_ok();
+    let is_a_range =
+        lots::in_range(name, &range, options).map_or(is_alike && !is_a_quantity(rest), |it| !it.is_empty());
+    // A dash also stands before a time, a date or a count, as in `Machine 3 - 10:30`.
+    let ends_there = rest.trim().is_empty() || rest.starts_with([',', ';', '.', ')']);
+    let is_a_code = found.name("heading").map_or(!is_a_dash || ends_there, |it| is_ours(it.as_str()));
     (is_a_range && is_a_code).then_some(range)
 }
 

@@ -243,3 +243,14 @@ fn rows_of_one_name_and_two_sizes_are_refused() {
         assert_csv_refused(&format!("Char,Value,{rows}\n"), "different features");
     }
 }
+
+#[test]
+fn words_after_a_range_end_it_only_if_it_has_a_dash() {
+    let has = |note: &str, field: &str| {
+        convert("a.csv", format!("Char,Value,Note\nC1,10,{note}\n"), &for_part("S1")).json_lines.contains(field)
+    };
+    assert!(has("heats H8 to H10 of supplier Acme", r#""heat":"H9""#));
+    assert!(has("cavities 1 to 4 of mold 7", r#""cavity":"3""#));
+    assert!(!has("Machine 3 - 10:30", r#""machine":"4""#));
+    assert!(!has("Cavity 2 - 5 Jan 2026", r#""cavity":"3""#));
+}
