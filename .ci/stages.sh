@@ -56,7 +56,7 @@ run_stages() {
         grep --after-context 3 --max-count 10 ' panicked at ' "$records/$stage/output" || true
         tail --lines 25 "$records/$stage/output"
     done
-    printf '\n==== after %d s\n' $SECONDS
+    printf '\n==== after %d s, with %s of the disk free\n' $SECONDS "$(df --human-readable --output=avail . | tail --lines 1 | xargs)"
     local status=0
     for stage in "$@"; do
         cat "$records/$stage/outcome"
