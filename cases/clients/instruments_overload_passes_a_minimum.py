@@ -6,8 +6,6 @@ SCPI instruments log `9.91E+37` for not-a-number. A roughness tester's -1 cannot
 Right: no part is released. With CONTROL=1 each value is `NaN`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 
 import sheets

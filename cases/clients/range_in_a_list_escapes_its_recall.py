@@ -3,8 +3,6 @@
 Right: the file is refused, or the recall finds the part. With CONTROL=1 the names are listed.
 """
 
-# expect: fail
-
 import os
 
 import sheets

@@ -6,8 +6,6 @@ engineer who decides whether to end the recall sees a heat with no findings.
 Right: the table has each part's finding. With CONTROL=1 the cell has the heat alone.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load
 
 import sheets

@@ -205,14 +205,21 @@ fn unsure(text: &str, unknown: &[&str], limits: Limits) -> String {
 }
 
 /// Whether a value is negative and wider than the zone that one of these texts names, as -0.3 is for `Flatness` up to 0.1.
+/// Any negative roughness counts.
 pub(crate) fn is_wider_than_named_zone<'a>(
     value: Decimal,
     limits: Limits,
     texts: impl IntoIterator<Item = &'a str>,
 ) -> bool {
+    // No roughness is below zero, but testers write -1 for no reading.
+    let is_outside = |text| {
+        names_a_zone(text)
+            && (limits.exclude_by_size(value)
+                || limits.lower.is_none() && number::sign(value).is_lt() && !names_a_geometric_zone(text))
+    };
     limits.upper.is_some_and(|upper| number::sign(upper).is_ge())
-        && limits.exclude_by_size(value)
-        && texts.into_iter().any(names_a_zone)
+        && number::sign(value).is_lt()
+        && texts.into_iter().any(is_outside)
 }
 
 /// Whether the `range` in a text may be the two widths of a composite tolerance, as in `Position 0.20/0.10`. The limits

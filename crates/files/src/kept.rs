@@ -87,6 +87,11 @@ impl Kept {
     }
 }
 
+/// The usual field that a recall seeks under this name, or that it stands in for.
+pub(crate) fn recalled_as(name: &str) -> Option<&'static str> {
+    RECALLED.into_iter().find(|&it| it == name).or_else(|| STAND_INS.iter().find(|it| it.0 == name).map(|it| it.1))
+}
+
 /// Whether a plan or a recall goes by the field.
 pub(crate) fn decides(name: &str) -> bool {
     DEMANDED.contains(&name) || RECALLED.contains(&name)

@@ -41,6 +41,7 @@ use std::collections::BTreeSet;
 
 pub use form3::{Assembly, form3, natural_order};
 pub use kept::is_an_echo;
+pub use lots::names_within;
 pub use options::{
     BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };

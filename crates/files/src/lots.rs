@@ -85,11 +85,13 @@ pub(crate) fn in_range(name: &str, piece: &str, options: &Options) -> Result<Vec
     // The lot `26-41` is a year and a week.
     let digits_min = if [kept::CAVITY, kept::MACHINE].contains(&name) { 1 } else { 3 };
     let is_a_number = |it: &str| it.len() >= digits_min && it.parse::<u64>().is_ok();
-    let ends = piece
+    let bare = piece.split(" (").next().unwrap_or(piece);
+    let ends = bare
         .match_indices(['-', '–'])
-        .map(|(at, dash)| (piece[..at].trim(), without_its_heading(piece[at + dash.len()..].trim())));
+        .map(|(at, dash)| (bare[..at].trim(), without_its_heading(bare[at + dash.len()..].trim())));
     let mut ends = ends.take(4).filter(|&(first, last)| {
-        last.len() >= digits_min && (are_alike(&[first, last]) || [first, last].into_iter().all(is_a_number))
+        (last.len() >= digits_min || last.starts_with(char::is_alphabetic))
+            && (are_alike(&[first, last]) || [first, last].into_iter().all(is_a_number))
     });
     let Some(range) = ends.find_map(|(first, last)| Range::between(first, last)) else { return Ok(Vec::new()) };
     let doubt = format!("{} range", name.replace('_', " "));
@@ -116,6 +118,12 @@ fn unformatted(text: &str) -> Option<String> {
     static FORMATTED: LazyLock<Regex> =
         LazyLock::new(|| fixed(r"^([1-9][0-9]{0,2}(?:[.,'\s][0-9]{3})+|[0-9]+)(?:[.,]00?)?$"));
     Some(FORMATTED.captures(text)?[1].replace(|c: char| !c.is_ascii_digit(), ""))
+}
+
+/// The names that a field's text gives a recall besides itself, as `H-8, H-9` gives two.
+pub fn names_within(name: &str, text: &str) -> Vec<String> {
+    let usual = kept::recalled_as(name);
+    usual.and_then(|usual| further_names(usual, text, &Options::default()).ok()).unwrap_or_default()
 }
 
 /// Each name but the text itself. An error goes after the field's name.

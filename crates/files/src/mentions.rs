@@ -18,7 +18,8 @@ static FURTHER: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// What may be the end of a range.
 static LAST: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = format!(r"(?i)^(?<joint>{}|\s*[-–]\s*)(?:(?<heading>\p{{L}}+) )?(?<code>{CODE})", lots::UP_TO);
+    let heading = r"(?:(?:no|nr|number)\b\.? ?|(?<heading>\p{L}+) (?:(?:no|nr|number)\b\.? ?)?)?#?";
+    let pattern = format!(r"(?i)^(?<joint>{}|\s*[-–]\s*){heading}(?<code>{CODE})", lots::UP_TO);
     Regex::new(&pattern).expect("the pattern is fixed")
 });
 const FILE_ENDINGS: &str = "csv tsv txt dfq dfd dfx qif xml xls xlsx pdf";
@@ -73,27 +74,48 @@ fn is_a_quantity(after: &str) -> bool {
     starts_with_a_unit(after) || listed(COUNTED, &next.to_lowercase())
 }
 
-/// The codes that follow the `first` of a list, as in `Heat H9; H10 and 4410`.
-fn further_codes<'a>(first: &'a str, mut after: &'a str) -> impl Iterator<Item = &'a str> {
-    std::iter::from_fn(move || {
-        let found = FURTHER.captures(after)?;
-        let code = found.name("code")?;
-        after = &after[code.end()..];
-        let code = code.as_str();
-        let are_letters = |it: &str| it.len() == first.len() && it.bytes().all(|byte| byte.is_ascii_uppercase());
-        let is_alike = lots::are_alike(&[first, code]) || [first, code].into_iter().all(are_letters) && code != "OK";
-        let is_a_number = !code.contains(char::is_alphabetic);
-        let is_a_date = code.matches(['-', '.', '/']).count() == 2;
-        let may_be_one = code.contains(char::is_numeric) && !(is_a_number && (is_a_quantity(after) || is_a_date));
-        let is_a_time = after.strip_prefix(':').is_some_and(|rest| rest.starts_with(char::is_numeric));
-        // As the `OP20` of `Heat H9, OP20` is.
-        let is_another_field = MENTION.is_match(code) && !MENTION.is_match(first);
-        ((is_alike || may_be_one && !found["joint"].is_empty()) && !is_a_time && !is_another_field).then_some(code)
-    })
+/// The next code of a list that starts with `first`, as in `Heat H9; H10 and 4410`, and the text after it.
+fn next_code<'a>(first: &str, after: &'a str) -> Option<(&'a str, &'a str)> {
+    let found = FURTHER.captures(after)?;
+    let code = found.name("code")?;
+    let after = &after[code.end()..];
+    let code = code.as_str();
+    let are_letters = |it: &str| it.len() == first.len() && it.bytes().all(|byte| byte.is_ascii_uppercase());
+    let is_alike = lots::are_alike(&[first, code]) || [first, code].into_iter().all(are_letters) && code != "OK";
+    let is_a_number = !code.contains(char::is_alphabetic);
+    let is_a_date = code.matches(['-', '.', '/']).count() == 2;
+    let may_be_one = code.contains(char::is_numeric) && !(is_a_number && (is_a_quantity(after) || is_a_date));
+    let is_a_time = after.strip_prefix(':').is_some_and(|rest| rest.starts_with(char::is_numeric));
+    // As the `OP20` of `Heat H9, OP20` is.
+    let is_another_field = MENTION.is_match(code) && !MENTION.is_match(first);
+    ((is_alike || may_be_one && !found["joint"].is_empty()) && !is_a_time && !is_another_field).then_some((code, after))
 }
 
-/// The range that starts with `first`, as in `lots 4710 to 4712`. `heading` is the word before it.
-fn range_from(name: &str, heading: &str, first: &str, after: &str, options: &Options) -> Option<String> {
+/// The codes and ranges that a list has besides its `first` code, as in `lots 4700, 4710 to 4712`.
+fn rest_of_list(name: &str, heading: &str, first: &str, after: &str, options: &Options) -> Vec<String> {
+    let (mut all, mut code, mut after) = (Vec::new(), first, after);
+    while all.len() <= kept::MENTIONS_MAX {
+        // Unlike numbers may be a count, as in `lot 4711, 10 to 12 pcs`.
+        let may_start_one = code == first || lots::are_alike(&[first, code]);
+        if let Some((range, rest)) = range_from(name, heading, code, after, options).filter(|_| may_start_one) {
+            all.push(range);
+            after = rest;
+        }
+        let Some(next) = next_code(first, after) else { break };
+        (code, after) = next;
+        all.push(code.to_owned());
+    }
+    all
+}
+
+/// The range that starts with `first`, as in `lots 4710 to 4712`, and the text after it. `heading` is the word before it.
+fn range_from<'a>(
+    name: &str,
+    heading: &str,
+    first: &str,
+    after: &'a str,
+    options: &Options,
+) -> Option<(String, &'a str)> {
     let found = LAST.captures(after)?;
     let (last, is_ours) = (found.name("code")?, |word: &str| word.eq_ignore_ascii_case(heading));
     let range = [first, &found["joint"], last.as_str()].concat();
@@ -105,7 +127,7 @@ fn range_from(name: &str, heading: &str, first: &str, after: &str, options: &Opt
     // A dash also stands before a time, a date or a count, as in `Machine 3 - 10:30`.
     let ends_there = rest.trim().is_empty() || rest.starts_with([',', ';', '.', ')']);
     let is_a_code = found.name("heading").map_or(!is_a_dash || ends_there, |it| is_ours(it.as_str()));
-    (is_a_range && is_a_code).then_some(range)
+    (is_a_range && is_a_code).then_some((range, rest))
 }
 
 /// What a text states. A name comes with its `label`, which may be empty.
@@ -147,12 +169,11 @@ fn all_in(label: Option<&str>, text: &str, options: &Options) -> Vec<Kept> {
         let usual = Some((name, if is_in_doubt { kept::DOUBTFUL_RANK } else { rank }));
         // As in `Lot 4711/Heat H9`.
         let cut = code.as_str().split_once('/').filter(|it| table::usual_of(it.1).is_some());
-        let range = range_from(name, &word, code.as_str(), after, options).filter(|_| kept::RECALLED.contains(&name));
-        let further =
-            further_codes(code.as_str(), after).take_while(|_| cut.is_none() && kept::RECALLED.contains(&name));
+        let is_a_list = cut.is_none() && kept::RECALLED.contains(&name);
+        let rest = if is_a_list { rest_of_list(name, &word, code.as_str(), after, options) } else { Vec::new() };
         let of_a_file = || code.as_str().rsplit_once('.').filter(|it| listed(FILE_ENDINGS, &it.1.to_lowercase()));
         let first = cut.or_else(of_a_file).map_or(code.as_str(), |it| it.0);
-        for code in [first].into_iter().chain(further).chain(range.as_deref()) {
+        for code in [first].into_iter().chain(rest.iter().map(String::as_str)) {
             all.push(Kept { is_mentioned: true, ..Kept::new(heading, usual, code).ignored_as(text) });
             if all.len() > kept::MENTIONS_MAX {
                 return all;

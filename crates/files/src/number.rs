@@ -37,6 +37,11 @@ pub(crate) fn less(a: Decimal, b: Decimal) -> bool {
     a.compare(b).is_lt()
 }
 
+/// Whether it is an instrument's code for an overload or for no reading, as `9.9E+37` and `9.91E+37` are.
+pub(crate) fn is_no_reading(number: Decimal) -> bool {
+    number.scale() == 0 && number.integer().unsigned_abs() >= 10u128.pow(37)
+}
+
 pub(crate) fn is_below_one(number: Decimal) -> bool {
     number.to_string().starts_with("0.")
 }

@@ -248,7 +248,8 @@ impl<'a> Sheet<'a> {
         sample: Option<&str>,
     ) -> Result<Option<usize>, Error> {
         let part = self.part_index(origin)?;
-        let measure = Measure { sample, ..measure };
+        let value = measure.value.filter(|&it| !crate::number::is_no_reading(it) || measure.fails());
+        let measure = Measure { sample, value, ..measure };
         check_names(origin.line, [Some(measure.characteristic), measure.sample, measure.unit])?;
         match (text, measure.value, measure.verdict) {
             (Some(text), None, verdict) => {

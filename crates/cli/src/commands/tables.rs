@@ -32,7 +32,7 @@ pub struct Table {
     /// By this gauge
     #[arg(long)]
     gauge: Option<String>,
-    /// With this field, such as heat=H-9. A row that has no heat goes by its part's. Repeat it for several
+    /// With this field, such as heat=H-9, alone or in a list. A row that has no heat goes by its part's. Repeat it for several
     #[arg(long = "field", value_name = "NAME=TEXT")]
     fields: Vec<String>,
     /// From this time on: RFC 3339, or a day in UTC such as 2027-03-01

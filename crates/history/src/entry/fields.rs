@@ -120,6 +120,12 @@ impl<'a> FieldsRef<'a> {
         self.texts_of(name).any(|own| own == text || plain_text(own).eq(plain_text(text)))
     }
 
+    /// Whether `within` finds this text in the field's own, given its name and its text.
+    pub fn lists(self, (name, text): (&str, &str), within: fn(&str, &str) -> Vec<String>) -> bool {
+        let named = self.iter().filter(|(own, _)| plain_name(own).eq(plain_name(name)));
+        named.flat_map(|(own, whole)| within(own, whole)).any(|it| plain_text(&it).eq(plain_text(text)))
+    }
+
     fn texts_of(self, name: &str) -> impl Iterator<Item = &'a str> {
         self.iter().filter(move |(own, _)| *own == name || plain_name(own).eq(plain_name(name))).map(|(_, text)| text)
     }

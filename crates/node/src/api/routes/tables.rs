@@ -67,8 +67,15 @@ async fn table(api: Api, version: Version, asked: Asked, fields: Fields) -> Answ
     if format == Format::Csv && version < Version::HTTP_11 {
         return Err(Problem::bad_input("CSV that broke off would look whole over HTTP/1.0: use HTTP/1.1, or Parquet"));
     }
-    let selection =
-        Selection { characteristic, gauge, fields, since: time("since", since)?, until: time("until", until)?, open };
+    let selection = Selection {
+        characteristic,
+        gauge,
+        fields,
+        names_within: Some(twinlaw_files::names_within),
+        since: time("since", since)?,
+        until: time("until", until)?,
+        open,
+    };
     let begin = move |runtime: &Runtime| Ok(runtime.replica().begin_survey(&prefix, &selection, frontier.as_ref())?);
     let survey = api.recalls.read(begin).await?;
     let headers = [
