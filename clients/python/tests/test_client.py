@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 from launcher import NodeProcess
 
-from twinlaw import Client, Problem, types
+from twinlaw import Client, Problem, Undone, types
 
 PART = "PN 1/Größe&más"
 
@@ -94,6 +94,18 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         )
         tablet.sync(json.loads((site / "plant/node.json").read_text())["listen"])
         assert set(types.Measured.__annotations__) == set(tablet.reading(PART)["measurements"]["bore"])
+
+
+def test_a_repeated_release_of_an_escape_raises(site: Path) -> None:
+    with node(site, "plant") as plant:
+        revise: types.Step = {"kind": "revise", "part": PART, "revision": "A", "characteristics": []}
+        steps: list[types.Step] = [revise, {"kind": "release", "part": PART}]
+        first, second = (plant.order(steps, key="ship", by="quality") for _ in range(2))
+        assert (first["verdict"], second["tick"]) == ("accepted", first["tick"])
+        plant.order([{"kind": "hold", "part": PART, "ref": "H", "text": "crack"}], key="hold", by="quality")
+        with pytest.raises(Undone, match="now reads escape") as raised:
+            plant.order(steps, key="ship", by="quality")
+        assert pickle.loads(pickle.dumps(raised.value)).answer["tick"] == first["tick"]
 
 
 def test_a_file_is_loaded_once_and_its_correction_needs_a_mode(site: Path) -> None:

@@ -1,6 +1,6 @@
 """A typed client for a twinlaw node's HTTP API. It needs only the standard library."""
 
 from . import types
-from .client import Client, Problem
+from .client import Client, Problem, Undone
 
-__all__ = ["Client", "Problem", "types"]
+__all__ = ["Client", "Problem", "Undone", "types"]

@@ -51,6 +51,17 @@ class Problem(Exception):
         return type(self), (self.status, self.code, self.detail, self.retry_after_s)
 
 
+class Undone(Exception):
+    """A repeated order was accepted earlier, and is not known to hold now. `answer` has its receipt."""
+
+    def __init__(self, answer: OrderAnswer) -> None:
+        super().__init__(answer)
+        self.answer = answer
+
+    def __str__(self) -> str:
+        return f"this is the receipt of an earlier order, and {'; '.join(self.answer['undone'])}: use a new key"
+
+
 class Client:
     """One node. Each call has a connection of its own, so threads may share a client."""
 
@@ -127,11 +138,18 @@ class Client:
         min_sites: int | None = None,
         allow_stale: bool | None = None,
     ) -> OrderAnswer:
-        """A rejected order is an answer and raises nothing, so look at `verdict`."""
+        """A rejected order is an answer and raises nothing, so look at `verdict`.
+
+        A repeat gets the first receipt. If an accepted order no longer holds, as when its part has become an escape,
+        this raises `Undone`.
+        """
         body = _given(
             key=key, by=by, steps=list(steps), min_copies=min_copies, min_sites=min_sites, allow_stale=allow_stale
         )
-        return cast(OrderAnswer, self._json("POST", "/v1/orders", body))
+        answer = cast(OrderAnswer, self._json("POST", "/v1/orders", body))
+        if "undone" in answer:
+            raise Undone(answer)
+        return answer
 
     def dry_run(self, steps: Iterable[Step], *, key: str = "a dry run", by: str = "a dry run") -> DryRun:
         """Writes nothing, and gives every blocker of an order, or each status that it would change."""

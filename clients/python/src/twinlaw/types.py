@@ -160,6 +160,7 @@ class OrderAnswer(TypedDict):
     bases: dict[str, str]
     waited: bool
     waited_for_touch: bool
+    undone: NotRequired[list[str]]
 
 
 class Blocker(TypedDict):

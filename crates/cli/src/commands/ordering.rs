@@ -57,11 +57,22 @@ impl Order {
         let answer = progress::of_step("waiting for the receipt", || node.post("/v1/orders", &order));
         let answer = self.target.format.print_answer(answer, describe_receipt)?;
         ensure!(answer["verdict"] == "accepted", No("the order was rejected".into()));
+        require_not_undone(&answer)?;
         if let (false, Ok(order)) = (self.new_parts, twinlaw_laws::Order::parse(&order)) {
             output::warn(progress::of_step("checking its names", || doubts(&node, &order, &answer["bases"])));
         }
         Ok(())
     }
+}
+
+/// A repeated order gets its old receipt, whatever has happened since.
+pub fn require_not_undone(answer: &Value) -> Result<()> {
+    let undone = items(&answer["undone"]);
+    let mut shown = Vec::from_iter(undone.iter().take(DOUBTS_MAX).map(words));
+    shown.extend((undone.len() > DOUBTS_MAX).then(|| format!("and {} more", undone.len() - DOUBTS_MAX)));
+    let told = format!("this is the receipt of an earlier order, and {}: use a new key", shown.join("; "));
+    ensure!(undone.is_empty(), No(told));
+    Ok(())
 }
 
 pub fn describe_receipt(answer: &Value) -> Vec<String> {

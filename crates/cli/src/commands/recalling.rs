@@ -1,6 +1,6 @@
 //! Recalling a gauge or a lot across the fleet.
 
-use super::ordering::{describe_receipt, doubt_of};
+use super::ordering::{describe_receipt, doubt_of, require_not_undone};
 use super::{No, Target, dry_run, instant};
 use crate::client::Client;
 use crate::output::{self, items, table, words};
@@ -72,7 +72,7 @@ impl Recall {
             None => Ok(()),
         };
         if no_wait {
-            return require_no_namesake();
+            return require_not_undone(&answer).and_then(|()| require_no_namesake());
         }
         let is_open = progress::of_step("the plants are writing to each part", || await_voids(&node, (field, value)))
             .context("the order stands, and `twinlaw recalls` shows when it has reached every part")?;

@@ -30,6 +30,7 @@ mod parts;
 mod recalls;
 mod relaying;
 mod reloading;
+mod repeats;
 mod resuming;
 mod roaming;
 mod short_ids;

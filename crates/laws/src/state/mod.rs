@@ -138,6 +138,10 @@ impl State {
     }
 
     /// Its tags, ascending.
+    pub fn has_open_hold(&self, id: &twinlaw_history::EffectId) -> bool {
+        self.decisions.open_holds.contains_key(id)
+    }
+
     pub fn tags(&self) -> impl Iterator<Item = &str> {
         let (evidence, tags) = (&**self.evidence, self.evidence.tags_by(self.laws()));
         // A move mark counts as a repeat.

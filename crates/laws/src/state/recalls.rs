@@ -208,7 +208,7 @@ impl State {
     }
 
     /// Those of exactly this gauge or lot, by id.
-    pub(crate) fn recalls_of_suspect<'a>(&'a self, of: &'a Suspect) -> Vec<Recall<'a>> {
+    pub fn recalls_of_suspect<'a>(&'a self, of: &'a Suspect) -> Vec<Recall<'a>> {
         match of {
             Suspect::Gauge(gauge) => self.recalls_of(gauge).filter(|it| it.of == of).collect(),
             Suspect::Lot(lot) => {

@@ -54,6 +54,9 @@ pub struct OrderAnswer {
     pub waited: bool,
     /// It is a release that had to wait until this plant had heard from enough others.
     pub waited_for_touch: bool,
+    /// The receipt is that of an earlier tick, so later history may have [undone](crate::Replica::undone) the order.
+    #[serde(skip)]
+    pub is_repeat: bool,
 }
 
 #[derive(Default)]
@@ -360,6 +363,7 @@ impl Core {
         if self.plant.witnessing == 0 {
             self.exchange.witnesses_sealed();
         }
+        let tip = output.as_ref().ok().and_then(|output| Some(output.tick.as_ref()?.tip));
         let answers = match output {
             Ok(output) => output.answers,
             // The caches let go of a block between an order's judgement and the commit.
@@ -371,6 +375,7 @@ impl Core {
             match answer {
                 Answer::Decided(decision) => {
                     (submitted.warmed, submitted.pins) = Default::default();
+                    submitted.is_repeat = tip != Some(decision.tip);
                     self.await_copies(submitted, decision);
                 }
                 Answer::Failed(error) => {

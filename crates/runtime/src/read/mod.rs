@@ -8,6 +8,7 @@ mod reader;
 mod retelling;
 mod trail;
 mod trust;
+mod undone;
 mod writers;
 
 pub(crate) use changes::place_in_log;

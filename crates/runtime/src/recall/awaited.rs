@@ -31,7 +31,7 @@ impl Replica {
         self.tablet.is_some() && self.awaits_a_recall(part, true)
     }
 
-    fn find_awaited(&self, part: &str, deep: bool) -> Result<bool> {
+    pub(crate) fn find_awaited(&self, part: &str, deep: bool) -> Result<bool> {
         let mut reader = self.reader();
         let Some(recalls) = reader.state(RECALLS, None, |state, _| state.clone())? else { return Ok(false) };
         reader.passing = self.tablet.is_some();

@@ -278,6 +278,7 @@ fn finish((submitted, decision): (Submitted, Decision), copies: Copies) {
             likely_sites: copies.sites.likely,
             waited: submitted.waited,
             waited_for_touch: submitted.was_out_of_touch,
+            is_repeat: submitted.is_repeat,
         }),
     };
     submitted.answer(result);

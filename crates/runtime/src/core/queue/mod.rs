@@ -49,6 +49,8 @@ pub(super) struct Submitted {
     pub reply: Option<Reply<OrderAnswer>>,
     pub warmed: Option<Arc<Warmed>>,
     pub waited: bool,
+    /// Its receipt is that of an earlier tick.
+    pub is_repeat: bool,
     pub since_ms: u64,
     /// It is a release, and the plant was out of touch while it waited.
     pub was_out_of_touch: bool,
@@ -187,6 +189,7 @@ impl Queue {
             warmed: None,
             waited: false,
             since_ms: now_ms,
+            is_repeat: false,
             was_out_of_touch: false,
             must_ask_again: false,
             is_in_the_way: false,
