@@ -10,4 +10,4 @@
 
 **Test.** `cases/archive/copy_of_a_lagging_archive_passes_for_its_twin.py`.
 
-**Cost.** The same wait meets a rebuilt plant, and `revoke`, if two `--archive` options name one folder.
+**Cost.** The same wait met a rebuilt plant if two `--archive` options named one folder, until [a later fix](second-path-keeps-a-rebuilt-plant-in-doubt.md).

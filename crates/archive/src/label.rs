@@ -8,6 +8,7 @@ use bytes::Bytes;
 use twinlaw_history::{FleetId, Hash};
 
 const STAND_IN: &str = "stands in\n";
+const PROBE: &str = "probe";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Label {
@@ -55,6 +56,13 @@ impl Archive {
     /// damaged one, gets `fresh`, which must be random. Without that it is None, and nothing is written.
     pub fn place_id(&self, index: usize, fleet: FleetId, fresh: Option<Hash>) -> Result<Option<Hash>> {
         Ok(self.label(index, fleet, fresh.map(|id| Label { id, is_stand_in: false }))?.map(|it| it.id))
+    }
+
+    /// Whether each of its places shows `fresh`, which must be random, once the first has been given that. A copy does not.
+    pub fn are_one_place(&self, fresh: Hash) -> Result<bool> {
+        let (first, bytes) = (&self.places[0], Bytes::from(format!("{fresh}\n")));
+        first.place.put(PROBE, bytes.clone()).map_err(first.failed(PROBE))?;
+        self.places[1..].iter().try_fold(true, |all, other| Ok(all && other.find(PROBE)?.as_ref() == Some(&bytes)))
     }
 
     /// Gives an id to a place that has been filled from the others, unless it has one. If the fleet has had an archive at that

@@ -46,6 +46,8 @@ pub struct Record {
     /// It was empty and has been filled from other places, at an address where the fleet had an archive. That archive may be a
     /// share that is not mounted, and may have later eras.
     pub is_stand_in: bool,
+    /// Each other place with its id has [proved](Archive::are_one_place) to be this very place. A survey leaves it false.
+    pub has_no_copy: bool,
     /// None with no id.
     address: Option<Hash>,
     listed: Addresses,
@@ -82,9 +84,24 @@ impl Record {
     /// Whether it is a stand-in, or is in use nowhere while the place that was last in use at its address is none of these.
     pub fn stands_in_among<'a>(&self, mut all: impl Iterator<Item = &'a Record> + Clone) -> bool {
         let listed = Addresses::merged(all.clone().map(|it| &it.listed));
-        let last = self.address.and_then(|address| listed.id_at(address));
+        let last = self.last_at_address(&listed);
         let is_in_use = self.id.is_some_and(|id| listed.has_in_use(id));
         self.is_stand_in || (last.is_some() && !is_in_use && all.all(|it| it.id != last))
+    }
+
+    /// Whether it shares its id with another of these, and may be at the address of a share that is not mounted. If nothing says
+    /// which place was last in use there, only a copy is suspect.
+    pub fn is_suspect_twin_among<'a>(&self, mut all: impl Iterator<Item = &'a Record> + Clone) -> bool {
+        let is_twin = self.id.is_some() && all.clone().filter(|it| it.id == self.id).count() > 1;
+        is_twin
+            && match self.last_at_address(&Addresses::merged(all.clone().map(|it| &it.listed))) {
+                Some(last) => all.all(|it| it.id != Some(last)),
+                None => !self.has_no_copy,
+            }
+    }
+
+    fn last_at_address(&self, listed: &Addresses) -> Option<Hash> {
+        listed.id_at(self.address?)
     }
 
     /// Whether each of these lists it as the place that is in use at its address, as of its latest era.

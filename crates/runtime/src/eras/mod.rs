@@ -15,7 +15,7 @@ pub(crate) use leaping::{LeapRule, leap_if_asked};
 pub(crate) use making::{Attested, Writing, Written};
 pub(crate) use merging::first_lacked;
 pub use places::PlaceStatus;
-pub(crate) use places::STAND_IN;
+pub(crate) use places::{STAND_IN, why_it_may_cover};
 pub(crate) use tending::{Errand, Report, Tender};
 
 use crate::{Options, Replica, Result};

@@ -16,6 +16,8 @@ const ALL_BARE: &str =
     "it has no sound file `id`. Mount it again, or if it is new or has been replaced, run `twinlaw archive accept`";
 pub(crate) const STAND_IN: &str = "it stands in for another archive that was there before, and which may have later \
     eras. Mount that one again, or if it is lost, run `twinlaw archive accept`";
+const TWIN: &str = "it has the same id as another archive, and a share that belongs there may have later eras. \
+    Mount that share, or if there is none, run `twinlaw archive accept`";
 /// A round copies about this many eras to a place that is behind, and then sees to its other work.
 const FILLED_ERAS: u32 = 16;
 
@@ -137,12 +139,28 @@ impl Places {
         Some(format!("{}: {}", self.0[index].name, self.unusable(index)?))
     }
 
-    /// The same, or else a place that stands in for one that may have had more. A copy of another place, with its id, does too.
+    /// The same, or else a place that stands in for one that may have had more. One that has another's id may do so too.
     pub fn doubted(&self) -> Option<String> {
-        let stand_in = self.0.iter().find(|place| place.record.iter().any(|it| it.stands_in_among(self.records())));
-        let copy =
-            || (0..self.0.len()).find_map(|index| Some(format!("{}: {}", self.0[index].name, self.unusable(index)?)));
-        self.unheard().or_else(copy).or_else(|| Some(format!("{}: {STAND_IN}", stand_in?.name)))
+        let doubt = |place: &Surveyed| {
+            Some(format!("{}: {}", place.name, why_it_may_cover(place.record.as_ref().ok()?, self.records())?))
+        };
+        self.unheard().or_else(|| self.0.iter().find_map(doubt))
+    }
+
+    /// Finds out whether suspect twins are only one place under several names.
+    fn probe_twins(&mut self, all: &Archive, earlier: &Places, fresh: Hash) {
+        let suspects = self.records().filter(|it| it.is_suspect_twin_among(self.records()));
+        for id in BTreeSet::from_iter(suspects.map(|it| it.id)) {
+            let twins = Vec::from_iter((0..self.0.len()).filter(|index| self.0[*index].id() == id));
+            let is_proved = |index: &usize| {
+                earlier.0.get(*index).is_some_and(|was| was.record.iter().any(|it| it.id == id && it.has_no_copy))
+            };
+            // If this fails, or another plant's probe comes between, the next survey tries again.
+            let are_one = twins.iter().all(is_proved) || all.among(&twins, 1).are_one_place(fresh).unwrap_or(false);
+            for index in twins {
+                self.0[index].record.iter_mut().for_each(|it| it.has_no_copy = are_one);
+            }
+        }
     }
 
     /// Accepts each place that has this era, which must be the fleet's latest, as the one that belongs at its address.
@@ -204,19 +222,29 @@ impl Places {
     }
 }
 
+/// Why a place with an id may be in the stead of a share that is not mounted.
+pub(crate) fn why_it_may_cover<'a>(
+    record: &Record,
+    all: impl Iterator<Item = &'a Record> + Clone,
+) -> Option<&'static str> {
+    let twin = record.is_suspect_twin_among(all.clone()).then_some(TWIN);
+    twin.or_else(|| record.stands_in_among(all).then_some(STAND_IN))
+}
+
 fn lag(kept: u32, wanted: u32) -> Option<String> {
     (kept < wanted).then(|| format!("it lacks the eras after {kept}, which plants copy to it from another archive"))
 }
 
 impl Replica {
-    /// Asks each place what it has. With a `seed`, which must be fresh, a place that never had an id gets one. Give none once
-    /// the fleet has an era, since the empty folder under a share that is not mounted would then pass for a copy.
+    /// Asks each place what it has. `seed` must be fresh. A place that never had an id gets one only if the fleet `is_founding`,
+    /// since once it has an era, the empty folder under a share that is not mounted would pass for a copy.
     pub(super) fn survey_places(
         &self,
         archive: &Archive,
         earlier: &Places,
         search: Search,
-        seed: Option<u64>,
+        seed: u64,
+        is_founding: bool,
     ) -> Places {
         let noted = self.note(KNOWN_NOTE).and_then(|bytes| BTreeSet::<String>::from_cbor(&bytes).ok());
         let (mut known, fleet) = (noted.unwrap_or_default(), self.identity().fleet());
@@ -231,14 +259,13 @@ impl Replica {
             Surveyed { name, record, may_have_been_archive, lag }
         };
         let mut places = Places(archive.places().map(ToString::to_string).enumerate().map(survey).collect());
-        let seed = seed.filter(|_| places.records().all(|it| it.latest().is_none() && it.damaged.is_empty()));
+        let may_name = is_founding && places.records().all(|it| it.latest().is_none() && it.damaged.is_empty());
+        let fresh = |index: usize| Hash(Domain::Key.hash(&(self.identity().id(), (seed, index as u64)).to_cbor()));
         for (index, place) in places.0.iter_mut().enumerate() {
-            if let (Some(seed), Ok(Record { id: None, .. })) =
-                (seed.filter(|_| !known.contains(&place.name)), &place.record)
-            {
-                let fresh = Hash(Domain::Key.hash(&(self.identity().id(), (seed, index as u64)).to_cbor()));
-                let named =
-                    archive.place_id(index, fleet, Some(fresh)).and_then(|_| archive.survey(index, fleet, search));
+            if may_name && !known.contains(&place.name) && matches!(place.record, Ok(Record { id: None, .. })) {
+                let named = archive
+                    .place_id(index, fleet, Some(fresh(index)))
+                    .and_then(|_| archive.survey(index, fleet, search));
                 place.record = named.map_err(|error| error.to_string());
             }
             let ids = earlier.0.get(index).and_then(Surveyed::id).zip(place.id());
@@ -247,6 +274,7 @@ impl Replica {
             }
             known.extend(place.id().map(|_| place.name.clone()));
         }
+        places.probe_twins(archive, earlier, fresh(places.0.len()));
         // A full disk must not keep a plant from dropping. The next survey tries again.
         let _: Result<()> = self.set_note(KNOWN_NOTE, Some(&known.to_cbor()));
         places

@@ -161,8 +161,8 @@ impl Tender {
         let was_to_leap = std::mem::take(&mut self.report.must_leap);
         (self.seed, self.report.is_filling, self.report.twin) = (self.seed.wrapping_add(1), false, None);
         replica.retire_lanes();
-        let seed = errand.is_founding.then_some(self.seed);
-        self.report.places = replica.survey_places(archive, &self.report.places, errand.search, seed);
+        self.report.places =
+            replica.survey_places(archive, &self.report.places, errand.search, self.seed, errand.is_founding);
         let merged = self.look_at_tips(replica, archive, errand);
         self.note_heard(replica, errand.holders);
         self.list_addresses(archive);

@@ -1,7 +1,7 @@
 //! Reading, checking and mending an archive with no node running.
 
 use super::{FolderError, random_bytes};
-use crate::eras::{STAND_IN, first_lacked};
+use crate::eras::{STAND_IN, first_lacked, why_it_may_cover};
 use crate::{Code, Error, ExportRequest, Options, Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -72,20 +72,14 @@ impl Archived {
 
     /// Fails if some place may have a later era than any shows.
     pub fn require_known(&self) -> Result<()> {
-        let mut ids = BTreeSet::new();
+        let records = || self.records.iter().flatten();
         for (place, record) in self.places.iter().zip(&self.records) {
             let why = match record {
                 Err(error) => Some(error.clone()),
                 Ok(it) if it.id.is_none() && it.latest().is_none() => Some(format!("the archive {place} {NO_ID}")),
-                Ok(it) if it.id.is_some_and(|id| !ids.insert(id)) => {
-                    Some(format!("the archive {place} has the same id as another, so a share may not be mounted"))
-                }
-                Ok(it) if it.stands_in_among(self.records.iter().flatten()) => {
-                    Some(format!("the archive {place}: {STAND_IN}"))
-                }
-                Ok(it) => {
-                    it.doubt_among(self.records.iter().flatten()).map(|why| format!("the archive {place}: {why}"))
-                }
+                Ok(it) => why_it_may_cover(it, records())
+                    .or_else(|| it.doubt_among(records()))
+                    .map(|why| format!("the archive {place}: {why}")),
             };
             if let Some(why) = why {
                 return Err(Error::new(

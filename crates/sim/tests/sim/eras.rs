@@ -132,6 +132,42 @@ fn a_fleet_is_rebuilt_with_new_plants_though_no_signer_of_its_last_era_is_left()
     }
 }
 
+/// The only plant of a fleet is wiped, and is given these places. Place 2 is a copy of place 0.
+fn rebuilt_with(places: &[usize]) -> (World, NodeId) {
+    let (mut world, [plant]) = fleet::<1>();
+    work(&mut world, plant, "A", 30);
+    world.wipe(plant);
+    let archiving = Archiving { budget_bytes: 64 << 10, ..Archiving::default() };
+    world.give_archive(plant, &[2], archiving);
+    let copied = world.places()[0].objects();
+    world.places()[2].edit(|objects| *objects = copied);
+    world.give_archive(plant, places, archiving);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+    run_for(&mut world, 30_000);
+    (world, plant)
+}
+
+#[test]
+fn a_rebuilt_plant_does_not_wait_for_a_second_path_to_one_place() {
+    let (world, plant) = rebuilt_with(&[0, 1, 0]);
+    assert_eq!(world.read(plant, "A-0").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_rebuilt_plant_waits_for_a_twin_that_may_cover_a_share_until_an_operator_accepts_it() {
+    for places in [&[0, 0][..], &[0, 2], &[1, 1], &[0, 1, 2]] {
+        let (mut world, plant) = rebuilt_with(places);
+        let refusal = world.read(plant, "A-0").unwrap_err().to_string();
+        assert!(refusal.contains("same id") && refusal.contains("archive accept"), "{places:?}: {refusal}");
+        for place in Vec::from_iter(world.options(plant).archive.as_ref().unwrap().places().cloned()) {
+            Archived::accept(vec![place], world.root().fleet()).unwrap();
+        }
+        run_for(&mut world, 30_000);
+        assert_eq!(world.read(plant, "A-0").unwrap()["status"], "held", "{places:?}");
+    }
+}
+
 #[test]
 fn nothing_is_dropped_until_two_different_places_have_it() {
     let (mut world, [plant, _]) = fleet_with(&[0, 0], 64 << 10);
