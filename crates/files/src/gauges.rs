@@ -56,17 +56,26 @@ fn codes_in(name: &str) -> impl Iterator<Item = &str> {
     });
     let within =
         first_code(tokens.clone()).or_else(|| first_code(tokens.clone().map(|it| unformatted(it).unwrap_or(it))));
-    let within =
-        within.or_else(|| tokens.into_iter().rfind(|it| !it.is_empty()).filter(|it| is_a_closing_code(it, name)));
+    let within = within.or_else(|| {
+        let tokens = Vec::from_iter(tokens.filter(|it| !it.is_empty()));
+        let has_a_unit = |at: usize| tokens.get(at + 1).is_some_and(|it| words::unit(it).is_some());
+        (0..tokens.len()).find(|&at| is_a_numeric_code(tokens[at], name) && !has_a_unit(at)).map(|at| tokens[at])
+    });
     whole.into_iter().chain(within).filter(|_| !phrases::is_a_thread(name))
 }
 
 /// The `07-114` of `Micrometer 07-114` is one, and so is the `12` of `Mic #12`. The range of `Mic 25-50` is not.
-fn is_a_closing_code(token: &str, name: &str) -> bool {
-    let is_a_range = token.split('-').all(|it| it.parse::<u32>().is_ok_and(|it| it % 25 == 0 || it <= 12));
+fn is_a_numeric_code(token: &str, name: &str) -> bool {
+    let ends = token.split('-').map(|it| it.parse::<u32>().ok().filter(|it| it % 25 == 0 || *it <= 12));
+    let is_a_range = ends.collect::<Option<Vec<_>>>().is_some_and(|it| it.is_sorted());
+    let ends_a_fraction = name.split_once(&format!("/{token}")).is_some_and(|it| it.0.ends_with(char::is_numeric));
+    let is_a_date = token.len() == 10 && token.matches('-').count() == 2;
     let is_plain = token.chars().all(|c| c.is_ascii_alphanumeric() || c == '-') && !asides::is_a_size(token);
-    let is_marked = name.strip_suffix(token).is_some_and(|it| it.trim_end().ends_with('#'));
-    has_digit(token) && is_plain && (is_marked || token.len() >= 4 && !is_a_range)
+    let is_marked = name.match_indices(token).any(|(at, _)| {
+        let before = name[..at].trim_end().trim_end_matches('.').to_lowercase();
+        ["#", " no", " nr"].iter().any(|mark| before.ends_with(mark))
+    });
+    has_digit(token) && is_plain && (is_marked || token.len() >= 4 && !is_a_range && !is_a_date && !ends_a_fraction)
 }
 
 fn first_code<'a>(tokens: impl Iterator<Item = &'a str>) -> Option<&'a str> {
@@ -96,12 +105,14 @@ pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a st
         let listed = if options.gauge_list == Some(GaugeList::One) { vec![text] } else { plain_list(text) };
         for piece in listed {
             let names = match (as_list(piece), options.gauge_list) {
-                (names, Some(GaugeList::Several)) if names.len() > 1 => names,
+                (names, Some(GaugeList::Several)) if names.len() > 1 => {
+                    names.into_iter().flat_map(|name| [name].into_iter().chain(codes_in(name))).collect()
+                }
                 (names, None) if names.len() > 1 => {
                     let fix = "give --gauge-list one or --gauge-list several";
                     return Err(format!("{} may be one gauge or several; {fix}", quoted(piece)));
                 }
-                (_, Some(GaugeList::One)) => vec![piece],
+                (names, Some(GaugeList::One)) if names.len() > 1 => vec![piece],
                 _ => [piece].into_iter().chain(codes_in(piece)).collect(),
             };
             for name in names.into_iter().chain(unformatted(piece)) {

@@ -6,12 +6,14 @@ use regex::Regex;
 use twinlaw_history::entry::limits::MAX_FIELD_TEXT_BYTES;
 
 use crate::report::quoted;
-use crate::{Options, kept};
+use crate::{Options, kept, words};
 
 /// The most names that one text may list.
 const LISTED_MAX: usize = 32;
 /// What stands between the ends of a range.
 pub(crate) const UP_TO: &str = r"\s+(?:to|thru|through|bis)\s+|\s*(?:\.{2,3}|…|~)\s*";
+
+pub(crate) const DASHES: [char; 3] = ['-', '–', '—'];
 
 fn fixed(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the pattern is fixed")
@@ -19,8 +21,10 @@ fn fixed(pattern: &str) -> Regex {
 
 /// The parts of a text between the signs of a list.
 pub(crate) fn pieces(text: &str) -> Vec<&str> {
-    let pieces =
-        text.split([',', ';', '&', '+', '|', '\n']).flat_map(|it| it.split(" and ")).flat_map(|it| it.split(" / "));
+    let pieces = text
+        .split([',', ';', '&', '+', '|', '\n', '、', '，', '；'])
+        .flat_map(|it| it.split(" and "))
+        .flat_map(|it| it.split(" / "));
     pieces.map(str::trim).filter(|it| !it.is_empty()).collect()
 }
 
@@ -87,7 +91,7 @@ pub(crate) fn in_range(name: &str, piece: &str, options: &Options) -> Result<Vec
     let is_a_number = |it: &str| it.len() >= digits_min && it.parse::<u64>().is_ok();
     let bare = piece.split(" (").next().unwrap_or(piece);
     let ends = bare
-        .match_indices(['-', '–'])
+        .match_indices(DASHES)
         .map(|(at, dash)| (bare[..at].trim(), without_its_heading(bare[at + dash.len()..].trim())));
     let mut ends = ends.take(4).filter(|&(first, last)| {
         (last.len() >= digits_min || last.starts_with(char::is_alphabetic))
@@ -101,16 +105,29 @@ pub(crate) fn in_range(name: &str, piece: &str, options: &Options) -> Result<Vec
     range.names().ok_or_else(|| format!("{}; if it is one name, give --ignore {}", refusal(), quoted(&doubt)))
 }
 
-/// Each name that a piece may list, as `H-8/H-9` does. `H-9 (coil 2)` and `Acme H-9` have one.
+/// Each name that a piece may list, as `H-8/H-9` does. Any code among its words may be the name, as in `Acme 4712`.
 fn listed_in(piece: &str) -> Vec<&str> {
-    let codes = Vec::from_iter(piece.split(['/', '\\', ' ', '(', ')']).filter(|it| it.contains(char::is_numeric)));
-    let is_a_name = |it: &str| it.len() > 2 && codes.contains(&it);
-    if are_alike(&codes) || (2..=LISTED_MAX).contains(&codes.len()) && piece.split(['/', '\\']).all(is_a_name) {
+    let codes = Vec::from_iter(
+        piece.split(|c: char| c.is_whitespace() || "/\\()".contains(c)).filter(|it| it.contains(char::is_numeric)),
+    );
+    if are_alike(&codes) {
         return codes;
     }
     let whole = piece.split(" (").next().unwrap_or(piece).trim_end_matches('.');
-    let first = codes.first().map(|it| it.trim_end_matches('.'));
-    [whole].into_iter().chain(first.filter(|&it| it != whole && it.starts_with(char::is_alphabetic))).collect()
+    let all = Vec::from_iter(whole.split('(').next().unwrap_or(whole).split_whitespace());
+    let is_a_name = |it: &str| it.contains(char::is_numeric) && (it.len() > 2 || it.starts_with(char::is_alphabetic));
+    // The number of `AB 4711` is a part of its code, and that of `500 kg` is a quantity.
+    let is_a_prefix = |it: &str| it.len() <= 3 && it.bytes().all(|byte| byte.is_ascii_uppercase());
+    let stands_alone = |&at: &usize| {
+        let follows_a_prefix = at > 0 && is_a_prefix(all[at - 1]) && all[at].starts_with(char::is_numeric);
+        !follows_a_prefix && all.get(at + 1).is_none_or(|it| words::unit(it).is_none())
+    };
+    let lists = (0..all.len()).filter(stands_alone).map(|at| all[at].split(['/', '\\']));
+    let names = lists.filter(|list| list.clone().all(is_a_name)).flatten();
+    let first = codes.first().map(|it| it.trim_end_matches('.')).filter(|it| it.starts_with(char::is_alphabetic));
+    let mut names = Vec::from_iter([whole].into_iter().chain(first).chain(names));
+    names.dedup();
+    names
 }
 
 /// The `4711` that a spreadsheet may have saved as `4,711` or `4711.0`.

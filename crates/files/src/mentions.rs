@@ -19,8 +19,14 @@ static FURTHER: LazyLock<Regex> = LazyLock::new(|| {
 /// What may be the end of a range.
 static LAST: LazyLock<Regex> = LazyLock::new(|| {
     let heading = r"(?:(?:no|nr|number)\b\.? ?|(?<heading>\p{L}+) (?:(?:no|nr|number)\b\.? ?)?)?#?";
-    let pattern = format!(r"(?i)^(?<joint>{}|\s*[-–]\s*){heading}(?<code>{CODE})", lots::UP_TO);
+    let pattern = format!(r"(?i)^(?<joint>{}|\s*[-–—]\s*){heading}(?<code>{CODE})", lots::UP_TO);
     Regex::new(&pattern).expect("the pattern is fixed")
+});
+/// What makes the number before it an hour or a day.
+static TIME_OR_DATE: LazyLock<Regex> = LazyLock::new(|| {
+    let months = "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?";
+    Regex::new(&format!(r"(?i)^(?::[0-9]|\.?\s*(?:{months}|[ap]\.?m|h|hrs?|hours?|uhr|o'clock)\b)"))
+        .expect("the pattern is fixed")
 });
 const FILE_ENDINGS: &str = "csv tsv txt dfq dfd dfx qif xml xls xlsx pdf";
 /// A number before one of these is a count.
@@ -119,14 +125,14 @@ fn range_from<'a>(
     let found = LAST.captures(after)?;
     let (last, is_ours) = (found.name("code")?, |word: &str| word.eq_ignore_ascii_case(heading));
     let range = [first, &found["joint"], last.as_str()].concat();
-    let (rest, is_a_dash) = (&after[last.end()..], found["joint"].contains(['-', '–']));
+    let (rest, is_a_dash) = (&after[last.end()..], found["joint"].contains(lots::DASHES));
     let is_alike =
         lots::are_alike(&[first, last.as_str()]) || last.len() > first.len() && last.as_str().parse::<u64>().is_ok();
     let is_a_range =
         lots::in_range(name, &range, options).map_or(is_alike && !is_a_quantity(rest), |it| !it.is_empty());
     // A dash also stands before a time, a date or a count, as in `Machine 3 - 10:30`.
-    let ends_there = rest.trim().is_empty() || rest.starts_with([',', ';', '.', ')']);
-    let is_a_code = found.name("heading").map_or(!is_a_dash || ends_there, |it| is_ours(it.as_str()));
+    let is_another_number = TIME_OR_DATE.is_match(rest) || is_a_dash && is_a_quantity(rest);
+    let is_a_code = found.name("heading").map_or(!is_another_number, |it| is_ours(it.as_str()));
     (is_a_range && is_a_code).then_some((range, rest))
 }
 

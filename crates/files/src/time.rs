@@ -196,6 +196,28 @@ pub(crate) fn is_an_end(name: &str) -> bool {
     words::listed("k1205 k2412 k2437 inspectionend endtime enddate", &words::split(name).concat())
 }
 
+/// A time of day that is this much later than the stamp beside it is of the day before.
+const EVE_AFTER_MIN: SignedDuration = SignedDuration::from_hours(18);
+
+/// The zone that a heading such as `Timestamp (UTC)` or `Time GMT+2` states.
+fn zone_in(name: &str) -> Option<Offset> {
+    let at = ["UTC", "GMT", "utc", "gmt"].into_iter().find_map(|word| name.find(word))?;
+    let zone = name[at..].trim_end_matches([')', ']', ':', ' ']);
+    Written::parse(&format!("00:00:00 {zone}"), None)?.clock?.1
+}
+
+/// The order that a heading such as `Date (MM.DD.YYYY)` states.
+fn order_in(name: &str) -> Option<DateOrder> {
+    let name = name.to_lowercase();
+    let [day, month, year] = ["dd", "mm", "yy"].map(|letters| name.find(letters));
+    let (day, month, year) = (day?, month?, year?);
+    Some(match () {
+        () if year < month => DateOrder::YearFirst,
+        () if day < month => DateOrder::DayFirst,
+        () => DateOrder::MonthFirst,
+    })
+}
+
 fn is_a_start(name: &str) -> bool {
     let name = words::split(name).concat();
     words::listed("k1204 k2076 k2411", &name) || name.contains("start") || name.contains("begin")
@@ -233,7 +255,7 @@ pub(crate) struct Dated {
 pub(crate) struct Times {
     given: Option<DateOrder>,
     claims: Vec<Claim>,
-    by_text: HashMap<String, usize>,
+    by_text: HashMap<(String, Option<Offset>), usize>,
     whens: Vec<Claims>,
 }
 
@@ -285,14 +307,17 @@ impl Times {
     }
 
     fn claim(&mut self, line: usize, (name, text): Stated) -> Result<usize, Error> {
-        if let Some(&at) = self.by_text.get(text) {
+        let zone = zone_in(name);
+        let key = (text.to_owned(), zone);
+        if let Some(&at) = self.by_text.get(&key) {
             return Ok(at);
         }
-        let written = Written::parse(text, self.given).ok_or_else(|| {
+        let mut written = Written::parse(text, self.given).ok_or_else(|| {
             let fix = "write it as 2026-03-02 07:05, and not as a spreadsheet's count of days";
             Error::at(line, format_args!("{} is not a date or a time; {fix}; {}", quoted(text), or_ignore(name)))
         })?;
-        self.by_text.insert(text.to_owned(), self.claims.len());
+        written.clock = written.clock.map(|(time, own)| (time, own.or(zone)));
+        self.by_text.insert(key, self.claims.len());
         self.claims.push(Claim { line, name: name.to_owned(), text: text.to_owned(), written });
         Ok(self.claims.len() - 1)
     }
@@ -308,8 +333,12 @@ impl Times {
     pub fn settle(&self, options: &Options) -> Result<Settled, Error> {
         let mut orders = vec![DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
         orders.retain(|&order| options.date_order.is_none_or(|given| given == order));
-        for Claim { line, text, written, .. } in &self.claims {
-            let fits = |order| written.days.iter().any(|day| day.0.is_none_or(|own| own == order));
+        for Claim { line, name, text, written } in &self.claims {
+            let stated = order_in(name).filter(|_| options.date_order.is_none() && written.days.len() > 1);
+            let fits = |order| {
+                stated.is_none_or(|it| it == order)
+                    && written.days.iter().any(|day| day.0.is_none_or(|own| own == order))
+            };
             orders.retain(|&order| written.days.is_empty() || fits(order));
             if orders.is_empty() {
                 let cause = "is not in the order of the other dates, or of --date-order";
@@ -387,15 +416,28 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
         let own = claim.written.clock;
         let others = others
             .filter(|other| own.is_none() || other.1.is_none() && (own == Some(FILLER) || !is_a_start(&claim.name)));
-        let clock = others
-            .filter_map(|it| it.0.written.clock)
-            .chain(own.filter(|&it| it != FILLER))
-            .min_by_key(|it| it.0)
-            .or(own);
+        let other = others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0);
+        // Beside a stamp of 00:30, a `Time` of 23:30 is of the day before.
+        let stamp = own.filter(|&it| it != FILLER);
+        let eve = stamp.zip(other).filter(|(stamp, other)| stamp.0.duration_until(other.0) >= EVE_AFTER_MIN);
+        let day = eve.and_then(|_| day.yesterday().ok()).unwrap_or(day);
+        let instant_of = |(time, offset): (Time, Option<Offset>)| -> Result<Option<Timestamp>, Error> {
+            let zone = zone_of(claim, offset, options)?;
+            Ok(zone.and_then(|zone| zone.to_ambiguous_timestamp(day.to_datetime(time)).earlier().ok()))
+        };
+        let clock = match (stamp, other) {
+            (Some(stamp), Some(other)) if eve.is_some() => Some((other.0, other.1.or(stamp.1))),
+            (Some(own @ (_, Some(offset))), Some(other)) => {
+                // A `Time` is in the stamp's zone, unless it only repeats the stamp in this machine's.
+                let (stamp, zoned) = (instant_of(own)?, (other.0, other.1.or(Some(offset))));
+                let local = instant_of(other).ok().flatten().zip(stamp);
+                let repeats = local.is_some_and(|(local, stamp)| local.duration_until(stamp).as_secs().abs() < 60);
+                Some(if !repeats && instant_of(zoned)? < stamp { zoned } else { own })
+            }
+            (own_time, other) => other.into_iter().chain(own_time).min_by_key(|it| it.0).or(own),
+        };
         let (time, offset) = clock.unwrap_or((Time::midnight(), None));
-        let zone = zone_of(claim, offset, options)?;
-        let instant = zone.and_then(|zone| zone.to_ambiguous_timestamp(day.to_datetime(time)).earlier().ok());
-        let Some(instant) = instant else { return Ok(None) };
+        let Some(instant) = instant_of((time, offset))? else { return Ok(None) };
         if options.loading.as_ref().is_some_and(|loading| loading.now.duration_until(instant) > CLOCK_LEAD_MAX) {
             let fix = "if it is another zone's, give --utc-offset; if a clock is wrong, mend it";
             let (text, ignore) = (quoted(&claim.text), or_ignore(&claim.name));

@@ -17,12 +17,19 @@ pub(super) struct Dates {
     bounds: Vec<Label>,
     /// So can the last day that a row gave, since a merged cell gives it only once.
     above: Vec<(String, String)>,
+    /// So can the last time of day that stood alone in a row.
+    clocks_above: Vec<(String, String)>,
 }
 
 impl Dates {
     pub fn below(closing: Vec<Label>) -> Self {
         let (bounds, named): (Vec<_>, Vec<_>) = closing.into_iter().partition(|label| label.is_bare);
-        Self { closing: named.into_iter().map(|label| (label.name, label.value)).collect(), bounds, above: Vec::new() }
+        Self {
+            closing: named.into_iter().map(|label| (label.name, label.value)).collect(),
+            bounds,
+            above: Vec::new(),
+            clocks_above: Vec::new(),
+        }
     }
 
     pub fn next(&mut self, row: &Row, options: &Options, times: &mut Times) -> Result<Option<When>, Error> {
@@ -50,6 +57,12 @@ impl Dates {
         let (beside, signed) = (bounds(beside.iter().copied(), &dated), bounds(signed, &dated));
         if labelled.iter().any(has_day) {
             labelled.extend(self.above.iter().map(|it| (&*it.0, &*it.1)));
+        }
+        if !own.is_empty() || !row.headings.has(Field::At) {
+            let bare = own.iter().filter(|it| !has_day(it));
+            self.clocks_above = bare.map(|it| (it.0.to_owned(), it.1.to_owned())).collect();
+        } else if labelled.iter().any(|it| has_day(it) && time::has_clock(it.1)) {
+            labelled.extend(self.clocks_above.iter().map(|it| (&*it.0, &*it.1)));
         }
         labelled.extend(signed.iter().map(|it| (it.0, &*it.1)));
         if own.iter().any(|stated| has_day(stated) && !time::is_an_end(stated.0)) {

@@ -173,6 +173,9 @@ pub(super) const FIELDS: [(Field, &str, &str); 33] = [
 ];
 
 pub(super) const TOLERANCES: [Field; 3] = [MinusTolerance, PlusTolerance, Tolerance];
+/// The numbers that say what a row requires.
+pub(super) const REQUIRING: [Field; 6] =
+    [Field::Nominal, Field::Lower, Field::Upper, Field::Tolerance, Field::PlusTolerance, Field::MinusTolerance];
 pub(super) const NUMBERS: [Field; 10] =
     [Value, Nominal, Lower, Upper, MinusTolerance, PlusTolerance, Tolerance, Min, Max, Bonus];
 

@@ -4,7 +4,7 @@ use csv::StringRecord;
 
 use super::belonging;
 use super::fields::Field::{self, *};
-use super::fields::{FIELDS, Heading, NUMBERS, TOLERANCES};
+use super::fields::{FIELDS, Heading, NUMBERS, REQUIRING, TOLERANCES};
 use crate::kept::Usual;
 use crate::report::quoted;
 use crate::text::filled;
@@ -56,6 +56,7 @@ impl Headings {
         for (field, ..) in FIELDS {
             this.find(field, options);
         }
+        this.keep_own_meanings();
         this.read_min_and_max_as_limits();
         this.place_readings();
         let kept = |(at, field): (usize, &Option<Field>)| {
@@ -94,6 +95,18 @@ impl Headings {
         } else if !self.given.contains(&field) {
             let best = free.iter().filter_map(|&at| self.headings[at].rank(field)).min();
             self.take(field, free.into_iter().filter(|&at| self.headings[at].rank(field) == best).collect());
+        }
+    }
+
+    /// A column that `--column` makes tell features apart is still a limit, a remark or a gauge.
+    fn keep_own_meanings(&mut self) {
+        let given = [Feature, Axis].into_iter().filter(|field| self.given.contains(field));
+        let naming = Vec::from_iter(given.flat_map(|field| self.columns(field)).copied());
+        for field in REQUIRING.into_iter().chain([ToleranceText, Requirement, Remark, Gauge]) {
+            if field.has_many_columns() || !self.has(field) && !self.given.contains(&field) {
+                let own = naming.iter().filter(|&&at| self.headings[at].rank(field).is_some());
+                self.columns[field as usize].extend(own);
+            }
         }
     }
 

@@ -164,18 +164,28 @@ impl<'o> Numbers<'o> {
         Ok(required)
     }
 
-    /// What holds of a row's limits however its error is mended.
-    pub fn surely_required(&self, row: &Row) -> Required {
-        let read = |field| self.number(row, field).ok().flatten();
+    /// The number that a cell starts with, as `9.9 mm` and `10.5*` do.
+    pub fn leading(&self, text: &str) -> Option<Decimal> {
+        let rest = text.trim_end_matches(|c: char| !c.is_ascii_digit());
+        self.marks.read(rest).ok()?
+    }
+
+    /// What holds of a row's limits however its error is mended. If they may be offsets, a value must be outside the
+    /// limits that come second too.
+    pub fn surely_required(&self, row: &Row) -> (Required, Option<Limits>) {
+        let read = |field| self.number(row, field).unwrap_or_else(|_| self.leading(row.stated(field)?));
         let nominal = read(Field::Nominal);
         let widest = |field| {
-            let offset = [field, Field::Tolerance].into_iter().find_map(|it| self.offset(row, it, nominal?).ok()?)?;
+            let offset = [field, Field::Tolerance].into_iter().find_map(|it| self.offset(row, it, nominal?).ok()?);
+            let offset = offset.or_else(|| self.marks.read(row.stated(Field::ToleranceText)?).ok()?)?;
             Limits::either_way(offset).around(nominal?).ok()
         };
         let lower = read(Field::Lower).or_else(|| widest(Field::MinusTolerance)?.lower);
         let limits = Limits { lower, upper: read(Field::Upper).or_else(|| widest(Field::PlusTolerance)?.upper) };
-        let is_in_doubt = limits.checked().is_err() || nominal.is_some_and(|it| may_be_offsets(limits, it));
-        Required { nominal, limits: if is_in_doubt { Limits::default() } else { limits }, ..Required::default() }
+        let limits = limits.lower.zip(limits.upper).map_or(limits, |(a, b)| Limits::between(a, b));
+        let as_offsets =
+            nominal.filter(|&it| may_be_offsets(limits, it)).map(|it| limits.around(it).unwrap_or_default());
+        (Required { nominal, limits, ..Required::default() }, as_offsets)
     }
 
     /// An offset from the nominal, which the file may give in percent.

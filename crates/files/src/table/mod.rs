@@ -76,9 +76,10 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         features.of_feature(
             row,
             &name,
-            &[Field::Detail, Field::Description, Field::Requirement, Field::Remark, Field::Nominal, Field::Lower],
+            &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
             "feature",
         )?;
+        features.of_size(row, &name, &numbers)?;
         let fields = sheet.keep(row.line, belonging.next(row, [serial, number], options)?)?;
         let origin = Origin { line: row.line, serial, number, by, when, fields };
         if parts.len() < 2 {
@@ -135,6 +136,7 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
         // One line of a plan is met by one measurement, so it cannot stand for two features.
         features.of_feature(row, &[Some(&characteristic)], &[Field::Feature, Field::Detail], "axis")?;
         let has_results = RESULTS.into_iter().chain([Field::Part]).any(|field| row.stated(field).is_some());
+        has_results.then(|| features.of_named_sample(row, &characteristic)).transpose()?;
         let stated = numbers.required(row, Judging::AnyValue)?;
         let demanded = (stated.limits, row.is_required()?);
         let earlier = lines.insert(characteristic.clone(), (row.line, demanded));

@@ -123,15 +123,23 @@ fn readings<'a>(row: &Row<'a>, numbers: &Numbers) -> Result<Vec<Option<Cell<'a>>
 
 /// The values that can be read of a row, each with whether it is outside the limits that can.
 pub(super) fn plain_values(row: &Row, numbers: &Numbers) -> Vec<(Decimal, bool)> {
-    let cells = readings(row, numbers).unwrap_or_default();
+    let each = || Vec::from_iter(row.cells_of(Field::Value).map(|text| Cell::read(text, numbers).ok()));
+    let cells = readings(row, numbers).unwrap_or_else(|_| each());
     let values = cells.iter().flatten().flat_map(|cell| [cell.value, cell.last]).flatten();
-    let required = numbers.required(row, Judging::These(&[])).unwrap_or_else(|_| numbers.surely_required(row));
+    let required = numbers.required(row, Judging::These(&[])).ok();
+    let required = required.filter(|it| !it.limits.is_open() || row.stated(Field::ToleranceText).is_none());
+    let (required, besides) = required.map(|it| (it, None)).unwrap_or_else(|| numbers.surely_required(row));
     let limits = with_bonus(row, numbers, &required, &[]).unwrap_or_default();
-    let spread = extremes::measured(row, numbers, limits).unwrap_or_default();
+    let plain = |field| numbers.number(row, field).ok().flatten().filter(|_| row.headings.doubt_of(field).is_none());
+    let spread = extremes::measured(row, numbers, limits);
+    let spread = spread.unwrap_or_else(|_| Limits { lower: plain(Field::Min), upper: plain(Field::Max) });
     let of_extremes = around_a_zone(&required, limits).unwrap_or(limits);
     let extremes = [spread.lower, spread.upper].into_iter().flatten().filter(|&it| of_extremes.exclude(it));
-    let judged = values.map(|value| (value, limits.exclude(value) || is_too_wide(row, &required, limits, value)));
-    judged.chain(extremes.map(|it| (it, true))).collect()
+    let is_outside = |value| limits.exclude(value) && besides.is_none_or(|it| it.exclude(value));
+    let judged = values.map(|value| (value, is_outside(value) || is_too_wide(row, &required, limits, value)));
+    let marked =
+        cells.iter().flatten().filter(|cell| cell.value.is_none()).filter_map(|cell| numbers.leading(cell.text?));
+    judged.chain(extremes.chain(marked.filter(|&it| is_outside(it))).map(|it| (it, true))).collect()
 }
 
 fn is_too_wide(row: &Row, required: &Required, limits: Limits, value: Decimal) -> bool {

@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 
-use super::fields::Field;
+use super::fields::{Field, REQUIRING};
+use super::limits::Numbers;
 use super::row::Row;
 use crate::report::{or_ignore, quoted};
 use crate::{Error, Options, parts};
@@ -31,12 +32,29 @@ impl Sameness {
         fields: &[Field],
         advice: &str,
     ) -> Result<(), Error> {
+        self.check(row, || format!("{name:?}"), texts(row, fields), |title| two_features(advice, title))
+    }
+
+    /// Nor in their nominal or their limits, whatever digits those are written with.
+    pub fn of_size(&mut self, row: &Row, name: &[Option<&str>], numbers: &Numbers) -> Result<(), Error> {
+        let sizes = REQUIRING.into_iter().filter_map(|field| {
+            let size = numbers.number(row, field).ok()??.to_string();
+            let size = if size.contains('.') { size.trim_end_matches('0').trim_end_matches('.') } else { &size };
+            Some((row.headings.title(row.headings.column(field)?), size.to_owned()))
+        });
         self.check(
             row,
-            || format!("{name:?}"),
-            texts(row, fields),
-            |title| format!("they may be of different features; if so, give --column {advice}={title}"),
+            || format!("{:?}", (name, row.stated(Field::Unit))),
+            sizes,
+            |title| two_features("feature", title),
         )
+    }
+
+    /// In a report that is read as a plan, numbered samples are repeats, but `hole A` and `hole B` are two features.
+    pub fn of_named_sample(&mut self, row: &Row, characteristic: &str) -> Result<(), Error> {
+        let named = texts(row, &[Field::Sample]).filter(|it| !it.1.contains(char::is_numeric));
+        let name = || format!("{:?}", (characteristic, row.stated(Field::Part)));
+        self.check(row, name, named.chain(texts(row, &[Field::Remark])), |title| two_features("axis", title))
     }
 
     fn check(
@@ -66,6 +84,10 @@ impl Sameness {
         }
         Ok(())
     }
+}
+
+fn two_features(advice: &str, title: &str) -> String {
+    format!("they may be of different features; if so, give --column {advice}={title}")
 }
 
 fn texts(row: &Row, fields: &[Field]) -> impl Iterator<Item = (String, String)> {
