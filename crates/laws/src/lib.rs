@@ -32,6 +32,7 @@ pub use output::{graph, json_value, reading, time_text, trail, trail_after, trai
 pub use past::{Past, Way};
 pub use state::{
     Birth, Lack, Life, MissingPlan, Moved, Plans, RECALLS, REVOCATION, Recall, ReplayError, Round, STAND_IN, State,
-    Stated, Status, ToDo, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of, place_in_call, replay, replay_at,
+    Stated, Status, ToDo, VALUE_STAND_IN, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of, place_in_call,
+    replay, replay_at,
 };
 pub use version::{Laws, UnknownLaws};

@@ -1,5 +1,6 @@
 """Records, and the small values in them: entries.md, "Records"."""
 
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
@@ -71,6 +72,14 @@ class Disposition(Word):
 class Decimal:
     scale: int
     integer: int
+
+    @staticmethod
+    def of_text(text: str) -> "Decimal | None":
+        """The decimal that a reading writes just so."""
+        if not re.fullmatch(r"-?[0-9]{1,38}(\.[0-9]{1,64})?", text):
+            return None
+        value = Decimal(len(text.partition(".")[2]), int(text.replace(".", "")))
+        return value if abs(value.integer) < 10**38 and str(value) == text else None
 
     @cached_property
     def number(self) -> Fraction:

@@ -566,17 +566,23 @@ class Evidence:
         )
 
     def _has_lapsed(self, entry: Entry, flag: Flag) -> bool:
-        """Whether it is a stand-in that was withdrawn, and never disposed of."""
+        """Whether it is a stand-in that is withdrawn or passes, and was never disposed of."""
         if (
-            flag.code != "refused-file"
+            flag.code not in ("refused-file", "refused-value")
             or min(self._laws, entry.schema) < 5
             or not _patch(entry).row_mark
         ):
             return False
         corrections = (it for copy in self.copies(entry) for _, it in self._corrections[copy.id])
-        return not all(map(is_fix, corrections)) and not self._effects.standing_dispositions(
-            entry.id
-        )
+        is_over = not all(map(is_fix, corrections)) or self._states_a_pass(entry, flag)
+        return is_over and not self._effects.standing_dispositions(entry.id)
+
+    def _states_a_pass(self, entry: Entry, flag: Flag) -> bool:
+        value = Decimal.of_text(flag.text.partition(" ")[0])
+        if flag.code != "refused-value" or value is None or flag.characteristic is None:
+            return False
+        lines = self._lines(flag.characteristic, self._shipped(self.sight_of_releases(entry)))
+        return not any(broken(line, value, None, plan, self._laws) for plan, line in lines.items())
 
     def _finding(self, entry: Entry) -> Finding | None:
         assert isinstance(entry.body, Patch)

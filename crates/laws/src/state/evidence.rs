@@ -7,6 +7,7 @@ use super::numbers::{Round, Zone};
 use super::patches::RunHead;
 use super::rereads::Rereads;
 use super::sieve::Passed;
+use super::stand_ins::{STAND_IN, VALUE_STAND_IN, stated_value};
 use super::statements::Statements;
 use super::tags::{Life, Tags};
 use super::ties::Ties;
@@ -101,6 +102,8 @@ pub(crate) struct Flagged {
     pub reference: Option<Box<str>>,
     pub severity: Option<Box<str>>,
     pub is_a_stand_in: bool,
+    /// What a stand-in leaves to the plans to judge.
+    pub value: Option<Decimal>,
     pub fields: u32,
     pub is_of_schema_4: bool,
 }
@@ -123,6 +126,8 @@ impl Subject {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Evidence {
     pub rows: Vec<Row>,
+    /// Some flag has a [value](Flagged::value).
+    pub has_flagged_values: bool,
     /// Most lanes are never asked for a measurement by its id, so this is built on first use.
     rows_by_id: OnceLock<HashTable<u32>>,
     /// With each one's latest row.
@@ -335,10 +340,14 @@ impl Evidence {
         if let Some(reference) = flag.reference {
             self.flags_by_reference.entry(reference.into()).or_default().insert(position.id);
         }
+        let is_a_stand_in = matches!(flag.code, STAND_IN | VALUE_STAND_IN) && patch.row_mark != 0 && origin.schema >= 5;
+        let value = (is_a_stand_in && flag.code == VALUE_STAND_IN).then(|| stated_value(flag.text)).flatten();
+        self.has_flagged_values |= value.is_some();
         let flagged = Flagged {
             position,
             at: patch.at,
-            is_a_stand_in: flag.code == super::STAND_IN && patch.row_mark != 0 && origin.schema >= 5,
+            is_a_stand_in,
+            value,
             characteristic: flag.characteristic.map_or(NONE, |name| self.characteristic(name)),
             view: origin.view,
             code: flag.code.into(),

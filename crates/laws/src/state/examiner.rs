@@ -240,7 +240,10 @@ impl<'a> Examiner<'a> {
             return true;
         }
         match (subject, evidence.measurement(subject)) {
-            (Subject::Flag(_), _) => !evidence.is_a_withdrawn_stand_in(self.decisions.laws, subject),
+            (Subject::Flag(_), _) => {
+                !evidence.is_a_withdrawn_stand_in(self.decisions.laws, subject)
+                    && !evidence.is_a_passing_stand_in(self.decisions, subject)
+            }
             (Subject::Measurement(_), row) => {
                 row.is_some_and(|row| self.examine(row, row.value, row.verdict, row.view).fails)
             }

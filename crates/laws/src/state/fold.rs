@@ -306,6 +306,9 @@ impl State {
         if may_reach_copies || !after.resolutions.is_empty() || (is_news && evidence.mentioned.contains(id)) {
             return None;
         }
+        if evidence.has_flagged_values && !matches!(effect.outcome, Outcome::Disposed { .. }) {
+            return None;
+        }
         let in_force = after.plans_in_force();
         let mut rows = match &effect.step.action {
             // Its demands can change which values answer a rework.

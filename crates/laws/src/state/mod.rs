@@ -61,7 +61,7 @@ pub use numbers::{Birth, Round, Stated, Zone};
 pub use recalls::{RECALLS, Recall, end_mark};
 pub(crate) use recalls::{Span, covers};
 pub(crate) use sight::{SEEN_MAX, SHORT_LIST_MAX};
-pub use stand_ins::STAND_IN;
+pub use stand_ins::{STAND_IN, VALUE_STAND_IN};
 pub use status::Status;
 pub use tags::Life;
 pub use to_do::{Lack, ToDo};

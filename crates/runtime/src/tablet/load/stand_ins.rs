@@ -3,6 +3,8 @@
 //! Each *stand-in* is for one failing result. Its row mark is a hash of the file up to that result's line, so the same file
 //! gives the same flag at any tablet, also after it has grown. A load withdraws the stand-ins that it answers, and the laws
 //! then take them for no findings.
+//!
+//! A tablet that has no plan for a part cannot tell which values fail. Each then gets a stand-in that the laws judge by its value.
 
 use super::Mode;
 use super::file::{File, Share};
@@ -22,8 +24,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Glimpse, Skimmed, Source, listed};
 use twinlaw_history::EntryId;
 use twinlaw_history::entry::{Body, Decimal, Flag, Patch, Tie, Time, Verdict};
-use twinlaw_laws::{Bearing, Draft, STAND_IN, State, parse_patches};
+use twinlaw_laws::{Bearing, Draft, STAND_IN, State, VALUE_STAND_IN, parse_patches};
 
+const IF_OUTSIDE: &str = " was not judged. If it is outside the plan, ";
 const NUMBER: &str = ", as equal failure number ";
 const AGAIN: &str = ", given anew at ";
 const FORGOT: &str = ", by a tablet that lacked its loads until ";
@@ -40,8 +43,17 @@ fn fails_its_plan(Gist { characteristic, value, .. }: Gist<'_>, state: &State) -
     value.and_then(|it| draft(&patch(it))?.bearing(state).ok()) == Some(Bearing::Fails)
 }
 
+/// Which results get stand-ins.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    Failure,
+    /// The other values, of a part with no plan here.
+    Unjudged,
+}
+
 /// What a recorded stand-in says.
 struct StandIn<'a> {
+    kind: Kind,
     text: &'a str,
     description: &'a str,
     number: usize,
@@ -53,17 +65,21 @@ struct StandIn<'a> {
 
 impl<'a> StandIn<'a> {
     fn of(held: &Held<'a>) -> Option<Self> {
-        let Patch { body: Body::Flag(Flag { code: STAND_IN, text, .. }), source, row_mark: mark @ 1.., .. } =
-            held.row.head.1
+        let Patch { body: Body::Flag(Flag { code, text, .. }), source, row_mark: mark @ 1.., .. } = held.row.head.1
         else {
             return None;
         };
-        let (said, is_again) = text.rsplit_once(AGAIN).map_or((text, false), |it| (it.0, true));
+        let (kind, said) = match code {
+            STAND_IN => (Kind::Failure, text),
+            VALUE_STAND_IN => (Kind::Unjudged, text.split_once(IF_OUTSIDE)?.1),
+            _ => return None,
+        };
+        let (said, is_again) = said.rsplit_once(AGAIN).map_or((said, false), |it| (it.0, true));
         let said = said.rsplit_once(FORGOT).map_or(said, |it| it.0);
         let numbered = said.rsplit_once(NUMBER).and_then(|it| Some((it.0, it.1.parse().ok()?)));
         let (description, number) = numbered.unwrap_or((said, 1));
         let source = source.and_then(Source::parse).unwrap_or(NOWHERE);
-        Some(StandIn { text, description, number, is_again, source, mark })
+        Some(StandIn { kind, text, description, number, is_again, source, mark })
     }
 
     /// Those on which a load of `file` may save its failure. Where the time was not settled, that file may have been given one since.
@@ -130,16 +146,19 @@ impl<'a> Text<'a> {
         held: &[Held<'_>],
         state: &State,
     ) -> Vec<EntryId> {
-        let saved = LazyCell::new(|| {
+        let saved = |kind| {
             let old = HashSet::from_iter(old);
             let new = share.patches.iter().filter(|index| !old.contains(index)).map(|index| &file.drafts[*index]);
-            let failing = new.filter(|it| it.bearing(state).is_ok_and(|it| it == Bearing::Fails));
+            let failing =
+                new.filter(|it| kind == Kind::Unjudged || it.bearing(state).is_ok_and(|it| it == Bearing::Fails));
             Failures::new(
                 failing
                     .filter(|it| is_no_companion(&it.given()))
                     .map(|it| (Gist::of_patch(&it.given()), occasions_of_draft(it))),
             )
-        });
+        };
+        let (failures, values) = (LazyCell::new(|| saved(Kind::Failure)), LazyCell::new(|| saved(Kind::Unjudged)));
+        let saved = |kind| if kind == Kind::Failure { &*failures } else { &*values };
         let by_line = LazyCell::new(|| {
             let mut all = HashMap::<_, HashSet<_>>::default();
             for &index in &share.patches {
@@ -155,7 +174,7 @@ impl<'a> Text<'a> {
             let is_of_its_time =
                 |all: &HashSet<_>| occasions.iter().chain([&Occasion::Undated]).any(|it| all.contains(it));
             (is_its_file && by_line.get(&it.source.line).is_none_or(is_of_its_time))
-                || occasions.into_iter().any(|when| saved.have(it.number, it.description, when))
+                || occasions.into_iter().any(|when| saved(it.kind).have(it.number, it.description, when))
         };
         held.iter().filter(is_answered).map(|it| it.row.head.0.0).collect()
     }
@@ -185,16 +204,28 @@ fn occasions(patch: &Patch<'_>) -> Vec<Occasion> {
     all
 }
 
-/// Of one part's results, the failures that it does not have from an earlier load.
-fn new_failures<'r>(results: &[&'r Glimpse], mode: Mode, held: &[Held<'_>], state: &State) -> Vec<&'r Glimpse> {
+/// Of one part's results, those of this kind that it does not have from an earlier load.
+fn new_failures<'r>(
+    results: &[&'r Glimpse],
+    (kind, mode): (Kind, Mode),
+    held: &[Held<'_>],
+    state: &State,
+) -> Vec<&'r Glimpse> {
     let mut failures = results.to_vec();
-    failures.retain(|it| it.fails || fails_its_plan(Gist::of(it), state));
+    failures.retain(|it| match kind {
+        Kind::Failure => it.fails || fails_its_plan(Gist::of(it), state),
+        Kind::Unjudged => {
+            let is_a_value = it.characteristic.is_some() && Gist::of(it).value.is_some();
+            is_a_value && !it.fails && state.revision_names().next().is_none()
+        }
+    });
     if failures.is_empty() || mode == Mode::Again {
         return failures;
     }
     let fails = |patch: &&Patch<'_>| match &patch.body {
         Body::Measure(it) => {
-            it.verdict == Some(Verdict::Fail)
+            kind == Kind::Unjudged
+                || it.verdict == Some(Verdict::Fail)
                 || it.value.is_some_and(|value| value.is_outside((it.lower, it.upper)))
                 || fails_its_plan(Gist::of_patch(patch), state)
         }
@@ -234,6 +265,15 @@ impl Replica {
     /// Durably flags each part that fails in a refused file, unless its name may be a list of serials. Returns the sentences that the
     /// refusal is to end with.
     pub fn stop_parts(&self, file: &Skimmed, mode: Mode, now_ms: i64) -> Result<Vec<String>> {
+        // The failures are few, and are saved even if there is no room for the others.
+        let failures = self.save_stand_ins(file, (Kind::Failure, mode), now_ms)?;
+        let unjudged = self.save_stand_ins(file, (Kind::Unjudged, mode), now_ms).unwrap_or_else(|error| {
+            vec![format!("No part is stopped for a value whose plan this tablet lacks: {error}")]
+        });
+        Ok([unjudged, failures].concat())
+    }
+
+    fn save_stand_ins(&self, file: &Skimmed, (kind, mode): (Kind, Mode), now_ms: i64) -> Result<Vec<String>> {
         let (tablet, now) = (self.tablet(super::NOT_AT_A_PLANT)?, Time::saturating_from_unix_ms(now_ms));
         let mut by_part = BTreeMap::<_, Vec<_>>::new();
         file.results.iter().for_each(|it| by_part.entry(it.part.as_deref()).or_default().push(it));
@@ -270,22 +310,35 @@ impl Replica {
                 let is_open =
                     |it: &Held<'_>| it.standing == Standing::Stands && !state.is_disposed_of(&it.row.head.0.0);
                 let open = stand_ins().filter(|(it, held)| is_open(held) && text.has(it));
-                let open =
-                    HashSet::from_iter(open.map(|(it, _)| (it.source.line, it.source.time, it.description, it.number)));
+                let open = HashSet::from_iter(
+                    open.map(|(it, _)| (it.kind, it.source.line, it.source.time, it.description, it.number)),
+                );
                 // The same text may have been loaded for another part.
                 let has_its_start = is_gone || held.iter().any(|it| it.log == loaded.map(|start| start.loaded.log));
-                let (failures, mut counts) = (new_failures(&results, mode, held, state), HashMap::default());
+                let (failures, mut counts) = (new_failures(&results, (kind, mode), held, state), HashMap::default());
                 for it in failures.into_iter().filter(|it| is_new(it) || !has_its_start) {
                     let (said, occasions) = (Gist::of(it).describe(), Occasion::of(it));
                     let number = *counts.entry((said.clone(), occasions)).and_modify(|count| *count += 1).or_insert(1);
                     let source = source_of(&file.name, it);
                     let place = Source::parse(&source).filter(|place| place.line == it.line).unwrap_or(NOWHERE);
-                    if open.contains(&(it.line, place.time, &*said, number)) {
+                    // A failure that only a plan shows may have been flagged before that plan came.
+                    let is_open_as = |kind| open.contains(&(kind, it.line, place.time, &*said, number));
+                    if is_open_as(Kind::Failure) || (!it.fails && is_open_as(Kind::Unjudged)) {
                         stopped.insert(part);
                         continue;
                     }
                     let said = numbered(&said, number) + &again;
-                    let flag = json!({"kind": "flag", "part": part, "code": STAND_IN, "text": said,
+                    let value = Gist::of(it).value.filter(|_| !it.fails);
+                    let (code, said) = match value.map(|value| format!("{value}{IF_OUTSIDE}{said}")) {
+                        Some(unjudged) if kind == Kind::Unjudged => (VALUE_STAND_IN, unjudged),
+                        Some(unjudged)
+                            if text.mark(place, &unjudged, is_garbled).is_some_and(|it| marks.contains(&it)) =>
+                        {
+                            continue;
+                        }
+                        _ => (STAND_IN, said),
+                    };
+                    let flag = json!({"kind": "flag", "part": part, "code": code, "text": said,
                         "characteristic": it.characteristic, "source": source});
                     let Some((mut flag, mark)) = draft(&flag).zip(text.mark(place, &said, is_garbled)) else {
                         free.insert(it.line);
@@ -307,6 +360,10 @@ impl Replica {
             tablet.ages.lock().on_saved(saved as u64, now_ms);
         }
         let stopped = listed(stopped.iter().map(|part| format!("{part:?}")));
+        if kind == Kind::Unjudged {
+            let said = "This tablet has no plan for these parts, so flags stop each whose plan fails a value, until the file is loaded";
+            return Ok(Vec::from_iter(stopped.map(|parts| format!("{said}: {parts}"))));
+        }
         let free = listed(free.iter().map(|line| format!("{}:{line}", file.name)));
         let sentences = [
             stopped

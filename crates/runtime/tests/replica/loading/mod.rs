@@ -126,12 +126,12 @@ impl Shop {
     }
 
     /// The refusal must have these words, and save at most one flag for each row that it names as failing. It must come a second
-    /// time too, and then save nothing.
+    /// time too, and then save nothing. A value of a part with no plan may get one flag too, which must be no finding.
     #[track_caller]
     fn refuses_with(&self, name: &str, text: &str, mode: Mode, words: &[&str]) {
         let flags = || {
             let parts = ["S1", "S2", "P", "Q"].into_iter().filter(|part| self.tablet.trail(part, &At::Latest).is_ok());
-            let flags = parts.flat_map(|part| self.entries(part, "flag")).filter(|it| it["code"] == "refused-file");
+            let flags = parts.flat_map(|part| self.entries(part, "flag").into_iter().map(move |it| (part, it)));
             Vec::from_iter(flags)
         };
         let (before, flags_before) = (self.tablet.entries(), flags());
@@ -141,12 +141,24 @@ impl Shop {
             assert_eq!(error.kind(), Code::MayBeRecorded, "{error}");
             assert!(words.iter().all(|word| error.detail().contains(word)), "{error}\nlacks one of {words:?}");
             let failing = error.detail().strip_prefix("these rows fail").and_then(|it| it.split(". ").next());
-            let new = flags().into_iter().filter(|it| flags_before.iter().all(|old| old["id"] != it["id"]));
+            let new = flags().into_iter().filter(|it| flags_before.iter().all(|old| old.1["id"] != it.1["id"]));
+            let (unjudged, new): (Vec<_>, Vec<_>) = new.partition(|it| it.1["code"] == "refused-value");
+            let unjudged = BTreeSet::from_iter(unjudged.iter().map(|(part, flag)| {
+                let open = self.reading(part)["open_findings"].clone();
+                assert!(open.as_array().unwrap().iter().all(|it| it["id"] != flag["id"]));
+                assert_eq!(self.reading(part)["revisions"], json!([]));
+                assert!(text.contains(flag["text"].as_str().unwrap().split(' ').next().unwrap()));
+                flag["source"].to_string()
+            }));
+            let new = new.into_iter().map(|it| it.1).filter(|it| it["code"] == "refused-file");
             let rows = BTreeSet::from_iter(
                 new.map(|it| it["source"].as_str().unwrap().split(" (").next().unwrap().to_owned()),
             );
             assert!(rows.iter().all(|row| failing.is_some_and(|it| it.contains(row))), "{error}\nflags {rows:?}");
-            assert_eq!(self.tablet.entries(), if is_first { before + rows.len() as u64 } else { entries });
+            assert_eq!(
+                self.tablet.entries(),
+                if is_first { before + (rows.len() + unjudged.len()) as u64 } else { entries }
+            );
         }
     }
 

@@ -53,7 +53,7 @@ fn each_kind_of_failure_in_a_refused_file_stops_its_part_and_leaves_nothing_once
 
 #[test]
 fn a_mended_file_answers_a_stand_in_only_by_saving_its_failure() {
-    let shop = Shop::with_plans(&["S1"]);
+    let shop = Shop::with_plans(&["S1", "S2"]);
     assert_eq!([ODD, &format!("{ODD}S1,C3,5,4,x\n")].map(|it| shop.adds_by_refusing(it)), [1, 0]);
     for (value, left) in [("4", 1), ("5.1", 1), ("6.0", 0)] {
         shop.load_with("a", &format!("Serial,Char,Upper,Value\nS1,C2,5,{value}\n"), Mode::Again);
@@ -169,7 +169,8 @@ fn a_file_that_is_mended_above_its_failures_leaves_no_stand_in_and_gives_none_la
 #[test]
 fn a_part_that_the_tablet_does_not_know_is_stopped_too() {
     let mut shop = Shop::new();
-    assert_eq!((shop.adds_by_refusing(ODD), shop.stand_ins("S1")), (1, 1));
+    assert_eq!((shop.adds_by_refusing(ODD), shop.stand_ins("S1")), (3, 1));
+    assert_eq!(["S1", "S2"].map(|part| shop.open_findings(part)), [1, 0]);
     shop.options.ignore = vec!["Odd".into()];
     shop.load("a", ODD);
     assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1));
@@ -254,4 +255,38 @@ fn a_wiped_tablets_flag_is_no_copy_of_one_that_its_earlier_life_withdrew() {
     assert_eq!(shop.adds_by_refusing(ODD), 1);
     shop.sync();
     assert_eq!(shop.stand_ins("S1"), 1);
+}
+
+#[test]
+fn a_value_whose_plan_the_tablet_lacks_stops_its_part_only_if_that_plan_fails_it() {
+    let file = "Serial,Char,Upper,Value\nS1,C1,12,11.0\nS2,C1,12,10.01\n";
+    let line = json!({"characteristic": "C1", "upper": "10.05"});
+    let revise = |part| json!({"kind": "revise", "part": part, "revision": "A", "characteristics": [line]});
+    for (is_mended, is_planned_first) in [(false, false), (false, true), (true, false)] {
+        let (mut shop, refused) = (Shop::new(), format!("Odd: x\n{file}"));
+        let blind = shop.site.tablet();
+        is_planned_first.then(|| ["S1", "S2"].map(|part| shop.accept(revise(part))));
+        shop.tablet = blind;
+        assert_eq!((shop.adds_by_refusing(&refused), shop.open_findings("S1")), (2, 0));
+        shop.sync();
+        (!is_planned_first).then(|| ["S1", "S2"].map(|part| shop.accept(revise(part))));
+        assert_eq!((["S1", "S2"].map(|part| shop.open_findings(part)), shop.adds_by_refusing(&refused)), ([1, 0], 0));
+        shop.options.ignore = vec!["Odd".into()];
+        shop.load("a", if is_mended { file } else { &refused });
+        assert_eq!(
+            ["S1", "S2"].map(|it| (shop.open_findings(it), shop.entries(it, "correct").len())),
+            [(1, 1), (0, 1)]
+        );
+        shop.accept(release("S2"));
+    }
+}
+
+#[test]
+fn a_file_that_is_refused_for_its_key_stops_its_failing_part() {
+    let (shop, keyed) = (Shop::with_plans(&["S1", "S2"]), Load { key: Some("k".into()), ..Load::default() });
+    shop.load_as("a", &text(VALUES, "S2,C1,10.00"), &keyed).unwrap();
+    assert_eq!(shop.load_as("a", &text(VALUES, "S1,C1,11"), &keyed).unwrap_err().kind(), Code::KeyReused);
+    assert_eq!(shop.stand_ins("S1"), 1);
+    shop.load("a", &text(VALUES, "S1,C1,11"));
+    assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1));
 }
