@@ -8,19 +8,19 @@ use twinlaw_audit::{Dossier, Fault};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::*;
 use twinlaw_laws::testing::{History, Site};
-use twinlaw_runtime::folder::suffix_file::{FIRST_LINE_BYTES, declared_bytes, holding};
+use twinlaw_runtime::folder::suffix_file::{FirstLine, holding};
 use twinlaw_runtime::{At, ExportRequest, Replica};
 use twinlaw_store::{MemoryDisk, Source};
 
 /// A suffix file. Nothing here signs, so no entry may be admitted that the fixtures' writers did not write.
 pub fn file(input: &[u8]) -> Option<()> {
     static WRITTEN: LazyLock<Vec<Item>> = LazyLock::new(|| items(&plant()));
-    declared_bytes(input)?;
+    let suffix = &input[FirstLine::of(input)?.size_bytes..];
     let admitted = [&PLANTS[1], &TABLETS[1]].map(|identity| {
         let node = empty(identity);
         // As a node's own, a pack is decoded whatever its signature.
-        let _ = node.store().verify(spool(&node, &input[FIRST_LINE_BYTES..]), Source::Own);
-        admit(&node, spool(&node, &input[FIRST_LINE_BYTES..]))?;
+        let _ = node.store().verify(spool(&node, suffix), Source::Own);
+        admit(&node, spool(&node, suffix))?;
         let is_written = |run: &Run| WRITTEN.iter().filter_map(Item::run).any(|real| real.last() == run.last());
         assert!(items(&node).iter().filter_map(Item::run).all(is_written), "a forged run was admitted");
         Some(())

@@ -4,7 +4,7 @@
 
 use super::{CLOCK_LAG_MS_MAX, Telling};
 use crate::message::{Message, Offer};
-use crate::{Class, LinkId, Node};
+use crate::{Class, LinkId, Node, Reply};
 use bytes::Bytes;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, WriterId, cbor_struct};
@@ -12,7 +12,7 @@ use twinlaw_history::{Role, WriterId, cbor_struct};
 /// Past this, the oldest is forgotten. They take about 50 bytes each.
 const LAGS_MAX: usize = 8_192;
 const CARRIED_LAGS_MAX: usize = 256;
-/// A hello brings no more checks than this.
+/// A hello brings no more checks than this. Further lags join the last.
 const LINK_CHECKS_MAX: usize = 3;
 /// Two checks of one tablet that differ by less are noted as one.
 const PRECISION_MS: u64 = 60_000;
@@ -38,6 +38,12 @@ impl Lag {
     pub fn all_in(note: Option<Bytes>) -> Vec<Lag> {
         note.and_then(|note| Codec::from_cbor(&note).ok()).unwrap_or_default()
     }
+
+    /// Tells those that are of the writers of these offers.
+    pub(crate) fn to_go_with(all: &[Lag], node: &Node, offers: &[Offer]) -> Option<Message> {
+        let lags = Vec::from_iter(all.iter().copied().filter(|lag| offers.iter().any(|it| it.writer == lag.tablet)));
+        (!lags.is_empty()).then(|| Message::Lags { wall_ms: node.wall_ms(), lags })
+    }
 }
 
 /// What one message shows.
@@ -52,9 +58,12 @@ pub(crate) struct Lags {
     all: Vec<Lag>,
     /// When the latest of them was noted, by this node's clock.
     latest_ms: Option<i64>,
-    unsaved: Vec<(LinkId, Check)>,
+    /// Those from a file have no link.
+    unsaved: Vec<(Option<LinkId>, Check)>,
+    /// They wait for those from files to be saved.
+    replies: Vec<Reply<()>>,
     /// The links whose checks a job is saving.
-    saving: Vec<LinkId>,
+    saving: Vec<Option<LinkId>>,
     has_changed: bool,
 }
 
@@ -65,6 +74,7 @@ impl Lags {
             latest_ms: all.iter().map(Lag::checked_ms).max(),
             all,
             unsaved: Vec::new(),
+            replies: Vec::new(),
             saving: Vec::new(),
             has_changed: false,
         }
@@ -76,13 +86,28 @@ impl Lags {
         let (now_ms, was_fast) =
             (node.wall_ms(), self.latest_ms > Some(node.wall_ms().saturating_add(CLOCK_LAG_MS_MAX)));
         if was_fast && now_ms.abs_diff(shown_ms) <= CLOCK_LAG_MS_MAX as u64 {
-            self.add(node, link, Check::Agrees(tablet, now_ms));
+            self.add(node, Some(link), Check::Agrees(tablet, now_ms));
         }
         self.on_lags(node, link, shown_ms, vec![Lag { tablet, shown_ms, behind_ms: 0 }]);
     }
 
     /// Takes lags against the clock of the tablet on `link`, which now shows `shown_ms`.
-    pub fn on_lags(&mut self, node: &mut Node, link: LinkId, shown_ms: i64, mut lags: Vec<Lag>) {
+    pub fn on_lags(&mut self, node: &mut Node, link: LinkId, shown_ms: i64, lags: Vec<Lag>) {
+        if node.tablet_at(link).is_some() {
+            self.take(node, Some(link), shown_ms, lags);
+        }
+    }
+
+    /// The same for a tablet whose clock showed `shown_ms` when it wrote a file. Nothing tells the file's time on the way from a lag.
+    pub fn on_file(&mut self, node: &mut Node, shown_ms: i64, lags: Vec<Lag>, reply: Reply<()>) {
+        self.replies.push(reply);
+        self.take(node, None, shown_ms, lags);
+        if self.unsaved.is_empty() {
+            self.replies.drain(..).for_each(|reply| reply(Ok(())));
+        }
+    }
+
+    fn take(&mut self, node: &mut Node, link: Option<LinkId>, shown_ms: i64, mut lags: Vec<Lag>) {
         let own_ms = node.wall_ms().saturating_sub(shown_ms);
         lags.truncate(CARRIED_LAGS_MAX);
         // No check was made later than now, but a carrier's clock may have been set back since.
@@ -90,7 +115,7 @@ impl Lags {
             it.behind_ms = it.behind_ms.saturating_add(own_ms).min(node.wall_ms().saturating_sub(it.shown_ms));
         }
         lags.retain(|it| it.tablet != node.me() && (node.role() == Role::Tablet || it.behind_ms > CLOCK_LAG_MS_MAX));
-        if !lags.is_empty() && node.tablet_at(link).is_some() {
+        if !lags.is_empty() {
             // These plants have had their hellos, and are about to get the work.
             for plant in node.link_ids(|it| node.role() == Role::Tablet && it.spoke && it.peer.role() == Role::Plant) {
                 node.send(plant, &Message::Lags { wall_ms: node.wall_ms(), lags: lags.clone() });
@@ -101,24 +126,28 @@ impl Lags {
 
     /// What a tablet knows of the clocks of those whose work it offers.
     pub fn carried(&self, node: &Node, offers: &[Offer]) -> Option<Message> {
-        let all = if node.role() == Role::Tablet { &self.all[..] } else { &[] };
-        let lags = Vec::from_iter(all.iter().copied().filter(|lag| offers.iter().any(|it| it.writer == lag.tablet)));
-        (!lags.is_empty()).then(|| Message::Lags { wall_ms: node.wall_ms(), lags })
+        Lag::to_go_with(if node.role() == Role::Tablet { &self.all } else { &[] }, node, offers)
     }
 
     /// A sync ends only once its tablet's lags are saved.
     pub fn holds_up(&self, link: LinkId) -> bool {
-        self.saving.contains(&link) || self.unsaved.iter().any(|it| it.0 == link)
+        self.saving.contains(&Some(link)) || self.unsaved.iter().any(|it| it.0 == Some(link))
     }
 
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
     }
 
-    fn add(&mut self, node: &mut Node, link: LinkId, check: Check) {
+    fn add(&mut self, node: &mut Node, link: Option<LinkId>, check: Check) {
         if self.unsaved.iter().filter(|it| it.0 == link).count() < LINK_CHECKS_MAX {
             self.unsaved.push((link, check));
             self.save(node);
+        } else if let Check::Lags(new) = check
+            && let Some((_, Check::Lags(last))) =
+                self.unsaved.iter_mut().rfind(|it| it.0 == link && matches!(it.1, Check::Lags(_)))
+        {
+            *last = new.into_iter().fold(std::mem::take(last), with);
+            last.drain(..last.len().saturating_sub(CARRIED_LAGS_MAX));
         }
     }
 
@@ -128,6 +157,7 @@ impl Lags {
         }
         let checks: Vec<_>;
         (self.saving, checks) = self.unsaved.drain(..).unzip();
+        let replies = std::mem::take(&mut self.replies);
         let (all, most) = (self.all.clone(), if node.role() == Role::Plant { LAGS_MAX } else { CARRIED_LAGS_MAX });
         node.job(
             Class::Commit,
@@ -136,12 +166,13 @@ impl Lags {
                 all.drain(..all.len().saturating_sub(most));
                 (host.set_note(Lag::NOTE, &all.to_cbor()), all)
             },
-            |Telling { lags, .. }: &mut Telling, node, (saved, all)| {
+            move |Telling { lags, .. }: &mut Telling, node, (saved, all)| {
                 if let Err(error) = saved {
                     tracing::warn!(reason = error.reason, "cannot note how far a tablet's clock is behind");
                 }
                 (lags.latest_ms, lags.all, lags.has_changed) = (all.iter().map(Lag::checked_ms).max(), all, true);
-                std::mem::take(&mut lags.saving).into_iter().for_each(|link| node.stir(link));
+                std::mem::take(&mut lags.saving).into_iter().flatten().for_each(|link| node.stir(link));
+                replies.into_iter().for_each(|reply| reply(Ok(())));
                 lags.save(node);
             },
         );

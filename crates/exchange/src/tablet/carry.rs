@@ -2,6 +2,7 @@
 
 use super::Enclosed;
 use super::marks::{Delivered, Marks, Reached, Stretch, is_tablet, lower, raise};
+use crate::ages::Lag;
 use crate::assurance::QUESTION_PLANTS_MAX;
 use crate::held::Held;
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
@@ -443,6 +444,12 @@ impl Carrier {
         for id in node.link_ids(|link| link.greeted && !link.once) {
             let offers = if node.links()[&id].peer.role() == Role::Plant { &to_plants } else { &offers };
             if !offers.is_empty() {
+                // A plant is told of each lag at once.
+                if node.tablet_at(id).is_some()
+                    && let Some(lags) = Lag::to_go_with(&Lag::all_in(node.host().note(Lag::NOTE)), node, offers)
+                {
+                    node.send(id, &lags);
+                }
                 node.send(id, &Message::Offers(offers.clone()));
             }
         }

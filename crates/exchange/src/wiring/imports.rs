@@ -15,6 +15,11 @@ impl Exchange {
         self.intake.push_file(suffix, reply);
     }
 
+    /// Notes the lags in a tablet's file, which are against a clock that showed `shown_ms` when the file was written.
+    pub fn note_lags(&mut self, shown_ms: i64, lags: Vec<crate::Lag>, reply: Reply<()>) {
+        self.telling.lags.on_file(&mut self.node, shown_ms, lags, reply);
+    }
+
     /// How long other plants' ticks wait here because this plant is too busy to import them.
     pub fn import_lag_ms(&self) -> u64 {
         self.intake.inbox().lag_ms(self.node.now_ms())

@@ -54,6 +54,7 @@ impl Exchange {
         for id in self.node.link_ids(|link| link.spoke) {
             if self.node.links.get(&id).is_some_and(|link| !link.once) {
                 if own {
+                    self.node.send(id, &Message::Clock(self.node.wall_ms()));
                     self.enclose(id);
                 }
                 self.node.send(id, &offers);

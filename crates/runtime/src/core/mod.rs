@@ -28,7 +28,7 @@ pub use eras::ArchiveStatus;
 pub use keepers::fold_site_name;
 pub use plant::OrderAnswer;
 pub use status::{Fork, Recovery, Status};
-pub use suffix_file::Contents;
+pub use suffix_file::{Clocks, Contents};
 
 use crate::{Code, Error, Replica, Result, WaitingOrder};
 use std::collections::VecDeque;
@@ -213,6 +213,10 @@ impl Core {
             problem => problem.into(),
         };
         self.exchange.import(suffix, Box::new(move |imported| reply(imported.map_err(own))));
+    }
+
+    pub fn note_clocks(&mut self, Clocks { shown_ms, lags }: Clocks, reply: Reply<()>) {
+        self.exchange.note_lags(shown_ms, lags, relay(reply));
     }
 
     /// Asks a connected peer for a photo. The reply does not say that the peer had it.

@@ -5,8 +5,9 @@ use crate::{FrontierFile, Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
-use twinlaw_exchange::LaneRequest;
+use twinlaw_exchange::{Lag, LaneRequest};
 use twinlaw_history::{Item, Pack, Role, Tip};
+use twinlaw_store::Spool;
 
 /// What goes in a suffix file.
 #[derive(Debug, Clone)]
@@ -21,7 +22,29 @@ pub enum Contents {
     Causes { after: Option<Tip> },
 }
 
+/// What a tablet's file tells of that tablet's clock, and of the clocks of those whose work it carries.
+#[derive(Debug, Clone, Default)]
+pub struct Clocks {
+    /// When the file was written, by the tablet's clock.
+    pub(crate) shown_ms: i64,
+    /// Against that clock.
+    pub(crate) lags: Vec<Lag>,
+}
+
 impl Replica {
+    /// Keeps the clocks of the writers of whom a file brings anything new. An old file would make the others seem slow.
+    pub fn clocks_of_news(&self, mut clocks: Clocks, file: &Spool) -> Clocks {
+        if !clocks.lags.is_empty() {
+            let held = self.store().snapshot();
+            // The import says what is wrong with a file.
+            let packs = file.packs().map_while(|pack| Pack::parse(pack.ok()?, held.fleet()).ok());
+            let seals = packs.filter_map(|pack| pack.seal().map(|seal| (seal.writer, seal.tip())));
+            let new = BTreeSet::from_iter(seals.filter(|it| !held.holds_seal(it.0, it.1).is_yes()).map(|it| it.0));
+            clocks.lags.retain(|lag| new.contains(&lag.tablet));
+        }
+        clocks
+    }
+
     /// Returns the suffix's size in bytes. A tablet seals its patches first. Nothing is dropped or let go of meanwhile.
     pub fn write_suffix(self: &Arc<Self>, contents: &Contents, out: &mut dyn Write) -> Result<u64> {
         if self.role() == Role::Tablet {

@@ -297,6 +297,11 @@ impl Runtime {
         self.ask(reply, |core, reply| core.import(suffix, reply));
     }
 
+    /// Call it before importing a tablet's file, so that no recall spares that file's values by a slow clock.
+    pub fn note_clocks(&self, clocks: crate::core::Clocks, reply: Reply<()>) {
+        self.ask(reply, |core, reply| core.note_clocks(clocks, reply));
+    }
+
     pub fn retire(&self, names: Vec<String>, is_forced: bool, reply: Reply<BTreeSet<String>>) {
         self.ask(reply, move |core, reply| core.retire(&names, is_forced, reply));
     }

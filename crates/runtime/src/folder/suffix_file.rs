@@ -1,33 +1,70 @@
 //! A suffix in a file starts with a line that gives its size. Without it, a file that was cut short between two packs
-//! would be admitted as if it were whole.
+//! would be admitted as if it were whole. A tablet's line also tells its [`Clocks`].
 
+pub use crate::core::Clocks;
 use crate::{Contents, Replica, Result};
+use sha2::{Digest, Sha256};
 use std::io::{Seek, Write};
 use std::sync::Arc;
+use twinlaw_exchange::Lag;
+use twinlaw_history::Role;
+use twinlaw_history::cbor::Codec;
 
 const START: &str = "twinlaw suffix 1 ";
 /// The size always has 20 digits, so that it can be filled in last.
-pub const FIRST_LINE_BYTES: usize = START.len() + 21;
+const SIZE_DIGITS: usize = 20;
+/// Of a line with no clocks.
+pub const FIRST_LINE_BYTES: usize = START.len() + SIZE_DIGITS + 1;
+const CHECK_BYTES: usize = 8;
 
-fn first_line(suffix_bytes: u64) -> String {
-    format!("{START}{suffix_bytes:020}\n")
+pub struct FirstLine {
+    pub size_bytes: usize,
+    /// The size of the suffix that follows.
+    pub suffix_bytes: u64,
+    pub clocks: Clocks,
 }
 
-/// The size of the suffix that follows, if `file` starts as a suffix file does.
-pub fn declared_bytes(file: &[u8]) -> Option<u64> {
-    str::from_utf8(file.get(..FIRST_LINE_BYTES)?).ok()?.strip_prefix(START)?.strip_suffix('\n')?.parse().ok()
+impl FirstLine {
+    /// None unless `file` starts as a suffix file does.
+    pub fn of(file: &[u8]) -> Option<FirstLine> {
+        let end = file.iter().position(|byte| *byte == b'\n')?;
+        let (size, rest) = str::from_utf8(&file[..end]).ok()?.strip_prefix(START)?.split_at_checked(SIZE_DIGITS)?;
+        let clocks = if rest.is_empty() { Clocks::default() } else { parse_clocks(rest)? };
+        Some(FirstLine { size_bytes: end + 1, suffix_bytes: size.parse().ok()?, clocks })
+    }
+}
+
+fn first_line(suffix_bytes: u64, clocks: &str) -> String {
+    format!("{START}{suffix_bytes:0SIZE_DIGITS$}{clocks}\n")
+}
+
+/// A tablet's own clock comes first, as no lag.
+fn tell_clocks(replica: &Replica) -> String {
+    let own = Lag { tablet: replica.identity().id(), shown_ms: crate::driver::wall_ms(), behind_ms: 0 };
+    let bytes = [vec![own], Lag::all_in(replica.note(Lag::NOTE))].concat().to_cbor();
+    format!(" {}{}", hex::encode(&bytes), hex::encode(&Sha256::digest(&bytes)[..CHECK_BYTES]))
+}
+
+fn parse_clocks(text: &str) -> Option<Clocks> {
+    let checked = hex::decode(text.strip_prefix(' ')?).ok()?;
+    let (bytes, check) = checked.split_last_chunk::<CHECK_BYTES>()?;
+    let lags = Vec::<Lag>::from_cbor(bytes).ok().filter(|_| Sha256::digest(bytes).starts_with(check))?;
+    Some(Clocks { shown_ms: lags.first()?.shown_ms, lags })
 }
 
 /// The file that holds `suffix`.
 pub fn holding(suffix: &[u8]) -> Vec<u8> {
-    [first_line(suffix.len() as u64).as_bytes(), suffix].concat()
+    [first_line(suffix.len() as u64, "").as_bytes(), suffix].concat()
 }
 
 /// Fills an empty file, and leaves it ready to be read from its start. Returns its size in bytes.
 pub fn write(replica: &Arc<Replica>, contents: &Contents, mut file: impl Write + Seek) -> Result<u64> {
-    file.write_all(&[0; FIRST_LINE_BYTES]).map_err(twinlaw_store::Error::from)?;
+    let is_a_delivery = replica.role() == Role::Tablet && !matches!(contents, Contents::Causes { .. });
+    let clocks = if is_a_delivery { tell_clocks(replica) } else { String::new() };
+    let line_bytes = FIRST_LINE_BYTES + clocks.len();
+    file.write_all(&vec![0; line_bytes]).map_err(twinlaw_store::Error::from)?;
     let suffix_bytes = replica.write_suffix(contents, &mut file)?;
-    let finished = file.rewind().and_then(|()| file.write_all(first_line(suffix_bytes).as_bytes()));
+    let finished = file.rewind().and_then(|()| file.write_all(first_line(suffix_bytes, &clocks).as_bytes()));
     finished.and_then(|()| file.rewind()).map_err(twinlaw_store::Error::from)?;
-    Ok(FIRST_LINE_BYTES as u64 + suffix_bytes)
+    Ok(line_bytes as u64 + suffix_bytes)
 }

@@ -13,6 +13,7 @@ use axum::{Extension, Json, Router};
 use std::io::Cursor;
 use std::sync::Arc;
 use tokio_util::io::ReaderStream;
+use twinlaw_runtime::folder::suffix_file::{Clocks, FirstLine};
 use twinlaw_runtime::folder::{FolderError, suffix_file};
 use twinlaw_runtime::{Adoption, Code, Contents, FrontierFile, Imported, Runtime, SyncWith, Synced};
 use twinlaw_store::Spool;
@@ -94,11 +95,17 @@ async fn send(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<im
 }
 
 async fn receive(State(api): State<Api>, _: NoQuery, body: Arriving) -> Answer<Json<Imported>> {
-    let suffix = spooled(&api, body).await?.ok_or_else(not_a_suffix)?;
+    let (suffix, clocks) = spooled(&api, body).await?.ok_or_else(not_a_suffix)?;
     let suffix = Arc::new(suffix);
-    let check =
-        move |runtime: &Runtime| Ok(runtime.replica().check_carried_revocations(&suffix).map(|()| suffix.clone())?);
-    let suffix = Arc::into_inner(api.writes.read(check).await?).expect("the check has ended");
+    let check = move |runtime: &Runtime| {
+        runtime.replica().check_carried_revocations(&suffix)?;
+        Ok((suffix.clone(), runtime.replica().clocks_of_news(clocks.clone(), &suffix)))
+    };
+    let (suffix, clocks) = api.writes.read(check).await?;
+    let suffix = Arc::into_inner(suffix).expect("the check has ended");
+    let (reply, noted) = work::reply();
+    api.runtime.note_clocks(clocks, reply);
+    noted.await?;
     let (reply, imported) = work::reply();
     api.runtime.import(suffix, reply);
     imported.await.map(Json)
@@ -117,7 +124,7 @@ async fn adopt(
     body: Arriving,
 ) -> Answer<Json<Imported>> {
     access::require(&caller, Access::Owner)?;
-    let lanes = spooled(&api, body).await?;
+    let lanes = spooled(&api, body).await?.map(|(lanes, _)| lanes);
     if lanes.is_none() && name.is_none() {
         return Err(Problem::bad_input("send lanes to adopt, or the name of a writer whose suffixes are deferred"));
     }
@@ -127,13 +134,13 @@ async fn adopt(
 }
 
 /// Stages a suffix file as it comes, so that it may be larger than memory. None for an empty body.
-async fn spooled(api: &Api, mut body: Arriving) -> Answer<Option<Spool>> {
+async fn spooled(api: &Api, mut body: Arriving) -> Answer<Option<(Spool, Clocks)>> {
     let mut piece = next_piece(&mut body).await?;
     if piece.is_empty() {
         return Ok(None);
     }
-    let declared = suffix_file::declared_bytes(&piece).ok_or_else(not_a_suffix)?;
-    piece.drain(..suffix_file::FIRST_LINE_BYTES);
+    let FirstLine { size_bytes, suffix_bytes: declared, clocks } = FirstLine::of(&piece).ok_or_else(not_a_suffix)?;
+    piece.drain(..size_bytes);
     let mut spool = api.runtime.replica().store().spool();
     while !piece.is_empty() && spool.len() <= declared {
         spool = api.writes.run(move |_| Ok(spool.append(&piece).map(|()| spool)?)).await?;
@@ -143,7 +150,7 @@ async fn spooled(api: &Api, mut body: Arriving) -> Answer<Option<Spool>> {
         let how = if spool.len() < declared { "was cut short of" } else { "goes on past" };
         return Err(Problem::bad_input(format!("the file {how} the {declared} bytes that it declares")));
     }
-    Ok(Some(spool))
+    Ok(Some((spool, clocks)))
 }
 
 /// Empty at the body's end.

@@ -3,8 +3,6 @@
 Right: a recall since half an hour ago voids the value. With CONTROL=1 the tablet syncs with the carrier by hand.
 """
 
-# expect: fail
-
 import os
 from datetime import UTC, datetime, timedelta
 
