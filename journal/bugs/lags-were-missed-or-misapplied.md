@@ -12,5 +12,5 @@
 
 **Cost.** A tablet writes a note when it meets one with unsent work, and sends about 50 bytes for each tablet that it carries. A new lag lists the recall's lanes again.
 
-**Still open.** A tablet tells its time only with a hello that has unsent work. So no lag is known for work that goes in a file, or over a standing link to a carrier. A carrier whose clock
-is set forward on the way tells too short a lag. The tablet's own next sync with a plant mends these, if it has unsent work and is still slow.
+**Still open.** [Files and standing links](files-and-standing-links-told-no-clock.md) were mended later. A carrier whose clock
+is set forward on the way tells too short a lag. The tablet's own next sync with a plant mends that, if it has unsent work and is still slow.

@@ -12,4 +12,4 @@
 
 **Cost.** With a wrong `--part`, a stray part keeps a flag until someone disposes of it. An old file that is refused at a tablet which lacks its part makes that part an escape until the file is loaded.
 
-**Still open.** A value that only its plan fails gets no flag at a tablet that lacks the plan. Flagging every such value would stop each good part of the file too.
+A value that only its plan fails [has a fix of its own](refused-value-met-no-plan.md).
