@@ -49,6 +49,7 @@ pub use outline::{Clock, EmptyRow, Outline, Place, Source};
 pub use plan::{Characteristic, Plan, SEQUENCE, plan_order};
 use report::Warnings;
 pub use report::{Error, listed, name_failing_rows};
+pub use sheet::{UNCLEAR_STATUS, UNREADABLE_VALUE};
 pub use skim::{Glimpse, Skimmed, remark_of_flag};
 use text::Format;
 pub use time::Loading;

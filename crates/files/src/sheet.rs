@@ -19,8 +19,8 @@ use crate::{
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
-pub(crate) const UNREADABLE_VALUE: &str = "unreadable-value";
-pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
+pub const UNREADABLE_VALUE: &str = "unreadable-value";
+pub const UNCLEAR_STATUS: &str = "unclear-status";
 pub(crate) const NOT_MEASURED: &str = "not-measured";
 
 /// The room that a call to a node leaves for fields, beside the rest of the patches.

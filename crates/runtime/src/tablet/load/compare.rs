@@ -13,8 +13,10 @@ use super::twins::Twins;
 use crate::Result;
 use crate::tablet::budget::Loads;
 use foldhash::{HashMap, HashSet};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_files::{Clock, Source};
+use twinlaw_files::{Clock, Source, UNCLEAR_STATUS, UNREADABLE_VALUE};
+use twinlaw_history::entry::Body;
 use twinlaw_history::{EntryId, Nonce, WriterId};
 use twinlaw_laws::{Bearing, State, Zone};
 
@@ -105,6 +107,7 @@ impl<'a> Comparison<'a> {
         // A row that fails may be a correction of the withdrawn one.
         let is_no_failure = |index: usize| bearings[index] != Bearing::Fails;
         let is_a_flag = twins.is_a_readers_flag();
+        let invalid = self.invalid_values(&rows);
         match self.mode {
             Mode::Again => {}
             Mode::Replace => {
@@ -114,8 +117,11 @@ impl<'a> Comparison<'a> {
                 twins.pair_with_withdrawn(is_no_failure);
                 let characteristics = rows.iter().filter_map(|it| it.row.characteristic());
                 let empty = share.empty_rows.iter().map(|it| &*it.characteristic);
+                let mut lacked = Rivals::new(twins.single());
+                let struck = invalid.iter().filter(|(index, it)| lacked.struck_by(&rows[**index], it).is_some());
+                let struck = Vec::from_iter(struck.map(|(_, characteristic)| *characteristic));
                 let mut logs = self.logs_repeated(&rows, &twins, held);
-                for characteristic in HashSet::from_iter(characteristics.chain(empty)) {
+                for characteristic in HashSet::from_iter(characteristics.chain(empty).chain(struck)) {
                     for held in rivals.of(characteristic).iter().filter(|it| it.standing == Standing::Stands) {
                         found.fitting.entry(held.log).or_insert_with(|| held.origin());
                         logs.insert(held.log);
@@ -131,6 +137,7 @@ impl<'a> Comparison<'a> {
             }
         }
         let unpaired = Restated::new(twins.single().filter(|it| self.mode == Mode::OnlyNew && !is_superseded(it)));
+        let mut lacked = Rivals::new(twins.single().filter(|held| !is_superseded(held)));
         let samples = renumber(&rows, &twins, held);
         let mut marks = Marks::new(&share.patches, held, self.file.outline.text.is_none(), self.mode == Mode::Again);
         for (index, row) in rows.iter().enumerate() {
@@ -158,6 +165,10 @@ impl<'a> Comparison<'a> {
                     None => self.read_in_part(row, &mut rivals).map(Doubt::Restates),
                 },
             };
+            let doubt = doubt.or_else(|| {
+                let is_new = !skipped[index] && twin.is_none() && matches!(self.mode, Mode::Plain | Mode::OnlyNew);
+                is_new.then(|| self.takes_a_values_place(row, invalid.get(&index).copied(), &mut lacked))?
+            });
             let is_old = skipped[index] || (twin.is_some() && self.mode != Mode::Plain);
             found.doubts.count(
                 row.line,
@@ -219,6 +230,33 @@ impl<'a> Comparison<'a> {
         let own = line(row.row.head.1.source)?;
         let mut recorded = rivals.of(row.row.characteristic()?).iter();
         recorded.find(|it| it.log == Some(log) && line(it.row.head.1.source) == Some(own)).map(|it| it.origin())
+    }
+
+    /// By their rows, the characteristics of the flags that a reader raised instead of a value.
+    fn invalid_values<'h>(&self, rows: &[FileRow<'h>]) -> HashMap<usize, &'h str> {
+        let measured = LazyCell::new(|| HashSet::from_iter(rows.iter().map(|it| (it.line, it.row.characteristic()))));
+        let invalid = |(index, row): (usize, &FileRow<'h>)| {
+            let Body::Flag(flag) = &row.row.head.1.body else { return None };
+            let is_a_readers =
+                self.file.outline.text.is_some() && matches!(flag.code, UNCLEAR_STATUS | UNREADABLE_VALUE);
+            (is_a_readers && !measured.contains(&(row.line, flag.characteristic)))
+                .then_some((index, flag.characteristic?))
+        };
+        rows.iter().enumerate().filter_map(invalid).collect()
+    }
+
+    /// Whether a new row may be a recorded value that was cut short, or that has since become `invalid`.
+    fn takes_a_values_place<'h>(
+        &self,
+        row: &FileRow<'h>,
+        invalid: Option<&'h str>,
+        rivals: &mut Rivals<'_, 'h>,
+    ) -> Option<Doubt> {
+        match invalid {
+            Some(_) if self.mode == Mode::OnlyNew && row.clock == Clock::None => None,
+            Some(characteristic) => rivals.struck_by(row, characteristic).map(|held| Doubt::Struck(held.origin())),
+            None => rivals.cut_from(row).map(|held| Doubt::Restates(held.origin())),
+        }
     }
 
     /// The worst of its patches'.

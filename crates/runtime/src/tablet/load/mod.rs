@@ -96,7 +96,9 @@ impl Replica {
     /// Durably saves all that is new in a converted file, or refuses it and only [stops its failing parts](Replica::stop_parts).
     pub fn load(&self, outline: &Outline, json_lines: &str, load: &Load, now_ms: i64) -> Result<Loaded> {
         self.save_file(outline, json_lines, load, now_ms).map_err(|error| match error.kind() {
-            Code::BadInput | Code::MayBeRecorded | Code::TooLarge | Code::Deferred if !load.are_events => {
+            Code::BadInput | Code::MayBeRecorded | Code::TooLarge | Code::Deferred | Code::KeyReused
+                if !load.are_events =>
+            {
                 self.refuse(&error, &Skimmed::of_patches(outline, json_lines), load.mode, now_ms)
             }
             _ => error,

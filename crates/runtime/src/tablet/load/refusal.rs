@@ -19,6 +19,8 @@ pub(super) enum Doubt {
     WrittenSince,
     Clash(Clash, String),
     Empty(String),
+    /// It is a flag in the place of a recorded value.
+    Struck(String),
     /// It equals no recorded row, and yet may be one.
     Restates(String),
     /// A corrected file has withdrawn it.
@@ -52,6 +54,7 @@ impl Doubt {
             }
             Doubt::Replaced => format!("this row for {of} was recorded, and a corrected file has replaced it since"),
             Doubt::Empty(origin) => format!("{}, and this row is empty", recorded(origin)),
+            Doubt::Struck(origin) => format!("{}, and this row has no valid value in its place", recorded(origin)),
             Doubt::LetGo => format!(
                 "this row for {of} may be recorded already, and this tablet has let go of that part to stay within its disk \
                  budget. It can compare the row, also for --only-new and --replace, once it follows the part and has synced"
@@ -91,7 +94,7 @@ impl Doubts {
 
     pub fn add(&mut self, line: usize, part: &str, characteristic: Option<&str>, doubt: Doubt) {
         self.is_let_go |= matches!(doubt, Doubt::LetGo);
-        self.is_restated |= matches!(doubt, Doubt::Restates(_));
+        self.is_restated |= matches!(doubt, Doubt::Restates(_) | Doubt::Struck(_));
         let first = if matches!(doubt, Doubt::Early) { &mut self.early } else { &mut self.first };
         if first.as_ref().is_none_or(|(first, _)| line < *first) {
             *first = Some((line, doubt.describe(part, characteristic)));

@@ -1,7 +1,7 @@
 //! Whether a row may be one that its part has from another file, or a correction of one.
 
 use super::file::FileRow;
-use super::held::{Held, Value, file_of};
+use super::held::{Held, Standing, Value, file_of};
 use super::memory::Log;
 use super::row::measure;
 use super::twins::When;
@@ -125,6 +125,24 @@ impl<'t, 'a> Rivals<'t, 'a> {
             Some(Results { written, latest: all.last()?, are_all_converted, all, signs: None })
         };
         self.results.entry(characteristic).or_insert_with(find).as_mut()
+    }
+
+    /// The recorded value that a row gave if it was loaded while its time was half written.
+    pub fn cut_from(&mut self, row: &FileRow<'a>) -> Option<&'t Held<'a>> {
+        let (text, own) = (row.row.time_text()?, measure(&row.row.head.1)?);
+        let Results { written, .. } = self.results(own.characteristic)?;
+        // A whole date that only lacks its time of day is the same day, which other rules notice.
+        let cuts = text.match_indices(|c: char| c.is_ascii_digit()).map(|(at, _)| &text[..at]);
+        cuts.filter_map(|start| written.get(start).copied()).find(|it| it.values[0].0 == own.value)
+    }
+
+    /// The standing value of `characteristic` that a flag may stand for: one of the flag's time, or any if it has none.
+    pub fn struck_by(&mut self, flag: &FileRow<'a>, characteristic: &'a str) -> Option<&'t Held<'a>> {
+        let text = flag.row.time_text();
+        let is_of_its_time = |it: &Held<'_>| {
+            flag.date.is_none_or(|date| date == it.at()) || (text.is_some() && text == it.row.time_text())
+        };
+        self.of(characteristic).iter().copied().find(|it| it.standing == Standing::Stands && is_of_its_time(it))
     }
 
     pub fn clash(&mut self, row: &'t FileRow<'a>) -> Option<(Clash, &'t Held<'a>)> {

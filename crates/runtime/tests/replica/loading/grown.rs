@@ -326,3 +326,41 @@ fn a_row_that_was_cut_inside_its_date_is_not_its_own_retest() {
         assert_eq!(shop.counting("P", "C1").0, 1);
     }
 }
+
+#[test]
+fn a_row_that_was_cut_inside_its_date_is_known_after_its_log_has_dropped_a_row() {
+    for (mode, end) in [(Mode::Plain, "2 10:00:05\n"), (Mode::OnlyNew, "2 10:00:05\n"), (Mode::Plain, "2\n")] {
+        let (shop, cut) = (Shop::with_plans(&["P", "Q"]), "P,C1,10.01,2026-03-1");
+        shop.load("log", &format!("{TIMED_VALUES}Q,C1,10.00,2026-03-12 09:00\n{cut}"));
+        let whole = format!("{TIMED_VALUES}{cut}{end}");
+        shop.refuses_with("log", &whole, mode, &["may be that one with another time", "--replace"]);
+        shop.load_with("log", &whole, Mode::Replace);
+        shop.load("log", &format!("{whole}Q,C2,1,2026-03-13 09:00\n"));
+        assert_eq!(shop.counting("P", "C1").0, 1);
+    }
+}
+
+#[test]
+fn a_value_that_a_later_save_calls_invalid_refuses_its_file_until_that_replaces_it() {
+    let dfq = "K0100 1\nK2001/1 C1\nK0001/1 10.01\nK0002/1 0\nK0014/1 P\n";
+    let timed = format!("{dfq}K0004/1 12.03.2026/10:00:05\n");
+    for (file, [valid, invalid], modes) in [
+        (dfq, ["K0002/1 0", "K0002/1 290"], &[Mode::Plain][..]),
+        (&timed, ["K0002/1 0", "K0002/1 290"], &[Mode::Plain, Mode::OnlyNew]),
+        (&text(TIMED_VALUES, "P,C1,10.01,12.03.2026 10:00"), ["10.01", "ERR"], &[Mode::Plain, Mode::OnlyNew]),
+    ] {
+        let (shop, struck) = (Shop::with_plans(&["P"]), file.replace(valid, invalid));
+        shop.load("a", file);
+        modes.iter().for_each(|mode| shop.refuses_with("a", &struck, *mode, &["no valid value", "--replace"]));
+        shop.load_with("a", &struck, Mode::Replace);
+        assert_eq!(shop.open_findings("P"), 1);
+        shop.dispose("P", "no-defect");
+        assert_eq!(shop.order(release("P")), "missing-measurement");
+
+        if file != dfq {
+            let shop = Shop::with_plans(&["P"]);
+            shop.load("a", file);
+            shop.load("b", &struck.replace("12.03", "13.03"));
+        }
+    }
+}
