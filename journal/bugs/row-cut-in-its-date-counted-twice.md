@@ -12,4 +12,4 @@
 
 **Cost.** That refusal.
 
-**Still open.** The rule needs the loaded text, so it misses a log that has also dropped its oldest row, and a second tablet. Next, doubt an equal value whose recorded time is the start of the row's.
+A log that has also dropped a row [has a rule of its own](cut-row-counted-twice-in-a-rolling-log.md).

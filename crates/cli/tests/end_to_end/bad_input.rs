@@ -16,7 +16,7 @@ fn history(node: &Node) -> [Value; 2] {
 fn a_bad_patch_names_its_line_and_saves_none() {
     let site = Site::new();
     let tablet = site.tablet("bay-1", &[]);
-    let before = history(&tablet);
+    let (before, loader) = (history(&tablet), site.tablet("bay-2", &[]));
     for (line, cause) in [
         (r#"{"kind":"note","part":"P","text":"#, "JSON"),
         (r#"{"kind":"weigh","part":"P"}"#, "weigh"),
@@ -28,12 +28,16 @@ fn a_bad_patch_names_its_line_and_saves_none() {
         let body = json_lines(&[measure("P", "bore", "10.0")]) + line;
         tablet.call("POST", "/v1/patches", &body).is_problem(400, "bad-input", &["line 2", cause]);
         site.write("shift.jsonl", &body);
-        site.run("record --data bay-1 shift.jsonl").fails(&["line 2"]);
+        site.run("record --data bay-2 shift.jsonl").fails(&["line 2"]);
     }
     tablet.call("POST", "/v1/patches", b"\xff\xfe").is_problem(400, "bad-input", &[]);
     tablet.call("POST", "/v1/orders", order("k", hold("P", "H-1"))).is_problem(400, "wrong-role", &[]);
     assert_eq!(history(&tablet), before);
     tablet.get("/v1/reading?part=P").is_problem(404, "no-such-part", &["P"]);
+    // The refused files leave only a flag for each of their two values, since no plan judges those.
+    let reading = loader.get("/v1/reading?part=P").json();
+    assert_eq!(history(&loader)[0], 2);
+    assert_eq!([&reading["measurements"], &reading["open_findings"]].map(Value::to_string), ["{}", "[]"]);
 }
 
 #[test]

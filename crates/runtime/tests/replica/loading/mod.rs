@@ -130,7 +130,9 @@ impl Shop {
     #[track_caller]
     fn refuses_with(&self, name: &str, text: &str, mode: Mode, words: &[&str]) {
         let flags = || {
-            let parts = ["S1", "S2", "P", "Q"].into_iter().filter(|part| self.tablet.trail(part, &At::Latest).is_ok());
+            let parts = ["S1", "S2", "S3", "S5", "S9", "P", "Q"]
+                .into_iter()
+                .filter(|part| self.tablet.trail(part, &At::Latest).is_ok());
             let flags = parts.flat_map(|part| self.entries(part, "flag").into_iter().map(move |it| (part, it)));
             Vec::from_iter(flags)
         };

@@ -3,8 +3,6 @@
 Right: the row counts once. With CONTROL=1 the oldest row stays.
 """
 
-# expect: fail
-
 import os
 
 import twin
