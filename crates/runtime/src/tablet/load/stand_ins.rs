@@ -255,7 +255,12 @@ fn new_failures<'r>(
         let or_undated = Vec::from_iter(
             own.iter().cloned().chain(it.at_ms.filter(|at| Some(*at) <= last_ms).map(|_| Occasion::Undated)),
         );
-        let was_read_earlier = Gist::of(it).as_read_earlier().any(|gist| earlier.take(gist, &or_undated));
+        let was_read_earlier = Gist::of(it).as_read_earlier().any(|gist| {
+            // One verdict may be all that was kept of several values.
+            let is_a_verdict = kind == Kind::Unjudged && gist.value.is_none();
+            (is_a_verdict && or_undated.iter().any(|when| earlier.have(1, &gist.describe(), when.clone())))
+                || earlier.take(gist, &or_undated)
+        });
         !recorded.take(Gist::of(it), &own) && !was_read_earlier
     });
     failures
