@@ -25,9 +25,12 @@ with twin.fleet() as fleet:
         file, at, size, _ = max(records(tablet, "journal"), key=lambda record: record[2])
         lose_sector(file, at + size // 2)
     twin.cli("send", "--data", tablet.start().data, "--output", suffix)
+    # An earlier release stops at the clocks in the first line, so it also gets the file without those.
+    (line, packs), bare = suffix.read_bytes().split(b"\n", 1), fleet.root / "bare"
+    bare.write_bytes(line.rsplit(b" ", 1)[0] + b"\n" + packs)
     with earlier_release("TWINLAW_PREVIOUS"):
         plant, other = fleet.plants(1)[0], fleet.tablet()
-        old = twin.cli("receive", "--data", plant.data, suffix, check=False)
+        as_written, old = (twin.cli("receive", "--data", plant.data, it, check=False) for it in (suffix, bare))
     stop(plant)
     stop(other)
     twin.cli("receive", "--data", plant.start().data, suffix)
@@ -37,7 +40,7 @@ with twin.fleet() as fleet:
     other.record([fix | {"value": "11"}])
     other.sync(plant)
     value = plant.reading("P")["measurements"]["C1"]["value"]
-    is_refused = old.returncode != 0 and b"unknown schema 5" in old.stderr
+    is_refused = as_written.returncode != 0 and old.returncode != 0 and b"unknown schema 5" in old.stderr
     verdict(
         is_refused and value == "11", f"the earlier release refuses the file: {is_refused}; the value reads {value}"
     )

@@ -8,3 +8,4 @@
 - **Test.** `cases/recalls/file_tells_a_slow_tablets_lag.py` and `tablet_linked_to_a_carrier_shows_its_lag.py`.
 - **Cost.** A clock that is an hour slow gives the same bytes as a file that was an hour on its way. So a recall also voids the sound values of such a file that are dated up to that hour before its `since`.
   An earlier release cannot read a tablet's file. A pack on a standing link takes about 12 more bytes, and a carrier writes a note for it.
+- **Changed test.** `cases/disk/earlier_tablets_correction_loses_to_a_moved_one.py` gives an earlier release the file both as written and without its clocks. It must refuse both, the second for its schema.
