@@ -85,7 +85,11 @@ def faults(release: str) -> Iterator[str]:
             yield f"{release}: the old part reads {status_of(tablet, 'old')}"
         tablet.follow("old", "kept")
         tablet.sync(north)
-        if north.reading("old")["entries"] != entries or north.reading("kept")["entries"] != len(taken):
+        # A tablet that refuses the file lacks the part's plan, so it leaves a flag for each of the two values.
+        flags = [it["code"] for it in north.trail("old") if it["kind"] == "flag"]
+        if flags != ["refused-value"] * (2 if refusal else 0) or north.reading("old")["open_findings"]:
+            yield f"{release}: the old part has a finding, or the wrong flags: {flags}"
+        if north.reading("old")["entries"] != entries + len(flags) or north.reading("kept")["entries"] != len(taken):
             yield f"{release}: a patch is lost or counts twice"
         if any(tablet.reading_bytes(part) != north.reading_bytes(part) for part in ["old", "kept"]):
             yield f"{release}: the tablet does not read as the plant does"

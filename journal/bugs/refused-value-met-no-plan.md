@@ -7,5 +7,6 @@
 - **Test.** `a_value_whose_plan_the_tablet_lacks_stops_its_part_only_if_that_plan_fails_it`, and `cases/clients/refused_value_outside_an_unheld_plan_stops_its_part.py`.
 - **Cost.** At such a tablet, a refusal adds a flag for each value, and the load a withdrawal. With a wrong `--part`, those flags make stray parts. An old failure that is refused there makes an escape until its file is loaded.
 - **Changed tests.** The runtime's `refuses` now allows one such flag for a row, if its part has no revision and the flag is no finding.
+  `cases/upgrade/tablets_come_under_their_budget.py` demands exactly those flags after its refusal, and no other new entry.
 - **Still open.** A tablet trusts any plan that it has, so a value that fails only a newer one gets no flag: `cases/known/refused_value_outside_a_newer_plan_stops_nothing.py`.
   The same flags would mend that, but every refusal at every tablet would then write one for each value.
