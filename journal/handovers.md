@@ -41,6 +41,7 @@ The set-up of the end-to-end tests in `roaming.rs`, and of `a_suffix_travels_as_
 
 **A fleet whose first enrolled plant never runs** meets the other side of this. Its plants name only each other, just as a new site does whose operator forgot the `--peer` to the fleet. Release b026280d
 founded a fleet in both cases. Now both take holds and release nothing, and the status names `--start-alone`. A fleet that has run is not affected, since it has its roster.
+`fleet_without_its_first_plant_releases_nothing.py` and `new_site_with_no_peer_in_its_fleet.py` in `cases/members` are the two histories.
 
 **Another changed test.** `a_plant_does_not_leap_from_the_last_sound_copy` relied on three holds filling an era. When the founding took other ticks, it found nothing to rot. It now works on in that case.
 

@@ -5,7 +5,6 @@ fails, and gets "any backup". That brings back the list of plants from before th
 run and are ready, but those on the old list release nothing. With CONTROL=1 the backup is made after the rebuild.
 """
 
-# expect: fail
 # run: last
 
 import os

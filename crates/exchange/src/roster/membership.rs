@@ -141,6 +141,33 @@ impl Membership {
         self.answer_forced_retirements();
     }
 
+    /// Takes in what a plant in doubt knows. Its backup may have lists from before the fleet was rebuilt, which the retirements
+    /// since then could not name. This plant's list now sets those aside, and a plant that was forced out can dispute that.
+    pub fn merge_restored(&mut self, from: WriterId, theirs: &Listing) {
+        let known = BTreeSet::from_iter(self.listing.lists.keys().copied());
+        let own = self.longest().filter(|(_, list)| list.counts(self.me) && list.counts(from)).map(|it| it.0);
+        self.merge(theirs);
+        let own = in_force(&self.listing).find(|(origin, list)| Some(*origin) == own && !list.is_disputed);
+        let are_unrelated = theirs.lists.iter().all(|(at, it)| known.contains(at) || it.replaces.is_disjoint(&known));
+        let Some((origin, own)) = own.filter(|_| are_unrelated) else { return };
+        let has_left = |id| match own.stage(id) {
+            Some(stage) => stage >= Stage::Retired,
+            None => self.namesakes(own, id).any(|(_, stage)| stage == Stage::Counting),
+        };
+        let is_outdated = |(at, old): &(Origin, &List)| {
+            !known.contains(at)
+                && old.listed().any(has_left)
+                && old.listed().all(|id| has_left(id) || own.stage(id) >= Some(Stage::Counting))
+        };
+        let outdated = Vec::from_iter(in_force(&self.listing).filter(is_outdated).map(|(at, _)| at));
+        if let Some(own) = self.listing.lists.get_mut(&origin).filter(|_| !outdated.is_empty()) {
+            // A list that sets none aside keeps no record of who has had a say.
+            let members = Vec::from_iter(own.at(Stage::Counting).filter(|_| own.replaces.is_empty()));
+            own.accepted_by.extend(members);
+            own.replaces.extend(outdated);
+        }
+    }
+
     /// A revoked plant is shut out at once, but leaves each list as a retired one does.
     pub fn revoke(&mut self, plants: impl IntoIterator<Item = WriterId>) {
         self.revoked.extend(plants);
@@ -177,7 +204,12 @@ impl Membership {
         if self.longest().is_none() && !self.revoked.contains(&self.me) {
             let (retired, origin) = (self.retired(), self.unused(origin));
             let is_gone = |id| id != self.me && (retired.contains(&id) || self.revoked.contains(&id));
-            let stage = |id| if is_gone(id) { Stage::Retired } else { Stage::Counting };
+            let is_forced_out = |id| in_force(&self.listing).any(|(_, list)| list.stage(id) == Some(Stage::ForcedOut));
+            let stage = |id| match is_gone(id) {
+                true if is_forced_out(id) => Stage::ForcedOut,
+                true => Stage::Retired,
+                false => Stage::Counting,
+            };
             let steps = self.listing.names.keys().map(|id| (*id, Step::new(0, stage(*id)))).collect();
             self.listing.lists.insert(origin, List { steps, ..List::default() });
         }

@@ -350,7 +350,8 @@ impl Roster {
         if self.quorums.is_empty() && told.age != Age::Current && !told.listing.lists.is_empty() {
             self.set_age(Age::Unknown);
         }
-        self.change(|it| it.merge(&told.listing));
+        let is_restored = told.is_in_doubt && !self.is_in_doubt;
+        self.change(|it| if is_restored { it.merge_restored(from, &told.listing) } else { it.merge(&told.listing) });
         self.too_few_linked.iter_mut().for_each(|linked| _ = linked.insert(from));
         let counts_in = |listing| self.membership.longest_of(listing).is_some_and(|(_, list)| list.counts(from));
         if told.age == Age::Current

@@ -2,6 +2,7 @@
 
 mod counting;
 mod handover;
+mod missed;
 mod restored;
 
 use crate::keepers::{fleet, hold, is_ready};

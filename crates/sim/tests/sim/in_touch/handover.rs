@@ -44,13 +44,18 @@ fn link_at(world: &mut World, side: &[NodeId], bytes_per_ms: u64) {
     world.heal();
 }
 
-fn retire(world: &mut World, at: NodeId, plants: &[NodeId], may_force: bool) -> Result<BTreeSet<String>, Code> {
+pub(super) fn retire(
+    world: &mut World,
+    at: NodeId,
+    plants: &[NodeId],
+    may_force: bool,
+) -> Result<BTreeSet<String>, Code> {
     let names = Vec::from_iter(plants.iter().map(|plant| name(world, *plant)));
     let pending = world.begin(at, move |core, reply| core.retire(&names, may_force, reply));
     world.wait(pending).map_err(|error| error.kind())
 }
 
-fn revoke(world: &mut World, at: NodeId, plants: &[NodeId]) {
+pub(super) fn revoke(world: &mut World, at: NodeId, plants: &[NodeId]) {
     let decree = |plant: &NodeId| Item::Decree(Decree::Revoke { writer: world.identity(*plant).id(), last: None });
     let packs = twinlaw_history::seal_suffix(world.root(), None, plants.iter().map(decree), false).unwrap();
     let mut file = Vec::new();
@@ -397,6 +402,51 @@ fn a_plant_that_has_forced_the_others_out_of_a_wiped_fleet_awaits_no_silent_peer
     assert_eq!(retire(&mut world, plant, &gone, true).unwrap().len(), 1);
 }
 
+/// Two plants of five are rebuilt without the others, and one of the two then gets a backup from before that.
+fn restored_to_before_a_rebuild() -> (World, [NodeId; 2]) {
+    let (mut world, plant, [restored, gone @ ..]) = fleet::<4>();
+    let (backup, tablet) = (world.run_backup(restored), world.add_tablet("tablet", &[]));
+    gone.into_iter().for_each(|it| _ = world.order(it, &hold(&name(&world, it))).unwrap());
+    world.run_until_quiet();
+    world.set_work_list(tablet, twinlaw_runtime::WorkList::All).unwrap();
+    world.sync(tablet, plant).unwrap();
+    world.isolate(&gone);
+    [plant, restored].into_iter().for_each(|it| world.wipe(it));
+    world.set_peers(plant, &[]);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+    world.sync(tablet, plant).unwrap();
+    world.run_for(10_000);
+    retire(&mut world, plant, &gone, true).unwrap();
+    world.start(restored).unwrap();
+    world.run_for(30_000);
+    assert!(world.status(restored).unwrap().counts);
+    world.restore(restored, &backup);
+    world.start(restored).unwrap();
+    world.run_for(30_000);
+    (world, [plant, restored])
+}
+
+#[test]
+fn a_backup_from_before_a_rebuild_stops_no_release() {
+    let (mut world, plants) = restored_to_before_a_rebuild();
+    for (plant, part) in plants.into_iter().zip(["A", "B"]) {
+        let release = releasable(&mut world, plant, part).to_string();
+        assert!(world.order(plant, &release).unwrap().decision.answer.is_accepted());
+    }
+}
+
+#[test]
+fn plants_that_a_rebuild_has_left_out_bring_back_the_list_of_its_backups() {
+    let (mut world, rebuilt) = restored_to_before_a_rebuild();
+    let release = releasable(&mut world, rebuilt[0], "A");
+    let left_out = world.nodes().find(|it| !rebuilt.contains(it)).unwrap();
+    hold_behind_a_backlog(&mut world, left_out);
+    link_at(&mut world, &rebuilt, SLOW_BYTES_PER_MS);
+    world.run_for(15_000);
+    assert_meets_the_hold(&mut world, &rebuilt, &release, 5);
+}
+
 #[test]
 fn an_image_that_is_first_started_in_a_split_counts_for_no_release() {
     let (mut world, west, [original, east]) = fleet::<2>();
@@ -448,6 +498,25 @@ fn four_plants_of_seven_go_on_releasing_after_a_restart() {
     world.restart(plant);
     assert!(world.run_until(60_000, |world| is_ready(world, plant)));
     assert!(world.order(plant, &release.to_string()).is_ok(), "a majority goes on unaided");
+}
+
+/// The image and its side have the bytes of the four plants in the test above.
+#[test]
+fn an_image_of_a_plant_that_has_changed_sides_counts_for_no_release() {
+    let (mut world, original, others) = fleet::<6>();
+    let release = releasable(&mut world, original, "A");
+    let keepers = keepers_of(&world, original)[..3].to_vec();
+    world.isolate(&[&[original], &keepers[..]].concat());
+    world.run_for(30_000);
+    let image = world.clone_node(original);
+    world.isolate(&[&[image], &keepers[..]].concat());
+    let west = Vec::from_iter(others.into_iter().filter(|it| !keepers.contains(it)));
+    west.iter().for_each(|plant| world.heal_between(original, *plant));
+    world.order(west[0], &hold("A")).unwrap();
+    world.start(image).unwrap();
+    world.run_for(60_000);
+    assert_eq!(world.read(original, "A").unwrap()["status"], "held");
+    assert_is_not_released(&mut world, image, &release);
 }
 
 #[test]
