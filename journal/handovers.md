@@ -36,7 +36,7 @@ The set-up of the end-to-end tests in `roaming.rs`, and of `a_suffix_travels_as_
 
 | case | what it looks like | why a refusal will not do |
 | --- | --- | --- |
-| The first enrolled plant is started last, with no `--peer`. | The first start of the tutorial | No first plant would start as the tutorial says. |
+| The first enrolled plant is started last, with no `--peer`, and [cannot see the fleet's folder](bugs/first-plant-founded-a-second-fleet.md). | The first start of the tutorial | No first plant would start as the tutorial says. |
 | A founder is restored to when it was alone, is cut off, and [hears a tablet that has been idle since](bugs/restored-founder-released-alone.md). | The restore of a fleet of one | Every such restore would need an operator, which breaks programs that follow the manual, such as `second_revoke_awaits_an_adopted_seal`. |
 
 **A fleet whose first enrolled plant never runs** meets the other side of this. Its plants name only each other, just as a new site does whose operator forgot the `--peer` to the fleet. Release b026280d

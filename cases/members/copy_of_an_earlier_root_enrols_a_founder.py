@@ -1,12 +1,11 @@
 """An earlier release made the root key's folder, which was copied just after `init`. All else is done by this release.
 
-The folder is lost and put back, and a fourth plant is enrolled. The folder has no mark, which passes for an original.
+The folder is lost and put back, and a fourth plant is enrolled. Nothing tells that folder from an original.
 
 Right: the release is withheld, since only the plant that was enrolled first founds a fleet.
 With CONTROL=1 the folder is not put back.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import shutil

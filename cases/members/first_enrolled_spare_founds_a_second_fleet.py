@@ -1,12 +1,10 @@
-"""The plant that was enrolled first founds a fleet if it has no `--peer`, though its fleet was founded without it.
+"""The plant that was enrolled first founds no fleet alone once others have been enrolled.
 
 Three later plants found a fleet with `--start-alone`, and have a hold. The first is then started as in the tutorial, and
-releases the part. Its folder and options are those of any first plant, and no other plant knows its address.
+is asked to release the part. No other plant knows its address.
 
 Right: the release is withheld. With CONTROL=1 the spare is enrolled last.
 """
-
-# expect: fail
 
 import time
 

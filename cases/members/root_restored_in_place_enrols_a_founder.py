@@ -1,12 +1,10 @@
 """The files in the root key's folder are lost, and a copy from just after `init` is put back into that same folder.
 
-The copy's mark names that folder, so it passes for the original, and a fourth plant takes itself for the first.
+The copy lists no plant. A fourth plant is enrolled from it, and started with no `--peer`.
 
 Right: the release is withheld, since only the plant that was enrolled first founds a fleet.
 With CONTROL=1 the folder itself is replaced too.
 """
-
-# expect: fail
 
 import shutil
 

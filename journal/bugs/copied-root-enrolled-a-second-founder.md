@@ -5,5 +5,5 @@
 - **Cause:** A plant was taken for the first if the folder listed no other.
 - **Fix:** `init` leaves the mark that tells a folder from its copies. A copy enrols no founder. Nor does its successor, which a tester found that the first fix had missed.
 - **Test:** `cases/members/plant_of_a_restored_root_founds_a_second_fleet.py`.
-- **Cost:** If the folder is moved to another disk before any plant is enrolled, one plant needs `--start-alone` once. Folders of earlier releases have no mark, so the bug is open for them (`copy_of_an_earlier_root_enrols_a_founder.py`).
-- **Still open:** A copy that is put back into the original folder passes for the original (`root_restored_in_place_enrols_a_founder.py`).
+- **Cost:** If the folder is moved to another disk before any plant is enrolled, one plant needs `--start-alone` once.
+- **Later:** Two kinds of copy still passed for the original, and [the mark was replaced](first-plant-founded-a-second-fleet.md).

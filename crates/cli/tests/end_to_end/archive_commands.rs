@@ -160,7 +160,8 @@ fn a_fleet_that_has_lost_every_plant_and_one_archive_is_rebuilt_from_the_other(n
     for name in ["lyon", "graz", "brno", "turin"] {
         site.run(&format!("enrol fleet --role plant --name {name} --data {name}")).ok();
     }
-    let (lyon, bay) = (site.serve("lyon", &format!("{lost} {kept} --disk-budget 32MiB")), site.tablet("bay", &[]));
+    let (lyon, bay) =
+        (site.serve("lyon", &format!("{lost} {kept} --disk-budget 32MiB --start-alone")), site.tablet("bay", &[]));
     let (receipt, reading) = (lyon.accept("hold", hold("SN-1", "H-1")), lyon.reading("SN-1"));
     let archived = |plant: &Node| {
         eventually("eras had nearly all of the log", || {

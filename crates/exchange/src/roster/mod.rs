@@ -35,6 +35,8 @@ use twinlaw_history::{Role, WriterId, cbor_struct};
 const NOTE: &str = "roster";
 /// A plant has this note unless it is known to be its fleet's first. It then founds no fleet unless it is started alone.
 pub const JOINS_NOTE: &str = "joins";
+/// What that note says at a first plant that has later ones. It founds a fleet with any plant that knows of none.
+pub const FOUNDS_WITH_ANOTHER: &[u8] = b"first";
 /// `former.rs` reads the note's earlier forms.
 const NOTE_FORM: u64 = 7;
 /// Changes are passed on together. The gap is this long for each plant, since a listing grows with the fleet.
@@ -195,7 +197,9 @@ impl Roster {
 
     /// Whether it may found a fleet without being told to.
     pub fn may_found(&self, node: &Node) -> bool {
-        node.host().note(JOINS_NOTE).is_none() || self.has_had_a_list()
+        let has_company = || node.plants().any(|link| link.vouch.introduced && link.peer.id() != node.me());
+        node.host().note(JOINS_NOTE).is_none_or(|note| note == FOUNDS_WITH_ANOTHER && has_company())
+            || self.has_had_a_list()
     }
 
     pub fn has_had_a_list(&self) -> bool {
@@ -209,8 +213,9 @@ impl Roster {
             if !node.host().is_ready() {
                 return None;
             }
-            "this plant has met no plant that counts. Give it a --peer that reaches its fleet, and start the plant that was \
-             enrolled first. To found a fleet here instead, start this plant once with --start-alone and with no silent --peer"
+            "this plant has met no plant that counts. Give it a --peer that reaches its fleet. A new fleet begins once the \
+             plant that was enrolled first has met another. To found a fleet here instead, start this plant once with \
+             --start-alone and with no silent --peer"
         } else if self.membership.is_replaced() {
             "another enrolment of this plant's name counts in its place. Stop this plant and revoke it, or retire the other"
         } else if let Some(trouble) = self.age.trouble().filter(|_| self.has_met_all()) {

@@ -1,7 +1,7 @@
 use super::FolderError;
 use super::copied::Births;
 use super::files::{self, API_TOKEN, ENROLMENT, KEY};
-use super::{EnrolmentFile, mark, spare};
+use super::{EnrolmentFile, enroller, mark, spare};
 use crate::{Fuse, Options, Replica};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -158,7 +158,9 @@ impl DataFolder {
         if was_wiped {
             replica.note_wipe();
         }
-        replica.settle_founding(self.path.join(FOUNDS).try_exists().map_err(FolderError::at(&self.path))?)?;
+        let is_first_plant = self.path.join(FOUNDS).try_exists().map_err(FolderError::at(&self.path))?;
+        let enroller = || enroller::read(&self.path, replica.identity().id());
+        replica.settle_founding(is_first_plant, || enroller().is_some_and(|it| it.plants.len() > 1))?;
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark, has_run))?;
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)

@@ -1,8 +1,7 @@
 use super::files::{self, ENROLMENT};
-use super::{DataFolder, EnrolmentFile, FolderError, mark};
+use super::{DataFolder, EnrolmentFile, FolderError, enroller, original};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
     Decree, Domain, Enrolment, FleetId, Identity, Item, Pack, PackBuilder, PublicKey, Role, SecretKey, limits,
@@ -28,7 +27,7 @@ impl FleetFolder {
     /// Founds a fleet. Its id follows from `key` alone.
     pub fn create(path: &Path, key: SecretKey) -> Result<FleetFolder, FolderError> {
         let folder = FleetFolder::create_with(path, Identity::found(key), &[])?;
-        mark::leave(path).map(|()| folder)
+        original::renew(path, true).map(|()| folder)
     }
 
     /// Makes a folder for a successor root of the same fleet, which knows what this one enrolled and decreed.
@@ -39,9 +38,10 @@ impl FleetFolder {
         inherited.extend(enrolment_files(&self.path)?);
         let relative = |file: PathBuf| (path.join(file.strip_prefix(&self.path).expect("listed under it")), file);
         let copies: Vec<_> = inherited.into_iter().map(relative).collect();
-        let is_copy = mark::read(&self.path)? == Some(Provenance::Copied);
         let folder = FleetFolder::create_with(path, self.root.enrol_with_secret(key, "root", Role::Root)?, &copies)?;
-        if is_copy { mark::leave_as_copied(path) } else { mark::leave(path) }.map(|()| folder)
+        // This folder will not list the successor's plants. If it cannot note that, the successor is no better than a copy.
+        let lists_all = original::lists_all(&self.path) && original::renew(&self.path, false).is_ok();
+        original::renew(path, lists_all).map(|()| folder)
     }
 
     fn create_with(path: &Path, root: Identity, copies: &[(PathBuf, PathBuf)]) -> Result<FleetFolder, FolderError> {
@@ -85,10 +85,11 @@ impl FleetFolder {
         let may_be_plant = |path: &PathBuf| {
             files::read_enrolment(path).ok().is_none_or(|it| it.role() == Role::Plant && is_other(&it))
         };
-        // A copy of this folder does not list the plants that were enrolled after it was made.
-        let founds = role == Role::Plant
-            && mark::read(&self.path)? != Some(Provenance::Copied)
-            && !enrolment_files(&self.path)?.iter().any(may_be_plant);
+        let lists_all = role == Role::Plant && original::lists_all(&self.path);
+        let founds = lists_all && !enrolment_files(&self.path)?.iter().any(may_be_plant);
+        if lists_all {
+            original::renew(&self.path, true)?;
+        }
         let (earlier, enrolment) = (self.enrolled(name)?, self.enrol(key, name, role)?);
         Ok(EnrolmentFile { is_first: earlier.iter().all(|it| *it == enrolment), enrolment, founds })
     }
@@ -99,6 +100,9 @@ impl FleetFolder {
         // Before the name is taken, or the next try after a failure would count as a replacement.
         files::with_new_key(data, &key, &[ENROLMENT, files::API_TOKEN], || {
             DataFolder::begin(data, &key)?;
+            if role == Role::Plant {
+                enroller::note(data, &self.path)?;
+            }
             let earlier = self.enrolled(name)?;
             let file = self.enrolment_file(key.public(), name, role)?;
             let enrolment = &file.enrolment;
@@ -183,7 +187,7 @@ impl FleetFolder {
     }
 }
 
-fn enrolment_files(fleet: &Path) -> Result<Vec<PathBuf>, FolderError> {
+pub(super) fn enrolment_files(fleet: &Path) -> Result<Vec<PathBuf>, FolderError> {
     let mut all = Vec::new();
     for name in files::list_folder(&fleet.join(ENROLMENTS))? {
         all.extend(files::list_folder(&name)?);

@@ -1,8 +1,7 @@
 //! The file that enrolment leaves in a node's folder, and that the node's first start uses up.
 //!
 //! Only with it may an empty plant found a fleet. It names the folder that it was left in, since a copy of a folder
-//! that has never been started may be the way in which a plant is set up again after a loss. A fleet's folder keeps
-//! one for good, to tell itself from its copies.
+//! that has never been started may be the way in which a plant is set up again after a loss.
 
 use super::{FolderError, files};
 use std::os::unix::fs::MetadataExt;
@@ -19,11 +18,6 @@ fn describe(folder: &Path) -> Result<String, FolderError> {
 
 pub(super) fn leave(folder: &Path) -> Result<(), FolderError> {
     files::write_over(&folder.join(MARK), describe(folder)?.as_bytes())
-}
-
-/// For a folder that knows no more than a copy does.
-pub(super) fn leave_as_copied(folder: &Path) -> Result<(), FolderError> {
-    files::write_over(&folder.join(MARK), b"copied\n")
 }
 
 pub(super) fn read(folder: &Path) -> Result<Option<Provenance>, FolderError> {

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::Result;
-use twinlaw_exchange::{JOINS_NOTE, Provenance, STANDING_NOTE};
+use twinlaw_exchange::{FOUNDS_WITH_ANOTHER, JOINS_NOTE, Provenance, STANDING_NOTE};
 use twinlaw_history::Role;
 
 /// The store was made at the plant's first start.
@@ -46,12 +46,18 @@ impl Replica {
 
     /// Call this next. A fleet is founded unasked only by its first plant with its first store, or by a store that has run
     /// under an earlier release, which may have kept no list of the plants that count.
-    pub(crate) fn settle_founding(&self, is_first_plant: bool) -> Result<()> {
+    /// A first plant that is known to have later ones does not found it alone, since those may have founded it already.
+    pub(crate) fn settle_founding(&self, is_first_plant: bool, has_later_plants: impl FnOnce() -> bool) -> Result<()> {
         let is_restored = !self.has_first_store();
         let has_run =
             is_restored || self.note(STANDING_NOTE).is_some() || self.store.snapshot().all_tips().next().is_some();
         let may_found = (is_first_plant || has_run) && self.provenance() != Provenance::Lost;
-        if self.role() != Role::Plant || may_found { Ok(()) } else { self.forbid_founding() }
+        match may_found {
+            _ if self.role() != Role::Plant => Ok(()),
+            false => self.forbid_founding(),
+            true if !has_run && has_later_plants() => self.set_note(JOINS_NOTE, Some(FOUNDS_WITH_ANOTHER)),
+            true => Ok(()),
+        }
     }
 
     /// Whether this is the very store that the folder's first start made.
