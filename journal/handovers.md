@@ -32,12 +32,11 @@ that had revoked the other two, which is the bug. The operator also forces out a
 
 The set-up of the end-to-end tests in `roaming.rs`, and of `a_suffix_travels_as_a_file`, relied on a second plant founding a fleet unasked. It now gives that plant `--start-alone`.
 
-**Not mended.** Two cases give a plant the same bytes as one in which it must release. Each has a marked test.
+**Not mended.** This case gives a plant the same bytes as one in which it must release. It has a marked test.
 
 | case | what it looks like | why a refusal will not do |
 | --- | --- | --- |
 | The first enrolled plant is started last, with no `--peer`, and [cannot see the fleet's folder](bugs/first-plant-founded-a-second-fleet.md). | The first start of the tutorial | No first plant would start as the tutorial says. |
-| A founder is restored to when it was alone, is cut off, and [hears a tablet that has been idle since](bugs/restored-founder-released-alone.md). | The restore of a fleet of one | Every such restore would need an operator, which breaks programs that follow the manual, such as `second_revoke_awaits_an_adopted_seal`. |
 
 **A fleet whose first enrolled plant never runs** meets the other side of this. Its plants name only each other, just as a new site does whose operator forgot the `--peer` to the fleet. Release b026280d
 founded a fleet in both cases. Now both take holds and release nothing, and the status names `--start-alone`. A fleet that has run is not affected, since it has its roster.

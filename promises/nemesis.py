@@ -17,6 +17,7 @@ from parts import SHARED
 from record import Json
 
 RECOVERY_S = 25
+AWAITS_OPERATOR = "the whole fleet, start it once with --start-alone"
 HEAD_BYTES = 81_920
 
 
@@ -243,6 +244,13 @@ class Nemesis:
             if not node.process and node not in self.away:
                 node.start()
 
+    def confirm_fleet(self, plants: list[Node]) -> None:
+        """What the manual has an operator do once every plant has been restored."""
+        plants[0].kill()
+        self.note("kill", node=plants[0].name)
+        plants[0].start("--start-alone")
+        within(RECOVERY_S, lambda: all(plant.status().get("out_of_touch_with") == [] for plant in plants))
+
     def barrier(self) -> bool:
         """Proves that each plant has admitted all that any plant held at `t0`, and that it counts if none is away."""
         plants, healed = [plant for plant in self.fleet.plants if plant not in self.away], now()
@@ -267,6 +275,10 @@ class Nemesis:
             return not asks
 
         held = held and within(healed + RECOVERY_S - now(), spread)
+        if held and all(
+            plant.life and AWAITS_OPERATOR in str(plant.status().get("counting_problem")) for plant in plants
+        ):
+            self.confirm_fleet(plants)
         event = {"is": "barrier", "healed": healed, "t0": began, "t1": now(), "held": held, "whole": not self.away}
         behind = sorted({plant.name for plant, _ in asks})
         self.fleet.events.append(event | {"behind": behind, "statuses": None if held else [p.status() for p in plants]})

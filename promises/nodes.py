@@ -85,9 +85,9 @@ class Node:
         self.writer = re.findall("[0-9a-f]{64}", done.stdout.decode())[0]
         self.events.append({"is": "member", "node": self.name, "writer": self.writer, "site": self.site, "t": now()})
 
-    def start(self) -> None:
+    def start(self, *options: str) -> None:
         command = ["--api", f"127.0.0.1:{self.api}", "--listen", f"127.0.0.1:{self.listen}"]
-        command += ["--advertise", self.address]
+        command += ["--advertise", self.address, *options]
         if self.fleet.theme.sites > 1 and self.role == "plant":
             command += ["--site", f"site-{self.site}"]
         command += [word for peer in self.peers for word in ("--peer", peer.address)]

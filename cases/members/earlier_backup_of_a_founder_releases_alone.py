@@ -1,9 +1,8 @@
-"""A founder that is restored from an earlier release's backup, of when it was alone, releases over the fleet's hold.
+"""A founder that is restored from an earlier release's backup, of when it was alone, releases over no hold.
 
 Right: the release is withheld. With CONTROL=1 this release makes the backup.
 """
 
-# expect: fail
 # needs: earlier releases
 
 import contextlib

@@ -1,11 +1,7 @@
-"""A tablet that has synced with every later plant still tells a restored founder that it is alone.
-
-The tablet only reads. A sync that brings nothing does not ask for the list of plants.
+"""A restored founder does not release on the word of a tablet that has only read from the later plants.
 
 Right: the release is withheld. With CONTROL=1 one of those syncs also delivers a value.
 """
-
-# expect: fail
 
 import shutil
 

@@ -1,11 +1,12 @@
-"""A restored founder takes itself for the whole fleet on the word of a tablet that has not synced since it was alone.
+"""A restored founder does not release on the word of a tablet that has not synced since it was alone.
 
-The founder and the tablet have the same bytes as those of a fleet of one plant, which must release after a restore.
+The founder and the tablet have the same bytes as those of a fleet of one plant, so only the fleet's folder or an operator can tell.
 
-Right: the release is withheld. With CONTROL=1 the tablet has delivered a value since the others joined.
+Right: the release is withheld. That goes for a fleet's folder in its place, put away, and put back from an old copy.
+With CONTROL=1 the tablet has delivered a value since the others joined.
 """
 
-# expect: fail
+# run: last
 
 import shutil
 
@@ -19,6 +20,7 @@ with fleet() as made:
     founder.order(empty_plan("SN-1"))
     tablet.sync(founder)
     twin.cli("backup", "--data", founder.data, "--output", backup)
+    shutil.copytree(made.root / "fleet", made.root / "old")
     later = [net.start(net.enrol(), founder) for _ in range(2)]
     twin.until(lambda: all(it.status()["counts"] for it in later), "three plants count")
     twin.until(lambda: said(send(later[0], hold("SN-1"), min_copies=3)) == "accepted", "a hold with three copies")
@@ -30,6 +32,11 @@ with fleet() as made:
     net.split(founder)
     shutil.rmtree(founder.data)
     twin.cli("restore", backup, "--data", founder.data)
-    tablet.sync(net.start(founder))
-    answer = send(founder, release("SN-1"))
+    for moved in (None, ("fleet", "safe"), ("old", "fleet")):
+        founder.kill()
+        if moved:
+            (made.root / moved[0]).rename(made.root / moved[1])
+        tablet.sync(net.start(founder))
+        if not withheld(answer := send(founder, release("SN-1"))):
+            break
     verdict(withheld(answer), f"2 of the 3 plants that count have a hold, and the release was {said(answer)}")

@@ -79,7 +79,10 @@ def unaided(evidence: Evidence, verdict: Verdict) -> None:
     for event in evidence.record.events["operator"]:
         note = f"times that an operator had to {event['action']}"
         verdict.notes[note] = verdict.notes.get(note, 0) + 1
-        if not verdict.holds(none_can_found(evidence, event["t"])):
+        if event["action"] == "confirm the fleet":
+            if not verdict.holds(all(evidence.record.life_at(plant, event["t"]) for plant in evidence.record.plants)):
+                verdict.broken(f"releases waited until {event['node']} was started alone, though a plant kept its disk")
+        elif not verdict.holds(none_can_found(evidence, event["t"])):
             verdict.broken(f"no plant got ready until {event['node']} was started alone, though one had a disk")
 
 

@@ -69,12 +69,23 @@ class Ending:
     def _all_ready(self) -> bool:
         """If no plant gets ready, the operator starts one alone. The checker judges whether that should be needed."""
         hashes = self._hashes()
-        if self._is_stuck(hashes != {None}) and self._host.index == 0:
+        self._help_unless(hashes != {None}, "start alone")
+        return None not in hashes
+
+    def _knows_its_fleet(self) -> bool:
+        """If every plant was restored, the operator says that they are the whole fleet."""
+        status = self._host.plants[0].call("status")
+        is_ready = status.ok and status.json["ready"]
+        waits = is_ready and status.json["out_of_touch_with"] == ["its fleet"]
+        self._help_unless(not waits, "confirm the fleet")
+        return is_ready and not waits
+
+    def _help_unless(self, going_well: bool, action: str) -> None:
+        if self._is_stuck(going_well) and self._host.index == 0:
             plant = self._host.plants[0]
-            self._host.record.write("operator", action="start alone", node=plant.name)
+            self._host.record.write("operator", action=action, node=plant.name)
             plant.kill()
             plant.start("--start-alone")
-        return None not in hashes
 
     def _sync_with_nothing_deferred(self) -> bool:
         """No operator helps with this, even where a cause is gone for good."""
@@ -179,6 +190,7 @@ class Ending:
             self._wait("every plant is ready", self._all_ready)
             and self._wait("the connected tablets are level", self._all_stream)
             and self._wait("every tablet syncs, with nothing deferred", self._sync_with_nothing_deferred)
+            and self._wait("the plants know their fleet", self._knows_its_fleet)
             and self._meet("SYNCED")
             and self._wait("the plants show one history hash", self._quiet)
             and self._wait("still nothing is deferred", self._sync_with_nothing_deferred)

@@ -7,6 +7,4 @@
   So does a tablet, since tablets keep the list of plants that they were last told. An earlier try without tablets was undone, as a restored fleet of one then always needed an operator.
 - **Test:** `in_touch::restored` in the simulator, and `restored_founder_releases_alone.py` and `restored_founders_release_together.py` in `cases/members`.
 - **Cost:** After a restore or a move of every plant, releases wait for one tablet's sync or for `--start-alone`. The case `lost_trusted_seal_cannot_be_given_up.py` has revoked its only tablet, and now gives that option.
-- **Still open:** A tablet that has delivered nothing since the fleet grew confirms the old list. A roster of an earlier release is taken as current, so that its restore works as its manual said. Each has a marked case.
-- **Two gaps that a tester found:** A tablet confirmed the list though it named plants that had returned from retirement. That is fixed (`restored_plant_ignores_a_tablets_returned_plants.py`).
-  And a tablet that only reads does not renew its list, which is open (`restored_founder_believes_a_reading_tablet.py`). It should ask for the list whenever its plant is not on it.
+- **Later:** A tablet's word proved wrong in three ways, and [is no longer enough](tablet-confirmed-an-outdated-list.md).

@@ -52,7 +52,7 @@ pub use intake::Imported;
 pub use level::{SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
-pub use roster::{FOUNDS_WITH_ANOTHER, JOINS_NOTE, Leavers, NotRetired, Quorum, Roll, Shortfall};
+pub use roster::{FOUNDS_WITH_ANOTHER, JOINS_NOTE, Leavers, NotRetired, Quorum, Roll, Shortfall, was_outdated};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
 pub use tablet::{Delivered, Reached, Stretch};
@@ -73,6 +73,8 @@ pub struct Config {
     /// The name of this plant's site, if it was given one.
     pub site: Option<String>,
     pub provenance: Provenance,
+    /// Every plant that the fleet has enrolled, if that is known.
+    pub enrolled_plants: Option<std::collections::BTreeSet<twinlaw_history::WriterId>>,
     /// An operator has said that this plant may found a fleet.
     pub start_alone: bool,
     pub tuning: Tuning,

@@ -19,12 +19,13 @@ fn start_plants(site: &Site, first: &str) -> [Node; 3] {
 }
 
 fn go_on(site: &Site, plant_name: &str, tablet_name: &str) {
-    let [plant, second, third] = &start_plants(site, plant_name);
+    let [plant, second, third] = start_plants(site, plant_name);
+    let (plant, second) = (&plant, &second);
     assert_eq!(plant.status()["counted_plants"], json!(["plant", "second", "third"]));
     for part in PARTS {
         let old = site.read(&format!("{}.reading.json", part.replace('/', "-")));
         let old_status = serde_json::from_str::<serde_json::Value>(&old).unwrap()["status"].clone();
-        for node in [plant, second, third] {
+        for node in [plant, second, &third] {
             assert_eq!(node.get(&format!("/v1/reading?part={part}&laws=3")).text(), old);
             assert_eq!(node.reading(part)["status"], old_status, "{part}");
         }
@@ -37,6 +38,10 @@ fn go_on(site: &Site, plant_name: &str, tablet_name: &str) {
     assert_eq!((&keyed["counters"]["cycles"], &keyed["tags"]), (&json!("11"), &json!(["sealed"])));
     assert_eq!(plant.reading("casing")["tags"], json!(["carried"]));
 
+    // Every folder is a copy, so an operator must say that the fleet has not grown since.
+    assert_eq!(second.status()["out_of_touch_with"], json!(["its fleet"]));
+    drop(third);
+    let third = &site.serve("third", &format!("--start-alone --peer {}", plant.address));
     let receipt = second.accept("ship-once-more", json!({"kind": "release", "part": "again"}));
     assert!(receipt["copies"].as_u64().unwrap() >= 2);
     converge(&[plant, second, third]);

@@ -125,7 +125,10 @@ impl Roster {
                 tracing::warn!("another process runs as this plant, so this one does not count: stop one of the two");
                 self.doubt();
             }
-            Talk::Plants(plants) if self.age == Age::Unknown => self.set_age(Age::by_tablet(&self.membership, &plants)),
+            Talk::Plants(plants) if self.age == Age::Unknown => match Age::by_tablet(&self.membership, &plants) {
+                Age::Current if !self.has_every_enrolled_plant() => {}
+                age => self.set_age(age),
+            },
             Talk::Plants(_) | Talk::WhichPlants => {}
         }
         self.is_stirred = true;

@@ -86,6 +86,8 @@ pub(crate) struct Roster {
     met: Met,
     disks: Disks,
     age: Age,
+    /// Every plant that the fleet had enrolled at this start, if that is known.
+    enrolled: Option<BTreeSet<WriterId>>,
     /// The plants that this start has been linked to, until they are enough to have noticed another process of this plant.
     too_few_linked: Option<BTreeSet<WriterId>>,
     /// The retirements of an earlier release that this plant's return has undone, and when to repeat them.
@@ -101,6 +103,11 @@ pub(crate) struct Roster {
     is_saved: bool,
     /// None while the note is being saved.
     save_ms: Option<u64>,
+}
+
+/// Whether a plant with these notes was still waiting to hear that its fleet has not grown.
+pub fn was_outdated(note: impl FnOnce(&str) -> Option<bytes::Bytes>) -> bool {
+    note(NOTE).and_then(|note| Saved::from_cbor(&note).ok()).is_some_and(|saved| saved.age != Age::Current)
 }
 
 impl Roster {
@@ -129,6 +136,7 @@ impl Roster {
             met: BTreeMap::new(),
             disks,
             age,
+            enrolled: None,
             too_few_linked: Some(BTreeSet::new()),
             undone: None,
             has_claimed: false,
@@ -218,7 +226,7 @@ impl Roster {
              --start-alone and with no silent --peer"
         } else if self.membership.is_replaced() {
             "another enrolment of this plant's name counts in its place. Stop this plant and revoke it, or retire the other"
-        } else if let Some(trouble) = self.age.trouble().filter(|_| self.has_met_all()) {
+        } else if let Some(trouble) = self.age.trouble(self.has_every_enrolled_plant()).filter(|_| self.has_met_all()) {
             trouble
         } else if self.is_in_doubt && self.is_seen_twice() {
             "another process runs as this plant, and counts in its place. Stop one of the two"
@@ -238,6 +246,11 @@ impl Roster {
             return None;
         };
         Some(said.to_owned())
+    }
+
+    /// Whether no enrolled plant can have joined or returned without this one's knowledge.
+    fn has_every_enrolled_plant(&self) -> bool {
+        self.enrolled.as_ref().is_some_and(|plants| age::are_settled(&self.membership, plants))
     }
 
     fn has_met_all(&self) -> bool {
@@ -316,9 +329,9 @@ impl Roster {
     }
 
     pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>, is_established: bool) {
+        self.enrolled.clone_from(&node.config().enrolled_plants);
         if node.role() == Role::Plant && !is_established && node.config().provenance != Provenance::New {
-            // What an earlier release has left may look like a copy though it is none.
-            if node.host().note(STANDING_NOTE).is_none() && self.is_saved && self.age == Age::Current {
+            if node.host().note(STANDING_NOTE).is_none() && self.age == Age::Current {
                 self.set_age(Age::Unknown);
             }
             // A plant that knows of no other saves this with the first that it meets.

@@ -131,6 +131,7 @@ async fn start_in(args: &Args, node: Node, data: PathBuf, scratch: &Path) -> Res
         peers: Vec::new(),
         patience,
         options: Vec::new(),
+        start_alone: false,
         cores: Default::default(),
     })
     .await

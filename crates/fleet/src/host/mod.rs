@@ -62,6 +62,8 @@ pub struct Share {
     last_orders: (HashSet<String>, HashSet<Part>),
     /// Plants listen elsewhere than in the preparation, so a tablet cannot go on to others by itself.
     has_new_ports: bool,
+    /// Every plant's folder is a copy, so one must be told that they are the whole fleet.
+    is_copied: bool,
     binary: PathBuf,
     data: PathBuf,
     _lock: File,
@@ -101,6 +103,7 @@ impl Share {
                     .collect(),
             ),
             has_new_ports: prepared.is_some() && plan.first_port.is_none(),
+            is_copied: prepared.is_some(),
             _lock: lock,
             journal: Journal::open(&data.join("journal.jsonl"))?,
             nodes: Nodes::default(),

@@ -94,6 +94,7 @@ impl Share {
             if self.plan.has_several_sites() {
                 launch.options.extend(["--site".into(), self.plan.site(plant).into()]);
             }
+            launch.start_alone = self.is_copied && plant == 0;
             self.start_node(launch).await?;
         }
         let start_tablet = |&tablet: &u32| {
@@ -122,6 +123,7 @@ impl Share {
             advertise: None,
             peers: Vec::new(),
             options: Vec::new(),
+            start_alone: false,
             cores: Vec::new(),
             patience: self.patience(),
         }

@@ -30,6 +30,8 @@ pub struct Launch {
     pub peers: Vec<String>,
     /// Further options of `twinlaw serve`.
     pub options: Vec<OsString>,
+    /// For one start only.
+    pub start_alone: bool,
     /// The cores that it is pinned to, if any.
     pub cores: Vec<usize>,
     pub patience: Duration,
@@ -76,7 +78,7 @@ impl Process {
         command.args(launch.listen.iter().flat_map(|address| ["--listen", address]));
         command.args(launch.advertise.iter().flat_map(|address| ["--advertise", address]));
         command.args(launch.peers.iter().flat_map(|address| ["--peer", address]));
-        command.args(&launch.options);
+        command.args(&launch.options).args(std::mem::take(&mut launch.start_alone).then_some("--start-alone"));
         // Else only root could see which sockets the node has.
         command.env("TWINLAW_DUMPABLE", "1");
         // In a group of its own, a node does not see Ctrl-C and so is not mistaken for one that crashed.

@@ -3,7 +3,7 @@
 //! A backup has the node's files under `data/`, and beside it a manifest that is written last.
 
 use super::files::{self, API_PEMS, API_TOKEN, ENROLMENT};
-use super::{DataFolder, FolderError, spare};
+use super::{DataFolder, FolderError, enroller, spare};
 use crate::replica::describe_loss;
 use crate::{BackedUp, Code, Error, Replica, Result};
 use sha2::{Digest, Sha256};
@@ -83,6 +83,7 @@ impl DataFolder {
                 copy_hashing(&self.path.join(&name), Some(&copy.path.join(&name)))?;
             }
         }
+        enroller::copy(&self.path, &copy.path)?;
         // This folder may be running on spare copies, which a backup does not take.
         copy.identity()?;
         if let Some(name) = API_PEMS.iter().find(|name| spare::is_lost(&fs::read(copy.path.join(name)))) {

@@ -158,10 +158,14 @@ impl DataFolder {
         if was_wiped {
             replica.note_wipe();
         }
+        births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark, has_run))?;
         let is_first_plant = self.path.join(FOUNDS).try_exists().map_err(FolderError::at(&self.path))?;
         let enroller = || enroller::read(&self.path, replica.identity().id());
         replica.settle_founding(is_first_plant, || enroller().is_some_and(|it| it.plants.len() > 1))?;
-        births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark, has_run))?;
+        // An ordinary restart does not look, since that folder may be on a share that hangs.
+        if let Some(enroller) = replica.may_be_outdated().then(enroller).flatten().filter(|it| it.lists_all) {
+            replica.take_for_all_plants(enroller.plants);
+        }
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)
     }

@@ -1,9 +1,10 @@
 //! Whether a plant's store is a new one, or stands in for one that was lost. Both are empty, so a note says which.
 
 use super::Replica;
-use crate::Result;
-use twinlaw_exchange::{FOUNDS_WITH_ANOTHER, JOINS_NOTE, Provenance, STANDING_NOTE};
-use twinlaw_history::Role;
+use crate::{Code, Result};
+use std::collections::BTreeSet;
+use twinlaw_exchange::{FOUNDS_WITH_ANOTHER, JOINS_NOTE, Provenance, STANDING_NOTE, was_outdated};
+use twinlaw_history::{Role, WriterId};
 
 /// The store was made at the plant's first start.
 const NEW_NOTE: &str = "new";
@@ -44,20 +45,30 @@ impl Replica {
         self.note(WIPED_NOTE).is_some() && self.entries() == 0 && self.store.shelf().list().is_empty()
     }
 
-    /// Call this next. A fleet is founded unasked only by its first plant with its first store, or by a store that has run
-    /// under an earlier release, which may have kept no list of the plants that count.
+    /// Call this once a copy has been told from its original. A fleet is founded unasked only by its first plant with its first
+    /// store, or by a disk that has been ready under an earlier release, which may have kept no list of the plants that count.
     /// A first plant that is known to have later ones does not found it alone, since those may have founded it already.
     pub(crate) fn settle_founding(&self, is_first_plant: bool, has_later_plants: impl FnOnce() -> bool) -> Result<()> {
-        let is_restored = !self.has_first_store();
-        let has_run =
-            is_restored || self.note(STANDING_NOTE).is_some() || self.store.snapshot().all_tips().next().is_some();
-        let may_found = (is_first_plant || has_run) && self.provenance() != Provenance::Lost;
-        match may_found {
-            _ if self.role() != Role::Plant => Ok(()),
-            false => self.forbid_founding(),
-            true if !has_run && has_later_plants() => self.set_note(JOINS_NOTE, Some(FOUNDS_WITH_ANOTHER)),
-            true => Ok(()),
+        if self.role() != Role::Plant || self.note(STANDING_NOTE).is_some() {
+            Ok(())
+        } else if !is_first_plant || !self.has_first_store() {
+            self.forbid_founding()
+        } else if has_later_plants() {
+            self.note_that_it_joins(FOUNDS_WITH_ANOTHER)
+        } else {
+            Ok(())
         }
+    }
+
+    /// Whether this is a plant whose list of plants may be from before its fleet grew.
+    pub(crate) fn may_be_outdated(&self) -> bool {
+        let is_put_back = self.note(STANDING_NOTE).is_none() && self.provenance() != Provenance::New;
+        self.role() == Role::Plant && (is_put_back || was_outdated(|note| self.note(note)))
+    }
+
+    /// The fleet has enrolled no other plant than these. Call this before the core starts.
+    pub fn take_for_all_plants(&self, plants: BTreeSet<WriterId>) {
+        self.enrolled_plants.get_or_init(|| plants);
     }
 
     /// Whether this is the very store that the folder's first start made.
@@ -67,7 +78,15 @@ impl Replica {
 
     /// This plant's fleet may exist already. A note says so, since a backup takes that along.
     pub fn forbid_founding(&self) -> Result<()> {
-        if self.note(JOINS_NOTE).is_none() { self.set_note(JOINS_NOTE, Some(&[])) } else { Ok(()) }
+        self.note_that_it_joins(&[])
+    }
+
+    /// A full disk must not keep the plant from starting.
+    fn note_that_it_joins(&self, note: &[u8]) -> Result<()> {
+        match self.set_note_at_least_in_memory(JOINS_NOTE, note) {
+            Err(error) if error.kind() == Code::DiskFull => Ok(()),
+            saved => saved,
+        }
     }
 
     pub(crate) fn provenance(&self) -> Provenance {

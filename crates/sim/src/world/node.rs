@@ -270,6 +270,8 @@ impl World {
     pub fn start(&mut self, node: NodeId) -> Result<()> {
         assert!(!self.is_running(node), "the node is running already");
         let (now, seed) = (Now { steady_ms: 0, wall_ms: self.wall_ms(node) }, self.rng.u64(..));
+        let plants =
+            self.nodes.iter().filter(|it| it.identity.role() == Role::Plant).map(|it| it.identity.id()).collect();
         let machine = &mut self.nodes[node.0];
         let opened = Replica::open(
             Arc::new(Guarded(machine.disk.clone())),
@@ -280,6 +282,8 @@ impl World {
         let mark = machine.is_new.then_some(twinlaw_runtime::Provenance::New);
         let opened = opened.and_then(|replica| replica.settle_provenance(mark).map(|()| replica));
         let started = opened.map(|replica| {
+            // The fleet's folder is in reach of every plant.
+            replica.take_for_all_plants(plants);
             (machine.life, machine.is_new) = (machine.life + 1, false);
             machine.running = Some(Running {
                 core: Core::new(Arc::new(replica), machine.config.clone(), self.rng.u64(..), now),

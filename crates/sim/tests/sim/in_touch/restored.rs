@@ -53,6 +53,14 @@ fn a_restart_does_not_end_a_restored_plants_refusal_and_an_operators_word_does()
 }
 
 #[test]
+fn a_tablet_that_has_been_idle_since_the_fleet_grew_ends_no_refusal() {
+    let (mut world, founder, [early, _], release) = restored_founder(&["a", "b"]);
+    world.sync(early, founder).unwrap();
+    assert_is_not_released(&mut world, founder, &release);
+    assert!(!world.status(founder).unwrap().counting_problem.unwrap().contains("tablet"));
+}
+
+#[test]
 fn a_tablet_that_knows_of_later_plants_outweighs_one_that_does_not() {
     let (mut world, founder, [early, late], release) = restored_founder(&["a", "b"]);
     for tablet in [late, late, early] {
@@ -65,4 +73,35 @@ fn a_tablet_that_knows_of_later_plants_outweighs_one_that_does_not() {
     world.heal();
     world.run_for(10_000);
     assert_releases(&mut world, founder, &release);
+}
+
+/// The new plant cannot count while all the others are in doubt, and it may have counted since the backup.
+#[test]
+fn a_fleet_that_is_restored_during_a_join_asks_for_an_operator_and_no_tablet() {
+    let (mut world, plant, [away]) = fleet::<1>();
+    let release = releasable(&mut world, plant, "A");
+    world.run_until_quiet();
+    world.kill(away);
+    let new = world.enrol("new", Role::Plant);
+    world.set_peers(new, &[plant]);
+    world.config(new).start_alone = true;
+    world.start(new).unwrap();
+    world.run_for(10_000);
+    world.config(new).start_alone = false;
+    world.isolate(&[away]);
+    world.start(away).unwrap();
+    for node in [plant, away, new] {
+        let backup = world.run_backup(node);
+        world.restore(node, &backup);
+    }
+    world.heal();
+    [plant, away, new].into_iter().for_each(|it| world.start(it).unwrap());
+    world.run_for(30_000);
+    let status = world.status(plant).unwrap();
+    let problem = status.counting_problem.unwrap();
+    assert!(world.status(new).unwrap().counts || !problem.contains("tablet"), "{problem}");
+    world.config(plant).start_alone = true;
+    world.restart(plant);
+    world.run_for(30_000);
+    assert_releases(&mut world, plant, &release);
 }
