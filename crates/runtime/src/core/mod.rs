@@ -87,6 +87,7 @@ pub struct Core {
     /// None with no archive.
     eras: Option<Box<eras::Eras>>,
     hearsay: eras::Hearsay,
+    handings_on: revoked::HandingsOn,
     cold: cold::Awaited,
     budget: budget::Budget,
     /// When a plant became ready, and the size of its log then.
@@ -134,6 +135,7 @@ impl Core {
         Core {
             eras: eras::Eras::new(&replica, config.archiving, seed, now.steady_ms),
             hearsay: Default::default(),
+            handings_on: Vec::new(),
             replica,
             config,
             exchange,
@@ -242,6 +244,7 @@ impl Core {
                 .set_unsaved_history(self.exchange.unsaved_history().cloned(), self.exchange.lags_for_its_disk());
             self.answer_retirements();
             self.answer_censuses();
+            self.answer_handings_on();
             self.advance_eras();
             self.advance_start();
             self.adopt_orphans();

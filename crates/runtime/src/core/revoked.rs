@@ -12,6 +12,9 @@ use twinlaw_history::{Role, WriterId};
 pub(super) const REVOKED: &str =
     "it is revoked, so no other node will take its orders or give it history. Stop it, and enrol a replacement";
 
+/// How long a plant that was handed its own revocation waits to hear that another plant has it.
+const HANDING_ON_MS_MAX: u64 = 10_000;
+
 pub(super) struct Census {
     number: u64,
     began_ms: u64,
@@ -21,6 +24,8 @@ pub(super) struct Census {
 }
 
 pub(super) type Censuses = Vec<Census>;
+/// Each with the time at which it fails.
+pub(super) type HandingsOn = Vec<(u64, Reply<()>)>;
 
 impl Core {
     /// Asks the other plants what they hold of one writer, or of all. It answers with those that may hold more.
@@ -44,6 +49,28 @@ impl Core {
             match census.unheard.or_else(|| self.exchange.end_census(census.number)) {
                 Some(unheard) if !self.census_awaits_archives(census.began_ms) => (census.reply)(Ok(unheard)),
                 unheard => self.plant.censuses.push(Census { unheard, ..census }),
+            }
+        }
+    }
+
+    /// Answers at once, unless this plant is revoked and may be the only one to know. Such a plant is about to be stopped for
+    /// good, so its disk is no place for the revocation.
+    pub fn hand_on_own_revocation(&mut self, reply: Reply<()>) {
+        self.handings_on.push((self.now.steady_ms + HANDING_ON_MS_MAX, reply));
+        self.answer_handings_on();
+    }
+
+    pub(super) fn answer_handings_on(&mut self) {
+        for (until_ms, reply) in std::mem::take(&mut self.handings_on) {
+            let has_others = self.replica.role() == Role::Plant && !self.exchange.other_plants().is_empty();
+            if !has_others || !self.is_revoked() || self.exchange.was_told_revoked() {
+                reply(Ok(()));
+            } else if self.now.steady_ms < until_ms {
+                self.handings_on.push((until_ms, reply));
+            } else {
+                let detail = "this plant has saved its own revocation, but no other plant is known to have that. Keep this \
+                    plant running until it reaches one, or give the revocation to another plant";
+                reply(Err(Error::new(Code::OutOfTouch, detail)));
             }
         }
     }

@@ -302,6 +302,11 @@ impl Runtime {
         self.ask(reply, |core, reply| core.note_clocks(clocks, reply));
     }
 
+    /// As [`Core::hand_on_own_revocation`].
+    pub fn hand_on_own_revocation(&self, reply: Reply<()>) {
+        self.ask(reply, Core::hand_on_own_revocation);
+    }
+
     pub fn retire(&self, names: Vec<String>, is_forced: bool, reply: Reply<BTreeSet<String>>) {
         self.ask(reply, move |core, reply| core.retire(&names, is_forced, reply));
     }

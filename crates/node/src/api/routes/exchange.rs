@@ -108,7 +108,10 @@ async fn receive(State(api): State<Api>, _: NoQuery, body: Arriving) -> Answer<J
     noted.await?;
     let (reply, imported) = work::reply();
     api.runtime.import(suffix, reply);
-    imported.await.map(Json)
+    let imported = imported.await?;
+    let (reply, handed_on) = work::reply();
+    api.runtime.hand_on_own_revocation(reply);
+    handed_on.await.map(|()| Json(imported))
 }
 
 #[derive(serde::Deserialize)]
