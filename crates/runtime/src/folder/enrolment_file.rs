@@ -9,7 +9,7 @@ const FOUNDS: &str = "founds";
 
 pub struct EnrolmentFile {
     pub enrolment: Enrolment,
-    /// No other node was enrolled under its name.
+    /// No other node of its role was enrolled under its name.
     pub is_first: bool,
     /// It is a plant, and no other plant was enrolled before it.
     pub founds: bool,

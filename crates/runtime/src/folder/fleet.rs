@@ -91,7 +91,9 @@ impl FleetFolder {
             original::renew(&self.path, true)?;
         }
         let (earlier, enrolment) = (self.enrolled(name)?, self.enrol(key, name, role)?);
-        Ok(EnrolmentFile { is_first: earlier.iter().all(|it| *it == enrolment), enrolment, founds })
+        // A plant has nothing to get back from a tablet that had its name.
+        let is_first = earlier.iter().all(|it| *it == enrolment || it.role() != role);
+        Ok(EnrolmentFile { is_first, enrolment, founds })
     }
 
     /// Enrols `key`, and makes a data folder for it.

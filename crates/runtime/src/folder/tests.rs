@@ -356,3 +356,11 @@ fn an_empty_tablet_has_forgotten_its_loads_only_if_it_has_run_before() {
     std::fs::remove_dir_all(path.join("store")).unwrap();
     assert_eq!([has_forgotten(), has_forgotten()], [true; 2]);
 }
+
+#[test]
+fn a_plant_that_takes_a_tablets_name_has_lost_nothing() {
+    let (scratch, fleet) = founded();
+    fleet.enrol_node(&scratch.path().join("mistake"), key(1), "lyon", Role::Tablet).unwrap();
+    let plant = fleet.enrol_node(&scratch.path().join("lyon"), key(2), "lyon", Role::Plant).unwrap();
+    assert_eq!(plant.open_replica().unwrap().provenance(), crate::Provenance::New);
+}
