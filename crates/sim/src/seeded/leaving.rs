@@ -161,6 +161,12 @@ impl Run {
         let (writer, name) = (self.world.identity(node).id(), self.world.identity(node).enrolment().name().to_owned());
         let (told, verb) = (Some((plant, self.check.losses(plant))), if is_retired { "retired" } else { "revoked" });
         tracing::info!(ms = self.world.now_ms(), "{node} is {verb} at {plant}");
+        let began_ms = self.world.now_ms();
+        // A handover ends only once over half of the plants that stay have saved it.
+        let lacked_a_majority = move |run: &Run| {
+            let is_sound = |it: &&NodeId| **it == plant || run.check.reach.is_unparted_since(plant, **it, began_ms);
+            2 * run.plants.iter().filter(is_sound).count() <= run.plants.len()
+        };
         let answered = move |run: &mut Run, answer: twinlaw_runtime::Result<()>| match answer {
             Ok(()) => {
                 // The manual has the operator retire revoked plants too, where fewer than half are left.
@@ -175,6 +181,9 @@ impl Run {
             Err(error) if is_retired && !is_forced && error.kind() == Code::NoMajority => {
                 run.faults.departures[index].is_forced = true;
                 run.check.tally.add("retirements that had to be forced", 1);
+            }
+            Err(error) if is_retired && !is_forced && error.kind() == Code::OutOfTouch && lacked_a_majority(run) => {
+                run.check.tally.add("retirements whose handover a fault held up", 1);
             }
             // The plant may still have a link to it, or may have forgotten it with a disk.
             Err(error) if is_retired => run.check.check_error(plant, &error, &[Code::Stopping, Code::BadInput]),
