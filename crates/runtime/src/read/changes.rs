@@ -270,7 +270,9 @@ impl Replica {
             let mut others = self.held_parts_after("", usize::MAX)?;
             changes.iter().for_each(|it| _ = others.remove(&it.part));
             let list = self.work_list();
-            others.retain(|part| list.follows(part) && self.tablet_awaits_a_recall(part));
+            others.retain(|part| list.follows(part));
+            let spared = self.near_an_ended_recall(&others)?;
+            others.retain(|part| spared.contains(part) || self.tablet_awaits_a_recall(part));
             changes.extend(self.reader().statuses(&Vec::from_iter(others))?);
         }
         changes.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
@@ -278,9 +280,14 @@ impl Replica {
     }
 
     /// An assembly's lane does not change when a component goes bad, so the feed has to look above each such change.
+    /// At a tablet an assembly is also stale while a component awaits a recall, and any change below it may begin or end that.
     fn add_spoiled_assemblies(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
         let is_released_assembly = |it: &PartStatus| it.status == Status::Released && it.has_components;
-        let may_be_bad = |it: &&PartStatus| it.status != Status::Released || it.has_components || it.stale;
+        let is_installed = |it: &PartStatus| !it.installed_in.is_empty();
+        let may_turn = self.tablet.is_some() && changes.iter().any(is_installed) && self.holds_a_recall()?;
+        let may_be_bad = |it: &&PartStatus| may_turn || it.status != Status::Released || it.has_components || it.stale;
+        let list = self.work_list();
+        let may_have_turned = |it: &PartStatus| may_turn && list.follows(&it.part);
         let mut waiting: Vec<_> = changes.iter().filter(may_be_bad).flat_map(|it| it.installed_in.clone()).collect();
         let mut met: BTreeSet<_> = changes.iter().filter(|_| !waiting.is_empty()).map(|it| it.part.clone()).collect();
         let mut above = Vec::new();
@@ -288,16 +295,13 @@ impl Replica {
             waiting.retain(|part| met.insert(part.clone()));
             let level = self.reader().statuses(&waiting)?;
             waiting = level.iter().flat_map(|it| it.installed_in.clone()).collect();
-            above.extend(level.into_iter().filter(is_released_assembly));
+            above.extend(level.into_iter().filter(|it| is_released_assembly(it) || may_have_turned(it)));
         }
         let released = changes.iter().chain(&above).filter(|it| is_released_assembly(it));
         let released: BTreeSet<_> = released.map(|it| it.part.clone()).collect();
-        if released.is_empty() {
-            return Ok(());
-        }
-        let mut worst = self.worst_components(released)?;
+        let mut worst = if released.is_empty() { Default::default() } else { self.worst_components(released)? };
         above.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
-        changes.extend(above.into_iter().filter(|it| it.stale || worst.contains_key(&it.part)));
+        changes.extend(above.into_iter().filter(|it| it.stale || may_have_turned(it) || worst.contains_key(&it.part)));
         for change in changes.iter_mut().filter(|it| is_released_assembly(it)) {
             change.unreleased_component = worst.remove(&change.part);
         }

@@ -2,7 +2,7 @@
 
 use crate::{Replica, Result};
 use std::collections::BTreeSet;
-use twinlaw_history::entry::Time;
+use twinlaw_history::entry::{PlainField, Time};
 use twinlaw_laws::{RECALLS, State, Status};
 
 /// A part's state with the holds and voids that it is owed for these recalls. None if it is owed nothing.
@@ -29,6 +29,32 @@ impl Replica {
     /// The same, for a list of parts. A plant's lists say instead that a recall is not yet applied.
     pub(crate) fn tablet_awaits_a_recall(&self, part: &str) -> bool {
         self.tablet.is_some() && self.awaits_a_recall(part, true)
+    }
+
+    /// Whether this node holds any recall, open or ended.
+    pub(crate) fn holds_a_recall(&self) -> Result<bool> {
+        Ok(self.reader().state(RECALLS, None, |recalls, _| recalls.recalls().next().is_some())?.unwrap_or(false))
+    }
+
+    /// Those of these parts that may have awaited a recall until its end came, which leaves no trace in their lanes.
+    pub(crate) fn near_an_ended_recall(&self, parts: &BTreeSet<String>) -> Result<BTreeSet<String>> {
+        let recalls = self.reader().state(RECALLS, None, |state, _| state.clone())?;
+        let ended = Vec::from_iter(recalls.iter().flat_map(State::recalls).filter(|recall| recall.end.is_some()));
+        let Some(recalls) = recalls.as_ref().filter(|_| !ended.is_empty()) else { return Ok(BTreeSet::new()) };
+        let lots = ended.iter().filter_map(|recall| recall.of.lot());
+        let fields = BTreeSet::from_iter(lots.flat_map(|lot| lot.iter()).map(PlainField::of));
+        let is_near = |state: &State, _: &_| {
+            let mut own = state.sought_field_sets().flat_map(|set| set.iter());
+            state.gauges().flat_map(|gauge| recalls.recalls_of(gauge)).any(|recall| recall.end.is_some())
+                || (!fields.is_empty() && own.any(|field| fields.contains(&PlainField::of(field))))
+        };
+        // A tablet's reader holds the journal's lock, so each part has its own.
+        let look = |part: &&String| {
+            let mut reader = self.reader();
+            reader.passing = true;
+            matches!(reader.state(part, None, is_near), Ok(Some(true)))
+        };
+        Ok(parts.iter().filter(look).cloned().collect())
     }
 
     pub(crate) fn find_awaited(&self, part: &str, deep: bool) -> Result<bool> {

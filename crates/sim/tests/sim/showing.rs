@@ -380,3 +380,63 @@ fn every_view_agrees_and_a_part_is_current_only_if_a_plant_has_served_it_since_i
     }
     assert!(met.iter().all(|count| *count > 100), "{met:?}");
 }
+
+fn order(world: &mut World, plant: NodeId, step: serde_json::Value) {
+    let order = json!({"key": step.to_string(), "by": "quality", "steps": [step]});
+    assert!(world.order(plant, &order.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+fn measure_a(world: &mut World, tablet: NodeId) {
+    let fields = json!({"heat": "H-9"});
+    let value = json!({"kind": "measure", "part": "A", "characteristic": "C", "verdict": "pass", "gauge": "G", "fields": fields});
+    world.record(tablet, &value.to_string()).unwrap();
+}
+
+/// The tablet follows A, which is in B, which is in C. It has heard of this recall, and then records a value that it covers.
+fn awaiting(recall: serde_json::Value) -> (World, NodeId, [NodeId; 2], Subscriber) {
+    let (mut world, plants, tablets @ [tablet, _]) = fleet(5);
+    for (part, assembly) in [("A", "B"), ("B", "C")] {
+        order(&mut world, plants[0], json!({"kind": "install", "part": part, "assembly": assembly}));
+    }
+    order(&mut world, plants[0], recall);
+    world.follow(tablet, &["A", "B", "C"]).unwrap();
+    world.sync(tablet, plants[0]).unwrap();
+    let mut feed = Subscriber::default();
+    feed.poll(&world, tablet);
+    assert_eq!(current(&feed), [true; 3]);
+    measure_a(&mut world, tablet);
+    (world, plants[0], tablets, feed)
+}
+
+fn current(feed: &Subscriber) -> [bool; 3] {
+    ["A", "B", "C"].map(|part| feed.takes_for_current(part))
+}
+
+#[test]
+fn the_feed_names_each_assembly_as_its_component_begins_and_ceases_to_await_a_recall() {
+    let (mut world, plant, [tablet, _], mut feed) = awaiting(json!({"kind": "recall", "gauge": "G", "text": "bent"}));
+    let mut later = Subscriber::default();
+    [&mut feed, &mut later].into_iter().for_each(|it| it.poll(&world, tablet));
+    let stale = [current(&feed), current(&later)];
+    for _ in 0..2 {
+        world.sync(tablet, plant).unwrap();
+        world.run_for(10_000);
+    }
+    [&mut feed, &mut later].into_iter().for_each(|it| it.poll(&world, tablet));
+    assert_eq!((stale, [current(&feed), current(&later)]), ([[false; 3]; 2], [[true; 3]; 2]));
+}
+
+#[test]
+fn the_feed_names_a_part_whose_recall_has_ended_before_it_reached_the_lane() {
+    let recall = |kind: &str| json!({"kind": kind, "having": {"heat": "h-9"}, "text": "cracks"});
+    let (mut world, plant, [tablet, colleague], _) = awaiting(recall("recall"));
+    // That seals the value, so its lane does not change again.
+    world.sync(tablet, colleague).unwrap();
+    let mut feed = Subscriber::default();
+    feed.poll(&world, tablet);
+    assert_eq!(current(&feed), [false; 3]);
+    order(&mut world, plant, recall("end-recall"));
+    world.sync(tablet, plant).unwrap();
+    feed.poll(&world, tablet);
+    assert_eq!(current(&feed), [true; 3]);
+}

@@ -79,7 +79,7 @@ impl RecalledLots {
 
 impl State {
     /// All that its reading can show as fields: those of its patches, its accepted steps and its plans' lines.
-    pub(crate) fn sought_field_sets(&self) -> impl Iterator<Item = &Fields> {
+    pub fn sought_field_sets(&self) -> impl Iterator<Item = &Fields> {
         self.field_sets().chain(self.decisions.revisions.values().flat_map(|it| it.plan.line_fields().iter()))
     }
 }
