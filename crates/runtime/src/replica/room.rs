@@ -2,6 +2,7 @@
 
 use super::{Options, Replica};
 use crate::{Code, Error, Result};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use twinlaw_history::Role;
@@ -29,7 +30,9 @@ pub(crate) enum Room {
 /// Room that other programs cannot take either. Any commit could use it, so each must first ask what there is [room](Room) for.
 pub(super) struct HoldReserve {
     disk: Arc<Reserving>,
-    size_bytes: u64,
+    /// The sizes of the shares for holds and for drops. They only grow.
+    sizes: Mutex<[u64; 2]>,
+    sizes_max: [u64; 2],
     /// The disk has been all but full, and has not gained much room since.
     is_short: AtomicBool,
     /// What the imports that are under way may still write.
@@ -45,7 +48,7 @@ impl HoldReserve {
         options: &Options,
         held: &Snapshot,
     ) -> HoldReserve {
-        let mut size_bytes = 0;
+        let (mut sizes, mut sizes_max) = ([0; 2], [0; 2]);
         if role == Role::Plant {
             let room_bytes = disk.free_bytes().map_or(u64::MAX, |free| free.saturating_add(disk.reserved_bytes()));
             let share = |log_bytes| room_bytes.saturating_add(log_bytes) / RESERVE_FRACTION;
@@ -53,18 +56,36 @@ impl HoldReserve {
             let drop_max = options.archive.as_ref().map_or(0, |_| DROP_FACTOR * hold_max);
             let drop_bytes = drop_max.min(share(held.position().0 - held.floor_position().0) / 2);
             // A disk that another program has filled looks small, so what is kept already stays.
-            size_bytes = hold_max.min(share(held.log_bytes()).max(earlier_bytes.saturating_sub(drop_bytes)));
-            disk.divide(size_bytes, earlier_bytes.saturating_sub(size_bytes).clamp(drop_bytes, drop_max));
+            let hold_bytes = hold_max.min(share(held.log_bytes()).max(earlier_bytes.saturating_sub(drop_bytes)));
+            sizes = [hold_bytes, earlier_bytes.saturating_sub(hold_bytes).clamp(drop_bytes, drop_max)];
+            sizes_max = [hold_max, drop_max];
+            disk.divide(sizes[0], sizes[1]);
         } else if let Some(left_bytes @ 1..) = earlier_bytes.checked_sub(disk.kept_bytes(Share::Urgent)) {
             let _ = disk.keep(Share::Freeing, left_bytes);
         }
-        let is_short = disk.unreserved_bytes().is_some_and(|free| free < size_bytes / 2);
-        HoldReserve { disk, size_bytes, is_short: is_short.into(), promised_bytes: 0.into() }
+        let is_short = disk.unreserved_bytes().is_some_and(|free| free < sizes[0] / 2);
+        HoldReserve { disk, sizes: sizes.into(), sizes_max, is_short: is_short.into(), promised_bytes: 0.into() }
+    }
+
+    /// The size of the share for holds. A plant that started on a full disk takes more once that disk has room.
+    fn size_bytes(&self) -> u64 {
+        let sizes = &mut *self.sizes.lock();
+        if *sizes != self.sizes_max {
+            let share_bytes = self.disk.unreserved_bytes().unwrap_or(u64::MAX) / RESERVE_FRACTION;
+            for (index, share, due_bytes) in [(0, Share::Urgent, share_bytes), (1, Share::Freeing, share_bytes / 2)] {
+                let due_bytes = due_bytes.min(self.sizes_max[index]);
+                if due_bytes > sizes[index] {
+                    sizes[index] = due_bytes;
+                    let _ = self.disk.keep(share, due_bytes);
+                }
+            }
+        }
+        sizes[0]
     }
 
     /// What a commit of this size may be for.
     fn room_for(&self, commit_bytes: u64) -> Room {
-        let (disk, quarter_bytes) = (&self.disk, self.size_bytes / 4);
+        let (disk, quarter_bytes) = (&self.disk, self.size_bytes() / 4);
         if quarter_bytes == 0 {
             return Room::All;
         }
@@ -135,7 +156,7 @@ impl Replica {
     /// For a tick with orders other than holds. A small one fits in what [`Room::All`] leaves free.
     pub(crate) fn require_room_for_orders(&self, tick_bytes: u64) -> Result<()> {
         let reserve = &self.hold_reserve;
-        if tick_bytes <= reserve.size_bytes / 4 { Ok(()) } else { reserve.room_for(tick_bytes).require_all() }
+        if tick_bytes <= reserve.size_bytes() / 4 { Ok(()) } else { reserve.room_for(tick_bytes).require_all() }
     }
 }
 

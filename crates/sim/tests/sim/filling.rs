@@ -139,3 +139,24 @@ fn a_plant_says_how_long_its_disk_will_last() {
     let days = world.status(plant).unwrap().disk_days_left.unwrap();
     assert!((28.0..32.0).contains(&days), "{days}");
 }
+
+#[test]
+fn a_plant_that_started_on_a_full_disk_keeps_room_for_holds_once_it_has_room() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 3)]);
+    world.run_until_quiet();
+    world.kill(plants[2]);
+    world.disk(plants[2]).reserve(0).unwrap();
+    world.disk(plants[2]).set_capacity(Some(world.disk(plants[2]).used_bytes() + (16 << 10)));
+    world.start(plants[2]).unwrap();
+    world.run_for(10_000);
+    world.disk(plants[2]).set_capacity(Some(1 << 30));
+    world.order(plants[0], &hold("A")).unwrap();
+    world.run_until_quiet();
+    fill(&world, plants[2]);
+    for number in 0..20 {
+        world.order(plants[0], &hold(&format!("P{number}"))).unwrap();
+    }
+    world.run_for(10_000);
+    assert_eq!(world.read(plants[2], "P19").unwrap()["status"], "held");
+}
