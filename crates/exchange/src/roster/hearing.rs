@@ -66,6 +66,8 @@ pub(super) struct Peer {
     asked: u64,
     answered: u64,
     asked_ms: u64,
+    /// How many of its accounts in a row did not know that this disk stands for this plant.
+    unaware: u32,
     /// Its own latest question, until that is answered.
     question: Option<u64>,
     /// The last that was answered, and whether a clone was seen then. It is answered again if that changes.
@@ -89,6 +91,7 @@ impl Peer {
             asked: 0,
             answered: 0,
             asked_ms: 0,
+            unaware: 0,
             question,
             last_answer: None,
             asked_with_clone,
@@ -117,6 +120,7 @@ impl Roster {
                 let knows_claim = !self.has_claimed || telling.disks.latest(self.membership.me) >= self.disks.own;
                 if let Some(peer) = self.peers.get_mut(&link).filter(|peer| number <= peer.asked) {
                     peer.answered = number;
+                    peer.unaware = if knows_claim { 0 } else { peer.unaware.saturating_add(1) };
                     peer.awaited.truncate(1);
                     peer.awaited.extend(knows_claim.then_some((heard, orders)));
                 }
@@ -246,6 +250,8 @@ impl Roster {
     /// Asks each plant whose account could let this one take a step.
     pub(super) fn ask_for_accounts(&mut self, node: &mut Node) {
         self.ask_ms = None;
+        let is_untold = |peer: &Peer| peer.unaware > 0 && peer.answered == peer.asked;
+        let roster = self.peers.values().any(is_untold).then(|| Message::Roster(self.listing()));
         for (link, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.answered == peer.asked) {
             let heard = peer.heard.as_ref();
             let must_hear = |word| self.membership.must_hear(word, heard.and_then(|it| it.word.as_ref()));
@@ -253,8 +259,10 @@ impl Roster {
                 || (self.is_in_doubt
                     && heard.is_none_or(|it| !peer.is_in_doubt && (it.is_in_doubt || it.seat != peer.seat)));
             if has_news {
-                let due_ms = if peer.awaited.is_empty() { 0 } else { peer.asked_ms + ASK_AGAIN_MS };
+                let due_ms = if peer.awaited.is_empty() && peer.unaware < 2 { 0 } else { peer.asked_ms + ASK_AGAIN_MS };
                 if node.now_ms() >= due_ms {
+                    // A link that opened after the claim has had no roster, if this plant cannot yet name every plant.
+                    roster.iter().filter(|_| is_untold(peer)).for_each(|roster| node.send(*link, roster));
                     self.questions += 1;
                     peer.ask(node, *link, self.questions);
                 } else {

@@ -105,3 +105,29 @@ fn a_fleet_that_is_restored_during_a_join_asks_for_an_operator_and_no_tablet() {
     world.run_for(30_000);
     assert_releases(&mut world, plant, &release);
 }
+
+#[test]
+fn a_wiped_plant_that_cannot_start_does_not_keep_asking_one_that_it_meets_late() {
+    let (mut world, plant, others) = fleet::<8>();
+    world.order(plant, &hold("A")).unwrap();
+    world.run_until_quiet();
+    let keepers = world.status(plant).unwrap().keepers;
+    let (keepers, rest): (Vec<_>, Vec<_>) =
+        others.into_iter().partition(|it| keepers.iter().any(|name| name == world.identity(*it).enrolment().name()));
+    let late = rest[0];
+    keepers[..2].iter().for_each(|keeper| world.kill(*keeper));
+    world.isolate(&[late]);
+    world.wipe(plant);
+    world.set_peers(plant, &[rest[1]]);
+    world.config(plant).peers.push("silent:1".to_owned());
+    world.heal_between(plant, late);
+    world.kill(late);
+    world.start(plant).unwrap();
+    // It has claimed its disk by then, and still waits to learn who is at the silent address.
+    world.run_for(1_000);
+    let before_bytes = world.bytes_sent_between(late, plant);
+    world.start(late).unwrap();
+    world.run_for(2_000);
+    let sent_bytes = world.bytes_sent_between(late, plant) - before_bytes;
+    assert!(!is_ready(&world, plant) && (1..30_000).contains(&sent_bytes), "{sent_bytes} bytes");
+}
