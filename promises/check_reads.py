@@ -66,6 +66,14 @@ def ever_installed(judge: Judge, assembly: str) -> set[str]:
     return {it["part"] for it in lane.effects(lane.all) if it["kind"] == "install" and it["assembly"] == assembly}
 
 
+def may_be_stale(judge: Judge, call: Json) -> bool:
+    """The tablet's list changes, or no plant has served the tablet since it lost its disk."""
+    syncs = (it for it in judge.record.answered("sync") if (it["node"], it["life"]) == (call["node"], call["life"]))
+    is_served = any(it["peer"].startswith("plant") and it["t1"] < call["t0"] for it in syncs)
+    is_restored = call["node"].startswith("tablet") and call["life"] > 0
+    return call["node"].startswith(CHANGING_LISTS) or is_restored and not is_served
+
+
 def deep_reads(judge: Judge) -> None:
     for deep in judge.record.of("deep"):
         parts: Json = deep["answer"]["parts"]
@@ -78,8 +86,8 @@ def deep_reads(judge: Judge) -> None:
         own = {part: state.status if (state := states.get(part)) else "in-work" for part in parts}
         worst = min([*own.values(), *["contested"] * bool(cycle)], key=WORST_FIRST.index)
         statuses = all(held["status"] in (own[p], "contested" * (p in cycle)) for p, held in parts.items() if held)
-        # A released component that a tablet has dropped shows as not held, and its own components are still read.
-        dropped = [part for part, held in parts.items() if not held] if deep["node"].startswith(CHANGING_LISTS) else []
+        # A released component that is stale shows as not held, and its own components are still read.
+        dropped = [part for part, held in parts.items() if not held] if may_be_stale(judge, deep) else []
         reached = reach(below, [deep["part"]])
         allowed = reach(below | {part: ever_installed(judge, part) for part in dropped}, [deep["part"]])
         right = statuses and reached <= parts.keys() <= allowed

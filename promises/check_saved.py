@@ -78,10 +78,14 @@ def patches(judge: Judge) -> None:
         judge.demand("P3 whole", is_whole or all(judge.lanes[it["part"]].is_piece(it["id"]) for it in own), told)
         if shift["ids"] is None and not shift.get("is_let_go"):
             continue
-        if is_whole or not judge.losses.shift(shift):
-            judge.demand("P1 patches", is_whole, told)
-        else:
+        if not is_whole and judge.losses.shift(shift):
             judge.notes["shifts whose promised copies were all destroyed"] += 1
+        elif not is_whole and all(
+            is_lost_after_letting_go(judge, shift, it) for it in set(lacking_parts(judge, shift))
+        ):
+            judge.notes["patches that a tablet let go of, and whose promised copies were then destroyed"] += 1
+        else:
+            judge.demand("P1 patches", is_whole, told)
         carriers = judge.losses.carriers(shift)
         if carriers and not is_whole and is_unreadable(judge, shift, stranded[shift["node"]]):
             stranded[shift["node"]] += len(lines) - len(found)

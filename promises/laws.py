@@ -225,7 +225,7 @@ class State:
             for copy in self.timely(copies[0])
         ]
         some = frozenset.union(*parties)
-        sure = frozenset.intersection(*parties) | some & {UNDATED}
+        sure = frozenset.intersection(*parties) | some & {UNDATED, BEHIND}
         before, listings = set(), defaultdict(list)
         for copy in self.of["resolve"]:
             pairs = {(doubt["entry"], doubt["side"]) for doubt in copy["out"]["doubts"] if doubt["entry"] in ids}
@@ -276,6 +276,10 @@ class State:
         pairs = zip(copies, ages, strict=True)
         return [copy for copy, (own, at) in pairs if not any(other < own and time <= at for other, time in ages)]
 
+    def standing_copy(self, m: Json) -> Json:
+        """Copies here have one writer, so one with a later birth is passed over."""
+        return min(self.timely(m), key=lambda copy: (self.generation(copy)[0], self.round(copy)))
+
     def in_turn(self, fixes: list[Json]) -> Iterable[Json]:
         """One copy of each of a measurement's fixes."""
         rest = [fix for fix in fixes if fix is self.timely(fix)[-1]]
@@ -300,7 +304,7 @@ class State:
                 withdrawn.add(fix["target"])
             else:
                 fixes[self.own[fix["target"]]["source"]].append(fix)
-        fixed = {id_: m for id_, m in self.own.items() if m is min(self.timely(m), key=self.round)}
+        fixed = {id_: m for id_, m in self.own.items() if m is self.standing_copy(m)}
         for id_, m in fixed.items():
             for fix in self.in_turn(fixes[m["source"]]) if m["source"] in fixes else []:
                 fixed[id_] = m = m | {"value": fix.get("value", m.get("value")), "verdict": fix.get("verdict")}

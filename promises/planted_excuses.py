@@ -7,7 +7,7 @@ from check_fresh import is_current, siblings
 from check_shown import may_be_a_plants_own, untold
 from checking import Judge
 from lane import bits, heads
-from parts import BUSY, CHANGING_LISTS, SHARED, SHOP
+from parts import BUSY, CHANGING_LISTS, FOLLOWED, SHARED, SHOP
 from record import Json, Record
 
 UNWRITTEN = base64.urlsafe_b64encode(bytes.fromhex("8182045820" + "77" * 32)).decode().rstrip("=")
@@ -78,9 +78,12 @@ def lose_what_a_tablet_delivered(record: Record) -> None:
 
 
 def kept_photo(record: Record) -> tuple[Json, str]:
+    """Its shift also has a patch on a part that its tablet always follows."""
     judge = Judge(record)
     photos, syncs = judge.finals("plant")[0]["photos"], lasting_syncs(judge)
     shifts = (shift for shift in record.answered("record") if judge.losses.after(shift, syncs))
+    shifts = (shift for shift in shifts if shift["node"] not in CHANGING_LISTS)
+    shifts = (shift for shift in shifts if any(patch["part"] in FOLLOWED for patch in shift["patches"]))
     return next((shift, it["photo"]) for shift in shifts for it in shift["patches"] if photos.get(it.get("photo")))
 
 
@@ -227,6 +230,15 @@ def let_go_of_a_photo(record: Record, plants_lost: int, after_s: float = 1e-4) -
             lose_disk_after(record, shift | {"node": plant["node"]})
 
 
+def let_go_of_a_shift(record: Record, plants_lost: int, after_s: float = 1e-4, is_followed: bool = False) -> None:
+    """As for a photo. The shift loses its patches on parts that are off the list, or else those on the list."""
+    judge, (shift, _) = Judge(record), kept_photo(record)
+    lines = [it for it in judge.lines_of(shift) if it and (it["part"] in FOLLOWED) == is_followed]
+    let_go_of_a_photo(record, plants_lost, after_s)
+    for line in lines:
+        del line["source"]
+
+
 def lose_beside_a_stranded_shift(record: Record, **suffix: object) -> None:
     judge = Judge(record)
     shifts = (it for it in record.answered("record") if it["name"] not in judge.saved_again)
@@ -301,6 +313,9 @@ BESIDE_EXCUSES: dict[str, Callable[[Record], object]] = {
     "turns: a first try that left the queue": lambda r: overtake(r, "lift", tried_s=5),
     "P1 photos: let go with one copy": lambda r: let_go_of_a_photo(r, plants_lost=1),
     "P1 photos: let go earlier": lambda r: let_go_of_a_photo(r, plants_lost=2, after_s=-1),
+    "P1 patches: let go with one copy": lambda r: let_go_of_a_shift(r, plants_lost=1),
+    "P1 patches: let go earlier": lambda r: let_go_of_a_shift(r, plants_lost=2, after_s=-1),
+    "P1 patches: a followed part": lambda r: let_go_of_a_shift(r, plants_lost=2, is_followed=True),
     "P1 carried: other parts are stranded": lambda r: lose_beside_a_stranded_shift(r, parts=["another"]),
     "P1 carried: fewer entries are stranded": lambda r: lose_beside_a_stranded_shift(r, entries=1),
     "errors have a cause: one archive": stall_for_one_archive,
