@@ -8,6 +8,8 @@ use twinlaw_runtime::Synced;
 const LEVEL_BYTES_MAX: u64 = 500;
 /// Each further branch of a tablet's own chain, and the root's chain, is offered and answered both ways.
 const TIP_BYTES_MAX: u64 = 400;
+/// A tablet names each branch of its chain that only the plant has, when it asks what it has lost.
+const LOST_BRANCH_BYTES_MAX: u64 = 40;
 /// A plant asks for each photo that it lacks, in one more round trip.
 const PHOTO_BYTES_MAX: u64 = 34;
 const PHOTO_QUESTION_BYTES_MAX: u64 = 300;
@@ -39,13 +41,14 @@ impl Checker {
 pub(crate) fn check_no_entry_missing(
     tablet: NodeId,
     synced: &Synced,
-    further_tips: usize,
+    (further_tips, lost_branches): (usize, usize),
     (lacked_photos, is_whole): (usize, bool),
 ) {
     // A plant asks for the photos of the chains that are handed to it, and then asks a whole-history tablet for all.
     let (further_tips, questions) = (further_tips as u64, u64::from(lacked_photos > 0) * (1 + u64::from(is_whole)));
     let photo_bytes = questions * PHOTO_QUESTION_BYTES_MAX + PHOTO_BYTES_MAX * lacked_photos as u64;
-    let bytes_max = LEVEL_BYTES_MAX + TIP_BYTES_MAX * further_tips + photo_bytes * (1 + further_tips);
+    let tip_bytes = TIP_BYTES_MAX * further_tips + LOST_BRANCH_BYTES_MAX * lost_branches as u64;
+    let bytes_max = LEVEL_BYTES_MAX + tip_bytes + photo_bytes * (1 + further_tips);
     let cheap = synced.round_trips <= 1 + questions && synced.bytes_sent + synced.bytes_received <= bytes_max;
     demand!("P7", cheap && synced.sent + synced.received == 0, "{tablet} lacked nothing, and had {synced:?}");
 }

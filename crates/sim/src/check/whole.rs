@@ -68,8 +68,8 @@ impl Checker {
         };
         let has_joined =
             replica.work_list().follows(part) && replica.list_before_growth().is_some_and(|old| !old.follows(part));
-        let is_back =
-            replica.work_list().follows(part) && !has_joined && machine.holdings.runs().any(|run| run.part == part);
+        let has_all = machine.holdings.runs().any(|run| run.part == part) && !self.lacks_what_went(node, node, part);
+        let is_back = replica.work_list().follows(part) && !has_joined && has_all;
         (machine.role == Role::Tablet && waits && has_joined) || (self.has_let_go_of(node, part) && !is_back)
     }
 

@@ -438,7 +438,10 @@ impl Run {
             let mut syncs = 0;
             while self.check.carries_in_vain(tablet, &self.plants) {
                 demand!("P7", syncs < UNLOADING_SYNCS_MAX, "{tablet} goes on carrying what every plant has");
-                let pending = self.world.begin_sync(tablet, self.plants[0]);
+                // One whose clone counts in its place is not in touch, and so assures a carrier of nothing.
+                let mut plants = self.plants.clone().into_iter();
+                let in_touch = plants.find(|plant| self.status(*plant).out_of_touch_with.is_empty());
+                let pending = self.world.begin_sync(tablet, in_touch.unwrap_or(self.plants[0]));
                 let _ = self.wait(tablet, pending);
                 self.run_for(DRAIN_MS);
                 syncs += 1;
@@ -487,7 +490,9 @@ impl Run {
         let lacked_photos = self.check.lacked_photos(plant);
         if self.check.packs() == packs {
             let is_whole = *self.world.replica(tablet).work_list() == WorkList::All;
-            cost::check_no_entry_missing(tablet, &level, tips - own.min(1) + carried, (lacked_photos, is_whole));
+            let branches = self.world.replica(plant).store().snapshot().tips(self.world.identity(tablet).id()).len();
+            let tips = (tips - own.min(1) + carried, branches.saturating_sub(own.max(1)));
+            cost::check_no_entry_missing(tablet, &level, tips, (lacked_photos, is_whole));
         }
         if lacked_photos > 0 {
             return self.check.tally.add("syncs that were asked for photos that are gone", 1);

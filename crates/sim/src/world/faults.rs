@@ -95,15 +95,7 @@ impl World {
 
     /// Moves the node's wall clock, either way.
     pub fn jump_clock(&mut self, node: NodeId, by_ms: i64) {
-        self.nodes().for_each(|it| self.nodes[it.0].lag_ms_max = self.lag_ms_max(it));
         self.nodes[node.0].skew_ms += by_ms;
-    }
-
-    /// The furthest that the clock of this node, or of a clone, has ever been behind another node's.
-    pub fn lag_ms_max(&self, node: NodeId) -> i64 {
-        let lead_ms = self.nodes.iter().map(|it| it.skew_ms).max().unwrap_or(0);
-        let lives = self.nodes().filter(|it| self.identity(*it).id() == self.identity(node).id());
-        lives.map(|it| &self.nodes[it.0]).map(|it| it.lag_ms_max.max(lead_ms - it.skew_ms)).max().unwrap_or(0)
     }
 
     /// An image of the node's disk, as a power loss at this moment would leave it.

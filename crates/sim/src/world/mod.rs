@@ -6,6 +6,7 @@ mod decrees;
 mod disk_guard;
 mod faults;
 mod fibre;
+mod lags;
 mod network;
 mod node;
 mod traffic;
@@ -78,6 +79,7 @@ pub struct World {
     network: Network,
     places: archive::Places,
     traffic: Option<traffic::Traffic>,
+    lags: lags::Lags,
     committed_ms: u64,
     digest: Xxh3Default,
 }
@@ -95,6 +97,7 @@ impl World {
             network: Network::new(rng.u64(..)),
             places: Default::default(),
             traffic: None,
+            lags: BTreeMap::new(),
             rng,
             sync_rng: Rng::with_seed(!seed),
             now_ms: 0,

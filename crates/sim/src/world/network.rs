@@ -318,6 +318,9 @@ impl World {
         if inbox.opens_ms.take().is_some() {
             self.link_up(socket, from);
         }
+        if !arrived.is_empty() {
+            self.note_lags(from, socket.0.node);
+        }
         for (_, message) in arrived {
             let message = self.as_read_by(socket.0.node, message);
             self.input(socket.0, move |core| core.exchange().received(socket.1, &message));

@@ -77,8 +77,6 @@ pub(super) struct Node {
     pub options: Options,
     pub mounts: super::archive::Mounts,
     pub skew_ms: i64,
-    /// The furthest that its clock was behind another node's, before the latest jump of any clock.
-    pub lag_ms_max: i64,
     pub slowed_ms: u64,
     pub sync_ms: u64,
     /// The power fails once the disk has been asked for more operations than this.
@@ -145,7 +143,6 @@ impl World {
             identity,
             mounts: Default::default(),
             skew_ms: 0,
-            lag_ms_max: 0,
             slowed_ms: 0,
             sync_ms: 0,
             doomed_after: None,
