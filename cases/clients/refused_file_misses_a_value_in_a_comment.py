@@ -3,8 +3,6 @@
 Right: the part is not released. With CONTROL=1 the column that refuses the file is left out.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 
 import sheets

@@ -64,8 +64,8 @@ impl Sheet<'_> {
             Text::Title => phrases::is_a_title(text),
             Text::Name | Text::IgnoredRemark => !trouble::condemns(text),
         };
-        let other_value = result.filter(|it| !it.fails()).and_then(|result| remarks::other_value(text, result));
-        let has_value = result.is_none() && remarks::any_value(text).is_some();
+        let value = remarks::unrecorded_value(text, result);
+        let (other_value, has_value) = (result.and(value), result.is_none() && value.is_some());
         let is_plain_trouble = words::has_plain_trouble(text);
         if matches!(kind, Text::Name | Text::Title) {
             let is_in_doubt =

@@ -105,6 +105,15 @@ pub(crate) fn other_value(text: &str, beside: Measure) -> Option<Decimal> {
     })
 }
 
+/// A measured value that stops a part, in a remark on one of its results or on all of it. A result that fails stops it anyway.
+pub(crate) fn unrecorded_value(text: &str, result: Option<Measure>) -> Option<Decimal> {
+    match result {
+        Some(result) if result.fails() => None,
+        Some(result) => other_value(text, result),
+        None => any_value(text),
+    }
+}
+
 /// A measured value in a text that is about no one result, as in `C1 actual 10.5`.
 pub(crate) fn any_value(text: &str) -> Option<Decimal> {
     let may_have = text.contains(['.', ',']) && text.contains(char::is_alphabetic);

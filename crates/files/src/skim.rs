@@ -10,7 +10,7 @@ use crate::report::quoted;
 use crate::sheet::{Measure, PART_FAILED};
 use crate::text::Format;
 use crate::time::{Times, When, has_its_own_offset};
-use crate::{Beside, Error, Options, Outline, dfq, json_lines, phrases, qif, table, trouble};
+use crate::{Beside, Error, Options, Outline, dfq, json_lines, phrases, qif, remarks, table, trouble};
 
 /// This many results that fail are kept, and as many others. No file that could be loaded has more.
 const GLIMPSES_MAX: usize = 500_000;
@@ -106,8 +106,10 @@ impl Skim {
         self.push(place, Glimpse { characteristic, sample, value, fails, ..Glimpse::default() });
     }
 
-    pub fn remark(&mut self, place: Place, characteristic: Option<&str>, text: &str, options: &Options) {
-        if tells_of_trouble(text, options) {
+    /// Takes a remark on a result, or on a whole part. It fails by its words, or by a value that it gives.
+    pub fn remark(&mut self, place: Place, result: Option<Measure>, text: &str, options: &Options) {
+        if tells_of_trouble(text, options) || remarks::unrecorded_value(text, result).is_some() {
+            let characteristic = result.map(|it| it.characteristic).filter(|name| !name.is_empty());
             let (characteristic, remark) =
                 (characteristic.map(str::to_owned), remark_of_flag("", &quoted(text)).map(str::to_owned));
             self.push(place, Glimpse { characteristic, remark, fails: true, ..Glimpse::default() });

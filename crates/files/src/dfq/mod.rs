@@ -167,7 +167,15 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         let measured = measured.filter(|_| !file.is_counted(value.characteristic));
         let place = (value.line, serial.as_ref().map(|it| (it.as_deref(), number)));
         skim.add(place, [Some(name), None], measured, fails);
-        value.get(TEXT).into_iter().for_each(|text| skim.remark(place, Some(name), text, options));
+        let result = Measure {
+            characteristic: name,
+            value: measured,
+            verdict: fails.then_some(Verdict::Fail),
+            unit: file.text(keys::UNIT, value.characteristic),
+            limits: limits[0],
+            ..Measure::default()
+        };
+        value.get(TEXT).into_iter().for_each(|text| skim.remark(place, Some(result), text, options));
     }
     Ok(())
 }

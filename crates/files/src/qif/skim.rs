@@ -7,6 +7,7 @@ use super::document::{self, Element};
 use super::requirement::Requirement;
 use super::status::{self, Status};
 use super::tracing::Inspection;
+use crate::sheet::Measure;
 use crate::skim::Skim;
 use crate::words::{self, Verdict};
 use crate::{Beside, Options, number};
@@ -65,15 +66,23 @@ fn read<'a>(root: Element<'a>, options: &'a Options, skim: &mut Skim) {
             // A bonus may widen the limits, so a machine's pass is taken at its word where one is allowed.
             let is_judged = matches!(Status::of(it.at("Status")), Status::Judged(_));
             let is_vouched_for = |it: &Requirement| is_judged && it.zone.is_some_and(|zone| zone.bonus_at.is_some());
+            let required = item.and_then(|item| Requirement::of(item, options).ok()).unwrap_or_default();
             let is_outside = it.at("Bonus").is_none()
-                && item.zip(value).is_some_and(|(item, value)| {
-                    Requirement::of(item, options).is_ok_and(|it| it.limits.exclude(value) && !is_vouched_for(&it))
-                });
+                && value.is_some_and(|value| required.limits.exclude(value) && !is_vouched_for(&required));
+            let has_failed = is_outside || fails(it, "Status");
             let place = (it.at("Status").unwrap_or(it).line(), it.at("ActualComponentId").map_or(own, piece_of));
             skim.date(|times| Ok(inspection()?.trace(it, by_piece.get(&place.1).copied(), times)?.when));
             let name = item.map(Element::characteristic);
-            skim.add(place, [name.as_deref(), None], value, is_outside || fails(it, "Status"));
-            remarks(it).for_each(|text| skim.remark(place, name.as_deref(), text, options));
+            skim.add(place, [name.as_deref(), None], value, has_failed);
+            let result = Measure {
+                characteristic: name.as_deref().unwrap_or_default(),
+                value,
+                verdict: has_failed.then_some(Verdict::Fail),
+                unit: required.unit,
+                limits: required.limits,
+                ..Measure::default()
+            };
+            remarks(it).for_each(|text| skim.remark(place, Some(result), text, options));
         }
     }
     for (component, piece) in

@@ -121,8 +121,12 @@ fn readings<'a>(row: &Row<'a>, numbers: &Numbers) -> Result<Vec<Option<Cell<'a>>
     texts.into_iter().map(read).collect::<Result<_, _>>().map_err(|cause| row.error(cause))
 }
 
-/// The values that can be read of a row, each with whether it is outside the limits that can.
-pub(super) fn plain_values(row: &Row, numbers: &Numbers) -> Vec<(Decimal, bool)> {
+/// The values that can be read of a row, each with whether it is outside the limits that can, and those limits with their unit.
+pub(super) fn plain_values<'a>(
+    row: &Row<'a>,
+    numbers: &Numbers,
+    options: &Options,
+) -> (Vec<(Decimal, bool)>, Measure<'a>) {
     let each = || Vec::from_iter(row.cells_of(Field::Value).map(|text| Cell::read(text, numbers).ok()));
     let cells = readings(row, numbers).unwrap_or_else(|_| each());
     let values = cells.iter().flatten().flat_map(|cell| [cell.value, cell.last]).flatten();
@@ -139,7 +143,10 @@ pub(super) fn plain_values(row: &Row, numbers: &Numbers) -> Vec<(Decimal, bool)>
     let judged = values.map(|value| (value, is_outside(value) || is_too_wide(row, &required, limits, value)));
     let marked =
         cells.iter().flatten().filter(|cell| cell.value.is_none()).filter_map(|cell| numbers.leading(cell.text?));
-    judged.chain(extremes.chain(marked.filter(|&it| is_outside(it))).map(|it| (it, true))).collect()
+    let unit =
+        row.unit([cells.iter().flatten().find_map(|cell| cell.unit), required.unit], options).unwrap_or_default();
+    let outside = extremes.chain(marked.filter(|&it| is_outside(it))).map(|it| (it, true));
+    (judged.chain(outside).collect(), Measure { limits, unit, ..Measure::default() })
 }
 
 fn is_too_wide(row: &Row, required: &Required, limits: Limits, value: Decimal) -> bool {

@@ -8,7 +8,7 @@ use super::limits::Numbers;
 use super::row::Row;
 use super::rows::{Shape, Table};
 use super::{RESULTS, results, verdicts};
-use crate::sheet::joined;
+use crate::sheet::{Measure, joined};
 use crate::skim::{Skim, tells_of_trouble};
 use crate::words::{self, Verdict};
 use crate::{Error, Options, asides, trouble};
@@ -63,8 +63,7 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         if shape == Shape::Slipped {
             return skim.add(place, names, None, says_fail || row.cells.iter().any(|it| condemns(it, options)));
         }
-        row.all(Field::Remark).for_each(|(_, text)| skim.remark(place, names[0], text, options));
-        let values = results::plain_values(row, &numbers);
+        let (values, required) = results::plain_values(row, &numbers, options);
         let says_fail = says_fail
             || has_a_tick_for_no(row)
             || has_trouble_in_words(row, options)
@@ -72,6 +71,13 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
                 .into_iter()
                 .any(|field| row.all(field).any(|it| verdicts::read(field, it.1) == Ok(Some(Verdict::Fail))));
         let all_fail = says_fail && !values.iter().any(|it| it.1);
+        let result = Measure {
+            characteristic: names[0].unwrap_or_default(),
+            value: values.last().map(|it| it.0),
+            verdict: (says_fail || values.iter().any(|it| it.1)).then_some(Verdict::Fail),
+            ..required
+        };
+        row.all(Field::Remark).for_each(|(_, text)| skim.remark(place, Some(result), text, options));
         values.iter().for_each(|&(value, is_outside)| skim.add(place, names, Some(value), is_outside || all_fail));
         if values.is_empty() {
             skim.add(place, names, None, says_fail);

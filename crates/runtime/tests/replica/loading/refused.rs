@@ -290,3 +290,28 @@ fn a_file_that_is_refused_for_its_key_stops_its_failing_part() {
     shop.load("a", &text(VALUES, "S1,C1,11"));
     assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1));
 }
+
+#[test]
+fn a_value_in_a_comment_of_a_refused_file_stops_its_part_if_a_load_would_flag_it() {
+    let in_qif = qif("S1", "<Name>G</Name>", "<Description>actual 10.5</Description><Odd>1</Odd>", "PASS", "");
+    for file in [
+        "Serial,Char,Value,Lower,Upper,Comment,Odd\nS1,C1,10.01,9.9,10.1,actual 10.5,x\n",
+        "Serial,Char,Value,Comment,Odd\nS1,C1,10.01,actual 10.5,x\n",
+        "Serial: S1\nComment: C1 actual 10.5\nChar,Value,Odd\nC1,10.01,x\n",
+        "K0100 1\nK9999 x\nK2001/1 C1\nK2111/1 10.1\nK0001/1 10.01\nK0009/1 actual 10.5\nK0014/1 S1\n",
+        &in_qif,
+    ] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        shop.adds_by_refusing(file);
+        assert_eq!(shop.stand_ins("S1"), 1, "{file}");
+        shop.options.ignore = vec!["Odd".into(), "K9999".into()];
+        shop.load("a", file);
+        assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1), "{file}");
+
+        if !file.contains("C1 actual") {
+            let shop = Shop::with_plans(&["S1"]);
+            shop.adds_by_refusing(&file.replace("10.5", "10.01"));
+            assert_eq!(shop.open_findings("S1"), 0, "{file}");
+        }
+    }
+}
