@@ -1,13 +1,12 @@
 """A release that states a recalled heat by mistake is rejected. The plant writes a hold and its lift around the receipt.
 
-The corrected release, with the `expect` that was read before, is then rejected as `changed`.
-
-Right: the second release is accepted. With CONTROL=1 the first order is rejected for another reason.
+Right: the corrected release, with the `expect` that was read before, is accepted, and the verifier agrees.
+With CONTROL=1 the first order is rejected for another reason.
 """
 
-# expect: fail
-
+import json
 import os
+import subprocess
 
 import twin
 from entries import release, revise
@@ -21,4 +20,7 @@ with twin.fleet() as fleet:
     first = plant.order(*([release("SN-1"), release("SN-2")] if os.environ.get("CONTROL") else mistake))
     given(said(first) == "rejected", "the first order was not rejected")
     second = said(plant.order(release("SN-1") | {"expect": basis}))
-    verdict(second == "accepted", f"the corrected release is {second}")
+    (export := fleet.root / "export").write_bytes(plant.call("GET", "export?part=SN-1"))
+    verified = subprocess.run([os.environ["TWINLAW_VERIFIER"], export], capture_output=True)
+    agrees = verified.returncode == 0 and json.loads(verified.stdout) == plant.reading("SN-1")
+    verdict(second == "accepted" and agrees, f"the corrected release is {second}, and the verifier agrees: {agrees}")

@@ -10,7 +10,7 @@ use twinlaw_history::{Basis, Lane, Position, Run, Within};
 /// How a step's `expect` stands to the heads that it is judged on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Since {
-    /// The basis is under the heads, and only joins and rejected orders came after it.
+    /// The basis is under the heads, and only joins, rejected orders and their passing holds came after it.
     Unchanged,
     /// A patch or an accepted order is under the heads and not under the basis.
     Changed,
@@ -32,8 +32,13 @@ pub fn since(lane: &Lane, heads: &Basis, basis: &Basis) -> Since {
     since
 }
 
+/// Starts the keys of the holds that a plant writes before a rejected order, and of their lifts in the same tick.
+pub const PASSING_KEY: &str = "twinlaw/recall/release/passing/";
+
 fn has_effect(run: &Run) -> bool {
-    run.summary().law == Law::Merge || order_of(run).is_some_and(|(_, receipt)| receipt.rejection.is_none())
+    let is_passing = |key: &str| run.schema() >= 5 && key.starts_with(PASSING_KEY);
+    run.summary().law == Law::Merge
+        || order_of(run).is_some_and(|(order, receipt)| receipt.rejection.is_none() && !is_passing(&order.key))
 }
 
 /// Some of a run's entries, counted from 0.

@@ -19,7 +19,7 @@ mod state;
 pub mod testing;
 mod version;
 
-pub use ancestry::{Since, since};
+pub use ancestry::{PASSING_KEY, Since, since};
 pub use deep::{Deep, deep};
 pub use input::instant;
 pub use input::{

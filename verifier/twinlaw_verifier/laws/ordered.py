@@ -29,6 +29,7 @@ from ..format.receipts import (
     blocker_order,
 )
 from ..format.records import LIST_ITEMS_MAX, Taken
+from ..format.runs import Entry
 from ..format.submissions import (
     Clear,
     Dispose,
@@ -44,6 +45,7 @@ from ..format.submissions import (
     Resolve,
     Revise,
     Step,
+    Submission,
     Void,
 )
 from .cursors import accepted_receipt
@@ -79,10 +81,18 @@ def judge(step: Step, lane: str, read: Read) -> Outcome | Rejection | None:
         return Rejection(step.index, fails.reason, len(fails.blockers), shown)
 
 
+def _is_a_change(state: State, entry: Entry) -> bool:
+    if not accepted_receipt(entry):
+        return isinstance(entry.body, Patch)
+    order = state.cursor.lane.runs[entry.id].entries[0].body
+    assert isinstance(order, Submission)
+    return entry.schema < 5 or not order.key.startswith("twinlaw/recall/release/passing/")
+
+
 def _check_expect(state: State, expect: Basis) -> None:
     if state.cursor.holds(expect):
         later = state.cursor.beyond(expect)
-        if not any(isinstance(entry.body, Patch) or accepted_receipt(entry) for entry in later):
+        if not any(_is_a_change(state, entry) for entry in later):
             return
     raise _Fails(Reason.CHANGED, [head.id for head in {*state.cursor.basis} - {*expect}])
 

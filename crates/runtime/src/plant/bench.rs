@@ -290,7 +290,11 @@ impl<'a> Bench<'a> {
         let runs = judgement.writes.into_iter().map(|write| write.into_run_of_tick(tick, nonce, held).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
         for run in &runs {
-            self.add(run.clone(), Some(order), judgement.answer.is_accepted());
+            self.add(
+                run.clone(),
+                Some(order),
+                judgement.answer.is_accepted() && !order.key().starts_with(twinlaw_laws::PASSING_KEY),
+            );
         }
         Ok(runs)
     }

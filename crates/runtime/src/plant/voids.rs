@@ -22,6 +22,8 @@ pub(crate) type Void = (String, Action);
 pub(crate) enum Occasion {
     Sweep,
     Release,
+    /// Around a release that is rejected. These holds and their lifts spoil no `expect`.
+    Rejection,
 }
 
 impl Occasion {
@@ -29,6 +31,7 @@ impl Occasion {
         match self {
             Occasion::Sweep => "twinlaw/recall/sweep/",
             Occasion::Release => "twinlaw/recall/release/",
+            Occasion::Rejection => twinlaw_laws::PASSING_KEY,
         }
     }
 }

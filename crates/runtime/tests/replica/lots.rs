@@ -292,3 +292,21 @@ fn a_hold_that_is_owed_spoils_an_expect_in_a_dry_run_too() {
     assert_eq!(blockers(&plant.dry_run(&order, NOW_MS).unwrap())[0].1, "changed");
     assert_eq!(gists(&tick(&plant, vec![order])), ["changed"]);
 }
+
+#[test]
+fn a_rejected_order_that_states_a_recalled_lot_spoils_no_expect() {
+    let site = Site::new();
+    let plant = site.plant();
+    deliver(&site, &plant, &["P", "Q"].map(|part| measure(part, "1.5")));
+    site.accept(&plant, &[revise("P"), revise("Q")]);
+    site.accept(&plant, &[of_heat("recall")]);
+    let [same_tick, later] = ["P", "Q"].map(|part| {
+        let mut step = release(part);
+        step["expect"] = read(&plant, part)["basis"].clone();
+        site.order(&[step])
+    });
+    let [first, second] = ["P", "Q"].map(|part| site.order(&[hot(release(part))]));
+    assert_eq!(gists(&tick(&plant, vec![first, second, same_tick])), ["open-hold", "open-hold", "accepted"]);
+    assert_eq!(gists(&tick(&plant, vec![later])), ["accepted"]);
+    assert_sound(&plant);
+}

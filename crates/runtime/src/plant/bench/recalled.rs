@@ -43,7 +43,7 @@ impl Bench<'_> {
             }
             if !owed.is_empty() {
                 self.undo_provisional();
-                self.write_voids(&owed)?;
+                self.write_voids(Occasion::Release, &owed)?;
                 continue;
             }
             let Judged::Now(judgement) = &judged else { return Ok(judged) };
@@ -64,9 +64,9 @@ impl Bench<'_> {
         }
     }
 
-    pub(super) fn write_voids(&mut self, owed: &[Void]) -> Result<()> {
+    pub(super) fn write_voids(&mut self, occasion: Occasion, owed: &[Void]) -> Result<()> {
         owed.chunks(ORDER_VOIDS_MAX).try_for_each(|voids| {
-            let voiding = self.moment.replica.voiding_order(Occasion::Release, voids);
+            let voiding = self.moment.replica.voiding_order(occasion, voids);
             let Judged::Now(judgement) = self.judge(&voiding)? else { unreachable!("voids wait for nothing") };
             self.write(&voiding.order, judgement).map(drop)
         })

@@ -21,7 +21,7 @@ impl Bench<'_> {
     /// Judges an order after the `holds` that its parts are owed only if it is accepted. The caller then either writes it and calls
     /// [`Bench::settle_provisional`], or calls [`Bench::undo_provisional`].
     pub(super) fn judge_after_stated(&mut self, waiting: &WaitingOrder, holds: &[Void]) -> Result<Judged> {
-        self.hold_provisionally(holds)?;
+        self.hold_provisionally(Occasion::Release, holds)?;
         match self.judge(waiting)? {
             Judged::Now(judgement) if !judgement.answer.is_accepted() => self.undo_provisional(),
             judged => return Ok(judged),
@@ -31,27 +31,27 @@ impl Bench<'_> {
             let Action::HoldLot { lot, .. } = hold else { return None };
             Some((part.clone(), Action::Hold { reference: Suspect::Lot(lot.clone()).label(), text: text.clone() }))
         });
-        self.hold_provisionally(&Vec::from_iter(plain))?;
+        self.hold_provisionally(Occasion::Rejection, &Vec::from_iter(plain))?;
         self.judge(waiting)
     }
 
-    fn hold_provisionally(&mut self, holds: &[Void]) -> Result<()> {
+    fn hold_provisionally(&mut self, occasion: Occasion, holds: &[Void]) -> Result<()> {
         let lanes = holds.iter().map(|(part, _)| (part.clone(), self.lanes[part].clone()));
         let mut lifts = Vec::new();
         for chunk in holds.chunks(ORDER_VOIDS_MAX) {
-            let order = self.moment.replica.voiding_order(Occasion::Release, chunk).order.id();
+            let order = self.moment.replica.voiding_order(occasion, chunk).order.id();
             let plain = (0..).zip(chunk).filter(|(_, (_, hold))| matches!(hold, Action::Hold { .. }));
             let lift = |index| Action::Lift { hold: effect_id(&order, index).to_string() };
             lifts.extend(plain.map(|(index, (part, _))| (part.clone(), lift(index))));
         }
         self.provisional = Some(Provisional { before: (lanes.collect(), self.runs.len()), lifts });
-        self.write_voids(holds)
+        self.write_voids(occasion, holds)
     }
 
     /// Follows the writing of an order.
     pub fn settle_provisional(&mut self) {
         if let Some(Provisional { lifts, .. }) = self.provisional.take()
-            && let Err(error) = self.write_voids(&lifts)
+            && let Err(error) = self.write_voids(Occasion::Rejection, &lifts)
         {
             tracing::warn!(%error, "parts stay held for a lot that only a rejected order has stated");
         }
