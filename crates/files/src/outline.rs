@@ -11,6 +11,9 @@ pub struct Outline {
     /// One for each patch.
     pub places: Vec<Place>,
     pub empty_rows: Vec<EmptyRow>,
+    /// The heading of a column such as `No.`, which may count the rows or may name their features.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub numbering: Option<String>,
 }
 
 /// Where a patch comes from. It travels as a list, since a file may have a million.

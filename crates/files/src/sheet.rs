@@ -137,6 +137,8 @@ pub(crate) struct Sheet<'a> {
     /// The notes of remarks.
     notes: Vec<(Row, Option<When>, Option<usize>)>,
     pub descriptions: Descriptions,
+    /// As [`Outline::numbering`].
+    pub numbering: Option<String>,
     /// The [number](Place::number) of the latest result.
     number: Option<usize>,
     /// The line, part and text of each remark about a whole part that names a gauge.
@@ -177,6 +179,7 @@ impl<'a> Sheet<'a> {
             times,
             notes,
             descriptions,
+            numbering: None,
             number,
             naming_gauges,
             common_gauges,
@@ -458,7 +461,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Outline { places, empty_rows, ..Outline::default() }))
+        Ok((out, Outline { places, empty_rows, numbering: self.numbering, ..Outline::default() }))
     }
 }
 

@@ -80,6 +80,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             "feature",
         )?;
         features.of_size(row, &name, &numbers)?;
+        sheet.numbering = sheet.numbering.take().or_else(|| row.numbering());
         let fields = sheet.keep(row.line, belonging.next(row, [serial, number], options)?)?;
         let origin = Origin { line: row.line, serial, number, by, when, fields };
         if parts.len() < 2 {

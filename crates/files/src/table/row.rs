@@ -139,6 +139,12 @@ impl<'a> Row<'a> {
         sheet::joined(self.all(Field::Feature).map(|(_, feature)| Some(feature)))
     }
 
+    /// The heading of its `No.`
+    pub fn numbering(&self) -> Option<String> {
+        let (at, _) = self.all(Field::Other).find(|(at, _)| self.headings.headings[*at].name == "no")?;
+        Some(self.headings.title(at))
+    }
+
     /// The row's unit, on which all that state one must agree. A label is only the default.
     pub fn unit(&self, others: [Option<&'a str>; 2], options: &Options) -> Result<Option<&'a str>, Error> {
         let unit = words::one_unit([self.stated(Field::Unit), self.headings.unit].into_iter().chain(others));

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Clock, Source, UNCLEAR_STATUS, UNREADABLE_VALUE};
 use twinlaw_history::entry::Body;
 use twinlaw_history::{EntryId, Nonce, WriterId};
-use twinlaw_laws::{Bearing, State, Zone};
+use twinlaw_laws::{Bearing, Lack, State, Zone};
 
 /// The nonces that a load of one file may have. They show that it was loaded, also after a restore has taken its memos.
 pub(super) struct Nonces {
@@ -139,6 +139,7 @@ impl<'a> Comparison<'a> {
         let unpaired = Restated::new(twins.single().filter(|it| self.mode == Mode::OnlyNew && !is_superseded(it)));
         let mut lacked = Rivals::new(twins.single().filter(|held| !is_superseded(held)));
         let samples = renumber(&rows, &twins, held);
+        let unplaced = self.file.outline.numbering.as_ref().map(|heading| (heading, unplaced(&rows, held, state)));
         let mut marks = Marks::new(&share.patches, held, self.file.outline.text.is_none(), self.mode == Mode::Again);
         for (index, row) in rows.iter().enumerate() {
             let has_passed = gone.is_some()
@@ -170,6 +171,10 @@ impl<'a> Comparison<'a> {
                 is_new.then(|| self.takes_a_values_place(row, invalid.get(&index).copied(), &mut lacked))?
             });
             let is_old = skipped[index] || (twin.is_some() && self.mode != Mode::Plain);
+            let doubt = doubt.or_else(|| {
+                let (heading, unplaced) = unplaced.as_ref().filter(|_| !is_old && !samples.contains_key(&index))?;
+                unplaced.contains(&index).then(|| Doubt::Unplaced((*heading).clone()))
+            });
             found.doubts.count(
                 row.line,
                 twin.is_some() || is_old,
@@ -369,4 +374,27 @@ fn renumber(rows: &[FileRow<'_>], twins: &Twins<'_, '_>, held: &[Held<'_>]) -> H
         Some((index, row.series().map_or_else(|| number.to_string(), |name| format!("{name}/{number}"))))
     });
     renumbered.collect()
+}
+
+/// The rows that would make up for a reworked or voided value by their places alone, although the file has fewer repeats than the
+/// part. Each may be another of the repeats.
+fn unplaced(rows: &[FileRow<'_>], held: &[Held<'_>], state: &State) -> HashSet<usize> {
+    let numbered = || rows.iter().enumerate().filter(|(_, row)| row.number.is_some());
+    let mut highest = HashMap::<_, usize>::default();
+    for (_, row) in numbered() {
+        let highest = highest.entry((row.row.characteristic(), row.series())).or_default();
+        *highest = row.number.unwrap_or_default().max(*highest);
+    }
+    let short = held.iter().filter(|it| it.standing != Standing::Replaced).filter_map(|it| {
+        let (name, number) = series(it.row.sample());
+        let key = (it.row.characteristic(), name);
+        (number > *highest.get(&key)?).then_some(key)
+    });
+    let (short, to_do) = (HashSet::from_iter(short), LazyCell::new(|| state.to_do()));
+    let is_wanted = |row: &FileRow<'_>| {
+        let mut wanted = to_do.iter().filter(|it| matches!(it.why, Lack::Rework | Lack::Voided));
+        wanted.any(|it| (Some(&*it.characteristic), it.sample.as_deref()) == (row.row.characteristic(), row.row.sample()))
+    };
+    let is_unplaced = |row: &FileRow<'_>| short.contains(&(row.row.characteristic(), row.series())) && is_wanted(row);
+    numbered().filter(|(_, row)| is_unplaced(row)).map(|(index, _)| index).collect()
 }

@@ -27,6 +27,8 @@ pub(super) enum Doubt {
     Replaced,
     LetGo,
     Early,
+    /// It may be another repeat than the one that is wanted. The text is the heading of its number.
+    Unplaced(String),
 }
 
 impl Doubt {
@@ -60,6 +62,10 @@ impl Doubt {
                  budget. It can compare the row, also for --only-new and --replace, once it follows the part and has synced"
             ),
             Doubt::Early => format!("this value for {of} would answer a rework, but it has no date"),
+            Doubt::Unplaced(heading) => format!(
+                "this value for {of} would make up for a reworked or voided one, but the part has more values of that name \
+                 than the file, and this row's {heading:?} may mean another of them"
+            ),
         }
     }
 }
@@ -71,6 +77,8 @@ pub(super) struct Doubts {
     first: Option<(usize, String)>,
     /// The first value that only a date or `--again` lets answer its rework.
     early: Option<(usize, String)>,
+    /// The first that no mode settles, with what does.
+    unplaced: Option<((usize, String), String)>,
     /// `--only-new` is no way on.
     is_restated: bool,
     /// A sync alone is no way on.
@@ -93,6 +101,13 @@ impl Doubts {
     }
 
     pub fn add(&mut self, line: usize, part: &str, characteristic: Option<&str>, doubt: Doubt) {
+        if let Doubt::Unplaced(heading) = &doubt {
+            let fix = format!(
+                "Load a row for each of those values, or give --ignore {heading:?} if the file has the first of them, in their order"
+            );
+            self.unplaced.get_or_insert(((line, doubt.describe(part, characteristic)), fix));
+            return;
+        }
         self.is_let_go |= matches!(doubt, Doubt::LetGo);
         self.is_restated |= matches!(doubt, Doubt::Restates(_) | Doubt::Struck(_));
         let first = if matches!(doubt, Doubt::Early) { &mut self.early } else { &mut self.first };
@@ -105,7 +120,10 @@ impl Doubts {
         let Doubts { first, early, rows, recorded_rows, .. } = self;
         let located = |(line, cause): &(usize, String)| format!("{}: {cause}", file.name_line(*line));
         let (cause, fix) = match (first, early) {
-            (None, None) => return Ok(()),
+            (None, None) => match &self.unplaced {
+                Some((doubt, fix)) => (located(doubt), &**fix),
+                None => return Ok(()),
+            },
             (None, Some(early)) => {
                 (located(early), if *recorded_rows > 0 { IF_REWORKED_AMONG_OLD } else { IF_REWORKED })
             }
