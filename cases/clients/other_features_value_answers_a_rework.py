@@ -7,8 +7,6 @@ gets the first one's sample. The part is released, and the reworked feature was 
 Right: a file is refused, or the part is not released. With CONTROL=1 a column `Feature` tells the rows apart.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 
 import sheets
