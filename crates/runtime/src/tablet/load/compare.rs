@@ -393,7 +393,8 @@ fn unplaced(rows: &[FileRow<'_>], held: &[Held<'_>], state: &State) -> HashSet<u
     let (short, to_do) = (HashSet::from_iter(short), LazyCell::new(|| state.to_do()));
     let is_wanted = |row: &FileRow<'_>| {
         let mut wanted = to_do.iter().filter(|it| matches!(it.why, Lack::Rework | Lack::Voided));
-        wanted.any(|it| (Some(&*it.characteristic), it.sample.as_deref()) == (row.row.characteristic(), row.row.sample()))
+        wanted
+            .any(|it| (Some(&*it.characteristic), it.sample.as_deref()) == (row.row.characteristic(), row.row.sample()))
     };
     let is_unplaced = |row: &FileRow<'_>| short.contains(&(row.row.characteristic(), row.series())) && is_wanted(row);
     numbered().filter(|(_, row)| is_unplaced(row)).map(|(index, _)| index).collect()
