@@ -21,6 +21,6 @@ with twin.fleet() as fleet:
     given(said(first) == "rejected", "the first order was not rejected")
     second = said(plant.order(release("SN-1") | {"expect": basis}))
     (export := fleet.root / "export").write_bytes(plant.call("GET", "export?part=SN-1"))
-    verified = subprocess.run([os.environ["TWINLAW_VERIFIER"], export], capture_output=True)
+    verified = subprocess.run([os.environ["TWINLAW_VERIFIER"], export], check=False, capture_output=True)
     agrees = verified.returncode == 0 and json.loads(verified.stdout) == plant.reading("SN-1")
     verdict(second == "accepted" and agrees, f"the corrected release is {second}, and the verifier agrees: {agrees}")
