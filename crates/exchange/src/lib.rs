@@ -52,7 +52,9 @@ pub use intake::Imported;
 pub use level::{SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
-pub use roster::{FOUNDS_WITH_ANOTHER, JOINS_NOTE, Leavers, NotRetired, Quorum, Roll, Shortfall, was_outdated};
+pub use roster::{
+    FOUNDS_IN_DOUBT, FOUNDS_WITH_ANOTHER, JOINS_NOTE, Leavers, NotRetired, Quorum, Roll, Shortfall, was_outdated,
+};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
 pub use tablet::{Delivered, Reached, Stretch};

@@ -37,6 +37,8 @@ const NOTE: &str = "roster";
 pub const JOINS_NOTE: &str = "joins";
 /// What that note says at a first plant that has later ones. It founds a fleet with any plant that knows of none.
 pub const FOUNDS_WITH_ANOTHER: &[u8] = b"first";
+/// What it says at a plant whose backup may have no list. If it knows of no other plant it begins one, which may be outdated.
+pub const FOUNDS_IN_DOUBT: &[u8] = b"restored";
 /// `former.rs` reads the note's earlier forms.
 const NOTE_FORM: u64 = 7;
 /// Changes are passed on together. The gap is this long for each plant, since a listing grows with the fleet.
@@ -206,8 +208,12 @@ impl Roster {
     /// Whether it may found a fleet without being told to.
     pub fn may_found(&self, node: &Node) -> bool {
         let has_company = || node.plants().any(|link| link.vouch.introduced && link.peer.id() != node.me());
-        node.host().note(JOINS_NOTE).is_none_or(|note| note == FOUNDS_WITH_ANOTHER && has_company())
-            || self.has_had_a_list()
+        let allows = |note: &[u8]| match note {
+            FOUNDS_WITH_ANOTHER => has_company(),
+            FOUNDS_IN_DOUBT => self.others.is_empty(),
+            _ => false,
+        };
+        node.host().note(JOINS_NOTE).is_none_or(|note| allows(&note)) || self.has_had_a_list()
     }
 
     pub fn has_had_a_list(&self) -> bool {
@@ -416,8 +422,10 @@ impl Roster {
     pub fn found(&mut self, node: &Node) {
         // Plants that found a fleet together mostly come to the same origin, which saves them from merging their lists.
         let origin = node.plants().map(|link| link.peer_start).fold(node.start(), u64::min);
+        let is_restored = node.host().note(JOINS_NOTE).is_some_and(|note| note == FOUNDS_IN_DOUBT);
+        let is_guess = is_restored && !self.has_had_a_list() && !node.config().start_alone;
         self.change(|it| it.found(origin));
-        self.take_for_current();
+        self.set_age(if is_guess { Age::Unknown } else { Age::Current });
     }
 
     /// This plant's start waits only for its join.

@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::{Code, Result};
 use std::collections::BTreeSet;
-use twinlaw_exchange::{FOUNDS_WITH_ANOTHER, JOINS_NOTE, Provenance, STANDING_NOTE, was_outdated};
+use twinlaw_exchange::{FOUNDS_IN_DOUBT, FOUNDS_WITH_ANOTHER, JOINS_NOTE, Provenance, STANDING_NOTE, was_outdated};
 use twinlaw_history::{Role, WriterId};
 
 /// The store was made at the plant's first start.
@@ -49,8 +49,11 @@ impl Replica {
     /// store, or by a disk that has been ready under an earlier release, which may have kept no list of the plants that count.
     /// A first plant that is known to have later ones does not found it alone, since those may have founded it already.
     pub(crate) fn settle_founding(&self, is_first_plant: bool, has_later_plants: impl FnOnce() -> bool) -> Result<()> {
+        let is_restored = !self.has_first_store() && self.provenance() != Provenance::Lost;
         if self.role() != Role::Plant || self.note(STANDING_NOTE).is_some() {
             Ok(())
+        } else if is_restored && self.note(JOINS_NOTE).is_none_or(|note| note == FOUNDS_IN_DOUBT) {
+            self.note_that_it_joins(FOUNDS_IN_DOUBT)
         } else if !is_first_plant || !self.has_first_store() {
             self.forbid_founding()
         } else if has_later_plants() {
