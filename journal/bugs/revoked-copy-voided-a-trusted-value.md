@@ -15,4 +15,5 @@ was undone. This rule changes no set of copies. It takes the first fix's place, 
 
 **Cost.** The trail shows a void of a value that still counts.
 
-**What stays.** The value stays void if the revoked copy claims to have seen more, or was read in another zone. It must then be measured again, or loaded with `--again`.
+**What stays.** The value stays void if the revoked copy was read in another zone. It must then be measured again, or loaded with `--again`.
+[A later fix](trusted-copy-that-saw-less-was-void.md) dropped the demand that the trusted copy saw as much.

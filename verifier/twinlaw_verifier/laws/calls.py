@@ -64,15 +64,13 @@ def is_passed_over(entry: Entry, copies: Iterable[Entry], laws: int) -> bool:
 
 
 def restates(copy: Entry, entry: Entry) -> bool:
-    """Whether another writer's copy says the same, and saw as much."""
+    """Whether another writer's copy says the same."""
 
     def said(it: Entry) -> tuple[object, ...]:
         assert isinstance(it.body, Patch)
         return it.body.content, it.body.at, it.body.fields, it.body.tie, it.body.number
 
-    unseen = entry.seen - {entry.call_mark} - (copy.seen - {copy.call_mark})
-    saw_as_much = all(id.startswith((b"\xfa" * 15, b"\xf8" * 25)) for id in unseen)
-    return copy.writer != entry.writer and said(copy) == said(entry) and saw_as_much
+    return copy.writer != entry.writer and said(copy) == said(entry)
 
 
 def first_life(entry: Entry) -> Hashable:

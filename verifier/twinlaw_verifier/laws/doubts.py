@@ -82,11 +82,13 @@ def _complement(id: Id) -> Id:
     return bytes(byte ^ 0xFF for byte in id)
 
 
-def pool(copies: Sequence[Entry], resolutions: Resolutions, laws: int) -> Pooled:
-    """Takes all the copies of one measurement or flag."""
-    originals = [copy for copy in copies if not is_late(copy, copies, laws)]
+def pool(
+    copies: Sequence[Entry], heeded: Sequence[Entry], resolutions: Resolutions, laws: int
+) -> Pooled:
+    """Takes all the copies of one measurement or flag, and those of them that are not restated."""
+    originals = [copy for copy in heeded if not is_late(copy, copies, laws)]
     groups = [
-        [of] if _own_date(of) is None else [it for it in copies if _own_date(it) == _own_date(of)]
+        [of] if _own_date(of) is None else [it for it in heeded if _own_date(it) == _own_date(of)]
         for of in originals
     ]
     sights = [frozenset[Id]().union(*map(seen_by, group)) for group in groups]

@@ -159,7 +159,8 @@ class Evidence:
             return None
         copies = self.copies(entry)
         is_plain = len(copies) == 1 and UNSURE not in entry.seen
-        return None if is_plain else pool(copies, self._effects.resolutions, self._laws)
+        heeded = [it for it in copies if not self._is_restated(it)]
+        return None if is_plain else pool(copies, heeded, self._effects.resolutions, self._laws)
 
     def _demanded(self, entry: Entry) -> frozenset[Id]:
         """What the voids of its gauge demand that it has seen."""
@@ -380,8 +381,11 @@ class Evidence:
     def _is_restated(self, entry: Entry) -> bool:
         if self._laws < 5 or entry.id in self._effects.voided_by_people:
             return False
-        voided = self._effects.voided
-        return any(it.id not in voided and restates(it, entry) for it in self.copies(entry))
+        voided, copies = self._effects.voided, self.copies(entry)
+        if entry.id not in voided or not any(patches_of([entry], Measure)):
+            return False
+        originals = (it for it in copies if not is_late(it, copies, self._laws))
+        return any(it.id not in voided and restates(it, entry) for it in originals)
 
     def _fate(self, entry: Entry, own: Measure) -> Fate:
         assert isinstance(entry.body, Patch)

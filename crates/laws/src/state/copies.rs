@@ -4,6 +4,7 @@
 //! its writer had or had not seen says nothing of the patch. A wrong clock alone makes no copy late.
 
 use super::calls::Saved;
+use super::decisions::Decisions;
 use super::evidence::{Evidence, Row, Subject};
 use super::numbers::Birth;
 use crate::Laws;
@@ -23,17 +24,21 @@ impl Evidence {
         })
     }
 
-    /// Whether another writer's copy says the same as `row`. Copies pool what they saw, so it must have seen as much.
-    pub(super) fn restates(&self, copy: &Row, row: &Row) -> bool {
+    /// Whether only revocations have voided it, and a copy that no void lists says the same. What it saw then counts for nothing.
+    #[cold]
+    pub(super) fn is_restated(&self, decisions: &Decisions, row: &Row) -> bool {
+        let mut copies = self.originals(decisions.laws, &row.position.id).filter_map(|copy| self.measurement(copy));
+        decisions.laws >= Laws::Five
+            && decisions.distrusted.contains(&row.position.id)
+            && copies.any(|copy| !decisions.voided.contains(&copy.position.id) && self.restates(copy, row))
+    }
+
+    fn restates(&self, copy: &Row, row: &Row) -> bool {
         let said = |it: &Row| {
             let texts = [it.characteristic, it.sample, it.unit, it.gauge, it.limits, it.fields];
             (texts, it.value, it.verdict, it.at, self.ties.stated_by(it.tied))
         };
-        let claims_nothing = |id: &EffectId| id.0.starts_with(&[250; 15]) || id.0.starts_with(&[248; 25]);
-        let is_seen = |id: &EffectId| claims_nothing(id) || self.views[copy.view as usize].binary_search(id).is_ok();
-        self.writer_of(copy) != self.writer_of(row)
-            && said(copy) == said(row)
-            && self.views[row.view as usize].iter().all(is_seen)
+        self.writer_of(copy) != self.writer_of(row) && said(copy) == said(row)
     }
 
     /// Those that are not late.

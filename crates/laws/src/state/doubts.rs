@@ -108,7 +108,9 @@ impl Evidence {
     fn pool(&self, decisions: &Decisions, subject: Subject) -> Option<Pooled> {
         let has = |subject, id: &EffectId| self.seen_by(subject).binary_search(id).is_ok();
         let (laws, copies) = (decisions.laws, self.copies(decisions.laws, &self.origin(subject).0.id));
-        let copies = Vec::from_iter(copies.filter(|copy| *copy != subject).chain([subject]));
+        let mut copies = Vec::from_iter(copies.filter(|copy| *copy != subject).chain([subject]));
+        let ids = Vec::from_iter(copies.iter().map(|copy| self.origin(*copy).0.id));
+        copies.retain(|it| !matches!(it, Subject::Measurement(row) if self.is_restated(decisions, self.row(*row))));
         let originals = Vec::from_iter(copies.iter().copied().filter(|copy| !self.is_late(laws, *copy)));
         // Before schema 4, no tablet held a flag's date against what it saw.
         let is_earlier_flag = |it| matches!(it, Subject::Flag(index) if !self.flags[index as usize].is_of_schema_4);
@@ -134,7 +136,6 @@ impl Evidence {
             let span = span_mark(longest_span_ms(&sure).saturating_add(greatest.abs_diff(least)));
             sure = ascending(sure.into_iter().chain([span])).collect();
         }
-        let ids = Vec::from_iter(copies.iter().map(|copy| self.origin(*copy).0.id));
         let others = ascending(seen.iter().copied().chain(unsure)).filter(|id| sure.binary_search(id).is_err());
         let open = others.map(|id| Open {
             id,

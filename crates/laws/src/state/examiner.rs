@@ -142,7 +142,7 @@ impl<'a> Examiner<'a> {
         let (Examiner { evidence, decisions, .. }, id) = (self, &row.position.id);
         if evidence.amendments.get(id).is_some_and(|amendment| amendment.withdrawn) {
             Fate::Withdrawn
-        } else if !decisions.voided.is_empty() && decisions.voided.contains(id) && !self.is_restated(row) {
+        } else if !decisions.voided.is_empty() && decisions.voided.contains(id) && !evidence.is_restated(decisions, row) {
             Fate::VoidedById
         } else if row.gauge != NONE
             && !decisions.voided_gauges.is_empty()
@@ -153,16 +153,6 @@ impl<'a> Examiner<'a> {
         } else {
             Fate::Counts
         }
-    }
-
-    /// Whether only revocations have voided it, and a copy that no void lists says all that it says.
-    #[cold]
-    fn is_restated(&self, row: &Row) -> bool {
-        let (evidence, decisions, id) = (self.evidence, self.decisions, &row.position.id);
-        let mut copies = evidence.copies(decisions.laws, id).filter_map(|copy| evidence.measurement(copy));
-        decisions.laws >= Laws::Five
-            && decisions.distrusted.contains(id)
-            && copies.any(|copy| !decisions.voided.contains(&copy.position.id) && evidence.restates(copy, row))
     }
 
     /// Judges a value and verdict that a writer with `view` gave for the measurement `row`.

@@ -270,6 +270,24 @@ fn a_trusted_copy_that_comes_after_a_revocation_counts_unless_the_row_is_struck_
 }
 
 #[test]
+fn a_trusted_copy_that_saw_less_counts_but_answers_no_rework_on_a_revoked_tablets_word() {
+    let mut shop = Shop::with_plans(&["A"]);
+    shop.load("a.csv", &text(TIMED_VALUES, &format!("A,C1,10.30,{}", shop.now())));
+    shop.change_tablet();
+    shop.sync();
+    shop.dispose("A", "rework");
+    let retest = text(TIMED_VALUES, &format!("A,C1,10.01,{}", shop.now()));
+    shop.load("b.csv", &retest);
+    assert_eq!(shop.open_findings("A"), 0);
+    let decree = twinlaw_history::Decree::Revoke { writer: shop.tablet.identity().id(), last: None };
+    shop.change_tablet();
+    shop.load("b.csv", &retest);
+    assert_eq!(gists(&tick(&shop.plant, shop.plant.revocation_orders(&[decree]).orders)), ["accepted"]);
+    shop.sync();
+    assert_eq!((shop.counting("A", "C1").0, shop.open_findings("A")), (2, 1));
+}
+
+#[test]
 fn a_log_that_drops_its_oldest_row_between_two_zones_keeps_each_failure() {
     let mut shop = Shop::with_plans(&["S1"]);
     for (offset, times) in [("+01:00", ["08:00", "08:30"]), ("+02:00", ["08:30", "09:00"])] {

@@ -1,9 +1,7 @@
 """A tablet that has a part's plan loads a timed file, and is revoked. Its replacement, which lacks the plan, loads the same file.
 
-Right: the replacement's value counts. It is void, since the revoked copy claims to have seen more.
+Right: the replacement's value counts, although the revoked copy claims to have seen more.
 """
-
-# expect: fail
 
 import twin
 from outcome import attempt, verdict
