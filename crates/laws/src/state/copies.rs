@@ -8,8 +8,17 @@ use super::decisions::Decisions;
 use super::evidence::{Evidence, Row, Subject};
 use super::numbers::Birth;
 use crate::Laws;
+use twinlaw_history::EntryId;
 use twinlaw_history::entry::Time;
-use twinlaw_history::{EffectId, EntryId};
+
+impl super::State {
+    /// Whether a void that is no revocation's lists any copy of a measurement.
+    pub fn is_voided_by_id(&self, id: &EntryId) -> bool {
+        let Decisions { voided, distrusted, .. } = &*self.decisions;
+        let copies = || self.evidence.copies(self.laws(), id).map(|copy| self.evidence.origin(copy).0.id);
+        !voided.is_empty() && copies().chain([*id]).any(|id| voided.contains(&id) && !distrusted.contains(&id))
+    }
+}
 
 impl Evidence {
     /// A subject's copies, with itself among them, or none if it was saved once. Fixes are copies only if their targets are.

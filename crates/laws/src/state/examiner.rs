@@ -142,7 +142,8 @@ impl<'a> Examiner<'a> {
         let (Examiner { evidence, decisions, .. }, id) = (self, &row.position.id);
         if evidence.amendments.get(id).is_some_and(|amendment| amendment.withdrawn) {
             Fate::Withdrawn
-        } else if !decisions.voided.is_empty() && decisions.voided.contains(id) && !evidence.is_restated(decisions, row) {
+        } else if !decisions.voided.is_empty() && decisions.voided.contains(id) && !evidence.is_restated(decisions, row)
+        {
             Fate::VoidedById
         } else if row.gauge != NONE
             && !decisions.voided_gauges.is_empty()

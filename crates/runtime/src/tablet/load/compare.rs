@@ -9,6 +9,7 @@ use super::refusal::{Doubt, Doubts};
 use super::rivals::{Restated, Rivals};
 use super::row::{measure, series};
 use super::subjects::{Counts, Subjects, subject};
+use super::taken_back::TakenBack;
 use super::twins::Twins;
 use crate::Result;
 use crate::tablet::budget::Loads;
@@ -136,6 +137,7 @@ impl<'a> Comparison<'a> {
                 twins.pair_flags(&self.logs_repeated(&rows, &twins, held), false);
             }
         }
+        let mut taken_back = TakenBack::new(twins.single().filter(|_| self.mode == Mode::Replace));
         let unpaired = Restated::new(twins.single().filter(|it| self.mode == Mode::OnlyNew && !is_superseded(it)));
         let mut lacked = Rivals::new(twins.single().filter(|held| !is_superseded(held)));
         let samples = renumber(&rows, &twins, held);
@@ -155,7 +157,10 @@ impl<'a> Comparison<'a> {
                 false if twin.is_none() && needs_what_went(row) => Some(Doubt::LetGo),
                 false if twin.is_none() && self.mode == Mode::OnlyNew => {
                     let log = self.known.text.filter(|start| row.line <= start.last_line).map(|it| it.loaded.log);
-                    unpaired.by(row, log).map(|held| Doubt::Restates(held.origin()))
+                    unpaired.by(row, log, bearing == Bearing::Fails).map(|held| Doubt::Restates(held.origin()))
+                }
+                false if twin.is_none() && self.mode == Mode::Replace && bearing != Bearing::Fails => {
+                    taken_back.revived_by(row).map(|held| Doubt::Revives(held.origin()))
                 }
                 _ if self.mode != Mode::Plain => None,
                 true if twin.is_some_and(|it| it.standing == Standing::Replaced) => Some(Doubt::Replaced),
@@ -209,7 +214,9 @@ impl<'a> Comparison<'a> {
         }
         let nonces = [Some(self.nonces.shared), Some(self.nonces.own), self.nonces.written];
         found.is_held |= held.iter().any(|it| nonces.contains(&Some(it.run().header().nonce)));
-        for held in twins.single().filter(|it| it.standing == Standing::Stands && it.row.characteristic().is_some()) {
+        // A voided sample must be measured again, and a withdrawn one need not be.
+        let stands = |it: &Held<'_>| it.standing == Standing::Stands && !(it.is_voided && self.mode == Mode::Replace);
+        for held in twins.single().filter(|it| stands(it) && it.row.characteristic().is_some()) {
             found.lacking.entry(held.log).or_default().push((part.to_owned(), held.targets()));
         }
         Ok(())

@@ -36,6 +36,8 @@ pub(super) struct Held<'a> {
     /// By this tablet's clock, if this tablet remembers the load.
     pub loaded_at: Option<Time>,
     pub standing: Standing,
+    /// An order has voided it by its id.
+    pub is_voided: bool,
     /// Its values, and those that corrections gave them.
     pub values: Vec<Value>,
 }
@@ -52,6 +54,12 @@ impl<'a> Held<'a> {
     /// Whether an earlier release may have read less of its file than is read now.
     pub fn is_of_an_earlier_reader(&self) -> bool {
         !is_of_a_load(self.run())
+    }
+
+    /// Whether someone has voided, withdrawn or corrected it by its id.
+    pub fn is_taken_back(&self) -> bool {
+        let is_corrected = self.standing == Standing::Stands && self.values.len() > self.row.patches().count();
+        self.is_voided || self.standing == Standing::Withdrawn || is_corrected
     }
 
     /// What must be withdrawn to take it back. Only a stated tie is sure to take a further value along.
@@ -156,6 +164,7 @@ pub(super) fn rows<'a>(
         let forgotten = |nonce| own_logs.get(nonce).into_iter().flatten().filter(move |log| is_forgotten(nonce, log));
         let mut logs = loaded.map(|it| it.log).into_iter().chain(of_copies.flat_map(forgotten).copied());
         let log = logs.next();
+        let is_voided = row.patches().any(|((id, _), _)| state.is_voided_by_id(id));
         let by_name = |file: &str| nonce_of(name("earlier", &[&run.writer().0, &nonce, file.as_bytes()]));
         Held {
             content: row.content(),
@@ -163,6 +172,7 @@ pub(super) fn rows<'a>(
             further_logs: logs.filter(|it| Some(*it) != log).collect(),
             loaded_at: loaded.map(|it| it.at),
             standing: standing.min().unwrap_or(Standing::Stands),
+            is_voided,
             values: values.chain(fixes.map(|&Correction { value, verdict, .. }| (value, verdict))).collect(),
             row,
         }

@@ -18,6 +18,7 @@ mod rivals;
 mod row;
 mod stand_ins;
 mod subjects;
+mod taken_back;
 mod twins;
 
 use super::keys::{Key, Memo};

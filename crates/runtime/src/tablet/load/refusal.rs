@@ -9,6 +9,8 @@ const OPTIONS: &str = "Give --only-new to save only the rows that are not record
     again, or --replace if this file corrects the earlier one";
 const IF_RESTATED: &str = "Give --replace if this file corrects the earlier one, also if it has new rows too, or --again if \
     every row was measured again";
+const IF_REVIVED: &str = "Take that row out of the file, or give it its corrected value, and give --replace again. If it \
+    was measured again, then load it as a file of its own, with --again";
 const IF_REWORKED: &str = "If it was measured after the rework, date it or give --again";
 /// `--again` for the whole file would bring its old values back, also those that were withdrawn.
 const IF_REWORKED_AMONG_OLD: &str = "If it was measured after the rework, date it, or first load its row as a file of its \
@@ -25,6 +27,8 @@ pub(super) enum Doubt {
     Restates(String),
     /// A corrected file has withdrawn it.
     Replaced,
+    /// It may be a value that was voided, withdrawn or corrected.
+    Revives(String),
     LetGo,
     Early,
     /// It may be another repeat than the one that is wanted. The text is the heading of its number.
@@ -57,6 +61,10 @@ impl Doubt {
             Doubt::Replaced => format!("this row for {of} was recorded, and a corrected file has replaced it since"),
             Doubt::Empty(origin) => format!("{}, and this row is empty", recorded(origin)),
             Doubt::Struck(origin) => format!("{}, and this row has no valid value in its place", recorded(origin)),
+            Doubt::Revives(origin) => format!(
+                "this row for {of} may be the value from {origin} with another time, field or limit, and that value was \
+                 voided, withdrawn or corrected"
+            ),
             Doubt::LetGo => format!(
                 "this row for {of} may be recorded already, and this tablet has let go of that part to stay within its disk \
                  budget. It can compare the row, also for --only-new and --replace, once it follows the part and has synced"
@@ -81,6 +89,8 @@ pub(super) struct Doubts {
     unplaced: Option<((usize, String), String)>,
     /// `--only-new` is no way on.
     is_restated: bool,
+    /// Nor is `--replace`.
+    is_revived: bool,
     /// A sync alone is no way on.
     pub is_let_go: bool,
     rows: usize,
@@ -96,10 +106,6 @@ impl Doubts {
         self.failing.extend(fails.then_some(line));
     }
 
-    pub fn fails(&self, line: usize) -> bool {
-        self.failing.contains(&line)
-    }
-
     pub fn add(&mut self, line: usize, part: &str, characteristic: Option<&str>, doubt: Doubt) {
         if let Doubt::Unplaced(heading) = &doubt {
             let fix = format!(
@@ -110,6 +116,7 @@ impl Doubts {
         }
         self.is_let_go |= matches!(doubt, Doubt::LetGo);
         self.is_restated |= matches!(doubt, Doubt::Restates(_) | Doubt::Struck(_));
+        self.is_revived |= matches!(doubt, Doubt::Revives(_));
         let first = if matches!(doubt, Doubt::Early) { &mut self.early } else { &mut self.first };
         if first.as_ref().is_none_or(|(first, _)| line < *first) {
             *first = Some((line, doubt.describe(part, characteristic)));
@@ -127,6 +134,7 @@ impl Doubts {
             (None, Some(early)) => {
                 (located(early), if *recorded_rows > 0 { IF_REWORKED_AMONG_OLD } else { IF_REWORKED })
             }
+            (Some(first), _) if self.is_revived => (located(first), IF_REVIVED),
             (Some(first), _) if self.is_restated => (located(first), IF_RESTATED),
             (Some(first), None) => (located(first), OPTIONS),
             (Some(first), Some(early)) => (format!("{}; also, {}", located(first), located(early)), OPTIONS),

@@ -3,7 +3,7 @@
 use super::file::FileRow;
 use super::held::{Held, Standing, Value, file_of};
 use super::memory::Log;
-use super::row::measure;
+use super::row::{measure, series};
 use super::twins::When;
 use foldhash::HashMap;
 use twinlaw_files::Clock;
@@ -173,9 +173,9 @@ impl<'t, 'a> Rivals<'t, 'a> {
     }
 }
 
-/// Whether a row says all that a recorded one does, and has more fields, gauges or limits.
+/// Whether a row has each value of a recorded one, and has more fields, gauges or limits.
 fn only_gains(row: &FileRow<'_>, held: &Held<'_>) -> bool {
-    let ((by, _, fields), (held_by, _, held_fields)) = (row.row.details(false), held.row.details(false));
+    let ((.., fields), (.., held_fields)) = (row.row.details(false), held.row.details(false));
     let is_kept = |old: &Measure<'_>| {
         row.row.patches().filter_map(|(_, patch)| measure(patch)).any(|new| {
             let [old_numbers, numbers] =
@@ -187,9 +187,8 @@ fn only_gains(row: &FileRow<'_>, held: &Held<'_>) -> bool {
             (old_numbers[0], old.verdict, old.gauge) == (numbers[0], new.verdict, new.gauge) && keeps_limits
         })
     };
-    let keeps_all = held.row.patches().filter_map(|(_, patch)| measure(patch)).all(is_kept)
-        && held_fields.iter().all(|it| fields.contains(it));
-    keeps_all && by == held_by && (held_fields.len() < fields.len() || row.content != held.content)
+    let keeps_all = held.row.patches().filter_map(|(_, patch)| measure(patch)).all(is_kept);
+    keeps_all && (held_fields.len() < fields.len() || row.content != held.content)
 }
 
 /// What shows two rows with one value to be of one measurement.
@@ -203,6 +202,8 @@ enum Occasion<'a> {
     Text(Log),
     /// The two have this day or none, and the row only says more.
     Day(Option<&'a str>),
+    /// The two have this day or none, and differ only in their labels. The second text is their sample or its series.
+    Sample(Option<&'a str>, Option<&'a str>),
 }
 
 /// The recorded values that no row equals. A row may still be one of them, with other fields, limits or digits.
@@ -220,6 +221,8 @@ impl<'t, 'a> Restated<'t, 'a> {
                 held.row.time_text().map(Occasion::Written),
                 held.log.map(Occasion::Text),
                 Some(Occasion::Day(held.row.time_text())),
+                Some(Occasion::Sample(held.row.time_text(), held.row.sample())),
+                Some(Occasion::Sample(held.row.time_text(), series(held.row.sample()).0)),
             ];
             let signs = signs_of_held(held.values[0], false);
             for occasion in others.into_iter().flatten().chain(minutes) {
@@ -229,8 +232,8 @@ impl<'t, 'a> Restated<'t, 'a> {
         Restated(all)
     }
 
-    /// `log` is that of the loaded text that the row lies in.
-    pub fn by(&self, row: &FileRow<'a>, log: Option<Log>) -> Option<&'t Held<'a>> {
+    /// `log` is that of the loaded text that the row lies in. A row that `fails` under another label is a finding of its own.
+    pub fn by(&self, row: &FileRow<'a>, log: Option<Log>, fails: bool) -> Option<&'t Held<'a>> {
         let (characteristic, mut occasions) = (row.row.characteristic()?, Vec::from_iter(log.map(Occasion::Text)));
         if let Some(date) = row.date.filter(|_| row.clock != Clock::None) {
             let second = date.unix_ms().div_euclid(1000);
@@ -243,7 +246,12 @@ impl<'t, 'a> Restated<'t, 'a> {
             let of_its_day = || {
                 held(Occasion::Day(row.row.time_text())).filter(|it| row.clock == Clock::None && only_gains(row, it))
             };
-            occasions.iter().copied().find_map(held).or_else(of_its_day)
+            let relabelled = || {
+                let sample = if row.number.is_some() { row.series() } else { row.row.sample() };
+                held(Occasion::Sample(row.row.time_text(), sample))
+                    .filter(|it| row.clock == Clock::None && (row.content == it.content || only_gains(row, it)))
+            };
+            occasions.iter().copied().find_map(held).or_else(of_its_day).or_else(|| (!fails).then(relabelled)?)
         })
     }
 }

@@ -80,7 +80,7 @@ fn equal_values_are_paired_by_their_times() {
 }
 
 #[test]
-fn only_new_saves_whole_each_row_that_differs_in_anything() {
+fn only_new_saves_whole_each_row_that_differs_in_more_than_a_label() {
     let head = "Serial,Char,Value,Measured Min,Measured Max,Unit,Gauge,Inspector\n";
     for (row, saved) in [
         ("10.010,9.96,10.02,mm,G-7,Ann", 0),
@@ -88,12 +88,24 @@ fn only_new_saves_whole_each_row_that_differs_in_anything() {
         ("10.01,9.96,,mm,G-7,Ann", 2),
         ("10.01,9.96,10.02,in,G-7,Ann", 3),
         ("10.01,9.96,10.02,mm,G-8,Ann", 3),
-        ("10.01,9.96,10.02,mm,G-7,Bob", 3),
     ] {
         let shop = Shop::with_plans(&["S1"]);
         shop.load("1.csv", &text(head, "S1,C1,10.01,9.96,10.02,mm,G-7,Ann"));
         shop.refuses("2.csv", &text(head, &format!("S1,C1,{row}")), &["--only-new"]);
         assert_eq!(shop.load_with("2.csv", &text(head, &format!("S1,C1,{row}")), Mode::OnlyNew), saved, "{row}");
+    }
+}
+
+#[test]
+fn another_inspectors_equal_row_needs_again_unless_it_fails() {
+    let head = "Serial,Char,Value,Measured Min,Measured Max,Inspector\n";
+    for (max, mode) in [("10.02", Mode::Again), ("10.09", Mode::OnlyNew)] {
+        let (shop, sheet) = (Shop::with_plans(&["S1"]), |by| text(head, &format!("S1,C1,10.01,9.96,{max},{by}")));
+        shop.load("1.csv", &sheet("Ann"));
+        if mode == Mode::Again {
+            shop.refuses_with("2.csv", &sheet("Bob"), Mode::OnlyNew, &["--again"]);
+        }
+        assert_eq!(shop.load_with("2.csv", &sheet("Bob"), mode), 3);
     }
 }
 

@@ -127,3 +127,55 @@ fn fields_that_an_earlier_reader_dropped_make_a_new_row_only_if_it_replaces_the_
     assert_eq!([Mode::OnlyNew, Mode::Replace].map(|mode| shop.load_with("a.jsonl", &file, mode)), [0, 1]);
     assert_eq!(shop.counting("P", "C1").0, 1);
 }
+
+/// Voids, withdraws or corrects the first value of the part P.
+fn strike(shop: &Shop, how: &str) {
+    let id = &shop.entries("P", "measure")[0]["id"];
+    match how {
+        "void" => shop.accept(json!({"kind": "void", "part": "P", "measurements": [id], "text": "bad setup"})),
+        "withdraw" => shop.record(json!({"kind": "correct", "part": "P", "target": id, "text": "another piece"})),
+        _ => shop.record(json!({"kind": "correct", "part": "P", "target": id, "value": "10.04", "text": "typo"})),
+    }
+}
+
+#[test]
+fn it_brings_back_no_struck_value_with_a_mended_label_gauge_or_time() {
+    let sheet = |(order, gauge, time): (u8, u8, &str), parts: &[&str]| {
+        let rows = Vec::from_iter(parts.iter().map(|part| format!("{part},C1,10.01,G-{gauge},{time}")));
+        text(&format!("Work Order: W-{order}\nSerial,Char,Value,Gauge,Timestamp\n"), &rows.join(";"))
+    };
+    let first = (71, 1, "2026-03-02 07:00:05");
+    for how in ["void", "withdraw", "correct"] {
+        for mended in [(17, 1, first.2), (71, 2, first.2), (71, 1, "2026-03-03 07:00:05")] {
+            let shop = Shop::with_plans(&["P", "Q"]);
+            shop.load("a.csv", &sheet(first, &["P", "Q"]));
+            strike(&shop, how);
+            shop.refuses_with("a.csv", &sheet(mended, &["P", "Q"]), Mode::Replace, &["was voided", "Take that row"]);
+            assert_eq!(shop.load_with("a.csv", &sheet(mended, &["Q"]), Mode::Replace), 1);
+            assert_eq!(shop.counting("P", "C1").0, u64::from(how == "correct"));
+        }
+    }
+}
+
+#[test]
+fn it_takes_a_value_that_equals_a_struck_one_and_is_later_or_sound() {
+    let shop = Shop::with_plans(&["P"]);
+    let sheet = |order, rows: &str| text(&format!("Work Order: W-{order}\n{TIMED_VALUES}"), rows);
+    let sound = "P,C1,10.01,2026-03-02 07:01";
+    shop.load("a.csv", &sheet(71, &format!("P,C1,10.01,2026-03-02 07:00;{sound}")));
+    strike(&shop, "withdraw");
+    shop.load_with("a.csv", &sheet(17, &format!("{sound};P,C1,10.01,{}", shop.now())), Mode::Replace);
+    assert_eq!(shop.counting("P", "C1").0, 2);
+}
+
+#[test]
+fn a_voided_sample_stays_unmeasured_when_its_row_is_taken_out_and_put_back() {
+    let (shop, head) = (Shop::with_plans(&["P"]), "Serial,Char,Sample,Value\n");
+    let both = text(head, "P,C1,left,10.01;P,C1,right,10.02");
+    shop.load("a.csv", &both);
+    strike(&shop, "void");
+    for sheet in [text(head, "P,C1,right,10.03"), both] {
+        shop.load_with("a.csv", &sheet, Mode::Replace);
+        assert_ne!(shop.order(release("P")), "accepted");
+    }
+}

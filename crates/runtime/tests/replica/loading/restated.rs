@@ -94,3 +94,25 @@ fn an_untimed_row_that_gains_a_gauge_or_a_limit_is_not_new() {
         shop.refuses_with("a.csv", &text(head, fuller), Mode::OnlyNew, &["may be that one", "--replace"]);
     }
 }
+
+#[test]
+fn only_new_does_not_double_an_untimed_row_below_a_changed_label() {
+    for (old, new) in [("Page 1 of 1", "Page 1 of 2"), ("Inspector: Ana", "Inspector: Ben"), ("Lot: 7", "")] {
+        for (head, day) in [(VALUES, ""), ("Serial,Char,Value,Date\n", ",2026-03-02")] {
+            let shop = Shop::with_plans(&["P", "Q"]);
+            let sheet = |label, rows: &str| text(&format!("{label}\n{head}"), rows);
+            shop.load("a.csv", &sheet(old, &format!("P,C1,10.01{day}")));
+            let grown = sheet(new, &format!("P,C1,10.01{day};Q,C1,10.02{day}"));
+            shop.refuses_with("a.csv", &grown, Mode::OnlyNew, &["may be that one", "Give --replace"]);
+            shop.load_with("a.csv", &grown, Mode::Replace);
+            assert_eq!(["P", "Q"].map(|part| shop.counting(part, "C1").0), [1, 1]);
+        }
+    }
+}
+
+#[test]
+fn only_new_takes_another_inspectors_equal_value_for_another_sample() {
+    let (shop, head) = (Shop::with_plans(&["P"]), "Serial,Char,Sample,Value,Inspector\n");
+    shop.load("a.csv", &text(head, "P,C1,left,10.01,Ana"));
+    assert_eq!(shop.load_with("b.csv", &text(head, "P,C1,right,10.01,Ben"), Mode::OnlyNew), 1);
+}
