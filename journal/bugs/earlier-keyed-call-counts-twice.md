@@ -23,3 +23,6 @@ Release 0.1.0 wrote nothing of the key into history, and the backup is from befo
 
 `cases/known/earlier_keyed_call_counts_twice.py` shows the first. Waiting brings no more evidence, since the only trace of the key was in the lost folder.
 To take equal patches for copies would lose a saved count in the second.
+
+A refusal would not do either. The tablet is offline and holds no trace of the call, so it would have to refuse every keyed call until it has synced. Apps send a key with each call, so
+an inspector could then record no failure. A wiped tablet does not even know that it once ran that release.

@@ -7,8 +7,8 @@
 **Cause.** A tablet that lacked its loads took each timed row that it did not see fail. It had lost its plans too.
 
 **Fix.** Until its sync, it refuses a load with no option if any new row is dated before the tablet came back. No plan or limit enters into that, so a stale plan and a file's looser limits are covered too.
-`--only-new` still works offline, since that leaves a replaced row withdrawn at any tablet.
+`--only-new` still worked offline, until [a later fix](only-new-doubled-an-edited-row-after-a-wipe.md).
 
 **Test.** `a_load_that_depends_on_nothing_lost_needs_no_sync`, and `cases/reloads/wiped_tablet_takes_a_failure_of_its_lost_plan.py`.
 
-**Cost.** Before that sync, a growing timed log needs `--only-new`.
+**Cost.** Before that sync, a growing timed log is refused.

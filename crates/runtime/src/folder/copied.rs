@@ -51,6 +51,11 @@ impl Births {
     pub fn distrust_if_new(self, replica: &Replica, mark: Option<Provenance>, has_run: bool) -> Result<()> {
         let first_start = mark == Some(Provenance::New);
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
+        if replica.role() == Role::Tablet
+            && let Err(error) = replica.note_upgrade(noted.is_some())
+        {
+            tracing::warn!(%error, "cannot note whether an earlier release made this folder");
+        }
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
             let (is_tablet, is_backup) = (replica.role() == Role::Tablet, replica.generation() > 0);
             replica.forget_served();

@@ -108,7 +108,7 @@ fn a_load_that_depends_on_nothing_lost_needs_no_sync() {
         [Mode::Plain, Mode::OnlyNew, Mode::Again, Mode::Replace].map(|mode| takes(text, mode))
     };
     assert_eq!(by_mode(&timed), [true, true, false, false]);
-    assert_eq!(by_mode(&|_| timed("2020-01-05T10:15:00Z")), [false, true, false, false]);
+    assert_eq!(by_mode(&|_| timed("2020-01-05T10:15:00Z")), [false; 4]);
     let failure = |at: &str| format!("part,characteristic,verdict,at\nP,C1,fail,{at}\n");
     assert_eq!(by_mode(&failure), [true, true, false, false]);
     assert_eq!(by_mode(&|_| failure("2020-01-05T10:15:00Z")), [false; 4]);
@@ -118,20 +118,37 @@ fn a_load_that_depends_on_nothing_lost_needs_no_sync() {
 }
 
 #[test]
+fn a_timed_row_with_another_label_is_not_doubled_after_a_wipe() {
+    let (mut world, [plant], tablet) = fleet();
+    let log = |shift| format!("Shift: {shift}\nat,{}", sheet(["2020-01-05T10:01:01Z,P,C1,10.01"]));
+    assert_eq!(saved(&mut world, tablet, &log(1)), Some(1));
+    world.sync(tablet, plant).unwrap();
+    wipe(&mut world, tablet);
+    assert_eq!(saved(&mut world, tablet, &log(2)), None);
+    world.sync(tablet, plant).unwrap();
+    assert!(world.load(tablet, "log.csv", &log(2), Mode::OnlyNew).unwrap_err().detail().contains("Give --replace"));
+    assert_eq!(world.load(tablet, "log.csv", &log(2), Mode::Replace).unwrap().withdrawn.len(), 1);
+}
+
+#[test]
 fn a_replacement_reaches_across_a_wipe_only_within_one_file() {
     // The second file starts with the first load, or only overlaps it.
     for (later, withdrawn) in [([1, 2, 4], Some(1)), ([2, 4, 5], None)] {
         let (mut world, [plant], tablet) = fleet();
+        let carrier = world.add_tablet("carrier", &[]);
         let load = |world: &mut World, rows: &[u8], mode| {
             let text = sheet(rows.iter().map(|row| format!("2020-01-05T10:0{row}:01Z,P,C{row},10.01")));
-            let loaded = world.load(tablet, "log.csv", &format!("at,{text}"), mode);
-            world.sync(tablet, plant).unwrap();
-            loaded.map(|it| it.withdrawn.len())
+            world.load(tablet, "log.csv", &format!("at,{text}"), mode).map(|it| it.withdrawn.len())
         };
         load(&mut world, &[1, 2], Mode::Plain).unwrap();
         load(&mut world, &[1, 2, 3], Mode::Plain).unwrap();
+        world.sync(tablet, carrier).unwrap();
         wipe(&mut world, tablet);
+        world.sync(tablet, plant).unwrap();
         load(&mut world, &later, Mode::OnlyNew).unwrap();
+        for node in [carrier, tablet] {
+            world.sync(node, plant).unwrap();
+        }
         let replaced = load(&mut world, &later, Mode::Replace);
         assert_eq!(replaced.inspect_err(|it| assert!(it.detail().contains("several earlier loads"))).ok(), withdrawn);
     }

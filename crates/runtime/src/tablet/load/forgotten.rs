@@ -14,8 +14,8 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Time};
 
 const CAUSE: &str = "this tablet was wiped, restored or copied, and does not have its earlier loads back";
+const UPGRADED_NOTE: &str = "upgraded";
 const SYNC: &str = "Sync with a plant that is not cut off from the others, and load the file again";
-const OR_ONLY_NEW: &str = ". Or give --only-new, by which a row that was replaced stays so";
 
 /// Whether a later load's outcome can depend on this run.
 pub(crate) fn bears_on_loads(run: &Run) -> bool {
@@ -30,7 +30,16 @@ impl Replica {
     /// None if this is the tablet's first folder.
     pub(crate) fn past(&self) -> Option<Past> {
         let noted = self.note(Past::NOTE).map(|note| Past::from_cbor(&note).unwrap_or(Past::lost_at(i64::MAX)));
-        noted.or_else(|| (self.generation() > 0).then(Past::default))
+        noted.or_else(|| {
+            (self.generation() > 0 || self.note(UPGRADED_NOTE).is_some_and(|it| it[..] == [1])).then(Past::default)
+        })
+    }
+
+    /// Call this at each start, with whether the store has run before. Only the first call counts, so it tells whether an earlier
+    /// release made the store. Those did not note a wipe, so such a tablet asks a plant whether it lacks any of its loads.
+    pub(crate) fn note_upgrade(&self, has_run: bool) -> Result<()> {
+        self.note(UPGRADED_NOTE)
+            .map_or_else(|| self.set_note_at_least_in_memory(UPGRADED_NOTE, &[has_run.into()]), |_| Ok(()))
     }
 
     /// Says that this tablet may have saved more until now than it holds. That holds for this start even if it cannot be noted.
@@ -59,21 +68,14 @@ pub(super) fn check(file: &File<'_>, mode: Mode, found: &Findings, until: Time) 
         Mode::Again => new
             .find(|index| clock(*index) != Clock::None)
             .map(|index| (name(index), "whether this row's time is that of an earlier test", "")),
-        // A row with its own time has a row mark, and so counts once. But it could be the copy of a replaced one, and only the
-        // lost plans may show that it fails. So it takes the user's word that a row which equals a recorded one is old.
+        // Even a row with its own time could be the copy of a replaced one, or a recorded one with another label.
         Mode::Plain | Mode::OnlyNew => {
             let is_new = |index: usize| clock(index) != Clock::None && drafts[index].given_date() > Some(until);
-            let fails = |index: usize| found.doubts.fails(outline.places[index].line);
             let is_untimed = (0..drafts.len()).all(|index| clock(index) == Clock::None);
             let or_again =
                 if is_untimed && old.is_empty() { ". Or give --again if none of its rows was ever loaded" } else { "" };
-            let mut earlier = new.filter(|index| !is_new(*index));
-            let needs_a_sync = earlier.clone().find(|index| clock(*index) != Clock::Own || fails(*index));
-            let needs_a_word = earlier.next().filter(|_| mode == Mode::Plain);
-            let doubt = needs_a_sync.map(|index| (name(index), "whether this row is recorded already", or_again));
-            doubt
-                .or(needs_a_word
-                    .map(|index| (name(index), "whether a corrected file has replaced this row", OR_ONLY_NEW)))
+            new.find(|index| !is_new(*index))
+                .map(|index| (name(index), "whether this row is recorded already", or_again))
         }
     };
     doubt.map_or(Ok(()), |(place, what, other_fix)| {
