@@ -253,7 +253,7 @@ impl Draft {
         let (Taken::At(at), true) = (self.taken, state.laws() >= Laws::Three) else { return false };
         let own = state.voids_of(measure).and_then(|it| Some((it.mark(state.laws())?.0, it.before(state.laws())?)));
         let mut marks = own.into_iter().chain(state.marks_of_other_spellings(measure));
-        marks.any(|(mark, cut_off)| at >= cut_off && Some(at) <= state.latest_voided(measure, mark))
+        marks.any(|(mark, cut_off)| at >= cut_off && state.has_voided_since(measure, mark, at))
     }
 
     pub(super) fn is_by_a_gauge(&self) -> bool {

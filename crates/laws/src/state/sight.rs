@@ -3,6 +3,7 @@
 //! Short lists go into every run. Of a long one, a run has only the ids that bear on its own measurements, so that
 //! what is written grows with the work and not with its square.
 
+use super::evidence::Subject;
 use super::trial::Trial;
 use super::voids::GaugeVoids;
 use super::{State, UNDATED, ascending};
@@ -45,13 +46,20 @@ impl State {
         measure.gauge.into_iter().flat_map(|gauge| self.decisions.marks_of_other_spellings(gauge))
     }
 
-    /// The latest true date among the values of a new measurement's gauge, in any spelling, that did not see `mark`.
-    pub(crate) fn latest_voided(&self, measure: &Measure<'_>, mark: EffectId) -> Option<Time> {
+    /// Whether a value of a new measurement's gauge, in any spelling, did not see `mark` and has a true date from `at` on.
+    pub(crate) fn has_voided_since(&self, measure: &Measure<'_>, mark: EffectId, at: Time) -> bool {
         let evidence = &*self.evidence;
-        let spellings = evidence.spellings.get(&twinlaw_history::entry::firm_gauge(measure.gauge?))?;
-        let stretches = spellings.iter().flat_map(|gauge| &evidence.gauge_uses[*gauge].stretches);
+        let spellings = measure.gauge.and_then(|it| evidence.spellings.get(&twinlaw_history::entry::firm_gauge(it)));
+        let uses = || spellings.into_iter().flatten().map(|gauge| &evidence.gauge_uses[*gauge]);
         let saw = |view: u32, id| evidence.views[view as usize].binary_search(id).is_ok();
-        stretches.filter(|(view, _)| !saw(*view, &mark) && !saw(*view, &UNDATED)).map(|(_, at)| *at).max()
+        let fits = |view: u32, date: Time| date >= at && !saw(view, &mark) && !saw(view, &UNDATED);
+        // A late copy may be dated when its call was repeated.
+        let is_an_original = |&index: &u32| {
+            let row = evidence.row(index);
+            fits(row.view, row.at) && !evidence.is_late(self.laws(), Subject::Measurement(index))
+        };
+        uses().flat_map(|it| &it.stretches).any(|&(view, latest)| fits(view, latest))
+            && (evidence.calls.repeats() == 0 || uses().flat_map(|it| it.rows.iter().rev()).any(is_an_original))
     }
 
     /// The reworks that every run lists, unless their list is long.
