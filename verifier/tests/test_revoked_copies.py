@@ -16,7 +16,9 @@ REVOCATION = "revocation/void/1"
 UNKNOWN, KEY_MARK = b"\x09" * 32, b"\xfa" * 15 + bytes(17)
 
 
-def _value(gauge: str = "G", fields: Tree | None = None, further: int | None = None, at: int = 0) -> Tree:
+def _value(
+    gauge: str = "G", fields: Tree | None = None, further: int | None = None, at: int = 0
+) -> Tree:
     return record(0, at, None, "C1", [0, 1], gauge, *[None] * 6, fields, None, further, 7)
 
 
