@@ -1,17 +1,28 @@
 # Seeds that still fail
 
 Models found these. A seed is another run at each commit, so look for its message and not for its number.
-One sweep ran 500 plain seeds and 500 of each theme but `beats`, at `b0b53c93`. Another ran 600 plain seeds and 600 each of `budgets`, `losses`, `clones`, `leaving`, `disks` and `links`, at about `3f3dbde5`.
+The latest sweep ran 400 seeds each of `clones`, `leaving`, `budgets`, `disks` and `losses`, a few commits after `0c056a21`.
+The seeds in the first table fail at `0c056a21` or soon after. None has a scripted test.
 
 | theme and seed | what failed | what is known |
 | --- | --- | --- |
-| `budgets` 351 | A sync succeeds, though the plant lacks a patch. | [Fixed](bugs/sync-succeeded-past-what-was-let-go.md). |
-| `leaving` 128 and others | An empty sync takes two round trips. | [Fixed](bugs/carrier-asked-the-last-plant-in-vain.md). |
-| `clones` 115, `budgets` 396, `leaving` 1021 | A recall voids an older value, a tablet stays stranded, or an order gets 400. | [The simulator was wrong](bugs/simulator-blamed-the-product-wrongly.md). |
-| `losses` 1155, `links` 1226, `sites` 1305, `leaving` 3103 | A restored plant waits for an operator, though another plant has its disk. | In 1155 and 3103 that other plant was still joining, so its word did not count. It has no scripted test. |
-| `losses` 1385, `eras` 1156 | A restored plant waits for an operator, though a tablet knew its fleet. | In 1385 one plant was still joining. It was not traced further. It has no scripted test. |
+| `budgets` 7700392 | A tablet's backup lacks some of its log or shelf. | The tablet had let go of history, and carried another's shifts. It is not traced. |
+| `budgets` 7700318 | An idle fleet's traffic never dies down. | A tablet that is over its budget lets go once a second. Each time, a linked tablet then sends it runs again. It is not traced further. |
+| `leaving` 7700331 | A wiped plant waits for an operator, though another plant has its disk. | That other plant was still joining, so its word did not count. |
+| `losses` 919200322 and 7700128 | A restored plant waits for an operator, though a tablet knew its fleet. | Both pass since the rules for restored fleets changed. They were not traced, so that may be chance. |
+| `clones` 5326 | An idle fleet's traffic starts again by itself. | One plant wrote one tick, two minutes after its last. It is not traced further. |
 
-Two messages of earlier sweeps did not come again: an idle fleet's traffic over its bound (`budgets` 61000736 at `210a56ac`), and a tablet that goes on carrying (`losses` 61000990, `beats` 520000249).
+These are fixed:
+
+| theme and seed | what failed | cause |
+| --- | --- | --- |
+| `budgets` 351 | A sync succeeds, though the plant lacks a patch. | [A bug](bugs/sync-succeeded-past-what-was-let-go.md) |
+| `leaving` 128, 919200170 and 919200351, and plain 919201785 | An empty sync takes two round trips. | [A bug](bugs/carrier-asked-the-last-plant-in-vain.md) |
+| `leaving` 919200042 and 919200388 | A full plant lacks a hold. | [A bug](bugs/reserve-stayed-small-after-a-full-start.md) |
+| `beats` 919200154 | A node goes round in circles. | [A bug](bugs/wiped-plant-kept-asking-for-an-account.md) |
+| `clones` 115, 5309 and 5310, `budgets` 396 and 520000119, `leaving` 1021 | Various | [The simulator was wrong.](bugs/simulator-blamed-the-product-wrongly.md) |
+
+One message of an earlier sweep did not come again: an idle fleet's traffic over its bound (`budgets` 61000736 at `210a56ac`).
 
 In `promises/`, one run of `places` broke `feed`, as a tablet's watcher left no last record. A watcher leaves none if a call after the fleet has come to rest gets neither 200 nor 409. Why that call failed is not traced.
 One run of `sites` broke `P8 recovers` on a starved machine.

@@ -75,8 +75,7 @@ impl Run {
         self.converge();
         let heard = self.world.read(tablet, twinlaw_laws::RECALLS).ok()?;
         heard["recalls"].as_array()?.iter().find(|recall| recall["gauge"] == "since")?;
-        // No node can tell a slow tablet from a fast plant. A recall spares nothing that a tablet dates after such a check.
-        let may_seem_slow = self.world.lag_ms_max(tablet) > SLOW_MS;
+        self.world.overlook_clock_of(tablet);
         self.world.jump_clock(tablet, since_ms - 3_600_000 - self.world.wall_ms(tablet));
         let values = vec![value("older", Some(since_ms - 1)), value("later", Some(since_ms)), value("slow", None)];
         self.record_call(tablet, values, Vec::new(), false);
@@ -84,6 +83,8 @@ impl Run {
         self.go_quiet();
         let reading = self.world.read(plant, "since").ok()?;
         let counting = Vec::from_iter(reading["measurements"].as_object()?.keys());
+        // No node can tell a slow tablet from a fast plant. A recall spares nothing that a tablet dates after such a check.
+        let may_seem_slow = self.world.lag_ms_max(tablet) > SLOW_MS;
         if may_seem_slow && counting.is_empty() {
             self.check.tally.add("excused: older values that were voided, since their tablet had seemed slow", 1);
             return Some(());

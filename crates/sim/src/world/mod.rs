@@ -97,7 +97,7 @@ impl World {
             network: Network::new(rng.u64(..)),
             places: Default::default(),
             traffic: None,
-            lags: BTreeMap::new(),
+            lags: Default::default(),
             rng,
             sync_rng: Rng::with_seed(!seed),
             now_ms: 0,
