@@ -9,4 +9,5 @@
 - **Cost:** After a restore or a move of every plant, releases and `revoke` wait for one start with `--start-alone` if the fleet's folder is offline, has a retired or unused plant, or is an earlier release's.
   `upgrading_a_fleet.rs` and a fleet run from a prepared folder have only copies, and now give that option. The runners of `faults` and `promises` give it if every plant was restored and the status asks for it.
 - **Tried first:** Believing no tablet at all. A restored fleet of one then always needed an operator, which broke two earlier cases.
-- **What it cannot see:** Plants that a copy of the fleet's folder enrolled while the original stayed in its place, if the first tablet to sync has not heard of them either.
+- **Still open:** Plants that a copy of the fleet's folder enrolled while the original stayed in its place, if the first tablet to sync has not heard of them either.
+  All three then have the bytes of a fleet of one plant, and a refusal is the first try above. `restored_founder_misses_plants_of_a_copied_root.py` is marked as failing.
