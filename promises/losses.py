@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from parts import LINKED_TABLETS
 from record import Json, Record
 
 STAMP_S = 1  # How far a call's stamps may be from its coming and its answer.
@@ -14,6 +15,7 @@ class Losses:
         self.lost = [fault for fault in self.faults if "lost_life" in fault]
         self.barriers = [barrier for barrier in record.of("barrier") if barrier["held"] and barrier["whole"]]
         self.syncs = record.answered("sync") + [file | {"t0": file["sent"]} for file in record.answered("carried")]
+        self.tries = record.of("sync") + record.of("carried")
         self.delivered = [status for status in record.of("unsent") if not status["unsent"]]
         self.revoked = {fault["node"] for fault in self.of("revoke") if fault["node"].startswith("tablet")}
         self.members = record.of("member")
@@ -138,9 +140,18 @@ class Losses:
     def shift(self, shift: Json) -> bool:
         return self.shown(shift) and self.deliveries_lost(shift)
 
+    def first_handed(self, shift: Json) -> float:
+        """The earliest that the shift can have left its tablet."""
+        if shift["node"].removesuffix("-clone") in LINKED_TABLETS:
+            return float(shift["t0"])
+        tries = (it for it in self.tries if shift["node"] in (it["node"], it["peer"]) and it["t1"] > shift["t0"])
+        return float(max(shift["t0"], min((it["t0"] for it in tries), default=math.inf)))
+
     def after_letting_go(self, shift: Json, time: float) -> bool:
         """docs/operating.md: a tablet lets go only of what two plants have, at two sites if there are two. Such plants lost it."""
-        lost = self.plants_lost({"t0": shift["t0"], "t1": time})
+        if (left := self.first_handed(shift)) > time:
+            return False
+        lost = self.plants_lost({"t0": left, "t1": time})
         has_sites = len(self.sites_of(lost)) >= min(2, self.site_count)
         return len(lost) > 1 and has_sites and self.deliveries_lost(shift, time)
 

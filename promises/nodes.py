@@ -19,7 +19,7 @@ import power
 from launcher import NodeProcess
 from laws import summary
 from net import Net
-from parts import CHANGING_LISTS, FOLLOWED, LAWS
+from parts import CHANGING_LISTS, FOLLOWED, LAWS, LINKED_TABLETS
 from record import Json
 from schema import Schemas
 from themes import Theme
@@ -255,7 +255,7 @@ class Fleet:
         for plant in self.plants[len(open_plants) :]:
             plant.peers = open_plants[:3]
             self.net.tell("hide", plant.name)
-        for n, tablet in enumerate(self.tablets[:4]):
+        for n, tablet in enumerate(self.tablets[: len(LINKED_TABLETS)]):
             tablet.peers = [self.plants[n % plants]]
         if theme.webbed:
             self.tablets[0].peers += [self.plants[-1], self.tablets[4]]

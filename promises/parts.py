@@ -12,6 +12,7 @@ EQUAL = "EQUAL/"  # These get equal patches with no key and no source.
 BUILT = "BUILT/"  # Assemblies and their components, which rest until plants have dropped them.
 GAUGED = ("SHOP/", BUILT)  # Their values name gauges.
 LAWS = 5
+LINKED_TABLETS = ("tablet-0", "tablet-1", "tablet-2", "tablet-3")  # Each has a plant as its `--peer`.
 CHANGING_LISTS = ("tablet-3", "tablet-5", "tablet-6")  # These keep dropping lanes. The others follow all of FOLLOWED.
 SELDOM_WATCHED = "tablet-8"  # With budgets, a part can leave its list and be let go of between two pages of its feed.
 WATCHED_TABLETS = ("tablet-0", "tablet-4", "tablet-7", SELDOM_WATCHED)  # Their feeds are followed, as each plant's is.

@@ -7,7 +7,7 @@ from check_fresh import is_current, siblings
 from check_shown import may_be_a_plants_own, untold
 from checking import Judge
 from lane import bits, heads
-from parts import BUSY, CHANGING_LISTS, FOLLOWED, SHARED, SHOP
+from parts import BUSY, CHANGING_LISTS, FOLLOWED, LINKED_TABLETS, SHARED, SHOP
 from record import Json, Record
 
 UNWRITTEN = base64.urlsafe_b64encode(bytes.fromhex("8182045820" + "77" * 32)).decode().rstrip("=")
@@ -82,7 +82,7 @@ def kept_photo(record: Record) -> tuple[Json, str]:
     judge = Judge(record)
     photos, syncs = judge.finals("plant")[0]["photos"], lasting_syncs(judge)
     shifts = (shift for shift in record.answered("record") if judge.losses.after(shift, syncs))
-    shifts = (shift for shift in shifts if shift["node"] not in CHANGING_LISTS)
+    shifts = (shift for shift in shifts if shift["node"] not in CHANGING_LISTS + LINKED_TABLETS)
     shifts = (shift for shift in shifts if any(patch["part"] in FOLLOWED for patch in shift["patches"]))
     return next((shift, it["photo"]) for shift in shifts for it in shift["patches"] if photos.get(it.get("photo")))
 
@@ -221,6 +221,8 @@ def let_go_of_a_photo(record: Record, plants_lost: int, after_s: float = 1e-4) -
     for kind in ("halt", "let-go"):
         record.events[kind] = [it for it in record.of(kind) if it["node"] != shift["node"]]
     record.events["let-go"].append({"node": shift["node"], "t": shift["t1"] + after_s})
+    stamp = {key: shift[key] for key in ("node", "life", "t0", "t1")}
+    record.events["sync"].append(stamp | {"is": "sync", "code": 0, "peer": "plant-0", "why": "load", "answer": None})
     spread = Judge(record).losses.spread_by(shift["t1"])
     own = [it for it in record.of("fault") if "lost_life" in it and (it["t"] < spread or it["node"] == shift["node"])]
     record.events["fault"] = [it for it in record.of("fault") if it not in own]
@@ -237,6 +239,13 @@ def let_go_of_a_shift(record: Record, plants_lost: int, after_s: float = 1e-4, i
     let_go_of_a_photo(record, plants_lost, after_s)
     for line in lines:
         del line["source"]
+
+
+def let_go_of_an_unsent_shift(record: Record) -> None:
+    node = kept_photo(record)[0]["node"]
+    let_go_of_a_shift(record, plants_lost=2)
+    for kind in ("sync", "carried"):
+        record.events[kind] = [it for it in record.of(kind) if node not in (it["node"], it["peer"])]
 
 
 def lose_beside_a_stranded_shift(record: Record, **suffix: object) -> None:
@@ -315,6 +324,7 @@ BESIDE_EXCUSES: dict[str, Callable[[Record], object]] = {
     "P1 photos: let go earlier": lambda r: let_go_of_a_photo(r, plants_lost=2, after_s=-1),
     "P1 patches: let go with one copy": lambda r: let_go_of_a_shift(r, plants_lost=1),
     "P1 patches: let go earlier": lambda r: let_go_of_a_shift(r, plants_lost=2, after_s=-1),
+    "P1 patches: let go unsent": let_go_of_an_unsent_shift,
     "P1 patches: a followed part": lambda r: let_go_of_a_shift(r, plants_lost=2, is_followed=True),
     "P1 carried: other parts are stranded": lambda r: lose_beside_a_stranded_shift(r, parts=["another"]),
     "P1 carried: fewer entries are stranded": lambda r: lose_beside_a_stranded_shift(r, entries=1),

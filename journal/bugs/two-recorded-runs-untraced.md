@@ -11,6 +11,6 @@
 | 941202 | A table differed on which copy counts. | The nodes were right. A copy is [passed over for one with a lower birth](../../docs/laws.md#repeated-calls). | `laws.py` has that rule. |
 | 941202 | Deep reads at a restored tablet gave components as not held. | The tablet was right. Its parts are [stale until a plant serves them](../../docs/protocol.md#current-stale-or-withheld). | The checker allows that until the tablet's first sync with a plant. |
 
-**Test.** The two records, judged again. All of 941202 now holds. `planted_excuses.py` has three losses of patches that lie just beside the new excuse.
+**Test.** The two records, judged again. All of 941202 now holds. `planted_excuses.py` has four losses of patches that lie just beside the new excuse.
 
 **Cost.** None.
