@@ -9,9 +9,12 @@ whose component came to await a recall stayed current in the feed, unless the as
 only for released assemblies. It also missed a part whose recall ended before any plant had written it into that part's lane.
 
 **Fix.** At a tablet that holds any recall, the feed gives each followed assembly above a changed part. When the recalls change, it also gives the
-followed parts that have the gauge or a field of an ended recall.
+followed parts that have the gauge or a field of an ended recall. A tester then found that a component off the list may not say where it is installed.
+So when such a part awaits a recall, or may have ceased to, the feed seeks its assemblies among the followed parts.
 
 **Test.** `the_feed_names_each_assembly_as_its_component_begins_and_ceases_to_await_a_recall` and
-`the_feed_names_a_part_whose_recall_has_ended_before_it_reached_the_lane`, in the simulator's `showing.rs`.
+`the_feed_names_a_part_whose_recall_has_ended_before_it_reached_the_lane`, in the simulator's `showing.rs`. So is
+`the_feed_names_an_assembly_whose_component_awaits_a_recall_and_is_not_followed`.
 
 **Cost.** Such a tablet's feed gives more parts that have not changed. The page after a change of the recalls looks at each followed part once more.
+So does a page with a stale part that awaits a recall.

@@ -266,14 +266,24 @@ impl Replica {
 
     /// An offline tablet can hold a recall for long before the parts' lanes change.
     fn mark_recalled(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
-        if self.tablet.is_some() && changes.iter().any(|it| it.part == RECALLS) {
+        // What is held of a stale part may not say where it is installed, so its assemblies are sought from above.
+        let is_news = |it: &PartStatus| it.part == RECALLS || (it.stale && self.tablet_awaits_a_recall(&it.part));
+        if self.tablet.is_some() && changes.iter().any(is_news) {
             let mut others = self.held_parts_after("", usize::MAX)?;
+            let has_new_recalls = changes.iter().any(|it| it.part == RECALLS);
+            let spared = if has_new_recalls { self.near_an_ended_recall(&others)? } else { BTreeSet::new() };
+            let may_be_in_any = spared.iter().any(|part| self.is_stale(part));
+            let is_assembly = |part: &String| {
+                let statuses = self.reader().statuses(std::slice::from_ref(part));
+                statuses.is_ok_and(|all| all.iter().any(|it| it.has_components))
+            };
             changes.iter().for_each(|it| _ = others.remove(&it.part));
             let list = self.work_list();
-            others.retain(|part| list.follows(part));
-            let spared = self.near_an_ended_recall(&others)?;
-            others.retain(|part| spared.contains(part) || self.tablet_awaits_a_recall(part));
-            changes.extend(self.reader().statuses(&Vec::from_iter(others))?);
+            let turned = others.iter().filter(|part| list.follows(part)).filter(|part| {
+                spared.contains(*part) || (may_be_in_any && is_assembly(part)) || self.tablet_awaits_a_recall(part)
+            });
+            let turned = Vec::from_iter(turned.cloned());
+            changes.extend(self.reader().statuses(&turned)?);
         }
         changes.iter_mut().for_each(|it| it.stale = it.stale || self.tablet_awaits_a_recall(&it.part));
         Ok(())

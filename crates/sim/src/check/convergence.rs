@@ -171,8 +171,8 @@ impl Checker {
     /// Reads every part at the node.
     pub fn check_reads(&mut self, world: &World, node: NodeId) {
         for part in self.parts_at(node) {
-            let mut plants = world.nodes().filter(|it| world.is_running(*it) && self.machines[it].role == Role::Plant);
-            let is_lost = plants.all(|plant| self.lacks_what_went(plant, node, &part));
+            let plants = world.nodes().filter(|it| world.is_running(*it) && self.machines[it].role == Role::Plant);
+            let is_lost = plants.map(|plant| self.lacks_what_went(plant, node, &part)).min() == Some(true);
             let is_gone =
                 self.has_let_go_of(node, &part) && (is_lost || !world.replica(node).work_list().follows(&part));
             demand!("P8", self.read_latest(world, node, &part) || is_gone, "{node} still cannot read {part}");

@@ -440,3 +440,41 @@ fn the_feed_names_a_part_whose_recall_has_ended_before_it_reached_the_lane() {
     feed.poll(&world, tablet);
     assert_eq!(current(&feed), [true; 3]);
 }
+
+#[test]
+fn the_feed_names_an_assembly_whose_component_awaits_a_recall_and_is_not_followed() {
+    let (mut world, plants, [tablet, _]) = fleet(6);
+    let recall = |kind: &str| json!({"kind": kind, "having": {"heat": "H-9"}, "text": "cracks"});
+    order(&mut world, plants[0], json!({"kind": "install", "part": "A", "assembly": "B"}));
+    order(&mut world, plants[0], recall("recall"));
+    world.follow(tablet, &["B"]).unwrap();
+    world.sync(tablet, plants[0]).unwrap();
+    let mut feed = Subscriber::default();
+    feed.poll(&world, tablet);
+    measure_a(&mut world, tablet);
+    feed.poll(&world, tablet);
+    assert!(!feed.takes_for_current("B"));
+    order(&mut world, plants[0], recall("end-recall"));
+    world.sync(tablet, plants[0]).unwrap();
+    feed.poll(&world, tablet);
+    assert!(feed.takes_for_current("B"));
+}
+
+/// An open bug. The tablet rightly does not show the part, but each sync then fails until the part leaves its list.
+#[test]
+#[should_panic(expected = "has let go of the history of part")]
+fn a_tablet_syncs_though_every_plant_has_lost_what_it_let_go_of_a_followed_part() {
+    let (mut world, plants, [tablet, _]) = fleet(7);
+    let backups = Vec::from_iter(plants.iter().map(|plant| world.run_backup(*plant)));
+    subscriber_of_a(&mut world, tablet, plants[0], only_a());
+    world.follow(tablet, &[]).unwrap();
+    let_go(&mut world, tablet, plants[0], "A");
+    plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
+    plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    world.follow(tablet, &["A"]).unwrap();
+    for _ in 0..5 {
+        world.run_for(30_000);
+        _ = world.sync(tablet, plants[0]);
+    }
+    world.sync(tablet, plants[0]).unwrap();
+}
