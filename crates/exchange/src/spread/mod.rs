@@ -128,8 +128,9 @@ impl Spread {
             if commit.suffix.size_bytes() > PUSH_BYTES_MAX || self.holders.has_writer(tip.0) {
                 self.holders.begin(tip, commit.range.clone(), node.now_ms());
                 // Mates would take a backlog's shifts for a flood, and leave them out of the stream that has the ticks on top.
-                if !fetch.is_in_a_backlog(node, tip.0) {
-                    self.holders.announce(tip);
+                match fetch.is_in_a_backlog(node, tip.0) {
+                    true => self.holders.put_off_announcing(tip),
+                    false => self.holders.announce(tip),
                 }
             }
             if let Some(route) = self.duties.remove(&tip) {
@@ -179,6 +180,9 @@ impl Spread {
         if is_due {
             self.swept_ms = now_ms;
             self.holders.sweep(now_ms);
+            if !fetch.is_lagging(node) {
+                self.holders.announce_late(now_ms);
+            }
 
             self.duties.retain(|(writer, _), _| fetch.wants.is_coming(*writer));
         }

@@ -200,3 +200,27 @@ fn catch_up_on_ticks_that_build_on_shifts(seed: u64) -> [u64; 4] {
     let percent = |n: usize| 100 * (received(&world, plants[n]) - before[n]) / log.position().0;
     [2, 3, 4, 5].map(percent)
 }
+
+#[test]
+fn the_shifts_of_a_backlog_soon_stop_spreading_in_a_quiet_fleet() {
+    for absent in 0..3 {
+        let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
+        world.tuning.lag_ticks = 50;
+        let plants = world.add_sites(&[(Site(0), 3)]);
+        let (absent, other) = (plants[absent], plants[(absent + 1) % 3]);
+        world.run_for(30_000);
+        world.kill(absent);
+        for n in 0..20 {
+            let (tablet, part) = (world.add_tablet(&format!("T{n}"), &[]), format!("P{n}"));
+            let text = String::from_iter((0..30_000).map(|_| rng.alphanumeric()));
+            world.record(tablet, &json!({"kind": "note", "part": part, "text": text}).to_string()).unwrap();
+            world.sync(tablet, other).unwrap();
+            world.run_for(2_000);
+            (16 * n..16 * (n + 1)).for_each(|key| _ = world.order(other, &hold(&part, key)).unwrap());
+        }
+        world.start(absent).unwrap();
+        world.run_for(40_000);
+        assert_eq!(world.replica(absent).history_hash(), world.replica(other).history_hash());
+        assert_eq!(world.status(absent).unwrap().exchange.spreading, 0);
+    }
+}

@@ -25,6 +25,8 @@ const PATIENCE_MS_PER_SUFFIX: u64 = 20;
 const PATIENCE_MS_MAX: u64 = 60_000;
 /// After the tree changes, nothing is reported for this long, since plants may still be looking for their new places.
 const CALM_MS: u64 = 1_500;
+/// By then the mates of a plant that has caught up have mostly had the same backlog.
+const UNANNOUNCED_MS: u64 = 15_000;
 /// After this long, a suffix is settled whoever lacks it.
 const SPREAD_MS: u64 = 300_000;
 /// Suffixes that are only heard of. Past this, a neighbour reports again when this plant announces its own copy.
@@ -48,6 +50,7 @@ struct Suffix {
     covered: Vec<(LinkId, Cover)>,
     told: Vec<(LinkId, Cover)>,
     since_ms: u64,
+    is_unannounced: bool,
     /// Since when an order, here or at another plant, has waited for it.
     hurried_ms: Option<u64>,
     /// Its parts, if a tablet handed it to this plant.
@@ -148,6 +151,18 @@ impl Holders {
     /// Lets the neighbours fetch a suffix from here, should its route fail.
     pub fn announce(&mut self, tip: ChainTip) {
         self.steps.extend(self.tree.neighbours().map(|link| tell(link, tip, OfferKind::Announce)));
+    }
+
+    /// Leaves that to [`Holders::announce_late`].
+    pub fn put_off_announcing(&mut self, tip: ChainTip) {
+        self.suffixes.entry(tip).and_modify(|suffix| suffix.is_unannounced = true);
+    }
+
+    /// A neighbour at which a suffix settled long ago says so only when that is announced.
+    pub fn announce_late(&mut self, now_ms: u64) {
+        let old = self.suffixes.iter_mut().filter(|(_, suffix)| now_ms >= suffix.since_ms + UNANNOUNCED_MS);
+        let due = old.filter_map(|(tip, suffix)| std::mem::take(&mut suffix.is_unannounced).then_some(*tip));
+        Vec::from_iter(due).into_iter().for_each(|tip| self.announce(tip));
     }
 
     pub fn set_parts(&mut self, tip: ChainTip, parts: Vec<String>) {
