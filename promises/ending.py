@@ -7,7 +7,8 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 from typing import TypeVar
 
 import archives
@@ -21,6 +22,7 @@ from record import Json
 from watchers import listing
 
 SETTLE_S, MENDING_S = 50, 25
+VERIFIED_EXPORTS = 3
 T = TypeVar("T")
 VERIFIER = os.environ.get("TWINLAW_VERIFIER")
 
@@ -133,19 +135,25 @@ def costs(fleet: Fleet) -> None:
 
 
 def replays(fleet: Fleet, askers: dict[Node, Asker], rng: random.Random) -> None:
-    for n, part in enumerate(rng.sample(SHOP, 8) + BUSY + rng.sample(SHARED, 7)):
-        tablets = [tablet for tablet in trusted(fleet) if part not in (tablet.dropped or ())]
-        node, file = rng.choice(fleet.plants + tablets), fleet.root / "export"
-        file.write_bytes(askers[node].get("export", part=part)[1])
-        runs = [cli("replay", file)]
-        runs += (
-            [subprocess.run([VERIFIER, file], capture_output=True, timeout=900, check=False)]
-            if VERIFIER and n < 3
-            else []
-        )
-        for done in runs:
-            event = {"is": "replay", "node": node.name, "part": part, "exit": done.returncode, "sha": sha(done.stdout)}
-            fleet.events.append(event | {"error": done.stderr[-300:].decode(errors="replace")})
+    """The Python verifier takes minutes for a busy part, so its runs go side by side."""
+    runs: list[tuple[Node, str, Future[subprocess.CompletedProcess[bytes]]]] = []
+    with ThreadPoolExecutor(VERIFIED_EXPORTS + 1) as pool:
+        for n, part in enumerate(rng.sample(SHOP, 8) + BUSY + rng.sample(SHARED, 7)):
+            tablets = [tablet for tablet in trusted(fleet) if part not in (tablet.dropped or ())]
+            node, file = rng.choice(fleet.plants + tablets), fleet.root / f"replayed-{n}"
+            file.write_bytes(askers[node].get("export", part=part)[1])
+            runs.append((node, part, pool.submit(cli, "replay", file)))
+            if VERIFIER and n < VERIFIED_EXPORTS:
+                runs.append((node, part, pool.submit(verify, VERIFIER, file)))
+    for node, part, run in runs:
+        done = run.result()
+        event = {"is": "replay", "node": node.name, "part": part, "exit": done.returncode, "sha": sha(done.stdout)}
+        fleet.events.append(event | {"error": done.stderr[-300:].decode(errors="replace")})
+
+
+def verify(verifier: str, file: Path) -> subprocess.CompletedProcess[bytes]:
+    print(f"the Python verifier is judging {file.name}, which may take minutes", flush=True)
+    return subprocess.run([verifier, file], capture_output=True, timeout=900, check=False)
 
 
 def finish(fleet: Fleet, rng: random.Random, ended: threading.Event) -> None:
