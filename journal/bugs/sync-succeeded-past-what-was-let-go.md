@@ -12,4 +12,4 @@ which is true at once of an empty one. An adopted suffix fails no sync, since it
 
 **Test.** `no_sync_succeeds_at_a_plant_that_has_yet_to_get_what_went`, in the simulator's `budgets/gaps.rs`. The test after it shows that the refusal ends if every plant has lost those packs.
 
-**Cost.** Such a tablet cannot sync with that plant while the split lasts, as was already so if it had any new work. If the packs are gone for good, the first syncs after each start of a plant get 503, until the tablet records something.
+**Cost.** Such a tablet cannot sync with that plant while the split lasts, as was already so if it had any new work. If the packs are gone for good, its syncs get 503 until the plant has heard that from every other. It then [remembers it](restart-forgets-a-closed-gap.md).

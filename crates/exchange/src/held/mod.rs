@@ -92,6 +92,7 @@ pub(crate) struct Held {
     carried: BTreeMap<LinkId, carried::Asking>,
     ahead: ahead::Ahead,
     stuck: stuck::Stuck,
+    closed_gaps: stuck::ClosedGaps,
     copies: copies::Copies,
     inquiry: inquiry::Inquiry,
     /// The links whose question about missing packs is being answered.
@@ -118,6 +119,7 @@ impl Held {
             carried: BTreeMap::new(),
             ahead,
             stuck,
+            closed_gaps: stuck::ClosedGaps::new(host),
             copies,
             inquiry,
             answering,

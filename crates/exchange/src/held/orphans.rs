@@ -218,6 +218,7 @@ impl Held {
         let revoked = BTreeSet::from_iter(node.view().revoked());
         let may_be_unseen = |lack: &Lack| retired.contains(&lack.writer) || unlisted.may_have(lack.writer, &lack.what);
         self.inquiry.conclude(has_all, |writer| revoked.contains(&writer), may_be_unseen);
+        self.note_closed_gaps(node);
         plants.into_iter().for_each(|id| _ = self.inquire(node, id, Party::Plant));
         for id in node.link_ids(|link| !link.mesh && link.opening.level_sent) {
             node.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(node, id, Party::Tablet(tablet)));

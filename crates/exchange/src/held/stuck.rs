@@ -11,12 +11,27 @@ use super::survey::{Finding, Lack, despite_rises, is_loose, survey};
 use super::{Event, Held};
 use crate::fetch::Fetch;
 use crate::message::ChainTip;
+use crate::note::{self, Hint};
 use crate::roster::Roster;
 use crate::{Class, Host, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Hash, Position, Role, WriterId};
 use twinlaw_store::{Error, LogPosition, Missing, Verified};
+
+const CLOSED_GAPS_NOTE: &str = "closed-gaps";
+
+/// See [`Held::note_closed_gaps`].
+pub(super) struct ClosedGaps {
+    tips: BTreeSet<ChainTip>,
+    note: Hint,
+}
+
+impl ClosedGaps {
+    pub fn new(host: &dyn Host) -> ClosedGaps {
+        ClosedGaps { tips: note::read(host, CLOSED_GAPS_NOTE).unwrap_or_default(), note: Hint::default() }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Stuck {
@@ -307,10 +322,28 @@ impl Held {
     pub(super) fn is_empty_after_an_open_gap(&self, node: &Node, writer: WriterId, waiting: &Waiting) -> bool {
         node.role() == Role::Plant
             && waiting.is_adopted()
-            && waiting.awaited().is_some()
+            && waiting.awaited().is_some_and(|gap| !self.closed_gaps.tips.contains(&gap))
             && waiting.suffix().entries() == 0
             && waiting.suffix().seals().iter().all(|seal| seal.role == Role::Tablet)
             && !self.inquiry.is_gone(&gap_before(writer, waiting))
+    }
+
+    /// Notes which gaps before empty shifts are gone for good. No tick records that, since such a shift has nothing to adopt.
+    pub(super) fn note_closed_gaps(&mut self, node: &mut Node) {
+        let is_closed = |writer, it: &Waiting, gap: &ChainTip| {
+            self.closed_gaps.tips.contains(gap)
+                || (it.suffix().entries() == 0 && self.inquiry.is_gone(&gap_before(writer, it)))
+        };
+        let gaps =
+            self.room.heads().filter_map(|((writer, _), it)| it.awaited().filter(|gap| is_closed(*writer, it, gap)));
+        let (tips, closed) = (BTreeSet::from_iter(gaps), &mut self.closed_gaps);
+        if !tips.is_subset(&closed.tips) {
+            closed.tips = tips;
+            closed.note.on_changed();
+        }
+        if closed.note.is_due() {
+            closed.note.save(node, CLOSED_GAPS_NOTE, &closed.tips, |held: &mut Self| &mut held.closed_gaps.note);
+        }
     }
 
     /// A tablet adopts nothing. It only has to notice when a plant has.

@@ -150,6 +150,30 @@ fn no_sync_succeeds_at_a_plant_that_has_yet_to_get_what_went() {
 }
 
 #[test]
+fn a_plant_remembers_that_what_went_is_gone_for_good() {
+    for keeps_its_note in [true, false] {
+        let (mut world, plants, tablet) = fleet(26);
+        let backups = Vec::from_iter(plants.iter().map(|plant| world.run_backup(*plant)));
+        let_go_of_every_shift(&mut world, tablet, plants[0]);
+        plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
+        plants.iter().for_each(|plant| world.start(*plant).unwrap());
+        for _ in 0..3 {
+            world.run_for(20_000);
+            let _ = world.sync(tablet, plants[0]);
+        }
+        world.run_for(20_000);
+        if !keeps_its_note {
+            world.replica(plants[0]).set_note("closed-gaps", None).unwrap();
+        }
+        world.restart(plants[0]);
+        assert!(world.run_until(60_000, |world| world.replica(plants[0]).is_ready()));
+        world.kill(plants[2]);
+        world.run_for(40_000);
+        assert_eq!(world.sync(tablet, plants[0]).is_ok(), keeps_its_note);
+    }
+}
+
+#[test]
 fn an_idle_tablet_syncs_again_once_what_went_is_gone_for_good() {
     let (mut world, plants, tablet) = fleet(26);
     let backups = Vec::from_iter(plants.iter().map(|plant| world.run_backup(*plant)));
