@@ -58,10 +58,10 @@ impl Replica {
         };
         let (snapshot, mut chains) = (self.store().snapshot(), BTreeMap::new());
         for (frontier, writer) in theirs.iter().flat_map(|it| it.chains.keys().map(move |writer| (it, *writer))) {
-            let mut shared = frontier.shared_with(&snapshot, writer)?;
+            let mut shared = self.fetching(|| frontier.shared_with(&snapshot, writer))?;
             // A higher seal of this node's own chain is on another life's branch.
             if writer != self.identity().id() {
-                shared.extend(frontier.likely_shared_with(&snapshot, writer)?);
+                shared.extend(self.fetching(|| frontier.likely_shared_with(&snapshot, writer))?);
             }
             chains.insert(writer, shared);
         }
