@@ -2,7 +2,7 @@
 
 use crate::place::{Watched, name_of};
 use crate::{Archive, Error, Manifest, Result};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use twinlaw_history::Hash;
 
@@ -53,18 +53,18 @@ impl Archive {
         lacking.try_for_each(|(it, _)| it.place.put_if_absent(&name, bytes.clone()).map(drop).map_err(it.failed(&name)))
     }
 
-    /// Gives each place every object that another lists. Nothing else finds those of an era whose manifest is lost.
-    pub fn copy_listed(&self) -> Result<()> {
+    /// Gives one place every object that another lists. Nothing else finds those of an era that no sound manifest leads to.
+    pub fn copy_listed(&self, index: usize) -> Result<()> {
         for folder in (0..=u8::MAX).map(|first| format!("objects/{first:02x}")) {
-            let mut copies = BTreeMap::<Hash, usize>::new();
-            for it in self.places.iter() {
+            let listed = |it: &Watched| {
                 let names = it.place.list(&folder, "").map_err(it.failed(&folder))?;
-                names.iter().flat_map(|name| name.parse()).for_each(|object| *copies.entry(object).or_default() += 1);
-            }
-            for (object, _) in copies.into_iter().filter(|(_, count)| *count < self.places.len()) {
-                match Error::unless_lost(self.get(object))? {
-                    Some(bytes) => _ = self.put(bytes)?,
-                    None => self.copy_remains(object)?,
+                Ok(BTreeSet::<Hash>::from_iter(names.iter().flat_map(|name| name.parse())))
+            };
+            let lists = self.places.iter().map(|it| listed(it)).collect::<Result<Vec<_>>>()?;
+            for object in BTreeSet::from_iter(lists.iter().flat_map(|list| list.difference(&lists[index]))) {
+                match Error::unless_lost(self.get(*object))? {
+                    Some(bytes) => _ = self.among(&[index], 1).put(bytes)?,
+                    None => self.copy_remains(*object)?,
                 }
             }
         }

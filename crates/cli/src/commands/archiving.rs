@@ -201,10 +201,18 @@ impl Slice {
         });
         let unlisted = BTreeSet::from_iter(found.iter().filter_map(|(number, _)| *number));
         let mut problems = Vec::from_iter(found.into_iter().flat_map(|(_, problems)| problems));
-        problems.extend(problems_of_rivals(&archived, &numbers, mend));
+        let are_rivals_unlisted = archived.are_rivals_unlisted(&numbers);
+        problems.extend(match are_rivals_unlisted {
+            true => {
+                vec![format!("no archive here has a sound copy of an object that lists a rival line of eras{advice}")]
+            }
+            false => problems_of_rivals(&archived, &numbers, mend),
+        });
         let copied = copied.into_inner();
-        let accepted = if accepts_loss { lost.into_inner() as usize + unlisted.len() } else { 0 };
-        if problems.len() == accepted && !unlisted.is_empty() {
+        let lost_lists = unlisted.len() + usize::from(are_rivals_unlisted);
+        let accepted = if accepts_loss { lost.into_inner() as usize + lost_lists } else { 0 };
+        let has_unlisted = lost_lists > 0 || archived.why_last_eras_are_unlisted().is_some();
+        if problems.len() == accepted && accepts_loss && has_unlisted {
             problems.extend(archived.mend_unlisted().err().map(|error| error.to_string()));
         }
         if problems.len() == accepted {

@@ -76,7 +76,9 @@ impl Archived {
         for (place, record) in self.places.iter().zip(&self.records) {
             let why = match record {
                 Err(error) => Some(error.clone()),
-                Ok(it) if it.id.is_none() && it.latest().is_none() => Some(format!("the archive {place} {NO_ID}")),
+                Ok(it) if it.id.is_none() && (it.latest().is_none() || self.places.len() > 1) => {
+                    Some(format!("the archive {place} {NO_ID}"))
+                }
                 Ok(it) => why_it_may_cover(it, records())
                     .or_else(|| it.doubt_among(records()))
                     .map(|why| format!("the archive {place}: {why}")),
@@ -98,24 +100,50 @@ impl Archived {
             .then(|| format!("era {certified} has a certificate, but no archive here has the eras after {kept}"))
     }
 
+    fn earlier_tips(&self) -> impl Iterator<Item = &Certificate> {
+        let tips = BTreeMap::from_iter(self.records.iter().flatten().flat_map(Record::tips).map(|it| (it.era, it)));
+        tips.into_values().filter(|tip| tip.era < EraId::from(&self.latest))
+    }
+
     /// The certificates of the tips of all rival lines.
     fn rivals(&self) -> Found<Vec<&Certificate>> {
-        let tips = BTreeMap::from_iter(self.records.iter().flatten().flat_map(Record::tips).map(|it| (it.era, it)));
         let (line, mut rivals) = (self.archive.line(&self.latest), Vec::new());
-        for (era, certificate) in tips.range(..EraId::from(&self.latest)) {
-            rivals.extend((!line.has(*era)?).then_some(*certificate));
+        for tip in self.earlier_tips() {
+            rivals.extend((!line.has(tip.era)?).then_some(tip));
+        }
+        Ok(rivals)
+    }
+
+    /// The same despite lost objects. A tip that may be a rival counts as one, unless its own manifest is lost.
+    fn remaining_rivals(&self) -> Found<Vec<&Certificate>> {
+        let (line, mut rivals) = (self.archive.line(&self.latest), Vec::new());
+        for tip in self.earlier_tips() {
+            if twinlaw_archive::Error::unless_lost(line.has(tip.era))? != Some(true)
+                && twinlaw_archive::Error::unless_lost(self.archive.manifest(tip.era.manifest))?.is_some()
+            {
+                rivals.push(tip);
+            }
         }
         Ok(rivals)
     }
 
     /// The eras with these numbers that only a rival line has.
     pub fn rival_eras(&self, numbers: &RangeInclusive<u32>) -> Result<Vec<Manifest>> {
+        self.list_rival_eras(numbers).map_err(failed)
+    }
+
+    /// Whether no place has a sound copy of some object that it takes to list those.
+    pub fn are_rivals_unlisted(&self, numbers: &RangeInclusive<u32>) -> bool {
+        self.list_rival_eras(numbers).is_err_and(|error| error.is_bad_copy())
+    }
+
+    fn list_rival_eras(&self, numbers: &RangeInclusive<u32>) -> Found<Vec<Manifest>> {
         let (line, mut eras) = (self.archive.line(&self.latest), BTreeMap::new());
-        for tip in self.rivals().map_err(failed)? {
-            let rival = self.archive.line(&self.archive.manifest(tip.era.manifest).map_err(failed)?);
-            let own = line.shared_with(tip.era).map_err(failed)? + 1..=tip.era.number;
+        for tip in self.rivals()? {
+            let rival = self.archive.line(&self.archive.manifest(tip.era.manifest)?);
+            let own = line.shared_with(tip.era)? + 1..=tip.era.number;
             for number in own.filter(|number| numbers.contains(number)) {
-                let era = rival.era(number).map_err(failed)?;
+                let era = rival.era(number)?;
                 eras.insert(EraId::from(&era), era);
             }
         }
@@ -179,14 +207,20 @@ impl Archived {
 
     /// Copies what is left of such eras.
     pub fn mend_unlisted(&self) -> Result<()> {
-        Archive::new(self.places.clone()).copy_listed().map_err(failed)
+        let archive = Archive::new(self.places.clone());
+        (0..self.places.len()).try_for_each(|index| archive.copy_listed(index)).map_err(failed)
+    }
+
+    /// Why the places may have objects of eras after the latest that can be read.
+    pub fn why_last_eras_are_unlisted(&self) -> Option<String> {
+        let records = || self.records.iter().flatten();
+        let doubt = || records().find_map(|it| it.doubt_among(records())).map(ToString::to_string);
+        self.loss().or_else(doubt)
     }
 
     /// Why a new place that got all that can be read would still hide the last eras, if that loss is not accepted.
     pub fn obstacle_to_copies(&self) -> Option<String> {
-        let records = || self.records.iter().flatten();
-        let doubt = || records().find_map(|it| it.doubt_among(records())).map(ToString::to_string);
-        self.loss().or_else(doubt).filter(|_| !self.accepts_loss)
+        self.why_last_eras_are_unlisted().filter(|_| !self.accepts_loss)
     }
 
     /// Why some place would not count as a copy, or would not give the latest era by itself, even if it had every object.
@@ -268,7 +302,8 @@ impl Archived {
         let (archive, fleet) =
             (Archive::new(self.places.clone()).accepting_loss(self.accepts_loss), self.latest.fleet());
         // A backup's floor may rest on a line that has long been merged.
-        let (line, tips) = (archive.line(&self.latest), [vec![&self.certificate], self.rivals()?].concat());
+        let rivals = if self.accepts_loss { self.remaining_rivals()? } else { self.rivals()? };
+        let (line, tips) = (archive.line(&self.latest), [vec![&self.certificate], rivals].concat());
         let mut named = Vec::new();
         for index in 0..self.places.len() {
             let survey = || archive.survey(index, fleet, Search::Thorough);
@@ -283,6 +318,10 @@ impl Archived {
             };
             if twinlaw_archive::Error::unless_lost(others.try_for_each(look_for))?.is_none() {
                 continue;
+            }
+            // Earlier releases left no certificate that leads to a rival line, on which a plant or a backup may rest.
+            if survey()?.latest().is_none() {
+                archive.copy_listed(index)?;
             }
             for certificate in &tips {
                 let tip = &archive.manifest(certificate.era.manifest)?;
