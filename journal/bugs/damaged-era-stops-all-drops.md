@@ -10,4 +10,6 @@
 
 **Tests.** `cases/archive/accepted_loss_stops_all_drops.py` and `accepted_loss_keeps_a_restored_plant_waiting.py`. The simulator's `a_plant_does_not_leap_from_the_last_sound_copy` forbade any leap, and now forbids one until each archive has the sound bytes again.
 
-**Cost.** A plant whose log has another order writes one useless era's objects, and tries again in each round. It keeps its log on purpose, and its status says what ends that. The same holds if the damage is in the manifest, or in the block that counts the era's packs.
+**Cost.** A plant whose log has another order writes one useless era's objects, and tries again in each round. It keeps its log on purpose, and its status says what ends that. The same holds if the damage is in the block that counts the era's packs.
+
+**Left.** Only the era had its packs' order, so such a plant cannot make the lost bytes again, and a drop would lose the last copy. The simulator's `a_plant_whose_log_has_another_order_drops_an_era…` shows that, and is expected to fail.

@@ -62,10 +62,6 @@ impl Original {
         spans.find(|span| [span.first_era, span.last_era] == eras).copied()
     }
 
-    pub fn is_of_first_format(&self) -> bool {
-        self.eras.manifest().adopted.is_none()
-    }
-
     pub fn side_table(&self) -> Result<BlockRef> {
         Ok(self.warm(|| self.eras.era(self.eras.manifest().era()))?.side_table)
     }

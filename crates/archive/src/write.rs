@@ -34,6 +34,7 @@ pub struct EraWriter<'a> {
     fleet: FleetId,
     previous: Option<&'a Manifest>,
     original: Option<Original>,
+    is_of_first_format: bool,
     shape: Shape,
     next: PackAt,
     /// The packs of the volume's block that is being filled.
@@ -62,6 +63,7 @@ impl<'a> EraWriter<'a> {
             fleet,
             previous,
             original: None,
+            is_of_first_format: false,
             shape,
             next,
             suffix,
@@ -76,10 +78,16 @@ impl<'a> EraWriter<'a> {
         }
     }
 
+    /// For an era with the shape and the format of `model`, of which it reads nothing.
+    pub fn like(archive: &Archive, previous: Option<&'a Manifest>, model: &Manifest) -> Self {
+        let writer = EraWriter::new(archive, model.fleet(), previous, model.shape());
+        EraWriter { is_of_first_format: model.adopted.is_none(), ..writer }
+    }
+
     /// For writing `original` again. If its packs give the same content, they then give the very same objects, even if the
     /// build that wrote it compressed differently.
     pub fn again(archive: &Archive, previous: Option<&'a Manifest>, original: &Manifest) -> Result<Self> {
-        let writer = EraWriter::new(archive, original.fleet(), previous, original.shape());
+        let writer = EraWriter::like(archive, previous, original);
         let original = Original::new(archive, original);
         Ok(EraWriter { volume: ObjectWriter::new(original.volume()?), original: Some(original), ..writer })
     }
@@ -206,6 +214,8 @@ impl<'a> EraWriter<'a> {
         if let Some(original) = &self.original {
             let Some(unread) = original.unread_plans()? else { return Ok(Terms::of(lanes(runs), Indexing::Exact)) };
             sought.retain(|plan| unread.binary_search(plan).is_err());
+        } else if self.is_of_first_format {
+            return Ok(Terms::of(lanes(runs), Indexing::Exact));
         }
         let mut fetch = || self.previous.map_or(Ok(()), |previous| self.plans.fetch(&self.archive, previous, &sought));
         let fetched = (1..PLAN_TRIES).fold(fetch(), |fetched, _| fetched.or_else(|_| fetch()));
@@ -237,7 +247,7 @@ impl<'a> EraWriter<'a> {
 
     /// None for an era that is written again in the first format.
     fn adopted_orders(&self) -> Result<Option<Vec<Nonce>>> {
-        if self.original.as_ref().is_some_and(Original::is_of_first_format) {
+        if self.is_of_first_format {
             return Ok(None);
         }
         let (blocks, mut nonces) = (Arc::new(Blocks::new(self.fleet, 0, 0)), self.adopted.clone());

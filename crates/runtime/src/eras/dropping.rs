@@ -45,7 +45,7 @@ impl Replica {
         let present = held.floor().map_or(0, |(_, era)| era.era());
         let mut number = present.max(1);
         while number <= last {
-            let era = self.manifest_among(archive, attested, number)?;
+            let era = self.manifest_to_drop(archive, attested, number)?;
             if held.compare(archive, Some(&era))?.first_sealed() < floor {
                 number += 1;
                 continue;

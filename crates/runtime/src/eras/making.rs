@@ -37,6 +37,15 @@ pub(crate) enum Attested {
     False(String),
 }
 
+fn kept_log(lost: &dyn std::error::Error, era: u32) -> crate::Error {
+    let detail = format!(
+        "{lost}. This plant keeps its log, which may have the last sound copy of era {era}. Bring back an archive that has that \
+         era, or the plant that wrote it. Failing that, keep a backup of this plant, and wipe it once other plants have all its \
+         history"
+    );
+    crate::Error::new(Code::Damaged, detail)
+}
+
 impl Replica {
     fn new_era<'a>(
         &self,
@@ -80,31 +89,48 @@ impl Replica {
             Err(error) if error.is_bad_copy() => error,
             secured => return Ok(secured?),
         };
-        if let Err(error) = self.write_from_log(archive, era) {
-            tracing::debug!(%error, era = era.era(), "cannot write an era again from the log");
-        }
-        twinlaw_archive::Error::unless_lost(archive.secure(era, depth))?.ok_or_else(|| {
-            let detail = format!(
-                "{lost}. This plant keeps its log, which may have the last sound copy of era {}. Bring back an archive that \
-                 has that era, or the plant that wrote it. Failing that, keep a backup of this plant, and wipe it once other \
-                 plants have all its history",
-                era.era()
-            );
-            crate::Error::new(Code::Damaged, detail)
-        })
+        self.write_from_log(archive, era, era.era(), era);
+        twinlaw_archive::Error::unless_lost(archive.secure(era, depth))?.ok_or_else(|| kept_log(&lost, era.era()))
     }
 
-    fn write_from_log(&self, archive: &Archive, era: &Manifest) -> Result<()> {
-        let held = self.store().snapshot();
-        let is_logged = held.floor().is_none_or(|(_, floor)| floor.era() < era.era());
-        if is_logged && self.store().rival_eras(archive, era)?.is_empty() && self.holds_era(archive, era)? {
-            let (previous, eras) = (era.previous().map(|id| archive.manifest(id)).transpose()?, held.eras(era));
-            let count = self.store().warm(archive, || Ok(eras.packs_in(era.era())?))?;
-            let comparison = held.compare(archive, previous.as_ref())?;
-            let packs = comparison.lacked(held.floor_position()..held.position()).map(|pack| Ok(pack?.1));
-            self.new_era(archive, previous.as_ref(), era.shape(), Source::Own).write(packs.take(count as usize))?;
+    /// As [`Replica::manifest_among`], for such an era. A manifest that is sound in no place is written again too.
+    pub(super) fn manifest_to_drop(&self, archive: &Archive, latest: &Manifest, number: u32) -> Result<Manifest> {
+        let failure = match self.manifest_among(archive, latest, number) {
+            Ok(manifest) => return Ok(manifest),
+            Err(error) => error,
+        };
+        let Some(era) = self.era_among(archive, latest, number)? else { return Err(failure) };
+        let find = || twinlaw_archive::Error::unless_lost(archive.manifest(era.manifest));
+        // An upgrade may have changed the format just before that era, or just after it.
+        let neighbours = [number + 1, number - 1].into_iter().filter(|it| (1..=latest.era()).contains(it));
+        for model in neighbours.flat_map(|it| self.manifest_among(archive, latest, it)) {
+            if find()?.is_none() {
+                self.write_from_log(archive, latest, number, &model);
+            }
         }
-        Ok(())
+        find()?.ok_or_else(|| kept_log(&failure, number))
+    }
+
+    /// Tries to write one of the eras up to `latest`, in the shape and the format of `model`.
+    fn write_from_log(&self, archive: &Archive, latest: &Manifest, number: u32, model: &Manifest) {
+        let held = self.store().snapshot();
+        let write = || -> Result<()> {
+            let is_logged = held.floor().is_none_or(|(_, floor)| floor.era() < number);
+            if is_logged && self.store().rival_eras(archive, latest)?.is_empty() && self.holds_era(archive, latest)? {
+                let previous = match number == latest.era() {
+                    true => latest.previous().map(|id| archive.manifest(id)).transpose()?,
+                    false => (number > 1).then(|| self.manifest_among(archive, latest, number - 1)).transpose()?,
+                };
+                let eras = held.eras(latest);
+                let count = self.store().warm(archive, || Ok(eras.packs_in(number)?))?;
+                let comparison = held.compare(archive, previous.as_ref())?;
+                let packs = comparison.lacked(held.floor_position()..held.position()).map(|pack| Ok(pack?.1));
+                let era = self.new_era(archive, previous.as_ref(), model.shape(), Source::Own);
+                era.write_like(model, packs.take(count as usize))?;
+            }
+            Ok(())
+        };
+        write().unwrap_or_else(|error| tracing::debug!(%error, era = number, "cannot write an era again from the log"));
     }
 
     /// Those that are valid, have no seal, and are in no era.

@@ -34,7 +34,13 @@ impl NewEra<'_> {
         self.write_within(era, [u64::MAX; 2], packs)
     }
 
-    /// The same with only the first of the packs: about this many bytes of them, and whole shifts and ticks.
+    /// The same in the shape and the format of `model`.
+    pub fn write_like(self, model: &EraManifest, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
+        let era = EraWriter::like(self.archive, self.previous, model);
+        self.write_within(era, [u64::MAX; 2], packs)
+    }
+
+    /// As [`NewEra::write`] with only the first of the packs: about this many bytes of them, and whole shifts and ticks.
     pub fn write_up_to(self, size_bytes: u64, packs: impl Iterator<Item = Result<Bytes>>) -> Result<EraManifest> {
         let era = EraWriter::new(self.archive, self.options.fleet, self.previous, self.shape);
         self.write_within(era, [size_bytes, RAW_BYTES_MAX], packs)
