@@ -421,6 +421,7 @@ class Status(TypedDict):
     counts: bool
     counted_plants: list[str]
     joining_awaits: list[str]
+    unasked_archives: str | None
     counting_problem: str | None
     entries: int
     history_hash: str

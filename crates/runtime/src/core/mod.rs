@@ -134,8 +134,8 @@ impl Core {
         let clock = releases::Clock::Told(Arc::new(now.steady_ms.into()));
         Core {
             eras: eras::Eras::new(&replica, config.archiving, seed, now.steady_ms),
-            hearsay: Default::default(),
             handings_on: Vec::new(),
+            hearsay: eras::Hearsay::new(&replica),
             replica,
             config,
             exchange,

@@ -45,6 +45,8 @@ pub struct Status {
     pub disk_problem: Option<String>,
     /// None unless this is a plant with an archive.
     pub archive: Option<super::ArchiveStatus>,
+    /// At a plant with no archive, why those of the other plants may have history that no plant has.
+    pub unasked_archives: Option<String>,
     /// None at a plant.
     pub budget: Option<super::BudgetStatus>,
     /// A tablet's entries and photos that no plant is known to have saved.
@@ -131,6 +133,7 @@ impl Core {
             disk_days_left: None,
             disk_problem: None,
             archive: self.archive_status(),
+            unasked_archives: self.unasked_archives(),
             budget: self.budget_status(),
             unsent: 0,
             keepers: snapshot.keepers(enrolment.id()).into_iter().flatten().map(|id| self.plant_name(*id)).collect(),

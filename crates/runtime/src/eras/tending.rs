@@ -3,7 +3,7 @@
 use super::keys::KeyCheck;
 use super::merging::{first_lacked, first_with_lacked_photo};
 use super::places::Places;
-use super::{Archiving, LeapRule};
+use super::{ARCHIVISTS_NOTE, Archiving, LeapRule};
 use crate::{Replica, Result};
 use std::collections::BTreeSet;
 use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Search};
@@ -57,6 +57,8 @@ pub(crate) struct Report {
     pub unread: Option<String>,
     /// See [`HEARD_NOTE`].
     pub has_heard: bool,
+    /// The same for this life.
+    pub has_heard_since_start: bool,
     /// The errand's holders, if they have any era that a place has and that this plant neither holds nor knows itself to lack.
     pub heard_with: Option<Hash>,
     /// This plant is starting, and its disk has gone back, as to a snapshot.
@@ -177,7 +179,8 @@ impl Tender {
         let is_back = |era: &EraId| usable.as_ref().is_ok_and(|archive| self.look_for_latest(archive, *era).is_ok());
         self.report.regained = errand.lost.iter().copied().filter(is_back).collect();
         let failure = outcome.as_ref().err().or(merged.as_ref().err()).map(ToString::to_string);
-        self.report.problem = failure.or_else(|| self.report.unread.clone());
+        self.report.problem =
+            failure.into_iter().chain(self.report.unread.clone()).reduce(|a, b| format!("{a}. Also, {b}"));
         if let (Ok(None), Ok(archive), true) = (&outcome, self.report.places.usable(archive), replica.is_ready()) {
             // The next round tries again, and a rise fails for the same reason.
             let _ = replica.keep_recent(&archive, &replica.store().snapshot());
@@ -204,6 +207,7 @@ impl Tender {
 
     fn note_heard(&mut self, replica: &Replica, holders: Hash) {
         let is_heard = self.report.unheard().is_none();
+        self.report.has_heard_since_start |= is_heard && self.report.lacked.is_empty();
         match is_heard && self.report.lacked.is_empty() {
             true => self.heard = Some(holders.0.to_vec()),
             false => self.heard.iter_mut().filter(|noted| **noted != holders.0).for_each(Vec::clear),
@@ -213,6 +217,9 @@ impl Tender {
         self.report.heard_with = (is_heard || is_noted).then_some(holders);
         // A full disk must not keep a plant from dropping. The next round tries again.
         let _: Result<()> = replica.set_note(HEARD_NOTE, self.heard.as_deref());
+        if self.report.has_heard_since_start {
+            let _: Result<()> = replica.set_note(ARCHIVISTS_NOTE, None);
+        }
     }
 
     fn note_put_back(&mut self, replica: &Replica) -> Result<()> {

@@ -234,8 +234,9 @@ fn an_era_whose_book_lacks_a_hold_is_not_attested_and_does_not_stop_the_next() {
         let (era, mut word) = (EraId::from(&manifest), Vec::new());
         let signed = Certificate { era, attestations: vec![Attestation::new(world.identity(rogue), era); 3] };
         let (mut w, none) = (Writer::new(&mut word), None::<u64>);
-        w.array(14).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
+        w.array(16).put(&Some(signed.clone())).put(&vec![signed]).uint(1).put(&false).put(&true).put(&true);
         w.uint(u64::MAX).put(&none).uint(0).put(&false).put(&none).put(&true).put(&false).put(&true);
+        w.put(&true).put(&true);
         world.begin::<()>(rogue, |core, _| core.exchange().say_of_eras(word.into()));
         world.run_for(100_000);
         assert_eq!(archive(&mut world, plant).manifest, is_attested.then_some(manifest.id()));
@@ -981,6 +982,99 @@ fn a_key_from_beyond_the_eras_that_a_plant_remembers_is_refused_on_another_part(
     assert!(world.order(plant, &hold("second")).is_err());
     work(&mut world, plant, "A", 100);
     assert!(world.order(plant, &hold("second")).is_err(), "a key is refused however old it is");
+}
+
+/// See journal/bugs/damaged-era-stops-all-drops.md.
+#[test]
+#[should_panic(expected = "keeps its log")]
+fn a_plant_whose_log_has_another_order_drops_an_era_that_is_damaged_in_every_place() {
+    // One of the two has written that era, and its log has the era's order.
+    for dropping in 0..2 {
+        let (mut world, plants) = fleet_with::<2>(&[0, 1], 4 << 20);
+        world.isolate(&[plants[0]]);
+        for (seed, plant) in plants.into_iter().enumerate() {
+            order_noise(&mut world, plant, seed as u64, 15);
+        }
+        world.heal();
+        world.run_for(30_000);
+        assert!(archive(&mut world, plants[0]).era > 0);
+        for place in world.places() {
+            place.edit(|objects| {
+                let volume = objects.values_mut().max_by_key(|bytes| bytes.len()).unwrap();
+                *volume = [&volume[..volume.len() - 1], &[!volume[volume.len() - 1]]].concat().into();
+            });
+        }
+        world.give_archive(plants[dropping], &[0, 1], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
+        world.restart(plants[dropping]);
+        work(&mut world, plants[0], "A", 50);
+        let status = archive(&mut world, plants[dropping]);
+        assert!(status.floor_era > 0, "{:?}", status.stalled);
+    }
+}
+
+fn order_noise(world: &mut World, plant: NodeId, seed: u64, count: usize) {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    for index in 0..count {
+        let text = String::from_iter((0..3_000).map(|_| rng.alphanumeric()));
+        let order = json!({"key": format!("{seed}/{index}"), "by": "quality", "steps": [{"kind": "hold", "part": "noisy", "ref": "H", "text": text}]});
+        world.order(plant, &order.to_string()).unwrap();
+    }
+}
+
+/// Whether `revoke` would be refused for the sake of the archives.
+fn fears_archives(world: &mut World, plant: NodeId) -> bool {
+    let status = world.status(plant).unwrap();
+    status.unasked_archives.or(status.archive.and_then(|it| it.lacks)).is_some()
+}
+
+#[test]
+fn an_archive_that_is_away_may_have_more_once_three_plants_have_restarted() {
+    let (mut world, plants) = fleet_with::<4>(&[0, 1], 1 << 20);
+    work(&mut world, plants[0], "A", 5);
+    plants.iter().for_each(|plant| world.cut_off_from_archive(*plant, true));
+    for (index, plant) in plants[..3].iter().enumerate() {
+        world.restart(*plant);
+        world.run_for(40_000);
+        assert_eq!(plants.map(|plant| fears_archives(&mut world, plant)), [index == 2; 4]);
+    }
+    world.cut_off_from_archive(plants[0], false);
+    world.run_for(20_000);
+    assert_eq!(plants.map(|plant| fears_archives(&mut world, plant)), [false; 4]);
+}
+
+/// `revoke` would pass there. See journal/bugs/revoke-trusts-restored-snapshots.md.
+#[test]
+#[should_panic(expected = "the archives have more")]
+fn a_fleets_only_plant_that_may_be_put_back_knows_that_its_archives_may_have_more() {
+    let (mut world, [plant]) = fleet_with(&[0, 1], 1 << 20);
+    work(&mut world, plant, "A", 5);
+    world.cut_off_from_archive(plant, true);
+    world.restart(plant);
+    world.run_for(40_000);
+    assert!(fears_archives(&mut world, plant), "after a snapshot, this disk is the same and the archives have more");
+}
+
+#[test]
+fn a_plant_with_no_archive_needs_the_word_of_one_that_has_it_until_all_give_it_up() {
+    let (mut world, plants @ [bare, others @ ..]) = fleet_with::<4>(&[0, 1], 1 << 20);
+    let give_up = |world: &mut World, plant| {
+        world.options(plant).archive = None;
+        world.restart(plant);
+        world.run_for(20_000);
+    };
+    give_up(&mut world, bare);
+    work(&mut world, others[0], "A", 5);
+    assert!(!fears_archives(&mut world, bare));
+    others.iter().for_each(|plant| world.kill(*plant));
+    world.restart(bare);
+    world.run_for(40_000);
+    assert!(fears_archives(&mut world, bare));
+    others.iter().for_each(|plant| world.start(*plant).unwrap());
+    world.run_for(20_000);
+    assert!(!fears_archives(&mut world, bare));
+    others.iter().for_each(|plant| give_up(&mut world, *plant));
+    others.iter().for_each(|plant| world.restart(*plant));
+    assert_eq!(plants.map(|plant| fears_archives(&mut world, plant)), [false; 4]);
 }
 
 #[test]

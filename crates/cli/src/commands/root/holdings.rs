@@ -79,12 +79,16 @@ impl Holdings<'_> {
     }
 }
 
+pub(super) fn why_it_lacks_eras(status: &Value) -> Option<&str> {
+    status["archive"]["lacks"].as_str().or(status["unasked_archives"].as_str())
+}
+
 /// Why the node with this status may lack much of what tablets have delivered.
 pub(in crate::commands) fn why_stale(status: &Value) -> Option<String> {
     let unheard: Vec<_> = items(&status["out_of_touch_with"]).iter().map(words).collect();
     if status["role"] != "plant" {
         Some("is a tablet, which need not have the whole history".to_owned())
-    } else if let Some(why) = status["archive"]["lacks"].as_str() {
+    } else if let Some(why) = why_it_lacks_eras(status) {
         Some(format!("has yet to catch up with its archives ({why})"))
     } else if status["ready"] != true {
         Some(format!("is not ready ({})", words(&status["waiting_for"])))

@@ -1,6 +1,6 @@
 //! Choosing whom to revoke, and how much of its history stays trusted.
 
-use super::holdings::{Holdings, census, why_stale};
+use super::holdings::{Holdings, census, why_it_lacks_eras, why_stale};
 use super::{Audience, Herald};
 use crate::commands::reading::read_frontier;
 use crate::commands::{Format, short_ids};
@@ -187,7 +187,7 @@ impl Revoke {
                 let (status, unheard) = census(node, node.get("/v1/status")?.json()?, Some(writer))?;
                 let has_others = items(&status["peers"]).iter().any(|peer| peer["name"] != self.name);
                 let may_be_emptied = status["entries"] == 0 && status["ready"] != true && has_others;
-                let lacks_eras = status["archive"]["lacks"].is_string();
+                let lacks_eras = why_it_lacks_eras(&status).is_some();
                 let matters = role != Role::Plant || status["role"] != "plant" || may_be_emptied || lacks_eras;
                 ("that node", why_stale(&status).filter(|_| matters), unheard)
             }

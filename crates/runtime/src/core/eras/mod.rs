@@ -9,8 +9,8 @@
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
 //! | `start` | what a start waits for |
-//! | `hearsay` | the same at a plant with no archive |
 //! | `departures` | what a revocation waits for |
+//! | `hearsay` | the same for both at a plant with no archive |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
@@ -190,6 +190,7 @@ impl Core {
     }
 
     pub(super) fn advance_eras(&mut self) {
+        self.review_hearsay();
         let Some(mut eras) = self.eras.take_if(|eras| eras.due_ms <= self.now.steady_ms) else { return };
         eras.due_ms = self.now.steady_ms + self.config.tuning.era_look_ms;
         eras.problem.take_if(|_| self.now.steady_ms >= eras.problem_until_ms && eras.making.is_none());
@@ -201,7 +202,7 @@ impl Core {
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
-            own.has_heard_archives = report.has_heard;
+            (own.has_heard_archives, own.has_heard_since_start) = (report.has_heard, report.has_heard_since_start);
             own.load = eras.load.class(facts.now_ms, facts.turn_ms);
             (own.must_leap, own.is_sure) = (report.must_leap, self.replica.is_ready() && !eras.is_in_doubt);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
@@ -241,8 +242,9 @@ impl Core {
 
     fn say_word(&mut self) {
         let awaits_archive = self.awaits_archive();
+        let lacks_nothing = self.replica.is_ready() && self.eras.iter().all(|eras| self.why_it_lacks(eras).is_none());
         let Some(eras) = &mut self.eras else { return };
-        eras.turns.words.own.awaits_archive = awaits_archive;
+        (eras.turns.words.own.awaits_archive, eras.turns.words.own.lacks_nothing) = (awaits_archive, lacks_nothing);
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
         }

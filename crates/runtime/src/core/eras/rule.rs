@@ -23,7 +23,12 @@ impl Fleet<'_> {
         names.is_superset(&self.counted) || (names.len() >= ATTESTERS && (spans_sites || !self.has_several_sites))
     }
 
-    /// The same for a plant that lacks the era. It may know nothing of sites, and no plant that is `lacking` can sign.
+    /// Whether so many of the plants could be enough, wherever they stand.
+    pub fn may_be_enough(&self, count: usize) -> bool {
+        count >= ATTESTERS.min(self.counted.len())
+    }
+
+    /// As [`Fleet::are_enough`], for a plant that lacks the era. It may know nothing of sites, and no plant that is `lacking` can sign.
     pub fn are_enough_without(&self, lacking: &[&str], signers: &[Named<'_>]) -> bool {
         let names = BTreeSet::from_iter(signers.iter().map(|(_, name)| *name));
         names.len() >= ATTESTERS

@@ -66,7 +66,7 @@ impl Core {
             bad_copies: eras.archive.bad_copies(),
             mended_copies: eras.archive.mended_copies(),
             reused_keys: eras.report.reused_keys.clone(),
-            lacks: doubt.clone().or_else(|| self.lacked_era(eras)).or_else(|| self.unheard_since_departure(eras)),
+            lacks: self.why_it_lacks(eras),
             stalled: [doubt, self.exchange.why_fetches_stall(), self.why_eras_stall(eras)]
                 .into_iter()
                 .flatten()
@@ -74,8 +74,14 @@ impl Core {
         })
     }
 
+    /// See [`ArchiveStatus::lacks`].
+    pub(super) fn why_it_lacks(&self, eras: &Eras) -> Option<String> {
+        let doubt = self.replica.require_no_doubt().err().map(|error| error.to_string());
+        doubt.or_else(|| self.lacked_era(eras)).or_else(|| self.unheard_since_departure(eras))
+    }
+
     fn lacked_era(&self, eras: &Eras) -> Option<String> {
-        let has_its_eras = |plant| eras.turns.words.others.get(&plant).is_some_and(|word| word.has_heard_archives);
+        let has_its_eras = |plant| eras.turns.words.others.get(&plant).is_some_and(|word| word.has_heard_since_start);
         let is_in_reach = |signer: &Attestation| {
             let mut lives = self.exchange.plants().filter(|it| it.enrolment.id() == signer.plant.id());
             lives.any(|it| it.responsive && it.ready && has_its_eras((it.enrolment.id(), it.start)))

@@ -38,6 +38,10 @@ pub(super) struct Word {
     pub awaits_archive: bool,
     /// With its present disk, it has once held all that each archive had.
     pub has_heard_archives: bool,
+    /// It has done that since it started too, so no snapshot can have taken an era away.
+    pub has_heard_since_start: bool,
+    /// It is ready, and no archive can have history that neither it nor a plant in its reach has.
+    pub lacks_nothing: bool,
 }
 cbor_struct!(Word {
     attested,
@@ -53,7 +57,9 @@ cbor_struct!(Word {
     leaper,
     is_sure,
     awaits_archive,
-    has_heard_archives
+    has_heard_archives,
+    has_heard_since_start,
+    lacks_nothing
 });
 
 impl Word {
