@@ -1006,6 +1006,7 @@ fn a_plant_whose_log_has_another_order_drops_an_era_that_is_damaged_in_every_pla
         }
         world.give_archive(plants[dropping], &[0, 1], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
         world.restart(plants[dropping]);
+        await_ready(&mut world, plants[dropping]);
         work(&mut world, plants[0], "A", 50);
         let status = archive(&mut world, plants[dropping]);
         assert!(status.floor_era > 0, "{:?}", status.stalled);
