@@ -9,7 +9,10 @@ repeated hold that had been lifted, and a repeated recall with `--no-wait`.
 
 **Fix.** For a repeat of an accepted order, the plant reads the parts and adds `undone` to the answer. The commands then exit with 3, and the Python client raises `Undone`.
 
-**Test.** `end_to_end::repeats`, and the Python client's `test_a_repeated_release_of_an_escape_raises`.
+A tester of the fix found two faults. A failure that was still on the shelf went unseen, so any deferred history of a released part now counts. And a step that its own order had
+undone was reported, so those are now passed over.
+
+**Test.** `end_to_end::repeats`, `cases/orders/repeated_release_heeds_a_deferred_failure.py`, and the Python client's `test_a_repeated_release_of_an_escape_raises`.
 
 **Cost.** A repeat reads its parts, and a release's components too. A repeated hold waits up to 5 s for a failing archive, and then says that the plant cannot tell.
 A program that calls the API itself must look at `undone`. The plant goes by the history that it holds.

@@ -58,3 +58,20 @@ fn a_repeated_hold_or_recall_fails_once_it_is_undone() {
     submit("anew", json!(anew)).ok();
     submit("anew", json!(anew)).ok();
 }
+
+#[test]
+fn a_retry_is_not_undone_by_a_later_step_of_its_own() {
+    let site = Site::new();
+    let _plant = site.plant("lyon", &[]);
+    let plan = |revision| json!({ "kind": "revise", "part": "P", "revision": revision, "characteristics": [] });
+    let recall = |kind| json!({ "kind": kind, "gauge": "G", "text": "t" });
+    let orders = [
+        json!([plan("A"), { "kind": "release", "part": "P" }, plan("B")]),
+        json!([hold("Q", "H"), { "kind": "lift", "part": "Q", "hold": "H" }]),
+        json!([recall("recall"), recall("end-recall")]),
+    ];
+    for (key, steps) in orders.iter().enumerate().flat_map(|it| [it; 2]) {
+        let order = json!({ "key": key.to_string(), "by": "ana", "steps": steps });
+        site.run_with_input("order --data lyon -", &order.to_string()).ok();
+    }
+}

@@ -54,7 +54,7 @@ pub struct OrderAnswer {
     pub waited: bool,
     /// It is a release that had to wait until this plant had heard from enough others.
     pub waited_for_touch: bool,
-    /// The receipt is that of an earlier tick, so later history may have [undone](crate::Replica::undone) the order.
+    /// The receipt is that of an earlier tick, so later history may have [undone](crate::Runtime::undone) the order.
     #[serde(skip)]
     pub is_repeat: bool,
 }

@@ -254,6 +254,12 @@ impl Runtime {
         wait(|reply| self.ask(reply, move |core, reply| reply(core.require_able(&order))))
     }
 
+    /// Which of these steps of an accepted order no longer hold, each as a sentence. It blocks.
+    pub fn undone(&self, order: &WaitingOrder, steps: std::ops::Range<usize>) -> Result<Vec<String>> {
+        let deferred = wait(|reply| self.ask(reply, |core, reply| reply(Ok(core.exchange().deferred_by_part()))))?;
+        self.0.replica.undone(order, steps, &deferred)
+    }
+
     /// A page of a tablet's work list. It blocks.
     pub fn work(&self, query: &crate::WorkQuery) -> Result<crate::WorkPage> {
         let delivered = wait(|reply| self.ask(reply, |core, reply| reply(Ok(core.exchange().status().delivered))))?;

@@ -72,7 +72,7 @@ async fn undone(api: &Api, order: WaitingOrder) -> Vec<String> {
     let mut undone = Vec::new();
     for first in (0..order.kinds().count()).step_by(STEPS_PER_LOOK) {
         let asked = order.clone();
-        let look = api.reads.read(move |it| Ok(it.replica().undone(&asked, first..first + STEPS_PER_LOOK)?));
+        let look = api.reads.read(move |it| Ok(it.undone(&asked, first..first + STEPS_PER_LOOK)?));
         let found = if order.is_hold() { tokio::time::timeout(HOLD_LOOK_MAX, look).await } else { Ok(look.await) };
         let cause = match found {
             Ok(Ok(more)) => {
