@@ -8,5 +8,5 @@
 - **Cost.** At such a tablet, a refusal adds a flag for each value, and the load a withdrawal. With a wrong `--part`, those flags make stray parts. An old failure that is refused there makes an escape until its file is loaded.
 - **Changed tests.** The runtime's `refuses` now allows one such flag for a row, if its part has no revision and the flag is no finding.
   `cases/upgrade/tablets_come_under_their_budget.py` demands exactly those flags after its refusal, and no other new entry.
-- **Still open.** A tablet trusts any plan that it has, so a value that fails only a newer one gets no flag: `cases/known/refused_value_outside_a_newer_plan_stops_nothing.py`.
-  The same flags would mend that, but every refusal at every tablet would then write one for each value.
+
+A tablet with an older plan [was mended later](refused-value-met-an-old-plan.md).

@@ -4,7 +4,7 @@
 //! gives the same flag at any tablet, also after it has grown. A load withdraws the stand-ins that it answers, and the laws
 //! then take them for no findings.
 //!
-//! A tablet that has no plan for a part cannot tell which values fail. Each then gets a stand-in that the laws judge by its value.
+//! A tablet may lack a part's plan, or its latest one. So each other value gets a stand-in that the laws judge by its value.
 
 use super::Mode;
 use super::file::{File, Share};
@@ -47,7 +47,7 @@ fn fails_its_plan(Gist { characteristic, value, .. }: Gist<'_>, state: &State) -
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Kind {
     Failure,
-    /// The other values, of a part with no plan here.
+    /// The other values, which a plan that this tablet lacks may fail.
     Unjudged,
 }
 
@@ -216,7 +216,7 @@ fn new_failures<'r>(
         Kind::Failure => it.fails || fails_its_plan(Gist::of(it), state),
         Kind::Unjudged => {
             let is_a_value = it.characteristic.is_some() && Gist::of(it).value.is_some();
-            is_a_value && !it.fails && state.revision_names().next().is_none()
+            is_a_value && !it.fails && !fails_its_plan(Gist::of(it), state)
         }
     });
     if failures.is_empty() || mode == Mode::Again {
@@ -366,7 +366,7 @@ impl Replica {
         }
         let stopped = listed(stopped.iter().map(|part| format!("{part:?}")));
         if kind == Kind::Unjudged {
-            let said = "This tablet has no plan for these parts, so flags stop each whose plan fails a value, until the file is loaded";
+            let said = "Until the file is loaded, a flag for each other value stops any of these parts whose latest plan fails it";
             return Ok(Vec::from_iter(stopped.map(|parts| format!("{said}: {parts}"))));
         }
         let free = listed(free.iter().map(|line| format!("{}:{line}", file.name)));

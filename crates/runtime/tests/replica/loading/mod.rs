@@ -126,11 +126,11 @@ impl Shop {
     }
 
     /// The refusal must have these words, and save at most one flag for each row that it names as failing. It must come a second
-    /// time too, and then save nothing. A value of a part with no plan may get one flag too, which must be no finding.
+    /// time too, and then save nothing. Any other value may get one flag too, which must be no finding.
     #[track_caller]
     fn refuses_with(&self, name: &str, text: &str, mode: Mode, words: &[&str]) {
         let flags = || {
-            let parts = ["S1", "S2", "S3", "S5", "S9", "P", "Q"]
+            let parts = ["S1", "S2", "S3", "S5", "S9", "E", "P", "Q"]
                 .into_iter()
                 .filter(|part| self.tablet.trail(part, &At::Latest).is_ok());
             let flags = parts.flat_map(|part| self.entries(part, "flag").into_iter().map(move |it| (part, it)));
@@ -148,7 +148,6 @@ impl Shop {
             let unjudged = BTreeSet::from_iter(unjudged.iter().map(|(part, flag)| {
                 let open = self.reading(part)["open_findings"].clone();
                 assert!(open.as_array().unwrap().iter().all(|it| it["id"] != flag["id"]));
-                assert_eq!(self.reading(part)["revisions"], json!([]));
                 assert!(text.contains(flag["text"].as_str().unwrap().split(' ').next().unwrap()));
                 flag["source"].to_string()
             }));

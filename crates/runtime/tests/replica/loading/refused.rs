@@ -54,7 +54,8 @@ fn each_kind_of_failure_in_a_refused_file_stops_its_part_and_leaves_nothing_once
 #[test]
 fn a_mended_file_answers_a_stand_in_only_by_saving_its_failure() {
     let shop = Shop::with_plans(&["S1", "S2"]);
-    assert_eq!([ODD, &format!("{ODD}S1,C3,5,4,x\n")].map(|it| shop.adds_by_refusing(it)), [1, 0]);
+    assert_eq!([ODD, &format!("{ODD}S1,C3,5,4,x\n")].map(|it| shop.adds_by_refusing(it)), [3, 1]);
+    assert_eq!(["S1", "S2"].map(|part| shop.open_findings(part)), [1, 0]);
     for (value, left) in [("4", 1), ("5.1", 1), ("6.0", 0)] {
         shop.load_with("a", &format!("Serial,Char,Upper,Value\nS1,C2,5,{value}\n"), Mode::Again);
         assert_eq!(shop.stand_ins("S1"), left, "{value}");
@@ -81,7 +82,8 @@ fn a_part_that_only_seemed_to_fail_is_as_it_was_once_any_tablet_loads_the_file()
 fn a_file_that_may_be_recorded_already_stops_a_part_only_for_a_new_failure() {
     let shop = Shop::with_plans(&["S1"]);
     shop.load("a", &text(VALUES, "S1,C1,10.20"));
-    assert_eq!(shop.adds_by_refusing(&text(VALUES, "S1,C1,10.01;S1,C1,10.20")), 0);
+    assert_eq!(shop.adds_by_refusing(&text(VALUES, "S1,C1,10.01;S1,C1,10.20")), 1);
+    assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1));
     assert_eq!(shop.adds_by_refusing(&text(VALUES, "S1,C1,10.30")), 1);
     shop.load_with("a", &text(VALUES, "S1,C1,10.30"), Mode::Again);
     assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 2));
@@ -246,13 +248,13 @@ fn each_refused_retest_stops_its_part_once_if_it_is_said_to_be_new() {
 fn a_wiped_tablets_flag_is_no_copy_of_one_that_its_earlier_life_withdrew() {
     let mut shop = Shop::with_plans(&["S1", "S2"]);
     let wiped = shop.site.copy(&shop.tablet);
-    assert_eq!(shop.adds_by_refusing(ODD), 1);
+    assert_eq!((shop.adds_by_refusing(ODD), shop.stand_ins("S1")), (3, 1));
     shop.options.ignore = vec!["Odd".into()];
     shop.load("a", ODD);
     shop.dispose("S1", "use-as-is");
     wiped.forget_past(shop.tick()).unwrap();
     shop.tablet = wiped;
-    assert_eq!(shop.adds_by_refusing(ODD), 1);
+    assert_eq!((shop.adds_by_refusing(ODD), shop.stand_ins("S1")), (3, 1));
     shop.sync();
     assert_eq!(shop.stand_ins("S1"), 1);
 }
@@ -314,4 +316,19 @@ fn a_value_in_a_comment_of_a_refused_file_stops_its_part_if_a_load_would_flag_it
             assert_eq!(shop.open_findings("S1"), 0, "{file}");
         }
     }
+}
+
+#[test]
+fn a_value_that_fails_only_a_later_plan_stops_its_part_once_until_its_file_is_loaded() {
+    let (mut shop, file) = (Shop::with_plans(&["S1", "S2"]), "Serial,Char,Value,Odd\nS1,C1,10.04,x\nS2,C1,10.01,x\n");
+    assert_eq!((shop.adds_by_refusing(file), shop.open_findings("S1")), (2, 0));
+    let line = json!({"characteristic": "C1", "upper": "10.02"});
+    for part in ["S1", "S2"] {
+        shop.accept(json!({"kind": "revise", "part": part, "revision": "B", "characteristics": [line]}));
+    }
+    assert_eq!((["S1", "S2"].map(|part| shop.open_findings(part)), shop.adds_by_refusing(file)), ([1, 0], 0));
+    shop.options.ignore = vec!["Odd".into()];
+    shop.load("a", file);
+    assert_eq!(["S1", "S2"].map(|it| (shop.open_findings(it), shop.entries(it, "correct").len())), [(1, 1), (0, 1)]);
+    shop.accept(release("S2"));
 }

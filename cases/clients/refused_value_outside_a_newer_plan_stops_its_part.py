@@ -3,8 +3,6 @@
 Right: the part is not released. With CONTROL=1 the tablet syncs first.
 """
 
-# expect: fail
-
 import os
 
 import twin
