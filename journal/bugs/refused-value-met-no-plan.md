@@ -10,3 +10,6 @@
   `cases/upgrade/tablets_come_under_their_budget.py` demands exactly those flags after its refusal, and no other new entry.
 
 A tablet with an older plan [was mended later](refused-value-met-an-old-plan.md).
+
+A refused file of 200,000 rows, once loaded, took 9.8 MB to sync instead of 0.1 MB. The stray parts stay open, as `cases/known/refusal_makes_up_parts_for_good.py`:
+the tablet cannot tell a wrong name from a part that it does not follow.

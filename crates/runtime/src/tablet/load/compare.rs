@@ -383,8 +383,8 @@ fn renumber(rows: &[FileRow<'_>], twins: &Twins<'_, '_>, held: &[Held<'_>]) -> H
     renumbered.collect()
 }
 
-/// The rows that would make up for a reworked or voided value by their places alone, although the file has fewer repeats than the
-/// part. Each may be another of the repeats.
+/// The rows that would make up for a reworked or voided value by their places alone, now or once another gauge is recalled,
+/// although the file has fewer repeats than the part. Each may be another of the repeats.
 fn unplaced(rows: &[FileRow<'_>], held: &[Held<'_>], state: &State) -> HashSet<usize> {
     let numbered = || rows.iter().enumerate().filter(|(_, row)| row.number.is_some());
     let mut highest = HashMap::<_, usize>::default();
@@ -403,6 +403,19 @@ fn unplaced(rows: &[FileRow<'_>], held: &[Held<'_>], state: &State) -> HashSet<u
         wanted
             .any(|it| (Some(&*it.characteristic), it.sample.as_deref()) == (row.row.characteristic(), row.row.sample()))
     };
-    let is_unplaced = |row: &FileRow<'_>| short.contains(&(row.row.characteristic(), row.series())) && is_wanted(row);
+    let mut gauges = HashMap::<_, HashSet<_>>::default();
+    for it in held.iter().filter(|it| !short.is_empty() && it.standing == Standing::Stands) {
+        let own = it.row.patches().filter_map(|(_, patch)| measure(patch)?.gauge);
+        gauges.entry((it.row.characteristic(), it.row.sample())).or_default().extend(own);
+    }
+    let outlasts_a_gauge = |row: &FileRow<'_>| {
+        let own = HashSet::from_iter(row.row.patches().filter_map(|(_, patch)| measure(patch)?.gauge));
+        gauges
+            .get(&(row.row.characteristic(), row.row.sample()))
+            .is_some_and(|held| held.iter().any(|it| !own.contains(it)))
+    };
+    let is_unplaced = |row: &FileRow<'_>| {
+        short.contains(&(row.row.characteristic(), row.series())) && (is_wanted(row) || outlasts_a_gauge(row))
+    };
     numbered().filter(|(_, row)| is_unplaced(row)).map(|(index, _)| index).collect()
 }

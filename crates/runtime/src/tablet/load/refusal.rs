@@ -71,7 +71,7 @@ impl Doubt {
             ),
             Doubt::Early => format!("this value for {of} would answer a rework, but it has no date"),
             Doubt::Unplaced(heading) => format!(
-                "this value for {of} would make up for a reworked or voided one, but the part has more values of that name \
+                "this value for {of} could make up for a reworked or recalled one, but the part has more values of that name \
                  than the file, and this row's {heading:?} may mean another of them"
             ),
         }

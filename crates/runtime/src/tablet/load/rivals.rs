@@ -131,9 +131,11 @@ impl<'t, 'a> Rivals<'t, 'a> {
     pub fn cut_from(&mut self, row: &FileRow<'a>) -> Option<&'t Held<'a>> {
         let (text, own) = (row.row.time_text()?, measure(&row.row.head.1)?);
         let Results { written, .. } = self.results(own.characteristic)?;
+        // In another file, `2026/3/2` is a day of its own beside `2026/3/20`.
+        let is_its_file = |it: &Held<'_>| file_of(&it.row.head.1) == file_of(&row.row.head.1);
         // A whole date that only lacks its time of day is the same day, which other rules notice.
         let cuts = text.match_indices(|c: char| c.is_ascii_digit()).map(|(at, _)| &text[..at]);
-        cuts.filter_map(|start| written.get(start).copied()).find(|it| it.values[0].0 == own.value)
+        cuts.filter_map(|start| written.get(start).copied()).find(|it| it.values[0].0 == own.value && is_its_file(it))
     }
 
     /// The standing value of `characteristic` that a flag may stand for: one of the flag's time, or any if it has none.

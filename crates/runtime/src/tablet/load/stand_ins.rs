@@ -21,7 +21,7 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 use std::cell::{LazyCell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_files::{Glimpse, Skimmed, Source, listed};
+use twinlaw_files::{Glimpse, Skimmed, Source, UNCLEAR_STATUS, listed};
 use twinlaw_history::EntryId;
 use twinlaw_history::entry::{Body, Decimal, Flag, Patch, Tie, Time, Verdict};
 use twinlaw_laws::{Bearing, Draft, STAND_IN, State, VALUE_STAND_IN, parse_patches};
@@ -204,6 +204,13 @@ fn occasions(patch: &Patch<'_>) -> Vec<Occasion> {
     all
 }
 
+/// The value that a reader's flag quotes, as it does one that its file calls invalid.
+fn flagged_value<'a>(patch: &Patch<'a>) -> Option<(Option<&'a str>, Option<Decimal>, Option<&'a str>)> {
+    let Body::Flag(Flag { code: UNCLEAR_STATUS, text, characteristic, .. }) = patch.body else { return None };
+    let value: Decimal = text.split('"').nth(1)?.replace(',', ".").parse().ok()?;
+    Some((characteristic, Some(value.without_zeros()), Some(time_text(patch)?)))
+}
+
 /// Of one part's results, those of this kind that it does not have from an earlier load.
 fn new_failures<'r>(
     results: &[&'r Glimpse],
@@ -250,6 +257,10 @@ fn new_failures<'r>(
     let earlier = || rows().filter(|it| it.is_of_an_earlier_reader()).map(|it| &it.row.head.1);
     let last_ms = earlier().map(|it| it.at.unix_ms()).max();
     let mut earlier = Failures::new(earlier().filter(|it| measure(it).is_some()).filter(fails).map(dated));
+    let flagged = HashSet::from_iter(patches().filter_map(flagged_value));
+    failures.retain(|it| {
+        it.fails || !flagged.contains(&(it.characteristic.as_deref(), Gist::of(it).value, it.time.as_deref()))
+    });
     failures.retain(|it| {
         let own = Occasion::of(it);
         let or_undated = Vec::from_iter(

@@ -364,3 +364,10 @@ fn a_value_that_a_later_save_calls_invalid_refuses_its_file_until_that_replaces_
         }
     }
 }
+
+#[test]
+fn a_retest_in_another_file_is_no_row_that_was_cut_inside_its_date() {
+    let shop = Shop::with_plans(&["P"]);
+    shop.load("a", &text(TIMED_VERDICTS, "P,Leak,OK,2026/3/2"));
+    assert_eq!(shop.load("b", &text(TIMED_VERDICTS, "P,Leak,OK,2026/3/20")), 1);
+}

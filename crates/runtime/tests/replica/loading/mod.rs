@@ -149,7 +149,7 @@ impl Shop {
                 let open = self.reading(part)["open_findings"].clone();
                 assert!(open.as_array().unwrap().iter().all(|it| it["id"] != flag["id"]));
                 assert!(text.contains(flag["text"].as_str().unwrap().split(' ').next().unwrap()));
-                flag["source"].to_string()
+                (flag["source"].to_string(), flag["characteristic"].to_string())
             }));
             let new = new.into_iter().map(|it| it.1).filter(|it| it["code"] == "refused-file");
             let rows = BTreeSet::from_iter(

@@ -282,12 +282,14 @@ fn a_numbered_row_among_fewer_repeats_makes_up_for_no_other_rows_value() {
         let mut shop = Shop::with_plans(&["P"]);
         let first = if is_voided { "10.00" } else { "10.50" };
         shop.load("a", &text(head, &format!("1,P,C1,{first},G-1;2,P,C1,10.00,G-2")));
+        let lone = text(head, "2,P,C1,10.01,G-2");
+        shop.refuses_with("b", &lone, Mode::Again, &["may mean another"]);
         if is_voided {
             shop.accept(json!({"kind": "void", "part": "P", "gauge": "G-1", "text": "worn"}));
         } else {
             shop.dispose("P", "rework");
         }
-        let lone = text(head, "2,P,C1,10.01,G-2");
+        let lone = text(head, "2,P,C1,10.01,G-1");
         shop.refuses_with("b", &lone, Mode::Again, &["may mean another", r#"--ignore "No.""#]);
         assert_ne!(shop.order(release("P")), "accepted");
 
@@ -295,6 +297,6 @@ fn a_numbered_row_among_fewer_repeats_makes_up_for_no_other_rows_value() {
         let rows = if is_ignored { "1,P,C1,10.02,G-2" } else { "1,P,C1,10.02,G-2;2,P,C1,10.01,G-2" };
         shop.load_with("b", &text(head, rows), Mode::Again);
         shop.accept(release("P"));
-        shop.load_with("c", &lone, Mode::Again);
+        shop.load_with("c", &text(head, r#"2,P,C1,10.03,"G-1, G-2""#), Mode::Again);
     }
 }
