@@ -27,7 +27,7 @@ pub struct Life {
 }
 
 /// A life that has stopped. A long read may still have its store open.
-pub struct Stopped(Weak<Replica>);
+pub struct Stopped(Weak<()>);
 
 /// Listens at the first address of this name.
 pub fn bind(address: &str) -> io::Result<(TcpListener, SocketAddr)> {
@@ -94,7 +94,7 @@ impl Life {
     /// Lets the jobs that are running finish, and then closes the links.
     pub async fn stop(self) -> io::Result<Stopped> {
         let Life { runtime, transport, traffic, links, .. } = self;
-        let stopped = Stopped(Arc::downgrade(runtime.replica()));
+        let stopped = Stopped(runtime.replica().openness());
         let stop = move || {
             runtime.stop();
             runtime.replica().undo_refused();

@@ -134,9 +134,16 @@ pub struct Replica {
     pub(crate) floor_lock: parking_lot::RwLock<()>,
     pub(crate) work_list: Mutex<Arc<WorkList>>,
     pub(crate) tablet: Option<Tablet>,
+    /// It is the last field, so that it is dropped after all that have the store open.
+    openness: Arc<()>,
 }
 
 impl Replica {
+    /// It has no strong count once the store is closed. That of the replica itself is 0 as soon as the closing begins.
+    pub fn openness(&self) -> std::sync::Weak<()> {
+        Arc::downgrade(&self.openness)
+    }
+
     /// Opens or makes a node's data on `disk`. `seed` must be new at each start: it keeps a restored or cloned node's
     /// entries apart from those of its other lives.
     pub fn open(disk: Arc<dyn Disk>, identity: Identity, seed: u64, options: Options) -> Result<Replica> {
@@ -220,6 +227,7 @@ impl Replica {
             notes: Mutex::new(notes),
             recent: Mutex::default(),
             floor_lock: Default::default(),
+            openness: Arc::default(),
             had_losses: !losses.is_empty(),
             enrolled_plants: Default::default(),
             work_list: Mutex::new(Arc::new(work_list)),
