@@ -17,6 +17,7 @@ mod table;
 mod tests;
 mod trail;
 mod unparsed;
+mod unread;
 mod waiting;
 mod work;
 

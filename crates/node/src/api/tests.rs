@@ -98,6 +98,24 @@ async fn a_download_breaks_off_once_its_token_is_removed() {
 }
 
 #[tokio::test]
+async fn a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends() {
+    let plant = Plant::start().await;
+    for (call, is_sent, status) in
+        [("POST /v1/none", false, "404"), ("POST /v1/orders?x=1", false, "400"), ("POST /v1/orders", true, "400")]
+    {
+        let request = plant.request(call, "keep-alive", "{}");
+        let mut stream = TcpStream::connect(plant.address).await.unwrap();
+        stream.write_all(&request.as_bytes()[..request.len() - if is_sent { 0 } else { 2 }]).await.unwrap();
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(stream.read_u8().await.unwrap());
+        }
+        let head = String::from_utf8(head).unwrap();
+        assert!(head.contains(status) && head.contains("connection: close") != is_sent, "{call}: {head}");
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_is_stuck_shows_no_history() {
     let plant = Plant::start().await;
     plant.hold(1).await;

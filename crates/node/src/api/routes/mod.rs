@@ -17,7 +17,6 @@ mod writes;
 use super::problem::{Answer, Problem};
 use super::{Api, access, limits, metrics};
 use axum::Router;
-use axum::body::Body;
 use axum::http::{HeaderValue, Method, Request, Uri, header};
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
@@ -47,10 +46,14 @@ impl Routes {
     }
 
     pub async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let (head, body) = request.into_parts();
+        let (body, progress) = super::unread::follow(body);
+        let request = Request::from_parts(head, body);
         let mut response = match &self.plant {
-            Some(api) if orders::is_one(&request) => orders::answer(api, request.map(Body::new)).await,
+            Some(api) if orders::is_one(&request) => orders::answer(api, request).await,
             _ => self.router.call(request).await?,
         };
+        progress.announce(&mut response);
         // Answers carry users' text and bytes, which a browser must not take for a page.
         response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         Ok(response)
