@@ -5,6 +5,7 @@ went as it did. An entry describes the code as it was then, and [the manual](../
 [experiments/](../experiments) has the code of some options that lost.
 
 [bugs/](bugs) has a file for each bug that was fixed since `e3b2326`: who found it, how it showed, its cause, its fix, its test and what the fix cost.
+Some are of bugs that are still open, and say what was tried.
 The manual lists [the open ones](../docs/known-issues.md).
 
 For a first look, read these in order:
