@@ -190,3 +190,30 @@ fn an_idle_tablet_syncs_again_once_what_went_is_gone_for_good() {
         world.restart(plant);
     }
 }
+
+/// An open bug. See journal/bugs/start-drops-the-copy-of-a-shift-that-went.md.
+#[test]
+#[should_panic(expected = "neither its log nor its shelf")]
+fn a_start_keeps_an_imported_copy_of_the_last_shift_that_went() {
+    let (mut world, plants, tablet) = fleet(23);
+    world.record(tablet, COUNT).unwrap();
+    let_go_of_old(&mut world, tablet, plants[0]);
+    let mut file = Vec::new();
+    world.replica(plants[0]).write_suffix(&twinlaw_runtime::Contents::Everything, &mut file).unwrap();
+    world.import(tablet, &file).unwrap();
+    let (log, me) = (world.replica(tablet).store().snapshot(), world.identity(tablet).id());
+    let last_gone = log.let_go_through(me, log.tips(me)[0]).unwrap();
+    drop(log);
+    let is_shelved = |world: &World| {
+        let shelf = world.replica(tablet).store().shelf();
+        let packs = shelf.list().into_iter().flat_map(|suffix| shelf.packs_of(suffix.id));
+        packs
+            .map(|pack| twinlaw_history::Pack::parse(pack.unwrap(), world.root().fleet()).unwrap())
+            .any(|pack| pack.seal().is_some_and(|seal| seal.writer == me && seal.number == last_gone))
+    };
+    assert!(is_shelved(&world));
+    let backup = world.run_backup(tablet);
+    world.restore(tablet, &backup);
+    world.start(tablet).unwrap();
+    assert!(is_shelved(&world), "the shift is in neither its log nor its shelf");
+}
