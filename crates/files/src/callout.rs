@@ -215,7 +215,7 @@ pub(crate) fn is_wider_than_named_zone<'a>(
     let is_outside = |text| {
         names_a_zone(text)
             && (limits.exclude_by_size(value)
-                || limits.lower.is_none() && number::sign(value).is_lt() && !names_a_geometric_zone(text))
+                || limits.lower.is_none() && number::sign(value).is_lt() && (ROUGHNESS.is_match(text) || text == "Ra"))
     };
     limits.upper.is_some_and(|upper| number::sign(upper).is_ge())
         && number::sign(value).is_lt()

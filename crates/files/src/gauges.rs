@@ -56,12 +56,12 @@ fn codes_in(name: &str) -> impl Iterator<Item = &str> {
     });
     let within =
         first_code(tokens.clone()).or_else(|| first_code(tokens.clone().map(|it| unformatted(it).unwrap_or(it))));
-    let within = within.or_else(|| {
-        let tokens = Vec::from_iter(tokens.filter(|it| !it.is_empty()));
-        let has_a_unit = |at: usize| tokens.get(at + 1).is_some_and(|it| words::unit(it).is_some());
-        (0..tokens.len()).find(|&at| is_a_numeric_code(tokens[at], name) && !has_a_unit(at)).map(|at| tokens[at])
-    });
-    whole.into_iter().chain(within).filter(|_| !phrases::is_a_thread(name))
+    let tokens = Vec::from_iter(tokens.filter(|it| within.is_none() && !it.is_empty()));
+    let has_a_unit = |at: usize| tokens.get(at + 1).is_some_and(|it| words::unit(it).is_some());
+    // A size or a model may look like a code, so each that may be one is kept.
+    let numeric = (0..tokens.len()).filter(|&at| is_a_numeric_code(tokens[at], name) && !has_a_unit(at));
+    let numeric = Vec::from_iter(numeric.map(|at| tokens[at]));
+    whole.into_iter().chain(within).chain(numeric).filter(|_| !phrases::is_a_thread(name))
 }
 
 /// The `07-114` of `Micrometer 07-114` is one, and so is the `12` of `Mic #12`. The range of `Mic 25-50` is not.

@@ -24,7 +24,7 @@ static LAST: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// What makes the number before it an hour or a day.
 static TIME_OR_DATE: LazyLock<Regex> = LazyLock::new(|| {
-    let months = "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?";
+    let months = "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may [0-9]+|june?|july?|aug(?:ust)?|sept?(?:ember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?";
     Regex::new(&format!(r"(?i)^(?::[0-9]|\.?\s*(?:{months}|[ap]\.?m|h|hrs?|hours?|uhr|o'clock)\b)"))
         .expect("the pattern is fixed")
 });
@@ -128,10 +128,13 @@ fn range_from<'a>(
     let (rest, is_a_dash) = (&after[last.end()..], found["joint"].contains(lots::DASHES));
     let is_alike =
         lots::are_alike(&[first, last.as_str()]) || last.len() > first.len() && last.as_str().parse::<u64>().is_ok();
-    let is_a_range =
-        lots::in_range(name, &range, options).map_or(is_alike && !is_a_quantity(rest), |it| !it.is_empty());
+    let names = lots::in_range(name, &range, options);
+    let is_a_range = names.as_ref().map_or(is_alike && !is_a_quantity(rest), |it| !it.is_empty());
     // A dash also stands before a time, a date or a count, as in `Machine 3 - 10:30`.
-    let is_another_number = TIME_OR_DATE.is_match(rest) || is_a_dash && is_a_quantity(rest);
+    let is_short = |digits: usize| last.len() <= digits && last.as_str().parse::<u16>().is_ok();
+    let is_a_time = is_short(2) && TIME_OR_DATE.is_match(rest) && (is_a_dash || rest.starts_with(':'));
+    let counts_a_word = is_short(3) && rest.trim_start().starts_with(char::is_alphabetic) && names.is_err();
+    let is_another_number = is_a_time || is_a_dash && (is_a_quantity(rest) || counts_a_word);
     let is_a_code = found.name("heading").map_or(!is_another_number, |it| is_ours(it.as_str()));
     (is_a_range && is_a_code).then_some((range, rest))
 }

@@ -201,21 +201,22 @@ const EVE_AFTER_MIN: SignedDuration = SignedDuration::from_hours(18);
 
 /// The zone that a heading such as `Timestamp (UTC)` or `Time GMT+2` states.
 fn zone_in(name: &str) -> Option<Offset> {
-    let at = ["UTC", "GMT", "utc", "gmt"].into_iter().find_map(|word| name.find(word))?;
-    let zone = name[at..].trim_end_matches([')', ']', ':', ' ']);
-    Written::parse(&format!("00:00:00 {zone}"), None)?.clock?.1
+    static ZONE: LazyLock<Regex> = LazyLock::new(|| {
+        let word = r"(?:(?:^|[^a-zA-Z])(?i:utc|gmt)|[a-z](?:Utc|UTC|GMT))";
+        let pattern = format!(r"{word}(?: ?(?<sign>[+−-]) ?(?<h>[01]?[0-9])(?::?(?<m>[0-5][0-9]))?\b|[^a-z]|$)");
+        Regex::new(&pattern).expect("the pattern is fixed")
+    });
+    let found = ZONE.captures(name)?;
+    let number = |name| found.name(name).and_then(|it| it.as_str().parse::<i32>().ok()).unwrap_or(0);
+    let sign = if found.name("sign").is_some_and(|it| it.as_str() != "+") { -1 } else { 1 };
+    Offset::from_seconds(sign * (number("h") * 3600 + number("m") * 60)).ok()
 }
 
 /// The order that a heading such as `Date (MM.DD.YYYY)` states.
 fn order_in(name: &str) -> Option<DateOrder> {
-    let name = name.to_lowercase();
-    let [day, month, year] = ["dd", "mm", "yy"].map(|letters| name.find(letters));
-    let (day, month, year) = (day?, month?, year?);
-    Some(match () {
-        () if year < month => DateOrder::YearFirst,
-        () if day < month => DateOrder::DayFirst,
-        () => DateOrder::MonthFirst,
-    })
+    let letters = String::from_iter(name.to_lowercase().chars().filter(char::is_ascii_alphabetic));
+    let forms = [("ddmmyy", DateOrder::DayFirst), ("mmddyy", DateOrder::MonthFirst), ("yymmdd", DateOrder::YearFirst)];
+    forms.into_iter().find(|it| letters.contains(it.0)).map(|it| it.1)
 }
 
 fn is_a_start(name: &str) -> bool {
@@ -403,6 +404,21 @@ fn zone_of(claim: &Claim, offset: Option<Offset>, options: &Options) -> Result<O
     }
 }
 
+/// Whether a time of day with no offset is about that of a `stamp` with one, by this machine's zone.
+fn repeats(
+    clock: (Time, Option<Offset>),
+    stamp: (Time, Option<Offset>),
+    day: Date,
+    claim: &Claim,
+    options: &Options,
+) -> bool {
+    let instant = stamp.1.filter(|_| clock.1.is_none()).and_then(|it| it.to_timestamp(day.to_datetime(stamp.0)).ok());
+    instant.zip(zone_of(claim, None, options).ok().flatten()).is_some_and(|(instant, zone)| {
+        let gap = clock.0.duration_until(zone.to_datetime(instant).time()).abs();
+        zone.to_offset(instant) != stamp.1.unwrap_or(Offset::UTC) && gap <= SignedDuration::from_mins(10)
+    })
+}
+
 /// With the instant comes the offset in seconds that was assumed for it.
 fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Option<(Timestamp, Option<i32>)>, Error> {
     let mut instants = Vec::new();
@@ -417,6 +433,7 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
         let others = others
             .filter(|other| own.is_none() || other.1.is_none() && (own == Some(FILLER) || !is_a_start(&claim.name)));
         let other = others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0);
+        let other = other.filter(|&other| !own.is_some_and(|own| repeats(other, own, day, claim, options)));
         // Beside a stamp of 00:30, a `Time` of 23:30 is of the day before.
         let stamp = own.filter(|&it| it != FILLER);
         let eve = stamp.zip(other).filter(|(stamp, other)| stamp.0.duration_until(other.0) >= EVE_AFTER_MIN);
@@ -428,11 +445,9 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
         let clock = match (stamp, other) {
             (Some(stamp), Some(other)) if eve.is_some() => Some((other.0, other.1.or(stamp.1))),
             (Some(own @ (_, Some(offset))), Some(other)) => {
-                // A `Time` is in the stamp's zone, unless it only repeats the stamp in this machine's.
-                let (stamp, zoned) = (instant_of(own)?, (other.0, other.1.or(Some(offset))));
-                let local = instant_of(other).ok().flatten().zip(stamp);
-                let repeats = local.is_some_and(|(local, stamp)| local.duration_until(stamp).as_secs().abs() < 60);
-                Some(if !repeats && instant_of(zoned)? < stamp { zoned } else { own })
+                // A `Time` that does not repeat the stamp is in its zone.
+                let zoned = (other.0, other.1.or(Some(offset)));
+                Some(if instant_of(zoned)? < instant_of(own)? { zoned } else { own })
             }
             (own_time, other) => other.into_iter().chain(own_time).min_by_key(|it| it.0).or(own),
         };

@@ -45,10 +45,19 @@ impl Headings {
             missing: Vec::new(),
             fault: None,
         };
-        for Column { field, heading, .. } in options.columns.iter().filter(|column| !column.heading.is_empty()) {
+        let mut given = Vec::from_iter(options.columns.iter().filter(|column| !column.heading.is_empty()));
+        given.sort_by_key(|column| matches!(column.field, Feature | Axis));
+        for Column { field, heading, .. } in given {
             let Heading { name, unit } = Heading::of(heading);
-            if !this.take(*field, this.free(|own| own.name == name && (unit.is_none() || own.unit == unit))) {
-                this.missing.push(heading.clone());
+            let is_it = |own: &Heading| own.name == name && (unit.is_none() || own.unit == unit);
+            if this.take(*field, this.free(is_it)) {
+                continue;
+            }
+            // A column that is named as a limit may tell features apart as well.
+            let limits = REQUIRING.into_iter().chain([ToleranceText]).flat_map(|it| this.columns(it)).copied();
+            match Vec::from_iter(limits.filter(|&at| is_it(&this.headings[at])))[..] {
+                [at] if matches!(field, Feature | Axis) => this.columns[*field as usize].push(at),
+                _ => this.missing.push(heading.clone()),
             }
         }
         let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(&this.title(at)));
@@ -104,7 +113,8 @@ impl Headings {
         let naming = Vec::from_iter(given.flat_map(|field| self.columns(field)).copied());
         for field in REQUIRING.into_iter().chain([ToleranceText, Requirement, Remark, Gauge]) {
             if field.has_many_columns() || !self.has(field) && !self.given.contains(&field) {
-                let own = naming.iter().filter(|&&at| self.headings[at].rank(field).is_some());
+                let is_only_a_name = |at: usize| matches!(self.fields[at], Some(Feature | Axis));
+                let own = naming.iter().filter(|&&at| is_only_a_name(at) && self.headings[at].rank(field).is_some());
                 self.columns[field as usize].extend(own);
             }
         }

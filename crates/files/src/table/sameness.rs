@@ -6,11 +6,18 @@ use super::fields::{Field, REQUIRING};
 use super::limits::Numbers;
 use super::row::Row;
 use crate::report::{or_ignore, quoted};
-use crate::{Error, Options, parts};
+use crate::{Error, Options, parts, words};
 
-/// The first text of each column, with its line, for each thing that has a name.
+/// These name repeats.
+const IN_TURN: &str = "first second third middle last start end setup final repeat retest";
+
 #[derive(Default)]
-pub(super) struct Sameness(HashMap<String, Vec<(String, String, usize)>>);
+pub(super) struct Sameness {
+    /// The first text of each column, with its line, for each thing that has a name.
+    firsts: HashMap<String, Vec<(String, String, usize)>>,
+    /// The first unit of each.
+    units: HashMap<String, String>,
+}
 
 impl Sameness {
     /// Rows of one part must not differ in lot, cavity, revision or the like.
@@ -42,19 +49,21 @@ impl Sameness {
             let size = if size.contains('.') { size.trim_end_matches('0').trim_end_matches('.') } else { &size };
             Some((row.headings.title(row.headings.column(field)?), size.to_owned()))
         });
-        self.check(
-            row,
-            || format!("{:?}", (name, row.stated(Field::Unit))),
-            sizes,
-            |title| two_features("feature", title),
-        )
+        // Limits in another unit than the first row's cannot be compared with its own.
+        let unit = row.stated(Field::Unit).map(str::to_lowercase).map(|it| words::unit(&it).map_or(it, str::to_owned));
+        let unit = unit.filter(|unit| unit != self.units.entry(format!("{name:?}")).or_insert_with(|| unit.clone()));
+        let sizes = sizes.chain(texts(row, &[Field::ToleranceText]));
+        self.check(row, || format!("{:?}", (name, &unit)), sizes, |title| two_features("feature", title))
     }
 
     /// In a report that is read as a plan, numbered samples are repeats, but `hole A` and `hole B` are two features.
     pub fn of_named_sample(&mut self, row: &Row, characteristic: &str) -> Result<(), Error> {
-        let named = texts(row, &[Field::Sample]).filter(|it| !it.1.contains(char::is_numeric));
+        let named = texts(row, &[Field::Sample]).filter(|it| {
+            !it.1.contains(char::is_numeric) && !words::split(&it.1).iter().any(|word| words::listed(IN_TURN, word))
+        });
+        let remarks = texts(row, &[Field::Remark]).filter(|_| row.stated(Field::Sample).is_none());
         let name = || format!("{:?}", (characteristic, row.stated(Field::Part)));
-        self.check(row, name, named.chain(texts(row, &[Field::Remark])), |title| two_features("axis", title))
+        self.check(row, name, named.chain(remarks), |title| two_features("axis", title))
     }
 
     fn check(
@@ -68,7 +77,7 @@ impl Sameness {
         if texts.peek().is_none() {
             return Ok(());
         }
-        let known = self.0.entry(name()).or_default();
+        let known = self.firsts.entry(name()).or_default();
         for (title, text) in texts {
             match known.iter().find(|entry| entry.0 == title) {
                 None => known.push((title, text, row.line)),
