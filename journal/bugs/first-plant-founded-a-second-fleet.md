@@ -3,7 +3,7 @@
 - **Found by:** Models that tested the founding.
 - **How it showed:** A new plant with no `--peer` released over the fleet's hold. It had been enrolled first and started last, or came from a copy of the fleet's folder that passed for the original.
 - **Cause:** Being enrolled first was taken for being alone. A folder with no mark was taken for an original, and the mark named only the folder, not its files.
-- **Fix:** The fleet's folder has a file that is made anew for each plant, and notes that file's inode and time of birth. No older copy matches that, and an earlier release's folder has none.
+- **Fix:** The fleet's folder has [an entry](hard-linked-root-passed-for-the-original.md) that is made anew for each plant, and notes its inode and time of birth. No older copy matches that, and an earlier release's folder has none.
   A plant notes where that folder is. If the first plant finds later plants listed there, it waits to meet one.
 - **Test:** `first_enrolled_spare_founds_a_second_fleet.py`, `copy_of_an_earlier_root_enrols_a_founder.py` and `root_restored_in_place_enrols_a_founder.py` in `cases/members`.
 - **Cost:** A first plant whose later plants are yet to run releases nothing and makes no era, until it meets one or has `--start-alone`. A test in `archive_commands.rs` ran one of four enrolled plants, and now gives that option.
