@@ -73,6 +73,13 @@ def none_can_found(evidence: Evidence, time: float) -> bool:
     return None not in lives and any(lives)
 
 
+def knew_its_fleet(record: Record, plant: str, time: float) -> bool:
+    """Whether the plant has its first disk, or has counted and been in touch on the one that it has."""
+    life = record.life_at(plant, time)
+    said = (it.json for it in record.answered("status") if (it.node, it.life) == (plant, life) and it.answered < time)
+    return life == 0 or any(it["ready"] and it.get("counts") and not it["out_of_touch_with"] for it in said)
+
+
 def unaided(evidence: Evidence, verdict: Verdict) -> None:
     """P8: an operator has to start a plant alone only when every established disk is gone."""
     verdict.cases += 1
@@ -80,8 +87,11 @@ def unaided(evidence: Evidence, verdict: Verdict) -> None:
         note = f"times that an operator had to {event['action']}"
         verdict.notes[note] = verdict.notes.get(note, 0) + 1
         if event["action"] == "confirm the fleet":
-            if not verdict.holds(all(evidence.record.life_at(plant, event["t"]) for plant in evidence.record.plants)):
-                verdict.broken(f"releases waited until {event['node']} was started alone, though a plant kept its disk")
+            knew = any(knew_its_fleet(evidence.record, plant, event["t"]) for plant in evidence.record.plants)
+            if not verdict.holds(not knew):
+                verdict.broken(
+                    f"releases waited until {event['node']} was started alone, though a plant knew its fleet"
+                )
         elif not verdict.holds(none_can_found(evidence, event["t"])):
             verdict.broken(f"no plant got ready until {event['node']} was started alone, though one had a disk")
 

@@ -52,6 +52,15 @@ def a_backup_of_an_empty_plant_founds_nothing(story: Story, wrong: bool) -> None
     start_alone(story, "p1")
 
 
+@breaks("unaided")
+def a_restored_plant_that_caught_up_confirms_the_fleet(story: Story, wrong: bool) -> None:
+    story.settle()
+    for plant in PLANTS:
+        story.destroy(plant, story.now)
+        story.status(plant, counts=True, out_of_touch_with=[] if wrong else ["its fleet"])
+    story.event("operator", action="confirm the fleet", node="p0")
+
+
 def die_while_founding(story: Story, plant: str) -> None:
     story.status(plant, ready=False)
     story.event("killed", node=plant)
