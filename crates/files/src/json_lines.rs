@@ -61,6 +61,17 @@ pub(crate) fn skim<'a>(text: &'a str, part: Option<&'a str>) -> impl Iterator<It
         let time = patch["source"].as_str().and_then(|it| Some(Source::parse(it)?.time?.to_owned()));
         let at_ms = patch["at"].as_str().and_then(crate::skim::unix_ms);
         let is_a_result = (fails || value.is_some()) && patch["further"] != "gauge";
-        is_a_result.then_some(Glimpse { line, part, characteristic, sample, value, remark, time, at_ms, fails })
+        is_a_result.then_some(Glimpse {
+            line,
+            part,
+            characteristic,
+            sample,
+            value,
+            remark,
+            time,
+            at_ms,
+            fails,
+            is_marked: false,
+        })
     })
 }

@@ -51,6 +51,9 @@ pub struct Glimpse {
     pub at_ms: Option<i64>,
     /// By the file's own limits or words. A plan may fail any other.
     pub fails: bool,
+    /// Its file marks the value as no ordinary one, so a load saves a flag for it.
+    #[serde(default)]
+    pub is_marked: bool,
 }
 
 /// What tells a flag from others on its characteristic: the text that it quotes, or else all of its own. An overall fail has none.
@@ -104,6 +107,13 @@ impl Skim {
         let ([characteristic, sample], value) =
             ([characteristic, sample].map(|it| it.map(str::to_owned)), value.map(|it| it.to_string()));
         self.push(place, Glimpse { characteristic, sample, value, fails, ..Glimpse::default() });
+    }
+
+    /// Says of the result that was just added, from this line, that its file [marks it](Glimpse::is_marked).
+    pub fn mark(&mut self, line: usize) {
+        if let Some((.., result)) = self.results.last_mut().filter(|it| it.2.line == line) {
+            result.is_marked = true;
+        }
     }
 
     /// Takes a remark on a result, or on a whole part. It fails by its words, or by a value that it gives.

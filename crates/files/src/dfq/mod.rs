@@ -167,6 +167,9 @@ pub(crate) fn skim(text: &str, options: &Options, skim: &mut Skim) -> Result<(),
         let measured = measured.filter(|_| !file.is_counted(value.characteristic));
         let place = (value.line, serial.as_ref().map(|it| (it.as_deref(), number)));
         skim.add(place, [Some(name), None], measured, fails);
+        if value.get(ATTRIBUTE).is_some_and(|attribute| attribute != "0") {
+            skim.mark(value.line);
+        }
         let result = Measure {
             characteristic: name,
             value: measured,

@@ -259,7 +259,9 @@ fn new_failures<'r>(
     let mut earlier = Failures::new(earlier().filter(|it| measure(it).is_some()).filter(fails).map(dated));
     let flagged = HashSet::from_iter(patches().filter_map(flagged_value));
     failures.retain(|it| {
-        it.fails || !flagged.contains(&(it.characteristic.as_deref(), Gist::of(it).value, it.time.as_deref()))
+        it.fails
+            || !it.is_marked
+            || !flagged.contains(&(it.characteristic.as_deref(), Gist::of(it).value, it.time.as_deref()))
     });
     failures.retain(|it| {
         let own = Occasion::of(it);
