@@ -8,7 +8,8 @@
 In 1190 the new id was listed only at the operator's address, which the next `accept` gave to the other archive. In 1269 the plant had two paths to the archive, and took them for a copy.
 A real operator can cause the same by running `archive accept` with another path than the plant's.
 
-**Fix.** None was tried. The plant cannot tell this from a share that is not mounted, so it should wait. The simulator's operator should accept at the waiting plant's addresses, which changes the runs of the theme `eras`.
+**Fix.** The product has none. The plant cannot tell this from a share that is not mounted, so it should wait. The simulator's operator should accept at the waiting plant's addresses, which changes the runs of the theme `eras`.
+In a trial, an `accept` at every plant's addresses after the last fault made both seeds pass. That was not kept, since it would also hide a plant that waits for no reason.
 
 **Tests.** The first two in `crates/sim/tests/sim/open_seeds.rs`, which are marked as expected to fail.
 
