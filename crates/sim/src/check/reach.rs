@@ -14,6 +14,8 @@ pub(crate) struct Reach {
     linked_from_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// The same, from when nothing stood between them. One of them may still be starting.
     clear_from_ms: BTreeMap<(NodeId, NodeId), u64>,
+    /// The same, but only a fault ends it, and no pause for an operator's word.
+    faultless_from_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// The pairs that a fault has ever come between.
     struck: BTreeSet<(NodeId, NodeId)>,
     plants: Vec<NodeId>,
@@ -36,6 +38,7 @@ impl Reach {
                 continue;
             }
             self.clear_from_ms.entry((a, b)).or_insert(world.now_ms());
+            self.faultless_from_ms.entry((a, b)).or_insert(world.now_ms());
             if world.bytes_sent_between(a, b).min(world.bytes_sent_between(b, a)) > 0
                 && [a, b].iter().all(|plant| world.replica(*plant).is_ready())
             {
@@ -54,6 +57,12 @@ impl Reach {
     }
 
     pub fn part(&mut self, a: NodeId, b: NodeId) {
+        self.faultless_from_ms.remove(&(a.min(b), a.max(b)));
+        self.await_word(a, b);
+    }
+
+    /// An operator's word needs as long to spread as plants do to find each other again.
+    pub fn await_word(&mut self, a: NodeId, b: NodeId) {
         self.linked_from_ms.remove(&(a.min(b), a.max(b)));
         self.clear_from_ms.remove(&(a.min(b), a.max(b)));
         self.struck.insert((a.min(b), a.max(b)));
@@ -64,6 +73,11 @@ impl Reach {
     }
 
     /// Whether no fault has come between two plants since then.
+    pub fn is_faultless_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {
+        self.faultless_from_ms.get(&(a.min(b), a.max(b))).is_some_and(|from_ms| *from_ms <= since_ms)
+    }
+
+    /// The same, and neither has taken an operator's word.
     pub fn is_unparted_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {
         self.clear_from_ms.get(&(a.min(b), a.max(b))).is_some_and(|from_ms| *from_ms <= since_ms)
     }

@@ -164,7 +164,7 @@ impl Run {
         let began_ms = self.world.now_ms();
         // A handover ends only once over half of the plants that stay have saved it.
         let lacked_a_majority = move |run: &Run| {
-            let is_sound = |it: &&NodeId| **it == plant || run.check.reach.is_unparted_since(plant, **it, began_ms);
+            let is_sound = |it: &&NodeId| **it == plant || run.check.reach.is_faultless_since(plant, **it, began_ms);
             2 * run.plants.iter().filter(is_sound).count() <= run.plants.len()
         };
         let answered = move |run: &mut Run, answer: twinlaw_runtime::Result<()>| match answer {
@@ -174,8 +174,7 @@ impl Run {
                     true => run.faults.departures[index] = Departure { node, is_retired: true, is_forced, told: None },
                     false => run.faults.departures[index].told = told,
                 }
-                // The word needs as long to spread as plants do to find each other again.
-                run.plants.iter().for_each(|other| run.check.reach.part(plant, *other));
+                run.plants.iter().for_each(|other| run.check.reach.await_word(plant, *other));
                 run.check.tally.add(if is_retired { "plants retired" } else { "nodes revoked" }, 1);
             }
             Err(error) if is_retired && !is_forced && error.kind() == Code::NoMajority => {
