@@ -57,6 +57,11 @@ impl Decree {
         }
     }
 
+    /// The schema that it switches on.
+    pub fn schema(&self) -> Option<u64> {
+        if let Decree::Schema(schema) = self { Some(*schema) } else { None }
+    }
+
     /// The writer that it revokes.
     pub fn revoked(&self) -> Option<WriterId> {
         match self {

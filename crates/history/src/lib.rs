@@ -8,6 +8,7 @@ pub mod compact;
 mod decree;
 mod enrolment;
 pub mod entry;
+mod formats;
 mod frontier;
 mod id;
 mod item;
@@ -29,6 +30,7 @@ mod vouching;
 pub use basis::{Basis, NotABasis};
 pub use decree::{Decree, Trusted};
 pub use enrolment::*;
+pub use formats::Formats;
 pub use frontier::*;
 pub use id::{
     Domain, EffectId, EntryId, FleetId, Hash, Height, KeyId, NotAnId, OrderId, PhotoId, PlanId, Position, SealId,

@@ -280,7 +280,7 @@ fn a_schema_that_plants_cannot_read_stops_their_releases_and_nothing_else() {
     tablet.record(&[measure("P", "bore", "10.0")]);
     tablet.sync(&lyon).json();
     island.sync(&lyon).json();
-    site.run("schema fleet 6 --force --data lyon").ok();
+    site.run("schema fleet 7 --force --data lyon").ok();
     // A tablet with a work list carries the root's chain to a plant that has no link.
     for plant in [&lyon, &island] {
         tablet.sync(plant).json();

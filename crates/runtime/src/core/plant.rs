@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_exchange::{Class, Notice, Now};
-use twinlaw_history::{Decree, Hash, Item, Role, SCHEMA, Witness, WriterId};
+use twinlaw_history::{Hash, Item, Role, Witness, WriterId};
 use twinlaw_store::LogPosition;
 
 /// Imports wait for a tick.
@@ -319,12 +319,7 @@ impl Core {
 
     /// Whether the root has switched on a schema that this build cannot read.
     pub(super) fn releases_stopped(&self) -> bool {
-        self.replica
-            .store()
-            .snapshot()
-            .decrees()
-            .iter()
-            .any(|it| matches!(it, Decree::Schema(schema) if *schema > SCHEMA))
+        self.replica.store().snapshot().formats().is_beyond_this_build()
     }
 
     fn history_witness(&self) -> Witness {

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use twinlaw_archive::ItemAt;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
-    Decree, Enrolment, Item, Keepers, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealId, SealNumber, Tip,
-    Witness, WriterId,
+    Decree, Enrolment, Formats, Item, Keepers, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealId,
+    SealNumber, Tip, Witness, WriterId,
 };
 
 /// A witness, with what shows who made it.
@@ -173,7 +173,17 @@ impl Snapshot {
         &self.state.decrees
     }
 
-    /// The writers that they have revoked. One that was revoked twice comes twice.
+    /// The formats that those decrees allow.
+    pub fn formats(&self) -> Formats {
+        Formats::allowed_by(self.decrees())
+    }
+
+    /// Whether this node may store and send what the earlier release cannot read.
+    pub fn is_finalised(&self) -> bool {
+        self.formats().is_finalised()
+    }
+
+    /// The writers that the roots have revoked. One that was revoked twice comes twice.
     pub fn revoked(&self) -> impl Iterator<Item = WriterId> {
         self.decrees().iter().filter_map(Decree::revoked)
     }
