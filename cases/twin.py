@@ -1,6 +1,7 @@
 """Drives twinlaw as a user would, through its commands and its API. The binary is $TWINLAW."""
 
 import contextlib
+import http.client
 import json
 import os
 import random
@@ -9,6 +10,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.error
 import urllib.parse
@@ -69,6 +71,9 @@ class Node:
     def __init__(self, data: Path) -> None:
         self.data, self.api, self.address = data, free_address(), free_address()
         self.process: NodeProcess | None = None
+        self.founds = False
+        """The operator runs `found` here, as soon as this plant and its peers run."""
+        self._founding: threading.Thread | None = None
 
     def start(
         self,
@@ -80,6 +85,8 @@ class Node:
     ) -> "Node":
         self.launch(*peers, core=core, options=options, env=env)
         until(lambda: self.status()["ready"] or not ready, f"{self.data.name} starts")
+        if ready and self._founding:
+            self._founding.join(60)
         return self
 
     def launch(
@@ -93,7 +100,28 @@ class Node:
         options = ["--api", self.api, "--listen", self.address, *options]
         options += [word for peer in peers for word in ("--peer", peer if isinstance(peer, str) else peer.address)]
         self.process = NodeProcess(program, self.data, options, Path(f"{self.data}.log"), env)
+        if self.founds:
+            self._founding = threading.Thread(target=self._found_once, args=(self.process,), daemon=True)
+            self._founding.start()
         return self.process
+
+    def _found_once(self, process: NodeProcess) -> None:
+        """Tries again only while a peer is silent. A released program has no such call, and founds by itself."""
+
+        def is_answered() -> bool:
+            try:
+                self.call("POST", "found", b"{}")
+            except urllib.error.HTTPError as error:
+                return error.code < 500
+            except http.client.HTTPException:
+                return False
+            return True
+
+        if process.lives_until(is_answered, 600):
+            self.founds = False
+
+    def found(self, force: bool = False) -> None:
+        cli("found", "--data", self.data, *["--force"] * force)
 
     def kill(self) -> None:
         if self.process:
@@ -152,20 +180,25 @@ class Fleet:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.nodes: list[Node] = []
+        self._has_plant = False
         cli("init", root / "fleet")
 
     def enrol(self, role: str) -> Node:
         name = f"{role}-{len(self.nodes)}"
         cli("enrol", self.root / "fleet", "--role", role, "--name", name, "--data", self.root / name)
         self.nodes.append(Node(self.root / name))
+        if role == "plant" and not self._has_plant:
+            self.nodes[-1].founds = self._has_plant = True
         return self.nodes[-1]
 
     def tablet(self) -> Node:
         return self.enrol("tablet").start()
 
     def lone_plant(self) -> Node:
-        """A plant that is told to work without the others."""
-        return self.enrol("plant").start(options=["--start-alone"])
+        """A plant that is told to found a fleet, and to work without the others."""
+        plant = self.enrol("plant")
+        plant.founds = True
+        return plant.start(options=["--start-alone"])
 
     def plants(self, count: int) -> list[Node]:
         first = self.enrol("plant").start()

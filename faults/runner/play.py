@@ -47,6 +47,12 @@ def crowd_out_the_log(plant: Node) -> None:
         ballast.truncate(BUDGET_MIB << 19)
 
 
+def found_fleet(plant: Node, patience_s: float) -> None:
+    """Takes force, since each node's folder is a copy of the one that was enrolled."""
+    if plant.command("status", "--wait", str(math.ceil(patience_s))):
+        plant.command("found", "--force")
+
+
 def play(host: Host, start: float | None, faults: list[Fault], patience_s: float) -> None:
     earlier = host.record.earlier_events()
     clerks = Clerks(host)
@@ -65,6 +71,8 @@ def play(host: Host, start: float | None, faults: list[Fault], patience_s: float
         for node in host.nodes.values():
             node.on_start = on_start
             node.start()
+        if host.index == 0 and not any(event.get("verb") == "found" for event in earlier):
+            found_fleet(host.plants[0], patience_s)
         # However long the starts took, no fault or shift is missed.
         host.start = start or time.time() + 1
         host.wait_until(0)

@@ -32,6 +32,8 @@ def node(folder: Path, role: str, *options: str) -> Iterator[Client]:
     with NodeProcess(["twinlaw"], folder / role, options, folder / f"{role}.log") as process:
         try:
             twinlaw(folder, f"status --data {role} --wait 60")
+            if role == "plant":
+                twinlaw(folder, "found --data plant")
             yield Client.for_folder(folder / role)
         finally:
             process.kill()

@@ -11,8 +11,8 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    archiving, auditing, backup, enrolling, exchange, ordering, reading, recalling, recalls, recording, resolving,
-    retiring, root, serve, status, tables, tokens, work,
+    archiving, auditing, backup, enrolling, exchange, founding, ordering, reading, recalling, recalls, recording,
+    resolving, retiring, root, serve, status, tables, tokens, work,
 };
 use std::process::ExitCode;
 
@@ -32,6 +32,7 @@ enum Command {
     Keygen(enrolling::Keygen),
     Accept(enrolling::Accept),
     Serve(serve::Serve),
+    Found(founding::Found),
     Status(status::Status),
     Record(recording::Record),
     Order(ordering::Order),
@@ -77,6 +78,7 @@ impl Command {
             Command::Keygen(command) => command.run(),
             Command::Accept(command) => command.run(),
             Command::Serve(command) => command.run(),
+            Command::Found(command) => command.run(),
             Command::Status(command) => command.run(),
             Command::Record(command) => command.run(),
             Command::Order(command) => command.run(),

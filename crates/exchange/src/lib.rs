@@ -53,7 +53,8 @@ pub use level::{SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
 pub use roster::{
-    FOUNDS_IN_DOUBT, FOUNDS_WITH_ANOTHER, JOINS_NOTE, Leavers, NotRetired, Quorum, Roll, Shortfall, was_outdated,
+    FOUNDS_IN_DOUBT, FOUNDS_WITH_ANOTHER, JOINS_NOTE, Leavers, NotFounded, NotRetired, Quorum, Roll, Shortfall,
+    was_outdated,
 };
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};

@@ -59,6 +59,8 @@ codes! {
     Locked = 409 "locked",
     /// A retirement at a plant that is not linked to over half of the plants that count.
     NoMajority = 409 "no-majority",
+    /// A founding at a plant whose fleet may exist already.
+    NeedsForce = 409 "needs-force",
     TooLarge = 413 "too-large",
     /// History that is not valid.
     Refused = 422 "refused",

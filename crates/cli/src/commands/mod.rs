@@ -6,6 +6,7 @@ pub mod backup;
 mod dry_run;
 pub mod enrolling;
 pub mod exchange;
+pub mod founding;
 mod grounds;
 pub mod ordering;
 mod places;

@@ -180,7 +180,7 @@ fn a_token_for_some_kinds_of_step_can_write_nothing_else() {
     }
     assert_eq!(post("/v1/reading", r#"{"part":"P"}"#.into()).json()["entries"], 2);
     assert_eq!(post("/v1/orders", order("k2", lift)).json()["verdict"], "accepted");
-    for target in ["/v1/receive", "/v1/sync", "/v1/patches", "/v1/adopt", "/v1/retire"] {
+    for target in ["/v1/receive", "/v1/sync", "/v1/patches", "/v1/adopt", "/v1/found", "/v1/retire"] {
         post(target, "{}".into()).is_problem(403, "forbidden", &["hold, lift"]);
     }
     assert_eq!(site.run("token list --data lyon").ok(), "line  some-steps  hold, lift\n");

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use twinlaw_node::Running;
 use ureq::http::{HeaderMap, Request};
@@ -70,6 +71,8 @@ pub struct Site {
     pub fleet_id: String,
     /// Each command gets these variables, and no others that begin with `AWS_`.
     pub environment: Vec<(String, String)>,
+    /// The next plant that [`Site::serve`] starts is told to found the fleet.
+    pub awaits_founding: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -101,7 +104,8 @@ impl Ran {
 
 impl Site {
     pub fn new() -> Site {
-        let mut site = Site { folder: tempfile::tempdir().unwrap(), fleet_id: String::new(), environment: Vec::new() };
+        let (folder, awaits_founding) = (tempfile::tempdir().unwrap(), AtomicBool::new(true));
+        let mut site = Site { folder, fleet_id: String::new(), environment: Vec::new(), awaits_founding };
         site.fleet_id = site.run("init fleet").ok().trim().to_owned();
         site
     }
@@ -150,6 +154,7 @@ impl Site {
     /// The same for a later plant that is told to found a fleet of its own.
     pub fn lone_plant(&self, name: &str) -> Node {
         self.run(&format!("enrol fleet --role plant --name {name} --data {name}")).ok();
+        self.awaits_founding.store(true, Relaxed);
         self.serve(name, "--start-alone")
     }
 
@@ -163,7 +168,7 @@ impl Site {
         self.serve(name, &peers.iter().map(|peer| format!("--peer {} ", peer.address)).collect::<String>())
     }
 
-    /// Starts a node that is enrolled, and waits until it is ready.
+    /// Starts a node that is enrolled, and waits until it is ready. The site's first plant founds the fleet.
     pub fn serve(&self, name: &str, options: &str) -> Node {
         self.serve_with(name, options, &[])
     }
@@ -171,6 +176,9 @@ impl Site {
     pub fn serve_with(&self, name: &str, options: &str, environment: &[(&str, PathBuf)]) -> Node {
         let node = self.launch(name, options, environment);
         eventually("the node was ready", || (node.get("/health").status == 200).then_some(()));
+        if node.status()["role"] == "plant" && self.awaits_founding.swap(false, Relaxed) {
+            self.run(&format!("found --data {name}")).ok();
+        }
         node
     }
 

@@ -21,7 +21,8 @@ fn copy_privately(from: &Path, to: &Path) {
 
 /// A site with a copy of one folder of `vectors/`.
 pub fn stored(folder: &str) -> Site {
-    let site = Site::new();
+    let mut site = Site::new();
+    site.awaits_founding = false.into();
     copy_privately(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors").join(folder), &site.path(""));
     site
 }

@@ -242,8 +242,9 @@ impl Membership {
         }
     }
 
-    /// Begins a list without these plants. The lists until now are only set aside, since the plants may be running.
-    pub fn force_out(&mut self, plants: &[WriterId], origin: Origin) {
+    /// Begins a list without these plants, in which the `seated` ones count at once. The lists until now are only set aside,
+    /// since the plants may be running.
+    pub fn force_out(&mut self, plants: &[WriterId], seated: &[WriterId], origin: Origin) {
         let mut list = List {
             steps: self.longest_of(&self.listing).map(|(_, list)| list.steps.clone()).unwrap_or_default(),
             replaces: in_force(&self.listing).map(|(origin, _)| origin).collect(),
@@ -251,6 +252,7 @@ impl Membership {
             ..List::default()
         };
         self.retired().into_iter().for_each(|id| list.dismiss(id));
+        seated.iter().for_each(|id| list.set(*id, Stage::Counting));
         let forced = Vec::from_iter(list.at(Stage::Leaving).chain(plants.iter().copied()));
         forced.into_iter().for_each(|id| list.set(id, Stage::ForcedOut));
         self.listing.lists.insert(self.unused(origin), list);

@@ -7,6 +7,7 @@
 mod age;
 mod disks;
 mod former;
+mod founding;
 mod handover;
 mod hearing;
 mod list;
@@ -16,6 +17,7 @@ mod retiring;
 #[cfg(test)]
 mod tests;
 
+pub use founding::NotFounded;
 pub(crate) use hearing::Talk;
 pub use quorum::Quorum;
 pub use retiring::{Leavers, NotRetired, Roll, Shortfall};

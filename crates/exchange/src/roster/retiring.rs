@@ -133,7 +133,7 @@ impl Roster {
         let (Leavers(plants), ids) = (leavers, leavers.ids());
         self.change(|it| {
             plants.iter().for_each(|(id, name)| it.learn(*id, name));
-            if is_forced { it.force_out(&ids, node.start()) } else { it.retire(&ids) }
+            if is_forced { it.force_out(&ids, &[], node.start()) } else { it.retire(&ids) }
         });
         if is_forced {
             self.take_for_current();

@@ -180,7 +180,7 @@ impl Fleet {
                 let in_reach = |it| side.iter().find(|own| id(**own) == it).map(|own| then.in_doubt.contains_key(own));
                 match (event, then.plants[plant].has_majority(&absent, in_reach)) {
                     (Event::Retirement, true) => then.change(plant, |it| it.retire(&absent)),
-                    (Event::ForcedRetirement, false) => then.change(plant, |it| it.force_out(&absent, 7)),
+                    (Event::ForcedRetirement, false) => then.change(plant, |it| it.force_out(&absent, &[], 7)),
                     (Event::Revocation, _) if side.len() >= absent.len() => then.change(plant, |it| it.revoke(absent)),
                     _ => continue,
                 }
@@ -300,7 +300,7 @@ fn an_account_from_before_its_giver_counted_ends_no_doubt() {
 #[test]
 fn a_plant_that_was_retired_after_a_forced_retirement_does_not_undo_that() {
     let mut fleet = Fleet::new(6, &[&[0, 1, 2, 3, 4, 5]], &[]);
-    fleet.change(0, |it| it.force_out(&[3, 4, 5].map(id), 7));
+    fleet.change(0, |it| it.force_out(&[3, 4, 5].map(id), &[], 7));
     fleet.change(0, |it| it.retire(&[id(2)]));
     fleet.settle(&[0, 1]);
     fleet.settle(&[0, 1, 2]);
@@ -318,7 +318,7 @@ fn fleets_that_were_founded_or_forced_apart_become_one() {
 fn a_site_that_forced_the_others_out_one_by_one_retires_none_of_them_where_it_returns() {
     for met in 1..5 {
         let mut fleet = Fleet::new(5, &[&[0, 1, 2, 3, 4]], &[]);
-        (1..5).for_each(|other| fleet.change(0, |it| it.force_out(&[id(other)], 7)));
+        (1..5).for_each(|other| fleet.change(0, |it| it.force_out(&[id(other)], &[], 7)));
         assert_eq!(names(&fleet.plants[0]), ["0"]);
         fleet.settle(&[0, met]);
         assert!([0, met].iter().all(|plant| names(&fleet.plants[*plant])[0] == "01234"));
@@ -328,7 +328,7 @@ fn a_site_that_forced_the_others_out_one_by_one_retires_none_of_them_where_it_re
 #[test]
 fn a_forced_retirement_stands_at_a_plant_that_was_only_down() {
     let mut fleet = Fleet::new(4, &[&[0, 1, 2, 3]], &[]);
-    fleet.change(0, |it| it.force_out(&[id(2), id(3)], 7));
+    fleet.change(0, |it| it.force_out(&[id(2), id(3)], &[], 7));
     fleet.settle(&[0, 1]);
     assert_eq!(names(&fleet.plants[1]), ["01"]);
 }

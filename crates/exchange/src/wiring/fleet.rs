@@ -1,7 +1,7 @@
 //! What a plant knows of the other plants, for the runtime and for those plants.
 
 use crate::message::Message;
-use crate::{Exchange, KnownPlant, Leavers, NotRetired, Quorum, Roll};
+use crate::{Exchange, KnownPlant, Leavers, NotFounded, NotRetired, Provenance, Quorum, Roll};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Role, Tip, WriterId};
 
@@ -105,6 +105,44 @@ impl Exchange {
             self.roster.found(&self.node);
         }
         self.roster.call_roll(&mut self.node)
+    }
+
+    /// Whether each known plant is linked. A plant that may have forgotten some also leaves them time to dial it.
+    pub fn expects_no_more_plants(&self) -> bool {
+        let is_linked = |id| self.node.plants().any(|link| link.peer.id() == id);
+        let may_be_called =
+            self.node.config().provenance != Provenance::New && self.node.now_ms() < self.started_ms + CALLERS_MS;
+        !may_be_called && self.known_plants().iter().all(|known| known.writer().is_some_and(is_linked))
+    }
+
+    /// Whether each linked plant has answered a roll call.
+    pub fn have_all_answered(&self, roll: u64) -> bool {
+        let present = self.roster.present(roll);
+        self.node.plants().all(|link| present.contains(&link.peer.id()))
+    }
+
+    /// Begins a list of this plant and those that have answered a roll call. Without force, no plant may count so far.
+    pub fn found(&mut self, roll: u64, is_forced: bool) -> Result<(), NotFounded> {
+        let present = self.roster.present(roll);
+        if is_forced {
+            self.roster.found_by_force(&self.node, &present);
+            self.overlook_silent_peers();
+            return Ok(());
+        }
+        let silent = self.known_plants().into_iter().filter_map(|known| match known {
+            KnownPlant::Writer(id) if present.contains(&id) => None,
+            KnownPlant::Writer(id) => Some(self.plant_name(id).map_or_else(|| format!("{id:.12}"), str::to_owned)),
+            KnownPlant::Address(address) => Some(address.to_owned()),
+        });
+        match BTreeSet::from_iter(silent) {
+            silent if silent.is_empty() => self.roster.found_first(&self.node),
+            silent => Err(NotFounded::Silent(silent)),
+        }
+    }
+
+    /// Whether this plant has just been made to count, and has yet to catch up with the others.
+    pub fn has_a_new_seat(&self) -> bool {
+        false
     }
 
     pub fn roll(&self, number: u64, plants: &Leavers) -> Roll {

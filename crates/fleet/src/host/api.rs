@@ -25,6 +25,7 @@ const BUSY_PATIENCE: u32 = 10;
 /// Requests in flight to one node. One that has to wait for room is late, and that counts in its delay. Probes have room
 /// of their own, as another user would. Together they stay below a node's limit of connections.
 const IN_FLIGHT_MAX: usize = 3_500;
+const FOUND: &str = "/v1/found";
 const KNOWN: &str = "/v1/known";
 const ORDERS: &str = "/v1/orders";
 const SYNC: &str = "/v1/sync";
@@ -132,6 +133,11 @@ impl Api {
         self.parse(&self.call("GET", "/v1/status", None, Bytes::new()).await?.body)
     }
 
+    /// Tries again while a `--peer` is silent. An earlier release has no such call, and founds its fleet by itself.
+    pub async fn found(&self, is_forced: bool) -> Result<()> {
+        self.call("POST", FOUND, None, json!({"force": is_forced}).to_string().into()).await.map(drop)
+    }
+
     /// Saves patches, given as JSON Lines, and returns their ids. Sending them again with the same key saves nothing new.
     pub async fn record(&self, key: &str, lines: Vec<u8>) -> Result<Vec<String>> {
         #[derive(Deserialize)]
@@ -222,7 +228,9 @@ impl Api {
                 let sent = body(retries);
                 match self.client.send(method, path, &headers, &sent).await {
                     Ok(Response { status, body: answer, retry_after }) => {
-                        if (200..300).contains(&status) || (status == 404 && (method == "GET" || path == KNOWN)) {
+                        if (200..300).contains(&status)
+                            || (status == 404 && (method == "GET" || [KNOWN, FOUND].contains(&path)))
+                        {
                             let (found, body) = (status != 404, answer.into());
                             return Ok(Answer { found, body, sent_at, retries, refused, out_of_touch });
                         }

@@ -158,6 +158,10 @@ impl Share {
     /// Plays every shift change from `start_unix_ms`, or at once, and checks the outcome.
     pub async fn play(self: &Arc<Self>, start_unix_ms: Option<i64>) -> Result<()> {
         folders::mark_played(&self.data)?;
+        // Not before, since the first plant's peers may be on hosts that are prepared later.
+        if self.host.plants.contains(&0) {
+            self.api(Node::Plant(0)).found(self.is_copied).await?;
+        }
         if start_unix_ms.is_none() {
             self.each(self.host.plants.clone(), async |share, plant| plants::await_ready(&share, plant).await).await?;
         }

@@ -35,9 +35,11 @@ export class Site {
   }
 
   /** @type {(role: "plant" | "tablet", name: string, ...peers: Node[]) => Promise<Node>} */
-  enrol(role, name, ...peers) {
+  async enrol(role, name, ...peers) {
     this.run("enrol", "fleet", "--role", role, "--name", name, "--data", name);
-    return this.serve(name, ...peers.flatMap((peer) => ["--peer", peer.address]));
+    const node = await this.serve(name, ...peers.flatMap((peer) => ["--peer", peer.address]));
+    if (role === "plant" && peers.length === 0) this.run("found", "--data", name);
+    return node;
   }
 
   /** @type {(data: string, ...more: string[]) => Promise<Node>} */

@@ -7,6 +7,7 @@ mod blocked;
 mod budget;
 mod cold;
 mod eras;
+mod founding;
 mod host;
 mod keepers;
 mod plant;
@@ -25,6 +26,7 @@ mod under_way;
 pub use adopt::Adoption;
 pub use budget::BudgetStatus;
 pub use eras::ArchiveStatus;
+pub use founding::Founded;
 pub use keepers::fold_site_name;
 pub use plant::OrderAnswer;
 pub use status::{Fork, Recovery, Status};
@@ -242,6 +244,7 @@ impl Core {
         if self.replica.role() == Role::Plant {
             self.replica
                 .set_unsaved_history(self.exchange.unsaved_history().cloned(), self.exchange.lags_for_its_disk());
+            self.answer_foundings();
             self.answer_retirements();
             self.answer_censuses();
             self.answer_handings_on();

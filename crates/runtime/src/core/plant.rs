@@ -69,6 +69,7 @@ pub(super) struct Plant {
     easing: Easing,
     blocked: Blocked,
     pub releases: Releases,
+    pub foundings: super::founding::Foundings,
     pub retirements: Retirements,
     pub censuses: super::revoked::Censuses,
     pub adoptions: super::adopt::Adoptions,

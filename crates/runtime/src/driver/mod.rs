@@ -313,6 +313,10 @@ impl Runtime {
         self.ask(reply, Core::hand_on_own_revocation);
     }
 
+    pub fn found(&self, is_forced: bool, reply: Reply<crate::core::Founded>) {
+        self.ask(reply, move |core, reply| core.found(is_forced, reply));
+    }
+
     pub fn retire(&self, names: Vec<String>, is_forced: bool, reply: Reply<BTreeSet<String>>) {
         self.ask(reply, move |core, reply| core.retire(&names, is_forced, reply));
     }

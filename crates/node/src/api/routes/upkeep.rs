@@ -9,6 +9,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use std::path::PathBuf;
 use twinlaw_history::{Decree, SealId, Trusted, WriterId};
+use twinlaw_runtime::core::Founded;
 use twinlaw_runtime::folder::Manifest;
 use twinlaw_runtime::{Code, Runtime, Verification, WorkList};
 
@@ -18,6 +19,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/backup", post(backup))
         .route("/v1/chain", get(chain))
         .route("/v1/census", get(census))
+        .route("/v1/found", post(found))
         .route("/v1/retire", post(retire))
 }
 
@@ -54,6 +56,26 @@ async fn backup(
     }
     let folder = api.folder.clone();
     api.long_jobs.run(move |runtime, report| Ok(Json(folder.back_up(runtime.replica(), &path, report)?))).await
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Found {
+    #[serde(default)]
+    force: bool,
+}
+
+/// Only the owner may, since it says which plants a release must have heard.
+async fn found(
+    State(api): State<Api>,
+    _: NoQuery,
+    Extension(caller): Extension<Caller>,
+    body: JsonUpload,
+) -> Answer<Json<Founded>> {
+    access::require(&caller, Access::Owner)?;
+    let (Found { force }, (reply, answer)) = (body.json()?, work::reply());
+    api.runtime.found(force, reply);
+    Ok(Json(answer.await?))
 }
 
 #[derive(serde::Deserialize)]
