@@ -60,10 +60,7 @@ impl View<'_> {
 
     /// Its components at any depth, as the exporter held them, worst first. Those not in the file have no status.
     pub fn components(&self) -> Vec<(Option<Status>, String)> {
-        let components = self.deep(self.state.laws()).parts.into_iter().filter(|(part, _)| part != self.part);
-        let mut components: Vec<_> = components.map(|(part, status)| (status, part)).collect();
-        components.sort_by_key(|(status, _)| status.unwrap_or(Status::InWork));
-        components
+        self.deep(self.state.laws()).worst_first(self.part)
     }
 
     pub(crate) fn deep(&self, laws: Laws) -> Deep {

@@ -13,9 +13,19 @@ pub struct Deep {
     /// The parts that installs across a split have put inside themselves, ascending. They count as contested. Laws 1
     /// do not look for them.
     pub cycle: Vec<String>,
+    /// The parts that have an open finding, whatever their status is.
+    pub with_findings: BTreeSet<String>,
 }
 
 impl Deep {
+    /// The components of `assembly`, each with its status, in the order of [`Status::rank_of_component`].
+    pub fn worst_first(&self, assembly: &str) -> Vec<(Option<Status>, String)> {
+        let others = self.parts.iter().filter(|(part, _)| *part != assembly);
+        let mut components = Vec::from_iter(others.map(|(part, status)| (*status, part.clone())));
+        components.sort_by_key(|(status, part)| Status::rank_of_component(*status, self.with_findings.contains(part)));
+        components
+    }
+
     /// The parts that can be reached from a cycle, and can reach one. Each edge is an assembly and one of its components.
     pub fn on_cycles(edges: Vec<(&str, &str)>) -> Vec<String> {
         let reversed = below_cycles(edges).into_iter().map(|(above, below)| (below, above));
@@ -26,9 +36,10 @@ impl Deep {
 
 /// Reads `part` and its components. `lookup` gives a part's state, if it is held, and is asked once for each.
 pub fn deep<E>(part: &str, mut lookup: impl FnMut(&str) -> Result<Option<State>, E>) -> Result<Deep, E> {
-    let mut edges = Vec::new();
+    let (mut edges, mut with_findings) = (Vec::new(), BTreeSet::new());
     let mut parts = walk([part.to_owned()], |part| {
         let state = lookup(part)?;
+        with_findings.extend(state.as_ref().is_some_and(State::has_open_finding).then(|| part.to_owned()));
         let components: Vec<_> = state.iter().flat_map(State::components).map(str::to_owned).collect();
         if !components.is_empty() && state.as_ref().is_some_and(|state| state.laws() > Laws::One) {
             edges.push((part.to_owned(), components.clone()));
@@ -41,7 +52,7 @@ pub fn deep<E>(part: &str, mut lookup: impl FnMut(&str) -> Result<Option<State>,
         parts.entry(part.clone()).and_modify(|status| *status = (*status).min(Some(Status::Contested)));
     }
     let status = parts.values().map(|status| status.unwrap_or(Status::InWork)).min().unwrap_or(Status::InWork);
-    Ok(Deep { status, parts, cycle })
+    Ok(Deep { status, parts, cycle, with_findings })
 }
 
 /// The edges that are left after taking away, again and again, those of each part that no edge enters.
@@ -76,18 +87,4 @@ pub(crate) fn walk<T, E>(
         }
     }
     Ok(visited)
-}
-
-impl Status {
-    /// Whether it outranks `nonconforming`, and yet may mean no more than paperwork.
-    pub fn may_hide_a_finding(self) -> bool {
-        matches!(self, Status::Contested | Status::Held)
-    }
-}
-
-impl State {
-    /// Whether it has an open finding that [its status hides](Status::may_hide_a_finding).
-    pub fn hides_a_finding(&self) -> bool {
-        self.status().may_hide_a_finding() && !self.sifted().assessment().open.is_empty()
-    }
 }

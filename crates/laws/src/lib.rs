@@ -31,8 +31,8 @@ pub use ordered::{Rehearsal, Turn, explain, rehearse, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{
-    Birth, Lack, Life, MissingPlan, Moved, Plans, RECALLS, REVOCATION, Recall, ReplayError, Round, STAND_IN, State,
-    Stated, Status, ToDo, VALUE_STAND_IN, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of, place_in_call,
-    replay, replay_at,
+    Birth, Ground, Lack, Life, MissingPlan, Moved, Plans, RECALLS, REVOCATION, Recall, ReplayError, Round, STAND_IN,
+    State, Stated, Status, ToDo, VALUE_STAND_IN, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of,
+    place_in_call, replay, replay_at,
 };
 pub use version::{Laws, UnknownLaws};

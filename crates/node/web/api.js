@@ -1,6 +1,6 @@
 // Calls to the node. The token lives in this tab's session storage, and leaves it only in a header.
 
-/** @import { Component, Counts, Deep, Entry, Graph, Parts, Position, Reading, Search, Status, Writers } from "./shapes.js" */
+/** @import { Component, Counts, Deep, Entry, Graph, Parts, Position, Reading, Recall, Search, Status, Writers } from "./shapes.js" */
 
 const TOKEN = "twinlaw-token";
 const USES_MAX = 100_000;
@@ -19,7 +19,7 @@ export const access = new EventTarget();
  * @param {object} [body]
  */
 async function call(path, signal, body) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` };
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Twinlaw-Findings": "all" };
   const posted = body && { method: "POST", body: JSON.stringify(body) };
   const response = await fetch(`v1/${path}`, { headers, signal, cache: "no-store", ...posted }).catch(() => {
     throw new Error("the node does not answer");
@@ -39,7 +39,7 @@ const json = async (...request) => (await call(...request)).json();
 /** @type {(signal: AbortSignal) => Promise<Status>} */
 export const status = (signal) => json("status", signal);
 
-/** @type {(signal: AbortSignal) => Promise<{recalls: {applied: boolean}[]}>} */
+/** @type {(signal: AbortSignal) => Promise<{recalls: Recall[]}>} */
 export const recalls = (signal) => json("recalls", signal);
 
 /** @type {(signal: AbortSignal) => Promise<Writers>} */
@@ -51,12 +51,28 @@ export const workList = (signal) => json("worklist", signal);
 const query = (/** @type {Record<string, string>} */ fields) =>
   new URLSearchParams(Object.entries(fields).filter(([, text]) => text));
 
+/** What `twinlaw parts` has options of its own for. The pages take these names where a field's name goes. */
+const FILTERS = ["gauge", "tag", "writer"];
+
+/** @type {(field: string) => {filter: string, text: string} | undefined} */
+export function filterIn(field) {
+  const [name = "", ...text] = field.split("=");
+  const filter = FILTERS.find((it) => it === name.toLowerCase());
+  return filter ? { filter, text: text.join("=") } : undefined;
+}
+
+/** @param {Search} search */
+function filters(search) {
+  const asked = filterIn(search.field);
+  return asked ? { ...search, field: "", [asked.filter]: asked.text } : search;
+}
+
 /** @type {(signal: AbortSignal, search: Search, from: string, limit: number) => Promise<Parts>} */
 export const parts = (signal, search, from, limit) =>
-  json(`parts?${query({ ...search, from, limit: `${limit}` })}`, signal);
+  json(`parts?${query({ ...filters(search), from, limit: `${limit}` })}`, signal);
 
 /** @type {(signal: AbortSignal, search: Search) => Promise<Counts>} Of every status. */
-export const counts = (signal, search) => json(`counts?${query({ ...search, status: "" })}`, signal);
+export const counts = (signal, search) => json(`counts?${query({ ...filters(search), status: "" })}`, signal);
 
 /**
  * A part's reading, with the status of each component at any depth. That is null where it is not known here.
@@ -100,20 +116,25 @@ export async function reading(signal, part, basis) {
 export const held = (signal, part) => json("reading", signal, { part, as_held: true });
 
 /**
- * Gives each sub-assembly that the page lists its own worst component, as the list of parts does.
+ * Gives each sub-assembly that the page lists its own worst component, as the list of parts does. A tablet also says
+ * which of the listed components are stale.
  * @type {(signal: AbortSignal, inside: Component[], direct: string[]) => Promise<Component[]>}
  */
 async function marked(signal, inside, direct) {
   const isDirect = new Set(direct);
   const listed = inside.filter(({ part, status }) => status && (status !== "released" || isDirect.has(part)));
   if (inside.every(({ status }) => status === "released")) return inside;
-  const worst = new Map();
+  /** @type {Map<string, Component>} */
+  const used = new Map();
   for (let skip = 0; skip < listed.length; skip += USES_MAX) {
     /** @type {{parts: Component[]}} */
     const uses = await json("uses", signal, { parts: listed.slice(skip, skip + USES_MAX).map(({ part }) => part) });
-    for (const { part, unreleased_component } of uses.parts) worst.set(part, unreleased_component);
+    for (const use of uses.parts) used.set(use.part, use);
   }
-  return inside.map((it) => ({ ...it, unreleased_component: worst.get(it.part) }));
+  return inside.map((it) => {
+    const { unreleased_component, stale } = used.get(it.part) ?? {};
+    return { ...it, unreleased_component, stale };
+  });
 }
 
 /** @type {(signal: AbortSignal, of: Reading, skip: number, limit: number) => Promise<Graph>} */

@@ -5,9 +5,25 @@ import { number, visible } from "./words.js";
 /** @typedef {Node | string | null | undefined | false} Child */
 /** @typedef {"good" | "bad" | "warn" | "info" | "plain"} Tone */
 
+/**
+ * If a pager's button has the keyboard's focus, the new pager gets it.
+ * @type {(parent: Element, children: (Node | string)[]) => void}
+ */
+function replace(parent, children) {
+  const focused = document.activeElement;
+  const label = focused && parent.contains(focused) && focused.matches(".pager button") && focused.ariaLabel;
+  parent.replaceChildren(...children);
+  if (!label) return;
+  const buttons = /** @type {HTMLElement[]} */ ([...parent.querySelectorAll(".pager button:enabled")]);
+  (buttons.find((it) => it.ariaLabel === label) ?? buttons[0])?.focus({ preventScroll: true });
+}
+
 /** @type {(parent: Element, ...children: Child[]) => void} */
 export function fill(parent, ...children) {
-  parent.replaceChildren(...children.flatMap((it) => (it ? [typeof it === "string" ? visible(it) : it] : [])));
+  replace(
+    parent,
+    children.flatMap((it) => (it ? [typeof it === "string" ? visible(it) : it] : [])),
+  );
 }
 
 /**
@@ -17,7 +33,7 @@ export function fill(parent, ...children) {
 export function refill(parent, ...children) {
   const draft = /** @type {Element} */ (parent.cloneNode());
   fill(draft, ...children);
-  if (!draft.isEqualNode(parent)) parent.replaceChildren(...draft.childNodes);
+  if (!draft.isEqualNode(parent)) replace(parent, [...draft.childNodes]);
 }
 
 /**

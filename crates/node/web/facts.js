@@ -6,8 +6,9 @@ import { broken } from "./grounds.js";
 import { partLink } from "./place.js";
 import { clipped, counted, joined, label, number, shortId, stated } from "./words.js";
 
-/** @import { Component, Reading } from "./shapes.js" */
+/** @import { Component, Finding, Reading } from "./shapes.js" */
 /** @import { Child, Tone } from "./dom.js" */
+/** @import { Staleness } from "./reach.js" */
 
 /** @type {Map<string, [Tone, string]>} The worst first. */
 export const STATUSES = new Map([
@@ -28,6 +29,12 @@ const SETTLED_BY = new Map([
   ["disposition", "A new disposition"],
   ["copies", "A resolve step or a new value. A patch was saved twice, and only one copy saw this order."],
   ["age", "A resolve step. The plant did not know whether this order came before a value's date."],
+]);
+
+const GROUNDS = new Map([
+  ["open-finding", "with an open finding"],
+  ["recalled-lot", "of a recalled lot"],
+  ["voided-values", "with voided values"],
 ]);
 
 const LISTED_MAX = 20;
@@ -67,13 +74,20 @@ const tone = (status) => STATUSES.get(status ?? "")?.[0] ?? "plain";
 
 /**
  * With a bad component, it names that and is never green or blue. Nor is a stale part.
- * @type {(status: string, component?: Component, stale?: import("./reach.js").Staleness) => HTMLElement}
+ * @type {(status: string, component?: Component, stale?: Staleness, grounds?: string[]) => HTMLElement}
  */
-export function statusPill(status, component, stale) {
+export function statusPill(status, component, stale, grounds = []) {
   const isBad =
     tone(status) === "bad" ||
+    grounds.includes("open-finding") ||
     (component && (tone(component.status) === "bad" || component.open_finding || component.open_finding_in));
-  const words = joined(", ", status, component && `but ${told(component)}`, stale && `as last known: ${stale.brief}`);
+  const words = joined(
+    ", ",
+    status,
+    ...grounds.map((it) => GROUNDS.get(it)),
+    component && `but ${told(component)}`,
+    stale && `as last known: ${stale.brief}`,
+  );
   return pill(isBad ? "bad" : component || stale ? "warn" : tone(status), words);
 }
 
@@ -93,9 +107,19 @@ export function otherComponents(reading) {
   return all && `Also, ${all}.`;
 }
 
+/** @type {(finding: Finding) => boolean} */
+const awaitsWork = ({ dispositions }) =>
+  new Set(dispositions.map((it) => it.verdict)).size === 1 &&
+  dispositions.every(({ verdict }) => ["rework", "repair"].includes(verdict));
+
 /** @param {Reading} reading */
 export function meaning(reading) {
   const [component] = badComponents(reading);
+  if (reading.status === "nonconforming" && reading.open_findings.some(awaitsWork)) {
+    return reading.open_findings.every(awaitsWork)
+      ? "It cannot be released until each rework or repair has been checked."
+      : "It cannot be released until each finding is disposed of, and each rework or repair has been checked.";
+  }
   return component && ["released", "in-work"].includes(reading.status)
     ? `Nothing is open in its own history, but ${told(component)}.`
     : STATUSES.get(reading.status)?.[1];
@@ -207,22 +231,26 @@ export function fieldsCard({ fields = {}, fields_left_out = {} }) {
 /**
  * @param {Reading} reading
  * @param {boolean} isPast
+ * @param {(part: string, isMarkedStale?: boolean) => Staleness | undefined} staleness
  */
-export function componentsCard(reading, isPast) {
+export function componentsCard(reading, isPast, staleness) {
   const direct = new Set(reading.components);
   const shown = worstFirst(reading).filter(({ part, status }) => direct.has(part) || status !== "released");
   shown.sort((a, b) => Number(isSound(a)) - Number(isSound(b)));
   /** @type {(component: Component) => Child[]} */
-  const cells = ({ part, status, open_finding, unreleased_component }) => [
+  const cells = ({ part, status, open_finding, unreleased_component, stale }) => [
     el("div", "", link(part), !direct.has(part) && el("small", "", "inside another component")),
     status && !isPast
       ? el(
           "span",
           "listed",
-          statusPill(status, unreleased_component),
+          statusPill(status, unreleased_component, staleness(part, stale)),
           open_finding && pill("bad", "has an open finding"),
         )
-      : pill(status ? "plain" : "warn", status ? `was ${status}` : UNKNOWN),
+      : pill(
+          status ? "plain" : "warn",
+          status ? joined(", ", `was ${status}`, open_finding && GROUNDS.get("open-finding")) : UNKNOWN,
+        ),
   ];
   const shape = {
     title: "Components",

@@ -5,9 +5,10 @@ import { statusButtons } from "./counts.js";
 import { el, fill, loader, refill } from "./dom.js";
 import { statusPill } from "./facts.js";
 import { findLink, partLink } from "./place.js";
-import { RECALLED, RECALLING, reach, warning } from "./reach.js";
+import { RECALLING, reach, warning } from "./reach.js";
+import { openRecalls } from "./recalls.js";
 import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
-import { number } from "./words.js";
+import { counted, number } from "./words.js";
 
 /** @import { Parts, Search } from "./shapes.js" */
 /**
@@ -46,6 +47,22 @@ async function fullPage(signal, filters, from) {
   return listing;
 }
 
+/**
+ * An app may also state a field with a filter's name, such as `gauge`. If any part matches so, this leads to those parts.
+ * @type {(signal: AbortSignal, search: Search) => Promise<HTMLElement | null>}
+ */
+async function fieldNamesake(signal, search) {
+  const asked = api.filterIn(search.field);
+  if (!asked) return null;
+  // A search ignores `_` in a field's name.
+  const field = `_${search.field}`;
+  const { parts } = await api.parts(signal, { ...search, field }, "", 1);
+  const href = findLink(search.prefix, { status: search.status, field });
+  return parts.length > 0
+    ? el("a", { href }, `Some parts also have this as a field named ${asked.filter}. List those.`)
+    : null;
+}
+
 /** @type {(listing: Parts, starts: Start[], go: (starts: Start[]) => void) => HTMLElement | null} */
 function pager({ parts, next }, starts, go) {
   if (!next && starts.length === 0) return null;
@@ -72,7 +89,7 @@ export function findPage(main, asked, page) {
     el("input", { ariaLabel, placeholder, value, spellcheck: false, autocapitalize: "none" });
   const [askedName = "", ...askedText] = asked.field.split("=");
   const part = Object.assign(input("Part", "The start of a part's name", asked.prefix), { type: "search" });
-  const fieldName = input("Field", "A field, such as lot", askedName);
+  const fieldName = input("Field", "A field, or gauge", askedName);
   const fieldText = input("The field's text", "Its whole text", askedText.join("="));
   let { status } = asked;
   /** @type {Start[]} Of each page after the first, up to the one on show. */
@@ -83,7 +100,7 @@ export function findPage(main, asked, page) {
   };
 
   const found = el("section", { className: "card found", ariaLabel: "Parts" });
-  const [load, doubts] = [loader(found, page), el("div", "")];
+  const [load, doubts, recalls] = [loader(found, page), el("div", ""), openRecalls()];
   const statuses = statusButtons(page, (picked) => {
     status = picked;
     search();
@@ -92,24 +109,30 @@ export function findPage(main, asked, page) {
     const [filters, from] = [wanted(), starts.at(-1)?.from ?? ""];
     statuses.show(filters);
     const node = await reach(signal);
-    const isRecalling = node.isPlant && (await api.recalls(signal)).recalls.some((it) => !it.applied);
+    const known = node.isPlant ? (await api.recalls(signal)).recalls : [];
+    const isRecalling = known.some((it) => !it.applied);
+    recalls.show(known);
+    const namesake = await fieldNamesake(signal, filters);
     const listing = await fullPage(signal, filters, from);
     const { parts, withheld = [] } = listing;
+    const waiting = from ? [] : withheld;
     // The second click on "Next page" may land on a row of that page.
     const onclick = (/** @type {MouseEvent} */ event) => event.detail < 2;
     /** @type {(name: string, state: HTMLElement) => HTMLElement} */
     const row = (name, state) => el("a", { href: partLink(name), onclick }, el("bdi", "", name), state);
     /** @type {(it: Parts["parts"][number]) => import("./reach.js").Staleness | undefined} */
     const doubt = (it) =>
-      node.staleness(it.part) ??
-      (it.stale ? RECALLED : isRecalling && it.status === "released" ? RECALLING : undefined);
+      node.staleness(it.part, it.stale) ?? (isRecalling && it.status === "released" ? RECALLING : undefined);
     refill(doubts, warning(node.isolation), warning(isRecalling && RECALLING.notice));
     return [
       !filters.field &&
         (fieldName.value || fieldText.value) &&
         el("p", "empty", "A field needs both its name and its text."),
-      ...withheld.slice(0, from ? 0 : PARTS_SHOWN).map((name) => row(name, el("span", "quiet", "waits for a sync"))),
-      ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, doubt(it)))),
+      namesake,
+      ...waiting.slice(0, PARTS_SHOWN).map((name) => row(name, el("span", "quiet", "waits for a sync"))),
+      waiting.length > PARTS_SHOWN &&
+        el("p", "empty", `${counted(waiting.length - PARTS_SHOWN, "more part waits", "more parts wait")} for a sync.`),
+      ...parts.map((it) => row(it.part, statusPill(it.status, it.unreleased_component, doubt(it), it.grounds))),
       parts.length + withheld.length === 0 &&
         el("p", "empty", "No part held here matches. Capitals and spaces count in a part's name."),
       pager(listing, starts, search),
@@ -154,8 +177,10 @@ export function findPage(main, asked, page) {
   fill(
     main,
     banner(polling(page, CHECK_EVERY_MS, refresh), doubts),
-    el("div", "find", el("h1", "", "Find a part"), form, statuses.element, found),
+    el("div", "find", el("h1", "", "Find a part"), form, recalls.element, statuses.element, found),
   );
+  // A scanner's next name replaces the last one.
   part.focus();
+  part.select();
   found.ariaBusy = "true";
 }

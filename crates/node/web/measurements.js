@@ -155,7 +155,6 @@ export function measurementsCard(reading) {
     const own = limits(measured) !== limits(line) && limits(measured);
     return [
       el("div", "", el("bdi", "name", name), about && el("small", "clamped", about)),
-      // A narrow screen has room only for the first few columns.
       el("div", "figure", pill(...result)),
       measured && el("b", "figure", measured.value ? joined(" ", measured.value, measured.unit) : measured.verdict),
       el("div", "figure quiet", limits(line), own && el("small", "", `own: ${own}`)),

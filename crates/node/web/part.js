@@ -115,12 +115,15 @@ export function partPage(main, part, page) {
   /** @type {(ReturnType<typeof historyCard> & {basis: string}) | null} */
   let history = null;
   let [hasFailed, isRecalled] = [false, false];
+  /** @type {Parameters<typeof componentsCard>[2]} As of the last read. */
+  let staleness = () => undefined;
 
   /** @type {(signal: AbortSignal) => Promise<Shown>} */
   const readLatest = async (signal) => {
     // This comes first, since a sync may end during the read. Its notice also belongs beside a read that fails.
     const node = await reach(signal);
-    const stale = node.staleness(part);
+    staleness = node.staleness;
+    const stale = staleness(part);
     const notice = stale?.notice ?? node.isolation;
     const showDoubts = () => refill(doubts, warning(isRecalled && RECALLED.notice), warning(notice));
     showDoubts();
@@ -156,7 +159,7 @@ export function partPage(main, part, page) {
     if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
     latest = now;
     fill(news);
-    const [components, isBad] = [componentsCard(reading, entry !== null), badComponents(reading).length > 0];
+    const [components, isBad] = [componentsCard(reading, entry !== null, staleness), badComponents(reading).length > 0];
     return [
       entries && pastCard(now, entries, page),
       entries && stepsCard(entries, part),

@@ -53,7 +53,11 @@ export async function reach(signal) {
   const list = status.role === "tablet" ? await api.workList(signal) : {};
   const followed = list.parts && new Set(list.parts);
   const unsynced = new Set(list.unsynced);
-  /** @type {(part: string) => Staleness | undefined} */
-  const staleness = (part) => (followed?.has(part) === false ? UNFOLLOWED : unsynced.has(part) ? UNSYNCED : undefined);
+  /**
+   * Only a recall makes a node mark a part as stale that it follows and has synced.
+   * @type {(part: string, isMarkedStale?: boolean) => Staleness | undefined}
+   */
+  const staleness = (part, isMarkedStale) =>
+    followed?.has(part) === false ? UNFOLLOWED : unsynced.has(part) ? UNSYNCED : isMarkedStale ? RECALLED : undefined;
   return { isolation: isolation(status), staleness, isPlant: status.role === "plant" };
 }

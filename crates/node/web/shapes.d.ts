@@ -43,6 +43,16 @@ export type Component = {
   open_finding?: boolean;
   open_finding_in?: string;
   unreleased_component?: Component;
+  stale?: boolean;
+};
+
+export type Recall = {
+  gauge: string | null;
+  since: string | null;
+  having: Fields | null;
+  text: string;
+  ended: string | null;
+  applied: boolean;
 };
 
 export type Deep = {
@@ -137,7 +147,7 @@ export type Search = { prefix: string; status: string; field: string };
 export type Counts = { counts: { status: string; parts: number; exact: boolean }[] };
 
 export type Parts = {
-  parts: { part: string; status: string; unreleased_component?: Component; stale?: boolean }[];
+  parts: { part: string; status: string; grounds?: string[]; unreleased_component?: Component; stale?: boolean }[];
   withheld?: string[];
   next: string | null;
 };

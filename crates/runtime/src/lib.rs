@@ -13,8 +13,8 @@ mod replica;
 mod tablet;
 
 pub use core::{
-    Adoption, ArchiveStatus, BudgetStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status,
-    fold_site_name,
+    Adoption, ArchiveStatus, BudgetStatus, Config, Contents, Fork, OrderAnswer, Readable, Recovery, RepeatHearing,
+    Reply, Status, fold_site_name,
 };
 pub use driver::{Blown, Fuse, Network, Runtime, Slice, wait, wall_ms};
 pub use eras::{Archiving, DISK_BUDGET_BYTES, DISK_BUDGET_BYTES_MIN, PlaceStatus};
@@ -23,7 +23,7 @@ pub use export::ExportRequest;
 pub use plant::{
     Answer, Authority, Copies, Decision, ORDER_BYTES_MAX, SiteCount, TickInput, TickOutput, Touch, WaitingOrder, Warmed,
 };
-pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
+pub use read::{At, ChangesPage, FindingMarks, FrontierFile, PartStatus, Trail, WriterStatus};
 pub use recall::{
     Blocking, Component, Count, Counts, DryRun, DryRunRest, DryRunShare, Filter, Listed, ListedRecall, PartsPage,
     Reached, StatusChange, Survey, Surveyed, Sweep, Swept, Upkeep, Use, Uses,

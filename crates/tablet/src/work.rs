@@ -26,7 +26,7 @@ pub struct Component {
     pub part: String,
     /// None if the tablet does not hold it, or if its release may be out of date.
     pub status: Option<PartStatus>,
-    /// If that is held or contested, a component that has an open finding.
+    /// The worst component that has an open finding. It is left out if `status` is nonconforming, which says as much.
     #[uniffi(default)]
     pub open_finding_in: Option<String>,
 }

@@ -161,6 +161,7 @@ class OrderAnswer(TypedDict):
     waited: bool
     waited_for_touch: bool
     undone: NotRequired[list[str]]
+    unsure: NotRequired[bool]
 
 
 class Blocker(TypedDict):
@@ -285,6 +286,9 @@ class Reading(TypedDict):
     mismatched: NotRequired[list[dict[str, str]]]
 
 
+Ground = Literal["open-finding", "recalled-lot", "voided-values"]
+
+
 class Component(TypedDict):
     part: str
     status: PartStatus | None
@@ -326,6 +330,7 @@ class Changes(TypedDict):
 class Listed(TypedDict):
     part: str
     status: PartStatus
+    grounds: NotRequired[list[Ground]]
     unreleased_component: NotRequired[Component]
     stale: NotRequired[bool]
 
@@ -341,6 +346,7 @@ class Listing(TypedDict):
 class Use(TypedDict):
     part: str
     status: PartStatus | None
+    grounds: NotRequired[list[Ground]]
     installed_in: list[str]
     unreleased_component: NotRequired[Component]
     stale: NotRequired[bool]

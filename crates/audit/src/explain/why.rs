@@ -36,11 +36,15 @@ impl View<'_> {
         let (broken_plans, revision_names) = (self.broken_plans(&narrator.reading), names.into_iter().collect());
         let mut why = Why { narrator, receipts, broken_plans, revision_names, report: Report::default() };
         why.report.line(format_args!("Part {:?} reads {}: {}.", self.part, self.status(), meaning(self.status())));
-        let components = self.components();
+        let deep = self.deep(self.state.laws());
+        let components = deep.worst_first(self.part);
         if let Some((status, part)) = components.first()
             && self.status().is_marked_by(*status)
         {
             why.report.line(format_args!("But its component {part:?} is {}.", standing(*status)));
+        }
+        if let Some((_, part)) = components.iter().find(|(_, part)| deep.with_findings.contains(part)) {
+            why.report.line(format_args!("Its component {part:?} has an open finding."));
         }
         why.report.line(format_args!(
             "This is from {}, at basis {}",
@@ -48,7 +52,7 @@ impl View<'_> {
             self.lane.heads()
         ));
         why.tell_grounds();
-        why.tell_components(&components);
+        why.tell_components(&components, &deep.with_findings);
         for release in why.narrator.list("releases").to_vec().iter().take(RELEASES_TOLD_MAX) {
             why.tell_release(release);
         }
@@ -244,8 +248,11 @@ impl Why<'_> {
         told
     }
 
-    fn tell_components(&mut self, parts: &[(Option<Status>, String)]) {
-        let told = parts.iter().map(|(status, part)| format!("{part:?}: {}", standing(*status)));
+    fn tell_components(&mut self, parts: &[(Option<Status>, String)], with_findings: &BTreeSet<String>) {
+        let told = parts.iter().map(|(status, part)| {
+            let is_hidden = status.is_some_and(Status::may_have_grounds) && with_findings.contains(part);
+            format!("{part:?}: {}{}", standing(*status), if is_hidden { ", with an open finding" } else { "" })
+        });
         self.report.list("Components at any depth, as the exporter held them, worst first", parts.len() as u64, told);
     }
 

@@ -15,23 +15,38 @@ pub fn components(reading: &Value, deep: &Value) -> Vec<(Option<Status>, String)
     let status = |held: &Value| held["status"].as_str().and_then(Status::from_name);
     let others = parts.iter().filter(|(part, _)| reading["part"] != **part);
     let mut all: Vec<_> = others.map(|(part, held)| (status(held), part.clone())).collect();
-    all.sort_by_key(|(status, _)| (status.unwrap_or(Status::InWork), status.is_none()));
+    all.sort_by_key(|(status, part)| Status::rank_of_component(*status, hides_a_finding(deep, part)));
     all
 }
 
-pub fn standing(status: Option<Status>) -> &'static str {
-    status.map_or("not held", Status::name)
+fn hides_a_finding(deep: &Value, part: &str) -> bool {
+    deep["parts"][part]["open_finding"] == true
+}
+
+/// The status of a part in a deep reading, with any open finding that the status hides.
+pub fn standing_in(deep: &Value, part: &str) -> String {
+    let status = deep["parts"][part]["status"].as_str().unwrap_or("not held");
+    format!("{status}{}", if hides_a_finding(deep, part) { ", with an open finding" } else { "" })
 }
 
 /// The part's own status, which never stands alone if a component is bad.
-pub fn status(reading: &Value, components: &[(Option<Status>, String)]) -> String {
+pub fn status(reading: &Value, deep: &Value, components: &[(Option<Status>, String)]) -> String {
     let own = words(&reading["status"]);
     match components.first() {
         Some((worst, part)) if Status::from_name(&own).is_some_and(|own| own.is_marked_by(*worst)) => {
-            format!("{own}, but component {part} is {}", worst.map_or("not held here", Status::name))
+            let is_faulty =
+                |(status, part): &&(_, String)| *status == Some(Status::Nonconforming) || hides_a_finding(deep, part);
+            let faulty = components.iter().find(is_faulty).filter(|_| worst.is_some_and(Status::may_have_grounds));
+            let finding = faulty.map(|(_, part)| finding_in(part)).unwrap_or_default();
+            format!("{own}, but component {part} is {}{finding}", worst.map_or("not held here", Status::name))
         }
         _ => own,
     }
+}
+
+/// Follows the words on an assembly's worst component.
+pub fn finding_in(component: &str) -> String {
+    format!(", and {component} has an open finding")
 }
 
 fn told(lines: impl IntoIterator<Item = String>) -> Vec<String> {

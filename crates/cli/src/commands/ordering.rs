@@ -70,7 +70,8 @@ pub fn require_not_undone(answer: &Value) -> Result<()> {
     let undone = items(&answer["undone"]);
     let mut shown = Vec::from_iter(undone.iter().take(DOUBTS_MAX).map(words));
     shown.extend((undone.len() > DOUBTS_MAX).then(|| format!("and {} more", undone.len() - DOUBTS_MAX)));
-    let told = format!("this is the receipt of an earlier order, and {}: use a new key", shown.join("; "));
+    let remedy = if answer["unsure"] == true { "send it again later, or to another plant" } else { "use a new key" };
+    let told = format!("this is the receipt of an earlier order, and {}: {remedy}", shown.join("; "));
     ensure!(undone.is_empty(), No(told));
     Ok(())
 }

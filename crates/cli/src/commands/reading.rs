@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use twinlaw_files::Assembly;
 use twinlaw_history::PhotoId;
 use twinlaw_laws::{Laws, Status};
+use ureq::http::Method;
 
 /// Entries of a trail that are printed at a time.
 const TRAIL_PAGE: usize = 1000;
@@ -79,7 +80,11 @@ impl PartAt {
         asked["part"] = json!(self.part);
         asked["basis"] = json!(self.basis);
         asked["frontier"] = json!(frontier);
-        let answer = self.target.format.checked(self.target.connect()?.post_json(path, &asked))?;
+        let node = self.target.connect()?;
+        let request = node.request(Method::POST, path).header("Content-Type", "application/json");
+        // `--json` prints the bytes that any other client gets.
+        let request = if self.target.format.json { request } else { request.header("Twinlaw-Findings", "all") };
+        let answer = self.target.format.checked(node.run(request, asked.to_string()))?;
         if answer.headers.contains_key("twinlaw-recalled") && !self.is_recalled.swap(true, Relaxed) {
             let warning =
                 "a recall covers this part or a component, and is not yet in its history: it is worse than shown";
@@ -127,7 +132,7 @@ impl Read {
 }
 
 fn describe_deep(deep: &Value) -> Vec<String> {
-    let part = |(name, held): (&String, &Value)| [name.clone(), held["status"].as_str().unwrap_or("not held").into()];
+    let part = |(name, _): (&String, _)| [name.clone(), grounds::standing_in(deep, name)];
     let parts = table(deep["parts"].as_object().into_iter().flatten().map(part));
     [
         describe_reading(&deep["reading"], deep),
@@ -145,7 +150,7 @@ fn describe_reading(reading: &Value, deep: &Value) -> Vec<String> {
     let revisions = items(&reading["revisions"]).iter().map(|revision| revision["revision"].clone()).collect();
     let summary = [
         ("part", text("part")),
-        ("status", grounds::status(reading, &components)),
+        ("status", grounds::status(reading, deep, &components)),
         ("revision", words(&revisions)),
         ("installed in", text("installed_in")),
         ("components", text("components")),
@@ -164,7 +169,7 @@ fn describe_reading(reading: &Value, deep: &Value) -> Vec<String> {
         section("why", grounds::why(reading, deep)),
         section(
             "components that are not released, at any depth",
-            table(unreleased.map(|(status, part)| [part.clone(), grounds::standing(*status).into()])),
+            table(unreleased.map(|(_, part)| [part.clone(), grounds::standing_in(deep, part)])),
         ),
         section("measurements", measurements(reading)),
         section("open findings", listed("open_findings", &["id", "height", "breaks"])),
@@ -328,15 +333,15 @@ impl Form3 {
         let staleness = self.at.staleness()?;
         let (reading, deep) = self.at.read_with_components(None)?;
         let (basis, components) = (Some(words(&reading["basis"])), grounds::components(&reading, &deep));
-        let mut status = grounds::status(&reading, &components);
+        let mut status = grounds::status(&reading, &deep, &components);
         // The form travels without the command's warnings.
         if self.at.is_recalled.load(Relaxed) {
             status += ", BUT RECALLED";
         } else if !staleness.is_empty() && reading["status"] == "released" {
             status += ", BUT STALE AT THIS TABLET";
         }
-        let components: Vec<_> =
-            components.iter().map(|(status, part)| (&**part, grounds::standing(*status))).collect();
+        let standings = Vec::from_iter(components.iter().map(|(_, part)| (&**part, grounds::standing_in(&deep, part))));
+        let components = Vec::from_iter(standings.iter().map(|(part, standing)| (*part, &**standing)));
         output::warn(staleness);
         let is_past = self.at.basis.is_some();
         let at = PartAt { basis, frontier: None, ..self.at };

@@ -63,9 +63,14 @@ pub fn describe_status(part: &Value) -> String {
     let inside = part.get("unreleased_component");
     let inside = inside.map(|it| format!(", but component {} is {}", words(&it["part"]), standing(it)));
     let finding = part["unreleased_component"]["open_finding_in"].as_str();
-    let inside =
-        inside.map(|it| it + &finding.map(|part| format!(", and {part} has an open finding")).unwrap_or_default());
-    standing(part) + &inside.unwrap_or_default()
+    let inside = inside.map(|it| it + &finding.map(super::grounds::finding_in).unwrap_or_default());
+    let grounds = items(&part["grounds"]).iter().map(|ground| match ground.as_str() {
+        Some("open-finding") => ", with an open finding".to_owned(),
+        Some("recalled-lot") => ", of a recalled lot".to_owned(),
+        Some("voided-values") => ", with voided values".to_owned(),
+        _ => format!(", {}", words(ground)),
+    });
+    standing(part) + &String::from_iter(grounds) + &inside.unwrap_or_default()
 }
 
 /// Take it before reading any part, since a sync may end meanwhile.

@@ -56,11 +56,11 @@ fn a_repeated_hold_or_recall_fails_once_it_is_undone() {
     is_undone(recall("--key b --end"), "recalled again");
     let anew = ["end-recall", "recall"].map(|kind| json!({ "kind": kind, "gauge": "G", "text": "t" }));
     submit("anew", json!(anew)).ok();
-    submit("anew", json!(anew)).ok();
+    is_undone(submit("anew", json!(anew)), "recalled again");
 }
 
 #[test]
-fn a_retry_is_not_undone_by_a_later_step_of_its_own() {
+fn a_repeat_is_undone_by_a_later_step_of_its_own_too() {
     let site = Site::new();
     let _plant = site.plant("lyon", &[]);
     let plan = |revision| json!({ "kind": "revise", "part": "P", "revision": revision, "characteristics": [] });
@@ -70,8 +70,9 @@ fn a_retry_is_not_undone_by_a_later_step_of_its_own() {
         json!([hold("Q", "H"), { "kind": "lift", "part": "Q", "hold": "H" }]),
         json!([recall("recall"), recall("end-recall")]),
     ];
-    for (key, steps) in orders.iter().enumerate().flat_map(|it| [it; 2]) {
-        let order = json!({ "key": key.to_string(), "by": "ana", "steps": steps });
-        site.run_with_input("order --data lyon -", &order.to_string()).ok();
+    for (steps, says) in orders.iter().zip(["now reads in-work", "has been lifted", "has ended"]) {
+        let order = json!({ "key": says, "by": "ana", "steps": steps }).to_string();
+        site.run_with_input("order --data lyon -", &order).ok();
+        is_undone(site.run_with_input("order --data lyon -", &order), says);
     }
 }

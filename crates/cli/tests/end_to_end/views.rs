@@ -49,7 +49,10 @@ fn a_released_assembly_is_never_shown_without_the_bad_part_deep_inside_it() {
     let inside: Vec<_> = (0..3).map(|row| listed["parts"][row]["unreleased_component"]["part"].as_str()).collect();
     assert_eq!(inside, [Some("pin"), Some("pin"), None]);
     let feed = plant.get(&format!("/v1/changes?after={}", cursor.as_str().unwrap())).json();
-    assert_eq!(feed["changes"][0]["unreleased_component"], json!({ "part": "pin", "status": "escape" }));
+    assert_eq!(
+        feed["changes"][0]["unreleased_component"],
+        json!({ "part": "pin", "status": "escape", "open_finding_in": "pin" })
+    );
     assert_eq!(feed["changes"][2]["installed_in"], json!(["hinge"]));
     says(&site, "read --data bay door", &["released, but component hinge is not held here"]);
 }
@@ -251,4 +254,40 @@ fn a_file_for_standard_output_follows_what_is_there_and_resolve_takes_a_short_id
     let id = plant.get("/v1/values?part=P").json()["values"][0]["id"].as_str().unwrap().to_owned();
     let resolve = |id| site.run(&format!("resolve --data lyon P --taken before --key k --by q --text t --entry {id}"));
     assert_eq!(resolve(&id[..12]).stderr, resolve(&id).stderr);
+}
+
+#[test]
+fn a_crack_shows_in_every_view_of_the_assemblies_above_it() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    for (part, assembly) in [("vane", Some("disk")), ("disk", Some("engine")), ("engine", None)] {
+        let plan = json!({ "kind": "revise", "part": part, "revision": "A", "characteristics": [] });
+        plant.accept(&format!("plan {part}"), plan);
+        plant.accept(&format!("release {part}"), release(part));
+        if let Some(assembly) = assembly {
+            plant.accept(&format!("fit {part}"), json!({ "kind": "install", "part": part, "assembly": assembly }));
+        }
+    }
+    tablet.record(&[json!({ "kind": "flag", "part": "vane", "code": "crack", "text": "at the root" })]);
+    tablet.sync(&plant).json();
+    for part in ["disk", "engine"] {
+        plant.accept(&format!("hold {part}"), json!({ "kind": "hold", "part": part, "ref": "H", "text": "papers" }));
+    }
+    let named = "escape, but component vane is escape, and vane has an open finding";
+    let views = [
+        ("parts --prefix engine", named),
+        ("uses engine", named),
+        ("read engine", named),
+        ("form3 engine", named),
+        ("read engine --deep", "escape, with an open finding"),
+        ("parts --prefix vane", "escape, with an open finding"),
+        ("uses vane", "escape, with an open finding"),
+        ("why engine", "Its component \"vane\" has an open finding."),
+    ];
+    for (command, says) in views {
+        let shown = site.run(&format!("{command} --data lyon")).ok();
+        assert!(shown.contains(says), "{command}: {shown}");
+    }
+    let deep = plant.get("/v1/reading?part=engine&deep=true&laws=5").json();
+    assert_eq!(deep["parts"]["vane"].get("open_finding"), None, "a reading keeps the bytes that it had");
 }

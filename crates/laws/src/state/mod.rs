@@ -18,6 +18,7 @@ mod evidence;
 mod examiner;
 mod fixes;
 mod fold;
+mod grounds;
 mod layers;
 mod marks;
 mod moved;
@@ -53,6 +54,7 @@ pub(crate) use examiner::{Examiner, Fate};
 pub(crate) use fixes::LISTED_FIXES_MAX;
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
+pub use grounds::Ground;
 pub(crate) use marks::{
     BEHIND, BLIND, STAMPED, UNDATED, UNSURE, chain_mark, complement, longest_span_ms, span_mark, span_ms,
 };

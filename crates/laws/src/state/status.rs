@@ -33,6 +33,11 @@ impl Status {
     pub fn is_marked_by(self, component: Option<Status>) -> bool {
         component.unwrap_or(Self::InWork) < self.max(Self::InWork)
     }
+
+    /// Sorts an assembly's components with the worst first. Of equal statuses, one with an open finding is the worse.
+    pub fn rank_of_component(status: Option<Status>, has_open_finding: bool) -> impl Ord {
+        (status.unwrap_or(Self::InWork), !has_open_finding, status.is_none())
+    }
 }
 
 impl std::fmt::Display for Status {

@@ -848,3 +848,109 @@ test("a part is not green at a node that holds its recall, although no plant has
   };
   await visit(partLink("bar"), use, tablet, tablet.token);
 });
+
+test("a crack in a released part shows in each assembly above it, though those are escapes too", async () => {
+  await assemble("fan-disk", "fan-vane");
+  await lyon.order("fan-disk", { kind: "install", assembly: "fan" });
+  await lyon.order("fan", ...RELEASED);
+  await crack("fan-vane");
+  for (const part of ["fan-disk", "fan"]) await lyon.order(part, { kind: "hold", ref: "H-1", text: "paperwork" });
+  const status = "escape, but component fan-vane is escape and has an open finding";
+  await visit(findLink("fan"), async (page) => {
+    await page.getByRole("link", { name: "fan-vane escape, with an open finding" }).waitFor();
+    await page.getByRole("link", { name: `fan ${status}` }).click();
+    await hasStatus(page, status);
+    await hasRow(page, "Components", "inside another component", "has an open finding");
+  });
+});
+
+test("the list finds a gauge's parts, names the open recalls, and says why a part is an escape", async (context) => {
+  const { other, porto } = await ownFleet(context);
+  const tablet = await other.enrol("tablet", "bay");
+  const plan = { kind: "revise", revision: "A", characteristics: [{ characteristic: "bore", upper: "2" }] };
+  await porto.order("gauged", plan);
+  await porto.order("cast", { ...RELEASED[0], fields: { heat: "H-9" } }, { kind: "release" });
+  await porto.order("sheet", { ...RELEASED[0], fields: { gauge: "G-3" } });
+  await tablet.record("gauged", [{ kind: "measure", characteristic: "bore", value: "1", gauge: "G-3" }]);
+  await tablet.sync(porto);
+  await porto.order("gauged", { kind: "release" });
+  await porto.order("", { kind: "recall", part: undefined, gauge: "G-3", text: "dropped" });
+  await porto.order("", { kind: "recall", part: undefined, having: { heat: "H-9" }, text: "inclusions" });
+  const use = async (/** @type {Page} */ page) => {
+    const shown = () => card(page, "Parts").locator("bdi").allTextContents();
+    await page.getByRole("link", { name: "gauged escape, with voided values" }).waitFor();
+    await page.getByRole("link", { name: "cast escape, of a recalled lot" }).waitFor();
+    await page.getByText("2 open recalls").click();
+    await page.getByRole("link", { name: "heat H-9" }).click();
+    await eventually("the lot was shown", async () => `${await shown()}` === "cast");
+    await page.getByLabel("Field", { exact: true }).fill("Gauge");
+    await page.getByLabel("The field's text").fill("G-3");
+    await eventually("the gauge's part was shown", async () => `${await shown()}` === "gauged");
+    await page.getByRole("button", { name: "escape 1", exact: true }).waitFor();
+    await page.getByRole("link", { name: "as a field named gauge" }).click();
+    await eventually("the field's part was shown", async () => `${await shown()}` === "sheet");
+  };
+  await visit(findLink(""), use, porto, porto.token);
+});
+
+test("a tablet's table of components marks one that is stale", async () => {
+  await lyon.order("strut-pin", revise("A"), { kind: "install", assembly: "strut" });
+  await bay.sync(lyon, "strut", "strut-pin");
+  await bay.call("PATCH", "worklist", JSON.stringify({ drop: ["strut-pin"] }));
+  const use = (/** @type {Page} */ page) => hasRow(page, "Components", "in-work, as last known: not followed here");
+  await visit(partLink("strut"), use, bay, bay.token);
+});
+
+test("at a tablet that now follows everything, a withheld part makes only its own row wait", async (context) => {
+  const { other, porto } = await ownFleet(context);
+  const tablet = await other.enrol("tablet", "bay");
+  await porto.order("shown", ...RELEASED);
+  await tablet.sync(porto, "shown");
+  await tablet.record("waiting", [{ kind: "note", text: "burr" }]);
+  await tablet.sync(porto);
+  other.run("follow", "--data", "bay", "--all");
+  const use = async (/** @type {Page} */ page) => {
+    await page.getByRole("link", { name: /^waiting.*waits for a sync/ }).waitFor();
+    await page.getByRole("link", { name: /^shown released/ }).waitFor();
+  };
+  await visit(findLink(""), use, tablet, tablet.token);
+});
+
+test("a part that awaits a value after rework is not said to need a disposition", async () => {
+  await lyon.order("bush", revise("A"));
+  await cmm.sync(lyon, "bush");
+  const [finding] = await cmm.record("bush", [
+    { kind: "measure", characteristic: "Hardness", value: "9", unit: "HRC" },
+  ]);
+  await cmm.sync(lyon);
+  await lyon.order("bush", { kind: "dispose", finding, verdict: "rework" });
+  await visit(partLink("bush"), (page) => page.getByText("until each rework or repair has been checked").waitFor());
+});
+
+test("the list can be paged by keyboard, and after Back a scanner's name replaces the last", async () => {
+  await lyon.order("", ...Array.from({ length: 120 }, (_, index) => ({ ...revise("A"), part: `KEY/${100 + index}` })));
+  await visit(findLink("KEY/"), async (page) => {
+    await page.getByRole("button", { name: "Next page" }).focus();
+    for (const range of ["51–100", "101–120", "51–100"]) {
+      await page.keyboard.press("Enter");
+      await page.getByText(range).waitFor();
+    }
+    await page.getByRole("searchbox").fill("");
+    for (const part of ["KEY/100", "KEY/101"]) {
+      await page.keyboard.type(`${part}\n`);
+      await page.getByRole("heading", { name: part }).waitFor();
+      await page.goBack();
+      await page.getByRole("heading", { name: "Find a part" }).waitFor();
+    }
+  });
+});
+
+test("the header and a measurement's limits are whole on a phone", () =>
+  visit(partLink(PART), async (page) => {
+    await page.setViewportSize({ width: 360, height: 2000 });
+    await assertInView(page, card(page, "Measurements").getByText("12.690 to 12.710 mm"));
+    for (const shown of [page.getByText("plant lyon"), page.getByRole("button", { name: "Forget the token" })]) {
+      await assertInView(page, shown);
+      assert.ok(await shown.evaluate((it) => it.scrollWidth <= it.clientWidth));
+    }
+  }));

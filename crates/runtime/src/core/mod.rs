@@ -29,6 +29,7 @@ pub use eras::ArchiveStatus;
 pub use founding::Founded;
 pub use keepers::fold_site_name;
 pub use plant::OrderAnswer;
+pub use releases::RepeatHearing;
 pub use status::{Fork, Recovery, Status};
 pub use suffix_file::{Clocks, Contents};
 

@@ -13,11 +13,20 @@ use twinlaw_store::Verified;
 
 /// How long after it came a release is refused.
 const WAIT_MS_MAX: u64 = 30_000;
+/// How long a repeated release waits for the other plants. By then a plant has either heard them, or is out of touch.
+const REPEAT_WAIT_MS_MAX: u64 = TOUCH_MS;
 /// A new release goes to a tick after this long even if the others have not been heard, since it may have a receipt already.
 const FIRST_WAIT_MS_MAX: u64 = 300;
 /// While the plant is out of touch, a release is refused early once another kind of order has waited so long behind it.
 const IN_THE_WAY_MS_MAX: u64 = 1_000;
 const IN_THE_WAY_LOOK_MS: u64 = 250;
+
+/// Whether a plant has heard enough others since a repeated release came.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RepeatHearing {
+    Heard,
+    Waits { asked_ms: u64 },
+}
 
 /// Reads the steady clock from inside a job, which may run long after the core has started it.
 #[derive(Clone)]
@@ -102,14 +111,9 @@ impl Core {
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
         let since_ms = submitted.since_ms;
         if (submitted.is_in_the_way || self.now.steady_ms >= since_ms + WAIT_MS_MAX) && !self.is_in_touch() {
-            let unheard = Some(listed(&self.out_of_touch_with())).filter(|names| !names.is_empty());
-            let detail = format!(
-                "this plant has not heard from {} in the last 5 s, so it may lack a hold, and has not decided the order: \
-                 send it again under its key later, to another plant, or with \"allow_stale\": true",
-                unheard.as_deref().unwrap_or("enough plants")
+            let detail = self.why_out_of_touch(
+                "and has not decided the order: send it again under its key later, to another plant, or with \"allow_stale\": true",
             );
-            let trouble = self.exchange.counting_trouble().map(|trouble| format!(". Note that {trouble}"));
-            let detail = self.exchange.with_dial_trouble(detail + &trouble.unwrap_or_default());
             return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
         }
         // A plant that is in touch has either heard the others 5 s later, or is no longer.
@@ -118,6 +122,36 @@ impl Core {
         self.exchange.hear_plants_after(came_ms);
         submitted.warmed = submitted.warmed.take().filter(|_| self.is_in_touch());
         self.park_release(submitted, due_ms);
+    }
+
+    fn why_out_of_touch(&mut self, consequence: &str) -> String {
+        let unheard = Some(listed(&self.out_of_touch_with())).filter(|names| !names.is_empty());
+        let unheard = unheard.as_deref().unwrap_or("enough plants");
+        let detail =
+            format!("this plant has not heard from {unheard} in the last 5 s, so it may lack a hold, {consequence}");
+        let trouble = self.exchange.counting_trouble().map(|trouble| format!(". Note that {trouble}"));
+        self.exchange.with_dial_trouble(detail + &trouble.unwrap_or_default())
+    }
+
+    /// A repeated release answers for now, so its plant must hear the others as it does for a new release. The first call asks
+    /// them, and gives the `asked_ms` for the later calls.
+    pub fn hear_for_repeat(&mut self, order: &WaitingOrder, asked_ms: Option<u64>) -> crate::Result<RepeatHearing> {
+        let now_ms = self.now.steady_ms;
+        if order.releases() && self.releases_stopped() {
+            self.require_able(order)?;
+        }
+        let Some(lease) = self.exchange.touch_lease().filter(|_| order.needs_touch()) else {
+            return Ok(RepeatHearing::Heard);
+        };
+        let asked_ms = asked_ms.unwrap_or(now_ms);
+        if lease.covers(now_ms) && lease.is_newer_than(asked_ms) {
+            return Ok(RepeatHearing::Heard);
+        }
+        if now_ms >= asked_ms + REPEAT_WAIT_MS_MAX {
+            return Err(Error::new(Code::OutOfTouch, self.why_out_of_touch("which another plant may have")));
+        }
+        self.exchange.hear_plants_after(asked_ms);
+        Ok(RepeatHearing::Waits { asked_ms })
     }
 
     fn park_release(&mut self, submitted: Submitted, due_ms: u64) {

@@ -254,6 +254,11 @@ impl Runtime {
         wait(|reply| self.ask(reply, move |core, reply| reply(core.require_able(&order))))
     }
 
+    /// As [`Core::hear_for_repeat`].
+    pub fn hear_for_repeat(&self, order: WaitingOrder, asked_ms: Option<u64>, reply: Reply<crate::RepeatHearing>) {
+        self.ask(reply, move |core, reply| reply(core.hear_for_repeat(&order, asked_ms)));
+    }
+
     /// Which of these steps of an accepted order no longer hold, each as a sentence. It blocks.
     pub fn undone(&self, order: &WaitingOrder, steps: std::ops::Range<usize>) -> Result<Vec<String>> {
         let deferred = wait(|reply| self.ask(reply, |core, reply| reply(Ok(core.exchange().deferred_by_part()))))?;

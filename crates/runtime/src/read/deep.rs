@@ -8,6 +8,24 @@ use twinlaw_history::entry::{Entry, Named};
 use twinlaw_history::{Basis, Hash, Lane, OrderId, Position, Run};
 use twinlaw_laws::{Answer, Laws, Life, Status};
 
+/// The parts that a deep reading marks with `open_finding`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FindingMarks {
+    /// These are the bytes that every release has given.
+    HeldOrContested,
+    /// Each part whose status does not say that it has an open finding.
+    All,
+}
+
+impl FindingMarks {
+    fn cover(self, status: Status) -> bool {
+        match self {
+            FindingMarks::HeldOrContested => matches!(status, Status::Held | Status::Contested),
+            FindingMarks::All => status.may_have_grounds(),
+        }
+    }
+}
+
 /// Fields stand in the order of their names.
 #[derive(Serialize)]
 struct DeepReading<'a> {
@@ -88,11 +106,11 @@ impl Replica {
     ///
     /// A basis is of the assembly's lane alone. Components are then read as the receipts under it saw them.
     pub fn deep_reading(&self, part: &str, at: &At) -> Result<Vec<u8>> {
-        self.deep_reading_by(Laws::NEWEST, part, at)
+        self.deep_reading_by(Laws::NEWEST, FindingMarks::HeldOrContested, part, at)
     }
 
     /// [`Replica::deep_reading`] under any number of the laws.
-    pub fn deep_reading_by(&self, laws: Laws, part: &str, at: &At) -> Result<Vec<u8>> {
+    pub fn deep_reading_by(&self, laws: Laws, marks: FindingMarks, part: &str, at: &At) -> Result<Vec<u8>> {
         let mut reader = self.reader_for(part, at)?;
         let withheld = reader.withheld_at(at)?;
         reader.exact = true;
@@ -122,7 +140,7 @@ impl Replica {
             })?;
             let standing = found.as_ref().map(|(state, heads, _)| Standing {
                 basis: heads.to_string(),
-                open_finding: state.hides_a_finding(),
+                open_finding: marks.cover(state.status()) && state.has_open_finding(),
                 status: state.status(),
             });
             parts.insert(name.to_owned(), standing);

@@ -14,6 +14,7 @@ mod writers;
 pub(crate) use changes::place_in_log;
 pub(crate) use changes::yielding;
 pub use changes::{ChangesPage, PartStatus};
+pub use deep::FindingMarks;
 pub use frontier::FrontierFile;
 pub(crate) use reader::{Reader, extended, under};
 pub use trail::Trail;

@@ -2,43 +2,15 @@
 
 use super::no_such_part;
 use crate::{Replica, Result, WaitingOrder};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use twinlaw_exchange::{Deferred, name_of};
 use twinlaw_history::entry::{Action, Suspect, effect_id};
-use twinlaw_laws::{Order, RECALLS, State, Status};
-
-/// A kind of step that can undo an earlier one of its own order, with what it names.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Reversal<'a> {
-    Change(&'a str),
-    Hold(&'a str),
-    Lift(&'a str, &'a str),
-    Recall(&'a Suspect),
-    EndRecall(&'a Suspect),
-}
-
-/// The index of the last step of each.
-fn reversals(order: &Order) -> BTreeMap<Reversal<'_>, usize> {
-    let each = order.steps().enumerate().filter_map(|(index, (part, step))| {
-        let reversal = match &step.action {
-            Action::Revise { .. } => Reversal::Change(part),
-            Action::Install { assembly } | Action::Remove { assembly } => Reversal::Change(assembly),
-            Action::Hold { .. } => Reversal::Hold(part),
-            Action::Lift { hold } => Reversal::Lift(part, hold),
-            Action::Recall { of, .. } => Reversal::Recall(of),
-            Action::EndRecall { of, .. } => Reversal::EndRecall(of),
-            _ => return None,
-        };
-        Some((reversal, index))
-    });
-    let mut last = BTreeMap::new();
-    last.extend(each);
-    last
-}
+use twinlaw_laws::{RECALLS, State, Status};
 
 impl Replica {
-    /// A sentence for each of these steps that is a release, a hold, a recall or its end, and that other history has undone.
+    /// A sentence for each of these steps that is a release, a hold, a recall or its end, and that does not hold now.
+    /// A later step of the same order undoes it as any other history does.
     pub(crate) fn undone(
         &self,
         waiting: &WaitingOrder,
@@ -50,28 +22,18 @@ impl Replica {
             let is_open = |state: &State, _: &_| state.recalls_of_suspect(of).iter().any(|it| it.end.is_none());
             self.reader().state(RECALLS, None, is_open).map(|is_open| is_open == Some(true))
         };
-        let reversals = std::cell::LazyCell::new(|| reversals(order));
         for (index, (part, step)) in order.steps().enumerate().take(steps.end).skip(steps.start) {
-            let follows = |reversal| reversals.get(&reversal).is_some_and(|last| *last > index);
             undone.extend(match &step.action {
-                Action::Release { .. } => {
-                    let is_own_doing = |status| match status {
-                        Status::InWork => follows(Reversal::Change(part)),
-                        Status::Held | Status::Escape => follows(Reversal::Hold(part)),
-                        _ => false,
-                    };
-                    self.why_unreleased(part, deferred, is_own_doing)?
-                }
+                Action::Release { .. } => self.why_unreleased(part, deferred)?,
                 Action::Hold { reference, .. } => {
                     let id = effect_id(&order.id(), index as u32);
                     let is_open = self.reader().state(part, None, |state, _| state.has_open_hold(&id))?;
-                    (is_open != Some(true) && !follows(Reversal::Lift(part, reference)))
-                        .then(|| format!("the hold {reference:?} on part {part:?} has been lifted"))
+                    (is_open != Some(true)).then(|| format!("the hold {reference:?} on part {part:?} has been lifted"))
                 }
-                Action::Recall { of, .. } if !is_recalled(of)? && !follows(Reversal::EndRecall(of)) => {
+                Action::Recall { of, .. } if !is_recalled(of)? => {
                     Some(format!("the recall of {:?} has ended", of.label()))
                 }
-                Action::EndRecall { of, .. } if is_recalled(of)? && !follows(Reversal::Recall(of)) => {
+                Action::EndRecall { of, .. } if is_recalled(of)? => {
                     Some(format!("{:?} has been recalled again", of.label()))
                 }
                 _ => None,
@@ -80,13 +42,7 @@ impl Replica {
         Ok(undone)
     }
 
-    /// `is_own_doing` says whether the order itself left the part with such a status.
-    fn why_unreleased(
-        &self,
-        part: &str,
-        deferred: &Deferred,
-        is_own_doing: impl Fn(Status) -> bool,
-    ) -> Result<Option<String>> {
+    fn why_unreleased(&self, part: &str, deferred: &Deferred) -> Result<Option<String>> {
         self.refuse_doubtful_answer()?;
         // Voids, holds and deferred history may be written at any time, so they are looked for before each read.
         let (is_recalled, mut unread) = (self.find_awaited(part, true)?, BTreeSet::new());
@@ -98,7 +54,7 @@ impl Replica {
             Result::<_>::Ok(state)
         })?;
         let own = deep.parts.get(part).copied().flatten().ok_or_else(|| no_such_part(part))?;
-        Ok(if own != Status::Released && !is_own_doing(own) {
+        Ok(if own != Status::Released {
             Some(format!("part {part:?} now reads {}", own.name()))
         } else if deep.status < own {
             Some(format!("a component of part {part:?} now reads {}", deep.status.name()))

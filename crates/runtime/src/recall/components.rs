@@ -12,7 +12,7 @@ pub struct Component {
     pub part: String,
     /// None if its lane is not held here, or shows a release and is no longer followed.
     pub status: Option<Status>,
-    /// If that is held or contested, a component that has an open finding. It may be the same one.
+    /// The worst component that has an open finding. It may be the same one, and is left out if `status` says as much.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub open_finding_in: Option<String>,
 }
@@ -40,8 +40,7 @@ impl Moment<'_> {
         while let Some(part) = waiting.pop() {
             self.replica.touch_with(&self.snapshot, &part, waiting.iter().rev())?;
             let show = |state: &State| {
-                let has_finding = state.status() == Status::Nonconforming || state.hides_a_finding();
-                ((state.status(), has_finding), state.components().map(str::to_owned).collect::<Vec<_>>())
+                ((state.status(), state.has_open_finding()), state.components().map(str::to_owned).collect::<Vec<_>>())
             };
             let (standing, components) = self.state(&part, show)?.unzip();
             let (status, has_finding) = standing.unzip();
@@ -64,12 +63,16 @@ impl Moment<'_> {
             status: Some(Status::Contested),
             open_finding_in: None,
         }));
-        unreleased.sort_by_cached_key(|it| (it.status.unwrap_or(Status::InWork), it.part.clone()));
-        let mut findings =
-            if faulty.is_empty() { BTreeMap::new() } else { first_inside(above.clone(), faulty, |part| part) };
+        unreleased.sort_by_cached_key(|it| {
+            (Status::rank_of_component(it.status, faulty.contains(&it.part)), it.part.clone())
+        });
+        let faulty = unreleased.iter().map(|it| it.part.clone()).filter(|part| faulty.contains(part));
+        let mut findings = match Vec::from_iter(faulty) {
+            faulty if faulty.is_empty() => BTreeMap::new(),
+            faulty => first_inside(above.clone(), faulty, |part| part),
+        };
         let mut worst = first_inside(above, unreleased, |component| &component.part);
-        for (assembly, component) in
-            worst.iter_mut().filter(|(_, it)| it.status.is_some_and(Status::may_hide_a_finding))
+        for (assembly, component) in worst.iter_mut().filter(|(_, it)| it.status.is_some_and(Status::may_have_grounds))
         {
             component.open_finding_in = findings.remove(assembly);
         }

@@ -11,7 +11,7 @@ use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_history::Hash;
 use twinlaw_history::entry::Fields;
-use twinlaw_laws::{State, Status};
+use twinlaw_laws::{Ground, State, Status};
 
 /// A page that has any part ends after this many folds, about a second's work, even if it is not full.
 const PAGE_FOLDS_MAX: usize = 8192;
@@ -46,6 +46,9 @@ impl Filter {
 pub struct Listed {
     pub part: String,
     pub status: Status,
+    /// What stands against the part that its status does not say.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub grounds: Vec<Ground>,
     /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
@@ -58,7 +61,7 @@ pub struct Listed {
 pub struct PartsPage {
     /// By name. It is empty only if no more parts match.
     pub parts: Vec<Listed>,
-    /// Parts with the prefix of which a tablet has only its own patches, and shows no status. Any of them might match.
+    /// Parts with the prefix that a tablet holds, and shows no status of until a sync. Any of them might match.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<String>,
     /// The history hash of what every page of this listing reflects.
@@ -82,7 +85,6 @@ impl Replica {
     /// The same, but under a floor it fetches only so many lanes. So the page may be empty though more parts match.
     pub fn some_parts(&self, filter: &Filter, next: Option<&str>, limit: usize) -> Result<PartsPage> {
         let (moment, mut bookmark) = self.resume_listing(next)?;
-        // Any of them might match.
         let withheld = moment.withheld.left_out(&filter.prefix)?;
         bookmark.from = bookmark.from.max(filter.start().to_owned());
         let (mut parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
@@ -218,7 +220,8 @@ impl Moment<'_> {
                     fold_count += 1 + folded.components as usize;
                     assemblies.insert(part.clone());
                 }
-                parts.push(Listed { stale: self.withheld.is_stale(&part), part, status, unreleased_component: None });
+                let (stale, grounds) = (self.withheld.is_stale(&part), folded.grounds());
+                parts.push(Listed { stale, part, status, grounds, unreleased_component: None });
             }
         }
         drop(layers);

@@ -3,7 +3,7 @@
 use twinlaw_archive::{Indexing, LineFields};
 use twinlaw_history::entry::Suspect;
 use twinlaw_history::{WriterId, cbor_struct};
-use twinlaw_laws::{Recall, State, Status};
+use twinlaw_laws::{Ground, Recall, State, Status};
 use twinlaw_store::LogPosition;
 
 pub(super) use twinlaw_archive::{Term, TermKind as Kind, field_terms, gauge_terms};
@@ -38,6 +38,8 @@ cbor_struct!(Row { first, last, terms, folded });
 pub(super) struct Folded {
     end: u64,
     status: Term,
+    /// If the status may have grounds, the last term is no tag: it has a bit for each ground. The stored layout has no other
+    /// place that `cb3e7c20` passes over.
     pub tags: Vec<Term>,
     pub components: u64,
 }
@@ -46,13 +48,29 @@ cbor_struct!(Folded { end, status, tags, components });
 impl Folded {
     pub fn of(state: &State, end: LogPosition) -> Folded {
         let (status, tags) = state.status_and_tags();
-        let tags = tags.iter().map(|tag| Kind::Tag.term(tag)).collect();
+        let grounds = status.may_have_grounds().then(|| state.grounds(status).into_iter().map(bit_of).sum());
+        let tags = tags.iter().map(|tag| Kind::Tag.term(tag)).chain(grounds).collect();
         Folded { end: end.0, status: status_term(status), tags, components: state.components().count() as u64 }
     }
 
     pub fn status(&self) -> Status {
         Status::ALL[self.status as usize]
     }
+
+    /// None if an earlier release made the fold, and did not note them.
+    fn ground_bits(&self) -> Option<Term> {
+        let may_have_grounds = Status::ALL.get(self.status as usize).is_some_and(|it| it.may_have_grounds());
+        if may_have_grounds { self.tags.last().copied().filter(|last| *last < 1 << Ground::ALL.len()) } else { Some(0) }
+    }
+
+    pub fn grounds(&self) -> Vec<Ground> {
+        let bits = self.ground_bits().expect("`folded_at` gives no fold of an earlier release");
+        Ground::ALL.into_iter().filter(|ground| bits & bit_of(*ground) != 0).collect()
+    }
+}
+
+fn bit_of(ground: Ground) -> Term {
+    1 << ground as u8
 }
 
 impl Row {
@@ -96,9 +114,9 @@ impl Row {
         terms.iter().all(|any| any.iter().any(|term| self.had(*term, end)))
     }
 
-    /// The fold, if it is of exactly the runs before `end`. The row must have every layer's share.
+    /// The fold, if it is of exactly the runs before `end`, and has its grounds. The row must have every layer's share.
     pub fn folded_at(&self, end: LogPosition) -> Option<&Folded> {
-        self.folded.as_ref().filter(|folded| self.last < folded.end.min(end.0))
+        self.folded.as_ref().filter(|folded| self.last < folded.end.min(end.0) && folded.ground_bits().is_some())
     }
 
     /// What a search can find it by.
@@ -116,6 +134,19 @@ impl Row {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_earlier_releases_fold_stands_only_if_its_status_has_no_grounds() {
+        let row = Row::of_run(LogPosition(0), WriterId([1; 32]), &[], &|_| None);
+        let stands = |status, tags: &[Term]| {
+            let folded = Folded { end: 9, status: status_term(status), tags: tags.into(), components: 0 };
+            row.with_fold(folded).folded_at(LogPosition(9)).map(Folded::grounds)
+        };
+        let tag = Kind::Tag.term("urgent");
+        assert_eq!([stands(Status::Held, &[]), stands(Status::Held, &[tag])], [None, None]);
+        assert_eq!(stands(Status::Released, &[tag]), Some(vec![]));
+        assert_eq!(stands(Status::Held, &[tag, 1]), Some(vec![Ground::OpenFinding]));
+    }
 
     #[test]
     fn a_run_that_is_sealed_during_a_listing_still_counts_as_unsealed() {

@@ -6,7 +6,7 @@ use super::layers::Clue;
 use super::row::{Row, field_terms, gauge_terms};
 use crate::read::yielding;
 use crate::replica::View;
-use crate::{At, Code, Error, FrontierFile, Replica, Result};
+use crate::{At, FrontierFile, Replica, Result};
 use twinlaw_history::{Enrolment, Hash, Lane};
 use twinlaw_laws::rows::{Replayed, Selection};
 use twinlaw_laws::{RECALLS, State, Status};
@@ -41,9 +41,7 @@ impl Replica {
         let at = frontier.cloned().map_or(At::Latest, At::Frontier);
         self.reader_for(RECALLS, &at).map(drop)?;
         let (moment, bookmark) = self.resume(None)?;
-        if let Some(part) = moment.withheld.left_out(prefix)?.first() {
-            return Err(Error::new(Code::Deferred, format!("this tablet shows part {part:?} only after a sync")));
-        }
+        moment.withheld.left_out(prefix)?.iter().try_for_each(|part| moment.withheld.refuse(part))?;
         // The parts come from this node's catalogue, which has none of those that only the frontier's tablet holds.
         let named = || frontier.iter().flat_map(|it| it.lanes.keys()).filter(|part| part.starts_with(prefix));
         self.touch_lanes(&moment.snapshot, named().map(String::as_str))?;

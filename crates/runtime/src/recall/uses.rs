@@ -7,7 +7,7 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::Law;
 use twinlaw_history::{Hash, Run};
-use twinlaw_laws::{State, Status, order_of};
+use twinlaw_laws::{Ground, State, Status, order_of};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Use {
@@ -16,6 +16,9 @@ pub struct Use {
     pub status: Option<Status>,
     /// More than one is a contest.
     pub installed_in: Vec<String>,
+    /// What stands against the part that its status does not say.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub grounds: Vec<Ground>,
     /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
@@ -71,21 +74,23 @@ impl Replica {
         while let Some(part) = waiting.pop_first() {
             self.touch_with(&moment.snapshot, &part, &waiting)?;
             let place = |state: &State| {
-                let has_components = state.components().next().is_some();
+                let (status, has_components) = (state.status(), state.components().next().is_some());
                 let is_typo = state.is_blank() && asked.contains(&part);
-                (!is_typo)
-                    .then(|| ((state.status(), has_components), state.installed_in().map(str::to_owned).collect()))
+                (!is_typo).then(|| {
+                    ((status, state.grounds(status), has_components), state.installed_in().map(str::to_owned).collect())
+                })
             };
             let (standing, installed_in) = moment.state(&part, place)?.flatten().unzip();
-            assemblies.extend(standing.is_some_and(|(_, has_components)| has_components).then(|| part.clone()));
-            let status = standing.map(|(status, _)| status);
+            assemblies
+                .extend(standing.as_ref().is_some_and(|(.., has_components)| *has_components).then(|| part.clone()));
+            let (status, grounds) = standing.map_or((None, Vec::new()), |(status, grounds, _)| (Some(status), grounds));
             if status.is_none() && asked.contains(&part) {
                 return Err(no_such_part(&part));
             }
             let installed_in: Vec<_> = installed_in.unwrap_or_default();
             waiting.extend(installed_in.iter().filter(|above| **above != part && !found.contains_key(*above)).cloned());
             let stale = moment.withheld.is_stale(&part);
-            found.insert(part.clone(), Use { stale, part, status, installed_in, unreleased_component: None });
+            found.insert(part.clone(), Use { stale, part, status, grounds, installed_in, unreleased_component: None });
         }
         let mut worst = moment.worst_components(assemblies)?;
         drop(moment);

@@ -118,12 +118,12 @@ impl Withheld {
         Err(Error::new(Code::Deferred, detail))
     }
 
-    /// The parts that a listing of this prefix leaves out and names. It fails if others may have written to one of them.
+    /// The parts that a listing of this prefix leaves out and names, ascending.
     pub fn left_out(&self, prefix: &str) -> Result<Vec<String>> {
-        let Some(wait) = &self.0 else { return Ok(Vec::new()) };
-        let logged = wait.log.as_ref().map(Snapshot::all_parts).transpose()?.into_iter().flatten();
-        logged.filter(|part| part.starts_with(prefix)).try_for_each(|part| self.refuse(&part))?;
-        Ok(wait.own.iter().filter(|part| part.starts_with(prefix)).cloned().collect())
+        let Some(Wait { list, growth, own, log, .. }) = &self.0 else { return Ok(Vec::new()) };
+        let logged = log.as_ref().map(Snapshot::all_parts).transpose()?.into_iter().flatten();
+        let withheld = logged.filter(|part| has_joined(list, growth, part)).chain(own.iter().cloned());
+        Ok(Vec::from_iter(BTreeSet::from_iter(withheld.filter(|part| part.starts_with(prefix)))))
     }
 }
 

@@ -5,6 +5,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::Role;
+use twinlaw_laws::Ground;
 use twinlaw_laws::Status;
 use twinlaw_runtime::*;
 use twinlaw_store::Disk;
@@ -38,7 +39,11 @@ fn expected(survey: &BTreeMap<String, (Value, Vec<Value>)>, filter: &Filter) -> 
                 reading["fields"][name].as_array().is_some_and(|texts| texts.contains(&json!(text)))
             })
             && filter.writer.iter().all(|writer| trail.iter().any(|entry| entry["writer"] == *writer));
-        is_match.then(|| Listed { part: part.clone(), status, unreleased_component: None, stale: false })
+        let is_listed = |name: &str| !reading[name].as_array().unwrap().is_empty();
+        let has_voids = status == Status::Escape && !reading["voided"].as_object().unwrap().is_empty();
+        let grounds = [(Ground::OpenFinding, is_listed("open_findings")), (Ground::VoidedValues, has_voids)];
+        let grounds = grounds.into_iter().filter(|it| it.1 && status < Status::Nonconforming).map(|it| it.0).collect();
+        is_match.then(|| Listed { part: part.clone(), status, grounds, unreleased_component: None, stale: false })
     });
     matching.collect()
 }

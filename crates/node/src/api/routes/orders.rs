@@ -11,13 +11,15 @@ use axum::routing::post;
 use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use twinlaw_runtime::{ORDER_BYTES_MAX, OrderAnswer, WaitingOrder};
+use twinlaw_runtime::{Code, ORDER_BYTES_MAX, OrderAnswer, RepeatHearing, WaitingOrder};
 
 const PATH: &str = "/v1/orders";
 /// The steps of a repeated order that one read looks at.
 const STEPS_PER_LOOK: usize = 256;
 /// A hold does not wait for a failing archive, so nor does its repeat.
 const HOLD_LOOK_MAX: Duration = Duration::from_secs(5);
+/// How often a repeated release looks whether its plant has heard the others.
+const HEARING_LOOK: Duration = Duration::from_millis(10);
 
 #[derive(serde::Serialize)]
 struct Receipt {
@@ -25,6 +27,9 @@ struct Receipt {
     answer: OrderAnswer,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     undone: Vec<String>,
+    /// The last sentence of `undone` says why this plant cannot tell.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unsure: bool,
 }
 
 /// This lets the router name the right method to a client that uses another.
@@ -63,27 +68,34 @@ async fn order(api: &Api, mut request: Request) -> Answer<Json<Receipt>> {
     api.runtime.submit(order.clone().for_client(&client).under(Arc::new(pass)), reply);
     let answer = answer.await?;
     let may_be_undone = answer.is_repeat && answer.decision.answer.is_accepted();
-    let undone = if may_be_undone { Box::pin(undone(api, order)).await } else { Vec::new() };
-    Ok(Json(Receipt { answer, undone }))
+    let mut undone = Vec::new();
+    // The receipt is given even if the plant cannot tell.
+    let doubt = if may_be_undone { Box::pin(find_undone(api, order, &mut undone)).await.err() } else { None };
+    let cannot_tell =
+        |Problem(error): &Problem| format!("this plant cannot tell whether the order still holds: {}", error.detail());
+    undone.extend(doubt.as_ref().map(cannot_tell));
+    Ok(Json(Receipt { answer, undone, unsure: doubt.is_some() }))
 }
 
-/// The receipt is given even if its parts cannot be read. The last sentence then says so.
-async fn undone(api: &Api, order: WaitingOrder) -> Vec<String> {
-    let mut undone = Vec::new();
+/// Adds a sentence for each step that does not hold now. The other plants are heard first, since they may bring a hold.
+async fn find_undone(api: &Api, order: WaitingOrder, undone: &mut Vec<String>) -> Answer<()> {
+    let heard = hear_plants(api, &order).await;
     for first in (0..order.kinds().count()).step_by(STEPS_PER_LOOK) {
         let asked = order.clone();
         let look = api.reads.read(move |it| Ok(it.undone(&asked, first..first + STEPS_PER_LOOK)?));
         let found = if order.is_hold() { tokio::time::timeout(HOLD_LOOK_MAX, look).await } else { Ok(look.await) };
-        let cause = match found {
-            Ok(Ok(more)) => {
-                undone.extend(more);
-                continue;
-            }
-            Ok(Err(Problem(error))) => error.detail().to_owned(),
-            Err(_) => "its parts could not be read in time".to_owned(),
-        };
-        undone.push(format!("this plant cannot tell whether the order still holds: {cause}"));
-        break;
+        undone.extend(found.map_err(|_| Problem::new(Code::Busy, "its parts could not be read in time"))??);
     }
-    undone
+    heard
+}
+
+async fn hear_plants(api: &Api, order: &WaitingOrder) -> Answer<()> {
+    let mut since = None;
+    loop {
+        let (reply, hearing) = work::reply();
+        api.runtime.hear_for_repeat(order.clone(), since, reply);
+        let RepeatHearing::Waits { asked_ms } = hearing.await? else { return Ok(()) };
+        since = Some(asked_ms);
+        tokio::time::sleep(HEARING_LOOK).await;
+    }
 }

@@ -5,13 +5,14 @@ use crate::api::input::{JsonUpload, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits, trail, waiting, work};
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use twinlaw_history::PhotoId;
-use twinlaw_runtime::{At, ChangesPage, Code, Error, FrontierFile, Laws, Replica};
+use twinlaw_runtime::{At, ChangesPage, Code, Error, FindingMarks, FrontierFile, Laws, Replica};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new()
@@ -52,14 +53,23 @@ struct Read {
 
 /// A frontier, or a basis with thousands of heads, does not fit in a URL.
 fn by_query_or_body(view: View) -> MethodRouter<Api> {
-    let by_body = move |State(api): State<Api>, _: NoQuery, body: JsonUpload| async move {
+    let by_body = move |State(api): State<Api>, _: NoQuery, headers: HeaderMap, body: JsonUpload| async move {
         let asked = api.reads.run(move |_| body.json()).await?;
-        read(api, view, asked).await
+        read(api, view, finding_marks(&headers), asked).await
     };
-    get(move |State(api), Query(asked)| read(api, view, asked)).post(by_body)
+    get(move |State(api), headers: HeaderMap, Query(asked)| read(api, view, finding_marks(&headers), asked))
+        .post(by_body)
 }
 
-async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
+/// A header asks for all of the marks, since a node of an earlier release would refuse a new field.
+fn finding_marks(headers: &HeaderMap) -> FindingMarks {
+    match headers.get("twinlaw-findings").is_some_and(|asked| asked == "all") {
+        true => FindingMarks::All,
+        false => FindingMarks::HeldOrContested,
+    }
+}
+
+async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<Response> {
     let Read { deep, skip, limit, .. } = asked;
     let misplaced = [
         (deep && view != View::Reading, "only a reading can be deep"),
@@ -81,10 +91,13 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
         View::Reading => {
             let laws = asked.laws.map_or(Ok(Laws::NEWEST), Laws::from_number);
             let laws = laws.map_err(|unknown| Problem::bad_input(unknown.to_string()))?;
-            let read = if deep { Replica::deep_reading_by } else { Replica::reading_by };
+            let read = move |replica: &Replica, part: &str, at: &At| match deep {
+                true => replica.deep_reading_by(laws, marks, part, at),
+                false => replica.reading_by(laws, part, at),
+            };
             let read = move |replica: &Replica, part: &str, at: &At| {
                 let is_stale = *at == At::Latest && replica.is_stale(part);
-                Ok((is_stale, *at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, laws, part, at)?))
+                Ok((is_stale, *at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, part, at)?))
             };
             let (is_stale, is_recalled, reading) = fetch_once_held(&api, asked, read).await?;
             let flag = |is_set: bool, name: &'static str| is_set.then_some([(name, "true")]);

@@ -3,8 +3,6 @@
 Right: the command fails. With CONTROL=1 the order has no hold.
 """
 
-# expect: fail
-
 import json
 import os
 
