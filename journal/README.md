@@ -32,6 +32,7 @@ For a first look, read these in order:
 - [Encoding 2: stencils](stencils.md)
 - [Rounds and births](rounds-and-births.md)
 - [Finding a lot in any spelling](finding-a-lot.md)
+- [What a status hides](what-a-status-hides.md)
 
 ## Storage
 
@@ -76,6 +77,8 @@ For a first look, read these in order:
 - [Where a receipt waits](where-a-receipt-waits.md)
 - [The waits on an order's way](waits-of-an-order.md)
 - [An idle node rests](resting.md)
+- [A repeat answers for now](a-repeat-answers-for-now.md)
+- [A client of several plants](a-client-of-several-plants.md)
 
 ## Staying right under faults
 

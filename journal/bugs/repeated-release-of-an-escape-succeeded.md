@@ -15,4 +15,4 @@ undone was reported, so those are now passed over.
 **Test.** `end_to_end::repeats`, `cases/orders/repeated_release_heeds_a_deferred_failure.py`, and the Python client's `test_a_repeated_release_of_an_escape_raises`.
 
 **Cost.** A repeat reads its parts, and a release's components too. A repeated hold waits up to 5 s for a failing archive, and then says that the plant cannot tell.
-A program that calls the API itself must look at `undone`. The plant goes by the history that it holds.
+A program that calls the API itself must look at `undone`. [A later change](../a-repeat-answers-for-now.md) made the plant hear the others first, and ended the passing over of own steps.

@@ -3,6 +3,9 @@
 //! A named token is a file `DIR/tokens/HASH`, which says what the token with that SHA-256 may do. So the folder never
 //! holds the token itself, and a running node sees one added or removed at once. A restore renames each file to
 //! `HASH.suspended`, under which it grants nothing.
+//!
+//! A token for the metrics alone is a file `DIR/tokens/metrics-HASH`, and that name decides its access. The file itself says
+//! `read-only`, so that `cb3e7c20` can list and remove the token. That release looks for no such name, and so never accepts it.
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -20,10 +23,13 @@ use twinlaw_runtime::{Authority, Code, Error};
 /// The name that receipts record for the owner's token.
 pub const OWNER: &str = "owner";
 
+const METRICS_PREFIX: &str = "metrics-";
+
 /// Each level may do all that those before it may.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Access {
+    MetricsOnly,
     ReadOnly,
     /// It may also submit orders whose steps are all of the kinds in [`Caller::may`].
     SomeSteps,
@@ -120,7 +126,10 @@ fn hash(token: &[u8]) -> TokenHash {
 }
 
 fn read(path: &Path) -> io::Result<Caller> {
-    Ok(serde_json::from_slice(&fs::read(path)?)?)
+    let caller: Caller = serde_json::from_slice(&fs::read(path)?)?;
+    let is_for_metrics =
+        path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(METRICS_PREFIX.as_bytes()));
+    Ok(if is_for_metrics { Caller { access: Access::MetricsOnly, ..caller } } else { caller })
 }
 
 fn is_damage(error: &FolderError) -> bool {
@@ -143,6 +152,10 @@ impl Tokens {
         self.folder.join(hex::encode(hash(token)))
     }
 
+    fn metrics_path(&self, token: &[u8]) -> PathBuf {
+        self.folder.join(format!("{METRICS_PREFIX}{}", hex::encode(hash(token))))
+    }
+
     /// Only hashes are compared or looked up, so the time taken says nothing about any token.
     pub(crate) async fn caller(&self, token: &[u8]) -> Result<(Caller, Pass), Error> {
         let given = hash(token);
@@ -152,15 +165,19 @@ impl Tokens {
                 Pass::Owner(self.owner.clone(), given),
             ));
         }
-        let file = self.path(token);
-        let detail = match self.named_caller(file.clone()).await {
-            Ok(caller) => return Ok((caller, Pass::Named(file))),
-            Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(unreadable(&cause)),
-            Err(_) if file.with_extension(SUSPENDED).exists() => {
-                "the node was restored from a backup, so this token is suspended until `twinlaw token resume`"
+        let mut detail = "this is not one of the node's tokens";
+        for path_of in [Tokens::path, Tokens::metrics_path] {
+            let file = path_of(self, token);
+            match self.named_caller(file.clone()).await {
+                Ok(caller) => return Ok((caller, Pass::Named(file))),
+                Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(unreadable(&cause)),
+                Err(_) if file.with_extension(SUSPENDED).exists() => {
+                    detail =
+                        "the node was restored from a backup, so this token is suspended until `twinlaw token resume`";
+                }
+                Err(_) => {}
             }
-            Err(_) => "this is not one of the node's tokens",
-        };
+        }
         Err(Error::new(Code::Unauthorized, detail))
     }
 
@@ -193,8 +210,10 @@ impl Tokens {
             return Err(TokenError::Taken(name.into()));
         }
         let token = hex::encode(folder::random_bytes());
-        let path = self.path(token.as_bytes());
-        folder::write_new(&path, &serde_json::to_vec(caller).expect("plain fields"))?;
+        let path_of = if caller.access == Access::MetricsOnly { Tokens::metrics_path } else { Tokens::path };
+        let stored = Caller { access: caller.access.max(Access::ReadOnly), ..caller.clone() };
+        let path = path_of(self, token.as_bytes());
+        folder::write_new(&path, &serde_json::to_vec(&stored).expect("plain fields"))?;
         self.hand_over(&path).map_err(FolderError::at(&path))?;
         Ok(token)
     }

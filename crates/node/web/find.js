@@ -88,8 +88,8 @@ export function findPage(main, asked, page) {
   const input = (ariaLabel, placeholder, value) =>
     el("input", { ariaLabel, placeholder, value, spellcheck: false, autocapitalize: "none" });
   const [askedName = "", ...askedText] = asked.field.split("=");
-  const part = Object.assign(input("Part", "The start of a part's name", asked.prefix), { type: "search" });
-  const fieldName = input("Field", "A field, or gauge", askedName);
+  const part = Object.assign(input("Part", "The start of its name", asked.prefix), { type: "search" });
+  const fieldName = input("Field", "Field, or gauge", askedName);
   const fieldText = input("The field's text", "Its whole text", askedText.join("="));
   let { status } = asked;
   /** @type {Start[]} Of each page after the first, up to the one on show. */

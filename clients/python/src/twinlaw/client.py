@@ -3,17 +3,20 @@
 import base64
 import contextlib
 import json
-import shutil
+import os
 import ssl
 import tempfile
 import warnings
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
-from http.client import HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
+from email.message import Message
 from pathlib import Path
 from typing import Any, Literal, Self, Unpack, cast
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import urlencode
 
+from .errors import Undone
+from .failover import Failover, Repeat
+from .node import Node
 from .types import (
     Changes,
     DryRun,
@@ -35,43 +38,32 @@ from .types import (
     Work,
 )
 
-
-class Problem(Exception):
-    """An error that the node answered. `code` is stable, and `retry_after_s` is set if trying again may help."""
-
-    def __init__(self, status: int, code: str, detail: str, retry_after_s: int | None) -> None:
-        super().__init__(f"{detail} ({code})")
-        self.status = status
-        self.code = code
-        self.detail = detail
-        self.retry_after_s = retry_after_s
-
-    def __reduce__(self) -> tuple[type[Self], tuple[int, str, str, int | None]]:
-        """So that it can pass from one process to another, as in a `multiprocessing.Pool`."""
-        return type(self), (self.status, self.code, self.detail, self.retry_after_s)
-
-
-class Undone(Exception):
-    """A repeated order was accepted earlier, and is not known to hold now. `answer` has its receipt."""
-
-    def __init__(self, answer: OrderAnswer) -> None:
-        super().__init__(answer)
-        self.answer = answer
-
-    def __str__(self) -> str:
-        return f"this is the receipt of an earlier order, and {'; '.join(self.answer['undone'])}: use a new key"
+# How long a client that was given a list of plants goes on trying, unless it is told otherwise.
+RETRY_S = 60
 
 
 class Client:
-    """One node. Each call has a connection of its own, so threads may share a client."""
+    """One node, or several plants of one fleet. Each call has a connection of its own, so threads may share a client.
 
-    def __init__(self, url: str, token: str, *, tls: ssl.SSLContext | None = None, timeout_s: float = 600) -> None:
-        self._url = urlsplit(url)
-        if self._url.scheme not in ("http", "https"):
-            raise ValueError(f"a node's URL starts with http:// or https://, unlike {url!r}")
-        self._token = token
-        self._tls = tls
-        self._timeout_s = timeout_s
+    With a list of URLs, the client keeps to one plant until that is dead, silent or answers 503, and then turns to the
+    next. It repeats reads and orders there, an order under the same key, for up to `retry_s`, and never calls a plant
+    again before its `Retry-After`. With one URL, it tries once unless `retry_s` is given.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        *,
+        tls: ssl.SSLContext | None = None,
+        timeout_s: float = 600,
+        retry_s: float | None = None,
+    ) -> None:
+        urls, usual_s = ([url], 0) if isinstance(url, str) else (list(url), RETRY_S)
+        if not urls:
+            raise ValueError("a client needs at least one URL")
+        nodes = [Node(it, token, tls, timeout_s, is_watched=len(urls) > 1) for it in urls]
+        self._failover = Failover(nodes, usual_s if retry_s is None else retry_s)
 
     @classmethod
     def for_folder(cls, data: Path | str) -> Self:
@@ -146,10 +138,14 @@ class Client:
         body = _given(
             key=key, by=by, steps=list(steps), min_copies=min_copies, min_sites=min_sites, allow_stale=allow_stale
         )
-        answer = cast(OrderAnswer, self._json("POST", "/v1/orders", body))
-        if "undone" in answer:
-            raise Undone(answer)
-        return answer
+
+        def submit(node: Node) -> OrderAnswer:
+            answer = cast(OrderAnswer, json.loads(node.call("POST", "/v1/orders", _encoded(body)).body))
+            if "undone" in answer:
+                raise Undone(answer)
+            return answer
+
+        return self._failover.run(Repeat.ANYWHERE, submit)
 
     def dry_run(self, steps: Iterable[Step], *, key: str = "a dry run", by: str = "a dry run") -> DryRun:
         """Writes nothing, and gives every blocker of an order, or each status that it would change."""
@@ -157,10 +153,10 @@ class Client:
 
     def follow(self, *parts: str) -> None:
         """Adds parts to a tablet's work list."""
-        self._json("PATCH", "/v1/worklist", {"add": parts})
+        self._json("PATCH", "/v1/worklist", {"add": parts}, Repeat.HERE)
 
     def unfollow(self, *parts: str) -> None:
-        self._json("PATCH", "/v1/worklist", {"drop": parts})
+        self._json("PATCH", "/v1/worklist", {"drop": parts}, Repeat.HERE)
 
     def work(self, *parts: str) -> list[Work]:
         """What a tablet has still to measure and to send, on these parts or on its whole work list."""
@@ -174,25 +170,25 @@ class Client:
         return found
 
     def sync(self, peer: str | None = None) -> Synced:
-        return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer)))
+        return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer), Repeat.HERE))
 
     def reading(self, part: str, *, basis: str | None = None, wait_ms: int = 0, laws: int | None = None) -> Reading:
         """It warns if the part is stale at this tablet, or the node holds a recall that will make its status worse."""
         asked = _given(part=part, basis=basis, wait_ms=wait_ms, laws=laws)
-        with self._open("POST", "/v1/reading", json.dumps(asked).encode()) as response:
-            if response.getheader("Twinlaw-Recalled"):
-                warnings.warn(f"a recall covers part {part!r}, and its reading does not show that yet", stacklevel=2)
-            if response.getheader("Twinlaw-Stale"):
-                warnings.warn(f"part {part!r} is stale at this tablet: follow it, and sync with a plant", stacklevel=2)
-            return cast(Reading, json.loads(response.read()))
+        reply = self._failover.run(Repeat.ANYWHERE, lambda node: node.call("POST", "/v1/reading", _encoded(asked)))
+        if reply.headers["Twinlaw-Recalled"]:
+            warnings.warn(f"a recall covers part {part!r}, and its reading does not show that yet", stacklevel=2)
+        if reply.headers["Twinlaw-Stale"]:
+            warnings.warn(f"part {part!r} is stale at this tablet: follow it, and sync with a plant", stacklevel=2)
+        return cast(Reading, json.loads(reply.body))
 
     def trail(self, part: str, *, basis: str | None = None) -> list[dict[str, Any]]:
-        lines = self.call("POST", "/v1/trail", json.dumps(_given(part=part, basis=basis)).encode())
+        lines = self._read("POST", "/v1/trail", _given(part=part, basis=basis))
         return [json.loads(line) for line in lines.splitlines()]
 
     def values(self, part: str, *, basis: str | None = None) -> list[dict[str, Any]]:
         """The measurements that count, each with its `id`, its corrected `value`, and whether it is `mismatched`."""
-        answer = self.call("POST", "/v1/values", json.dumps(_given(part=part, basis=basis)).encode())
+        answer = self._read("POST", "/v1/values", _given(part=part, basis=basis))
         return list(json.loads(answer)["values"])
 
     def parts(
@@ -207,14 +203,19 @@ class Client:
         """Every part that meets all the filters given, at one frontier."""
         query = _given(status=",".join(statuses) or None, prefix=prefix, tag=tag, gauge=gauge, writer=writer)
         query["field"] = _pairs(fields)
-        parts = []
-        while True:
-            page = json.loads(self.call("GET", f"/v1/parts?{urlencode(query, doseq=True)}"))
-            parts += page["parts"]
-            if page["next"] is None:
-                withheld = page.get("withheld", [])
-                return Listing(parts=parts, withheld=withheld, frontier=page["frontier"], changes=page["changes"])
-            query["after"] = page["next"]
+
+        # A page's `next` means nothing to another plant, so a listing begins again there.
+        def list_at(node: Node) -> Listing:
+            parts, asked = [], dict(query)
+            while True:
+                page = json.loads(node.call("GET", f"/v1/parts?{urlencode(asked, doseq=True)}").body)
+                parts += page["parts"]
+                if page["next"] is None:
+                    withheld = page.get("withheld", [])
+                    return Listing(parts=parts, withheld=withheld, frontier=page["frontier"], changes=page["changes"])
+                asked["after"] = page["next"]
+
+        return self._failover.run(Repeat.ANYWHERE, list_at)
 
     def uses(self, *parts: str) -> Uses:
         """These parts and every assembly above them."""
@@ -233,15 +234,19 @@ class Client:
         """Saves a whole table or nothing, and gives its frontier's hash. It is Parquet unless the name ends in .csv."""
         path = Path(output)
         asked = {"table": table, "format": "csv" if path.suffix.lower() == ".csv" else "parquet", **options}
-        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".") as folder:
-            draft = Path(folder, "draft")
-            with self._open("POST", "/v1/table", json.dumps(asked).encode()) as response, draft.open("wb") as file:
-                shutil.copyfileobj(response, file, 1 << 20)
-                # A read of a given size does not notice that a body is shorter than its Content-Length.
-                if response.length:
-                    raise IncompleteRead(b"", response.length)
-            draft.replace(path)
-        return str(response.getheader("Twinlaw-Frontier"))
+        return str(self._save("/v1/table", asked, path)["Twinlaw-Frontier"])
+
+    def export(
+        self,
+        part: str,
+        output: Path | str,
+        *,
+        basis: str | None = None,
+        frontier: Mapping[str, Any] | None = None,
+        photos: bool = False,
+    ) -> None:
+        """Saves a part's history for an auditor, whole or not at all. `twinlaw replay` checks the file."""
+        self._save("/v1/export", _given(part=part, basis=basis, frontier=frontier, photos=photos), Path(output))
 
     def recall(self, gauge: str, *, key: str, by: str, text: str, since: str | None = None) -> OrderAnswer:
         """Voids a gauge's values on every part, also later ones. `recalls` tells when those held now are done.
@@ -276,7 +281,10 @@ class Client:
         return cast(dict[str, list[Recall]], self._json("GET", "/v1/recalls"))["recalls"]
 
     def changes(self, after: str | None = None, *, wait_ms: int = 0) -> Changes:
-        """One page. Give its `cursor` as the next call's `after`."""
+        """One page. Give its `cursor` as the next call's `after`.
+
+        A cursor is of one plant. Once the client has turned to another, this may raise `stale-cursor`: list again.
+        """
         return cast(Changes, self._json("GET", f"/v1/changes?{urlencode(_given(after=after, wait_ms=wait_ms))}"))
 
     def photo(self, photo_id: str) -> bytes:
@@ -285,40 +293,36 @@ class Client:
     def call(
         self, method: str, target: str, body: bytes | None = None, headers: dict[str, bytes] | None = None
     ) -> bytes:
-        """Any call, with the answer's exact bytes."""
-        with self._open(method, target, body, headers) as response:
-            return response.read()
+        """Any call, with the answer's exact bytes. It is repeated only if it is a GET, or has an `Idempotency-Key`."""
+        is_keyed = any(name.lower() == "idempotency-key" for name in headers or {})
+        repeat = Repeat.ANYWHERE if method == "GET" else Repeat.HERE if is_keyed else Repeat.NEVER
+        return self._failover.run(repeat, lambda node: node.call(method, target, body, headers).body)
 
-    @contextlib.contextmanager
-    def _open(
-        self, method: str, target: str, body: bytes | None, headers: dict[str, bytes] | None = None
-    ) -> Iterator[HTTPResponse]:
-        connection = (
-            HTTPSConnection(self._url.netloc, timeout=self._timeout_s, context=self._tls)
-            if self._url.scheme == "https"
-            else HTTPConnection(self._url.netloc, timeout=self._timeout_s)
-        )
-        usual = {"Authorization": f"Bearer {self._token}".encode(), "Content-Type": b"application/json"}
-        try:
-            connection.request(method, self._url.path.rstrip("/") + target, body, usual | (headers or {}))
-            response = connection.getresponse()
-            if response.length is None and not response.chunked:
-                raise ConnectionError("the answer does not say how long it is, so it may have been cut short")
-            if response.status == 200:
-                yield response
-                return
-            answer = response.read()
-        except IncompleteRead as cut:
-            raise ConnectionError("the answer was cut short") from cut
-        finally:
-            connection.close()
-        if response.getheader("Content-Type") != "application/problem+json":
-            raise ConnectionError(f"something other than a node answered {response.status} {response.reason}")
-        problem, retry_after = json.loads(answer), response.getheader("Retry-After")
-        raise Problem(response.status, problem["code"], problem["detail"], int(retry_after) if retry_after else None)
+    def _json(self, method: str, target: str, body: object = None, repeat: Repeat = Repeat.ANYWHERE) -> object:
+        return json.loads(self._read(method, target, body, repeat))
 
-    def _json(self, method: str, target: str, body: object = None) -> object:
-        return json.loads(self.call(method, target, None if body is None else json.dumps(body).encode()))
+    def _read(self, method: str, target: str, body: object, repeat: Repeat = Repeat.ANYWHERE) -> bytes:
+        return self._failover.run(repeat, lambda node: node.call(method, target, _encoded(body)).body)
+
+    def _save(self, target: str, asked: object, path: Path) -> Message:
+        """The file at `path` is replaced only by a whole answer. Gives that answer's headers."""
+        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".") as folder:
+            draft = Path(folder, "draft")
+
+            def fetch(node: Node) -> Message:
+                with draft.open("w+b") as file:
+                    headers = node.download("POST", target, _encoded(asked), None, file)
+                    file.flush()
+                    os.fsync(file.fileno())
+                    return headers
+
+            headers = self._failover.run(Repeat.ANYWHERE, fetch)
+            draft.replace(path)
+        return headers
+
+
+def _encoded(body: object) -> bytes | None:
+    return None if body is None else json.dumps(body).encode()
 
 
 def _in_base64(file: Path) -> str:

@@ -26,6 +26,9 @@ enum Action {
         /// It can read, and change nothing
         #[arg(long)]
         read_only: bool,
+        /// It can read /metrics, and nothing else
+        #[arg(long, conflicts_with_all = ["read_only", "may"])]
+        metrics_only: bool,
         /// It can read, and submit orders with only these kinds of step
         #[arg(long, value_name = "KINDS", value_delimiter = ',', conflicts_with = "read_only")]
         #[arg(value_parser = PossibleValuesParser::new(twinlaw_laws::Order::step_kinds()))]
@@ -60,9 +63,13 @@ impl Token {
         | Action::Resume { target, .. }) = &self.action;
         let tokens = Tokens::open(&DataFolder::open(&target.data)?)?;
         match &self.action {
-            Action::Add { name, read_only, may, .. } => {
+            Action::Add { name, read_only, metrics_only, may, .. } => {
                 let writes = if may.is_empty() { Access::ReadWrite } else { Access::SomeSteps };
-                let access = if *read_only { Access::ReadOnly } else { writes };
+                let access = match (metrics_only, read_only) {
+                    (true, _) => Access::MetricsOnly,
+                    (_, true) => Access::ReadOnly,
+                    _ => writes,
+                };
                 let token = tokens.add(&Caller { name: name.clone(), access, may: may.clone() })?;
                 target.format.print(&json!({ "name": name, "token": token }), |_| vec![token.clone()])
             }

@@ -226,3 +226,23 @@ fn a_closed_pipe_ends_a_command_quietly() {
     let output = trail.wait_with_output().unwrap();
     assert_eq!((output.status.code(), output.stderr), (Some(141), Vec::new()));
 }
+
+#[test]
+fn a_token_for_the_metrics_gets_403_from_every_other_call() {
+    let site = Site::new();
+    let plant = site.plant("lyon", &[]);
+    let bearer = format!("Bearer {}", site.run("token add --data lyon prometheus --metrics-only").ok().trim());
+    let call = |method: &str, target: &str| plant.call_with(method, target, &[("Authorization", &bearer)], b"");
+    assert!(call("GET", "/metrics").text().contains("twinlaw_ready 1"));
+    let described = plant.get("/openapi.json").json();
+    let paths = described["paths"].as_object().unwrap();
+    assert!(paths.len() > 20);
+    for (path, calls) in paths.iter().filter(|(path, _)| !["/metrics", "/health", "/"].contains(&path.as_str())) {
+        for method in calls.as_object().unwrap().keys().filter(|key| *key != "parameters") {
+            call(&method.to_uppercase(), path).is_problem(403, "forbidden", &["prometheus", "/metrics"]);
+        }
+    }
+    assert_eq!(site.run("token list --data lyon").ok(), "prometheus  metrics-only\n");
+    site.run("token remove --data lyon prometheus").ok();
+    call("GET", "/metrics").is_problem(401, "unauthorized", &[]);
+}

@@ -40,7 +40,7 @@ fn a_released_assembly_is_never_shown_without_the_bad_part_deep_inside_it() {
     says(
         &site,
         "form3 --data lyon door",
-        &[verdict, r#""component pin","escape""#, r#""component spring","released""#],
+        &[verdict, r#""component pin","escape, with an open finding""#, r#""component spring","released""#],
     );
     says(&site, "why --data lyon door", &["But its component \"pin\" is escape"]);
     says(&site, "parts --data lyon --prefix door", &[verdict]);

@@ -22,6 +22,9 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The latest refusals, by this node and of it.
     pub refusals: Vec<RefusalStatus>,
+    /// How many there have been since the start. Only the metrics show this.
+    #[serde(skip)]
+    pub refusals_total: u64,
     /// The first waiting suffix of each chain, and loose lanes whose packs have not come.
     pub deferred: Vec<DeferredStatus>,
     /// Suffixes with a cause that their writer and every plant lack. Nothing of them is shown until an operator acts.

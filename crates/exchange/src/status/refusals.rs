@@ -18,32 +18,37 @@ pub struct RefusalStatus {
     pub last_at_ms: i64,
 }
 
-/// The newest first.
 #[derive(Debug, Default)]
-pub(crate) struct Refusals(VecDeque<RefusalStatus>);
+pub(crate) struct Refusals {
+    /// The newest first.
+    latest: VecDeque<RefusalStatus>,
+    /// Since the start, whether or not they are still listed.
+    pub total: u64,
+}
 
 impl Refusals {
     pub fn note(&mut self, node: &Node, link: Option<LinkId>, by_peer: bool, reason: &str) {
         let peer = link.and_then(|link| node.link(link)).map(|link| link.peer.name().to_owned());
         let reason = shorten(reason);
         let is_same = |it: &RefusalStatus| (&it.peer, it.by_peer, &it.reason) == (&peer, by_peer, &reason);
-        let earlier = self.0.iter().position(is_same).and_then(|index| self.0.remove(index));
+        let earlier = self.latest.iter().position(is_same).and_then(|index| self.latest.remove(index));
         if earlier.is_none() {
             tracing::warn!(?peer, by_peer, ?reason, "history was refused");
         }
+        self.total += 1;
         let count = earlier.map_or(0, |earlier| earlier.count) + 1;
-        self.0.truncate(REFUSALS_MAX - 1);
-        self.0.push_front(RefusalStatus { peer, by_peer, reason, count, last_at_ms: node.wall_ms() });
+        self.latest.truncate(REFUSALS_MAX - 1);
+        self.latest.push_front(RefusalStatus { peer, by_peer, reason, count, last_at_ms: node.wall_ms() });
     }
 
     /// Why this node last refused history from the peer on this link.
     pub fn last_of(&self, node: &Node, link: LinkId) -> Option<&str> {
         let name = node.link(link)?.peer.name();
-        Some(&self.0.iter().find(|it| !it.by_peer && it.peer.as_deref() == Some(name))?.reason)
+        Some(&self.latest.iter().find(|it| !it.by_peer && it.peer.as_deref() == Some(name))?.reason)
     }
 
     pub fn status(&self) -> Vec<RefusalStatus> {
-        self.0.iter().cloned().collect()
+        self.latest.iter().cloned().collect()
     }
 }
 
@@ -63,5 +68,6 @@ mod tests {
         assert_eq!(refusals.last_of(bench.node(), link), Some("ours"));
         (0..100).for_each(|file| refusals.note(bench.node(), None, false, &file.to_string()));
         assert_eq!((refusals.status().len(), refusals.last_of(bench.node(), link)), (REFUSALS_MAX, None));
+        assert_eq!(refusals.total, 201);
     }
 }

@@ -99,6 +99,7 @@ impl Exchange {
             protocol: crate::message::PROTOCOL_VERSION,
             peers: self.peer_statuses(),
             refusals: self.refusals.status(),
+            refusals_total: self.refusals.total,
             deferred,
             stranded,
             adopted,

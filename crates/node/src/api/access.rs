@@ -2,6 +2,7 @@
 
 use super::Api;
 use super::download::Download;
+use super::end_mark::EndMark;
 use super::problem::{Answer, Problem};
 use crate::tokens::{Access, Caller, Pass};
 use axum::body::Body;
@@ -26,8 +27,9 @@ const POSTED_READS: [&str; 10] = [
 ];
 /// It changes nothing, but only a token that may write can have the whole history in one file.
 const SEND: &str = "/v1/send";
+const METRICS: &str = "/metrics";
 /// Reads that say how the node is doing, and show none of the history.
-const OBSERVING: [&str; 4] = ["/metrics", "/openapi.json", "/v1/progress", "/v1/status"];
+const OBSERVING: [&str; 4] = [METRICS, "/openapi.json", "/v1/progress", "/v1/status"];
 
 /// Lets a request through with its [`Caller`] and [`Pass`]. Any method but GET and HEAD counts as a write.
 pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Next) -> Answer<Response> {
@@ -35,7 +37,10 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     let is_read = request.method().is_safe() || POSTED_READS.contains(&request.uri().path());
     if !is_read {
         require(&caller, Access::ReadWrite)?;
+    } else if request.uri().path() != METRICS {
+        require(&caller, Access::ReadOnly)?;
     }
+    let end_mark = EndMark::asked_for(request.headers())?;
     let (is_send, is_observing) = (request.uri().path() == SEND, OBSERVING.contains(&request.uri().path()));
     // No hold comes in while the node is stuck, so what it shows would be ever more out of date.
     if is_read && !is_observing {
@@ -51,6 +56,7 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     // A read may have waited, for history that came after its token went.
     pass.check()?;
     let response = if is_read { api.crowding.charge(response).await? } else { response };
+    let response = if let Some(mark) = end_mark { mark.add_to(response) } else { response };
     Ok(response.map(|body| Body::new(Download::new(body, pass))))
 }
 
@@ -67,6 +73,9 @@ pub(crate) fn require(caller: &Caller, access: Access) -> Answer<()> {
     let Caller { name, may, .. } = caller;
     match access {
         _ if caller.access >= access => Ok(()),
+        _ if caller.access == Access::MetricsOnly => {
+            Err(Problem::new(Code::Forbidden, format!("the token {name:?} may only read {METRICS}")))
+        }
         Access::Owner => Err(Problem::new(Code::Forbidden, format!("this needs the owner's token, not {name:?}"))),
         _ if may.is_empty() => Err(Problem::new(Code::Forbidden, format!("the token {name:?} is read-only"))),
         _ => Err(Problem::new(Code::Forbidden, format!("the token {name:?} may only order: {}", may.join(", ")))),

@@ -16,7 +16,10 @@ use std::borrow::Cow;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 use twinlaw_history::Role;
-use twinlaw_runtime::{ArchiveStatus, Status, WriterStatus};
+use twinlaw_runtime::{ArchiveStatus, Status, WriterStatus, wall_ms};
+
+/// The status lists a refusal until the node stops, but an alert on it must end once its cause has.
+const REFUSAL_SHOWN_MS: u64 = 600_000;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
 struct Call {
@@ -47,13 +50,16 @@ impl Metrics {
     pub fn render(&self, status: &Status, writers: &[WriterStatus], waiting_requests: usize) -> String {
         let mut registry = Registry::with_prefix("twinlaw");
         let losses = status.recovery.losses.len() + status.recovery.journal.len();
+        let refused_at_ms = status.exchange.refusals.iter().map(|refusal| refusal.last_at_ms);
+        let refused = ConstCounter::new(status.exchange.refusals_total);
+        registry.register("history_refusals", "Refusals of history, by this node and of it", refused);
         for (name, help, value) in [
             ("ready", "1 once the node has caught up and answers", u64::from(status.ready)),
             ("entries", "Entries held", status.entries),
             ("unsent_entries", "Entries and photos saved here and not yet at a plant", status.unsent),
             ("log_bytes", "Size of the log", status.log_bytes),
             ("index_bytes", "Size of the indexes", status.index_bytes),
-            ("refusals", "Refused suffixes that the status lists", status.exchange.refusals.len() as u64),
+            ("refusals", "Refusals of the last 10 minutes that the status lists", recent(refused_at_ms, wall_ms())),
             ("deferred", "Suffixes that wait for a cause", status.exchange.deferred.len() as u64),
             ("stranded", "Suffixes with a cause that no node has given", status.exchange.stranded.len() as u64),
             ("forks", "Writers whose chain has forked", status.forks.len() as u64),
@@ -101,6 +107,10 @@ impl Metrics {
         text::encode(&mut rendered, &registry).expect("a string takes any text");
         rendered
     }
+}
+
+fn recent(refused_at_ms: impl Iterator<Item = i64>, now_ms: i64) -> u64 {
+    refused_at_ms.filter(|at_ms| at_ms.abs_diff(now_ms) < REFUSAL_SHOWN_MS).count() as u64
 }
 
 /// One gauge for each value of a label. Where a value comes twice, the greater figure counts.
@@ -162,4 +172,13 @@ pub(crate) async fn observe(State(api): State<Api>, request: Request, next: Next
     let response = next.run(request).await;
     api.metrics.note(route.into(), response.status(), started);
     response
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_refusal_counts_for_ten_minutes_also_if_the_clock_is_set_back() {
+        let counts = [1_000_000, 1_599_999, 1_600_000, 0].map(|now_ms| super::recent([1_000_000].into_iter(), now_ms));
+        assert_eq!(counts, [1, 1, 0, 0]);
+    }
 }

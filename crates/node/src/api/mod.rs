@@ -5,6 +5,7 @@ mod certificate;
 mod crowding;
 mod door;
 mod download;
+mod end_mark;
 mod input;
 mod limits;
 mod metrics;

@@ -510,7 +510,7 @@ test("the notice of a change is in view, and gives the present status", async ()
     await assertInView(page, notice);
     await crack("rib");
     await notice.waitFor({ state: "detached" });
-    await hasStatus(page, "released, but component rib is escape");
+    await hasStatus(page, "released, but component rib is escape and has an open finding");
   });
 });
 
@@ -607,7 +607,7 @@ test("a table of components and the list of parts mark an assembly as its own pa
   await lyon.order("gear", revise("A"));
   await crack("gear-pin");
   await visit(partLink("gear"), async (page) => {
-    await hasStatus(page, "in-work, but component gear-pin is escape");
+    await hasStatus(page, "in-work, but component gear-pin is escape and has an open finding");
     await hasRow(page, "Components", "gear-leg", "released, but component gear-pin is escape");
     assert.equal(await page.locator(".pill.good").count(), 0);
     await page.goto(lyon.url + findLink("gear"));

@@ -14,6 +14,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use twinlaw_history::Hash;
+use twinlaw_history::cbor::Codec;
 use twinlaw_store::{Loss, RealDisk};
 
 const DATA: &str = "data";
@@ -82,6 +83,11 @@ impl DataFolder {
             for name in walk(&self.path, Path::new(setting))? {
                 copy_hashing(&self.path.join(&name), Some(&copy.path.join(&name)))?;
             }
+        }
+        // A folder that was moved or removed under its node leaves only what the node has in memory.
+        if !self.path.exists() {
+            files::write_hex(&copy.path.join(files::KEY), &replica.identity().secret().seed())?;
+            files::write_hex(&copy.path.join(ENROLMENT), &replica.identity().enrolment().to_cbor())?;
         }
         enroller::copy(&self.path, &copy.path)?;
         // This folder may be running on spare copies, which a backup does not take.

@@ -335,7 +335,7 @@ fn the_feed_gives_every_released_assembly_above_a_component_that_goes_bad() {
         changes.into_iter().map(|it| json!([it.part, it.status, it.unreleased_component])).collect::<Vec<_>>()
     };
     assert_eq!(news(count("blade")), [json!(["blade", "released", null])]);
-    let worst = json!({ "part": "blade", "status": "escape" });
+    let worst = json!({ "part": "blade", "status": "escape", "open_finding_in": "blade" });
     let [engine, rotor] = ["engine", "rotor"].map(|part| json!([part, "released", worst]));
     let crack = json!({ "kind": "flag", "part": "blade", "code": "crack", "text": "at the root" });
     assert_eq!(news(crack), [json!(["blade", "escape", null]), engine.clone(), rotor]);

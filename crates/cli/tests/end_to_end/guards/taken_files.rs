@@ -27,3 +27,21 @@ fn a_tablet_whose_store_is_emptied_acknowledges_nothing_more_and_a_backup_saves_
     let trail = site.run("trail --data lyon P").ok();
     assert!(trail.contains("unsealed") && !trail.contains("refused"), "{trail}");
 }
+
+#[test]
+fn a_tablet_whose_folder_is_moved_shows_what_is_unsent_and_a_backup_saves_that() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    tablet.record(&[note("P", "unsent")]);
+    std::fs::rename(site.path("bay-1"), site.path("moved")).unwrap();
+    let refused = tablet.call("POST", "/v1/patches", json_lines(&[note("P", "refused")]));
+    refused.is_problem(503, "storage", &["Back the node up"]);
+    assert_eq!(tablet.get("/v1/status").json()["unsent"], 1);
+    assert!(tablet.get("/metrics").text().contains("twinlaw_disk_problem 1\n"));
+
+    site.run("backup --data moved --output backup").ok();
+    drop(tablet);
+    site.run("restore backup --data restored").ok();
+    site.serve("restored", "").sync(&plant).json();
+    assert!(site.run("trail --data lyon P").ok().contains("unsent"));
+}

@@ -99,7 +99,11 @@ impl Replica {
     }
 
     fn bytes_of_files(&self, prefixes: &[&str]) -> Result<u64> {
-        let mut names = self.disk.list().map_err(twinlaw_store::Error::from)?;
+        let mut names = match self.disk.list() {
+            // The status of a node whose folder has gone must still show that, and what is unsent.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+            names => names.map_err(twinlaw_store::Error::from)?,
+        };
         names.retain(|name| prefixes.iter().any(|prefix| name.starts_with(prefix)));
         // A file may have been removed since it was listed.
         Ok(names.iter().filter_map(|name| self.disk.open(name).and_then(|file| file.size_bytes()).ok()).sum())

@@ -96,11 +96,15 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
                 replica.reading("B", &At::Frontier(replica.frontier().unwrap())).err(),
                 replica.deep_reading("B", &At::Latest).err(),
                 replica.trail("B", &At::Latest).err(),
-                replica.parts(&Default::default(), None, 10).err(),
+                replica.begin_survey("", &Default::default(), None).err(),
                 replica.uses(&["B".to_owned()].into()).err(),
                 replica.export(&export).err(),
             ];
             assert_eq!(views.map(|error| error.map(|it| it.kind())), [Some(Code::Deferred); 7]);
+            let listing = replica.parts(&Default::default(), None, 10).unwrap();
+            assert_eq!(Vec::from_iter(listing.parts.iter().map(|it| &it.part)), ["A", "C"]);
+            assert_eq!(listing.withheld, ["B", "new"][..1 + usize::from(builds_on_it)]);
+            assert!(replica.counts(&Default::default(), 10).unwrap().counts.iter().all(|count| !count.exact));
             world.restart(tablet);
         }
         world.sync(tablet, far).unwrap();
