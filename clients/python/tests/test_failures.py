@@ -210,6 +210,8 @@ def test_one_token_serves_all_plants_and_the_client_leaves_one_that_is_gone(tmp_
             stack.callback(process.kill)
             processes.append(process)
             twinlaw(tmp_path, f"status --data {name} --wait 60")
+            if name == "lyon":
+                twinlaw(tmp_path, "found --data lyon")
             options = [*options, "--peer", json.loads((tmp_path / name / "node.json").read_text())["listen"]]
         client = Client([f"http://{api_of(tmp_path / name)}" for name in names], token)
         first = client.order([HOLD], key="first", by="q", min_copies=3)
