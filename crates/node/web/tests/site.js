@@ -65,11 +65,16 @@ export class Node {
   address = "";
   token = "";
   log = "";
+  #isStopping = false;
 
   /** @param {import("node:child_process").ChildProcessWithoutNullStreams} child */
   constructor(child) {
     this.child = child;
     this.ended = once(child, "close");
+    // A page says only that its node does not answer. This says why.
+    child.on("close", (code, signal) => {
+      if (!this.#isStopping) console.error(`a node ended with ${signal ?? code}:\n${this.log.slice(-2000)}`);
+    });
     child.stderr.on("data", (text) => {
       this.log += text;
     });
@@ -101,6 +106,7 @@ export class Node {
   }
 
   async stop() {
+    this.#isStopping = true;
     this.child.kill();
     await this.ended;
   }
