@@ -50,6 +50,10 @@ pub trait Host: Send + Sync {
     fn past(&self) -> Option<crate::Past> {
         None
     }
+    /// The tablet has all of that work back. Returns whether it has saved anything on that account.
+    fn on_past_regained(&self, _wall_ms: i64) -> Result<bool, Deferral> {
+        Ok(false)
+    }
     /// Whether the outcome of a later load of a file can depend on this run.
     fn bears_on_loads(&self, _run: &twinlaw_history::Run) -> bool {
         true

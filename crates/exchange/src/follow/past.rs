@@ -43,10 +43,12 @@ impl Past {
         Past { lost_ms: Some(now_ms), ..Past::default() }
     }
 
-    /// Another link may have ended the doubt meanwhile.
-    fn save(self, host: &dyn Host) -> Result<(), Deferral> {
-        let lost_ms = self.lost_ms.and(host.past().and_then(|past| past.lost_ms));
-        host.set_note(Past::NOTE, &Past { lost_ms, ..self }.to_cbor())
+    /// Another link may have ended the doubt meanwhile. Returns whether its end has left the tablet with something to deliver.
+    fn save(self, host: &dyn Host, wall_ms: i64) -> Result<bool, Deferral> {
+        let noted_ms = host.past().and_then(|past| past.lost_ms);
+        let lost_ms = self.lost_ms.and(noted_ms);
+        let has_more = noted_ms.is_some() && lost_ms.is_none() && host.on_past_regained(wall_ms)?;
+        host.set_note(Past::NOTE, &Past { lost_ms, ..self }.to_cbor()).map(|()| has_more)
     }
 }
 
@@ -205,11 +207,16 @@ impl Follower {
                     node.stir(id);
                     after(rest)
                 } else {
-                    let go_on = move |follower: &mut Self, node: &mut Node, saved: Result<(), Deferral>| {
-                        follower.past.0.insert(id, saved.map_or(Stage::Failed, |()| after(rest)));
+                    let go_on = move |follower: &mut Self, node: &mut Node, saved: Result<bool, Deferral>| {
+                        // This exchange has made its offers, so the sync must go round again.
+                        if let Some(sync) = node.opening_mut(id).and_then(|it| it.sync.as_mut()) {
+                            sync.is_stale |= matches!(saved, Ok(true));
+                        }
+                        follower.past.0.insert(id, saved.map_or(Stage::Failed, |_| after(rest)));
                         node.stir(id);
                     };
-                    node.job(Class::Bulk, |host| new.save(host), go_on);
+                    let wall_ms = node.wall_ms();
+                    node.job(Class::Bulk, move |host| new.save(host, wall_ms), go_on);
                     Stage::Busy
                 }
             }

@@ -116,6 +116,10 @@ impl twinlaw_exchange::Host for Host {
         self.0.past()
     }
 
+    fn on_past_regained(&self, wall_ms: i64) -> Result<bool, Deferral> {
+        Ok(self.0.withdraw_flags_of_regained_loads(wall_ms)?)
+    }
+
     fn bears_on_loads(&self, run: &twinlaw_history::Run) -> bool {
         crate::tablet::bears_on_loads(run)
     }

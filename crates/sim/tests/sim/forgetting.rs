@@ -61,6 +61,24 @@ fn one_sync_brings_back_the_loads_of_many_shifts_whatever_the_tablet_follows() {
 }
 
 #[test]
+fn the_sync_that_brings_the_loads_back_delivers_the_withdrawals_of_needless_flags() {
+    for list in [WorkList::Parts([].into()), WorkList::Parts(["P".to_owned()].into()), WorkList::All] {
+        let (mut world, [plant], tablet) = fleet();
+        saved(&mut world, tablet, &sheet(["P,C1,10.07"]));
+        world.sync(tablet, plant).unwrap();
+        wipe(&mut world, tablet);
+        world.set_work_list(tablet, list).unwrap();
+        assert_eq!(saved(&mut world, tablet, &sheet(["P,C1,10.07", "P,C1,10.08"])), None);
+        world.restart(tablet);
+        world.sync(tablet, plant).unwrap();
+        let reading = world.read(plant, "P").unwrap();
+        let open = reading["open_findings"].as_array().unwrap().iter();
+        let flags = Vec::from_iter(open.filter_map(|it| it["text"].as_str()));
+        assert!(matches!(flags[..], [only] if only.contains("10.08")), "{flags:?}");
+    }
+}
+
+#[test]
 fn a_plant_that_is_cut_off_ends_no_doubt_until_it_is_back() {
     let (mut world, [near, _, far], tablet) = fleet();
     world.isolate(&[far]);

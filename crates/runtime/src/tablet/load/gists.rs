@@ -1,11 +1,12 @@
 //! What shows a result of a refused file to be the failure that a patch records.
 
+use super::held::tie_by_name;
 use super::rivals::wider_names;
 use super::row::series;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use twinlaw_files::{Glimpse, remark_of_flag};
-use twinlaw_history::entry::{Body, Decimal, Patch, Time};
+use twinlaw_history::entry::{Body, Decimal, Patch, Tie, Time};
 
 /// The default is an overall fail.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -22,6 +23,10 @@ impl<'a> Gist<'a> {
         let [characteristic, sample, value, remark] =
             [&result.characteristic, &result.sample, &result.value, &result.remark].map(Option::as_deref);
         Gist { characteristic, sample, value: value.and_then(|it| it.parse().ok()).map(Decimal::without_zeros), remark }
+    }
+
+    pub fn of_a_value(characteristic: Option<&'a str>, value: Decimal) -> Self {
+        Gist { characteristic, value: Some(value.without_zeros()), ..Gist::default() }
     }
 
     pub fn of_patch(patch: &Patch<'a>) -> Self {
@@ -95,8 +100,10 @@ impl Failures {
     pub fn new<'a>(all: impl Iterator<Item = (Gist<'a>, Vec<Occasion>)>) -> Self {
         let mut failures = Failures { indexes: HashMap::default(), is_taken: Vec::new() };
         for (index, (gist, occasions)) in all.enumerate() {
-            // A refused file's repeats have no numbers, and its samples may not be known.
-            for sample in BTreeSet::from([gist.sample, series(gist.sample).0, None]) {
+            // A refused file's repeats have no numbers, its extremes have their rows' samples, and its samples may not be known.
+            let is_an_extreme = |sample: &&str| matches!(tie_by_name(sample), Some(Tie::Value { .. }));
+            let of_its_row = gist.sample.filter(is_an_extreme).map_or(gist.sample, |it| Some(it.rsplit_once('/')?.0));
+            for sample in BTreeSet::from([gist.sample, series(gist.sample).0, of_its_row, series(of_its_row).0, None]) {
                 let keys = occasions.iter().map(|it| (Gist { sample, ..gist }.describe(), it.clone()));
                 keys.for_each(|key| failures.indexes.entry(key).or_default().push(index));
             }

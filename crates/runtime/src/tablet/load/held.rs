@@ -84,7 +84,7 @@ pub(super) enum Unmarked {
 }
 
 /// Earlier releases told further values by the names of their samples.
-fn tie_by_name(sample: &str) -> Option<Tie> {
+pub(super) fn tie_by_name(sample: &str) -> Option<Tie> {
     match sample.rsplit('/').next()? {
         "min" | "max" | "to" | "overall" => Some(Tie::Value { back: 1 }),
         last => last.strip_prefix("gauge ")?.parse::<usize>().ok().map(|_| Tie::Gauge { ahead: 1 }),

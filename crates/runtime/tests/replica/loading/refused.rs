@@ -332,3 +332,70 @@ fn a_value_that_fails_only_a_later_plan_stops_its_part_once_until_its_file_is_lo
     assert_eq!(["S1", "S2"].map(|it| (shop.open_findings(it), shop.entries(it, "correct").len())), [(1, 1), (0, 1)]);
     shop.accept(release("S2"));
 }
+
+#[test]
+fn a_mended_file_answers_the_stand_in_for_an_extreme_of_a_sample() {
+    for (heading, cells) in [("Measured Max", "10.0,10.5"), ("Measured Min", "10.0,9.5")] {
+        let (shop, head) = (Shop::with_plans(&["S1"]), format!("Serial,Char,Sample,Lower,Upper,Value,{heading}"));
+        assert!(shop.adds_by_refusing(&format!("{head},Odd\nS1,C9,hole A,9.9,10.1,{cells},x\n")) > 0);
+        assert_eq!(shop.stand_ins("S1"), 1);
+        shop.load("a", &format!("{head}\nS1,C9,hole A,9.9,10.1,{cells}\n"));
+        assert_eq!((shop.stand_ins("S1"), shop.open_findings("S1")), (0, 1), "{heading}");
+    }
+}
+
+#[test]
+fn a_recorded_invalid_value_accounts_for_one_equal_value() {
+    for (limit, time) in [("", ""), ("K2111/1 11\n", ""), ("K2111/1 11\n", "K0004/1 12.03.2020/10:00:05\n")] {
+        let (shop, invalid) = (Shop::with_plans(&["S1"]), format!("K0001/1 99\nK0002/1 290\n{time}K0014/1 S1\n"));
+        let file = |odd: &str, count| format!("K0100 1\n{odd}K2001/1 C1\n{limit}{}", invalid.repeat(count));
+        shop.load("a", &file("", 1));
+        assert_eq!([1, 2].map(|count| shop.adds_by_refusing(&file("K9999 x\n", count))), [0, 1], "{limit}{time}");
+    }
+}
+
+impl Shop {
+    /// Goes on in `earlier`, which is given the file before it has its loads back. Returns the stand-ins that are left then.
+    fn left_after_regaining(&mut self, earlier: Node, file: &str) -> usize {
+        self.sync();
+        self.tablet = earlier;
+        self.tablet.forget_past(self.tick()).unwrap();
+        self.try_load("a", file, Mode::OnlyNew).expect_err(file);
+        self.sync();
+        self.tablet.withdraw_flags_of_regained_loads(self.tick()).unwrap();
+        let open = self.reading("S1")["open_findings"].clone();
+        open.as_array()
+            .unwrap()
+            .iter()
+            .filter(|it| it["code"].as_str().is_some_and(|it| it.starts_with("refused")))
+            .count()
+    }
+}
+
+#[test]
+fn a_tablet_that_gets_its_loads_back_withdraws_only_the_flags_that_those_account_for() {
+    let (local, zoned) = ("S1,C1,10.07,2020-03-02 07:00:05", "S1,C1,10.07,2020-03-02T07:00:05Z");
+    for (head, loaded, refused, left) in [
+        (TIMED_VALUES, local, local.to_owned(), 0),
+        (TIMED_VALUES, zoned, zoned.to_owned(), 0),
+        (TIMED_VALUES, local, format!("{local};S1,C1,10.07,2020-03-02 07:00:45"), 1),
+        (TIMED_VALUES, local, format!("{local};{local}"), 1),
+        (VALUES, "S1,C1,10.07", "S1,C1,10.07;S1,C1,10.08".into(), 1),
+        (VERDICTS, "S1,Leak,FAIL", "S1,Leak,FAIL".into(), 0),
+        (VALUES, "S1,Leak,FAIL;S1,C1,10.01", "S1,Leak,FAIL;S1,C1,10.02".into(), 1),
+    ] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        let empty = shop.site.copy(&shop.tablet);
+        shop.load("a", &text(head, loaded));
+        assert_eq!(shop.left_after_regaining(empty, &text(head, &refused)), left, "{refused}");
+    }
+}
+
+#[test]
+fn a_failure_that_a_restored_tablet_still_held_does_not_account_for_a_second() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    shop.load("a", &text(VALUES, "S1,C1,10.07"));
+    shop.sync();
+    let backup = shop.site.copy(&shop.tablet);
+    assert_eq!(shop.left_after_regaining(backup, &text(VALUES, "S1,C1,10.07;S1,C1,10.07")), 1);
+}

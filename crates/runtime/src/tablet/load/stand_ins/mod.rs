@@ -6,6 +6,8 @@
 //!
 //! A tablet may lack a part's plan, or its latest one. So each other value gets a stand-in that the laws judge by its value.
 
+mod regained;
+
 use super::Mode;
 use super::file::{File, Share};
 use super::gists::{Failures, Gist, Occasion, minute_of};
@@ -59,6 +61,8 @@ struct StandIn<'a> {
     number: usize,
     /// The user said that its file is a new inspection.
     is_again: bool,
+    /// Its tablet did not have its earlier loads back.
+    is_forgetful: bool,
     source: Source<'a>,
     mark: u64,
 }
@@ -75,11 +79,11 @@ impl<'a> StandIn<'a> {
             _ => return None,
         };
         let (said, is_again) = said.rsplit_once(AGAIN).map_or((said, false), |it| (it.0, true));
-        let said = said.rsplit_once(FORGOT).map_or(said, |it| it.0);
+        let (said, is_forgetful) = said.rsplit_once(FORGOT).map_or((said, false), |it| (it.0, true));
         let numbered = said.rsplit_once(NUMBER).and_then(|it| Some((it.0, it.1.parse().ok()?)));
         let (description, number) = numbered.unwrap_or((said, 1));
         let source = source.and_then(Source::parse).unwrap_or(NOWHERE);
-        Some(StandIn { kind, text, description, number, is_again, source, mark })
+        Some(StandIn { kind, text, description, number, is_again, is_forgetful, source, mark })
     }
 
     /// Those on which a load of `file` may save its failure. Where the time was not settled, that file may have been given one since.
@@ -205,10 +209,24 @@ fn occasions(patch: &Patch<'_>) -> Vec<Occasion> {
 }
 
 /// The value that a reader's flag quotes, as it does one that its file calls invalid.
-fn flagged_value<'a>(patch: &Patch<'a>) -> Option<(Option<&'a str>, Option<Decimal>, Option<&'a str>)> {
+fn flagged_value<'a>(patch: &Patch<'a>) -> Option<Gist<'a>> {
     let Body::Flag(Flag { code: UNCLEAR_STATUS, text, characteristic, .. }) = patch.body else { return None };
-    let value: Decimal = text.split('"').nth(1)?.replace(',', ".").parse().ok()?;
-    Some((characteristic, Some(value.without_zeros()), Some(time_text(patch)?)))
+    Some(Gist::of_a_value(characteristic, text.split('"').nth(1)?.replace(',', ".").parse().ok()?))
+}
+
+/// What a recorded patch says, if it can account for a result of this kind.
+fn on_record<'a>(patch: &Patch<'a>, kind: Kind, state: &State) -> Option<Gist<'a>> {
+    let gist = Gist::of_patch(patch);
+    let can = match &patch.body {
+        Body::Measure(it) => {
+            kind == Kind::Unjudged
+                || it.verdict == Some(Verdict::Fail)
+                || it.value.is_some_and(|value| value.is_outside((it.lower, it.upper)))
+                || fails_its_plan(gist, state)
+        }
+        body => matches!(body, Body::Flag(_)),
+    };
+    (can && is_no_companion(patch)).then_some(gist)
 }
 
 /// Of one part's results, those of this kind that it does not have from an earlier load.
@@ -229,15 +247,7 @@ fn new_failures<'r>(
     if failures.is_empty() || mode == Mode::Again {
         return failures;
     }
-    let fails = |patch: &&Patch<'_>| match &patch.body {
-        Body::Measure(it) => {
-            kind == Kind::Unjudged
-                || it.verdict == Some(Verdict::Fail)
-                || it.value.is_some_and(|value| value.is_outside((it.lower, it.upper)))
-                || fails_its_plan(Gist::of_patch(patch), state)
-        }
-        body => matches!(body, Body::Flag(_)),
-    };
+    let fails = |patch: &&Patch<'_>| on_record(patch, kind, state).is_some();
     let is_brought_back = |it: &Held<'_>| mode == Mode::Replace && it.standing == Standing::Replaced;
     let rows = || held.iter().filter(|it| StandIn::of(it).is_none() && !is_brought_back(it));
     let patches = || rows().flat_map(|it| it.row.patches()).map(|it| &it.1).filter(|it| is_no_companion(it));
@@ -257,13 +267,9 @@ fn new_failures<'r>(
     let earlier = || rows().filter(|it| it.is_of_an_earlier_reader()).map(|it| &it.row.head.1);
     let last_ms = earlier().map(|it| it.at.unix_ms()).max();
     let mut earlier = Failures::new(earlier().filter(|it| measure(it).is_some()).filter(fails).map(dated));
-    let flagged = HashSet::from_iter(patches().filter_map(flagged_value));
+    let mut flagged = Failures::new(patches().filter_map(|it| Some((flagged_value(it)?, occasions(it)))));
     failures.retain(|it| {
-        it.fails
-            || !it.is_marked
-            || !flagged.contains(&(it.characteristic.as_deref(), Gist::of(it).value, it.time.as_deref()))
-    });
-    failures.retain(|it| {
+        let is_flagged = it.is_marked && flagged.take(Gist::of(it), &Occasion::of(it));
         let own = Occasion::of(it);
         let or_undated = Vec::from_iter(
             own.iter().cloned().chain(it.at_ms.filter(|at| Some(*at) <= last_ms).map(|_| Occasion::Undated)),
@@ -274,7 +280,7 @@ fn new_failures<'r>(
             (is_a_verdict && or_undated.iter().any(|when| earlier.have(1, &gist.describe(), when.clone())))
                 || earlier.take(gist, &or_undated)
         });
-        !recorded.take(Gist::of(it), &own) && !was_read_earlier
+        !recorded.take(Gist::of(it), &own) && !was_read_earlier && !is_flagged
     });
     failures
 }

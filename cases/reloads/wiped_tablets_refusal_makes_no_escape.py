@@ -3,8 +3,6 @@
 Right: the part stays released, since all of the log is recorded. With CONTROL=1 the tablet syncs first.
 """
 
-# expect: fail
-
 import os
 
 import twin
