@@ -1,11 +1,7 @@
-"""`table findings --field heat=H10` leaves out a failure whose row names that heat second, in a comment, a label or a description.
-
-52c6842b reads only the names within the row's own `heat`, which is the first. `parts --field` and a recall find the part.
+"""A failure's row names a heat second, in a comment, a label or a description. The row's own `heat` is the first.
 
 Right: the table has each part's finding. With CONTROL=1 the text has that heat alone.
 """
-
-# expect: fail
 
 from _bench import CONTROL, load
 

@@ -6,22 +6,26 @@ use twinlaw_files::{DecimalMark, LowerTolerance, Options};
 pub fn convert(name: &str, input: &[u8]) -> Option<()> {
     let (choices, file) = input.split_first()?;
     let chosen = |bit: u8| choices & 1 << bit != 0;
+    // An option that its format does not follow would refuse the file unread.
+    let is_csv = name.ends_with(".csv");
     let options = Options {
         part: chosen(0).then(|| "SN-{serial}".to_owned()),
-        decimal: chosen(1).then_some(if chosen(2) { DecimalMark::Comma } else { DecimalMark::Point }),
-        lower_tolerance: chosen(3).then_some(if chosen(4) { LowerTolerance::Signed } else { LowerTolerance::Unsigned }),
+        decimal: (is_csv && chosen(1)).then_some(if chosen(2) { DecimalMark::Comma } else { DecimalMark::Point }),
+        lower_tolerance: (is_csv && chosen(3)).then_some(if chosen(4) { LowerTolerance::Signed } else { LowerTolerance::Unsigned }),
         encoding: chosen(5).then(|| "windows-1252".to_owned()),
         utc_offset: chosen(6).then(|| "-05:00".parse().unwrap()),
-        same_piece: chosen(7),
+        same_piece: !is_csv && chosen(7),
         ..Options::default()
     };
     // A file that refers to another finds itself.
     let beside = |_: &str| Ok(file.to_vec());
-    let plan = twinlaw_files::plan(name, file, &options, &beside).ok().map(|plan| {
+    let of_a_plan = Options { part: None, utc_offset: None, same_piece: false, ..options.clone() };
+    let plan = twinlaw_files::plan(name, file, &of_a_plan, &beside).ok().map(|plan| {
         let step = serde_json::json!({
             "kind": "revise", "part": "P", "revision": "A", "characteristics": plan.characteristics,
         });
-        let order = serde_json::json!({ "key": "k", "by": "quality", "steps": [step] }).to_string();
+        let steps = plan.steps("P", "A", true, &[]).unwrap_or_else(|_| vec![step]);
+        let order = serde_json::json!({ "key": "k", "by": "quality", "steps": steps }).to_string();
         unless_too_large(twinlaw_laws::Order::parse(order.as_bytes()));
     });
     let patches = twinlaw_files::patches(name, file, &options, &beside).ok().map(|patches| {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex::Regex;
+use twinlaw_history::entry::is_same_field_name;
 use twinlaw_history::entry::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
 
 use crate::report::{or_ignore, quoted};
@@ -87,9 +88,10 @@ impl Kept {
     }
 }
 
-/// The usual field that a recall seeks under this name, or that it stands in for.
-pub(crate) fn recalled_as(name: &str) -> Option<&'static str> {
-    RECALLED.into_iter().find(|&it| it == name).or_else(|| STAND_INS.iter().find(|it| it.0 == name).map(|it| it.1))
+/// Whether a field of this name, in any spelling, is a lot, a heat, an order, a cavity or a machine. A part may have several of
+/// each, and a patch only one, so these are sought by the part.
+pub fn marks_a_part(name: &str) -> bool {
+    RECALLED.into_iter().chain(STAND_INS.map(|it| it.0)).any(|it| is_same_field_name(it, name))
 }
 
 /// Whether a plan or a recall goes by the field.

@@ -9,6 +9,7 @@ pub mod cell;
 mod descriptions;
 mod dfq;
 mod fits;
+mod followed;
 mod form3;
 mod free_text;
 mod gauges;
@@ -39,9 +40,9 @@ mod words;
 
 use std::collections::BTreeSet;
 
+use followed::Purpose;
 pub use form3::{Assembly, form3, natural_order};
-pub use kept::is_an_echo;
-pub use lots::names_within;
+pub use kept::{is_an_echo, marks_a_part};
 pub use options::{
     BlankCell, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
@@ -105,12 +106,16 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
         let mut warnings = Warnings::default();
         let mut sheet = sheet::Sheet::new(options, &mut warnings, &mut failing);
         let format = Format::of(name, &text);
+        followed::check(options, format, Purpose::Results)?;
         let json_lines = match format {
             Format::JsonLines => Some(json_lines::read(&text, options)?),
             Format::Csv => table::results(&text, options, &mut sheet).map(|()| None)?,
             Format::Qif => qif::results(&text, options, beside, &mut sheet).map(|()| None)?,
             Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
         };
+        if options.missing_serial.as_deref().is_some_and(|serial| !sheet.parts.has_serial(serial)) {
+            return Err(followed::passed_over("--missing-serial", "this file, in which no component lacks one"));
+        }
         let in_doubt = sheet.parts_in_doubt();
         let (json_lines, outline) = match json_lines {
             Some(own) => own,
@@ -146,9 +151,11 @@ pub fn plan(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Resu
     let convert = || {
         let text = text::decode(name, bytes, options)?;
         let mut warnings = Warnings::default();
-        let stated = match Format::of(name, &text) {
-            Format::Csv => table::plan(&text, options, &mut warnings)?,
-            Format::Qif => qif::plan(&text, options, beside, &mut warnings)?,
+        let format = Format::of(name, &text);
+        let check = || followed::check(options, format, Purpose::Plan);
+        let stated = match format {
+            Format::Csv => check().and_then(|()| table::plan(&text, options, &mut warnings))?,
+            Format::Qif => check().and_then(|()| qif::plan(&text, options, beside, &mut warnings))?,
             Format::JsonLines | Format::Dfq => return Err(Error::new("a plan is read from CSV or QIF")),
         };
         Plan::new(name, stated, warnings)

@@ -137,12 +137,6 @@ fn unformatted(text: &str) -> Option<String> {
     Some(FORMATTED.captures(text)?[1].replace(|c: char| !c.is_ascii_digit(), ""))
 }
 
-/// The names that a field's text gives a recall besides itself, as `H-8, H-9` gives two.
-pub fn names_within(name: &str, text: &str) -> Vec<String> {
-    let usual = kept::recalled_as(name);
-    usual.and_then(|usual| further_names(usual, text, &Options::default()).ok()).unwrap_or_default()
-}
-
 /// Each name but the text itself. An error goes after the field's name.
 pub(crate) fn further_names(name: &str, text: &str, options: &Options) -> Result<Vec<String>, String> {
     let mut names = Vec::new();

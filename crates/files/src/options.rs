@@ -6,9 +6,9 @@ use jiff::fmt::strtime;
 use jiff::tz::Offset;
 use serde::{Deserialize, Deserializer};
 
-use crate::Loading;
 use crate::report::quoted;
 use crate::table::{self, Field};
+use crate::{Loading, time};
 
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,7 +23,7 @@ pub struct Options {
     pub lower_tolerance: Option<LowerTolerance>,
     /// `--encoding`: a label such as `windows-1252`. The default is UTF-8, and a byte-order mark overrides both.
     pub encoding: Option<String>,
-    /// `--utc-offset`, for times that the file gives without one.
+    /// `--utc-offset`, for times that the file gives without one, or with the name of a zone such as `PST`.
     pub utc_offset: Option<UtcOffset>,
     /// `--date-order`, for files that do not show which day `03/04/2026` is.
     pub date_order: Option<DateOrder>,
@@ -222,15 +222,34 @@ impl FromStr for LowerTolerance {
     }
 }
 
-#[derive(Debug, Clone, Copy)]
-pub struct UtcOffset(pub(crate) Offset);
+/// `+01:00` for times that name no zone, or `EST=-05:00` for those that name this one. Commas join several.
+#[derive(Debug, Clone)]
+pub struct UtcOffset(Vec<(Option<String>, Offset)>);
+
+impl UtcOffset {
+    pub(crate) fn of(&self, zone: Option<&str>) -> Option<Offset> {
+        let zone = zone.map(str::to_uppercase);
+        self.0.iter().find(|it| it.0 == zone).map(|it| it.1)
+    }
+}
 
 impl FromStr for UtcOffset {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let offset = strtime::parse("%:z", text).ok().and_then(|time| time.offset());
-        offset.map(Self).ok_or("expected an offset such as +01:00 or -05:00")
+        let mut all = Self(Vec::new());
+        for piece in text.split(',') {
+            let (zone, offset) = piece.split_once('=').map_or((None, piece), |it| (Some(it.0.trim()), it.1));
+            let offset = strtime::parse("%:z", offset.trim()).ok().and_then(|time| time.offset());
+            let offset = offset.ok_or("expected an offset such as +01:00, or a zone's such as EST=-05:00")?;
+            if zone.is_some_and(|zone| !time::may_mean_several_zones(zone)) {
+                return Err("only a name that may mean several zones, such as EST or IST, takes an offset");
+            } else if all.of(zone).is_some() {
+                return Err("a zone has one offset");
+            }
+            all.0.push((zone.map(str::to_uppercase), offset));
+        }
+        Ok(all)
     }
 }
 

@@ -77,7 +77,7 @@ pub(crate) fn filled_in(pattern: &str, serial: Option<&str>, number: Option<&str
 
 /// What stands before the serial. `PN-7/SN-12` ends with the serial `12` or `SN-12`, but not with `2`, and nor does
 /// `PN-7/SN-1-2`.
-fn before_serial<'a>(name: &'a str, serial: &str) -> Option<&'a str> {
+pub(crate) fn before_serial<'a>(name: &'a str, serial: &str) -> Option<&'a str> {
     let runs_on = |before: &str, class: fn(char) -> bool| before.ends_with(class) && serial.starts_with(class);
     let is_within = |before: &str| before.rsplit_once('/').is_some_and(|(_, own)| own.contains(char::is_numeric));
     name.strip_suffix(serial)
@@ -150,6 +150,10 @@ impl Parts {
             self.listed.push((part.clone(), line));
             self.listed.len() - 1
         })
+    }
+
+    pub fn has_serial(&self, serial: &str) -> bool {
+        self.listed.iter().any(|(part, _)| part.serial.as_deref() == Some(serial))
     }
 
     /// Of the parts with these indexes, those that are named by a serial which may be a list.

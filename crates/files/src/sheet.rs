@@ -170,7 +170,7 @@ pub(crate) struct Sheet<'a> {
 impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings, failing: &'a mut BTreeSet<usize>) -> Self {
         let (rows, latest, parts, repeats, measured, blanks) = Default::default();
-        let (times, size_bytes) = (Times::in_order(options.date_order), 0);
+        let (times, size_bytes) = (Times::new(options), 0);
         let (notes, descriptions, number, naming_gauges, common_gauges) = Default::default();
         Self {
             options,

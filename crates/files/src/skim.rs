@@ -156,7 +156,7 @@ pub(crate) fn unix_ms(rfc_3339: &str) -> Option<i64> {
 impl Skimmed {
     /// It passes over whatever is not understood.
     pub(crate) fn of_text(name: &str, text: String, options: &Options, beside: Beside) -> Skimmed {
-        let (mut skim, mut results) = (Skim::default(), Vec::new());
+        let (mut skim, mut results) = (Skim { times: Times::new(options), ..Skim::default() }, Vec::new());
         match Format::of(name, &text) {
             Format::JsonLines => {
                 results.extend(json_lines::skim(&text, options.part.as_deref()).take(2 * GLIMPSES_MAX))

@@ -40,6 +40,7 @@ pub(crate) fn decode_loosely<'a>(
     Ok((text, fault))
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Format {
     JsonLines,
     Csv,
@@ -48,6 +49,15 @@ pub(crate) enum Format {
 }
 
 impl Format {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::JsonLines => "JSON Lines",
+            Self::Csv => "CSV",
+            Self::Qif => "QIF",
+            Self::Dfq => "DFQ",
+        }
+    }
+
     /// Goes by the name's extension, and by the first characters if that is not one of ours.
     pub fn of(name: &str, text: &str) -> Self {
         let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);

@@ -16,14 +16,21 @@ use crate::{DateOrder, Error, Options, UtcOffset, words};
 
 /// How far a measuring machine's clock may be ahead of this one.
 const CLOCK_LEAD_MAX: SignedDuration = SignedDuration::from_secs(60);
+const LOCAL_ZONE_FILE: &str = "/etc/localtime";
 /// Databases write a bare time of day on 1 January 1900.
 const FIRST_YEAR: i16 = 1901;
 /// And they write a bare date with this time of day.
 const FILLER: (Time, Option<Offset>) = (Time::midnight(), None);
 
+/// The names of zones that have one meaning.
+const PLAIN_ZONES: &str = "z|utc|gmt|[cwe]es?t|mes?z|jst";
+/// Any other standard or daylight time may have several, as `PST` has in California and in the Philippines.
+const SHARED_ZONES: &str = "[a-z]{1,2}[sd]t";
+
 static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let clock = r"(?:^|[\sT/,_-])(?<h>[0-9]{1,2}):(?<m>[0-9]{1,2})(?::(?<s>[0-9]{1,2})(?:[.,](?<part>[0-9]{1,9}))?)?";
-    let zone = r"(?<utc>z|utc|gmt|[cwe]es?t|mes?z|[emp][sd]t|cdt|jst)?\s*(?:(?<zh>[+-][0-9]{2}):?(?<zm>[0-9]{2})?)?";
+    let name = format!("(?:(?<utc>{PLAIN_ZONES})|(?<name>{SHARED_ZONES}))?");
+    let zone = format!(r"{name}\s*(?:(?<zh>[+-][0-9]{{2}}):?(?<zm>[0-9]{{2}})?)?");
     Regex::new(&format!(r"(?i){clock}\s*(?:(?<half>[ap])\.?m\.?)?\s*{zone}(?:\s|$)")).expect("the pattern is fixed")
 });
 /// `20260302`, or `20260302T070509`.
@@ -41,6 +48,20 @@ pub(crate) fn has_its_own_offset(text: &str) -> bool {
     text.parse::<Timestamp>().is_ok()
 }
 
+pub(crate) fn may_mean_several_zones(name: &str) -> bool {
+    CLOCK
+        .captures(&format!("0:00 {name}"))
+        .is_some_and(|found| found.name("name").is_some_and(|it| it.as_str() == name))
+}
+
+/// The zone in the file that the C library reads, if the system names a file. jiff would go by that file's name, which is false
+/// in a container that has its host's zone mounted over `zoneinfo/UTC`.
+fn zone_in_system_file() -> Option<TimeZone> {
+    let named = std::env::var("TZ").unwrap_or_else(|_| LOCAL_ZONE_FILE.to_owned());
+    let path = Some(named.trim_start_matches(':')).filter(|path| path.starts_with('/'))?;
+    TimeZone::tzif(path, &std::fs::read(path).ok()?).ok()
+}
+
 /// Where and when a file is loaded.
 #[derive(Debug, Clone)]
 pub struct Loading {
@@ -55,10 +76,10 @@ impl Loading {
         // A machine that names no zone is on UTC.
         let names_one = cfg!(any(not(unix), target_os = "android", target_os = "ios"))
             || std::env::var_os("TZ").is_some_and(|name| !name.is_empty())
-            || std::fs::symlink_metadata("/etc/localtime").is_ok();
+            || std::fs::symlink_metadata(LOCAL_ZONE_FILE).is_ok();
         // A running tablet may have been given another since its last file.
         jiff::tz::db().reset_system_time_zone_cache();
-        let zone = TimeZone::try_system().ok().filter(|zone| !zone.is_unknown());
+        let zone = zone_in_system_file().or_else(|| TimeZone::try_system().ok()).filter(|zone| !zone.is_unknown());
         Loading { zone: zone.or((!names_one).then_some(TimeZone::UTC)), now: Timestamp::now() }
     }
 
@@ -66,7 +87,9 @@ impl Loading {
     /// zone may be the file's.
     pub fn sent_from(self, offsets: &[UtcOffset]) -> Loading {
         let instants = [self.now, self.now - SignedDuration::from_hours(182 * 24)];
-        let agrees = |zone: &TimeZone| offsets.iter().zip(instants).all(|(offset, at)| zone.to_offset(at) == offset.0);
+        let agrees = |zone: &TimeZone| {
+            offsets.iter().zip(instants).all(|(offset, at)| Some(zone.to_offset(at)) == offset.of(None))
+        };
         Loading { zone: self.zone.filter(agrees), now: self.now }
     }
 }
@@ -78,48 +101,48 @@ struct Written {
     days: Vec<(Option<DateOrder>, Date)>,
     clock: Option<(Time, Option<Offset>)>,
     has_seconds: bool,
-    /// With dots the day comes first, unless another date or `--date-order` says otherwise.
+    /// With dots the day comes before the month, unless another date or `--date-order` says otherwise.
     has_dots: bool,
+    /// The name of its zone, if that may mean several and no offset follows it.
+    shared_zone: Option<String>,
 }
 
 impl Written {
-    fn parse(text: &str, given: Option<DateOrder>) -> Option<Self> {
+    fn parse(text: &str) -> Option<Self> {
         if let Some(found) = PACKED.captures(text) {
             let form = match (found.get(4), found.get(6)) {
                 (None, _) => "$1-$2-$3",
                 (_, None) => "$1-$2-$3 $4:$5$7",
                 _ => "$1-$2-$3 $4:$5:$6$7",
             };
-            return Self::parse(&PACKED.replace(text, form), given);
+            return Self::parse(&PACKED.replace(text, form));
         }
         let found = CLOCK.captures(text);
         let clock = found.as_ref().map_or(Some(None), |found| clock(found).map(Some))?;
         let rest = CLOCK.replace(text, " ");
         let rest = JOINED.replace(rest.trim(), "$1 $2 $3");
         let rest = rest.trim();
-        let days =
-            if rest.is_empty() { Vec::new() } else { Some(days(rest, given)?).filter(|days| !days.is_empty())? };
+        let days = if rest.is_empty() { Vec::new() } else { Some(days(rest)?).filter(|days| !days.is_empty())? };
         Some(Self {
             days,
             clock,
+            shared_zone: found
+                .as_ref()
+                .filter(|it| it.name("zh").is_none())
+                .and_then(|it| Some(it.name("name")?.as_str().into())),
             has_seconds: found.is_some_and(|found| found.name("s").is_some()),
             has_dots: rest.trim_start_matches(|c: char| !c.is_numeric()).contains('.') && !rest.contains(['/', '-']),
         })
     }
 }
 
-/// Names that mean two zones, as `CST`, `BST` and `IST` do, are not read.
+/// For one of [`PLAIN_ZONES`].
 fn hours_ahead(zone: &str) -> i8 {
     match &*zone.to_lowercase() {
         "jst" => 9,
         "eest" => 3,
         "cest" | "mesz" | "eet" => 2,
         "cet" | "mez" | "west" => 1,
-        "edt" => -4,
-        "est" | "cdt" => -5,
-        "mdt" => -6,
-        "mst" | "pdt" => -7,
-        "pst" => -8,
         _ => 0,
     }
 }
@@ -145,7 +168,8 @@ fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
             let seconds = i32::from(number("zh")?.abs()) * 3600 + i32::from(number("zm")?) * 60;
             let (is_behind, all) = (hours.as_str().starts_with('-'), found.get_match().as_str());
             // `13:00-15:30` and `22:00-06:00` may say from when until when.
-            let is_bare = !all.starts_with(['T', 't']) && found.name("s").or(found.name("utc")).is_none();
+            let is_bare =
+                !all.starts_with(['T', 't']) && ["s", "utc", "name"].iter().all(|it| found.name(it).is_none());
             if seconds > 14 * 3600 || is_behind && is_bare && all.matches(':').count() > 1 {
                 return None;
             }
@@ -156,7 +180,7 @@ fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
     Some((Time::new(hour, number("m")?, number("s")?, nanoseconds).ok()?, offset))
 }
 
-fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, Date)>> {
+fn days(text: &str) -> Option<Vec<(Option<DateOrder>, Date)>> {
     let is_weekday = |field: &str| {
         let names = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
         field.len() >= 3 && names.iter().any(|name| name.starts_with(&field.to_lowercase()))
@@ -177,15 +201,17 @@ fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, 
     let is_name = |at: usize| fields[at].starts_with(char::is_alphabetic);
     let only = if is_name(0) {
         Some(DateOrder::MonthFirst)
-    } else if fields[0].len() == 4 || is_name(1) && fields[2].len() <= 2 && given == Some(DateOrder::YearFirst) {
+    } else if fields[0].len() == 4 {
         Some(DateOrder::YearFirst)
     } else {
-        is_name(1).then_some(DateOrder::DayFirst)
+        (is_name(1) && day(DateOrder::YearFirst).is_none()).then_some(DateOrder::DayFirst)
     };
+    // Those who put the month first end with the year, also in `14-Mar-26`.
+    let read = |order| day(if is_name(1) && order == DateOrder::MonthFirst { DateOrder::DayFirst } else { order });
     let orders = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
     Some(match only {
         Some(order) => vec![(None, day(order)?)],
-        None => orders.into_iter().filter_map(|order| Some((Some(order), day(order)?))).collect(),
+        None => orders.into_iter().filter_map(|order| Some((Some(order), read(order)?))).collect(),
     })
 }
 
@@ -254,7 +280,7 @@ pub(crate) struct Dated {
 /// All the times of one file. They are worked out together, since one date may show the order of another's fields.
 #[derive(Default)]
 pub(crate) struct Times {
-    given: Option<DateOrder>,
+    given: Option<UtcOffset>,
     claims: Vec<Claim>,
     by_text: HashMap<(String, Option<Offset>), usize>,
     whens: Vec<Claims>,
@@ -271,8 +297,8 @@ struct Claims {
 }
 
 impl Times {
-    pub fn in_order(given: Option<DateOrder>) -> Self {
-        Self { given, ..Self::default() }
+    pub fn new(options: &Options) -> Self {
+        Self { given: options.utc_offset.clone(), ..Self::default() }
     }
 
     /// Takes the times that hold for a value, from its own to those of the whole file. The first that give a day stand,
@@ -313,11 +339,13 @@ impl Times {
         if let Some(&at) = self.by_text.get(&key) {
             return Ok(at);
         }
-        let mut written = Written::parse(text, self.given).ok_or_else(|| {
+        let mut written = Written::parse(text).ok_or_else(|| {
             let fix = "write it as 2026-03-02 07:05, and not as a spreadsheet's count of days";
             Error::at(line, format_args!("{} is not a date or a time; {fix}; {}", quoted(text), or_ignore(name)))
         })?;
-        written.clock = written.clock.map(|(time, own)| (time, own.or(zone)));
+        let named = written.shared_zone.as_deref().and_then(|name| self.given.as_ref()?.of(Some(name)));
+        written.shared_zone.take_if(|_| named.is_some());
+        written.clock = written.clock.map(|(time, own)| (time, own.or(named).or(zone)));
         self.by_text.insert(key, self.claims.len());
         self.claims.push(Claim { line, name: name.to_owned(), text: text.to_owned(), written });
         Ok(self.claims.len() - 1)
@@ -335,6 +363,13 @@ impl Times {
         let mut orders = vec![DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
         orders.retain(|&order| options.date_order.is_none_or(|given| given == order));
         for Claim { line, name, text, written } in &self.claims {
+            if let Some(zone) = &written.shared_zone {
+                let fix = format!("give its offset, as in --utc-offset {zone}=-05:00");
+                return Err(Error::at(
+                    *line,
+                    format_args!("in {}, {zone} may be one of several zones; {fix}", quoted(text)),
+                ));
+            }
             let stated = order_in(name).filter(|_| options.date_order.is_none() && written.days.len() > 1);
             let fits = |order| {
                 stated.is_none_or(|it| it == order)
@@ -347,10 +382,11 @@ impl Times {
             }
         }
         let days = self.claims.iter().map(|Claim { line, text, written, .. }| {
-            let mut days = written.days.iter().filter(|day| day.0.is_none_or(|own| orders.contains(&own)));
-            let first = days.next().map(|day| day.1);
             let is_usual = written.has_dots && orders.contains(&DateOrder::DayFirst);
-            if !is_usual && days.any(|other| Some(other.1) != first) {
+            let is_plausible = |own| orders.contains(&own) && !(is_usual && own == DateOrder::MonthFirst);
+            let mut days = written.days.iter().filter(|day| day.0.is_none_or(is_plausible));
+            let first = days.next().map(|day| day.1);
+            if days.any(|other| Some(other.1) != first) {
                 let fix = "give --date-order day-first, month-first or year-first";
                 return Err(Error::at(*line, format_args!("{} may be one of two days; {fix}", quoted(text))));
             }
@@ -393,7 +429,7 @@ impl Times {
 }
 
 fn zone_of(claim: &Claim, offset: Option<Offset>, options: &Options) -> Result<Option<TimeZone>, Error> {
-    match (offset.or(options.utc_offset.map(|given| given.0)), &options.loading) {
+    match (offset.or(options.utc_offset.as_ref().and_then(|given| given.of(None))), &options.loading) {
         (Some(offset), _) => Ok(Some(TimeZone::fixed(offset))),
         (None, Some(Loading { zone: None, .. })) => {
             let cause =
@@ -526,7 +562,7 @@ mod tests {
             ("2026-03-02 07:05 UTC", "2026-03-02T07:05:00Z"),
             ("2027-03-10 13:59", "2027-03-10T11:59:00Z"),
             ("2027-03-10", "2027-03-09T22:00:00Z"),
-            ("02.03.26", "2026-03-01T22:00:00Z"),
+            ("02.03.26|13.03.2026", "2026-03-01T22:00:00Z"),
             ("20260302", "2026-03-01T22:00:00Z"),
             ("20260302T070509", "2026-03-02T05:05:09Z"),
             ("202603020705", "2026-03-02T05:05:00Z"),
@@ -571,7 +607,8 @@ mod tests {
             ("46353", "count of days"),
             ("46353.4375", "count of days"),
             ("night shift", "--ignore \"Date\""),
-            ("2026-03-02 07:05 CST", "--ignore \"Date\""),
+            ("2026-03-02 07:05 CST", "--utc-offset CST="),
+            ("2026-03-02 07:05 HKT", "--ignore \"Date\""),
             ("2026-03-02|1900-01-01 07:05", "--ignore \"Date\""),
             ("2026-02-30", "--ignore \"Date\""),
             ("03/04/2026", "--date-order"),

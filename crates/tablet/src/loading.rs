@@ -64,6 +64,7 @@ pub enum BlankCell {
 }
 
 /// The options of `twinlaw record`. A file that leaves one in doubt is refused, with a message that names it.
+/// So is a file whose format does not follow an option that is given.
 #[derive(Debug, Clone, Default, uniffi::Record)]
 pub struct LoadOptions {
     #[uniffi(default)]
@@ -103,7 +104,8 @@ pub struct LoadOptions {
     pub blank_field: Option<BlankCell>,
     #[uniffi(default)]
     pub encoding: Option<String>,
-    /// That of times which have none, such as `+01:00`. By default they are in the device's zone.
+    /// That of times which have none, such as `+01:00`. By default they are in the device's zone. A name that zones share
+    /// needs its own, as in `EST=-05:00,EDT=-04:00`.
     #[uniffi(default)]
     pub utc_offset: Option<String>,
 }

@@ -42,9 +42,6 @@ struct Source {
     /// The file's text encoding, if it is not UTF-8
     #[arg(long, value_name = "LABEL")]
     encoding: Option<String>,
-    /// The offset of times that have none, such as +01:00 [default: this machine's]
-    #[arg(long, value_name = "OFFSET", allow_hyphen_values = true)]
-    utc_offset: Option<UtcOffset>,
 }
 
 impl Source {
@@ -53,28 +50,9 @@ impl Source {
         of_part: Options,
         convert: fn(&str, &[u8], &Options, Beside) -> Result<T, twinlaw_files::Error>,
     ) -> Result<T> {
-        let Source {
-            file,
-            columns,
-            decimal,
-            lower_tolerance,
-            blank_tolerance,
-            blank_field,
-            ignore,
-            encoding,
-            utc_offset,
-        } = self;
-        let options = Options {
-            columns,
-            decimal,
-            lower_tolerance,
-            blank_tolerance,
-            blank_field,
-            ignore,
-            encoding,
-            utc_offset,
-            ..of_part
-        };
+        let Source { file, columns, decimal, lower_tolerance, blank_tolerance, blank_field, ignore, encoding } = self;
+        let options =
+            Options { columns, decimal, lower_tolerance, blank_tolerance, blank_field, ignore, encoding, ..of_part };
         let name = if file == *"-" { "stdin".into() } else { file.file_name().unwrap_or_default().to_string_lossy() };
         let beside = |name: &str| read_input(&file.with_file_name(name)).map_err(std::io::Error::other);
         let bytes = read_input(&file)?;
@@ -106,6 +84,9 @@ pub struct Record {
     /// Which field of a date such as 03/04/2026 comes first, where the file leaves it in doubt
     #[arg(long, value_name = "day-first|month-first|year-first")]
     date_order: Option<DateOrder>,
+    /// The offset of times that have none, such as +01:00, or of a zone's name, as in EST=-05:00,EDT=-04:00 [default: this machine's]
+    #[arg(long, value_name = "OFFSET", allow_hyphen_values = true)]
+    utc_offset: Option<UtcOffset>,
     /// Whether a text such as "1042, 1077" names one gauge or several
     #[arg(long, value_name = "one|several")]
     gauge_list: Option<GaugeList>,
@@ -194,7 +175,16 @@ impl Record {
     pub fn run(self) -> Result<()> {
         let (file, written_before) = (self.source.file.clone(), written_at_ns(&self.source.file));
         let Record {
-            part, rename, same_piece, missing_serial, one_serial, date_order, gauge_list, blank_gauge, ..
+            part,
+            rename,
+            same_piece,
+            missing_serial,
+            one_serial,
+            date_order,
+            utc_offset,
+            gauge_list,
+            blank_gauge,
+            ..
         } = self;
         let loading = Some(twinlaw_files::Loading::here_and_now());
         let of_part = Options {
@@ -205,6 +195,7 @@ impl Record {
             missing_serial,
             one_serial,
             date_order,
+            utc_offset,
             gauge_list,
             blank_gauge,
             ..Options::default()
@@ -255,6 +246,9 @@ pub struct Plan {
     /// The revision's name
     #[arg(long)]
     revision: String,
+    /// A field of each part, such as heat=H-9, by which a recall then finds it. Give it once for each
+    #[arg(long = "field", value_name = "NAME=TEXT", value_parser = field)]
+    fields: Vec<(String, String)>,
     /// The order's key. Submitting it twice takes effect once
     #[arg(long)]
     key: String,
@@ -265,11 +259,18 @@ pub struct Plan {
     source: Source,
 }
 
+fn field(text: &str) -> Result<(String, String)> {
+    let sought = twinlaw_history::entry::Fields::parse_sought(&[text.to_owned()])?;
+    let (name, text) = sought.iter().next().context("expected NAME=TEXT")?;
+    Ok((name.to_owned(), text.to_owned()))
+}
+
 impl Plan {
     pub fn run(self) -> Result<()> {
         let plan = self.source.convert(Options::default(), twinlaw_files::plan)?;
-        let steps = self.parts.iter().map(|part| plan.step(part, &self.revision, self.rename));
-        let steps = steps.collect::<Result<Vec<_>, _>>()?;
+        let given = Vec::from_iter(self.fields.iter().map(|(name, text)| (&**name, &**text)));
+        let steps = self.parts.iter().map(|part| plan.steps(part, &self.revision, self.rename, &given));
+        let steps = Vec::from_iter(steps.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
         output::warn(&plan.warnings);
         output::exact(&format!("{}\n", json!({ "key": self.key, "by": self.by, "steps": steps })))
     }

@@ -36,7 +36,7 @@ pub(crate) fn plan(text: &str, options: &Options, beside: Beside, warnings: &mut
     document::open(text, options, beside, |root| {
         check_nominals(root, options)?;
         let of_document = [belonging::of_designs(root, options), belonging::of_document(root, options)].concat();
-        let (mut rows, mut revisions) = (Vec::new(), Vec::new());
+        let (mut rows, mut revisions, mut marks) = (Vec::new(), Vec::new(), plan::Marks::default());
         for item in root.list("Characteristics/CharacteristicItems") {
             let required = Requirement::of(item, options)?;
             let name = quoted(&required.characteristic);
@@ -52,6 +52,7 @@ pub(crate) fn plan(text: &str, options: &Options, beside: Beside, warnings: &mut
             }
             let all = [&required.kept[..], &of_document].concat();
             revisions.extend(plan::revision_in(&all).map(|it| (item.line(), it.clone())));
+            marks.add(item.line(), None, &all, options)?;
             let demands = plan::demands_of_a_line(all).map_err(|cause| item.error(cause))?;
             let fields = kept::fields(required.kept.clone()).map_err(|cause| item.error(cause))?;
             let line = |characteristic, nominal, limits: Limits, words| Characteristic {
@@ -72,7 +73,7 @@ pub(crate) fn plan(text: &str, options: &Options, beside: Beside, warnings: &mut
             }
         }
         let numbers = if options.ignores(belonging::MODEL) { Vec::new() } else { components::numbers(root) };
-        Ok(Stated { rows, numbers, revisions })
+        Ok(Stated { rows, numbers, revisions, marks })
     })
 }
 

@@ -11,7 +11,7 @@ use crate::kept::{self, Kept};
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
-use crate::{Options, asides, mentions, parts, phrases, skim, trouble};
+use crate::{Column, Options, asides, mentions, parts, phrases, skim, trouble};
 
 /// The fields that a label can give, in the order in which a heading is tried as each.
 const LABELS: [Field; 12] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece, Other];
@@ -118,14 +118,19 @@ fn is_only_a_label(label: &str) -> bool {
     [HARMLESS, TITLES, DESIGNS].iter().any(|list| words::listed(list, &name))
 }
 
+/// None if only a column can have the field that `--column` names.
+fn field_as_a_label(column: &Column) -> Option<Field> {
+    let field = if column.kept_as == Some(kept::OPERATION) { Other } else { column.field };
+    Some(field).filter(|field| LABELS.contains(field) || *field == Ignored)
+}
+
 fn field_of(label: &str, options: &Options) -> Option<Field> {
     if options.ignores(label) {
         return Some(Ignored);
     }
     let name = Heading::of(label).name;
     let given = options.columns.iter().find(|column| Heading::of(&column.heading).name == name && !name.is_empty());
-    let field = given.map(|column| if column.kept_as == Some(kept::OPERATION) { Other } else { column.field });
-    let field = field.filter(|field| LABELS.contains(field) || *field == Ignored);
+    let field = given.and_then(field_as_a_label);
     // Each piece of a joined name is kept under its own label.
     let field = field.map(|field| if field == Part && parts::is_joined(options) { Piece } else { field });
     let field = field.or_else(|| field_of_label(label))?;
@@ -311,7 +316,8 @@ impl Labels {
 
     fn take(&mut self, line: usize, label: &str, value: Option<&str>, options: &Options) -> Result<(), String> {
         let heading = Heading::of(label);
-        let is_given = options.columns.iter().any(|column| Heading::of(&column.heading).name == heading.name);
+        let mut given = options.columns.iter().filter(|it| Heading::of(&it.heading).name == heading.name).peekable();
+        let is_given = given.peek().is_some() && given.all(|column| field_as_a_label(column).is_some());
         if is_given && !self.has_seen(label) {
             self.named.push(heading.name.clone());
         }

@@ -21,7 +21,7 @@ struct Above {
 }
 
 pub(super) struct Merged {
-    is_watched: fn(&str) -> bool,
+    is_watched: fn(&Row, &str) -> bool,
     /// The lots and the like that each serial number has been given, by heading.
     given: HashSet<(String, String)>,
     /// By heading, since a second page repeats its header.
@@ -30,18 +30,22 @@ pub(super) struct Merged {
 
 impl Merged {
     pub fn of_results() -> Self {
-        Self { is_watched: kept::decides, given: HashSet::new(), above: HashMap::new() }
+        Self { is_watched: |_, name| kept::decides(name), given: HashSet::new(), above: HashMap::new() }
     }
 
-    /// A plan has one part number and one revision, whichever row gives them.
+    /// A plan has one part number and one revision, whichever row gives them. So it has each heat or the like, unless its rows
+    /// name their pieces.
     pub fn of_a_plan() -> Self {
-        Self { is_watched: |name| name == kept::OPERATION, given: HashSet::new(), above: HashMap::new() }
+        let is_watched = |row: &Row, name: &str| {
+            name == kept::OPERATION || kept::RECALLED.contains(&name) && row.headings.has(Field::Part)
+        };
+        Self { is_watched, given: HashSet::new(), above: HashMap::new() }
     }
 
     /// Takes the next row, and returns its cells if any is to be read otherwise. Only a row that `decides` anything, or
     /// whose part a recall might miss, is refused.
     pub fn fill(&mut self, row: &Row, decides: bool, options: &Options) -> Result<Option<StringRecord>, Error> {
-        let columns = Vec::from_iter(columns(row).filter(|(_, (name, _))| (self.is_watched)(name)));
+        let columns = Vec::from_iter(columns(row).filter(|(_, (name, _))| (self.is_watched)(row, name)));
         let heading = |at: usize| &row.headings.headings[at].name;
         let own = |at: usize| row.cells.get(at).and_then(filled).filter(|text| !words::is_ditto(text));
         self.above.retain(|name, _| columns.iter().any(|&(at, _)| heading(at) == name));

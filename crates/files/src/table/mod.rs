@@ -127,7 +127,7 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
     let table = Table::find(text, options, &needs)?;
     let (numbers, labels) = Numbers::survey(&table, options)?;
     let (mut belonging, mut revisions) = (Belonging::below(labels.closing_kept()), Vec::new());
-    let (mut zero, mut has_a_one) = (None, false);
+    let (mut zero, mut has_a_one, mut marks) = (None, false, plan::Marks::default());
     let (mut plan, mut features, mut part_numbers) = (Vec::new(), Sameness::default(), PartNumbers::new());
     let (mut merged, mut lines, mut above) = (Merged::of_a_plan(), HashMap::new(), None);
     table.each_row(|row| {
@@ -175,9 +175,13 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
         let below = stated.limits.upper.filter(|&upper| is_zone && number::sign(upper).is_gt()).map(number::negate);
         let all = belonging.next(row, [None; 2], options)?;
         revisions.extend(plan::revision_in(&all).map(|it| (row.line, it.clone())));
-        let details = belonging::cells(row).filter(|(field, _)| match field {
+        let serial = row.serial(options).ok().flatten();
+        marks.add(row.line, serial.as_deref(), &all, options)?;
+        let details = belonging::cells(row).filter(|(field, kept)| match field {
             Field::Description => row.get(Field::Requirement).is_some(),
-            _ => *field == Field::Detail,
+            Field::Detail => true,
+            // Every part gets these lines, so they have nothing of one piece.
+            _ => serial.is_none() && !plan::is_held_otherwise(kept),
         });
         let characteristic = Characteristic {
             fields: kept::fields(details.map(|(_, kept)| kept)).map_err(|cause| row.error(cause))?,
@@ -192,5 +196,5 @@ pub(crate) fn plan(text: &str, options: &Options, warnings: &mut Warnings) -> Re
         plan.push((row.line, characteristic));
         Ok(())
     })?;
-    zero.filter(|_| !has_a_one).map_or(Ok(Stated { rows: plan, numbers: part_numbers, revisions }), Err)
+    zero.filter(|_| !has_a_one).map_or(Ok(Stated { rows: plan, numbers: part_numbers, revisions, marks }), Err)
 }

@@ -148,7 +148,7 @@ fn a_qif_value_has_the_fields_of_its_item_its_inspection_and_its_component_and_n
 
 fn step(file: &str, part: &str, rename: bool) -> Result<Value, String> {
     let plan = twinlaw_files::plan("p", file.as_bytes(), &Options::default(), &alone).unwrap();
-    let step = plan.step(part, "C", rename).map_err(|error| error.to_string())?;
+    let step = plan.steps(part, "C", rename, &[]).map_err(|error| error.to_string())?.remove(0);
     twinlaw_laws::Order::parse(json!({"key": "k", "by": "q", "steps": [step]}).to_string().as_bytes()).unwrap();
     Ok(step)
 }
@@ -159,7 +159,10 @@ fn a_plan_demands_its_part_number_and_each_lines_operation() {
     let revise = step(columns, "0042", false).unwrap();
     let [bore, pin] = [0, 1].map(|at| &revise["characteristics"][at]);
     assert_eq!((&revise["demands"], &bore["demands"]), (&json!({"part_number": "PN-1"}), &json!({"operation": "60"})));
-    assert_eq!((&bore["fields"], &pin["demands"]), (&json!({"operation": "60", "zone": "B2"}), &Value::Null));
+    assert_eq!(
+        (&bore["fields"], &pin["demands"]),
+        (&json!({"lot": "L", "operation": "60", "zone": "B2"}), &Value::Null)
+    );
     let of_qif = qif::file("Diameter", "", "")
         .replace("<Results>", &format!("{PRODUCT}{}<Results>", attribute("Operation", "60")));
     for file in

@@ -44,7 +44,7 @@ fn a_first_article_form_has_numbered_headings_and_serves_as_its_own_plan() {
         3,Sht 1 C2,Minor,1/4-20 UNC-2B,Conforms,TG-14,N/A,Go/no-go gauge\n\
         Signature,A. Weber,,Date,2026-03-02\n";
     assert_twins("fair.csv", text, ".503", ".501");
-    let plan = twinlaw_files::plan("fair.csv", text.replace('@', "").as_bytes(), &for_part("S1"), &alone).unwrap();
+    let plan = twinlaw_files::plan("fair.csv", text.replace('@', "").as_bytes(), &Default::default(), &alone).unwrap();
     assert_eq!(plan.characteristics.len(), 3);
 }
 

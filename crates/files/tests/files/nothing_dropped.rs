@@ -295,7 +295,7 @@ fn a_heat_on_any_element_of_a_qif_file_is_kept_or_the_file_is_refused() {
         let file = with(file.find(end).unwrap(), "Revision", "B");
         assert!(is_kept(&file, &["S1"], ("revision", "B"), &Options::default()));
         let plan = twinlaw_files::plan("p", file.as_bytes(), &Options::default(), &alone).unwrap();
-        assert!(plan.step("S1", "C", false).is_err_and(|error| error.cause.contains("revision \"B\"")));
+        assert!(plan.steps("S1", "C", false, &[]).is_err_and(|error| error.cause.contains("revision \"B\"")));
     }
 }
 

@@ -33,8 +33,9 @@ impl Shop {
     }
 
     pub fn plan_from(&mut self, part: &str, revision: &str, file: &str) {
-        let plan = twinlaw_files::plan("plan", file.as_bytes(), &self.options, &crate::alone).unwrap();
-        assert!(self.order(plan.step(part, revision, false).unwrap()));
+        let options = Options { utc_offset: None, part: None, ..self.options.clone() };
+        let plan = twinlaw_files::plan("plan", file.as_bytes(), &options, &crate::alone).unwrap();
+        assert!(plan.steps(part, revision, false, &[]).unwrap().into_iter().all(|step| self.order(step)));
     }
 
     /// The plant takes the tablet's patches and writes the voids that recalls call for. The tablet then has it all.

@@ -212,7 +212,7 @@ fn a_file_of_another_part_number_is_refused() {
         assert_eq!(loaded.err().map(|error| error.cause.contains("--rename")), (!is_same).then_some(true), "{part}");
         if part.contains('/') {
             let plan = twinlaw_files::plan("a.csv", file(number).as_bytes(), &Options::default(), &alone).unwrap();
-            assert_eq!(plan.step(&part.replace("{serial}", "SN-2"), "A", false).is_ok(), is_same, "{part}");
+            assert_eq!(plan.steps(&part.replace("{serial}", "SN-2"), "A", false, &[]).is_ok(), is_same, "{part}");
         }
     }
     assert_eq!(convert("a.csv", file("7"), &Options { rename: true, ..for_part("8/{serial}") }).count, 1);

@@ -339,7 +339,8 @@ fn a_planned_zone_is_as_narrow_below_zero() {
 #[test]
 fn each_failed_inspection_of_a_file_has_its_flag() {
     let flags = |text: &str| {
-        let kinds = fields(&convert("a", text, &Options { same_piece: true, ..for_part("S1") }), "kind");
+        let kinds =
+            fields(&convert("a", text, &Options { same_piece: !text.starts_with("Char"), ..for_part("S1") }), "kind");
         kinds.iter().filter(|kind| *kind == "flag").count()
     };
     let inspection = |id| {

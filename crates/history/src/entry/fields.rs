@@ -2,7 +2,7 @@
 
 use super::limits::{MAX_FIELD_NAME_BYTES, MAX_FIELD_TEXT_BYTES, MAX_FIELDS};
 use super::record::Field;
-use super::spelling::{plain_name, plain_text};
+use super::spelling::{is_same_field_name, plain_text};
 use crate::cbor::{Malformed, Reader, Writer};
 
 /// It holds its own CBOR, which is well formed, or no bytes if it is empty. So equal maps have equal bytes.
@@ -120,14 +120,8 @@ impl<'a> FieldsRef<'a> {
         self.texts_of(name).any(|own| own == text || plain_text(own).eq(plain_text(text)))
     }
 
-    /// Whether `within` finds this text in the field's own, given its name and its text.
-    pub fn lists(self, (name, text): (&str, &str), within: fn(&str, &str) -> Vec<String>) -> bool {
-        let named = self.iter().filter(|(own, _)| plain_name(own).eq(plain_name(name)));
-        named.flat_map(|(own, whole)| within(own, whole)).any(|it| plain_text(&it).eq(plain_text(text)))
-    }
-
     fn texts_of(self, name: &str) -> impl Iterator<Item = &'a str> {
-        self.iter().filter(move |(own, _)| *own == name || plain_name(own).eq(plain_name(name))).map(|(_, text)| text)
+        self.iter().filter(move |(own, _)| is_same_field_name(own, name)).map(|(_, text)| text)
     }
 
     #[inline(never)]

@@ -35,7 +35,7 @@ pub use receipt::{Blocker, Doubt, Named, Outcome, Receipt, Rejection};
 pub use scan::{Law, Summary, scan};
 pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
-pub use spelling::{PlainField, firm_gauge, is_same_gauge, plain_gauge};
+pub use spelling::{PlainField, firm_gauge, is_same_field_name, is_same_gauge, plain_gauge};
 pub use submission::{Share, Submission};
 pub use suspect::Suspect;
 pub use tie::Tie;

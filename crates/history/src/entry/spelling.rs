@@ -66,8 +66,13 @@ pub(super) fn plain_text(text: &str) -> impl Iterator<Item = char> {
     dashed.flat_map(char::to_uppercase).flat_map(char::to_lowercase)
 }
 
+/// Whether two spellings name one field.
+pub fn is_same_field_name(one: &str, other: &str) -> bool {
+    one == other || plain_name(one).eq(plain_name(other))
+}
+
 /// With no `=`, any name can be sought as `NAME=TEXT`.
-pub(super) fn plain_name(name: &str) -> impl Iterator<Item = char> {
+fn plain_name(name: &str) -> impl Iterator<Item = char> {
     plain_text(name).filter(|c| !matches!(c, '_' | '-' | '='))
 }
 

@@ -21,9 +21,6 @@ pub struct Replayed<'a> {
     name_of: &'a dyn Fn(WriterId) -> Option<&'a str>,
 }
 
-/// Takes a field's name and its text.
-type NamesWithin = fn(&str, &str) -> Vec<String>;
-
 /// A row must meet all that is given. A disposition has the characteristic, the gauge and the fields of its finding.
 #[derive(Debug, Clone, Default)]
 pub struct Selection {
@@ -31,8 +28,8 @@ pub struct Selection {
     pub gauge: Option<String>,
     /// A row that lacks one of these names goes by its part's [fields](State::fields).
     pub fields: Fields,
-    /// The further names in a field's text, by which a row is chosen too.
-    pub names_within: Option<NamesWithin>,
+    /// Says of a field's name that only the part must have the field, as for a recall. All of that part's rows then meet it.
+    pub goes_by_part: Option<fn(&str) -> bool>,
     pub since: Option<Time>,
     /// Rows are from before this.
     pub until: Option<Time>,
@@ -80,13 +77,13 @@ impl<'a> Mesh<'a> {
             wanted.as_ref().is_none_or(|wanted| Some(wanted.as_bytes()) == own)
         };
         let is_by = |wanted: &String| gauge.is_some_and(|own| is_same_gauge(wanted, &String::from_utf8_lossy(own)));
-        let is_listed = |field| selection.names_within.is_some_and(|within| fields.lists(field, within));
+        let goes_by_part = |name| selection.goes_by_part.is_some_and(|test| test(name));
         is_wanted(&selection.characteristic, characteristic)
             && selection.gauge.as_ref().is_none_or(is_by)
             && selection.since.is_none_or(|since| at >= since)
             && selection.until.is_none_or(|until| at < until)
             && (fields.is_empty()
-                || selection.fields.iter().all(|it| fields.states(it) || !fields.names(it.0) || is_listed(it)))
+                || selection.fields.iter().all(|it| fields.states(it) || !fields.names(it.0) || goes_by_part(it.0)))
     }
 }
 

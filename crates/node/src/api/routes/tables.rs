@@ -71,7 +71,7 @@ async fn table(api: Api, version: Version, asked: Asked, fields: Fields) -> Answ
         characteristic,
         gauge,
         fields,
-        names_within: Some(twinlaw_files::names_within),
+        goes_by_part: Some(twinlaw_files::marks_a_part),
         since: time("since", since)?,
         until: time("until", until)?,
         open,

@@ -319,7 +319,8 @@ fn a_row_that_was_cut_inside_its_date_is_not_its_own_retest() {
         ("Serial,Char,Value,Timestamp\nP,C1,10.01,2026-03-1", "2 10:00:05\n"),
         ("K0100 1\nK2001/1 C1\nK0001/1 10.01\nK0014/1 P\nK0004/1 01.03.20", "26/10:00:05\n"),
     ] {
-        let (shop, whole) = (Shop::with_plans(&["P"]), format!("{start}{end}"));
+        let (mut shop, whole) = (Shop::with_plans(&["P"]), format!("{start}{end}"));
+        shop.options.date_order = "day-first".parse().ok();
         shop.load("log", start);
         shop.refuses("log", &whole, &["may be that one with another time", "--replace"]);
         shop.load_with("log", &whole, Mode::Replace);

@@ -105,7 +105,10 @@ impl Shop {
 
     fn load_as(&self, name: &str, text: &str, load: &Load) -> Result<Loaded> {
         let alone = |_: &str| Err(std::io::ErrorKind::NotFound.into());
-        let file = RawFile { name, bytes: text.as_bytes(), options: &self.options, beside: &alone };
+        // The times of JSON Lines have their own offsets.
+        let utc_offset = self.options.utc_offset.clone().filter(|_| !text.trim_start().starts_with('{'));
+        let options = &twinlaw_files::Options { utc_offset, ..self.options.clone() };
+        let file = RawFile { name, bytes: text.as_bytes(), options, beside: &alone };
         self.tablet.load_file(&file, load, self.tick())
     }
 

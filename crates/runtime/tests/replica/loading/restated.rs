@@ -116,3 +116,32 @@ fn only_new_takes_another_inspectors_equal_value_for_another_sample() {
     shop.load("a.csv", &text(head, "P,C1,left,10.01,Ana"));
     assert_eq!(shop.load_with("b.csv", &text(head, "P,C1,right,10.01,Ben"), Mode::OnlyNew), 1);
 }
+
+/// Earlier releases read these times as the first options do.
+#[test]
+fn a_time_that_now_needs_an_option_counts_once_whichever_reading_is_given() {
+    let given = |json: Value| serde_json::from_value::<twinlaw_files::Options>(json).unwrap();
+    let order = |order| given(json!({"utc_offset": "+00:00", "date_order": order}));
+    let zone = |zone| given(json!({ "utc_offset": zone }));
+    for (time, earlier, right) in [
+        ("20.12.15 14:05:10", order("year-first"), order("day-first")),
+        ("15.12.20 14:05:10", order("year-first"), order("day-first")),
+        ("2020-03-02 09:00:00 PST", zone("PST=-08:00"), zone("PST=+08:00")),
+    ] {
+        let (mut shop, file) = (Shop::with_plans(&["S1"]), text(TIMED_VALUES, &format!("S1,C1,10.07,{time}")));
+        let plain = std::mem::replace(&mut shop.options, earlier.clone());
+        shop.load("a.csv", &file);
+        shop.sync();
+        for _ in 0..2 {
+            for options in [&plain, &earlier, &right] {
+                shop.options = options.clone();
+                [Mode::Plain, Mode::OnlyNew].into_iter().for_each(|mode| drop(shop.try_load("a.csv", &file, mode)));
+                assert_eq!((shop.values("S1").len(), shop.open_findings("S1")), (1, 1), "{time}");
+            }
+            shop.change_tablet();
+            shop.sync();
+        }
+        shop.load_with("a.csv", &file, Mode::Replace);
+        assert_eq!(shop.counting("S1", "C1").0, 1, "{time}");
+    }
+}

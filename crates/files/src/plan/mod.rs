@@ -1,11 +1,14 @@
 //! An inspection plan, in the form that a `revise` step takes.
 
+mod marks;
+
 use std::collections::HashMap;
 
 use serde::Serialize;
 use serde_json::{Value, json};
 use twinlaw_history::entry::limits::MAX_FIELDS;
 
+pub(crate) use self::marks::{Marks, is_held_otherwise};
 use crate::kept::{self, Fields, Kept};
 use crate::number::{Decimal, Limits, as_text};
 use crate::report::{Warnings, or_ignore, quoted};
@@ -27,6 +30,7 @@ pub struct Plan {
     file: String,
     numbers: PartNumbers,
     revisions: Vec<(usize, Kept)>,
+    marks: Marks,
 }
 
 /// The part numbers that a file is about, each with its line.
@@ -37,13 +41,14 @@ pub(crate) struct Stated {
     pub rows: Vec<(usize, Characteristic)>,
     pub numbers: PartNumbers,
     pub revisions: Vec<(usize, Kept)>,
+    pub marks: Marks,
 }
 
 impl Plan {
     pub(crate) fn new(file: &str, stated: Stated, warnings: Warnings) -> Result<Self, Error> {
-        let Stated { rows, numbers, revisions } = stated;
+        let Stated { rows, numbers, revisions, marks } = stated;
         let (characteristics, warnings) = (distinct(rows)?, warnings.finish(file));
-        Ok(Self { characteristics, warnings, file: file.to_owned(), numbers, revisions })
+        Ok(Self { characteristics, warnings, file: file.to_owned(), numbers, revisions, marks })
     }
 
     /// A stored plan is sorted by name. So each line says where it stood, unless the names alone give the file's order.
@@ -57,11 +62,23 @@ impl Plan {
         lines
     }
 
-    /// The `revise` step for one part. It demands the file's part number, if the file has just one.
+    /// The `revise` steps for one part, with the fields that the file states and those that are `given`. A step has room for one
+    /// text of a field, so the step is repeated for a part with several heats or the like.
     ///
-    /// It refuses a file of another revision, and a name that has another part number than the file. With `rename`,
-    /// such a part gets the plan without that demand.
-    pub fn step(&self, part: &str, revision: &str, rename: bool) -> Result<Value, Error> {
+    /// They demand the file's part number, if the file has just one. A file of another revision is refused, and so is a name that
+    /// has another part number than the file. With `rename`, such a part gets the plan without that demand.
+    pub fn steps(&self, part: &str, revision: &str, rename: bool, given: &[(&str, &str)]) -> Result<Vec<Value>, Error> {
+        let step = self.step(part, revision, rename)?;
+        let sets = self.marks.for_steps(part, &self.characteristics, given).map_err(|it| it.in_file(&self.file))?;
+        let with = |fields: Fields| {
+            let mut step = step.clone();
+            step["fields"] = json!(fields);
+            step
+        };
+        Ok(if sets.is_empty() { vec![step] } else { sets.into_iter().map(with).collect() })
+    }
+
+    fn step(&self, part: &str, revision: &str, rename: bool) -> Result<Value, Error> {
         if let Some((line, stated)) = self.revisions.iter().find(|(_, it)| it.text != revision.trim()) {
             let cause =
                 format!("the file is for revision {}, but --revision is {}", quoted(&stated.text), quoted(revision));
