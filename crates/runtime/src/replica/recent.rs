@@ -206,7 +206,8 @@ impl Replica {
         parts.sort_unstable();
         parts.truncate(PARTS_MAX);
         recent.parts = parts.iter().map(|(Reverse(last), part)| (part.clone(), *last)).collect();
-        (recent.archived_through, recent.logged_through) = (archived_end, next.position());
+        // The era need not have every pack between the floor and its own end, so the next rise searches those again.
+        (recent.archived_through, recent.logged_through) = (floor, next.position());
         Ok(parts.into_iter().map(|(_, part)| part).collect())
     }
 }
