@@ -9,6 +9,7 @@ mod retelling;
 mod trail;
 mod trust;
 mod undone;
+mod witnessed;
 mod writers;
 
 pub(crate) use changes::place_in_log;

@@ -6,7 +6,9 @@ use anyhow::{Result, bail};
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::BTreeMap;
+use twinlaw_history::entry::Time;
 use twinlaw_history::{SealId, Tip, Trusted, WriterId};
+use twinlaw_laws::time_text;
 use twinlaw_runtime::FrontierFile;
 
 pub(super) enum Holdings<'a> {
@@ -46,6 +48,12 @@ impl Holdings<'_> {
         }
     }
 
+    /// The last seal of each branch that a plant witnessed before this time.
+    pub fn witnessed_before(&self, writer: WriterId, time: Time) -> Result<Vec<Tip>> {
+        let Holdings::Node(node) = self else { bail!("only a plant has the witnesses: give --data") };
+        Ok(chain(node, writer, &format!("&witnessed_before={}", time_text(time)))?.tips)
+    }
+
     /// The revocations of a writer that the node has heard of.
     pub fn revocations(&self, writer: WriterId) -> Result<Vec<Trusted>> {
         let Holdings::Node(node) = self else { return Ok(Vec::new()) };
@@ -79,8 +87,8 @@ impl Holdings<'_> {
     }
 }
 
-pub(super) fn why_it_lacks_eras(status: &Value) -> Option<&str> {
-    status["archive"]["lacks"].as_str().or(status["unasked_archives"].as_str())
+pub(super) fn may_lack_eras(status: &Value) -> bool {
+    status["archive"]["lacks"].is_string() || status["unasked_archives"].is_string()
 }
 
 /// Why the node with this status may lack much of what tablets have delivered.
@@ -88,12 +96,14 @@ pub(in crate::commands) fn why_stale(status: &Value) -> Option<String> {
     let unheard: Vec<_> = items(&status["out_of_touch_with"]).iter().map(words).collect();
     if status["role"] != "plant" {
         Some("is a tablet, which need not have the whole history".to_owned())
-    } else if let Some(why) = why_it_lacks_eras(status) {
+    } else if let Some(why) = status["archive"]["lacks"].as_str() {
         Some(format!("has yet to catch up with its archives ({why})"))
     } else if status["ready"] != true {
         Some(format!("is not ready ({})", words(&status["waiting_for"])))
+    } else if !unheard.is_empty() {
+        Some(format!("is out of touch with {}", unheard.join(", ")))
     } else {
-        (!unheard.is_empty()).then(|| format!("is out of touch with {}", unheard.join(", ")))
+        status["unasked_archives"].as_str().map(|why| format!("cannot tell what the fleet has archived ({why})"))
     }
 }
 

@@ -1,15 +1,18 @@
 //! Choosing whom to revoke, and how much of its history stays trusted.
 
-use super::holdings::{Holdings, census, why_it_lacks_eras, why_stale};
+use super::holdings::{Holdings, census, may_lack_eras, why_stale};
 use super::{Audience, Herald};
 use crate::commands::reading::read_frontier;
-use crate::commands::{Format, short_ids};
+use crate::commands::{Format, instant, short_ids};
 use crate::output::{self, counted, items};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::SystemTime;
+use twinlaw_history::entry::Time;
 use twinlaw_history::{Decree, Enrolment, NotAnId, Pack, Role, SealId, Trusted, WriterId};
+use twinlaw_laws::time_text;
 use twinlaw_runtime::folder::FleetFolder;
 
 /// Shut a node out of the fleet, and say how much of its history is trusted
@@ -27,6 +30,9 @@ pub struct Revoke {
     /// that the frontier names]
     #[arg(long, value_name = "ID", value_parser = last_seal)]
     last_seal: Vec<LastSeal>,
+    /// Trust only what a plant had witnessed before this time, such as that of a theft. A day alone is its start in UTC
+    #[arg(long, value_name = "TIME", value_parser = past_time, conflicts_with_all = ["last_seal", "output"])]
+    since: Option<Time>,
     /// Trust only what this plant holds, although it may lack shifts that others have. Those are voided for good
     #[arg(long, conflicts_with = "last_seal")]
     allow_stale: bool,
@@ -50,6 +56,16 @@ fn last_seal(text: &str) -> Result<LastSeal, NotAnId> {
     (text != "none").then(|| text.parse()).transpose().map(LastSeal)
 }
 
+/// A mistyped year would otherwise trust all that the thief wrote.
+fn past_time(typed: &str) -> Result<Time> {
+    let time = twinlaw_laws::instant(&instant(typed)?).map_err(anyhow::Error::msg)?;
+    ensure!(
+        i128::from(time.unix_ms()) <= SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i128,
+        "that time is in the future"
+    );
+    Ok(time)
+}
+
 #[derive(serde::Deserialize)]
 struct Known {
     name: String,
@@ -69,16 +85,21 @@ impl Revoke {
         let mut earlier = holdings.revocations(writer)?;
         let decreed = herald.fleet.decrees()?;
         earlier.extend(decreed.iter().filter_map(Decree::revocation).filter(|it| it.0 == writer).map(|it| it.1));
-        let trusted = match earlier.iter().min_by_key(|it| (it.seals().map(|tip| tip.number).max(), it.seals().count()))
-        {
-            _ if !self.last_seal.is_empty() => self.named(&holdings, writer, &earlier)?,
+        let strictest = earlier.iter().min_by_key(|it| (it.seals().map(|tip| tip.number).max(), it.seals().count()));
+        let trusted = match (self.since, strictest) {
+            _ if !self.last_seal.is_empty() => self.named(&holdings, writer, &self.last_seal, &earlier)?,
             // Repeating the command must not come to trust what the writer sealed since.
-            Some(strictest) => strictest.clone(),
-            None => {
+            (None, Some(strictest)) => strictest.clone(),
+            (since, _) => {
                 self.check_current(&holdings, writer, role)?;
                 // Catching up may have shown a later device of this name.
                 self.writer(&herald.fleet, &holdings, &self.holdings(&herald)?.1)?;
-                holdings.of(writer, None)?
+                match since {
+                    Some(since) => {
+                        self.named(&holdings, writer, &self.seals_before(&holdings, writer, since)?, &earlier)?
+                    }
+                    None => holdings.of(writer, None)?,
+                }
             }
         };
         herald.proclaim(Decree::revoking(writer, trusted.clone()), &holdings)?;
@@ -149,9 +170,34 @@ impl Revoke {
         Ok((writer, role))
     }
 
-    /// What `--last-seal` names. Plants act on every decree, so a later one can only trust less.
-    fn named(&self, holdings: &Holdings<'_>, writer: WriterId, earlier: &[Trusted]) -> Result<Trusted> {
-        let seals: BTreeSet<_> = self.last_seal.iter().map(|last| last.0).collect();
+    /// What `--since` stands for. A void is for good, so it refuses where the witnesses do not settle that.
+    fn seals_before(&self, holdings: &Holdings<'_>, writer: WriterId, since: Time) -> Result<Vec<LastSeal>> {
+        let (name, time, witnessed) = (&self.name, time_text(since), holdings.witnessed_before(writer, since)?);
+        let options = witnessed.iter().map(|tip| format!("--last-seal {}", tip.id)).reduce(|a, b| format!("{a} {b}"));
+        let options = options.unwrap_or_else(|| "--last-seal none".to_owned());
+        let loose = Trusted { tips: Vec::new(), ..holdings.of(writer, None)? };
+        ensure!(
+            loose == Trusted::default(),
+            "no witness dates some history of {name}: {}. To trust only what was witnessed before {time}, give {options} in place \
+             of --since. To trust a deferred or adopted seal too, add its id from `GET /v1/chain?writer={writer}`",
+            describe(&loose)
+        );
+        ensure!(
+            !witnessed.is_empty(),
+            "no plant witnessed a seal of {name} before {time}. Check that time, or give {options} to trust nothing"
+        );
+        Ok(witnessed.iter().map(|tip| LastSeal(Some(tip.id))).collect())
+    }
+
+    /// What these seals cover. Plants act on every decree, so a later one can only trust less.
+    fn named(
+        &self,
+        holdings: &Holdings<'_>,
+        writer: WriterId,
+        seals: &[LastSeal],
+        earlier: &[Trusted],
+    ) -> Result<Trusted> {
+        let seals: BTreeSet<_> = seals.iter().map(|last| last.0).collect();
         ensure!(seals.len() == 1 || !seals.contains(&None), "--last-seal none goes with no other --last-seal");
         let mut trusted = Trusted::default();
         for seal in seals.into_iter().flatten() {
@@ -184,11 +230,13 @@ impl Revoke {
     fn check_current(&self, holdings: &Holdings<'_>, writer: WriterId, role: Role) -> Result<()> {
         let (who, stale, mut unheard) = match holdings {
             Holdings::Node(node) => {
-                let (status, unheard) = census(node, node.get("/v1/status")?.json()?, Some(writer))?;
+                // The witnesses are in the other plants' chains.
+                let of = self.since.is_none().then_some(writer);
+                let (status, unheard) = census(node, node.get("/v1/status")?.json()?, of)?;
                 let has_others = items(&status["peers"]).iter().any(|peer| peer["name"] != self.name);
                 let may_be_emptied = status["entries"] == 0 && status["ready"] != true && has_others;
-                let lacks_eras = why_it_lacks_eras(&status).is_some();
-                let matters = role != Role::Plant || status["role"] != "plant" || may_be_emptied || lacks_eras;
+                let matters =
+                    role != Role::Plant || status["role"] != "plant" || may_be_emptied || may_lack_eras(&status);
                 ("that node", why_stale(&status).filter(|_| matters), unheard)
             }
             Holdings::Frontier(frontier) => {
@@ -204,8 +252,8 @@ impl Revoke {
             ensure!(
                 self.allow_stale,
                 "{who} {why}, so it may lack history that {name} has delivered, which would lose its trust for good. \
-                 Ask a plant that has caught up with every other, after `twinlaw retire` for any that is gone. To \
-                 shut {name} out at once, give --last-seal or --allow-stale"
+                 Ask a plant that has caught up with every other and with any archives, after `twinlaw retire` for any \
+                 that is gone. To shut {name} out at once, give --last-seal or --allow-stale"
             );
             output::warn(Some(format!("{who} {why}, and anything of {name} that it lacks is not trusted")));
         }

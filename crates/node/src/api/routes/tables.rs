@@ -53,7 +53,7 @@ async fn by_body(State(api): State<Api>, version: Version, _: NoQuery, body: Jso
     table(api, version, asked, fields).await
 }
 
-fn time(name: &str, text: Option<String>) -> Answer<Option<Time>> {
+pub(super) fn time(name: &str, text: Option<String>) -> Answer<Option<Time>> {
     text.map(|text| twinlaw_laws::instant(&text).map_err(|cause| Problem::bad_input(format!("{name}: {cause}"))))
         .transpose()
 }

@@ -117,6 +117,7 @@ struct ChainOf {
     writer: WriterId,
     seal: Option<SealId>,
     before: Option<SealId>,
+    witnessed_before: Option<String>,
     #[serde(default)]
     allow_stale: bool,
 }
@@ -130,7 +131,8 @@ struct Chain {
 
 /// A revocation rests on the answer, so only a node that would hold the chain gives one.
 async fn chain(State(api): State<Api>, Query(query): Query<ChainOf>) -> Answer<Json<Chain>> {
-    let ChainOf { writer, seal, before, allow_stale } = query;
+    let ChainOf { writer, seal, before, witnessed_before, allow_stale } = query;
+    let witnessed_before = super::tables::time("witnessed_before", witnessed_before)?;
     let find = move |runtime: &Runtime| {
         let replica = runtime.replica();
         if *replica.work_list() != WorkList::All {
@@ -139,10 +141,12 @@ async fn chain(State(api): State<Api>, Query(query): Query<ChainOf>) -> Answer<J
         if !allow_stale {
             replica.require_ready()?;
         }
-        let held = match (seal, before) {
-            (None, None) => replica.all_held_of(writer)?,
-            (Some(seal), _) => replica.held_seal(writer, seal, before)?,
-            (None, Some(_)) => return Err(Problem::bad_input("`before` goes with `seal`")),
+        let held = match (seal, before, witnessed_before) {
+            (None, None, None) => replica.all_held_of(writer)?,
+            (None, None, Some(time)) => Trusted::through(replica.witnessed_before(writer, time.unix_ms())?),
+            (Some(seal), _, None) => replica.held_seal(writer, seal, before)?,
+            (Some(_), _, Some(_)) => return Err(Problem::bad_input("give `seal` or `witnessed_before`, and not both")),
+            (None, Some(_), _) => return Err(Problem::bad_input("`before` goes with `seal`")),
         };
         let snapshot = replica.store().snapshot();
         let revocations = snapshot.decrees().iter().filter_map(Decree::revocation).filter(|it| it.0 == writer);
