@@ -59,6 +59,8 @@ For a first look, read these in order:
 - [Ten times the budget](ten-budgets.md)
 - [Held, dropped or absent](held-dropped-or-absent.md)
 - [One record for each place](one-record-for-each-place.md)
+- [What is not accounted for is not sound](accounting-for-an-archive.md)
+- [Revoking beside archives, and after a theft](revoking-beside-archives.md)
 
 ## Orders
 

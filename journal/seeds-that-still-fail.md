@@ -6,7 +6,6 @@ The seeds in the first table still fail. Each in its first column has a test in 
 
 | theme and seed | what fails | what is known |
 | --- | --- | --- |
-| `eras` 1190 and 1269 | A rebuilt plant waits for `archive accept`. | [The simulator's operator accepted at another address.](bugs/archive-accepted-at-another-address.md) |
 | `budgets` 7700752 | A tablet's backup lacks some of its log or shelf. | The tablet had imported a file and let go, so it is probably the bug of 7700392, below. |
 | `budgets` 7711317 | A tablet goes on carrying what every plant has. | It is not traced. |
 | `leaving` 7700331 | A wiped plant waits for an operator, though another plant has its disk. | That other plant was still joining, so its word did not count. `budgets` 7711165 has the same message, and no test. |
@@ -26,6 +25,8 @@ These are fixed:
 
 | theme and seed | what failed | cause |
 | --- | --- | --- |
+| `eras` 1190 and 1269 | A rebuilt plant waits for `archive accept`. | [The simulator's operator accepted at another address.](bugs/archive-accepted-at-another-address.md) |
+| `eras` 610000122 | A plant never becomes ready. | The simulator's operator was wrong. A fleet's only plant lost its disk and its list, and its archive had an era. Its status asked for `--start-alone`, as the manual does, but in other words than the operator looked for. |
 | `budgets` 351 | A sync succeeds, though the plant lacks a patch. | [A bug](bugs/sync-succeeded-past-what-was-let-go.md) |
 | `leaving` 128, 919200170 and 919200351, and plain 919201785 | An empty sync takes two round trips. | [A bug](bugs/carrier-asked-the-last-plant-in-vain.md) |
 | `leaving` 919200042 and 919200388 | A full plant lacks a hold. | [A bug](bugs/reserve-stayed-small-after-a-full-start.md) |

@@ -440,6 +440,8 @@ def revoke(nemesis: Nemesis, node: Node, plant: Node) -> None:
     if any(name.startswith("plant") and name != node.name for name in nemesis.cut.get("side", [])):
         nemesis.command("revoke across a split", plant, int(b"--allow-stale" not in done.stderr), done.stderr)
         done = cli(*words, "--allow-stale") if done.returncode else done
+    elif b"could have made eras" in done.stderr and not nemesis.fleet.archives:
+        done = cli(*words, "--allow-stale")  # As the manual says for a fleet that never had an archive.
     nemesis.command("revoke", plant, done.returncode, done.stderr)
     nemesis.note("revoke", node=node.name, writer=writer, at=plant.name, at_life=plant.life, began=began)
 

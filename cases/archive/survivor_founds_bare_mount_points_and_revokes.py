@@ -3,8 +3,6 @@
 It is, but the shares are not mounted yet. Right: `revoke` still refuses, and the part stays released. With CONTROL=1 they are mounted.
 """
 
-# expect: fail
-
 from _survivor import FourPlants
 
 import twin

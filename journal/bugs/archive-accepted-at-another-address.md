@@ -8,9 +8,10 @@
 In 1190 the new id was listed only at the operator's address, which the next `accept` gave to the other archive. In 1269 the plant had two paths to the archive, and took them for a copy.
 A real operator can cause the same by running `archive accept` with another path than the plant's.
 
-**Fix.** The product has none. The plant cannot tell this from a share that is not mounted, so it should wait. The simulator's operator should accept at the waiting plant's addresses, which changes the runs of the theme `eras`.
-In a trial, an `accept` at every plant's addresses after the last fault made both seeds pass. That was not kept, since it would also hide a plant that waits for no reason.
+**Fix.** The plant is right to wait, since it has the same bytes as if that share were not mounted. Its status now asks for `accept` "with this very path", and the manual says so.
+The simulator's operator now does what that status says, but only in a run in which rot has destroyed an id. An `accept` at every plant's addresses after the last fault was turned down,
+since that would also hide a plant that waits for no reason.
 
-**Tests.** The first two in `crates/sim/tests/sim/open_seeds.rs`, which are marked as expected to fail.
+**Test.** `a_copy_of_a_former_archive_does_not_pass_for_the_share_that_took_its_place` accepts at another path first, and then at the plant's. The two seeds became other runs, and their tests were deleted.
 
 **Cost.** None.

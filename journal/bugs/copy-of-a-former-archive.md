@@ -13,4 +13,4 @@
 
 **Cost.** A rebuilt plant that is given a lagging archive at a lost one's path needs `archive accept`.
 
-**Left.** The copy still passes if no archive that is left saw an era made after the move.
+**Later.** The copy still passed if no archive that was left saw an era made after the move. So being in use at another address [no longer counts](../accounting-for-an-archive.md).

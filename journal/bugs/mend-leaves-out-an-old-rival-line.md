@@ -11,3 +11,5 @@
 **Test.** `cases/archive/mend_leaves_out_an_earlier_releases_rival_line.py`.
 
 **Cost.** That `mend` lists all objects, and also copies those of eras that were never attested. Such a line still has no certificate, so only a plant that rests on it brings its history back.
+
+**Later.** `verify` and `export` now [find such a line](../accounting-for-an-archive.md), and `archive rescue` brings its history back.

@@ -9,3 +9,5 @@ A model that tested `f2223b22` found it. With the archives away, an old revocati
 **Test.** `cold::a_release_of_a_new_part_needs_no_archive_after_an_old_revocation`, `cold::all_that_is_held_of_a_tablet_is_listed_with_no_archive`, `archiving::a_tablet_whose_shifts_were_dropped_is_revoked_while_the_archives_are_away`.
 
 **Cost.** A few blocks of each directory stay in the cache.
+
+**Later.** `revoke` now [refuses while an archive is away](../revoking-beside-archives.md), unless it is given `--last-seal`. That option still needs no archive.

@@ -12,3 +12,5 @@
 
 **Cost.** Otherwise such a plant needs `--archive`, `--last-seal` or `--allow-stale`. The status has the new field `unasked_archives`, and a plant's word on eras has one more flag.
 A plant that has never met one with archives knows nothing of them.
+
+**Later.** [One rule](../revoking-beside-archives.md) replaced this reasoning and its tests in the simulator.

@@ -12,3 +12,5 @@ Refusing in every outage was turned down, since [a stolen tablet must be revoked
 **Tests.** `cases/archive/revoke_passes_over_eras_that_it_never_saw.py`, `new_plant_revokes_by_a_lagging_archive.py`, and the simulator's `an_archive_that_is_away_may_have_more_only_if…`.
 
 **Cost.** If a plant joins, leaves, is wiped or is upgraded while an archive is away, `revoke` needs that archive back, or given up, or `--last-seal` or `--allow-stale`. A plant's word on eras has one more flag.
+
+**Later.** [One rule](../revoking-beside-archives.md) replaced this reasoning and its tests in the simulator.

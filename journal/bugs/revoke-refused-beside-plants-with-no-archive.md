@@ -1,7 +1,5 @@
 # `revoke` is refused for no cause beside plants with no `--archive`
 
-This is open.
-
 **Found by** a model, as a tester of the fixes for [snapshots](revoke-trusts-restored-snapshots.md) and for [such plants](revoke-at-a-plant-with-no-archive.md), which brought it about.
 
 **How it shows.** Three plants have archives and three have none. While one share is away, `revoke` says that enough plants have stopped, though none has.
@@ -9,7 +7,7 @@ And if the only plant with `--archive` is retired, the others refuse for good, t
 
 **Cause.** By the tester's reading, a plant that says no word on eras counts as restarted. And a plant that has left is forgotten only if another vouches for the archives.
 
-**Fix.** None was tried.
+**Fix.** [One rule](../revoking-beside-archives.md) replaced both pieces of reasoning. The first refusal is now right, and gives its true reason: a share is away.
+A retired plant that never told of an era is forgotten.
 
-**Tests.** `revoke_counts_plants_with_no_archive_as_restarted.py` and `retired_plant_that_tried_an_archive_bars_revoke_for_good.py` in `cases/archive` are expected to fail.
-The second shows the bug only if the others have heard that plant before it stops.
+**Tests.** The simulator's `each_archive_must_answer_the_census_itself` and `a_plant_that_tried_an_archive_is_no_reason_to_refuse_once_it_is_retired`.

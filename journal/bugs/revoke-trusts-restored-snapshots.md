@@ -14,3 +14,5 @@
 
 **Left.** A fleet's only plant still trusts its disk. A plain restart and a snapshot give it the same bytes. [It must revoke a stolen tablet](revocations-needed-the-archive.md) after the first, and a refusal would hit both.
 The simulator's `a_fleets_only_plant_that_may_be_put_back…` shows that, and is expected to fail.
+
+**Later.** [One rule](../revoking-beside-archives.md) replaced this reasoning and its tests in the simulator.

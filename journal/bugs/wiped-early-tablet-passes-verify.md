@@ -1,6 +1,4 @@
-# A wiped tablet of an early release passes `verify` and `backup`
-
-This is open.
+# A wiped tablet of an early release passed `verify` and `backup`
 
 **Found by** a model, as a tester of [the fix for a start](wipe-at-an-upgrade-passed-for-a-new-tablet.md).
 
@@ -8,6 +6,8 @@ This is open.
 
 **Cause.** The first two releases left no sign outside the store that a folder has run. A start also goes by the folder's own time. By the tester's reading, these two commands do not.
 
-**Fix.** None was tried.
+**Fix.** [Any folder with no store and no `first-start`](../accounting-for-an-archive.md) fails both.
 
-**Test.** `cases/known/wiped_tablet_of_an_early_release_passes_verify_and_backup.py` is expected to fail.
+**Test.** `a_tablet_that_has_lost_its_store_gives_no_empty_backup`.
+
+**Cost.** An unused tablet of those two releases fails them too, until it has been started.

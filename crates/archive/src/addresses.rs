@@ -68,11 +68,6 @@ impl Addresses {
         self.0.get(&address).copied().flatten().map_or(0, |occupant| (occupant.version >> ERA_SHIFT) as u32)
     }
 
-    /// Whether a place is in use at some address, and was still so with this era.
-    pub(crate) fn has_in_use(&self, id: Hash, era: u32) -> bool {
-        self.0.keys().any(|address| self.id_at(*address) == Some(id) && self.era_at(*address) >= era)
-    }
-
     /// Earlier releases listed none.
     pub(crate) fn may_include(&self, address: Hash) -> bool {
         self.0.is_empty() || self.0.contains_key(&address)

@@ -55,12 +55,8 @@ impl Archive {
 
     /// Gives one place every object that another lists. Nothing else finds those of an era that no sound manifest leads to.
     pub fn copy_listed(&self, index: usize) -> Result<()> {
-        for folder in (0..=u8::MAX).map(|first| format!("objects/{first:02x}")) {
-            let listed = |it: &Watched| {
-                let names = it.place.list(&folder, "").map_err(it.failed(&folder))?;
-                Ok(BTreeSet::<Hash>::from_iter(names.iter().flat_map(|name| name.parse())))
-            };
-            let lists = self.places.iter().map(|it| listed(it)).collect::<Result<Vec<_>>>()?;
+        for folder in crate::strays::folders() {
+            let lists = self.places.iter().map(|it| it.objects_in(&folder)).collect::<Result<Vec<_>>>()?;
             for object in BTreeSet::from_iter(lists.iter().flat_map(|list| list.difference(&lists[index]))) {
                 match Error::unless_lost(self.get(*object))? {
                     Some(bytes) => _ = self.among(&[index], 1).put(bytes)?,

@@ -31,6 +31,7 @@ mod publish;
 mod record;
 mod rows;
 mod scrub;
+mod strays;
 mod table;
 mod terms;
 mod volume;

@@ -40,7 +40,7 @@ impl Line<'_> {
         self.eras.manifest()
     }
 
-    fn id_of(&self, number: u32) -> Result<Option<Hash>> {
+    pub(crate) fn id_of(&self, number: u32) -> Result<Option<Hash>> {
         match self.tip().era().checked_sub(number) {
             Some(1) => Ok(self.tip().previous()),
             _ => self.blocks.warm(self.archive, || self.eras.manifest_of(number)),

@@ -81,12 +81,10 @@ impl Record {
         all.into_iter().all(|other| other.doubt.is_some() || other.eras() < *number).then_some(why)
     }
 
-    /// Whether it is a stand-in, or the place that was last in use at its address is none of these and was in use for longer than it.
+    /// Whether it is a stand-in, or the place that was last in use at its address is none of these.
     pub fn stands_in_among<'a>(&self, mut all: impl Iterator<Item = &'a Record> + Clone) -> bool {
-        let listed = Addresses::merged(all.clone().map(|it| &it.listed));
-        let last = self.last_at_address(&listed);
-        let is_in_use = self.id.zip(self.address).is_some_and(|(id, at)| listed.has_in_use(id, listed.era_at(at)));
-        self.is_stand_in || (last.is_some() && !is_in_use && all.all(|it| it.id != last))
+        let last = self.last_at_address(&Addresses::merged(all.clone().map(|it| &it.listed)));
+        self.is_stand_in || (last.is_some() && all.all(|it| it.id != last))
     }
 
     /// Whether it shares its id with another of these, and may be at the address of a share that is not mounted. If nothing says

@@ -3,7 +3,7 @@
 use super::places;
 use super::{Format, No};
 use crate::{output, progress};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::SystemTime;
 use twinlaw_archive::{Manifest, Place};
-use twinlaw_history::{Basis, FleetId};
+use twinlaw_history::{Basis, FleetId, Hash};
 use twinlaw_runtime::folder::{Archived, DataFolder};
 use twinlaw_runtime::{At, ExportRequest};
 
@@ -49,6 +49,8 @@ enum Command {
     Accept(Accept),
     /// Write all that the archive has of a part as one file that `twinlaw replay` can check anywhere
     Export(Export),
+    /// Write a line of eras that has no certificate as a file, with which `twinlaw receive` brings its history back to a plant
+    Rescue(Rescue),
 }
 
 #[derive(clap::Args)]
@@ -113,6 +115,29 @@ struct Export {
     /// Export from an earlier era if the latest ones are in no place
     #[arg(long)]
     accept_loss: bool,
+    /// Also take the history of the line of eras that ends with this manifest, and has no certificate. Give it once for each
+    #[arg(long = "line", value_name = "MANIFEST")]
+    lines: Vec<Hash>,
+    /// Do not search the objects for such lines, as after `archive verify` has passed. The search reads one byte of every object
+    #[arg(long)]
+    no_search: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+struct Rescue {
+    #[command(flatten)]
+    places: Places,
+    /// The fleet's id, which `twinlaw init` printed
+    #[arg(long, value_name = "ID")]
+    fleet: FleetId,
+    /// The manifest with which the line ends, as `archive verify` names it
+    #[arg(long, value_name = "MANIFEST")]
+    line: Hash,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
     #[command(flatten)]
     format: Format,
 }
@@ -125,6 +150,7 @@ impl Archive {
             Command::Mend { slice, accept_loss } => slice.mend(accept_loss),
             Command::Accept(accept) => accept.run(),
             Command::Export(export) => export.run(),
+            Command::Rescue(rescue) => rescue.run(),
         }
     }
 }
@@ -174,7 +200,9 @@ impl Slice {
         let found =
             each(&numbers, "verifying eras", threads, |it| problems_of(&archived, it, |era| archived.verify(era)));
         let of_rivals = problems_of_rivals(&archived, &numbers, |era| archived.verify_rival(era));
-        let problems = [archived.verify_places(), archived.verify_lines(), found.concat(), of_rivals].concat();
+        let is_whole = numbers == (1..=archived.latest().era());
+        let strays = if is_whole { problems_of_strays(&archived) } else { Vec::new() };
+        let problems = [archived.verify_places(), archived.verify_lines(), strays, found.concat(), of_rivals].concat();
         self.conclude(&numbers, json!({}), describe_latest(&archived), problems)
     }
 
@@ -273,6 +301,17 @@ fn problems_of_rivals(
     }
 }
 
+fn problems_of_strays(archived: &Archived) -> Vec<String> {
+    let strays = match progress::here(|report| archived.stray_lines(report)) {
+        Ok(strays) => strays,
+        Err(error) => return vec![format!("the objects cannot be searched for eras with no certificate: {error}")],
+    };
+    let remedy = "`twinlaw archive rescue` brings that history back";
+    let (forks, later): (Vec<_>, Vec<_>) = strays.iter().partition(|line| line.is_fork);
+    later.iter().for_each(|line| output::tell(&format!("{line}. If no plant is left that has it, {remedy}")));
+    forks.iter().map(|line| format!("{line}. Unless a running plant has it, {remedy}")).collect()
+}
+
 /// Works on several eras at once. The newest one's result comes first.
 fn each<T: Send>(numbers: &RangeInclusive<u32>, step: &str, threads: usize, work: impl Fn(u32) -> T + Sync) -> Vec<T> {
     let (waiting, (sender, results)) = (&Mutex::new(numbers.clone().rev()), mpsc::channel());
@@ -307,13 +346,41 @@ impl Export {
             );
         }
         require_known(&archived)?;
+        if !self.no_search {
+            self.require_every_line(&archived)?;
+        }
         let (at, now_ms) =
             (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
         let request = ExportRequest { part: self.part, at, photos: self.photos, now_ms };
         output::tell(&format!("{}; the plants may hold later history", describe_latest(&archived)));
-        let file = progress::here(|_| archived.export(exporter, &request))?;
+        let file = progress::here(|_| archived.export(exporter, &request, &self.lines))?;
         let bytes = output::save(&self.output, &file[..])?;
         let described = |_: &_| vec![format!("wrote {} to {}", output::size(bytes), self.output.display())];
         self.format.print_saved(&self.output, &json!({"bytes": bytes, "era": archived.latest().era()}), described)
+    }
+
+    /// A line that only goes on from the latest era is no reason to refuse, since a running fleet nearly always has one.
+    fn require_every_line(&self, archived: &Archived) -> Result<()> {
+        let mut strays = progress::here(|report| archived.stray_lines(report))
+            .context("the objects cannot be searched for eras with no certificate, which --no-search goes without")?;
+        strays.retain(|line| !self.lines.contains(&line.tip.manifest));
+        for line in &strays {
+            output::tell(&format!("{line}. To include that history, give --line {}", line.tip.manifest));
+        }
+        let options =
+            String::from_iter(strays.iter().filter(|it| it.is_fork).map(|it| format!(" --line {}", it.tip.manifest)));
+        ensure!(options.is_empty(), "the export could lack a hold or a finding of a rival line of eras: add{options}");
+        Ok(())
+    }
+}
+
+impl Rescue {
+    fn run(self) -> Result<()> {
+        let (archived, mut file) = (Archived::open(self.places.open()?, self.fleet)?, tempfile::tempfile()?);
+        progress::of_step("reading eras", || archived.rescue(self.line, &mut file))?;
+        let bytes = output::save(&self.output, file)?;
+        let (size, path) = (output::size(bytes), self.output.display());
+        let described = |_: &_| vec![format!("wrote {size} to {path}: give that file to `twinlaw receive` at a plant")];
+        self.format.print_saved(&self.output, &json!({"bytes": bytes}), described)
     }
 }

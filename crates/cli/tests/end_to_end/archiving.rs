@@ -6,14 +6,14 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use std::fs;
 
-const ARCHIVES: &str = "--archive east --archive west --disk-budget 32MiB";
+pub const ARCHIVES: &str = "--archive east --archive west --disk-budget 32MiB";
 
-fn make_archives(site: &Site) {
+pub fn make_archives(site: &Site) {
     ["east", "west"].into_iter().for_each(|name| fs::create_dir(site.path(name)).unwrap());
 }
 
 /// Records photos until the plant has dropped all that it had before.
-fn age(plant: &Node, tablet: &Node) {
+pub fn age(plant: &Node, tablet: &Node) {
     let (end, mut photo) = (plant.status()["log_bytes"].as_u64(), vec![0; 1 << 20]);
     for seed in 0..24 {
         fastrand::Rng::with_seed(seed).fill(&mut photo);
@@ -107,7 +107,7 @@ fn folders_of_every_release_go_on_into_an_archive_and_read_the_same() {
 }
 
 #[test]
-fn a_tablet_whose_shifts_were_dropped_is_revoked_while_the_archives_are_away() {
+fn a_tablet_whose_shifts_were_dropped_is_revoked_by_its_last_seal_while_the_archives_are_away() {
     let site = Site::new();
     make_archives(&site);
     site.run("enrol fleet --role plant --name lyon --data lyon").ok();
@@ -117,8 +117,14 @@ fn a_tablet_whose_shifts_were_dropped_is_revoked_while_the_archives_are_away() {
     age(&lyon, &site.tablet("bay", &[]));
     lyon.stop();
     ["east", "west"].into_iter().for_each(|name| fs::remove_dir_all(site.path(name)).unwrap());
-    let _lyon = site.serve("lyon", ARCHIVES);
-    site.run("revoke fleet --name stolen --data lyon").ok();
+    let lyon = site.serve("lyon", ARCHIVES);
+    site.run("revoke fleet --name stolen --data lyon").fails(&["not every archive answers", "--last-seal"]);
+    let chain = lyon.get(&format!("/v1/chain?writer={}", stolen.status()["writer"].as_str().unwrap())).json();
+    site.run(&format!(
+        "revoke fleet --name stolen --data lyon --last-seal {}",
+        chain["tips"][0]["id"].as_str().unwrap()
+    ))
+    .ok();
 }
 
 #[test]

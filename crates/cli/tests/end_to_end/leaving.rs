@@ -73,8 +73,14 @@ fn a_destroyed_site_loses_no_order_and_is_replaced_as_the_manual_says() {
     eventually("the links had ended", || {
         site.command("retire --data west-0 east-0 east-1 east-2 east-3").output().ok()?.status.success().then_some(())
     });
-    for name in lost_names {
-        site.run(&format!("revoke fleet --name {name} --data west-0")).ok();
+    site.run("revoke fleet --name east-0 --data west-0").fails(&[
+        "no --archive",
+        "could have made eras",
+        "--allow-stale",
+    ]);
+    // Two plants could have made no era.
+    for (name, option) in lost_names.into_iter().zip(["--allow-stale", "--allow-stale", "", ""]) {
+        site.run(&format!("revoke fleet --name {name} --data west-0 {option}")).ok();
     }
     let new = lost_names.map(|name| {
         let folder = format!("new-{name}");

@@ -35,6 +35,7 @@ mod resuming;
 mod roaming;
 mod short_ids;
 mod stored;
+mod thefts;
 mod tutorial;
 mod upgrading;
 mod upgrading_a_fleet;

@@ -47,7 +47,7 @@ impl Core {
         }
         for census in std::mem::take(&mut self.plant.censuses) {
             match census.unheard.or_else(|| self.exchange.end_census(census.number)) {
-                Some(unheard) if !self.census_awaits_archives(census.began_ms) => (census.reply)(Ok(unheard)),
+                Some(unheard) if self.end_census_of_archives(census.began_ms) => (census.reply)(Ok(unheard)),
                 unheard => self.plant.censuses.push(Census { unheard, ..census }),
             }
         }

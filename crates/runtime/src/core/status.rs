@@ -45,7 +45,7 @@ pub struct Status {
     pub disk_problem: Option<String>,
     /// None unless this is a plant with an archive.
     pub archive: Option<super::ArchiveStatus>,
-    /// At a plant with no archive, why those of the other plants may have history that no plant has.
+    /// At a plant with no archive, why those of the other plants may have history that it lacks.
     pub unasked_archives: Option<String>,
     /// None at a plant.
     pub budget: Option<super::BudgetStatus>,

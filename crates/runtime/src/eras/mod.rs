@@ -23,8 +23,6 @@ use twinlaw_archive::{Archive, EraId, KeyReach, Manifest, Shape};
 
 /// This plant was rebuilt from the archive while some place was an empty folder or a stand-in, and has yet to hear that place.
 pub(crate) const DOUBT_NOTE: &str = "archive-unheard";
-/// At a plant with no archive, the other plants that have one, or had one when they left.
-pub(crate) const ARCHIVISTS_NOTE: &str = "archivists";
 /// The least budget whose shares are large beside a commit and a floor's file.
 pub const DISK_BUDGET_BYTES_MIN: u64 = 32 << 20;
 pub const DISK_BUDGET_BYTES: u64 = 8 << 30;

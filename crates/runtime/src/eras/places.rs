@@ -15,9 +15,9 @@ const BARE: &str = "it has no sound file `id`. Mount it again, or if it is new o
 const ALL_BARE: &str =
     "it has no sound file `id`. Mount it again, or if it is new or has been replaced, run `twinlaw archive accept`";
 pub(crate) const STAND_IN: &str = "it stands in for another archive that was there before, and which may have later \
-    eras. Mount that one again, or if it is lost, run `twinlaw archive accept`";
+    eras. Mount that one again, or if it is lost, run `twinlaw archive accept` with this very path";
 const TWIN: &str = "it has the same id as another archive, and a share that belongs there may have later eras. \
-    Mount that share, or if there is none, run `twinlaw archive accept`";
+    Mount that share, or if there is none, run `twinlaw archive accept` with this very path";
 /// A round copies about this many eras to a place that is behind, and then sees to its other work.
 const FILLED_ERAS: u32 = 16;
 

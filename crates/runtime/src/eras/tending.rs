@@ -3,7 +3,7 @@
 use super::keys::KeyCheck;
 use super::merging::{first_lacked, first_with_lacked_photo};
 use super::places::Places;
-use super::{ARCHIVISTS_NOTE, Archiving, LeapRule};
+use super::{Archiving, LeapRule};
 use crate::{Replica, Result};
 use std::collections::BTreeSet;
 use twinlaw_archive::{Archive, Certificate, Depth, EraId, Manifest, Search};
@@ -17,9 +17,6 @@ const PASSED_ERAS_MAX: u32 = 2;
 
 /// A start has found that this disk lacks an era that this plant signed. The note outlasts a leap, and goes once the plant is ready.
 const PUT_BACK_NOTE: &str = "archive-ahead";
-/// With this disk, the plant has once held all that each place had. The note has the [holders](Errand::holders) of that time, until
-/// those change.
-const HEARD_NOTE: &str = "archives-heard";
 
 /// What one round goes by.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,15 +31,13 @@ pub(crate) struct Errand {
     pub leap: Option<(Certificate, LeapRule)>,
     /// The tip of a line of eras that no plant will bring, so that this one is to read it from the archive.
     pub merge: Option<EraId>,
-    /// This plant knows its fleet, and that has no era yet. So an empty place is a new one.
+    /// This plant knows its fleet, and that it has no era yet. So an empty place is a new one.
     pub is_founding: bool,
     /// The eras after the base that were found to be in no place.
     pub lost: Vec<EraId>,
     /// This plant knows of no history that only a lost archive has.
     pub vouches: bool,
     pub search: Search,
-    /// It stands for the other plants and their disks.
-    pub holders: Hash,
 }
 
 /// What the last round found.
@@ -51,16 +46,8 @@ pub(crate) struct Report {
     pub places: Places,
     /// Those of the places' tips of which this plant lacks something.
     pub lacked: BTreeSet<EraId>,
-    /// Their certificates, and while some place is away, those of the tips that it lacked when it last saw them.
-    pub missed: Vec<Certificate>,
     /// Why that is not known of another tip.
     pub unread: Option<String>,
-    /// See [`HEARD_NOTE`].
-    pub has_heard: bool,
-    /// The same for this life.
-    pub has_heard_since_start: bool,
-    /// The errand's holders, if they have any era that a place has and that this plant neither holds nor knows itself to lack.
-    pub heard_with: Option<Hash>,
     /// This plant is starting, and its disk has gone back, as to a snapshot.
     pub is_put_back: bool,
     /// The base, if each place has answered, and none has it or its certificate.
@@ -101,8 +88,6 @@ pub(crate) struct Tender {
     config: Archiving,
     seed: u64,
     pub report: Report,
-    /// What [`HEARD_NOTE`] is to have.
-    heard: Option<Vec<u8>>,
     base: Option<Manifest>,
     /// The last era of a leap's that was found to be held.
     held: Option<EraId>,
@@ -127,16 +112,12 @@ pub(crate) struct Tender {
 impl Tender {
     /// `seed` must be fresh at each start.
     pub fn new(replica: &Replica, config: Archiving, seed: u64) -> Tender {
-        let heard = replica.note(HEARD_NOTE).filter(|_| !replica.is_unproven_copy()).map(|note| note.to_vec());
-        let heard_with = heard.as_deref().and_then(|note| note.try_into().ok()).map(Hash);
-        let report = Report { has_heard: heard.is_some(), heard_with, ..Report::default() };
         let (base, held, published, measured, passed_eras) = Default::default();
         let (held_tips, to_merge, unpublished, scrubbed, listed, accepted) = Default::default();
         Tender {
             config,
             seed,
-            report,
-            heard,
+            report: Report::default(),
             base,
             held,
             held_tips,
@@ -166,7 +147,6 @@ impl Tender {
         self.report.places =
             replica.survey_places(archive, &self.report.places, errand.search, self.seed, errand.is_founding);
         let merged = self.look_at_tips(replica, archive, errand);
-        self.note_heard(replica, errand.holders);
         self.list_addresses(archive);
         self.check_keys(replica, archive);
         let outcome = self.note_put_back(replica).and_then(|()| self.measure(replica));
@@ -203,23 +183,6 @@ impl Tender {
         let step = usable.and_then(|archive| self.keys.step(replica, &archive, self.config.key_reach()));
         self.report.unchecked = step.inspect_err(|error| tracing::debug!(%error, "keys stay unchecked")).ok().flatten();
         self.report.reused_keys = self.keys.reused().to_vec();
-    }
-
-    fn note_heard(&mut self, replica: &Replica, holders: Hash) {
-        let is_heard = self.report.unheard().is_none();
-        self.report.has_heard_since_start |= is_heard && self.report.lacked.is_empty();
-        match is_heard && self.report.lacked.is_empty() {
-            true => self.heard = Some(holders.0.to_vec()),
-            false => self.heard.iter_mut().filter(|noted| **noted != holders.0).for_each(Vec::clear),
-        }
-        let is_noted = self.heard.as_ref().is_some_and(|noted| *noted == holders.0);
-        self.report.has_heard = self.heard.is_some();
-        self.report.heard_with = (is_heard || is_noted).then_some(holders);
-        // A full disk must not keep a plant from dropping. The next round tries again.
-        let _: Result<()> = replica.set_note(HEARD_NOTE, self.heard.as_deref());
-        if self.report.has_heard_since_start {
-            let _: Result<()> = replica.set_note(ARCHIVISTS_NOTE, None);
-        }
     }
 
     fn note_put_back(&mut self, replica: &Replica) -> Result<()> {
@@ -276,9 +239,6 @@ impl Tender {
                 }
             }
         }
-        let is_any_away = report.places.unheard().is_some();
-        report.missed.retain(|it| is_any_away && tips.keys().all(|tip| *tip < it.era));
-        report.missed.extend(report.lacked.iter().map(|tip| tips[tip].clone()));
         let Some(tip) = errand.merge.filter(|tip| report.lacked.contains(tip)) else { return Ok(()) };
         let (era, limits) = (replica.manifest(archive, tip)?, (self.config.kept_bytes(), self.config.era_bytes_max()));
         let may_leap = errand.leap.as_ref().is_some_and(|(it, _)| it.era >= tip && self.held != Some(it.era));

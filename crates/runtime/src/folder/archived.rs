@@ -1,5 +1,7 @@
 //! Reading, checking and mending an archive with no node running.
 
+mod strays;
+
 use super::{FolderError, random_bytes};
 use crate::eras::{STAND_IN, first_lacked, why_it_may_cover};
 use crate::{Code, Error, ExportRequest, Options, Replica, Result};
@@ -375,9 +377,11 @@ impl Archived {
         whole_places.iter().try_for_each(mend).map_err(failed)
     }
 
-    /// Admits what rival lines have beyond the latest era.
-    fn merge_into(&self, store: &Store) -> Result<()> {
-        for (_, tip) in self.unmerged().map_err(failed)? {
+    /// Admits what rival lines have beyond the latest era, and then what the lines that end with these manifests have.
+    fn merge_into(&self, store: &Store, uncertified: &[Hash]) -> Result<()> {
+        let rivals = self.unmerged().map_err(failed)?.into_iter().map(|(_, tip)| Ok(tip));
+        for tip in rivals.chain(uncertified.iter().map(|manifest| self.uncertified(*manifest))) {
+            let tip = tip?;
             let mut merged = BTreeSet::new();
             while let Some((era, suffix)) = first_lacked(store, &self.archive, &tip)? {
                 let suffix = store.verify(suffix, Source::Peer)?;
@@ -391,11 +395,12 @@ impl Archived {
         Ok(())
     }
 
-    /// An export of all that the archive has of a part. `exporter` signs it, and may be a tablet.
-    pub fn export(&self, exporter: Identity, request: &ExportRequest) -> Result<Vec<u8>> {
+    /// An export of all that the archive has of a part, in the certified lines and in those that end with the `uncertified`
+    /// manifests. `exporter` signs it, and may be a tablet.
+    pub fn export(&self, exporter: Identity, request: &ExportRequest, uncertified: &[Hash]) -> Result<Vec<u8>> {
         let ((_folder, disk), store) = (scratch()?, store_options(self.latest.fleet()));
         let begun = Store::begin(disk.clone(), store.clone(), &self.latest)?;
-        self.merge_into(&begun)?;
+        self.merge_into(&begun, uncertified)?;
         begun.close()?;
         let options = Options { store, archive: Some(self.archive.clone()), ..Options::new(&exporter, 0) };
         let replica = Replica::open_as_plant(disk, exporter, options)?;

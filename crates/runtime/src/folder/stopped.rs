@@ -21,7 +21,7 @@ impl DataFolder {
         let has_files = |disk: &RealDisk| !disk.list().is_ok_and(|files| files.is_empty());
         let disk: Arc<dyn Disk> = match RealDisk::open_to_read(&store)?.filter(has_files) {
             Some(disk) => Arc::new(disk),
-            None if mark.is_none() && (self.identity()?.role() == Role::Plant || super::spare::exists(&self.path)) => {
+            None if mark.is_none() => {
                 let detail = format!(
                     "{} is missing or empty: this {} has lost its history, or has none yet",
                     store.display(),

@@ -58,13 +58,22 @@ pub fn holding(suffix: &[u8]) -> Vec<u8> {
 }
 
 /// Fills an empty file, and leaves it ready to be read from its start. Returns its size in bytes.
-pub fn write(replica: &Arc<Replica>, contents: &Contents, mut file: impl Write + Seek) -> Result<u64> {
+pub fn write(replica: &Arc<Replica>, contents: &Contents, file: impl Write + Seek) -> Result<u64> {
     let is_a_delivery = replica.role() == Role::Tablet && !matches!(contents, Contents::Causes { .. });
     let clocks = if is_a_delivery { tell_clocks(replica) } else { String::new() };
+    fill(file, &clocks, |file| replica.write_suffix(contents, file))
+}
+
+/// The same, for a suffix that `write_suffix` writes. That returns the suffix's size in bytes.
+pub(super) fn fill<F: Write + Seek>(
+    mut file: F,
+    clocks: &str,
+    write_suffix: impl FnOnce(&mut F) -> Result<u64>,
+) -> Result<u64> {
     let line_bytes = FIRST_LINE_BYTES + clocks.len();
     file.write_all(&vec![0; line_bytes]).map_err(twinlaw_store::Error::from)?;
-    let suffix_bytes = replica.write_suffix(contents, &mut file)?;
-    let finished = file.rewind().and_then(|()| file.write_all(first_line(suffix_bytes, &clocks).as_bytes()));
+    let suffix_bytes = write_suffix(&mut file)?;
+    let finished = file.rewind().and_then(|()| file.write_all(first_line(suffix_bytes, clocks).as_bytes()));
     finished.and_then(|()| file.rewind()).map_err(twinlaw_store::Error::from)?;
     Ok(line_bytes as u64 + suffix_bytes)
 }

@@ -230,7 +230,7 @@ impl Run {
     pub(super) fn converge(&mut self) {
         let (mut started_ms, mut sync_ms) = (self.world.now_ms(), 0);
         self.finish_calls(POLL_MS);
-        while let Some(reason) = self.check.unconverged(&self.world) {
+        while let Some(reason) = self.check.unconverged(&self.world).or_else(|| Some(self.doubt_of_a_new_id()?.1)) {
             let waited_ms = self.world.now_ms() - started_ms;
             if waited_ms > CONVERGE_MS_MAX && self.drop_parts_that_hold_back() {
                 (started_ms, sync_ms) = (self.world.now_ms(), 0);
@@ -239,6 +239,7 @@ impl Run {
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}. Tablets say {:?}", self.tablets_problems());
             if waited_ms >= sync_ms {
                 self.name_unused_places();
+                self.accept_a_new_id();
                 self.found_again_if_all_is_lost();
                 self.repeat_departures();
                 sync_ms = waited_ms + waited_ms / 4;
@@ -325,7 +326,9 @@ impl Run {
     fn found_again_if_all_is_lost(&mut self) {
         let is_lost = |plant: &NodeId| {
             let reason = self.world.is_running(*plant).then(|| self.world.replica(*plant).waiting_for()).flatten();
-            reason.is_some_and(|reason| reason.contains("has lost its store"))
+            // With an era in the archive, a plant that is alone waits for that instead, and asks for the same remedy.
+            reason
+                .is_some_and(|it| it.contains("has lost its store") || it.contains("hear a plant that knows the fleet"))
         };
         let id = |plant: &NodeId| self.world.identity(*plant).id();
         let is_beyond_help =

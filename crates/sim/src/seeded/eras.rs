@@ -64,6 +64,8 @@ pub(super) struct Troubles {
     places: Vec<usize>,
     plants: Vec<NodeId>,
     has_aimed: bool,
+    /// Rot has destroyed the id of a place.
+    has_lost_an_id: bool,
 }
 
 impl Troubles {
@@ -150,6 +152,25 @@ impl Run {
         if is_awaited && !is_any_ready && names.all(|name| !name.contains('/')) {
             (0..self.world.places().len()).for_each(|place| self.name_place(place));
         }
+    }
+
+    /// A place with a new id looks like a stand-in to a rebuilt plant, until an operator has accepted it at that plant's path. This
+    /// gives such a plant and its doubt, but only if an id has really been lost.
+    pub(super) fn doubt_of_a_new_id(&self) -> Option<(NodeId, String)> {
+        let running =
+            self.plants.iter().filter(|it| self.faults.troubles.has_lost_an_id && self.world.is_running(**it));
+        let mut doubts =
+            running.filter_map(|it| Some((*it, self.world.replica(*it).require_no_doubt().err()?.to_string())));
+        doubts.find(|(_, doubt)| doubt.contains("with this very path"))
+    }
+
+    /// An operator does what that doubt says.
+    pub(super) fn accept_a_new_id(&mut self) -> Option<()> {
+        let (plant, doubt) = self.doubt_of_a_new_id()?;
+        let archive = self.world.options(plant).archive.clone()?;
+        let path = archive.places().position(|place| doubt.contains(&format!("{place}: ")))?;
+        self.check.tally.add("excused: places with a new id that an operator accepts at a rebuilt plant's path", 1);
+        archive.among(&[path], 1).accept(0, self.world.root().fleet(), Some(Hash::default())).ok()
     }
 
     fn kill_places(&mut self) -> Option<()> {
@@ -370,7 +391,8 @@ impl Run {
         let place = self.rng.usize(..count);
         self.trouble_place(place)?;
         let (elsewhere, rng) = (self.whole_objects((0..count).filter(|it| *it != place)), &mut self.rng);
-        self.world.places()[place].edit(|objects| {
+        self.faults.troubles.has_lost_an_id |= self.world.places()[place].edit(|objects| {
+            let id = objects.get("id").cloned();
             objects.retain(|name, bytes| {
                 let may_go = elsewhere.contains_key(name) || (count > 1 && !name.starts_with("objects/"));
                 if !may_go || bytes.is_empty() || rng.u8(..odds) > 0 {
@@ -381,6 +403,7 @@ impl Run {
                 *bytes = flipped.into();
                 odds > 1 && rng.bool()
             });
+            objects.get("id") != id.as_ref()
         });
         Some(())
     }

@@ -16,7 +16,7 @@ use twinlaw_runtime::{ArchiveStatus, Archiving, Contents, Provenance, Replica, W
 use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::{Disk, MemoryDisk, NewEra, Source};
 
-fn fleet_with<const N: usize>(places: &[usize], budget_bytes: u64) -> (World, [NodeId; N]) {
+pub fn fleet_with<const N: usize>(places: &[usize], budget_bytes: u64) -> (World, [NodeId; N]) {
     let mut world = World::new(1);
     let plants: [_; N] = std::array::from_fn(|index| world.enrol(&format!("plant-{index}"), Role::Plant));
     world.place(&plants, Site(0));
@@ -29,12 +29,12 @@ fn fleet_with<const N: usize>(places: &[usize], budget_bytes: u64) -> (World, [N
     (world, plants)
 }
 
-fn fleet<const N: usize>() -> (World, [NodeId; N]) {
+pub fn fleet<const N: usize>() -> (World, [NodeId; N]) {
     fleet_with(&[0, 1], 64 << 10)
 }
 
 /// As a real node does, a plant starts again when it asks to. It gives how many did.
-fn run_for(world: &mut World, duration_ms: u64) -> usize {
+pub fn run_for(world: &mut World, duration_ms: u64) -> usize {
     let mut leaps = 0;
     for _ in 0..duration_ms / 100 {
         world.run_for(100);
@@ -50,7 +50,7 @@ fn run_for(world: &mut World, duration_ms: u64) -> usize {
 }
 
 /// Holds the parts `NAME-0` and so on.
-fn work(world: &mut World, plant: NodeId, name: &str, count: usize) {
+pub fn work(world: &mut World, plant: NodeId, name: &str, count: usize) {
     for index in 0..count {
         world.order(plant, &hold(&format!("{name}-{index}"))).unwrap();
         world.run_for(300);
@@ -58,7 +58,7 @@ fn work(world: &mut World, plant: NodeId, name: &str, count: usize) {
     world.run_for(5_000);
 }
 
-fn archive(world: &mut World, plant: NodeId) -> ArchiveStatus {
+pub fn archive(world: &mut World, plant: NodeId) -> ArchiveStatus {
     world.status(plant).unwrap().archive.unwrap()
 }
 
@@ -409,7 +409,7 @@ fn assert_waits(world: &mut World, plant: NodeId, why: &str) {
 }
 
 #[track_caller]
-fn await_ready(world: &mut World, plant: NodeId) {
+pub fn await_ready(world: &mut World, plant: NodeId) {
     let deadline_ms = world.now_ms() + 25_000;
     while !is_ready(world, plant) {
         assert!(world.now_ms() < deadline_ms, "{:?}", world.status(plant).unwrap().waiting_for);
@@ -423,10 +423,20 @@ fn rebuild(world: &mut World, plant: NodeId) {
     world.start(plant).unwrap();
 }
 
+/// What `twinlaw archive accept` does with one of this plant's paths.
+fn accept(world: &mut World, plant: NodeId, path: usize) {
+    let place = world.options(plant).archive.as_ref().unwrap().places().nth(path).unwrap().clone();
+    Archived::accept(vec![place], world.root().fleet()).unwrap();
+}
+
 /// A plant that is rebuilt from this place alone has these holds.
 #[track_caller]
 fn assert_whole(world: &mut World, plant: NodeId, place: usize, parts: &[&str]) {
     world.give_archive(plant, &[place], Archiving { budget_bytes: 64 << 10, ..Archiving::default() });
+    // It is now at the path of place 0.
+    if place > 0 {
+        accept(world, plant, 0);
+    }
     rebuild(world, plant);
     await_ready(world, plant);
     parts.iter().for_each(|part| assert_eq!(world.read(plant, part).unwrap()["status"], "held"));
@@ -460,6 +470,33 @@ fn a_wiped_plant_takes_no_bare_mount_point_for_a_copy() {
     world.places()[1].edit(|objects| *objects = share);
     world.run_for(10_000);
     assert_whole(&mut world, plant, 1, &["A-0", "B-0", "B-20"]);
+}
+
+#[test]
+fn a_copy_of_a_former_archive_does_not_pass_for_the_share_that_took_its_place() {
+    let (mut world, [plant]) = fleet();
+    let archiving = Archiving { budget_bytes: 64 << 10, ..Archiving::default() };
+    work(&mut world, plant, "Z", 10);
+    // The second path is given up for a third, and no era is made meanwhile.
+    world.give_archive(plant, &[0, 1, 2], archiving);
+    mend(&mut world, plant);
+    world.restart(plant);
+    world.run_for(20_000);
+    world.kill(plant);
+    let former = world.places()[1].objects();
+    world.places()[2].edit(|objects| *objects = former);
+    world.give_archive(plant, &[0, 0, 2], archiving);
+    let given = world.options(plant).archive.take().unwrap();
+    world.options(plant).archive = Some(given.among(&[0, 2], 2));
+    rebuild(&mut world, plant);
+    await_ready(&mut world, plant);
+    // An operator's word holds only for the path that it was given with.
+    Archived::accept(vec![world.places()[2].clone()], world.root().fleet()).unwrap();
+    world.run_for(20_000);
+    assert!(world.read(plant, "Z-0").unwrap_err().to_string().contains("archive accept"));
+    accept(&mut world, plant, 1);
+    world.run_for(20_000);
+    assert_eq!(world.read(plant, "Z-0").unwrap()["status"], "held");
 }
 
 #[test]
@@ -615,7 +652,7 @@ fn a_mount_point_that_was_filled_does_not_pass_for_its_share() {
             assert!(world.order(plant, RELEASE).unwrap_err().to_string().contains("archive accept"));
         }
         match is_lost {
-            true => Archived::accept(vec![world.places()[1].clone()], world.root().fleet()).unwrap(),
+            true => accept(&mut world, plant, 1),
             false => world.places()[1].edit(|objects| *objects = share),
         }
         run_for(&mut world, 60_000);
@@ -943,33 +980,12 @@ fn an_accepted_stand_in_does_not_pass_for_the_share_that_has_covered_it_since() 
         let places = world.options(plant).archive.as_ref().unwrap().places().cloned().collect();
         assert!(Archived::open(places, world.root().fleet()).unwrap().require_known().is_err());
         match is_lost {
-            true => Archived::accept(vec![world.places()[1].clone()], world.root().fleet()).unwrap(),
+            true => accept(&mut world, plant, 1),
             false => world.places()[1].edit(|objects| *objects = share),
         }
         run_for(&mut world, 60_000);
         assert_eq!(world.read(plant, "B-0").unwrap()["status"], if is_lost { "in-work" } else { "held" });
     }
-}
-
-#[test]
-fn an_archive_that_is_away_may_have_more_only_if_a_plant_has_lost_its_disk_since_it_answered() {
-    let (mut world, plants @ [first, _, wiped]) = fleet_with::<3>(&[0, 1], 1 << 20);
-    work(&mut world, first, "A", 5);
-    plants.iter().for_each(|plant| world.cut_off_from_archive(*plant, true));
-    world.restart(first);
-    await_ready(&mut world, first);
-    world.run_for(20_000);
-    assert_eq!(plants.map(|plant| archive(&mut world, plant).lacks), [None, None, None]);
-    world.wipe(wiped);
-    world.start(wiped).unwrap();
-    await_ready(&mut world, wiped);
-    world.run_for(20_000);
-    for plant in plants {
-        assert!(archive(&mut world, plant).lacks.unwrap().contains("not every archive has answered"));
-    }
-    world.cut_off_from_archive(first, false);
-    world.run_for(20_000);
-    assert_eq!(plants.map(|plant| archive(&mut world, plant).lacks.is_some()), [false, true, true]);
 }
 
 /// An open bug. At this budget a plant knows the keys of two dropped eras, where a real one knows those of 1,024 or more.
@@ -1022,84 +1038,6 @@ fn order_noise(world: &mut World, plant: NodeId, seed: u64, count: usize) {
     }
 }
 
-/// Whether `revoke` would be refused for the sake of the archives.
-fn fears_archives(world: &mut World, plant: NodeId) -> bool {
-    let status = world.status(plant).unwrap();
-    status.unasked_archives.or(status.archive.and_then(|it| it.lacks)).is_some()
-}
-
-#[test]
-fn an_archive_that_is_away_may_have_more_once_three_plants_have_restarted() {
-    let (mut world, plants) = fleet_with::<4>(&[0, 1], 1 << 20);
-    work(&mut world, plants[0], "A", 5);
-    plants.iter().for_each(|plant| world.cut_off_from_archive(*plant, true));
-    for (index, plant) in plants[..3].iter().enumerate() {
-        world.restart(*plant);
-        world.run_for(40_000);
-        assert_eq!(plants.map(|plant| fears_archives(&mut world, plant)), [index == 2; 4]);
-    }
-    world.cut_off_from_archive(plants[0], false);
-    world.run_for(20_000);
-    assert_eq!(plants.map(|plant| fears_archives(&mut world, plant)), [false; 4]);
-}
-
-/// `revoke` would pass there. See journal/bugs/revoke-trusts-restored-snapshots.md.
-#[test]
-#[should_panic(expected = "the archives have more")]
-fn a_fleets_only_plant_that_may_be_put_back_knows_that_its_archives_may_have_more() {
-    let (mut world, [plant]) = fleet_with(&[0, 1], 1 << 20);
-    work(&mut world, plant, "A", 5);
-    world.cut_off_from_archive(plant, true);
-    world.restart(plant);
-    world.run_for(40_000);
-    assert!(fears_archives(&mut world, plant), "after a snapshot, this disk is the same and the archives have more");
-}
-
-#[test]
-fn a_plant_with_no_archive_needs_the_word_of_one_that_has_it_until_all_give_it_up() {
-    let (mut world, plants @ [bare, others @ ..]) = fleet_with::<4>(&[0, 1], 1 << 20);
-    let give_up = |world: &mut World, plant| {
-        world.options(plant).archive = None;
-        world.restart(plant);
-        world.run_for(20_000);
-    };
-    give_up(&mut world, bare);
-    work(&mut world, others[0], "A", 5);
-    assert!(!fears_archives(&mut world, bare));
-    others.iter().for_each(|plant| world.kill(*plant));
-    world.restart(bare);
-    world.run_for(40_000);
-    assert!(fears_archives(&mut world, bare));
-    others.iter().for_each(|plant| world.start(*plant).unwrap());
-    world.run_for(20_000);
-    assert!(!fears_archives(&mut world, bare));
-    others.iter().for_each(|plant| give_up(&mut world, *plant));
-    others.iter().for_each(|plant| world.restart(*plant));
-    assert_eq!(plants.map(|plant| fears_archives(&mut world, plant)), [false; 4]);
-}
-
-#[test]
-fn a_survivor_says_that_it_lacks_eras_until_it_has_merged_them() {
-    let (mut world, [lost @ .., survivor]) = fleet::<4>();
-    work(&mut world, lost[0], "A", 5);
-    assert_eq!(archive(&mut world, survivor).lacks, None);
-    world.isolate(&[survivor]);
-    world.run_for(20_000);
-    work(&mut world, lost[0], "B", 10);
-    lost.iter().for_each(|plant| world.kill(*plant));
-    world.run_for(10_000);
-    assert!(archive(&mut world, survivor).lacks.unwrap().contains("lacks era"));
-    world.cut_off_from_archive(survivor, true);
-    world.run_for(20_000);
-    assert!(archive(&mut world, survivor).lacks.is_some());
-    world.cut_off_from_archive(survivor, false);
-    world.config(survivor).start_alone = true;
-    world.restart(survivor);
-    await_ready(&mut world, survivor);
-    assert_eq!(archive(&mut world, survivor).lacks, None);
-    assert_eq!(world.read(survivor, "B-0").unwrap()["status"], "held");
-}
-
 #[test]
 fn mend_copies_from_a_place_that_it_may_only_read() {
     let (mut world, [plant]) = fleet();
@@ -1116,19 +1054,15 @@ fn mend_copies_from_a_place_that_it_may_only_read() {
 fn an_operators_word_counts_only_until_the_share_is_in_use_again() {
     for is_covered in [false, true] {
         let (mut world, [plant]) = fleet();
-        let accept = |world: &mut World| {
-            let place = world.options(plant).archive.as_ref().unwrap().places().nth(1).unwrap().clone();
-            Archived::accept(vec![place], world.root().fleet()).unwrap();
-        };
         work(&mut world, plant, "Z", 10);
         let share = world.places()[1].edit(std::mem::take);
         mend(&mut world, plant);
-        accept(&mut world);
+        accept(&mut world, plant, 1);
         let covered = world.places()[1].edit(|objects| std::mem::replace(objects, share));
         unmount_the_only_hold(&mut world, plant);
         match is_covered {
             true => world.places()[1].edit(|objects| *objects = covered),
-            false => accept(&mut world),
+            false => accept(&mut world, plant, 1),
         }
         rebuild(&mut world, plant);
         await_ready(&mut world, plant);

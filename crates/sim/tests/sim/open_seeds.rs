@@ -5,18 +5,6 @@
 use twinlaw_sim::{Theme, run};
 
 #[test]
-#[should_panic(expected = "it stands in for another archive that was there before")]
-fn a_rebuilt_plant_reads_an_archive_that_was_accepted_at_another_address() {
-    run(1190, Some(Theme::Eras));
-}
-
-#[test]
-#[should_panic(expected = "it has the same id as another archive")]
-fn a_rebuilt_plant_with_two_paths_to_an_archive_reads_after_another_lost_its_id() {
-    run(1269, Some(Theme::Eras));
-}
-
-#[test]
 #[should_panic(expected = "has its disk")]
 fn a_wiped_plant_needs_no_operator_beside_a_joining_plant_that_has_its_disk() {
     run(7_700_331, Some(Theme::Leaving));

@@ -9,16 +9,16 @@
 //! | `leaps` | whose turn it is to leap |
 //! | `merges` | when this plant reads history from the archive that no plant will bring |
 //! | `start` | what a start waits for |
-//! | `departures` | what a revocation waits for |
-//! | `hearsay` | the same for both at a plant with no archive |
+//! | `revoking` | what a revocation needs |
+//! | `hearsay` | what other plants have said of their archives |
 //! | `status` | what an operator is shown |
 //! | this one | gathers the facts for those, and runs the jobs |
 
-mod departures;
 mod hearsay;
 mod leaps;
 mod load;
 mod merges;
+mod revoking;
 mod rule;
 mod start;
 mod status;
@@ -37,7 +37,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use turns::{Facts, STALE_TURNS, Task, Turns, number};
 use twinlaw_archive::{Archive, Attestation, Certificate, EraId, Search};
 use twinlaw_exchange::{Class, PlantStart};
-use twinlaw_history::Hash;
 use twinlaw_history::cbor::Codec;
 use twinlaw_store::{LogPosition, Rise};
 use words::Word;
@@ -76,8 +75,11 @@ pub(super) struct Eras {
     round: Option<(Errand, u64, u64)>,
     round_due_ms: u64,
     report: Report,
-    /// The holders that the last finished round went by, and when it began.
-    asked: Option<(Hash, u64)>,
+    /// When the last finished round began.
+    asked_ms: Option<u64>,
+    /// When the latest census began, and the same for the latest that has ended.
+    begun_census_ms: u64,
+    ended_census_ms: u64,
     /// See [`DOUBT_NOTE`].
     is_in_doubt: bool,
     /// The last of the rounds' problems that was logged.
@@ -113,7 +115,9 @@ impl Eras {
             leash: Leash::default(),
             round: None,
             round_due_ms: now_ms,
-            asked: None,
+            asked_ms: None,
+            begun_census_ms: 0,
+            ended_census_ms: 0,
             is_in_doubt,
             logged: None,
             started_ms: now_ms,
@@ -154,9 +158,9 @@ impl Core {
         let fleet = self.replica.identity().fleet();
         // A plant that cannot be understood takes no part in eras, and the status names it.
         let Ok(word) = Word::from_cbor(word) else { return };
-        match self.eras {
-            Some(_) => self.stirred_eras().turns.words.hear(fleet, plant, word),
-            None => self.hearsay.hear(plant, &word),
+        self.hearsay.hear(plant, &word);
+        if self.eras.is_some() {
+            self.stirred_eras().turns.words.hear(fleet, plant, word);
         }
     }
 
@@ -190,7 +194,7 @@ impl Core {
     }
 
     pub(super) fn advance_eras(&mut self) {
-        self.review_hearsay();
+        self.save_hearsay();
         let Some(mut eras) = self.eras.take_if(|eras| eras.due_ms <= self.now.steady_ms) else { return };
         eras.due_ms = self.now.steady_ms + self.config.tuning.era_look_ms;
         eras.problem.take_if(|_| self.now.steady_ms >= eras.problem_until_ms && eras.making.is_none());
@@ -198,11 +202,13 @@ impl Core {
         eras.turns.words.others.retain(|plant, _| is_linked(plant));
         let places = eras.report.places.usable(&eras.archive).ok().filter(|_| self.judges_eras());
         self.take_published(&mut eras);
+        if eras.turns.base(self.floor_era()).is_some() || eras.turns.words.claimed().next().is_some() {
+            self.hearsay.hear_of_an_era(self.replica.identity().id());
+        }
         let merge = self.line_to_merge(&mut eras);
         let (task, errand) = self.with_era_facts(|facts| {
             let (own, report) = (&mut eras.turns.words.own, &eras.report);
             (own.is_able, own.has_floor, own.left) = (places.is_some(), facts.floor.is_some(), report.left);
-            (own.has_heard_archives, own.has_heard_since_start) = (report.has_heard, report.has_heard_since_start);
             own.load = eras.load.class(facts.now_ms, facts.turn_ms);
             (own.must_leap, own.is_sure) = (report.must_leap, self.replica.is_ready() && !eras.is_in_doubt);
             own.held = number(report.covered.and_then(|(era, _)| era)).max(number(facts.floor));
@@ -225,13 +231,13 @@ impl Core {
             let task = is_free.then(|| eras.turns.next(facts, covered.map(|(_, position)| position))).flatten();
             let attested = base.filter(|_| self.judges_eras()).and_then(|era| eras.turns.sufficient(facts, era));
             let (unrivalled, leap) = (eras.turns.unrivalled(facts), self.leap_in_view(&mut eras, facts));
-            let is_founding = self.replica.is_ready() && base.is_none() && eras.turns.words.claimed().next().is_none();
-            let search = if self.relies_on_archive() { Search::Thorough } else { Search::Quick };
+            let is_founding = self.replica.is_ready() && base.is_none() && self.why_the_fleet_may_have_eras().is_none();
+            let must_see_all = self.relies_on_archive() || !self.plant.censuses.is_empty();
+            let search = if must_see_all { Search::Thorough } else { Search::Quick };
             let words = &eras.turns.words;
             let lost = Vec::from_iter(words.lost.iter().copied().filter(|lost| lost.number > number(base)));
             let vouches = words.own.is_sure && lost.is_empty();
-            let holders = self.holders_of_eras(&eras);
-            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search, holders })
+            (task, Errand { base, attested, unrivalled, leap, merge, is_founding, lost, vouches, search })
         });
         task.zip(places).into_iter().for_each(|(task, places)| self.make_era(&mut eras, task, &places));
         self.tend_archive(&mut eras, errand);
@@ -242,9 +248,8 @@ impl Core {
 
     fn say_word(&mut self) {
         let awaits_archive = self.awaits_archive();
-        let lacks_nothing = self.replica.is_ready() && self.eras.iter().all(|eras| self.why_it_lacks(eras).is_none());
         let Some(eras) = &mut self.eras else { return };
-        (eras.turns.words.own.awaits_archive, eras.turns.words.own.lacks_nothing) = (awaits_archive, lacks_nothing);
+        eras.turns.words.own.awaits_archive = awaits_archive;
         if eras.said.as_ref() != Some(&eras.turns.words.own) {
             self.exchange.say_of_eras(eras.said.insert(eras.turns.words.own.clone()).to_cbor().into());
         }
@@ -430,9 +435,9 @@ impl Core {
         }
         let rest_ms = if is_ready || report.lacked.is_empty() { tuning.era_retry_ms } else { tuning.era_look_ms };
         let rest_ms = if report.problem.is_some() { tuning.era_retry_ms } else { rest_ms };
-        eras.round_due_ms =
-            now_ms + if has_risen || report.is_filling || report.unchecked.is_some() { 0 } else { rest_ms };
-        (eras.report, eras.tender, eras.asked) = (report, Some(tender), Some((errand.holders, *began_ms)));
+        let has_more = has_risen || report.is_filling || report.unchecked.is_some() || *began_ms < eras.begun_census_ms;
+        eras.round_due_ms = now_ms + if has_more { 0 } else { rest_ms };
+        (eras.report, eras.tender, eras.asked_ms) = (report, Some(tender), Some(*began_ms));
         if let Some((tip, (era, suffix))) = errand.merge.zip(to_merge)
             && let Some(reply) = eras.merges.begin(tip, era, now_ms)
         {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use twinlaw_history::WriterId;
 
-const ATTESTERS: usize = 3;
+pub(super) const ATTESTERS: usize = 3;
 
 /// A plant and its replacement have one name, and count once.
 pub(super) type Named<'a> = (WriterId, &'a str);
@@ -21,11 +21,6 @@ impl Fleet<'_> {
         let names = BTreeSet::from_iter(signers.iter().map(|(_, name)| *name));
         let spans_sites = signers.iter().any(|(a, _)| signers.iter().any(|(b, _)| (self.are_apart)(*a, *b)));
         names.is_superset(&self.counted) || (names.len() >= ATTESTERS && (spans_sites || !self.has_several_sites))
-    }
-
-    /// Whether so many of the plants could be enough, wherever they stand.
-    pub fn may_be_enough(&self, count: usize) -> bool {
-        count >= ATTESTERS.min(self.counted.len())
     }
 
     /// As [`Fleet::are_enough`], for a plant that lacks the era. It may know nothing of sites, and no plant that is `lacking` can sign.

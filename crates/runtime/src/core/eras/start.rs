@@ -121,7 +121,7 @@ impl Core {
             return Some("starting again from the archive's latest era".to_owned());
         }
         let (report, relies_on_archive) = (&eras.report, self.relies_on_archive());
-        if eras.asked.is_none() {
+        if eras.asked_ms.is_none() {
             // A snapshot leaves no trace, so even a plain restart looks, unless a running plant has done that.
             let is_curious = !self.exchange.is_established() || !self.has_met_sure_plant(false);
             let is_looking = relies_on_archive || (is_curious && now_ms < eras.started_ms + turn_ms);

@@ -5,7 +5,7 @@ use super::{Eras, STALE_TURNS};
 use crate::PlaceStatus;
 use crate::core::Core;
 use crate::core::start::listed;
-use twinlaw_archive::{Attestation, Certificate};
+use twinlaw_archive::Certificate;
 use twinlaw_history::Hash;
 
 #[derive(Debug, Clone, serde::Serialize)]
@@ -30,7 +30,7 @@ pub struct ArchiveStatus {
     pub mended_copies: u64,
     /// The keys that this plant took though a dropped order had used them for other content.
     pub reused_keys: Vec<String>,
-    /// Why an archive may have history that neither this plant nor any in its reach has.
+    /// Why an archive may have history that this plant lacks.
     pub lacks: Option<String>,
     /// Why eras cannot be made, or history cannot be dropped.
     pub stalled: Option<String>,
@@ -72,25 +72,6 @@ impl Core {
                 .flatten()
                 .reduce(|a, b| format!("{a}. Also, {b}")),
         })
-    }
-
-    /// See [`ArchiveStatus::lacks`].
-    pub(super) fn why_it_lacks(&self, eras: &Eras) -> Option<String> {
-        let doubt = self.replica.require_no_doubt().err().map(|error| error.to_string());
-        doubt.or_else(|| self.lacked_era(eras)).or_else(|| self.unheard_since_departure(eras))
-    }
-
-    fn lacked_era(&self, eras: &Eras) -> Option<String> {
-        let has_its_eras = |plant| eras.turns.words.others.get(&plant).is_some_and(|word| word.has_heard_since_start);
-        let is_in_reach = |signer: &Attestation| {
-            let mut lives = self.exchange.plants().filter(|it| it.enrolment.id() == signer.plant.id());
-            lives.any(|it| it.responsive && it.ready && has_its_eras((it.enrolment.id(), it.start)))
-        };
-        let is_lacked =
-            |tip: &&Certificate| !eras.merges.is_refused(tip.era) && !tip.attestations.iter().any(is_in_reach);
-        let lacked = eras.report.missed.iter().filter(is_lacked).max_by_key(|tip| tip.era);
-        let awaited = || self.with_wait_for_archive(None).filter(|_| !self.replica.is_ready());
-        lacked.map(|tip| format!("it lacks era {}", tip.era.number)).or_else(awaited)
     }
 
     fn why_eras_stall(&self, eras: &Eras) -> Option<String> {

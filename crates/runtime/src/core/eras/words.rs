@@ -36,12 +36,10 @@ pub(super) struct Word {
     pub is_sure: bool,
     /// Its archive has or may have history that it lacks, and it waits for that.
     pub awaits_archive: bool,
-    /// With its present disk, it has once held all that each archive had.
-    pub has_heard_archives: bool,
-    /// It has done that since it started too, so no snapshot can have taken an era away.
-    pub has_heard_since_start: bool,
-    /// It is ready, and no archive can have history that neither it nor a plant in its reach has.
-    pub lacks_nothing: bool,
+    /// These three are always false. They keep a word's layout as `cb3e7c20` reads it, where true would spare `revoke` a refusal.
+    pub spare_a: bool,
+    pub spare_b: bool,
+    pub spare_c: bool,
 }
 cbor_struct!(Word {
     attested,
@@ -57,9 +55,9 @@ cbor_struct!(Word {
     leaper,
     is_sure,
     awaits_archive,
-    has_heard_archives,
-    has_heard_since_start,
-    lacks_nothing
+    spare_a,
+    spare_b,
+    spare_c
 });
 
 impl Word {

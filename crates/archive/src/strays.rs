@@ -1,0 +1,75 @@
+//! Lines of eras that no certificate leads to. Only a listing of the objects finds them.
+//!
+//! `b026280d` kept no certificate for the lesser line of a split, a file in `lines/` may be lost, and an era may never be attested.
+
+use crate::block::kind;
+use crate::place::{Watched, name_of};
+use crate::{Archive, EraId, Error, Manifest, Result};
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::{FleetId, Hash};
+
+/// The folders that have the objects.
+pub(crate) fn folders() -> impl Iterator<Item = String> {
+    (0..=u8::MAX).map(|first| format!("objects/{first:02x}"))
+}
+
+impl Watched {
+    pub fn objects_in(&self, folder: &str) -> Result<BTreeSet<Hash>> {
+        let names = self.place.list(folder, "").map_err(self.failed(folder))?;
+        Ok(names.iter().flat_map(|name| name.parse()).collect())
+    }
+
+    /// Those of the objects whose first byte is that of a manifest, and those whose first byte it has lost.
+    fn possible_manifests(&self, objects: &[Hash]) -> Result<Vec<Hash>> {
+        let ranges = Vec::from_iter(objects.iter().map(|object| (name_of(*object), 0..1)));
+        let (mut answers, mut found) = (self.place.get_ranges(&ranges).into_iter(), Vec::new());
+        for (object, (name, _)) in objects.iter().zip(&ranges) {
+            let answer = answers.next().unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into()));
+            let first = Error::unless_lost(answer.map_err(self.failed(name)))?;
+            let is_other = matches!(first.as_deref(), Some([kind::LEAF | kind::INDEX | kind::PAGE | kind::PACKS]));
+            found.extend((!is_other).then_some(*object));
+        }
+        Ok(found)
+    }
+}
+
+impl Archive {
+    /// The last era of each line that some place has and that leads to none of the `certified` eras, ascending.
+    ///
+    /// It lists every object of every place, and reads one byte of each. `report` is told how many of the 256 folders are done.
+    pub fn stray_tips(&self, fleet: FleetId, certified: &[EraId], report: impl Fn(u64, u64)) -> Result<Vec<EraId>> {
+        let (known, mut strays, total) = (self.manifests_up_to(certified)?, BTreeMap::new(), folders().count() as u64);
+        for (folder, done) in folders().zip(1..) {
+            let mut seen = BTreeSet::new();
+            for place in &self.places {
+                let mut objects = Vec::from_iter(place.objects_in(&folder)?);
+                objects.retain(|object| !known.contains(object) && seen.insert(*object));
+                for object in place.possible_manifests(&objects)? {
+                    // No history can be had from an object that is sound in no place.
+                    let bytes = Error::unless_lost(self.get(object))?.filter(|it| it.starts_with(&[kind::MANIFEST]));
+                    let era = bytes.map(Manifest::parse).transpose()?.filter(|era| era.fleet() == fleet);
+                    strays.extend(era.map(|era| (EraId::from(&era), era.previous())));
+                }
+            }
+            report(done, total);
+        }
+        let followed = BTreeSet::from_iter(strays.values().flatten());
+        Ok(strays.keys().copied().filter(|era| !followed.contains(&era.manifest)).collect())
+    }
+
+    /// The ids of the manifests of these eras and of all before them, as far as those can be read.
+    fn manifests_up_to(&self, tips: &[EraId]) -> Result<BTreeSet<Hash>> {
+        let mut known = BTreeSet::new();
+        for tip in tips {
+            known.insert(tip.manifest);
+            let Some(manifest) = Error::unless_lost(self.manifest(tip.manifest))? else { continue };
+            let line = self.line(&manifest);
+            for number in (1..tip.number).rev() {
+                if Error::unless_lost(line.id_of(number))?.flatten().is_some_and(|id| !known.insert(id)) {
+                    break;
+                }
+            }
+        }
+        Ok(known)
+    }
+}
