@@ -1,6 +1,6 @@
 //! A part's life, through the commands and the reads.
 
-use crate::harness::{Site, converge, encoded, eventually, hold, json_lines, measure, note, order, revise};
+use crate::harness::{Node, Site, converge, encoded, eventually, hold, json_lines, measure, note, order, revise};
 use base64::Engine;
 use serde_json::{Value, json};
 
@@ -153,4 +153,14 @@ fn a_photo_reaches_a_plant_and_is_served_as_plain_bytes() {
     site.run(&format!("photo --data lyon {id} --output crack")).ok();
     assert!(std::fs::read(site.path("crack")).unwrap() == bytes);
     plant.get(&format!("/v1/photo?id={}", "0".repeat(64))).is_problem(404, "no-such-photo", &[]);
+
+    let other = site.tablet("bay-other", &[&plant]);
+    let ask = |node: &Node, ids: &[&str]| node.call("POST", "/v1/held-photos", json!({ "ids": ids }).to_string());
+    let held = |node: &Node| ask(node, &[&"0".repeat(64), id]).json()["held"].clone();
+    assert_eq!([&tablet, &plant, &other].map(held), [json!([id]), json!([id]), json!([])]);
+    eventually("the other tablet fetches it", || {
+        (other.get(&format!("/v1/photo?id={id}")).status == 200).then_some(())
+    });
+    assert_eq!(held(&other), json!([id]));
+    ask(&plant, &vec![id; 10_001]).is_problem(413, "too-large", &["10000"]);
 }

@@ -13,10 +13,11 @@ use axum::response::Response;
 use twinlaw_runtime::{Authority, Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
-const POSTED_READS: [&str; 10] = [
+const POSTED_READS: [&str; 11] = [
     "/v1/dry-run",
     "/v1/export",
     "/v1/graph",
+    "/v1/held-photos",
     "/v1/known",
     "/v1/reading",
     "/v1/table",

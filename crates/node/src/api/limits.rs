@@ -47,6 +47,8 @@ pub const PAGE_PARTS: usize = 10_000;
 pub const PAGE_PARTS_DEFAULT: usize = 1000;
 /// Parts that one request asks the uses of. It is the most steps that an order can have.
 pub const USES_PARTS: usize = 100_000;
+/// Photos in one question about which are held.
+pub const PHOTO_IDS: usize = 10_000;
 /// Runs in one page of a graph.
 pub const GRAPH_PAGE: usize = 1000;
 pub const GRAPH_PAGE_DEFAULT: usize = 100;

@@ -132,6 +132,15 @@ impl Replica {
         photo.ok_or_else(|| Error::new(Code::NoSuchPhoto, format!("photo {id} is not held here")))
     }
 
+    /// Those of the photos that are in this node's own log or journal. This asks no peer and no archive.
+    pub fn held_photos(&self, ids: Vec<PhotoId>) -> Result<Vec<PhotoId>> {
+        let (reader, mut held) = (self.reader(), Vec::new());
+        for id in ids {
+            held.extend((reader.unsealed_photo(id).is_some() || reader.snapshot.logs_photo(id)?).then_some(id));
+        }
+        Ok(held)
+    }
+
     pub(crate) fn reader_for(&self, part: &str, at: &At) -> Result<Reader<'_>> {
         if *at == At::Latest {
             self.require_current()?;

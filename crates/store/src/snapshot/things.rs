@@ -79,7 +79,7 @@ impl Snapshot {
 
     /// Admission asks only this, or each new photo would cost a fetch. One that is only below the floor is so wanted, and
     /// logged, again.
-    pub(crate) fn logs_photo(&self, id: PhotoId) -> Result<bool> {
+    pub fn logs_photo(&self, id: PhotoId) -> Result<bool> {
         Ok(!self.rows_of(Topic::Photo, &id.0)?.is_empty())
     }
 

@@ -7,7 +7,7 @@ use crate::api::{Api, limits, trail, waiting, work};
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/frontier", get(frontier))
         .route("/v1/changes", get(changes))
         .route("/v1/photo", get(photo))
+        .route("/v1/held-photos", post(held_photos))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -233,4 +234,18 @@ async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Ans
         outcome => outcome,
     };
     Ok(typed("application/octet-stream", bytes?))
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Photos {
+    ids: Vec<PhotoId>,
+}
+
+async fn held_photos(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<Json<serde_json::Value>> {
+    let Photos { ids } = api.reads.run(move |_| body.json()).await?;
+    if ids.len() > limits::PHOTO_IDS {
+        return Err(Problem::new(Code::TooLarge, format!("ask for at most {} photos", limits::PHOTO_IDS)));
+    }
+    api.reads.run(move |runtime| Ok(Json(serde_json::json!({ "held": runtime.replica().held_photos(ids)? })))).await
 }
