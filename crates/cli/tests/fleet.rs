@@ -188,3 +188,60 @@ fn a_destroyed_site_loses_no_shift_and_no_order_with_two_sites() {
     let is_there = |plant| folder.path().join(format!("data/plant-0{plant}")).exists();
     assert_eq!([0, 1, 2].map(is_there), [false, false, true]);
 }
+
+/// The working day's shapes at a size that a test can afford. No plant is pinned, so that few cores will do.
+const SMALL_DAY: &str = "--tablets 6 --patches 1000 --parts 1000 --order-rate 50 --duration-s 6 --trickle-tablets 2 \
+    --file-rows --notes 2 --photos 2 --photo-bytes 50000 --disk-budget 32MiB";
+
+#[test]
+fn plants_with_archives_start_from_a_prepared_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    for _ in 0..2 {
+        let words = format!("fleet --plants 4 {SMALL_DAY} --earlier-patches 500 --prepared kept");
+        let (passed, output) = Running::start(folder.path(), &words).finish();
+        let has = |text: &str| output.contains(text);
+        assert!(
+            passed && has("lag of eras") && has("a photo is at two sites") && has("bytes of the photos"),
+            "{output}"
+        );
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_rough_day_pauses_and_restarts_its_plants_and_times_the_others() {
+    let folder = tempfile::tempdir().unwrap();
+    // With --reference, plants are not pinned.
+    let words = format!("fleet --reference --rough-day --plants 6 --sites 3 {SMALL_DAY} --json");
+    let (passed, output) = Running::start(folder.path(), &words).finish();
+    assert!(passed, "{output}");
+    let report: Value = serde_json::from_str(&output).unwrap();
+    let has_lost = |key: &str| [0, 1, 2, 3, 4].map(|n| report["plants"][format!("plant-0{n}")][key].as_u64() > Some(0));
+    assert_eq!(has_lost("paused_us"), [false, true, true, false, false], "{output}");
+    assert_eq!(has_lost("down_us"), [false, false, false, true, false], "{output}");
+    assert!(figure(&report, "left_out_plants") >= 5.0, "{output}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_run_whose_plant_hangs_ends_and_reports_what_was_left_open() {
+    let folder = tempfile::tempdir().unwrap();
+    let shape = "--plants 3 --tablets 3 --patches 500 --order-rate 50 --duration-s 10";
+    let run = Running::start(folder.path(), &format!("fleet {shape} --overtime-s 1 --data data --json"));
+    let journal = || fs::read_to_string(folder.path().join("data/journal.jsonl")).ok();
+    eventually("the run has receipts", || journal().filter(|text| text.contains("answered")));
+    let pid = node_pid(&folder.path().join("data/plant-02")).unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP).unwrap();
+    let (passed, output) = run.finish();
+    assert!(!passed && output.contains("had not caught up 1 s after") && output.contains("lower bounds"), "{output}");
+    assert!(figure(&serde_json::from_str(&output).unwrap(), "unanswered") > 0.0, "{output}");
+    eventually("the plant ends", || has_ended(pid));
+}
+
+#[test]
+fn nodes_run_the_program_that_is_given() {
+    let folder = tempfile::tempdir().unwrap();
+    let running = Running::start(folder.path(), "fleet --plants 1 --tablets 0 --node-program ./no-such-build");
+    let log = running.1.reopen().unwrap();
+    assert!(!running.finish().0 && std::io::read_to_string(log).unwrap().contains("cannot start ./no-such-build"));
+}

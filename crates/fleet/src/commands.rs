@@ -6,7 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tokio::runtime::Builder;
 
+use crate::archives::Archives;
 use crate::capacity;
+use crate::days::SLOW_SITE_MBIT_S;
 use crate::host::{Interrupted, Share};
 use crate::plan::{Checking, Plan};
 use crate::records;
@@ -37,13 +39,53 @@ pub struct FleetArgs {
     #[arg(long, conflicts_with_all = ["rate_factor", "storm", "split_s", "kill_s", "destroy_s", "data", "records", "plot"])]
     find_capacity: bool,
     #[command(flatten)]
+    program: NodeProgram,
+    #[command(flatten)]
+    run: LocalRun,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// The flags that make a plan for this machine.
+#[derive(clap::Args, Debug)]
+struct LocalRun {
+    #[command(flatten)]
     shape: Shape,
     #[command(flatten)]
     rig: Rig,
     #[command(flatten)]
-    checking: Checking,
+    archives: Archives,
     #[command(flatten)]
-    output: Output,
+    checking: Checking,
+}
+
+impl LocalRun {
+    fn plan(self) -> Result<Plan> {
+        let plan = Plan { archives: self.archives, ..Plan::on_this_machine(self.shape, self.checking)? };
+        let plan = plan.with_rig(self.rig)?;
+        plan.check()?;
+        Ok(plan)
+    }
+}
+
+#[cfg(test)]
+pub fn plan_of(flags: &str) -> Result<Plan> {
+    use clap::{Args, FromArgMatches};
+    let command = LocalRun::augment_args(clap::Command::new("fleet").no_binary_name(true));
+    LocalRun::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)?.plan()
+}
+
+#[derive(clap::Args, Debug)]
+struct NodeProgram {
+    /// Serve the nodes with this `twinlaw` program, so that one generator can time two builds [default: this program]
+    #[arg(long, value_name = "FILE")]
+    node_program: Option<PathBuf>,
+}
+
+impl NodeProgram {
+    fn or<'a>(&'a self, own: &'a Path) -> &'a Path {
+        self.node_program.as_deref().unwrap_or(own)
+    }
 }
 
 #[derive(clap::Subcommand, Debug)]
@@ -62,12 +104,14 @@ enum Command {
         #[command(flatten)]
         shape: Shape,
         #[command(flatten)]
+        archives: Archives,
+        #[command(flatten)]
         checking: Checking,
     },
     /// Make one host's keys, earlier history and offline shifts
     ///
     /// Tablets fetch their first work lists from their plants, so a host with plants goes on serving until it is
-    /// stopped with SIGINT or SIGTERM.
+    /// stopped with SIGINT or SIGTERM. With archives, it says "prepared" only once the earlier history is in eras.
     Prepare(ShareArgs),
     /// Play one host's share. After a crash or a power loss, run the same command again
     Run {
@@ -109,11 +153,15 @@ struct ShareArgs {
     /// Fill a new --data with a copy of this folder, which `prepare` made for a plan of the same size and hosts
     #[arg(long, value_name = "DIR")]
     prepared: Option<PathBuf>,
+    #[command(flatten)]
+    program: NodeProgram,
 }
 
 impl ShareArgs {
     fn open(&self, binary: &Path) -> Result<Arc<Share>> {
-        Share::open(Plan::read(&self.plan)?, &self.host, binary, &self.data, self.prepared.as_deref())
+        let plan = Plan::read(&self.plan)?;
+        plan.archives.check_copyable(self.prepared.as_deref())?;
+        Share::open(plan, &self.host, self.program.or(binary), &self.data, self.prepared.as_deref())
     }
 }
 
@@ -121,17 +169,16 @@ impl ShareArgs {
 pub fn fleet(args: FleetArgs, binary: &Path) -> Result<()> {
     match args.command {
         None => {
-            let plan = Plan::on_this_machine(args.shape, args.checking)?.with_rig(args.rig)?;
-            plan.check()?;
+            let (plan, binary) = (args.run.plan()?, args.program.or(binary));
             if args.find_capacity {
                 return capacity::find(&plan, binary, args.prepared, args.output.json);
             }
             let folders = Folders { data: args.data, records: args.records, prepared: args.prepared };
             on_this_machine(plan, binary, folders, async |_, report| report.give(&args.output))
         }
-        Some(Command::Plan { hosts, output, first_port, shape, checking }) => {
+        Some(Command::Plan { hosts, output, first_port, shape, archives, checking }) => {
             let hosts = std::fs::read_to_string(&hosts).with_context(|| format!("cannot read {}", hosts.display()))?;
-            let plan = Plan::new(shape, checking, &hosts, Some(first_port))?;
+            let plan = Plan { archives, ..Plan::new(shape, checking, &hosts, Some(first_port))? };
             for host in &plan.hosts {
                 println!(
                     "{} at {}: {} plants, {} tablets",
@@ -140,6 +187,9 @@ pub fn fleet(args: FleetArgs, binary: &Path) -> Result<()> {
                     host.plants.len(),
                     host.tablets.len()
                 );
+            }
+            if let Some(site) = plan.rough().map(|rough| rough.slow_site) {
+                println!("Cap all traffic between {site} and the other sites at {SLOW_SITE_MBIT_S} Mbit/s each way.");
             }
             plan.write(&output)
         }
@@ -162,7 +212,7 @@ pub struct Folders {
     pub prepared: Option<PathBuf>,
 }
 
-/// Plays a plan with one host. `finale` then has the report and the running nodes.
+/// Plays a plan with one host. `finale` then has the running nodes and the report, also of a run that failed midway.
 pub fn on_this_machine<T>(
     plan: Plan,
     binary: &Path,
@@ -178,13 +228,17 @@ pub fn on_this_machine<T>(
         anyhow::ensure!(folder.read_dir()?.next().is_none(), "{} is not empty", folder.display());
     }
     let (host, prepared) = (&plan.hosts[0].name, folders.prepared.as_deref());
+    plan.archives.check_copyable(prepared)?;
     if let Some(new) = prepared.filter(|folder| !folder.read_dir().is_ok_and(|mut files| files.next().is_some())) {
         prepare(&Share::open(plan.clone().with_rig(Rig::default())?, host, binary, new, None)?)?;
     }
     let share = Share::open(plan.clone(), host, binary, &data, prepared)?;
     plan.write(&records.join("plan.json"))?;
     with_nodes(&share, async {
-        play(&share, None, &records).await?;
+        // The report names any other failure among its wrong answers.
+        play(&share, None, &records).await.or_else(|error| {
+            if error.is::<Interrupted>() || share.start_unix_ms().is_none() { Err(error) } else { Ok(()) }
+        })?;
         let report = Report::new(&plan, &records::read(&records)?, &Faults::default());
         share.supervise(finale(&share, report)).await
     })
@@ -193,6 +247,7 @@ pub fn on_this_machine<T>(
 fn prepare(share: &Arc<Share>) -> Result<()> {
     with_nodes(share, async {
         share.supervise(share.prepare()).await?;
+        share.supervise(share.await_eras()).await?;
         if share.plan.is_one_host() || !share.holds_plants() {
             share.say("prepared");
             return Ok(());

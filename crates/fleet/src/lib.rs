@@ -4,8 +4,10 @@
 //! and writes [`records`]; the report merges them, checks them and gives the figures. One machine is a plan with
 //! one host.
 
+mod archives;
 mod capacity;
 mod commands;
+mod days;
 mod demo;
 pub mod earlier;
 mod host;

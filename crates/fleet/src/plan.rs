@@ -6,6 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::archives::Archives;
+use crate::days::{Rough, sized};
 use crate::rig::{Rig, site_name};
 use crate::workload::{Node, Shape, Workload};
 
@@ -22,11 +24,14 @@ const PORT_LIMIT: u32 = 16_384;
 #[serde(deny_unknown_fields)]
 pub struct Checking {
     /// Plants that check every part; each other plant checks two slices of them [default: all, or 1 in a large run]
-    #[arg(long)]
+    #[arg(long, default_value_ifs(sized(None, "0")))]
     pub thorough_plants: Option<u32>,
     /// How long a node may take over any one thing before the run fails [default: 120, or 900 on several hosts]
     #[arg(long)]
     pub patience_s: Option<u32>,
+    /// How long after the last shift change requests may still be open. The run then fails, and reports [default: 600]
+    #[arg(long)]
+    pub overtime_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +60,7 @@ pub struct Plan {
     pub hosts: Vec<Host>,
     #[serde(default, skip_serializing_if = "Rig::is_plain")]
     pub rig: Rig,
+    pub archives: Archives,
 }
 
 impl Plan {
@@ -78,9 +84,16 @@ impl Plan {
     pub fn check(&self) -> Result<()> {
         self.shape.check()?;
         self.rig.check(&self.shape)?;
+        self.archives.check(self.is_one_host())?;
+        self.shape.rough_day.then(|| Rough::of(self)).transpose()?;
         let most_survive = 2 * self.shape.doomed_plants.len() < self.shape.plants as usize;
         ensure!(most_survive, "--destroy-s needs over half of the plants at other sites than plant 0");
         Ok(())
+    }
+
+    /// The rough day's faults, if the plan has them and the sites for them.
+    pub fn rough(&self) -> Option<Rough> {
+        self.shape.rough_day.then(|| Rough::of(self).ok())?
     }
 
     pub fn site(&self, plant: u32) -> String {
@@ -117,7 +130,8 @@ impl Plan {
             let emptiest = *near.iter().min_by_key(|&&host| hosts[host].tablets.len()).expect("a host takes tablets");
             hosts[emptiest].tablets.push(tablet);
         }
-        Ok(Plan { shape, checking, first_port, hosts, rig: Rig::default() }.with_doomed_plants())
+        let (rig, archives) = Default::default();
+        Ok(Plan { shape, checking, first_port, hosts, rig, archives }.with_doomed_plants())
     }
 
     pub fn read(path: &Path) -> Result<Plan> {
@@ -149,6 +163,7 @@ impl Plan {
             hold_probe_rate: 0,
             duration_s: 0,
             storm: false,
+            rough_day: false,
             shifts: 0,
             gap_s: 0,
             destroy_s: None,
@@ -181,6 +196,10 @@ impl Plan {
         let faults_us: i64 = self.rig.faults_us().map(|(from_us, to_us)| to_us - from_us).sum();
         i64::from(self.checking.patience_s.unwrap_or(if self.is_one_host() { 120 } else { 900 })) * 1_000_000
             + faults_us
+    }
+
+    pub fn overtime_us(&self) -> i64 {
+        i64::from(self.checking.overtime_s.unwrap_or(600)) * 1_000_000
     }
 
     fn is_small(&self) -> bool {

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::days::sized;
 use crate::workload::Shape;
 
 /// The reference fleet's sites stand in four pairs. These are the round trips between pairs, and on the diagonal
@@ -17,6 +18,8 @@ const TABLET_MBIT_S: u32 = 200;
 pub struct Rig {
     /// Put the plants at this many of the reference fleet's sites, 12 to 210 ms apart, and cap each link
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=8))]
+    #[arg(default_value_if("reference", "true", None), default_value_if("rough_day", "true", "3"))]
+    #[arg(default_value_ifs(sized(None, "2")))]
     pub sites: Option<u32>,
     /// Cap each plant's link, each way [default: 1000 with any flag for sites, links or faults]
     #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
@@ -26,14 +29,8 @@ pub struct Rig {
     pub tablet_mbit_s: Option<u32>,
     /// Pin each plant to this many cores; tablets and the generator get those that are left
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(default_value_ifs(sized(None, "2")))]
     pub plant_cores: Option<u32>,
-    /// Give the plants two archives, and each this `serve --disk-budget`
-    #[arg(long, value_name = "SIZE")]
-    pub disk_budget: Option<String>,
-    /// Give them only one, to save room
-    #[arg(long, requires = "disk_budget")]
-    #[serde(default)]
-    pub one_archive: bool,
     /// Split the last sites off from the others between these seconds of the run
     #[arg(long, num_args = 2, value_names = ["FROM", "TO"], requires = "sites", action = clap::ArgAction::Set)]
     pub split_s: Option<Vec<u32>>,
@@ -74,15 +71,11 @@ impl Rig {
 
     /// Whether nodes reach plants through the harness.
     pub fn has_wires(&self) -> bool {
-        !Rig { plant_cores: None, disk_budget: None, one_archive: false, ..self.clone() }.is_plain()
+        !Rig { plant_cores: None, ..self.clone() }.is_plain()
     }
 
     pub fn faults_us(&self) -> impl Iterator<Item = (i64, i64)> {
         span_us(&self.split_s).into_iter().chain(span_us(&self.kill_s))
-    }
-
-    pub fn archive_count(&self) -> usize {
-        if self.one_archive { 1 } else { 2 }
     }
 
     fn site_count(&self) -> u32 {
@@ -121,11 +114,9 @@ impl Rig {
             |(from_us, to_us): (i64, i64)| format!("from {} s to {} s", from_us / 1_000_000, to_us / 1_000_000);
         let links = format!("Imitated: {sites} sites, {plant} Mbit/s for each plant and {tablet} for each tablet.");
         let split = |span| format!("The last {} sites were split off {}.", self.split_site_count(), between(span));
-        let archives = if self.one_archive { "one archive" } else { "two archives" };
         let notes = [
             self.has_wires().then_some(links),
             self.plant_cores.map(|cores| format!("Each plant was pinned to {cores} cores.")),
-            self.disk_budget.as_ref().map(|size| format!("Each plant had {archives}, and a budget of {size}.")),
             span_us(&self.split_s).map(split),
             span_us(&self.kill_s).map(|span| format!("Plant 0 was down {}.", between(span))),
         ];

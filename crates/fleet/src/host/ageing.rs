@@ -1,44 +1,75 @@
 //! A run in which plants move their old history into archives.
 
 use std::ffi::OsString;
-use std::path::Path;
 
 use anyhow::{Context, Result};
 use tokio::time::Instant;
 use twinlaw_runtime::folder::DataFolder;
 
-use super::clock::elapsed_us;
-use super::{Share, plants};
-use crate::records::{Growth, Record};
+use super::api::{Api, Archived, Status};
+use super::clock::{Clock, elapsed_us};
+use super::{Share, plants, usage};
+use crate::records::{EraSample, Growth, Record};
 use crate::workload::Node;
 
 /// How many parts a wiped plant must read as it did before.
 const COMPARED_PARTS: usize = 100;
+const ERA_SAMPLE_PERIOD_US: i64 = 2_000_000;
 
-/// Makes the archives' folders, and returns the options that give them to a plant.
+/// Makes the archives' folders if the plan names no places, and returns the options that give the archives to a plant.
 pub fn archive_options(share: &Share) -> Result<Vec<OsString>> {
-    let Some(budget) = &share.plan.rig.disk_budget else { return Ok(Vec::new()) };
-    let count = share.plan.rig.archive_count();
+    let archives = &share.plan.archives;
+    let Some(budget) = &archives.disk_budget else { return Ok(Vec::new()) };
+    let count = archives.count();
     let mut options = ["--disk-budget", budget, "--min-archives", &count.to_string()].map(OsString::from).to_vec();
-    for folder in ('a'..).take(count).map(|letter| share.data.join(format!("archive-{letter}"))) {
+    options.extend(archives.places.iter().flat_map(|place| ["--archive".into(), place.into()]));
+    for letter in ('a'..).take(count - archives.places.len()) {
+        let folder = share.data.join(format!("archive-{letter}"));
         std::fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
         options.extend(["--archive".into(), folder.into()]);
     }
     Ok(options)
 }
 
-/// A file that goes meanwhile counts as empty.
-fn size_bytes(path: &Path) -> u64 {
-    match path.read_dir() {
-        Ok(entries) => entries.flatten().map(|entry| size_bytes(&entry.path())).sum(),
-        Err(_) => path.metadata().map_or(0, |file| file.len()),
+impl Share {
+    /// Waits until the earlier history is in eras, as that of a fleet that has run for years would be.
+    pub async fn await_eras(&self) -> Result<()> {
+        for api in self.host.plants.iter().map(|plant| self.api(Node::Plant(*plant))) {
+            let lag = async || {
+                let archive = api.status().await?.archive;
+                // A plant begins an era at a 64th of its budget, or sooner.
+                anyhow::Ok(
+                    archive.filter(|it| it.unarchived_bytes > it.budget_bytes / 64).map(|it| it.unarchived_bytes),
+                )
+            };
+            while let Some(bytes) = lag().await? {
+                self.say(format_args!("{} has {} MB of log that is in no era", api.node, bytes / 1_000_000));
+                let has_moved = || async { Ok(lag().await? != Some(bytes)) };
+                self.poll_until(format!("{} has another era", api.node), has_moved).await?;
+            }
+        }
+        Ok(())
     }
+}
+
+/// Records how far a plant's eras lag, until this is dropped. Without archives it does nothing.
+pub async fn sample_eras(share: &Share, clock: Clock, (plant, api): (u32, Api)) -> Result<()> {
+    clock.until(0).await;
+    while share.plan.archives.disk_budget.is_some() {
+        let Status { log_bytes, archive, .. } = api.status().await?;
+        let Archived { unarchived_bytes, floor_bytes, budget_bytes, .. } = archive.context("a plant has no archive")?;
+        let at_us = clock.now_us();
+        let sample = EraSample { plant, at_us, log_bytes, unarchived_bytes, floor_bytes, budget_bytes };
+        share.journal.add(Record::ErasSampled(sample));
+        clock.until(at_us + ERA_SAMPLE_PERIOD_US).await;
+    }
+    Ok(())
 }
 
 pub async fn record_growth(share: &Share, plant: u32, shift: u32, memory_bytes: u64, cpu_us: u64) -> Result<()> {
     let status = share.api(Node::Plant(plant)).for_probes().status().await?;
     let folder = share.data.join(Node::Plant(plant).to_string());
-    let disk_bytes = tokio::task::spawn_blocking(move || size_bytes(&folder)).await?;
+    let disk_bytes = tokio::task::spawn_blocking(move || usage::disk_bytes(&folder)).await?;
     let eras = status.archive.map_or(0, |archive| archive.era);
     share.journal.add(Record::Grown(Growth {
         shift,

@@ -1,6 +1,7 @@
 //! A client for one node's public HTTP API.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
+use twinlaw_history::PhotoId;
 
 use super::http::{Client, Response};
 use crate::workload::{Node, Part};
@@ -25,7 +27,11 @@ const BUSY_PATIENCE: u32 = 10;
 /// Requests in flight to one node. One that has to wait for room is late, and that counts in its delay. Probes have room
 /// of their own, as another user would. Together they stay below a node's limit of connections.
 const IN_FLIGHT_MAX: usize = 3_500;
+/// A plant with a full disk advises no time to wait. It has room again once it has dropped history.
+const DISK_FULL: u16 = 507;
+const DISK_FULL_PAUSE: Duration = Duration::from_secs(1);
 const FOUND: &str = "/v1/found";
+const HELD_PHOTOS: &str = "/v1/held-photos";
 const KNOWN: &str = "/v1/known";
 const ORDERS: &str = "/v1/orders";
 const SYNC: &str = "/v1/sync";
@@ -47,12 +53,16 @@ pub struct Status {
     pub history_hash: String,
     pub log_bytes: u64,
     pub index_bytes: u64,
+    pub photos_missing: u64,
     pub archive: Option<Archived>,
 }
 
 #[derive(Debug, Deserialize)]
 pub struct Archived {
     pub era: u64,
+    pub unarchived_bytes: u64,
+    pub floor_bytes: u64,
+    pub budget_bytes: u64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -61,12 +71,9 @@ pub struct Receipt {
     pub verdict: String,
     pub reason: Option<String>,
     pub copies: u32,
-    /// Earlier releases do not say.
-    #[serde(default)]
     pub sites: u32,
     pub waited: bool,
     /// A release that waited until its plant had heard from enough others.
-    #[serde(default)]
     pub waited_for_touch: bool,
 }
 
@@ -187,6 +194,23 @@ impl Api {
         self.about("trail", &part.to_string(), "").await
     }
 
+    /// A photo's bytes, which the node may have to fetch, or `None` if it finds no such photo.
+    pub async fn photo(&self, id: PhotoId) -> Result<Option<Bytes>> {
+        let answer = self.call("GET", &format!("/v1/photo?id={id}"), None, Bytes::new()).await?;
+        Ok(answer.found.then_some(answer.body))
+    }
+
+    /// Those of the photos that are on the node's own disk, or `None` if its program has no such call.
+    pub async fn held_photos(&self, ids: impl Iterator<Item = PhotoId>) -> Result<Option<BTreeSet<PhotoId>>> {
+        #[derive(Deserialize)]
+        struct Held {
+            held: BTreeSet<PhotoId>,
+        }
+        let body = json!({"ids": Vec::from_iter(ids)}).to_string();
+        let answer = self.call("POST", HELD_PHOTOS, None, body.into()).await?;
+        answer.found.then(|| Ok(self.parse::<Held>(&answer.body)?.held)).transpose()
+    }
+
     pub fn parse<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
         let start = || String::from_utf8_lossy(&body[..body.len().min(400)]);
         serde_json::from_slice(body).with_context(|| format!("{} gave an unexpected answer: {}", self.node, start()))
@@ -199,7 +223,7 @@ impl Api {
     }
 
     /// Sends a request until it succeeds or patience runs out. Every request here is safe to repeat. A node may be
-    /// busy, catching up or out of reach of its peer; any other error, but an unknown part, ends the run.
+    /// busy, full, catching up or out of reach of its peer; any other error, but an unknown part, ends the run.
     async fn call(&self, method: &str, path: &str, key: Option<&str>, body: Bytes) -> Result<Answer> {
         self.call_with(method, path, key, |_| body.clone()).await
     }
@@ -228,17 +252,17 @@ impl Api {
                 let sent = body(retries);
                 match self.client.send(method, path, &headers, &sent).await {
                     Ok(Response { status, body: answer, retry_after }) => {
-                        if (200..300).contains(&status)
-                            || (status == 404 && (method == "GET" || [KNOWN, FOUND].contains(&path)))
-                        {
+                        let may_be_unknown = method == "GET" || [KNOWN, FOUND, HELD_PHOTOS].contains(&path);
+                        if (200..300).contains(&status) || (status == 404 && may_be_unknown) {
                             let (found, body) = (status != 404, answer.into());
                             return Ok(Answer { found, body, sent_at, retries, refused, out_of_touch });
                         }
                         let problem = format!("{status}: {}", String::from_utf8_lossy(&answer));
-                        if !matches!(status, 502..=504) {
+                        if !matches!(status, 502..=504 | DISK_FULL) {
                             bail!(problem);
                         }
                         last = problem.into();
+                        let retry_after = retry_after.or((status == DISK_FULL).then_some(DISK_FULL_PAUSE));
                         // Reads are the run's instruments, and are soon repeated. So is a sync with another plant.
                         let is_load = path == ORDERS || (path == SYNC && (retries > 0 || body(1) == sent));
                         if let Some(retry_after) = retry_after.filter(|_| is_load) {
@@ -286,7 +310,9 @@ mod tests {
                 Api::new(Node::Plant(0), listener.local_addr().unwrap().to_string(), "t", Duration::from_secs(60));
             let node = async {
                 let (mut socket, _) = listener.accept().await.unwrap();
-                let receipt = json!({"order": "1", "verdict": "accepted", "copies": 2, "waited": false});
+                let receipt = json!({
+                    "order": "1", "verdict": "accepted", "copies": 2, "sites": 2, "waited": false, "waited_for_touch": false
+                });
                 let mut asked_at = Vec::new();
                 for (status, body) in [(503, json!({"code": code}).to_string()), (200, receipt.to_string())] {
                     assert!(socket.read(&mut [0; 1_000]).await.unwrap() > 0);

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+/// A year into the run.
+pub const NEVER_US: i64 = 365 * 86_400_000_000;
+
 /// Reads the wall clock once, so that a later step of it moves nothing.
 #[derive(Clone, Copy)]
 pub struct Clock {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
+use twinlaw_history::PhotoId;
 
 use super::api::{Api, Reading};
-use super::{Share, tablets};
+use super::{Share, photos, tablets};
 use crate::records::{PartSet, PatchFields, Record, Tally};
 use crate::workload::inspection::Length;
 use crate::workload::orders::KEY_PREFIX;
@@ -31,11 +32,17 @@ struct Line<'a> {
     unit: Option<&'a str>,
     gauge: Option<&'a str>,
     text: Option<Cow<'a, str>>,
+    attachment: Option<Attachment>,
     key: Option<&'a str>,
     order: Option<&'a str>,
     verdict: Option<&'a str>,
     #[serde(borrow, default)]
     steps: Vec<StepLine<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Attachment {
+    photo: PhotoId,
 }
 
 #[derive(Deserialize)]
@@ -52,6 +59,7 @@ struct Trail {
     /// A destroyed site's last orders, by key. They are not among the `writers`' tallies.
     last_orders: BTreeMap<String, Tally>,
     has_failure: bool,
+    photos: Vec<PhotoId>,
 }
 
 impl Trail {
@@ -65,7 +73,10 @@ impl Trail {
             match (share.writers.get(line.writer).copied(), line.kind) {
                 (Some(node @ Node::Tablet(_)), _) => {
                     let Line { id, kind, by, characteristic, value, unit, gauge, .. } = line;
-                    let optional = [by, characteristic, value, unit, gauge, line.text.as_deref()];
+                    let photo = line.attachment.map(|attachment| attachment.photo);
+                    trail.photos.extend(photo);
+                    let photo = photo.map(|id| id.to_string());
+                    let optional = [by, characteristic, value, unit, gauge, line.text.as_deref(), photo.as_deref()];
                     let at_ms = line.at.map_or(0, jiff::Timestamp::as_millisecond);
                     let fields = PatchFields { part: &name, id, kind, at_ms, optional };
                     *trail.writers.entry(node).or_default() += Tally::patch(&fields);
@@ -146,7 +157,9 @@ async fn inspect_plant(share: &Arc<Share>, plant: u32, touched: &[Part]) -> Resu
     let parts: Vec<Part> = touched.iter().copied().filter(|part| slices.contains(&part.slice(count))).collect();
     let mut parts =
         stream::iter(parts).map(|part| inspect_part(share, &api, part)).buffer_unordered(READS_IN_FLIGHT_MAX);
+    let mut photos = 0;
     while let Some((part, reading, trail)) = parts.try_next().await? {
+        photos += trail.photos.len() as u64;
         *readings.entry(part.slice(count)).or_default() += reading;
         trail.writers.into_iter().for_each(|(writer, tally)| *writers.entry(writer).or_default() += tally);
         trail.last_orders.into_iter().for_each(|(key, tally)| *last_orders.entry(key).or_default() += tally);
@@ -154,6 +167,7 @@ async fn inspect_plant(share: &Arc<Share>, plant: u32, touched: &[Part]) -> Resu
     for (slice, readings) in readings {
         share.journal.add(Record::Read { node: api.node, parts: PartSet::Slice(slice), readings });
     }
+    share.journal.add(Record::PhotosRead { plant, count: photos });
     share.journal.add(Record::Found { plant, slices, writers, last_orders });
     Ok(())
 }
@@ -165,20 +179,24 @@ async fn inspect_part(share: &Arc<Share>, api: &Api, part: Part) -> Result<(Part
         }
         return Ok((part, Tally::default(), Trail::default()));
     };
-    let api = api.clone();
+    let reader = api.clone();
     let check = move |share: &Share| {
-        let (reading, trail) = (api.parse::<Reading>(&bytes)?, Trail::parse(share, part, &trail)?);
+        let (reading, trail) = (reader.parse::<Reading>(&bytes)?, Trail::parse(share, part, &trail)?);
         if reading.entries != trail.lines {
-            let (node, entries, lines) = (api.node, reading.entries, trail.lines);
+            let (node, entries, lines) = (reader.node, reading.entries, trail.lines);
             share.wrong(format!("at {node}, {part} has {entries} entries in its reading and {lines} in its trail"));
         }
         // No order of the run disposes of a measurement, so a failing one stays an open finding.
         if trail.has_failure && !reading.revisions.is_empty() && matches!(&*reading.status, "released" | "in-work") {
-            share.wrong(format!("{} reads {part} as {}, though a measurement fails", api.node, reading.status));
+            share.wrong(format!("{} reads {part} as {}, though a measurement fails", reader.node, reading.status));
         }
         Ok((part, Tally::reading(&bytes), trail))
     };
-    share.blocking(check).await
+    let (part, reading, trail) = share.blocking(check).await?;
+    for id in &trail.photos {
+        photos::read_back(api, *id).await?.into_iter().for_each(|what| share.wrong(what));
+    }
+    Ok((part, reading, trail))
 }
 
 async fn inspect_tablet(share: &Share, tablet: u32) -> Result<()> {

@@ -11,6 +11,8 @@ pub mod folders;
 mod http;
 mod inspect;
 mod nodes;
+mod pauses;
+mod photos;
 mod pinning;
 mod plants;
 pub mod process;
@@ -23,22 +25,22 @@ mod wires;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures_util::future::try_join;
+use futures_util::future::try_join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
+use twinlaw_history::PhotoId;
 
 use self::api::Api;
-use self::clock::Clock;
+use self::clock::{Clock, NEVER_US};
 use self::nodes::Nodes;
-use self::usage::Meter;
 use self::wires::Wires;
 use crate::keys::Keys;
 use crate::plan::{Host, Plan};
@@ -60,6 +62,8 @@ pub struct Share {
     writer_ids: HashMap<Node, String>,
     /// The keys of a destroyed site's last orders, and the parts that may be lost with them.
     last_orders: (HashSet<String>, HashSet<Part>),
+    /// By the photos' numbers. Only a host with plants needs them.
+    photo_ids: OnceLock<Vec<PhotoId>>,
     /// Plants listen elsewhere than in the preparation, so a tablet cannot go on to others by itself.
     has_new_ports: bool,
     /// Every plant's folder is a copy, so one must be told that they are the whole fleet.
@@ -102,6 +106,7 @@ impl Share {
                     .filter(|it| !workload.has_earlier_history(*it))
                     .collect(),
             ),
+            photo_ids: OnceLock::new(),
             has_new_ports: prepared.is_some() && plan.first_port.is_none(),
             is_copied: prepared.is_some(),
             _lock: lock,
@@ -144,7 +149,15 @@ impl Share {
     /// Steps that an earlier try finished are left out.
     pub async fn prepare(self: &Arc<Self>) -> Result<()> {
         self.blocking(folders::make).await?;
+        if self.holds_plants() {
+            let ids = self.blocking(photos::ids).await?;
+            self.photo_ids.get_or_init(|| ids);
+        }
         self.start_nodes().await?;
+        // Before the start, so that plants make eras of the earlier history meanwhile.
+        if self.host.plants.contains(&0) {
+            self.api(Node::Plant(0)).found(self.is_copied).await?;
+        }
         self.say(format_args!("{} plants and {} tablets are running", self.host.plants.len(), self.host.tablets.len()));
         self.each(self.host.nodes(), |share, node| async move {
             match node {
@@ -158,10 +171,6 @@ impl Share {
     /// Plays every shift change from `start_unix_ms`, or at once, and checks the outcome.
     pub async fn play(self: &Arc<Self>, start_unix_ms: Option<i64>) -> Result<()> {
         folders::mark_played(&self.data)?;
-        // Not before, since the first plant's peers may be on hosts that are prepared later.
-        if self.host.plants.contains(&0) {
-            self.api(Node::Plant(0)).found(self.is_copied).await?;
-        }
         if start_unix_ms.is_none() {
             self.each(self.host.plants.clone(), async |share, plant| plants::await_ready(&share, plant).await).await?;
         }
@@ -176,30 +185,75 @@ impl Share {
             _ => self.say(format_args!("the shift change started {:.1} s ago", late_us as f64 / 1e6)),
         }
 
+        // These clients follow a plant through a restart.
+        let plants = Vec::from_iter(self.host.plants.iter().map(|&it| (it, self.api(Node::Plant(it)).for_probes())));
+        let survivors = || plants.iter().filter(|(plant, _)| !self.plan.shape.is_doomed(*plant));
+        let is_over = AtomicBool::new(false);
+        let load = async {
+            self.play_load(clock).await?;
+            wind_down::await_end(self).await?;
+            is_over.store(true, Ordering::Relaxed);
+            Ok(())
+        };
+        let photos = try_join_all(plants.iter().map(async |plant| {
+            tokio::select! {
+                outcome = photos::watch(self, clock, plant.clone(), &is_over) => outcome,
+                () = clock.until(self.plan.shape.doom_us(plant.0).unwrap_or(NEVER_US)) => Ok(()),
+            }
+        }));
+        let samples = async {
+            let usage = try_join_all(plants.iter().map(|(plant, _)| usage::sample_plant(self, clock, *plant)));
+            let eras = try_join_all(survivors().map(|plant| ageing::sample_eras(self, clock, plant.clone())));
+            tokio::try_join!(usage, eras)?;
+            std::future::pending().await
+        };
+        let overtime_us = self.plan.overtime_us();
+        tokio::select! {
+            outcome = async { tokio::try_join!(load, photos) } => drop(outcome?),
+            outcome = samples => return outcome,
+            () = clock.until(self.workload.end_us().max(late_us) + overtime_us) => {
+                bail!("the fleet had not caught up {} s after the last shift change", overtime_us / 1_000_000)
+            }
+        }
+        wind_down::wind_down(self).await?;
+        self.journal.add(Record::Finished { host: self.host.name.clone() });
+        Ok(())
+    }
+
+    /// Sends every request of this host's nodes, causes their faults, and waits for every answer.
+    async fn play_load(self: &Arc<Self>, clock: Clock) -> Result<()> {
         let nodes = self.each(self.host.nodes(), move |share, node| async move {
             match node {
                 Node::Plant(plant) => plants::play(&share, clock, plant).await,
                 Node::Tablet(tablet) => tablets::play(&share, clock, tablet).await,
             }
         });
-        clock.until(-300_000).await;
-        let before = Meter::of_process(std::process::id(), clock);
+        let slow = self.plan.rough().into_iter().flat_map(|rough| rough.slow_plants);
+        let slow = Vec::from_iter(slow.filter(|plant| self.host.plants.contains(plant)));
+        let pauses = self.each(slow, move |share, plant| async move { pauses::slow_down(&share, clock, plant).await });
+        let (losses, cost) = (restart::lose_plants(self, clock), usage::meter_generator(self, clock));
         tokio::select! {
-            outcome = try_join(nodes, restart::lose_largest_plant(self, clock)) => drop(outcome?),
-            () = self.show_progress(clock) => {}
+            outcome = async { tokio::try_join!(nodes, pauses, losses, cost) } => outcome.map(drop),
+            () = self.show_progress(clock) => Ok(()),
         }
-        let usage = Meter::of_process(std::process::id(), clock).since(&before);
-        self.journal.add(Record::Generated { host: self.host.name.clone(), usage });
-        wind_down::wind_down(self).await?;
-        self.journal.add(Record::Finished { host: self.host.name.clone() });
-        Ok(())
     }
 
     /// Writes this host's records into `folder`, with the error that ended its share, if one did.
     pub fn write_records(&self, folder: &Path, failure: Option<&anyhow::Error>) -> Result<()> {
         let mut records: Vec<Record> = self.journal.collect(|record| Some(record.clone()));
+        let stopped_us = self.start_unix_ms().map(|start_unix_ms| Clock::starting_at(start_unix_ms).now_us());
+        records.extend(stopped_us.map(|at_us| Record::Stopped { host: self.host.name.clone(), at_us }));
         records.extend(failure.map(|error| Record::Wrong { what: format!("{}: {error:#}", self.host.name) }));
         crate::records::write(folder, &self.host.name, records)
+    }
+
+    /// `None` until this host has begun to play.
+    pub fn start_unix_ms(&self) -> Option<i64> {
+        let starts: Vec<i64> = self.journal.collect(|record| match record {
+            Record::Started { start_unix_ms, .. } => Some(*start_unix_ms),
+            _ => None,
+        });
+        starts.last().copied()
     }
 
     /// How many threads should time requests. Spare ones would only wake each other, on cores that plants need.

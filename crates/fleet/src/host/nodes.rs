@@ -11,30 +11,47 @@ use super::{Share, cores};
 use crate::workload::Node;
 
 #[derive(Default)]
-pub struct Nodes(Mutex<BTreeMap<Node, Process>>);
+pub struct Nodes {
+    running: Mutex<BTreeMap<Node, Process>>,
+    /// The pauses that no sample has counted yet.
+    paused_us: Mutex<BTreeMap<Node, u64>>,
+}
 
 impl Nodes {
     /// The node must be running on this host.
     pub fn with<T>(&self, node: Node, look: impl FnOnce(&Process) -> T) -> T {
-        look(self.0.lock().get(&node).unwrap_or_else(|| panic!("{node} is not running on this host")))
+        look(self.running.lock().get(&node).unwrap_or_else(|| panic!("{node} is not running on this host")))
     }
 
     /// `None` while the node is down.
     pub fn rss_anon_bytes(&self, node: Node) -> Option<u64> {
-        self.0.lock().get(&node)?.rss_anon_bytes()
+        self.running.lock().get(&node)?.rss_anon_bytes()
+    }
+
+    /// `None` while the node is down.
+    pub fn pid(&self, node: Node) -> Option<u32> {
+        self.running.lock().get(&node).map(Process::pid)
+    }
+
+    pub fn add_paused_us(&self, node: Node, paused_us: u64) {
+        *self.paused_us.lock().entry(node).or_default() += paused_us;
+    }
+
+    pub fn take_paused_us(&self, node: Node) -> u64 {
+        self.paused_us.lock().remove(&node).unwrap_or(0)
     }
 
     pub fn check_alive(&self) -> Result<()> {
-        self.0.lock().values().try_for_each(Process::check_alive)
+        self.running.lock().values().try_for_each(Process::check_alive)
     }
 
     /// Ends a node with SIGKILL, and says how to start it again.
     pub fn kill(&self, node: Node) -> Launch {
-        self.0.lock().remove(&node).expect("the node is running").launch
+        self.running.lock().remove(&node).expect("the node is running").launch
     }
 
     pub fn stop(&self) {
-        self.0.lock().clear();
+        self.running.lock().clear();
     }
 }
 
@@ -59,13 +76,13 @@ impl Share {
         }
         let spawned = |pid| self.wires.iter().for_each(|wires| wires.expect(node, pid, None));
         let process = Process::start_and_tell(launch, spawned).await?;
-        self.nodes.0.lock().insert(node, process);
+        self.nodes.running.lock().insert(node, process);
         self.expect_call(node);
         Ok(())
     }
 
     pub(super) async fn await_running(&self, node: Node) -> Result<()> {
-        self.poll_until(format!("{node} runs"), || async { Ok(self.nodes.0.lock().contains_key(&node)) }).await
+        self.poll_until(format!("{node} runs"), || async { Ok(self.nodes.running.lock().contains_key(&node)) }).await
     }
 
     /// Makes it quick for a door to tell that it is this node which calls.

@@ -16,7 +16,7 @@ pub fn deal(plan: &Plan) -> Result<Vec<Vec<usize>>> {
 }
 
 #[cfg(target_os = "linux")]
-fn allowed() -> Result<Vec<usize>> {
+pub fn allowed() -> Result<Vec<usize>> {
     let set = rustix::thread::sched_getaffinity(None)?;
     Ok((0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect())
 }
@@ -30,7 +30,7 @@ pub fn pin(cores: &[usize]) -> std::io::Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn allowed() -> Result<Vec<usize>> {
+pub fn allowed() -> Result<Vec<usize>> {
     anyhow::bail!("--plant-cores works only on Linux")
 }
 

@@ -10,8 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::api::Api;
 use super::clock::{Clock, elapsed_us, micros};
-use super::usage::Meter;
-use super::{Share, ageing, destruction, inspect};
+use super::{Share, ageing, destruction, inspect, usage};
 use crate::records::{Answered, Histogram, Record, Tally};
 use crate::workload::orders::Order;
 use crate::workload::{Node, Part};
@@ -52,20 +51,24 @@ async fn play_shifts(share: &Share, clock: Clock, plant: u32) -> Result<()> {
     if !share.has_record(|record| matches!(record, Record::Sized { plant: at, .. } if *at == plant.number)) {
         record_size(share, plant.number, false).await?;
     }
-    let (before, mut last) = (Meter::of_plant(share, plant.number, clock).await?, None);
-    for shift in 0..share.plan.shape.shifts {
-        let peak_bytes = plant.play_shift(shift).await?;
-        if share.plan.shape.is_long() {
-            share.await_running(plant.api.node).await?;
-            let now = Meter::of_plant(share, plant.number, clock).await?;
-            let cpu_us = now.since(last.as_ref().unwrap_or(&before)).cpu_us;
-            ageing::record_growth(share, plant.number, shift, peak_bytes, cpu_us).await?;
-            last = Some(now);
+    let cpu_us = || share.nodes.pid(plant.api.node).and_then(usage::cpu_us).unwrap_or(0);
+    let shifts = async {
+        let mut last_cpu_us = cpu_us();
+        for shift in 0..share.plan.shape.shifts {
+            let peak_bytes = plant.play_shift(shift).await?;
+            if share.plan.shape.is_long() {
+                share.await_running(plant.api.node).await?;
+                // Of a plant that was restarted, only the last process counts.
+                let (before_us, now_us) = (last_cpu_us, cpu_us());
+                let used_us = now_us.checked_sub(before_us).unwrap_or(now_us);
+                last_cpu_us = now_us;
+                ageing::record_growth(share, plant.number, shift, peak_bytes, used_us).await?;
+            }
         }
-    }
+        Ok(())
+    };
+    tokio::try_join!(shifts, plant.count_sent_bytes())?;
     share.await_running(plant.api.node).await?;
-    let usage = Meter::of_plant(share, plant.number, clock).await?.since(&before);
-    share.journal.add(Record::Used { plant: plant.number, usage });
     mark(share, plant.number, Part::End(plant.number)).await
 }
 
@@ -96,6 +99,15 @@ struct Plant<'a> {
 }
 
 impl Plant<'_> {
+    async fn count_sent_bytes(&self) -> Result<()> {
+        let (pid, before) = (self.share.nodes.pid(self.api.node), self.probes.sent_bytes().await?);
+        self.clock.until(self.share.workload.end_us()).await;
+        let now = self.probes.sent_bytes().await?;
+        let bytes = if pid == self.share.nodes.pid(self.api.node) { now - before } else { now };
+        self.share.journal.add(Record::Sent { plant: self.number, bytes });
+        Ok(())
+    }
+
     /// Gives the plant's peak memory.
     async fn play_shift(&self, shift: u32) -> Result<u64> {
         let workload = &self.share.workload;

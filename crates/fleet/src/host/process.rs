@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
@@ -111,6 +112,13 @@ impl Process {
         self.child.0.lock().id()
     }
 
+    pub(super) fn signal(&self, signal: Signal) -> Result<()> {
+        let child = &mut *self.child.0.lock();
+        // The id of a child that has been reaped may be another process's by now.
+        ensure!(child.try_wait()?.is_none(), "{} has ended", self.launch.node);
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
     /// The node's memory apart from page cache.
     pub fn rss_anon_bytes(&self) -> Option<u64> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid())).ok()?;
@@ -137,7 +145,7 @@ fn tail(log: &Path) -> String {
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn before_exec(command: &mut Command, cores: Vec<usize>) {
-    use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+    use rustix::process::{getpid, getppid, set_parent_process_death_signal};
     let parent = getpid();
     // SAFETY: between fork and exec the closure makes three system calls, and neither allocates nor takes a lock.
     unsafe {

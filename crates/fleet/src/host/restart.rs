@@ -1,6 +1,7 @@
 //! Killing plants: as a fault during the run, and after it to time their recovery.
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use tokio::time::Instant;
 
 use super::api::Reading;
@@ -10,10 +11,17 @@ use crate::records::Record;
 use crate::rig::span_us;
 use crate::workload::{Node, Part};
 
-/// Keeps the largest plant down for as long as the plan says, if it does. Its clients wait, and find it again.
-pub async fn lose_largest_plant(share: &Share, clock: Clock) -> Result<()> {
-    let Some((from_us, to_us)) = span_us(&share.plan.rig.kill_s) else { return Ok(()) };
-    let (node, clients) = (Node::Plant(0), share.api(Node::Plant(0)));
+/// Kills each of this host's plants that the plan loses for a while.
+pub async fn lose_plants(share: &Share, clock: Clock) -> Result<()> {
+    let killed = span_us(&share.plan.rig.kill_s).map(|span_us| (0, span_us));
+    let restarted = share.plan.rough().map(|rough| (rough.restarted_plant, (rough.restart_us, rough.restart_us)));
+    let lost = killed.into_iter().chain(restarted).filter(|(plant, _)| share.host.plants.contains(plant));
+    try_join_all(lost.map(|(plant, span_us)| lose_plant(share, clock, plant, span_us))).await.map(drop)
+}
+
+/// The plant's clients wait, and find it again.
+async fn lose_plant(share: &Share, clock: Clock, plant: u32, (from_us, to_us): (i64, i64)) -> Result<()> {
+    let (node, clients) = (Node::Plant(plant), share.api(Node::Plant(plant)));
     // Until the wires are dark, its peers would hear its connections close.
     clock.until(from_us + 1_000).await;
     clients.move_to(None);

@@ -25,7 +25,7 @@ impl Batch {
     fn add(&mut self, part: Part, mut patch: Patch) {
         serde_json::to_writer(&mut self.lines, &patch).expect("a patch is JSON");
         self.lines.push(b'\n');
-        patch.attachment = None;
+        patch.attachment.iter_mut().for_each(|photo| photo.base64 = String::new());
         self.patches.push((part, patch));
     }
 
@@ -34,9 +34,10 @@ impl Batch {
         let ids = share.api(node).record(key, self.lines).await?;
         ensure!(ids.len() == self.patches.len(), "{node} gave {} ids for {} patches", ids.len(), self.patches.len());
         for (id, (part, patch)) in ids.iter().zip(&self.patches) {
-            let Patch { kind, by, at_ms, characteristic, value, unit, gauge, text, .. } = patch;
+            let Patch { kind, by, at_ms, characteristic, value, unit, gauge, text, attachment, .. } = patch;
+            let photo = attachment.as_ref().map(|photo| photo.id.to_string());
             let (characteristic, value) = (characteristic.as_deref(), value.as_deref());
-            let optional = [Some(by.as_str()), characteristic, value, *unit, *gauge, text.as_deref()];
+            let optional = [Some(by.as_str()), characteristic, value, *unit, *gauge, text.as_deref(), photo.as_deref()];
             let fields = PatchFields { part: &patch.part, id, kind, at_ms: *at_ms, optional };
             *slices.entry(part.slice(share.plan.slice_count())).or_default() += Tally::patch(&fields);
         }

@@ -30,10 +30,19 @@ const LOOKOUT_PERIOD: Duration = Duration::from_secs(1);
 /// hosts cannot know, so the last one alone might differ in a right run.
 type Hashes = Mutex<BTreeMap<u32, BTreeSet<String>>>;
 
+/// Waits until this host's plants have all that the run wrote, and lack no photo that they want.
+pub async fn await_end(share: &Share) -> Result<()> {
+    plants_await(share, share.plan.shape.survivors().map(Part::End)).await?;
+    for api in share.survivors().into_iter().map(|plant| share.api(Node::Plant(plant))) {
+        let has_photos = || async { Ok(api.status().await?.photos_missing == 0) };
+        share.poll_until(format!("{} lacks no photo", api.node), has_photos).await?;
+    }
+    Ok(())
+}
+
 pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
     let (shape, many_hosts) = (&share.plan.shape, !share.plan.is_one_host());
     let (hashes, lookout) = (Hashes::default(), lookout(share, &share.host).filter(|_| many_hosts));
-    plants_await(share, shape.survivors().map(Part::End)).await?;
     if many_hosts {
         // One plant speaks for all. If each did, each mark would end the quiet of those still waiting.
         if let Some(first) = shape.survivors().next().filter(|first| share.host.plants.contains(first)) {
@@ -86,7 +95,8 @@ pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
     for plant in share.survivors() {
         restart::restart(share, plant).await?;
     }
-    if share.plan.rig.disk_budget.is_some() && shape.plants > 1 {
+    // Other hosts may have stopped their plants by now.
+    if share.plan.archives.disk_budget.is_some() && shape.plants > 1 && !many_hosts {
         ageing::wipe_a_plant(share).await?;
     }
     Ok(())

@@ -4,6 +4,7 @@ mod answers;
 mod histogram;
 mod journal;
 mod tally;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -17,6 +18,7 @@ pub use self::answers::{Answered, Answers, IN_TIME_US};
 pub use self::histogram::Histogram;
 pub use self::journal::Journal;
 pub use self::tally::{PatchFields, Tally};
+pub use self::usage::{CoreTimes, EraSample, Sample, ThreadTimes, Usage};
 use crate::workload::{Node, Part};
 
 const SUFFIX: &str = ".records.jsonl.zst";
@@ -70,12 +72,29 @@ pub enum Record {
     RefusedProbe {
         part: Part,
     },
-    /// What a plant's process cost during the shift changes.
-    Used {
+    /// A plant was first found to have these photos on its own disk.
+    PhotosHeld {
         plant: u32,
-        usage: Usage,
+        at_us: i64,
+        photos: Vec<u32>,
     },
-    /// What a host's `twinlaw fleet` process itself cost meanwhile.
+    /// A plant's program cannot say which photos it holds.
+    PhotosUntimed {
+        plant: u32,
+    },
+    /// A plant gave the right bytes for so many photos.
+    PhotosRead {
+        plant: u32,
+        count: u64,
+    },
+    Sampled(Sample),
+    ErasSampled(EraSample),
+    /// What a plant sent to its peers during the shift changes.
+    Sent {
+        plant: u32,
+        bytes: u64,
+    },
+    /// What a host's `twinlaw fleet` process itself cost during the shift changes.
     Generated {
         host: String,
         usage: Usage,
@@ -135,6 +154,11 @@ pub enum Record {
     Finished {
         host: String,
     },
+    /// A host stopped watching, whether or not it had finished.
+    Stopped {
+        host: String,
+        at_us: i64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -142,15 +166,6 @@ pub enum Record {
 pub enum PartSet {
     Slice(u32),
     WorklistOf(u32),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Usage {
-    pub wall_us: i64,
-    pub cpu_us: u64,
-    pub switches: u64,
-    /// In messages to peers.
-    pub sent_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,8 +18,8 @@ pub struct PatchFields<'a> {
     pub id: &'a str,
     pub kind: &'a str,
     pub at_ms: i64,
-    /// `by`, `characteristic`, `value`, `unit`, `gauge` and `text`.
-    pub optional: [Option<&'a str>; 6],
+    /// `by`, `characteristic`, `value`, `unit`, `gauge`, `text`, and the id of its photo.
+    pub optional: [Option<&'a str>; 7],
 }
 
 impl Tally {

@@ -1,19 +1,15 @@
-//! Where the time went, window by window, and what each plant cost.
+//! Where the time went, window by window.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
 
-use super::check::pick;
-use super::figures::Unit;
-use super::text::quantity;
 use super::timings::{CatchUp, Timings};
-use crate::records::{Answers, Histogram, Record, Usage};
-use crate::workload::Node;
+use crate::records::{Answers, Histogram};
 
 const WINDOW_S: u32 = 10;
-/// The text has this many of the first windows and of the worst other ones, and this many of the busiest plants.
+/// The text has this many of the first windows and of the worst other ones.
 const ROWS_SHOWN: usize = 6;
 
 #[derive(Serialize)]
@@ -21,9 +17,6 @@ pub struct Breakdown {
     whole_run: Window,
     /// By the second at which each begins.
     windows: BTreeMap<u32, Window>,
-    plants: BTreeMap<Node, Usage>,
-    /// The `twinlaw fleet` process of each host.
-    generators: BTreeMap<String, Usage>,
 }
 
 /// What fell due in a stretch of the run. Each time is a median and a p99, in seconds.
@@ -53,7 +46,7 @@ impl Window {
             tablets: catch_ups.len(),
             catch_up: of(CatchUp::delay_us),
             saved: of(|c| c.sync.saved_us),
-            then_spread: of(|c| c.spread_us - c.sync.saved_us),
+            then_spread: of(|c| c.spread.last_us - c.sync.saved_us),
             then_worklist: of(|c| c.sync.readable_us - c.sync.saved_us),
             receipt: pair(&answers.prompt),
             hold: pair(&holds),
@@ -73,25 +66,19 @@ impl Window {
 }
 
 impl Breakdown {
-    pub fn new(timings: &Timings, records: &[Record]) -> Breakdown {
+    pub fn new(timings: &Timings) -> Breakdown {
         let reconnects = timings.catch_ups.iter().map(|catch_up| (catch_up.due_us / 1_000_000) as u32);
         let last_s = reconnects.chain(timings.seconds.keys().copied()).max().unwrap_or(0);
         let window = |from_s| (from_s, Window::new(timings, from_s..from_s + WINDOW_S));
         Breakdown {
             whole_run: Window::new(timings, 0..u32::MAX),
             windows: (0..=last_s).step_by(WINDOW_S as usize).map(window).collect(),
-            plants: pick(records, |record| match record {
-                Record::Used { plant, usage } => Some((Node::Plant(*plant), *usage)),
-                _ => None,
-            }),
-            generators: pick(records, |record| match record {
-                Record::Generated { host, usage } => Some((host.clone(), *usage)),
-                _ => None,
-            }),
         }
     }
+}
 
-    fn show_windows(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl fmt::Display for Breakdown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let heads = ["catch-up", "saved", "then spread", "then list", "receipt", "hold"];
         row(f, "median/p99, ms", heads.map(String::from))?;
         row(f, "whole run", self.whole_run.cells())?;
@@ -102,37 +89,6 @@ impl Breakdown {
             shown.sort_by_key(|(from_s, _)| **from_s);
         }
         shown.into_iter().try_for_each(|(from_s, window)| row(f, &format!("from {from_s} s"), window.cells()))
-    }
-
-    fn show_costs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut plants: Vec<_> = self.plants.iter().map(|(node, usage)| (node.to_string(), usage)).collect();
-        plants.sort_by_key(|(_, usage)| std::cmp::Reverse(usage.cpu_us));
-        let median = plants.get(plants.len() / 2).filter(|_| plants.len() > ROWS_SHOWN);
-        let median = median.map(|(_, usage)| ("median plant".to_owned(), *usage));
-        let generator = self.generators.values().max_by_key(|usage| usage.cpu_us);
-        let generator = generator.map(|usage| ("top generator".to_owned(), usage));
-        row(f, "cost", ["CPU", "cores", "switches", "a second", "sent", "Mbit/s"].map(String::from))?;
-        for (name, usage) in plants.into_iter().take(ROWS_SHOWN).chain(median).chain(generator) {
-            let a_second = |amount: u64| amount as f64 * 1e6 / usage.wall_us as f64;
-            let cells = [
-                quantity(usage.cpu_us as f64 / 1e6, Unit::Seconds),
-                format!("{:.2}", a_second(usage.cpu_us) / 1e6),
-                usage.switches.to_string(),
-                format!("{:.0}", a_second(usage.switches)),
-                quantity(usage.sent_bytes as f64, Unit::Bytes),
-                format!("{:.1}", a_second(usage.sent_bytes) * 8e-6),
-            ];
-            row(f, &name, cells)?;
-        }
-        Ok(())
-    }
-}
-
-impl fmt::Display for Breakdown {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.show_windows(f)?;
-        writeln!(f)?;
-        self.show_costs(f)
     }
 }
 

@@ -16,6 +16,7 @@ pub fn check(plan: &Plan, workload: &Workload, records: &[Record]) -> Vec<String
     wrong.extend(load_was_played(workload, records));
     wrong.extend(trails_hold_what_was_acknowledged(plan, records));
     wrong.extend(super::destruction::last_orders_survive(plan, records));
+    wrong.extend(super::photos::check(plan, workload, records));
     wrong.extend(readings_agree(plan, workload, records));
     wrong.extend(one_history_hash(plan, records));
     wrong

@@ -63,3 +63,17 @@ impl Faults {
         (records.iter().filter(is_timed).cloned().collect(), converged_us)
     }
 }
+
+/// The records to time without these plants, their holds and their tablets.
+pub fn without(plants: &BTreeSet<u32>, workload: &Workload, records: &[Record]) -> Vec<Record> {
+    let holds = (0..workload.shape.shifts).flat_map(|shift| workload.hold_probes(shift));
+    let holds = BTreeSet::from_iter(holds.filter(|(at, _)| plants.contains(at)).map(|(_, order)| order.steps[0].part));
+    let is_timed = |record: &&Record| match record {
+        Record::Seen { plant, part, .. } => !plants.contains(plant) && !holds.contains(part),
+        Record::Orders { plant, .. } => !plants.contains(plant),
+        Record::Synced(sync) => !plants.contains(&workload.home(sync.tablet)),
+        Record::RefusedProbe { .. } => true,
+        _ => false,
+    };
+    records.iter().filter(is_timed).cloned().collect()
+}

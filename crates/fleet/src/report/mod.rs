@@ -6,14 +6,18 @@ mod check;
 mod destruction;
 mod faults;
 mod figures;
+mod photos;
+mod plants;
 mod plot;
+mod tails;
 pub mod targets;
 #[cfg(test)]
 mod tests;
 mod text;
 mod timings;
+mod unanswered;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -23,10 +27,15 @@ use self::ageing::Tenths;
 use self::breakdown::Breakdown;
 use self::check::pick;
 pub use self::faults::Faults;
-use self::figures::Figure;
 pub use self::figures::Unit;
+use self::figures::{Figure, Measured};
+use self::photos::PhotoTimes;
+use self::plants::Costs;
+use self::tails::Tails;
 pub use self::text::quantity;
 use self::timings::Timings;
+use self::unanswered::Unanswered;
+use crate::days::Rough;
 use crate::plan::Plan;
 use crate::records::{Answers, Record};
 use crate::workload::{Shape, Workload};
@@ -58,6 +67,10 @@ pub struct Report {
     unsound: Vec<String>,
     #[serde(flatten)]
     breakdown: Breakdown,
+    #[serde(flatten)]
+    tails: Tails,
+    #[serde(flatten)]
+    costs: Costs,
     tenths: Tenths,
     /// For each kind of order, how many were accepted and how many rejected.
     orders: BTreeMap<String, [u64; 2]>,
@@ -74,11 +87,19 @@ pub struct Report {
 impl Report {
     pub fn new(plan: &Plan, records: &[Record], faults: &Faults) -> Report {
         let (workload, faults) = (Workload::new(plan.shape.clone()), &faults.with(&plan.rig));
-        let (mut timed, converged_us) = faults.sift(&workload, records);
+        let unanswered = Unanswered::new(plan, &workload, records);
+        let with_unanswered = [records, &unanswered.records].concat();
+        let (mut timed, converged_us) = faults.sift(&workload, &with_unanswered);
         let nearest = faults.nearest_site.as_ref().map(|site| destruction::take_later_receipts(plan, site, &mut timed));
         let nearest_sites_receipts = nearest.unwrap_or_default();
-        let timings =
-            Timings { converged_us, nearest_sites_receipts, ..Timings::join(&workload, &timed, plan.patience_us()) };
+        let (join, photos) = (
+            |timed: &[Record]| Timings::join(&workload, timed, plan.patience_us()),
+            PhotoTimes::new(plan, &workload, records),
+        );
+        let timings = Timings { converged_us, nearest_sites_receipts, photos, ..join(&timed) };
+        let costs = Costs::new(&workload, &with_unanswered);
+        let mut left_out = costs.robbed();
+        left_out.extend(plan.rough().iter().flat_map(Rough::struck_plants));
         // Those of a lost plant too, which are not timed.
         let mut answers = Answers::default();
         for record in records {
@@ -87,9 +108,18 @@ impl Report {
             }
         }
         let tenths = Tenths::new(&plan.shape, &timings, records);
-        let mut figures = figures::figures(plan, faults, &timings, answers.count(), records);
+        let measured = Measured {
+            timings: &timings,
+            left_out: left_out.len(),
+            others: &join(&faults::without(&left_out, &workload, &timed)),
+            costs: &costs,
+            answered_orders: answers.count(),
+            unanswered_orders: unanswered.orders,
+            records,
+        };
+        let mut figures = figures::figures(plan, faults, &measured);
         figures.extend(figures::of_ageing(&tenths, records));
-        let (unsound, wrong) = (figures::unsound(&figures), check::check(plan, &workload, records));
+        let (unsound, wrong) = (figures::unsound(&plan.shape, &figures), check::check(plan, &workload, records));
         Report {
             shape: plan.shape.clone(),
             hosts: pick(records, |record| match record {
@@ -100,11 +130,13 @@ impl Report {
             sound: unsound.is_empty() && wrong.is_empty(),
             unsound,
             tenths,
-            breakdown: Breakdown::new(&timings, records),
+            breakdown: Breakdown::new(&timings),
+            tails: Tails::new(&workload, &timings, &costs),
+            costs,
             orders: answers.kinds,
             history_hash: check::common_hash(plan, records),
             checked_one_in: plan.checked_one_in(),
-            notes: notes(plan, faults, &timings, records),
+            notes: unanswered.note().into_iter().chain(notes(plan, faults, &left_out, &timings, records)).collect(),
             wrong,
             timings,
         }
@@ -134,7 +166,7 @@ impl Report {
     }
 }
 
-fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) -> Vec<String> {
+fn notes(plan: &Plan, faults: &Faults, left_out: &BTreeSet<u32>, timings: &Timings, records: &[Record]) -> Vec<String> {
     let plants = plan.shape.plants;
     let thorough = plan.shape.survivors().filter(|&plant| plan.slices(plant).len() == plants as usize).count();
     let mut notes = vec![if thorough == plan.shape.survivors().count() {
@@ -151,10 +183,24 @@ fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) ->
         None => "Each tablet's readings were compared with its plant's on its whole work list.".to_owned(),
         Some(parts) => format!("Each tablet's readings were compared with its plant's on up to {parts} parts."),
     });
+    let finished = records.iter().filter(|record| matches!(record, Record::Finished { .. })).count();
+    if finished < plan.hosts.len() {
+        notes = vec![format!("Only {finished} of {} hosts finished reading back.", plan.hosts.len())];
+    }
     notes.extend(
         faults.lost_plant.map(|plant| format!("Times leave out plant {plant} and its holds, but not its tablets.")),
     );
-    notes.extend(plan.rig.notes());
+    notes
+        .extend(plan.rig.notes().into_iter().chain(plan.archives.note()).chain(plan.rough().as_ref().map(Rough::note)));
+    if !left_out.is_empty() {
+        let plants = Vec::from_iter(left_out.iter().map(u32::to_string)).join(", ");
+        notes.push(format!(
+            "The times \"without those\" leave out plants {plants}, with their holds and their tablets."
+        ));
+    }
+    if photos::are_untimed(records) {
+        notes.push("Photos were not timed, since the plants' program cannot say which it holds.".into());
+    }
     notes.extend(plan.shape.destroy_s.map(|second| {
         let count = plan.shape.doomed_plants.len();
         format!("A site of {count} plants was destroyed at {second} s. From then on, its tablets are timed apart.")

@@ -104,9 +104,10 @@ pub fn svg(timings: &Timings, tenths: &[Tenth]) -> String {
             format!(r#"<path d="{dots}" stroke="{colour}" stroke-width="4" stroke-linecap="round" opacity="0.7"/>"#)
         });
     }
-    for (target, colour, name) in
-        [(STEADY.catch_up, series[0].colour, "catch-up"), (STEADY.receipt, series[2].colour, "receipt")]
-    {
+    for (target, colour, name) in [
+        (STEADY.all_plants.catch_up, series[0].colour, "catch-up"),
+        (STEADY.all_plants.receipt, series[2].colour, "receipt"),
+    ] {
         let Some(target_s) = target.must else { continue };
         lines.push(rule(y(target_s), &format!(r#"stroke="{colour}" stroke-dasharray="6 4""#)));
         lines.push(text(LEFT + WIDTH, y(target_s) - 5.0, "end", colour, &format!("{name} target, p99")));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::plan::Checking;
-use crate::records::{self, Answered, PartSet, Synced, Tally};
+use crate::records::{self, Answered, CoreTimes, EraSample, PartSet, Sample, Synced, Tally, ThreadTimes, Usage};
 use crate::workload::{Node, Part};
 
 /// The records that a right fleet leaves, by way of a host's file. Plant `n` shows everything after `n + 1` seconds.
@@ -34,7 +34,7 @@ fn right_run() -> (Plan, Vec<Record>) {
         all.push(Record::Answered(Answered {
             plant,
             key: order.key,
-            kind: "hold".into(),
+            kind: order.steps[0].action.kind().into(),
             due_us: order.due_us,
             delay_us: 4_000,
             accepted: true,
@@ -234,4 +234,66 @@ fn a_destroyed_sites_last_order_may_be_lost_only_if_it_had_one_site() {
         records.push(Record::LastOrder { key: "k".into(), sites, lanes: vec![(1, answered)] });
         assert_eq!(destruction::last_orders_survive(&plan, &records).is_empty(), is_right, "{sites} {found:?}");
     }
+}
+
+#[test]
+fn what_a_collapsed_run_left_open_counts_until_it_stopped() {
+    let (plan, mut records) = quick_run();
+    records.retain(|record| !matches!(record, Record::Orders { plant: 1, second: 1, .. } | Record::Finished { .. }));
+    records.retain(|record| !matches!(record, Record::Synced(Synced { tablet: 1, .. })));
+    records.retain(|record| !matches!(record, Record::Seen { plant: 2, part: Part::HoldProbe { .. }, .. }));
+    records.push(Record::Stopped { host: plan.hosts[0].name.clone(), at_us: 50_000_000 });
+    let report = Report::new(&plan, &records, &Faults::default());
+    for key in ["catch_up_p99", "receipt_p99", "hold_p50"] {
+        assert!((48.0..51.6).contains(&value(&report, key)), "{key}: {report}");
+    }
+    assert_eq!(value(&report, "unanswered") as u64, 80 - report.orders.values().flatten().sum::<u64>());
+    assert!(report.notes[0].contains("1 syncs and 20 sightings") && !report.wrong.is_empty(), "{report}");
+}
+
+/// One second of a plant with two cores.
+fn sample(plant: u32, second: i64, stolen_us: u64, idle_us: u64) -> Record {
+    let cores = CoreTimes { busy_us: 2_000_000 - stolen_us - idle_us, stolen_us, idle_us };
+    let threads = [("era".to_owned(), ThreadTimes { cpu_us: cores.busy_us, ..ThreadTimes::default() })].into();
+    let usage = Usage { wall_us: 1_000_000, cpu_us: cores.busy_us, cores, threads, ..Usage::default() };
+    Record::Sampled(Sample {
+        plant,
+        end_us: second * 1_000_000,
+        usage,
+        memory_bytes: 1,
+        disk_bytes: 100 * second as u64,
+    })
+}
+
+#[test]
+fn the_last_plant_is_named_with_its_cause_and_left_out_only_if_it_was_robbed() {
+    for (stolen_us, idle_us, cause, others_hold_s) in [
+        (220_000, 900_000, "11% of its time was stolen", 2.0),
+        (180_000, 0, "its cores were full, and era took 1.82", 3.0),
+        (0, 1_000_000, "it waited, with its cores 50% idle", 3.0),
+    ] {
+        let (plan, mut records) = right_run();
+        records.extend((1..=5).flat_map(|second| [sample(1, second, 0, 0), sample(2, second, stolen_us, idle_us)]));
+        records.push(Record::ErasSampled(EraSample { plant: 2, budget_bytes: 200, ..EraSample::default() }));
+        let report = Report::new(&plan, &records, &Faults::default());
+        assert_eq!(report.to_string().matches(&format!("100%  plant-02, showing: {cause}\n")).count(), 2, "{report}");
+        assert!((others_hold_s..others_hold_s * 1.032).contains(&value(&report, "others_hold_p99")), "{report}");
+        assert_eq!(value(&report, "disk_over_budget"), 2.5);
+    }
+}
+
+#[test]
+fn a_photo_counts_once_a_second_site_holds_it_and_must_be_read_back() {
+    let shape = Shape::from_flags("--plants 3 --tablets 1 --notes 1 --photos 1").unwrap();
+    let plan = Plan::new(shape, Checking::default(), "a x both\nb x plants\nc y plants", Some(7_400)).unwrap();
+    let workload = Workload::new(plan.shape.clone());
+    let held =
+        |plant, delay_us| Record::PhotosHeld { plant, at_us: workload.photo_due_us(0) + delay_us, photos: vec![0] };
+    let mut records = vec![held(0, 100_000), held(1, 200_000)];
+    records.extend((0..2).map(|plant| Record::PhotosRead { plant, count: 1 }));
+    let wrong = ["1 photos were never found at two sites", "plant 2 read back 0 of its 1 photos"];
+    assert_eq!(photos::check(&plan, &workload, &records), wrong);
+    records.extend([held(2, 4_000_000), Record::PhotosRead { plant: 2, count: 1 }]);
+    assert!(photos::check(&plan, &workload, &records).is_empty());
+    assert!((4.0..4.13).contains(&value(&Report::new(&plan, &records, &Faults::default()), "photos_p99")));
 }

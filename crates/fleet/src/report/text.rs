@@ -7,7 +7,7 @@ use super::figures::Unit;
 use super::targets::Target;
 
 const WRONG_LINES_MAX: usize = 20;
-const NOTE_LINES_MAX: usize = 12;
+const NOTE_LINES_MAX: usize = 16;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -32,7 +32,7 @@ impl fmt::Display for Report {
             let cells = [Some(figure.value), floor, must, goal].map(|cell| format!("{:>12}", show(cell))).concat();
             writeln!(f, "{}", format!("{:<54}{cells}{mark}", figure.label).trim_end())?;
         }
-        writeln!(f, "\n{}", self.breakdown)?;
+        writeln!(f, "\n{}{}\n{}", self.tails, self.breakdown, self.costs)?;
         write!(f, "{}", self.tenths)?;
         if self.sound {
             writeln!(f, "Service was sound.")?;
@@ -49,10 +49,29 @@ impl fmt::Display for Report {
                 f,
                 "{share} {patches} acknowledged patches and {orders} orders were read back as they were submitted."
             )?;
+            if shape.photos > 0 {
+                writeln!(f, "So were the bytes of the photos among those patches.")?;
+            }
             writeln!(f, "Every plant has the history hash {hash}.")?;
         }
         Ok(())
     }
+}
+
+/// Columns as wide as their cells, with the first to the left, and then an empty line.
+pub fn table<'a>(
+    f: &mut fmt::Formatter<'_>,
+    heads: impl IntoIterator<Item = &'a str>,
+    rows: impl Iterator<Item = Vec<String>>,
+) -> fmt::Result {
+    let rows = Vec::from_iter([Vec::from_iter(heads.into_iter().map(String::from))].into_iter().chain(rows));
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    for row in &rows {
+        write!(f, "{:<1$}", row[0], width(0))?;
+        (1..row.len()).try_for_each(|column| write!(f, "{:>1$}", row[column], width(column) + 2))?;
+        writeln!(f)?;
+    }
+    writeln!(f)
 }
 
 fn list(f: &mut fmt::Formatter<'_>, prefix: &str, lines: &[String], most: usize) -> fmt::Result {

@@ -10,6 +10,7 @@ pub mod inspection;
 mod names;
 pub mod orders;
 pub mod patches;
+mod photos;
 mod random;
 mod shape;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use fastrand::Rng;
 
 use self::inspection::Drawing;
 pub use self::names::{FAMILIES, Node, Part};
+pub use self::photos::photo_id;
 use self::random::Zipf;
 pub use self::shape::Shape;
 
@@ -97,6 +99,11 @@ impl Workload {
 
     pub fn shift_end_us(&self, shift: u32) -> i64 {
         self.shift_start_us(shift) + i64::from(self.shape.duration_s) * 1_000_000
+    }
+
+    /// When the last shift change ends.
+    pub fn end_us(&self) -> i64 {
+        self.shift_end_us(self.shape.shifts - 1)
     }
 
     /// When a tablet reconnects, or when a connected one records its last patch.

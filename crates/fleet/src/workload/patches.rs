@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base64::Engine;
 use serde::Serialize;
+use twinlaw_history::PhotoId;
 
 use super::inspection::{Inspector, UNIT};
 use super::random::pick;
 use super::shape::CHARACTERISTICS;
-use super::{EPOCH_MS, Part, Workload};
+use super::{EPOCH_MS, Part, Workload, photo_id};
 
 const SHIFT_MS: i64 = 8 * 3_600_000;
 const WORDS: &str = "burr scratch near on the flange bore edge seen after deburring coating thin root blade cleaned \
@@ -51,6 +52,8 @@ pub struct Photo {
     name: String,
     r#type: &'static str,
     pub base64: String,
+    #[serde(skip)]
+    pub id: PhotoId,
 }
 
 fn rfc_3339<S: serde::Serializer>(at_ms: &i64, serializer: S) -> Result<S::Ok, S::Error> {
@@ -63,7 +66,7 @@ pub struct Visit {
     pub part: Part,
     pub measurements: u32,
     notes: u32,
-    photos: u32,
+    pub photos: u32,
 }
 
 impl Workload {
@@ -127,11 +130,14 @@ impl Workload {
     /// Every patch of a tablet's shift, made as it is asked for.
     pub fn shift_patches(&self, shift: u32, tablet: u32) -> impl Iterator<Item = (Part, Patch)> {
         let mut inspector = self.inspector(shift, tablet);
+        let mut photos = self.first_photo(shift, tablet)..;
         let steps = |visit: Visit| (0..visit.measurements + visit.notes).map(move |index| (visit, index));
         self.visits(shift, tablet).into_iter().flat_map(steps).map(move |(visit, index)| {
             let patch = match index.checked_sub(visit.measurements) {
                 None => self.measurement(&mut inspector, visit.part, index),
-                Some(note) => self.note(&mut inspector, visit.part, note < visit.photos),
+                Some(note) => {
+                    self.note(&mut inspector, visit.part, (note < visit.photos).then(|| photos.next()).flatten())
+                }
             };
             (visit.part, patch)
         })
@@ -169,19 +175,18 @@ impl Workload {
         if self.shape.file_rows { self.file_row(inspector, (part, index), &taken, plain) } else { plain }
     }
 
-    fn note(&self, inspector: &mut Inspector, part: Part, with_photo: bool) -> Patch {
+    fn note(&self, inspector: &mut Inspector, part: Part, photo: Option<u32>) -> Patch {
         let words: Vec<&str> = WORDS.split_whitespace().collect();
         let mut text = String::new();
         while text.len() < self.shape.note_bytes as usize {
             text.extend([pick(&mut inspector.rng, &words), " "]);
         }
         text.truncate(self.shape.note_bytes as usize);
-        let attachment = with_photo.then(|| {
-            // Random bytes compress as badly as a real JPEG does.
-            let mut bytes = vec![0; self.shape.photo_bytes as usize];
-            inspector.rng.fill(&mut bytes);
-            let base64 = base64::engine::general_purpose::STANDARD.encode(bytes);
-            Photo { name: format!("IMG_{:04}.jpg", inspector.rng.u32(..10_000)), r#type: "image/jpeg", base64 }
+        let attachment = photo.map(|photo| self.photo(photo)).map(|bytes| Photo {
+            name: format!("IMG_{:04}.jpg", inspector.rng.u32(..10_000)),
+            r#type: "image/jpeg",
+            id: photo_id(&bytes),
+            base64: base64::engine::general_purpose::STANDARD.encode(bytes),
         });
         let (by, at_ms) = (inspector.name.clone(), inspector.clock_ms);
         Patch { kind: "note", part: part.to_string(), by, at_ms, text: Some(text), attachment, ..Patch::default() }

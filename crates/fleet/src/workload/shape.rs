@@ -3,6 +3,8 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::days::{sized, working};
+
 /// The characteristics in every inspection plan, and so the measurements that a tablet takes on a part.
 pub const CHARACTERISTICS: u32 = 125;
 /// The reference shift has this many new patches for each part of the earlier history.
@@ -22,20 +24,32 @@ pub struct Shape {
     /// Start from the reference size: 40 plants, 3,000 reconnecting and 3,000 idle tablets, 4,000 orders a second, 600 s
     #[arg(long)]
     pub reference: bool,
+    /// The working day, with two plants that lose 35% of their time, one that restarts, and a site on 50 Mbit/s
+    // A flag that sets the default of another must come before it.
+    #[arg(long, conflicts_with = "destroy_s")]
+    pub rough_day: bool,
+    /// Start from the working day: file rows, photos, connected tablets and archives. Without --reference it has 6 plants
+    #[arg(long, default_value_if("rough_day", "true", "true"))]
+    pub working_day: bool,
+    /// Start from those 6 plants and their load, without what the working day adds
+    #[arg(long, conflicts_with_all = ["reference", "working_day", "rough_day"])]
+    pub plain_twin: bool,
     /// Plants in the fleet
     #[arg(long, default_value = "4", default_value_if("reference", "true", "40"))]
+    #[arg(default_value_if("rough_day", "true", "9"), default_value_ifs(sized(Some("40"), "6")))]
     pub plants: u32,
     /// Tablets that record a shift offline and reconnect
-    #[arg(long, default_value = "20", default_value_if("reference", "true", "3000"))]
+    #[arg(long, default_value = "20", default_value_ifs(sized(Some("3000"), "300")))]
     pub tablets: u32,
     /// Further tablets that run but stay offline
-    #[arg(long, default_value = "0", default_value_if("reference", "true", "3000"))]
+    #[arg(long, default_value = "0", default_value_if("working_day", "true", "0"))]
+    #[arg(default_value_if("reference", "true", "3000"))]
     pub idle_tablets: u32,
     /// Further tablets that stay connected and each record one value at a time
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value = "0", default_value_ifs(working(Some("0"), "3000", "300")))]
     pub trickle_tablets: u32,
     /// Time between two values of each of those
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value = "1", default_value_ifs(working(Some("1"), "5", "1")))]
     pub trickle_gap_s: u32,
     /// Measurements in one tablet's shift
     #[arg(long, default_value_t = 50_000)]
@@ -62,29 +76,28 @@ pub struct Shape {
     #[arg(long, default_value_t = 0.01)]
     pub failure_rate: f64,
     /// Give measurements what inspection files do: uneven times, many digits, long names, limits, fields and a source
-    #[arg(long)]
-    #[serde(default)]
+    #[arg(long, default_value_if("working_day", "true", "true"))]
     pub file_rows: bool,
     /// Notes in one tablet's shift
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value = "0", default_value_if("working_day", "true", "5"))]
     pub notes: u32,
     /// Length of each note
     #[arg(long, default_value_t = 2_000)]
     pub note_bytes: u32,
     /// How many of the notes carry a photo
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value = "0", default_value_if("working_day", "true", "5"))]
     pub photos: u32,
     /// Size of each photo
-    #[arg(long, default_value_t = 200_000)]
+    #[arg(long, default_value = "200000", default_value_if("working_day", "true", "1000000"))]
     pub photo_bytes: u32,
     /// Orders a second, over all plants
-    #[arg(long, default_value = "500", default_value_if("reference", "true", "4000"))]
+    #[arg(long, default_value = "500", default_value_ifs(sized(Some("4000"), "4000")))]
     pub order_rate: u32,
     /// Further holds a second, each on a new part, that every plant is watched for
     #[arg(long, default_value_t = 10)]
     pub hold_probe_rate: u32,
     /// How long orders arrive and tablets reconnect
-    #[arg(long, default_value = "10", default_value_if("reference", "true", "600"))]
+    #[arg(long, default_value = "10", default_value_ifs(sized(Some("600"), "60")))]
     pub duration_s: u32,
     /// Multiply the rates of orders and of reconnects: the same tablets reconnect in that much less time
     #[arg(long, value_name = "FACTOR")]
@@ -115,13 +128,15 @@ pub struct Shape {
     #[arg(skip)]
     pub doomed_plants: Vec<u32>,
     /// Parts with earlier history [default: tablets * patches / 150, at least 1,000]
-    #[arg(long)]
+    #[arg(long, default_value_ifs(sized(None, "200000")))]
     pub parts: Option<u32>,
     /// Earlier patches on each of those parts
     #[arg(long, default_value = "95", default_value_if("one_patch_a_part", "true", "1"))]
+    #[arg(default_value_ifs(sized(Some("95"), "5")))]
     pub earlier_patches: u32,
     /// Earlier orders on each of those parts
     #[arg(long, default_value = "5", default_value_if("one_patch_a_part", "true", "0"))]
+    #[arg(default_value_ifs(sized(Some("5"), "1")))]
     pub earlier_orders: u32,
 }
 
@@ -148,6 +163,8 @@ impl Shape {
         ensure!((0.0..=1.0).contains(&self.failure_rate), "--failure-rate must be from 0 to 1");
         ensure!((0.0..=1.0).contains(&self.largest_share), "--largest-share must be from 0 to 1");
         ensure!(self.photos <= self.notes, "each photo needs a note: --photos must not exceed --notes");
+        let photos = self.photos.checked_mul(self.tablets).and_then(|photos| photos.checked_mul(self.shifts));
+        ensure!(photos.is_some(), "--photos times --tablets times --shifts must stay below 2^32");
         let earlier = self.earlier_patches.max(self.earlier_orders);
         ensure!(earlier <= EARLIER_MAX, "--earlier-patches and --earlier-orders must be at most {EARLIER_MAX}");
         ensure!(u64::from(self.parts()) <= PARTS_MAX, "--parts must be at most {PARTS_MAX}");

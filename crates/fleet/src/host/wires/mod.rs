@@ -20,13 +20,12 @@ use tokio::time::sleep;
 
 use self::callers::Callers;
 use self::pipe::{Cap, Route};
-use super::clock::Clock;
+use super::clock::{Clock, NEVER_US};
+use crate::days::SLOW_SITE_MBIT_S;
 use crate::plan::Plan;
 use crate::rig::{Rig, span_us};
 use crate::workload::{Node, Workload};
 
-/// A year into the run.
-const NEVER_US: i64 = 365 * 86_400_000_000;
 const PLANTS_A_THREAD: usize = 6;
 /// Connections that wait at a door. In a storm every tablet calls at once.
 const BACKLOG: i32 = 4_096;
@@ -41,6 +40,8 @@ pub struct Wires {
 struct Network {
     rig: Rig,
     places: BTreeMap<Node, Place>,
+    /// The rough day's slow site, with its links out and in.
+    slow_site: Option<(u32, [Arc<Cap>; 2])>,
     callers: Callers,
     /// Where each plant really listens.
     plants: Mutex<BTreeMap<u32, String>>,
@@ -68,7 +69,9 @@ impl Wires {
             (node, Place { site: rig.site(plant, plants), doom_us, up: Cap::new(mbit_s), down: Cap::new(mbit_s) })
         };
         let places = plan.hosts[0].nodes().map(place).collect();
+        let slow_site = plan.rough().map(|rough| rig.site(rough.at_slow_site[0], plants));
         let network = Arc::new(Network {
+            slow_site: slow_site.map(|site| (site, [SLOW_SITE_MBIT_S; 2].map(Cap::new))),
             rig,
             places,
             callers: Callers::default(),
@@ -142,7 +145,15 @@ impl Network {
         // A machine without power does not close its connections, so its peers hear nothing until it is back.
         let dark = span_us(&rig.kill_s).filter(|_| [from, to].contains(&Node::Plant(0)));
         let ended = sender.doom_us.or(receiver.doom_us).map(|doom_us| (doom_us, NEVER_US));
+        let between_sites = self.slow_site.as_ref().and_then(|(site, [out, inward])| {
+            match (sender.site == *site, receiver.site == *site) {
+                (true, false) => Some(out.clone()),
+                (false, true) => Some(inward.clone()),
+                _ => None,
+            }
+        });
         Route {
+            between_sites,
             up: sender.up.clone(),
             delay: Duration::from_micros(rig.round_trip_ms(sender.site, receiver.site) * 500),
             down: receiver.down.clone(),

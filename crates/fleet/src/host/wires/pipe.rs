@@ -48,6 +48,7 @@ impl Cap {
 /// The way from one node to another.
 pub struct Route {
     pub up: Arc<Cap>,
+    pub between_sites: Option<Arc<Cap>>,
     pub delay: Duration,
     pub down: Arc<Cap>,
     /// Nothing arrives between these times of the run. It comes afterwards, as TCP would send it again.
@@ -79,7 +80,9 @@ impl Route {
                 // A reset travels as the end does: behind all that was sent before it.
                 let bytes = from.read_buf(&mut buffer).await.unwrap_or(0);
                 let place = room.acquire_many(bytes as u32).await.expect("it is never closed");
-                self.up.pass(bytes).await;
+                for cap in [&self.up].into_iter().chain(&self.between_sites) {
+                    cap.pass(bytes).await;
+                }
                 if sender.send((Instant::now(), buffer.clone(), place)).is_err() || bytes == 0 {
                     return Ok(());
                 }
@@ -128,7 +131,8 @@ mod tests {
 
     fn route(up: &Arc<Cap>, outages_us: Vec<(i64, i64)>) -> Route {
         let clock = Arc::new(OnceLock::from(Clock::starting_at(jiff::Timestamp::now().as_millisecond())));
-        Route { up: up.clone(), delay: Duration::from_millis(100), down: Cap::new(1_000), outages_us, clock }
+        let (up, delay) = (up.clone(), Duration::from_millis(100));
+        Route { up, between_sites: None, delay, down: Cap::new(1_000), outages_us, clock }
     }
 
     /// In virtual milliseconds.
@@ -147,6 +151,15 @@ mod tests {
         let (one, other, small) = tokio::join!(one, other, small);
         assert!((1_095..1_110).contains(&one.max(other)), "{one} {other}");
         assert!((100..103).contains(&small), "{small}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_share_the_link_of_a_slow_site() {
+        let site = Cap::new(50);
+        let through_site = || Route { between_sites: Some(site.clone()), ..route(&Cap::new(1_000), Vec::new()) };
+        let (one, other) =
+            tokio::join!(time_to_carry(through_site(), 5_000_000), time_to_carry(through_site(), 5_000_000));
+        assert!((1_695..1_720).contains(&one.max(other)), "{one} {other}");
     }
 
     #[tokio::test(start_paused = true)]
