@@ -69,7 +69,7 @@ THEMES = [
     Theme(3, [1, 0, 0, 1, 0, 2, 2, 1, 0, 0, 0, 0, 0]),
     Theme(3, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]),
 ]
-KINDS_IN_SCHEMA = {1: 8, 2: 13, 3: 13, 4: 13, 5: 13}
+KINDS_IN_SCHEMA = {1: 8, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13}
 
 
 def _promise(state: State, parts: list[str]) -> list[float]:

@@ -121,21 +121,21 @@ def _piece(count: int) -> Tree:
 
 # Each is a step, its receipt's fields after `token`, and the schemas in which that is valid.
 SCHEMAS: dict[str, tuple[Tree, Tree, list[int]]] = {
-    "hold": (HOLD, [[HELD]], [1, 2, 3, 4, 5]),
-    "fields": ([*HOLD, None, None, _fields(1)], [[HELD]], [4, 5]),
-    "allow-stale": (HOLD, [[HELD], None, None, None, True], [2, 3, 4, 5]),
+    "hold": (HOLD, [[HELD]], [1, 2, 3, 4, 5, 6]),
+    "fields": ([*HOLD, None, None, _fields(1)], [[HELD]], [4, 5, 6]),
+    "allow-stale": (HOLD, [[HELD], None, None, None, True], [2, 3, 4, 5, 6]),
     "allow-stale-false": (HOLD, [[HELD], None, None, None, False], []),
-    "piece": (_piece(1), [[[7]]], [2, 3, 4, 5]),
+    "piece": (_piece(1), [[[7]]], [2, 3, 4, 5, 6]),
     "piece-of-nothing": (_piece(0), [[[7]]], []),
     "piece-with-a-part": ([*_piece(1), "A"], [[[7]]], []),
-    "clear": ([9, ORDER, ""], [[[7]]], [2, 3, 4, 5]),
-    "recall": ([10, "G", ""], [[[7]]], [2, 3, 4, 5]),
+    "clear": ([9, ORDER, ""], [[[7]]], [2, 3, 4, 5, 6]),
+    "recall": ([10, "G", ""], [[[7]]], [2, 3, 4, 5, 6]),
     "recall-answered-as-a-void": ([10, "G", ""], [[[4]]], []),
-    "end-recall": ([11, "G", ""], [[], None, None, [0, 16, 1, ["G"]]], [2, 3, 4, 5]),
-    "void-for-a-recall": ([12, "", "G", ORDER, 253_370_764_799_999], [[[4]]], [2, 3, 4, 5]),
+    "end-recall": ([11, "G", ""], [[], None, None, [0, 16, 1, ["G"]]], [2, 3, 4, 5, 6]),
+    "void-for-a-recall": ([12, "", "G", ORDER, 253_370_764_799_999], [[[4]]], [2, 3, 4, 5, 6]),
     "void-before-the-year-9999": ([12, "", "G", ORDER, 253_370_764_800_000], [[[4]]], []),
     "void-for-no-recall": ([12, "", "G"], [[[4]]], []),
-    "void-for-an-end-to-be-seen": ([13, "", "G", ORDER, 0], [[[4]]], [3, 4, 5]),
+    "void-for-an-end-to-be-seen": ([13, "", "G", ORDER, 0], [[[4]]], [3, 4, 5, 6]),
     "void-for-no-end-to-be-seen": ([13, "", "G", ORDER], [[[4]]], []),
     "unknown-step": ([14, "G", ""], [[[7]]], []),
 }
@@ -144,15 +144,15 @@ SCHEMAS: dict[str, tuple[Tree, Tree, list[int]]] = {
 @pytest.mark.parametrize("name", SCHEMAS)
 def test_schemas(twinlaw: Twinlaw, name: str) -> None:
     step, receipt, valid = SCHEMAS[name]
-    for schema in (1, 2, 3, 4, 5, 6):
+    for schema in (1, 2, 3, 4, 5, 6, 7):
         sketch = Sketch()
         entries = [[7, "key", "", [step]], [8, 0, "", *receipt]]
         sketch.write(sketch.plant, "A", entries, schema=schema)
         assert twinlaw.agrees_on(sketch.to_bytes(), name) == (schema in valid)
 
 
-@pytest.mark.parametrize("laws", [1, 2, 3, 4, 5])
-def test_only_schemas_1_4_and_5_have_patches_and_only_1_has_joins(
+@pytest.mark.parametrize("laws", [1, 2, 3, 4, 5, 6])
+def test_only_schemas_1_and_4_to_6_have_patches_and_only_1_has_joins(
     twinlaw: Twinlaw, laws: int
 ) -> None:
     for entry in (NOTE, [9]):
@@ -163,7 +163,7 @@ def test_only_schemas_1_4_and_5_have_patches_and_only_1_has_joins(
         )
 
 
-@pytest.mark.parametrize("laws", [1, 2, 3, 4, 5])
+@pytest.mark.parametrize("laws", [1, 2, 3, 4, 5, 6])
 def test_reason_16_is_not_in_schema_1(twinlaw: Twinlaw, laws: int) -> None:
     """The failing step is in a lane that the file lacks, so only the receipt's form decides."""
     sketch = Sketch(laws)

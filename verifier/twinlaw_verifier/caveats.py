@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from enum import IntEnum
 
-from .format.exports import VERSIONS, Export
+from .format.exports import Export
 from .format.fields import Id
 from .format.items import ForeignRun, Revocation
 from .format.patches import Flag, Note
@@ -12,13 +12,16 @@ from .laws import deep
 from .laws.evidence import patches_of
 from .laws.states import WORST_FIRST, State, state_at
 
+# The last laws that changed a rule of status.
+LAWS_OF_STATUSES = 5
+
 
 def caveats(export: Export, state: State) -> Iterator[str]:
     """`state` is the export's part at its basis."""
     components = deep.component_statuses(export, state)
     yield from _old_basis(export, state)
     yield from _worst_component(export, components)
-    if state.laws < max(VERSIONS):
+    if state.laws < LAWS_OF_STATUSES:
         yield from _worse_by_the_newest(export, state, components)
     if runs := state.effects.pieces():
         where = _count(len(runs), "run", "runs")
@@ -54,7 +57,7 @@ def _worst_component(export: Export, components: dict[str, str]) -> Iterator[str
 
 
 def _worse_by_the_newest(export: Export, state: State, components: dict[str, str]) -> Iterator[str]:
-    newer = State(state.cursor, max(VERSIONS))
+    newer = State(state.cursor, LAWS_OF_STATUSES)
     by = f"by laws {newer.laws}"
     if _is_worse(newer.status, state.status):
         yield f"this reading is by laws {state.laws}; {by}, the part reads worse: {newer.status}"

@@ -6,7 +6,7 @@ use twinlaw_history::{FleetId, Invalid, PlanId, Position, WriterId};
 pub enum Fault {
     #[error("this is not a twinlaw export: it does not start with \"twinlaw export\"")]
     NotAnExport,
-    #[error("the export is of an unknown version: this build reads only 1 to 5")]
+    #[error("the export is of an unknown version: this build reads only 1 to 6")]
     UnknownVersion,
     #[error("{what} is past an export's limit of {limit}")]
     TooLarge { what: &'static str, limit: u64 },

@@ -14,6 +14,8 @@ static VALID_3: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-3
 static INVALID_3: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-3/invalid");
 static VALID_4: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-4/valid");
 static INVALID_4: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-4/invalid");
+static VALID_6: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-6/valid");
+static INVALID_6: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-6/invalid");
 static OF_VERSION_1: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/of-version-1");
 
 fn names(folder: &'static Dir<'_>) -> Vec<&'static str> {
@@ -27,9 +29,13 @@ fn contents(folder: &'static Dir<'_>, name: &str, extension: &str) -> Bytes {
 
 #[test]
 fn each_valid_export_gives_its_published_bytes() {
-    for (folder, other_readings, least) in
-        [(&VALID, &OF_VERSION_1, 16), (&VALID_2, &VALID_2, 13), (&VALID_3, &VALID_3, 6), (&VALID_4, &VALID_4, 7)]
-    {
+    for (folder, other_readings, least) in [
+        (&VALID, &OF_VERSION_1, 16),
+        (&VALID_2, &VALID_2, 13),
+        (&VALID_3, &VALID_3, 6),
+        (&VALID_4, &VALID_4, 7),
+        (&VALID_6, &VALID_6, 2),
+    ] {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
             let dossier =
@@ -71,14 +77,14 @@ fn each_invalid_export_is_refused_for_its_published_reason() {
         let run = format!("the run of part \"PN-48213/SN-0012345\" that ends at height {height}");
         format!("pack 1, item 0 ({run}): a run has no proof, and no proven run by its writer descends from it\n").into()
     };
-    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5), (&INVALID_3, 4), (&INVALID_4, 4)] {
+    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5), (&INVALID_3, 4), (&INVALID_4, 4), (&INVALID_6, 3)] {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
             let Err(fault) = Dossier::open(contents(folder, name, "export"), None) else { panic!("{name} passed") };
             let published = contents(folder, name, "fault.txt");
             let reason = match str::from_utf8(&published).unwrap() {
                 // These have a number that was unknown when they were published. Their exporters did not sign it.
-                said if said.starts_with("the export is of an unknown version") && !said.ends_with("to 5\n") => {
+                said if said.starts_with("the export is of an unknown version") && !said.ends_with("to 6\n") => {
                     "the statement: the signature on the statement is not valid in this fleet\n".into()
                 }
                 "pack 1, item 0: unknown schema 3: this build reads only 1 and 2\n" => unproven(16),

@@ -25,7 +25,7 @@ cbor_struct!(Deferral { delay, reason });
 impl Deferral {
     fn of_store(error: &store::Error) -> Deferral {
         let delay = match error {
-            store::Error::Missing(_) => Delay::MissingCause,
+            store::Error::Missing(_) | store::Error::Undecreed(_) => Delay::MissingCause,
             store::Error::Full(_) => Delay::DiskFull,
             store::Error::Io(_) => Delay::DiskFailed,
             store::Error::Cold(_) | store::Error::BelowFloor(_) => Delay::Archive,

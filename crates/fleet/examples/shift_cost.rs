@@ -9,8 +9,8 @@ use twinlaw_fleet::keys::Keys;
 use twinlaw_fleet::workload::{Node, Shape, Workload};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{
-    EffectId, EntryId, Header, Height, Identity, Item, Pack, PackHead, Position, Refusal, Run, RunBuilder, SCHEMA,
-    seal_suffix,
+    EffectId, EntryId, Header, Height, Identity, Item, PLAIN_SCHEMA, Pack, PackHead, Position, Refusal, Run,
+    RunBuilder, seal_suffix,
 };
 use twinlaw_laws::{State, parse_patches};
 
@@ -34,7 +34,7 @@ fn runs(workload: &Workload, number: u32, tablet: &Identity) -> Result<Vec<Run>>
         let parents = [Position { height: Height(105), id: EntryId(parent) }].into_iter().collect();
         let state = State::default();
         let header = Header { part, nonce: [1; 8], parents, seen: vec![EffectId(revision)] };
-        let mut run = RunBuilder::in_schema(SCHEMA, tablet.id(), &header);
+        let mut run = RunBuilder::in_schema(PLAIN_SCHEMA, tablet.id(), &header);
         parse_patches(&lines)?.iter().for_each(|draft| _ = run.push(&draft.entry(&state, Time::default())));
         Ok(run.finish()?)
     };

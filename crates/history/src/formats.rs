@@ -35,8 +35,8 @@ impl Formats {
     }
 
     /// The highest schema that a run may have. The laws and exports have the same number.
-    pub fn schema(self) -> u64 {
-        self.min(Formats::FINALISED).decreed
+    pub const fn schema(self) -> u64 {
+        if self.decreed < Formats::FINALISED.decreed { self.decreed } else { Formats::FINALISED.decreed }
     }
 
     /// The decree that switches these formats on.

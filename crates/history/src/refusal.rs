@@ -9,7 +9,7 @@ pub enum Invalid {
     Malformed(#[from] Malformed),
     #[error("unknown {what} {version}: this build reads only 1")]
     Unknown { what: &'static str, version: u64 },
-    #[error("unknown schema {0}: this build reads only 1 to 5")]
+    #[error("unknown schema {0}: this build reads only 1 to 6")]
     UnknownSchema(u64),
     #[error("unknown pack encoding {0}: this build reads only 1 and 2")]
     UnknownEncoding(u64),

@@ -2,13 +2,16 @@
 
 use crate::cbor::{Codec, Reader, Writer};
 use crate::entry::{self, Entry, Law, Summary};
-use crate::{Basis, Domain, EffectId, EntryId, Height, Invalid, Position, WriterId, limits};
+use crate::{Basis, Domain, EffectId, EntryId, Formats, Height, Invalid, Position, WriterId, limits};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use std::sync::OnceLock;
 
-/// The newest schema of entries. Schemas 2 and 3 are for orders alone, and joins are still written in schema 1.
-pub const SCHEMA: u64 = 5;
+/// The newest schema that this build reads. Schemas 2 and 3 are for orders alone, and joins are still written in schema 1.
+pub const NEWEST_SCHEMA: u64 = Formats::FINALISED.schema();
+/// The schema of each new order and patch that says nothing which only a later schema can state. Every node reads it, also a
+/// tablet that has yet to be upgraded.
+pub const PLAIN_SCHEMA: u64 = Formats::EARLIER.schema();
 
 /// Drawn at each start of a node, so that a clone's entries get ids of their own.
 pub type Nonce = [u8; 8];
@@ -31,7 +34,7 @@ impl Header {
     pub(crate) fn decode(r: &mut Reader<'_>) -> Result<Self, Invalid> {
         let fields = r.array()?;
         let schema = r.uint()?;
-        if !(1..=SCHEMA).contains(&schema) {
+        if !(1..=NEWEST_SCHEMA).contains(&schema) {
             return Err(Invalid::UnknownSchema(schema));
         }
         if fields != 5 {

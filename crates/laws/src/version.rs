@@ -1,4 +1,4 @@
-use twinlaw_history::Run;
+use twinlaw_history::{Formats, PLAIN_SCHEMA, Run};
 
 /// A number of the laws. Within one, the reading at a basis never changes by a byte.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -9,16 +9,24 @@ pub enum Laws {
     Four = 4,
     #[default]
     Five = 5,
+    Six = 6,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("this build knows laws 1 to 5")]
+#[error("this build knows laws 1 to 6")]
 pub struct UnknownLaws;
 
 impl Laws {
-    pub const ALL: [Laws; 5] = [Laws::One, Laws::Two, Laws::Three, Laws::Four, Laws::Five];
-    /// What nodes read and judge by.
-    pub const NEWEST: Laws = Laws::Five;
+    pub const ALL: [Laws; 6] = [Laws::One, Laws::Two, Laws::Three, Laws::Four, Laws::Five, Laws::Six];
+    pub const NEWEST: Laws = Laws::Six;
+    /// The last laws that changed a rule of status. What a node has worked out by these holds under the later ones too, so
+    /// finalising a fleet rebuilds no catalogue and restarts no feed.
+    pub const OF_STATUSES: Laws = Laws::Five;
+
+    /// What a node reads and judges by, if its decrees allow these formats.
+    pub fn allowed_by(formats: Formats) -> Laws {
+        Laws::from_number(formats.schema()).expect("each schema that this build writes has its laws")
+    }
 
     pub fn number(self) -> u64 {
         self as u64
@@ -28,9 +36,9 @@ impl Laws {
         Laws::ALL.into_iter().find(|laws| laws.number() == number).ok_or(UnknownLaws)
     }
 
-    /// The schema in which the release with these laws wrote patches.
+    /// The schema in which the release with these laws wrote plain patches.
     pub fn schema_of_patches(self) -> u64 {
-        if self >= Laws::Four { self.number() } else { 1 }
+        if self >= Laws::Four { self.number().min(PLAIN_SCHEMA) } else { 1 }
     }
 
     /// The laws that the receipt in an order's run was made under.

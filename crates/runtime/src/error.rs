@@ -191,7 +191,7 @@ impl From<twinlaw_store::Error> for Error {
         use twinlaw_store::Error as Store;
         let kind = match &error {
             Store::Refused(refusal) => code_of(&refusal.reason),
-            Store::Missing(_) => Code::Deferred,
+            Store::Missing(_) | Store::Undecreed(_) => Code::Deferred,
             Store::Cold(_) | Store::Archive(_) | Store::BelowFloor(_) => Code::ArchiveStalled,
             Store::Full(_) => Code::DiskFull,
             Store::Io(_) | Store::Floor(_) | Store::Twins { .. } => Code::Storage,

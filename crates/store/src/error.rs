@@ -14,6 +14,9 @@ pub enum Error {
     /// From verifying only: the suffix may be good, but cannot be checked without this.
     #[error("a cause is missing: {0}")]
     Missing(Missing),
+    /// The suffix is put off and not shelved, so that the folder holds nothing which the earlier release cannot read.
+    #[error("a cause is missing: a run has schema {0}, and this node lacks the root's decree that switches that on")]
+    Undecreed(u64),
     #[error("the disk is full: {0}")]
     Full(io::Error),
     #[error("the disk failed: {0}")]

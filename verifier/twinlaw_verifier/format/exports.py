@@ -19,7 +19,7 @@ from .statements import Statement
 
 T = TypeVar("T")
 
-VERSIONS = (1, 2, 3, 4, 5)
+VERSIONS = (1, 2, 3, 4, 5, 6)
 FILE_BYTES_MAX = GIB
 SECTION_BYTES_MAX = 64 * MIB
 PACKS_MAX = 2**18
@@ -60,7 +60,7 @@ def parse(data: bytes) -> Export:
     require(len(data) <= FILE_BYTES_MAX, "the file is larger than 1 GiB")
     version = next((n for n in VERSIONS if data.startswith(statements.first_line(n))), None)
     if version is None:
-        raise Refusal("the file is not a twinlaw export of version 1 to 5")
+        raise Refusal("the file is not a twinlaw export of version 1 to 6")
     reader = cbor.Reader(data)
     reader.take(len(statements.first_line(version)))
     with within("statement"):

@@ -14,7 +14,7 @@ from .receipts import Receipt
 from .records import Record
 from .submissions import Revise, Submission
 
-SCHEMAS = (1, 2, 3, 4, 5)
+SCHEMAS = (1, 2, 3, 4, 5, 6)
 RUN_BYTES_MAX, ORDER_BYTES_MAX = 8 * MIB, 32 * MIB
 PARENTS_MAX = 16_384
 ENTRIES_MAX = 65_535
@@ -113,7 +113,7 @@ def parse(writer: Id, data: bytes) -> Run:
     role = _role([entry.body for entry in found])
     if schema == 1 or not isinstance(found[0].body, Submission):
         require(len(data) <= RUN_BYTES_MAX, "the run is too large")
-        allowed = (1, 4, 5) if role is Role.TABLET else (1,)
+        allowed = (1, 4, 5, 6) if role is Role.TABLET else (1,)
         require(schema in allowed, f"schema {schema} has no such run")
     return Run(writer, role, part, nonce, tuple(found))
 

@@ -9,6 +9,7 @@
 mod corrected;
 mod doubted;
 mod draft;
+mod finalised;
 mod invalid;
 mod random;
 mod recalled;
@@ -54,6 +55,8 @@ fn write_vectors(folder: &Path) -> io::Result<()> {
     write_set(&folder.join("laws-4"), doubted::valid(), Vec::new())?;
     write_set(&folder.join("laws-4"), recalled::valid(), Vec::new())?;
     write_set(&folder.join("laws-4"), stencilled::valid(), stencilled::invalid())?;
+    write_set(&folder.join("laws-6"), finalised::valid(), finalised::invalid())?;
+    write_other_readings(&folder.join("laws-6/valid"), &folder.join("laws-6/valid"))?;
     write_other_readings(&folder.join("laws-4/valid"), &folder.join("laws-4/valid"))?;
     write_other_readings(&folder.join("valid"), &folder.join("laws-2/of-version-1"))?;
     write_other_readings(&folder.join("laws-3/valid"), &folder.join("laws-3/valid"))?;

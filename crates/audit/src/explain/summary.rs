@@ -67,8 +67,8 @@ impl View<'_> {
     }
 
     fn tell_newer_laws(&self, report: &mut Report) {
-        let (laws, newest) = (self.state.laws(), Laws::NEWEST);
-        if laws == newest {
+        let (laws, newest) = (self.state.laws(), Laws::OF_STATUSES);
+        if laws >= newest {
             return;
         }
         let status = self.state.clone().under(newest).status();

@@ -262,7 +262,8 @@ impl Why<'_> {
             now.dossier.view(now.part, Some(&Basis::from_iter([receipt]))).expect("the receipt is in the file");
         let laws = Laws::of(&now.whole.lane.runs()[self.narrator.locate(receipt).run].run);
         then.state = then.state.under(laws);
-        let by_laws = optional(" by laws ", (laws != now.state.laws()).then(|| laws.number()));
+        let by_laws =
+            optional(" by laws ", (laws != now.state.laws().min(laws.max(Laws::OF_STATUSES))).then(|| laws.number()));
         let ended = if release["ended"] == true { ", since ended by a change to the part" } else { "" };
         self.report.list(format_args!("Release{ended}"), 1, [self.tell_effect(&release["id"])]);
         let (entries, status, basis) = (entry_count(then.lane.entries()), then.status(), then.lane.heads());

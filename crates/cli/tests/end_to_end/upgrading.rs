@@ -33,7 +33,7 @@ fn upgrade_and_go_on(site: &Site, plant_name: &str, tablet_name: &str) {
         [plant.get("/v1/reading?part=left&deep=true&laws=1").json(), site.read("left.deep.json").parse().unwrap()];
     (deep["frontier"], old["frontier"]) = (Value::Null, Value::Null);
     assert_eq!(deep, old);
-    plant.call("GET", "/v1/reading?part=good&laws=6", "").is_problem(400, "bad-input", &["laws 1 to 5"]);
+    plant.call("GET", "/v1/reading?part=good&laws=7", "").is_problem(400, "bad-input", &["laws 1 to 6"]);
 
     // An old key keeps its old receipt, and a new order gets the new laws.
     let release = |key| {

@@ -30,10 +30,11 @@ impl Arrival {
     /// Waits if another job is verifying it just now.
     pub fn verify(&self, store: &Store) -> Result<Arc<Verified>, Error> {
         let mut slot = self.verified.lock().expect("a panic ends the process");
-        match slot.get_or_insert(None) {
-            Some(verified) => Ok(verified.clone()),
-            none => Ok(none.insert(store.verify(self.spool.clone(), Source::Peer)?.into()).clone()),
-        }
+        let verified = match slot.get_or_insert(None) {
+            Some(verified) => verified,
+            none => none.insert(store.verify(self.spool.clone(), Source::Peer)?.into()),
+        };
+        verified.require_decree(&store.snapshot()).map(|()| verified.clone())
     }
 
     /// Verifies those that no job has tried or is trying. It only saves time: [`Arrival::verify`] finds any failure again.

@@ -166,7 +166,7 @@ impl Receipt {
     }
 
     /// The first schema that has all that it says.
-    pub(super) fn schema(&self) -> u64 {
+    pub fn schema(&self) -> u64 {
         match self.rejection.as_ref().map(|it| it.reason) {
             Some(reason) if reason > Reason::NoSuchRecall => 4,
             reason if reason > Some(Reason::Cycle) || self.allow_stale => 2,

@@ -2,7 +2,7 @@ use super::record::Record;
 use super::shape::Shapes;
 use super::{Action, Entry, Submission, key_id, skim};
 use crate::cbor::{Malformed, Reader};
-use crate::{Basis, KeyId, PhotoId, PlanId, SCHEMA};
+use crate::{Basis, KeyId, NEWEST_SCHEMA, PhotoId, PlanId};
 
 /// Which kind of writer may write a run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,7 +42,7 @@ impl Summary {
 
 /// Checks the bytes after a run's header: one or more patches, or a submission and its receipt, or a join.
 pub fn scan(entries: &[u8]) -> Result<Summary, Malformed> {
-    scan_in(SCHEMA, entries)
+    scan_in(NEWEST_SCHEMA, entries)
 }
 
 /// Whether the bytes after a run's header start with a submission.

@@ -73,8 +73,8 @@ fn malformed_runs_are_refused_with_their_cause() {
     assert!(cause(header(&[]), &[Entry::Join, Entry::Join]).contains("the end"));
 
     // A later schema may have another shape, and must still be named as the cause.
-    let later = Run::parse(WRITER, cbor(|w| _ = w.array(2).uint(6).null()).into());
-    assert_eq!(later.unwrap_err(), Invalid::UnknownSchema(6));
+    let later = Run::parse(WRITER, cbor(|w| _ = w.array(2).uint(7).null()).into());
+    assert_eq!(later.unwrap_err(), Invalid::UnknownSchema(7));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::{Laws, Order, Since, State};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Action, Entry, Named, Outcome, Receipt, Share, Step, Submission, Time, effect_id};
-use twinlaw_history::{Basis, EffectId, Header, Invalid, Nonce, Run, RunBuilder, SealNumber, WriterId};
+use twinlaw_history::{Basis, EffectId, Header, Invalid, Nonce, PLAIN_SCHEMA, Run, RunBuilder, SealNumber, WriterId};
 
 /// The history that an order is judged on. It must not change during one call of [`judge`].
 pub trait Lanes {
@@ -124,11 +124,18 @@ impl LaneWrite {
         self.into_run_with(writer, nonce, marks)
     }
 
+    /// The lowest schema that can state the run, so that a tablet which has yet to be upgraded can read it if any can. A receipt
+    /// is judged again by the laws of its run's schema, so one that rests on a rule of later laws must have their schema.
+    fn schema(&self) -> u64 {
+        let stated = self.submission.steps.iter().map(Step::schema).fold(self.receipt.schema(), u64::max);
+        stated.max(PLAIN_SCHEMA).min(self.laws.number())
+    }
+
     fn into_run_with(self, writer: WriterId, nonce: Nonce, mut seen: Vec<EffectId>) -> Result<Run, Invalid> {
         seen.extend(self.is_blind.then_some(BLIND));
         seen.sort_unstable();
         let mut run = RunBuilder::in_schema(
-            self.laws.number(),
+            self.schema(),
             writer,
             &Header { part: self.part, nonce, parents: self.parents, seen },
         );
@@ -143,7 +150,7 @@ pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Resul
     judge_by(Laws::NEWEST, order, stamp, lanes)
 }
 
-/// [`judge`] as a plant did under earlier laws, for making test histories. Laws 1 know only the steps of schema 1.
+/// [`judge`] by the laws that a plant's decrees allow, or by earlier ones for making test histories. Laws 1 know only the steps of schema 1.
 pub fn judge_by<L: Lanes>(
     laws: Laws,
     order: &Order,

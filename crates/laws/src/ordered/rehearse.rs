@@ -18,9 +18,13 @@ pub enum Rehearsal {
 }
 
 /// Each step finds the effects of the earlier ones that passed.
-pub fn rehearse<L: Lanes>(order: &Order, at: Time, lanes: &mut L) -> Result<Rehearsal, JudgeError<L::Error>> {
-    let (mut bench, mut written, mut rejections, mut reads) =
-        (Bench::new(lanes, Laws::NEWEST), BTreeSet::new(), Vec::new(), 0);
+pub fn rehearse<L: Lanes>(
+    laws: Laws,
+    order: &Order,
+    at: Time,
+    lanes: &mut L,
+) -> Result<Rehearsal, JudgeError<L::Error>> {
+    let (mut bench, mut written, mut rejections, mut reads) = (Bench::new(lanes, laws), BTreeSet::new(), Vec::new(), 0);
     for (index, (part, step)) in (0..).zip(order.steps()) {
         let mut objections = Objections::All(Vec::new());
         let decided = decide(&mut bench, &mut objections, part, step)?;
@@ -41,7 +45,7 @@ pub fn rehearse<L: Lanes>(order: &Order, at: Time, lanes: &mut L) -> Result<Rehe
         }
         for (lane, outcome) in outcomes {
             let step = Step { part: (lane != part).then(|| part.to_owned()), ..step.clone() };
-            bench.open(&lane)?.0.effects.push_back((index, effect_of(order, index, step, outcome, (at, Laws::NEWEST))));
+            bench.open(&lane)?.0.effects.push_back((index, effect_of(order, index, step, outcome, (at, laws))));
             written.insert(lane);
         }
         rejections.extend(failures.into_iter().map(|blocked| (part.to_owned(), blocked.at(index))));
@@ -76,7 +80,7 @@ impl State {
             return self;
         }
         let steps = owed.into_iter().map(|action| (part.to_owned(), Step::new(action))).collect();
-        match rehearse(&Order::new(String::new(), String::new(), steps, []), at, &mut Alone(self)) {
+        match rehearse(self.laws(), &Order::new(String::new(), String::new(), steps, []), at, &mut Alone(self)) {
             Ok(Rehearsal::Accepted(mut states)) => states.remove(part).expect("each step is about this part"),
             _ => unreachable!("a step that is owed passes"),
         }

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
     Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Step, Submission, Time, Voided, effect_id,
 };
-use twinlaw_history::{Basis, EffectId, Height, Lane, LaneRun, PlanId, Position, Run, SCHEMA};
+use twinlaw_history::{Basis, EffectId, Height, Lane, LaneRun, PLAIN_SCHEMA, PlanId, Position, Run};
 
 /// Finds a plan by its id.
 pub trait Plans: Fn(&PlanId) -> Option<Arc<Plan>> {}
@@ -173,7 +173,7 @@ impl State {
         first_height: Height,
         patches: impl IntoIterator<Item = (Position, Patch<'a>)>,
     ) {
-        self.fold_run(&RunHead { life: *life, seen, first_height, schema: SCHEMA }, patches);
+        self.fold_run(&RunHead { life: *life, seen, first_height, schema: PLAIN_SCHEMA }, patches);
     }
 
     pub(super) fn fold_run<'a>(

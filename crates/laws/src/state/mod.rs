@@ -88,6 +88,8 @@ use twinlaw_history::entry::Fields;
 pub struct State {
     pub(crate) evidence: Arc<Patches>,
     pub(crate) decisions: Arc<Decisions>,
+    /// The `decisions` go by these too, or by [`Laws::OF_STATUSES`] if those are earlier.
+    laws: Laws,
     /// Shared by clones until one of them changes, so that it is worked out once for all of them.
     derived: Arc<Derived>,
     entries: u64,
@@ -98,17 +100,19 @@ pub struct State {
 }
 
 impl State {
-    /// What it is read by: the newest, unless [`State::under`] said otherwise.
+    /// What it is read by: [`Laws::OF_STATUSES`], unless [`State::under`] said otherwise.
     pub fn laws(&self) -> Laws {
-        self.decisions.laws
+        self.laws
     }
 
     /// The same entries, read by `laws`. Nothing is folded again.
     pub fn under(mut self, laws: Laws) -> State {
-        if laws != self.laws() {
-            Arc::make_mut(&mut self.decisions).read_by(laws);
+        let of_statuses = laws.min(Laws::OF_STATUSES);
+        if of_statuses != self.decisions.laws {
+            Arc::make_mut(&mut self.decisions).read_by(of_statuses);
             self.derived = Arc::default();
         }
+        self.laws = laws;
         self
     }
 

@@ -199,7 +199,15 @@ impl Sifted {
 
     fn with(self, decisions: &Arc<Decisions>) -> State {
         let Sifted { evidence, derived } = self;
-        State { evidence, derived, decisions: decisions.clone(), entries: 0, idle_entries: 0, decisions_bytes: 0 }
+        State {
+            evidence,
+            derived,
+            decisions: decisions.clone(),
+            laws: decisions.laws,
+            entries: 0,
+            idle_entries: 0,
+            decisions_bytes: 0,
+        }
     }
 
     fn of(State { evidence, derived, .. }: State) -> Sifted {

@@ -424,7 +424,7 @@ fn a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others() {
         site.patch(correct(ids[0]));
         let run = site.log.last().unwrap();
         kept.fold(run, 0..1, &|id: &_| site.plans.get(id).cloned()).unwrap();
-        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::NEWEST, &site).reading_bytes(P));
+        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::OF_STATUSES, &site).reading_bytes(P));
         assert_eq!((site.status(P), shown(&site)), (Status::Released, [json!(5), json!("1.5")]));
         site.patch(correct(ids[1]));
         assert_eq!([site.status(P), by_laws(Laws::Two, &site).status(P)], [Status::Escape, Status::Released]);
@@ -447,7 +447,7 @@ fn a_withdrawal_takes_back_the_worst_deviations_of_its_value() {
         twinlaw_laws::reading(&kept, P, &site.heads(P));
         site.patch(correct(id));
         kept.fold(site.log.last().unwrap(), 0..1, &|id: &_| site.plans.get(id).cloned()).unwrap();
-        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::NEWEST, &site).reading_bytes(P));
+        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::OF_STATUSES, &site).reading_bytes(P));
         assert_eq!(site.reading(P)["measurements"].get(name).is_some(), is_left, "{name} {sample}");
         assert_eq!(by_laws(Laws::Two, &site).reading(P)["measurements"][name]["count"], 1);
     }

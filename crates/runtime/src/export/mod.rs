@@ -76,7 +76,7 @@ impl Replica {
 
         let mut lanes: Vec<_> = chosen.into_iter().map(|chosen| (chosen.part, chosen.lane.heads())).collect();
         lanes.sort_unstable();
-        let claim = Claim { laws: twinlaw_laws::Laws::NEWEST, at_ms: *now_ms, part: part.clone(), basis, lanes };
+        let claim = Claim { laws: self.laws_at(at)?, at_ms: *now_ms, part: part.clone(), basis, lanes };
         Ok(twinlaw_audit::write_export(self.identity(), claim, &sightings, &suffix)?)
     }
 }

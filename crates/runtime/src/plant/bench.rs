@@ -25,7 +25,7 @@ use twinlaw_history::entry::{Action, Entry, Time};
 use twinlaw_history::{
     Basis, EffectId, Hash, Header, LaneRun, Nonce, Run, RunBuilder, SealNumber, Tip, WriterId, limits,
 };
-use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, RECALLS, Since, Stamp, State, judge, since};
+use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, RECALLS, Since, Stamp, State, judge_by, since};
 use twinlaw_store::{RunPlace, Snapshot};
 
 pub(super) type Handles = BTreeMap<String, Handle<FoldedLane>>;
@@ -225,8 +225,9 @@ impl<'a> Bench<'a> {
         self.moment.skips_patches = !waiting.order.reads_patches();
         let at = Time::saturating_from_unix_ms(self.input.now_ms);
         let stamp = Stamp { at, token: &waiting.token_name, root: self.moment.replica.root_seal() };
+        let laws = self.moment.replica.laws();
         let mut source = Source { bench: self, widest: false, read: BTreeSet::new() };
-        let settled = judge(&waiting.order, &stamp, &mut source);
+        let settled = judge_by(laws, &waiting.order, &stamp, &mut source);
         source.bench.reads += settled.as_ref().map_or(source.read.len() * waiting.order.steps().len(), |it| it.reads);
         if let Err(JudgeError::Lanes(error)) = &settled
             && error.unfetched().is_some()
@@ -238,7 +239,7 @@ impl<'a> Bench<'a> {
         if !waiting.is_plain_hold() && !waiting.is_voiding() && source.lanes().any(|lane| lane.widest.is_some()) {
             source.widest = true;
             let is_unknown = |source: &Source<'_, '_>| source.lanes().any(|lane| lane.is_unknown);
-            let widest = judge(&waiting.order, &stamp, &mut source);
+            let widest = judge_by(laws, &waiting.order, &stamp, &mut source);
             let grounds = widest.as_ref().map(Grounds::of).unwrap_or_default();
             let mut missing = Vec::from_iter(source.lanes().flat_map(|lane| &lane.missing_grounds).copied());
             if !missing.is_empty() && waiting.releases() {

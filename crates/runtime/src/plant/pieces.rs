@@ -7,7 +7,7 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::limits::MAX_IDS;
 use twinlaw_history::entry::{Action, Step, Time};
 use twinlaw_history::{Basis, Domain, EntryId, Hash, Item, Run, limits};
-use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge};
+use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge_by};
 
 /// Stands for the person and the token in these orders.
 pub(super) const AUTHORITY: &str = "adoption";
@@ -55,7 +55,7 @@ impl Replica {
             let Some(first) = pieces.first() else { continue };
             let parents: BTreeSet<_> = runs.iter().flat_map(|run| run.parents()).collect();
             let mut heads = Above(runs.iter().map(|run| run.last()).filter(|last| !parents.contains(last)).collect());
-            let judgement = judge(&mark(self, first.part(), &pieces), &stamp, &mut heads);
+            let judgement = judge_by(self.laws(), &mark(self, first.part(), &pieces), &stamp, &mut heads);
             for write in judgement.map_err(|error| Error::unreadable("an adoption's mark", error))?.writes {
                 marks.push(Item::Run(write.into_run(self.identity.id(), self.nonce)?));
             }

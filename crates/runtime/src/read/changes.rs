@@ -85,7 +85,7 @@ impl Reader<'_> {
     fn cursor(&self, stored: Place, write: u64, retelling: &Retelling) -> String {
         let turn = self.following.as_ref().and_then(|following| self.replica.turn_of(following));
         let turn = turn.map(|turn| format!("{turn:x}{retelling}{UNDER_LAWS}")).unwrap_or_default();
-        let stored = format!("{}{UNDER_LAWS}{turn}{stored}", Laws::NEWEST.number());
+        let stored = format!("{}{UNDER_LAWS}{turn}{stored}", Laws::OF_STATUSES.number());
         let Some(journal) = self.journal() else { return stored };
         let cursor = format!("{stored}~{}~{write}", self.replica.life());
         if journal.unsealed.lanes.is_empty() {
@@ -127,7 +127,7 @@ impl Reader<'_> {
     /// The store's cursor, and the journal's last write that the caller has seen.
     fn parse_cursor(&self, text: &str) -> Result<(Place, u64)> {
         let (stored, write) = self.parse_place(text)?;
-        if text.starts_with(&format!("{}{UNDER_LAWS}", Laws::NEWEST.number())) {
+        if text.starts_with(&format!("{}{UNDER_LAWS}", Laws::OF_STATUSES.number())) {
             return Ok((stored, write));
         }
         // Other laws can change any part's status with no new entry.

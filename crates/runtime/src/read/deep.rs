@@ -106,7 +106,7 @@ impl Replica {
     ///
     /// A basis is of the assembly's lane alone. Components are then read as the receipts under it saw them.
     pub fn deep_reading(&self, part: &str, at: &At) -> Result<Vec<u8>> {
-        self.deep_reading_by(Laws::NEWEST, FindingMarks::HeldOrContested, part, at)
+        self.deep_reading_by(self.laws_at(at)?, FindingMarks::HeldOrContested, part, at)
     }
 
     /// [`Replica::deep_reading`] under any number of the laws.

@@ -5,7 +5,9 @@ use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_archive::{gather, noting};
-use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, SealNumber, Tip, Trusted, WriterId};
+use twinlaw_history::{
+    Basis, Enrolment, FleetId, Formats, Hash, Item, Pack, PhotoId, Role, SealNumber, Tip, Trusted, WriterId,
+};
 use twinlaw_store::{LogPosition, Snapshot};
 
 /// Two seals that are taken for each other make `receive` fail for a missing cause.
@@ -182,6 +184,23 @@ impl FrontierFile {
             Some(Ok(pack)) if pack.position >= log.floor_position() => pack.position,
             Some(_) => LogPosition::default(),
         }
+    }
+
+    /// The formats that its decrees allow. A work list's frontier names no decrees, so all that are held count.
+    pub(super) fn formats(&self, log: &Snapshot) -> Result<Formats> {
+        if self.chains.is_empty() || !log.is_finalised() {
+            return Ok(log.formats());
+        }
+        let roots = log.enrolments().filter(|it| it.role() == Role::Root).map(Enrolment::id);
+        let named = Vec::from_iter(roots.map(|root| (root, self.chains.get(&root).cloned().unwrap_or_default())));
+        let mut decrees = log.decrees().to_vec();
+        for later in log.missing(&named) {
+            for item in Pack::parse(later?.bytes, log.fleet())?.items()? {
+                let place = decrees.iter().position(|decree| matches!(&item, Item::Decree(it) if it == decree));
+                place.map(|place| decrees.swap_remove(place));
+            }
+        }
+        Ok(Formats::allowed_by(&decrees))
     }
 
     pub(super) fn leaves_out(&self, part: &str) -> bool {

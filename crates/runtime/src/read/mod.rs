@@ -44,9 +44,20 @@ pub(crate) fn no_such_part(part: &str) -> Error {
 }
 
 impl Replica {
+    /// What this node reads and judges by: the highest laws that the root has decreed.
+    pub fn laws(&self) -> Laws {
+        Laws::allowed_by(self.store().snapshot().formats())
+    }
+
+    /// The same for one read. A frontier of the whole history names the decrees too, so it reads alike at every node.
+    pub fn laws_at(&self, at: &At) -> Result<Laws> {
+        let At::Frontier(frontier) = at else { return Ok(self.laws()) };
+        Ok(Laws::allowed_by(frontier.formats(&self.store().snapshot())?))
+    }
+
     /// A part's reading, as canonical JSON.
     pub fn reading(&self, part: &str, at: &At) -> Result<Vec<u8>> {
-        self.reading_by(Laws::NEWEST, part, at)
+        self.reading_by(self.laws_at(at)?, part, at)
     }
 
     /// [`Replica::reading`] under any number of the laws.

@@ -79,7 +79,7 @@ impl Catalogue {
         let saved = Saved::from_cbor(&read_file(&*self.disk, FILE).ok()??).ok()?;
         let cursor = saved.cursor.parse().ok().filter(|cursor| snapshot.continues(cursor).unwrap_or(false))?;
         let segments = saved.segments.iter().map(|info| Segment::open(&*self.disk, *info).ok());
-        (saved.version == (VERSION, Laws::NEWEST.number())).then_some((
+        (saved.version == (VERSION, Laws::OF_STATUSES.number())).then_some((
             cursor,
             saved.settled,
             segments.collect::<Option<_>>()?,
@@ -93,7 +93,7 @@ impl Catalogue {
             segment.is_ok_and(|it| it.blocks().all(|block| block.and_then(|block| block.rows()).is_ok()))
         };
         let saved = read_file(&*self.disk, FILE).map(|bytes| Saved::from_cbor(&bytes?).ok());
-        let current = saved.map(|saved| saved.filter(|it| it.version == (VERSION, Laws::NEWEST.number())));
+        let current = saved.map(|saved| saved.filter(|it| it.version == (VERSION, Laws::OF_STATUSES.number())));
         if !current.is_ok_and(|saved| saved.is_none_or(|it| it.segments.iter().all(is_sound))) {
             self.disk.note_mended(FILE);
             // A list that stays is found out again when it is used.
@@ -185,7 +185,7 @@ impl Catalogue {
         kept.push(Segment::write(&*self.disk, number, rows)?);
         self.disk.sync_folder().map_err(StoreError::from)?;
         let (cursor, segments) = (self.cursor.to_string(), kept.iter().map(|segment| segment.info).collect());
-        let saved = Saved { version: (VERSION, Laws::NEWEST.number()), cursor, settled: self.settled, segments };
+        let saved = Saved { version: (VERSION, Laws::OF_STATUSES.number()), cursor, settled: self.settled, segments };
         replace_file(&*self.disk, FILE, &saved.to_cbor())?;
         self.layers = Layers { segments: kept, memory: vec![Arc::default()] };
         (self.memory_bytes, self.saved_position, self.is_listed) = (0, self.position().0, true);

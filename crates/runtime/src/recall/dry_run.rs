@@ -144,7 +144,7 @@ impl Replica {
             before: BTreeMap::new(),
             paid: BTreeSet::new(),
         };
-        let mut states = match rehearse(order, at, &mut lanes)? {
+        let mut states = match rehearse(self.laws(), order, at, &mut lanes)? {
             Rehearsal::Accepted(states) => states,
             Rehearsal::Rejected(all) => {
                 let blockers = all.into_iter().map(|(part, rejection)| Blocking::new(part, rejection));

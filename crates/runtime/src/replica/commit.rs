@@ -109,7 +109,9 @@ impl Replica {
 
     /// Stages packs that this node has just made.
     pub(crate) fn stage_own(&self, packs: &[Pack]) -> Result<Arc<Verified>> {
-        Ok(Arc::new(self.store.verify_packs(packs, Source::Own)?))
+        let suffix = self.store.verify_packs(packs, Source::Own)?;
+        suffix.require_decree(&self.store.snapshot())?;
+        Ok(Arc::new(suffix))
     }
 
     /// Appends this node's own suffix, with any memos that the writer has. A plant must then [wait](Replica::await_durable).

@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{EffectId, Header, Pack, Position, Run, RunBuilder, SCHEMA, WriterId};
+use twinlaw_history::{EffectId, Header, PLAIN_SCHEMA, Pack, Position, Run, RunBuilder, WriterId};
 use twinlaw_store::{Gap, LogPosition, Snapshot, Store};
 
 /// Parts that the report names.
@@ -144,7 +144,7 @@ pub(super) fn recover(
                 parents: lane.last.into_iter().collect(),
                 seen: Vec::new(),
             };
-            let mut flags = RunBuilder::in_schema(SCHEMA, writer, &header);
+            let mut flags = RunBuilder::in_schema(PLAIN_SCHEMA, writer, &header);
             unsealed.photos.extend(unproved::flag(unproved, &mut flags)?);
             lane.add(flags.finish()?);
             flagged.push(part.clone());

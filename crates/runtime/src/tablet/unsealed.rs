@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{
-    EffectId, EntryId, Header, Height, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, SCHEMA, WriterId, cbor_enum,
-    limits,
+    EffectId, EntryId, Header, Height, KeyId, Nonce, PLAIN_SCHEMA, PhotoId, Position, Run, RunBuilder, WriterId,
+    cbor_enum, limits,
 };
 use twinlaw_laws::Moved;
 use twinlaw_store::{RunPlace, patch_run_fact_bytes};
@@ -136,7 +136,7 @@ impl UnsealedLane {
 
     pub(super) fn begin(&mut self, writer: WriterId, header: Header, stored_last: Option<RunPlace>) {
         assert!(self.open.is_none(), "the open run is closed first");
-        let builder = RunBuilder::in_schema(SCHEMA, writer, &header);
+        let builder = RunBuilder::in_schema(PLAIN_SCHEMA, writer, &header);
         self.open = Some(OpenRun {
             builder,
             recorded_bytes: 0,
@@ -173,7 +173,7 @@ impl UnsealedLane {
             0 => Some(Record::Run { part, bytes }),
             _ => (!bytes.is_empty()).then_some(Record::Continued {
                 part,
-                schema: SCHEMA,
+                schema: PLAIN_SCHEMA,
                 bytes,
                 prints: std::mem::take(&mut open.prints).into(),
                 seen,

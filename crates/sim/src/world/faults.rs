@@ -3,8 +3,8 @@
 use super::node::Task;
 use super::{Event, NodeId, World};
 use bytes::Bytes;
-use twinlaw_history::SCHEMA;
 use twinlaw_history::cbor::Codec;
+use twinlaw_history::{NEWEST_SCHEMA, PLAIN_SCHEMA};
 use twinlaw_store::MemoryDisk;
 
 impl World {
@@ -81,7 +81,7 @@ impl World {
     /// they come uncompressed, seem to be of the next schema. With no part, it has been upgraded.
     pub fn cannot_read(&mut self, node: NodeId, part: Option<&str>) {
         let start = |schema: u64, part: &str| (schema, part.to_owned()).to_cbor().split_off(1);
-        self.nodes[node.0].misreads = part.map(|part| (start(SCHEMA, part), start(SCHEMA + 1, part)));
+        self.nodes[node.0].misreads = part.map(|part| (start(PLAIN_SCHEMA, part), start(NEWEST_SCHEMA + 1, part)));
     }
 
     pub(super) fn as_read_by(&self, node: NodeId, message: Bytes) -> Bytes {

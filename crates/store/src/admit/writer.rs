@@ -229,6 +229,11 @@ impl<'a> Writer<'a> {
 
     fn add_current(&mut self, Prepared { plan, outcomes, .. }: Prepared) -> Result<(Vec<Outcome>, Vec<usize>)> {
         let Some((plan, written, mut records)) = plan else { return Ok((outcomes, Vec::new())) };
+        if !self.store.manifest().is_marked_finalised()
+            && (self.working.is_finalised() || plan.suffix.facts().shows_a_finalised_fleet())
+        {
+            self.store.manifest().mark_finalised()?;
+        }
         let Range { start, end } = match written {
             Written::InMemory(framed) => {
                 self.keep_apart_if_short_of_room(framed.size_bytes())?;

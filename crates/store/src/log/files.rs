@@ -240,6 +240,7 @@ impl Log {
             }
             copy.sync()?;
         }
+        self.layout.iter().try_for_each(|layout| layout.manifest.copy_mark(target))?;
         Manifest::write_for_copy(target, &self.name, extent)
     }
 }

@@ -124,6 +124,7 @@ struct Held {
     /// The disk has these contents, in format 2 or 3.
     is_saved: bool,
     is_of_format_2: bool,
+    is_marked_finalised: bool,
 }
 
 impl Manifest {
@@ -143,6 +144,7 @@ impl Manifest {
             contents: Arc::new(contents),
             is_saved,
             is_of_format_2: upgrade::is_of_format_2(&files),
+            is_marked_finalised: upgrade::is_marked_finalised(&files),
         });
         Ok(Manifest { disk, changing: Mutex::default(), held })
     }
@@ -171,6 +173,25 @@ impl Manifest {
         // The next start tries again.
         let _ = upgrade::remove_earlier_files(&*self.disk);
         Ok(())
+    }
+
+    pub(crate) fn is_marked_finalised(&self) -> bool {
+        self.held.read().is_marked_finalised
+    }
+
+    /// Shuts the earlier release out of the folder. This must be durable before the folder has anything that only this
+    /// release reads.
+    pub(crate) fn mark_finalised(&self) -> Result<()> {
+        if !self.is_marked_finalised() {
+            upgrade::mark_finalised(&*self.disk)?;
+            self.held.write().is_marked_finalised = true;
+        }
+        Ok(())
+    }
+
+    /// Gives a copy of this folder's log the same mark.
+    pub(crate) fn copy_mark(&self, target: &dyn Disk) -> Result<()> {
+        if self.is_marked_finalised() { upgrade::mark_finalised(target) } else { Ok(()) }
     }
 
     fn write(&self, contents: &Contents) -> Result<()> {

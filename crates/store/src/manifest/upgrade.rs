@@ -14,6 +14,9 @@ use twinlaw_history::cbor::Codec;
 const FORMAT_FILE: &str = "log.format.3";
 /// Its release would take a run of schema 5 for damage, and cut it out.
 const FORMAT_2_FILE: &str = "log.format.2";
+/// An empty file beside [`FORMAT_FILE`] in the folder of a finalised fleet. Release `cb3e7c20` then refuses the folder, where it
+/// would take a run of schema 6 for damage, and cut it out.
+const FINALISED_FILE: &str = "log.format.4";
 const FORMAT_PREFIX: &str = "log.format.";
 
 const NOTES: &str = "notes";
@@ -29,7 +32,16 @@ fn is_earlier(file: &str) -> bool {
 }
 
 pub(crate) fn is_format_file(file: &str) -> bool {
-    [FORMAT_FILE, FORMAT_2_FILE].contains(&file)
+    [FORMAT_FILE, FORMAT_2_FILE, FINALISED_FILE].contains(&file)
+}
+
+pub(super) fn is_marked_finalised(files: &[String]) -> bool {
+    files.iter().any(|file| file == FINALISED_FILE)
+}
+
+pub(super) fn mark_finalised(disk: &dyn Disk) -> Result<()> {
+    disk.open(FINALISED_FILE).or_else(|_| disk.create(FINALISED_FILE))?;
+    Ok(disk.sync_folder()?)
 }
 
 pub(super) fn is_of_format_2(files: &[String]) -> bool {
@@ -48,7 +60,7 @@ pub(super) fn leave_format_2(disk: &dyn Disk) -> Result<()> {
 pub(super) fn has_format(files: &[String]) -> Result<bool> {
     match files.iter().find(|file| file.starts_with(FORMAT_PREFIX) && !is_format_file(file)) {
         Some(later) => Err(Error::Format(later.clone())),
-        None => Ok(files.iter().any(|file| is_format_file(file))),
+        None => Ok(files.iter().any(|file| is_format_file(file) && file != FINALISED_FILE)),
     }
 }
 

@@ -137,6 +137,12 @@ impl Store {
         let cut_at = salvage.is_some().then(|| held.position());
         let has_left_runs = salvage.as_ref().is_some_and(|salvage| salvage.has_left_runs);
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at, has_left_runs };
+        // The decree may have come under the earlier release, or with the floor.
+        match held.is_finalised().then(|| manifest.mark_finalised()) {
+            // The next commit tries again.
+            None | Some(Ok(()) | Err(Error::Full(_))) => {}
+            Some(Err(error)) => return Err(error),
+        }
         let pipeline = Pipeline::new(Appender::recover(log.clone(), &scan)?);
         let committer = CommitLock::new(&log, &options);
         held.epoch = Epoch::new(held.position().0);

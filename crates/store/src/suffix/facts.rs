@@ -122,6 +122,8 @@ pub(crate) struct Facts {
     /// The writers of its seals and runs.
     pub authors: BTreeSet<WriterId>,
     pub has_voids_of_recalls: bool,
+    /// The highest of its runs, or 0.
+    pub schema: u64,
     /// The part and the end of each run that [is turning](twinlaw_history::entry::Summary::is_turning).
     pub turning: Vec<(String, Position)>,
     other_bytes: usize,
@@ -143,6 +145,7 @@ impl Facts {
             parts,
             authors,
             has_voids_of_recalls: false,
+            schema: 0,
             turning: Vec::new(),
             other_bytes: 0,
             limit_bytes,
@@ -176,6 +179,7 @@ impl Facts {
     fn add_runs_of(&mut self, other: &Facts, first: usize) {
         let moved = |range: &Range<u32>, by: usize| range.start + by as u32..range.end + by as u32;
         self.has_voids_of_recalls |= other.has_voids_of_recalls;
+        self.schema = self.schema.max(other.schema);
         self.runs.extend(other.runs.iter().map(|run| RunFacts {
             row: run.row.at((first + run.pack()) as u64),
             part: moved(&run.part, self.parts.len()),
@@ -195,6 +199,19 @@ impl Facts {
             *end += size;
             Some(*end - size..*end)
         })
+    }
+
+    /// What its own decrees allow.
+    pub fn formats(&self) -> Formats {
+        let mentions = self.packs.iter().flat_map(|pack| &pack.mentions);
+        Formats::allowed_by(
+            mentions.filter_map(|(_, it)| if let Mention::Decree(it) = it { Some(&**it) } else { None }),
+        )
+    }
+
+    /// Whether it has the decree that finalises a fleet, or a run that needs that decree.
+    pub fn shows_a_finalised_fleet(&self) -> bool {
+        self.schema > PLAIN_SCHEMA || self.formats().is_finalised()
     }
 
     /// Where its last pack ends in the spool.
@@ -280,6 +297,7 @@ impl Facts {
         let (part, parents) = (part..self.parts.len() as u32, parents..self.parents.len() as u32);
         self.runs.push(RunFacts { row, part, parents, header_print, law: summary.law });
         self.has_voids_of_recalls |= summary.names_a_recall;
+        self.schema = self.schema.max(run.schema());
         if summary.is_turning {
             self.other_bytes += size_of::<(String, Position)>() + run.part().len();
             self.turning.push((run.part().to_owned(), run.last()));

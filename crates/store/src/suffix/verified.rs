@@ -1,11 +1,11 @@
 use super::ahead::WrittenAhead;
 use super::{Facts, Mention, RunFacts, Spool};
-use crate::{Error, Result};
+use crate::{Error, Result, Snapshot};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::compact::{self, Proven};
-use twinlaw_history::{Enrolment, Hash, Item, Pack, Position, Refusal, Role, Run, Tip, WriterId};
+use twinlaw_history::{Enrolment, Hash, Item, PLAIN_SCHEMA, Pack, Position, Refusal, Role, Run, Tip, WriterId};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -84,6 +84,13 @@ impl Verified {
     /// Whether a plant adopts a run in it.
     pub fn has_adoptions(&self) -> bool {
         self.mentions().any(|mention| matches!(mention, Mention::Adoption(_)))
+    }
+
+    /// The decree that switches on a schema is a cause of each run of that schema. It must be `held`, or in this suffix.
+    pub fn require_decree(&self, held: &Snapshot) -> Result<()> {
+        let schema = self.facts().schema;
+        let is_allowed = schema <= PLAIN_SCHEMA || schema <= held.formats().max(self.facts().formats()).schema();
+        if is_allowed { Ok(()) } else { Err(Error::Undecreed(schema)) }
     }
 
     pub fn has_voids_of_recalls(&self) -> bool {

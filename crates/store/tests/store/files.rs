@@ -121,7 +121,7 @@ fn a_spool_reads_back_what_was_appended_and_leaves_nothing() {
 
 #[test]
 fn a_later_format_is_refused_untouched() {
-    for name in ["log.v3.000000000000", "log.format.4"] {
+    for name in ["log.v3.000000000000", "log.format.5"] {
         let disk = MemoryDisk::new(1);
         disk.create(name).unwrap();
         assert!(matches!(Store::open(Arc::new(disk.clone()), options()), Err(Error::Format(_))));

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use holdings::Holdings;
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use twinlaw_history::{Decree, SCHEMA};
+use twinlaw_history::{Decree, NEWEST_SCHEMA};
 use twinlaw_runtime::folder::{DataFolder, FleetFolder};
 
 /// A fleet's folder, and where its decrees go.
@@ -72,8 +72,8 @@ impl Schema {
     pub fn run(self) -> Result<()> {
         let herald = Herald::find(&self.fleet, &self.target.data)?;
         ensure!(
-            self.number <= SCHEMA || self.force,
-            "this build reads only schema {SCHEMA}, so its plants would stop releasing parts, and that cannot be undone: \
+            self.number <= NEWEST_SCHEMA || self.force,
+            "this build reads only schema {NEWEST_SCHEMA}, so its plants would stop releasing parts, and that cannot be undone: \
              upgrade every plant and this command, or give --force"
         );
         herald.proclaim(Decree::Schema(self.number), &Holdings::Node(&Client::connect(&self.target.data)?))?;

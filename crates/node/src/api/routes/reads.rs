@@ -90,13 +90,14 @@ async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<
     let json = |bytes: Vec<u8>| typed("application/json", bytes).into_response();
     match view {
         View::Reading => {
-            let laws = asked.laws.map_or(Ok(Laws::NEWEST), Laws::from_number);
+            let laws = asked.laws.map(Laws::from_number).transpose();
             let laws = laws.map_err(|unknown| Problem::bad_input(unknown.to_string()))?;
             let read = move |replica: &Replica, part: &str, at: &At| match deep {
                 true => replica.deep_reading_by(laws, marks, part, at),
                 false => replica.reading_by(laws, part, at),
             };
             let read = move |replica: &Replica, part: &str, at: &At| {
+                let laws = laws.map_or_else(|| replica.laws_at(at), Ok)?;
                 let is_stale = *at == At::Latest && replica.is_stale(part);
                 Ok((is_stale, *at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, part, at)?))
             };
