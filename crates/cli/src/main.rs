@@ -11,8 +11,8 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    archiving, auditing, backup, enrolling, exchange, founding, ordering, reading, recalling, recalls, recording,
-    resolving, retiring, root, serve, status, tables, tokens, work,
+    archiving, auditing, backup, builds, enrolling, exchange, founding, ordering, reading, recalling, recalls,
+    recording, resolving, retiring, root, serve, status, tables, tokens, work,
 };
 use std::process::ExitCode;
 
@@ -61,6 +61,7 @@ enum Command {
     Adopt(exchange::Adopt),
     Revoke(root::Revoke),
     Retire(retiring::Retire),
+    Builds(builds::Builds),
     Schema(root::Schema),
     Token(tokens::Token),
     Backup(backup::Backup),
@@ -107,6 +108,7 @@ impl Command {
             Command::Adopt(command) => command.run(),
             Command::Revoke(command) => command.run(),
             Command::Retire(command) => command.run(),
+            Command::Builds(command) => command.run(),
             Command::Schema(command) => command.run(),
             Command::Token(command) => command.run(),
             Command::Backup(command) => command.run(),

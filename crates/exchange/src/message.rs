@@ -13,8 +13,8 @@ use twinlaw_history::{Hash, PhotoId, Prefix, SealNumber, Tip, WriterId, cbor_enu
 use twinlaw_store::Missing;
 
 pub(crate) const PROTOCOL_VERSION: u64 = 5;
-/// A message of this kind or a higher one is skipped by a node that does not know it, which is every such kind so far.
-/// So a later build can say what more it understands, and use that with the peers that say the same.
+/// A message of this kind or a higher one is skipped by a node that does not know it, once that node has
+/// answered the sender's hello. So a later build can offer more without a new version.
 pub(crate) const FIRST_OPTIONAL_KIND: u64 = 128;
 
 /// Numbers a transfer. The node that asks for it chooses the number.
@@ -195,6 +195,14 @@ pub(crate) enum Message {
     /// A tablet asks a plant on which parts its own chain has loads of files, beyond these seals.
     WhatWasLoaded(Vec<Tip>),
     Loaded(crate::follow::LoadedParts),
+    /// A tablet tells a plant the version of its program.
+    Version(String),
+    /// Asks a plant for its build, and for its tablets' contacts.
+    RollCall(u64),
+    Presence {
+        number: u64,
+        presence: crate::contacts::Presence,
+    },
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -254,6 +262,9 @@ cbor_enum!(Message, "a kind of message" {
     81 => Confirm(tallies),
     82 => Census { number, of },
     83 => Inventory { number, inventory },
+    128 => Version(version),
+    129 => RollCall(number),
+    130 => Presence { number, presence },
 });
 
 #[derive(Debug, Clone)]

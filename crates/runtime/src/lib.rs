@@ -38,8 +38,8 @@ pub use tablet::{
     Load, Loaded, Mode, RECORD_BYTES_MAX, RawFile, Recorded, WORK_LIST_PARTS_MAX, Work, WorkPage, WorkQuery,
 };
 pub use twinlaw_exchange::{
-    AddressNews, Admit, Channel, Commit, Deferred, Ends, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX,
-    Provenance, SyncWith, Synced, WorkList, reachable,
+    AddressNews, Admit, Build, Channel, Commit, Deferred, Ends, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX,
+    PlantBuild, Provenance, RollCall, SyncWith, Synced, TabletContact, WorkList, reachable,
 };
 pub use twinlaw_files::Options as FileOptions;
 pub use twinlaw_laws::{Concern, Lack, Laws, ToDo, Verdict};

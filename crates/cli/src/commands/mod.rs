@@ -3,6 +3,7 @@
 pub mod archiving;
 pub mod auditing;
 pub mod backup;
+pub mod builds;
 mod dry_run;
 pub mod enrolling;
 pub mod exchange;
@@ -22,6 +23,7 @@ pub mod serve;
 mod short_ids;
 pub mod status;
 pub mod tables;
+mod tablets;
 pub mod tokens;
 pub mod work;
 

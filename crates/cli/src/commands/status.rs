@@ -17,9 +17,12 @@ pub struct Status {
     /// First wait up to this long for the node to run and be ready
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
-    /// Show when each tablet last delivered history, the longest silent first
+    /// Show each tablet's last contact, build, delivery and refusal, the longest silent first
     #[arg(long)]
     tablets: bool,
+    /// Also list the tablets in this fleet's folder that have never called
+    #[arg(long, value_name = "FLEET", requires = "tablets")]
+    fleet: Option<std::path::PathBuf>,
 }
 
 impl Status {
@@ -35,26 +38,10 @@ impl Status {
         }
         let (node, format) = (self.target.connect()?, self.target.format);
         match self.tablets {
-            true => format.print_answer(node.get("/v1/writers"), describe_tablets).map(drop),
+            true => super::tablets::list(&node, self.fleet.as_deref(), format),
             false => format.print_answer(node.get("/v1/status"), describe_status).map(drop),
         }
     }
-}
-
-fn describe_tablets(known: &Value) -> Vec<String> {
-    let is_tablet = |writer: &&Value| writer["role"] == "tablet" && writer["revoked"] == false;
-    let mut tablets: Vec<_> = items(&known["writers"]).iter().filter(is_tablet).collect();
-    if tablets.is_empty() {
-        return vec!["no tablet's history has reached this node".into()];
-    }
-    tablets.sort_by_key(|tablet| tablet["witness"]["at_ms"].as_i64());
-    table(tablets.into_iter().map(|tablet| match &tablet["witness"] {
-        Value::Null => [words(&tablet["name"]), "no delivery known here".into(), String::new()],
-        witness => {
-            let silent_ms = number(&known["now_ms"]).saturating_sub(number(&witness["at_ms"]));
-            [words(&tablet["name"]), format!("{} ago", duration(silent_ms)), format!("to {}", words(&witness["by"]))]
-        }
-    }))
 }
 
 fn describe_status(status: &Value) -> Vec<String> {
@@ -87,6 +74,14 @@ fn describe_status(status: &Value) -> Vec<String> {
     let summary = output::facts([
         ("node", format!("{} {}, {state}", text("role"), text("name"))),
         ("version", format!("{}, peer protocol {}", text("version"), text("protocol"))),
+        (
+            "upgrade",
+            if status["finalised"] == false {
+                "not finalised, so this node can be rolled back".into()
+            } else {
+                String::new()
+            },
+        ),
         ("not ready", text("waiting_for")),
         ("started alone", said_if("start_alone", "it did not wait for its keepers")),
         ("releases", said_if("releases_stopped", "stopped: this build cannot read the fleet's schema")),

@@ -83,7 +83,7 @@ fn a_plant_shows_its_build_its_disk_and_its_tablets_deliveries() {
         plant.get("/v1/writers").json()["writers"].as_array()?.iter().find_map(|it| it["witness"]["at_ms"].as_f64())
     });
     assert_eq!(metric(&plant, r#"tablet_delivered_timestamp_seconds{tablet="bay \"1\"\\"}"#), delivered / 1e3);
-    assert!(site.run("status --data lyon --tablets").ok().contains("s ago  to lyon"));
+    assert!(site.run("status --data lyon --tablets").ok().contains("delivered to lyon"));
 
     let (status, disk) = (plant.status(), rustix::fs::statvfs(site.path("lyon")).unwrap());
     assert!(site.run("--version").ok().contains(status["version"].as_str().unwrap()));

@@ -39,6 +39,9 @@ pub struct Ends {
     /// Where this node listens, if the peer could not tell that from where the link comes from.
     pub listen: Option<String>,
     pub is_brokered: bool,
+    /// The handshake has shown that the peer's program is from before 0.3.0, and so reads only the
+    /// [earlier formats](twinlaw_history::Formats::EARLIER).
+    pub is_old: bool,
 }
 
 #[derive(Debug)]

@@ -287,6 +287,7 @@ mod tests {
             partial: None,
             behind: None,
             rest: Vec::new(),
+            unreadable: None,
         };
         answers.begin(LinkId(link), Owner::default(), Token { watch: link, position: 0 }, request, 1);
     }

@@ -31,6 +31,8 @@ impl Request {
             lanes.extend(partial.runs.iter().flatten().map(|(part, _)| part.as_str()));
             lanes.extend(partial.shelved.iter().flat_map(|(_, parts)| parts).map(String::as_str));
         }
+        let searched = self.unreadable.iter().flat_map(|search| search.next_lanes(&self.lanes));
+        lanes.extend(searched.filter(|lane| self.snapshot.has_dropped(lane.after)).map(|lane| lane.part.as_str()));
         lanes.extend(self.rest.iter().map(|(run, _)| run.part()));
         lanes.sort_unstable();
         lanes.dedup();

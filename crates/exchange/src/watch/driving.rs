@@ -40,6 +40,7 @@ impl Watches {
     ) -> Result<(), &'static str> {
         let Some(link) = node.link(id) else { return Ok(()) };
         let (hops, owner, listens) = (link.hops, (link.peer.id(), link.peer_start), !link.once);
+        let is_old = link.ends.is_old;
         let unserved = node.unserved_mut(id).expect("the link was just found");
         if matches!(question, Question::Ask(_) | Question::Restated | Question::Doubted(_)) {
             unserved.asked_hops = hops;
@@ -53,7 +54,7 @@ impl Watches {
             Source::Tablet { closed, is_whole: node.is_whole() }
         };
         self.on_question(
-            &Asker { link: id, owner, listens, view: node.view(), source, deferred, now_ms: node.now_ms() },
+            &Asker { link: id, owner, listens, is_old, view: node.view(), source, deferred, now_ms: node.now_ms() },
             question,
         )
     }
@@ -101,7 +102,12 @@ impl Watches {
                     }
                     // An answer counts as following its question, whatever else has come since.
                     let hops = node.link(id).map_or(0, |link| link.unserved.asked_hops + 1);
+                    let refusal =
+                        if let Response::End(Ending::Failed(it)) = &response { Some(it.clone()) } else { None };
                     node.send_bytes(id, Channel::Bulk, encode(hops, &Message::Response(response)));
+                    if let Some(problem) = refusal {
+                        return Some(Event::Refused(id, problem));
+                    }
                 }
             }
         }

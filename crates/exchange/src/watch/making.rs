@@ -38,6 +38,8 @@ pub(super) struct Request {
     pub behind: Option<Lanes>,
     /// Runs from the shelf, without which the asker would show half of a tick or shift.
     pub rest: Vec<Proven>,
+    /// Set if the asker is old, and the lanes may have runs that it cannot read.
+    pub unreadable: Option<super::unreadable::Search>,
 }
 
 /// The lanes that a tablet has summed, while they are compared.
@@ -197,6 +199,16 @@ impl Stage {
                     return Ok(Next::Query(request, pages.chain([Response::Differ(Vec::new(), true)]).collect()));
                 }
                 request.restate(Vec::new());
+                if let Some(search) = &mut request.unreadable
+                    && !search.step(host, &request.snapshot, &request.lanes)?
+                {
+                    return Ok(Next::Step(Stage::Asked(request)));
+                }
+                if let Some((reason, parts)) = request.unreadable.take().and_then(|search| search.refusal()) {
+                    // If these parts have only just joined its list, the tablet then asks for the others.
+                    *notice = Some(Response::Unfetched(parts));
+                    return Err(reason);
+                }
                 if let Some(partial) = request.partial.take()
                     && let Some(refusal) = partial.check(host, &request.snapshot, &request.lanes, &mut request.rest)?
                 {

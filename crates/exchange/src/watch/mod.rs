@@ -25,6 +25,7 @@ pub(crate) mod message;
 mod preparing;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 
 pub(crate) use flow::WINDOW_BYTES;
 
@@ -68,6 +69,8 @@ struct Asker<'a> {
     owner: Owner,
     /// The link stays open, so it is told when a lane moves.
     listens: bool,
+    /// See [`Ends::is_old`](crate::Ends::is_old).
+    is_old: bool,
     /// The history that the marks reflect. Answers are cut from it, so all of a tick's runs are sent or none.
     view: &'a Snapshot,
     source: Source<'a>,
@@ -85,6 +88,8 @@ pub(crate) enum Event {
     Close(LinkId, &'static str),
     /// A tablet holds entries that this node lacks.
     Ahead(LinkId, Ahead),
+    /// A list has not been answered, for this reason.
+    Refused(LinkId, Problem),
 }
 
 pub(crate) struct Watches {
@@ -261,6 +266,7 @@ impl Watches {
                 partial,
                 behind,
                 rest: Vec::new(),
+                unreadable: (asker.is_old && view.is_finalised()).then(unreadable::Search::default),
             };
             self.answers.begin(link, owner, token, request, size_bytes);
         }

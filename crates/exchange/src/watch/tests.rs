@@ -18,6 +18,7 @@ fn ask(watches: &mut Watches, link: u64, questions: &[Question]) -> Result<Optio
         link: LinkId(link),
         owner: Owner::default(),
         listens: false,
+        is_old: false,
         view: &empty_snapshot(),
         source: Source::Plant,
         deferred: &Default::default(),

@@ -152,7 +152,7 @@ impl Exchange {
 
     fn on_failed(&mut self, problem: &Problem, origin: Origin, source: Option<Source>) {
         if let Problem::Refused(reason) = problem {
-            self.refusals.note(&self.node, origin.link, false, reason);
+            self.note_refusal(origin.link, false, reason);
         } else {
             tracing::debug!(%problem, "a suffix was not admitted");
         }

@@ -63,6 +63,7 @@ impl Exchange {
             self.enclose(id);
         }
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
+        self.tell_version(id);
         lags.iter().for_each(|lags| self.node.send(id, lags));
         if self.node.role == Role::Tablet && !self.carrier.is_own_saved(&self.node, &self.held) {
             self.node.send(id, &Message::Clock(self.node.wall_ms()));

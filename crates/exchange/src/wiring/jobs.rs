@@ -49,6 +49,7 @@ parts! {
     fallback: crate::dial::Fallback,
     carrier: crate::tablet::Carrier,
     cold: crate::cold::Fetcher,
+    contacts: crate::contacts::Contacts,
     photos: crate::photo::Photos,
     needs: crate::needs::Needs,
     told: crate::revoked::Told,

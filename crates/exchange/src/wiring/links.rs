@@ -20,10 +20,12 @@ impl Exchange {
         let address =
             address.or_else(|| self.dialler.on_answered(id, peer.id())).or_else(|| self.fallback.address_of(id));
         let link = Link::new(peer, ends, address, sync, self.node.now_ms());
+        self.contacts.on_heard(&self.node, &link);
         self.node.links.insert(id, link);
         self.node.stir(id);
         self.on_link_opened();
         self.close_if_revoked(id);
+        self.close_if_old_plant(id);
         self.close_if_not_mate(id);
     }
 
@@ -38,6 +40,7 @@ impl Exchange {
             }
             return;
         };
+        self.contacts.on_heard(&self.node, &link);
         if !link.once && !link.is_referred && !reason.ends_with(crate::dial::OWN_ADDRESS) {
             tracing::info!(peer = link.peer.name(), reason, "link ended");
         }

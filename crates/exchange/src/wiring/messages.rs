@@ -45,7 +45,7 @@ impl Exchange {
         let reason = format!(
             "{peer} speaks protocol version {theirs} and {me} speaks version {PROTOCOL_VERSION}: upgrade the older"
         );
-        self.refusals.note(&self.node, Some(id), false, &reason);
+        self.note_refusal(Some(id), false, &reason);
         self.refuse(id, &reason);
     }
 
@@ -160,7 +160,16 @@ impl Exchange {
             Message::Inventory { number, inventory } if link.mesh => {
                 self.censuses.on_inventory(number, link.peer.id(), inventory)
             }
+            Message::Version(version) => {
+                self.node.link(id).inspect(|link| self.contacts.on_version(&self.node, link, &version));
+            }
+            Message::RollCall(number) if link.mesh => self.on_roll_call(id, number),
+            Message::Presence { number, presence } if link.mesh => {
+                self.roll_calls.on_presence(&self.node, id, number, presence)
+            }
             Message::Probe(_)
+            | Message::RollCall(_)
+            | Message::Presence { .. }
             | Message::Census { .. }
             | Message::Inventory { .. }
             | Message::Tally(_)

@@ -8,6 +8,7 @@ mod arrears;
 #[cfg(test)]
 pub(crate) mod bench;
 mod budget;
+mod builds;
 mod census;
 mod cold;
 mod enclosed;
@@ -86,6 +87,8 @@ pub struct Exchange {
     /// A tablet is going on in a new log.
     is_silent: bool,
     censuses: crate::census::Censuses,
+    contacts: crate::contacts::Contacts,
+    roll_calls: crate::contacts::RollCalls,
     /// What each plant is told of eras as its link opens.
     word_of_eras: Option<crate::message::Message>,
     catch_ups: crate::status::CatchUps,
@@ -139,6 +142,8 @@ impl Exchange {
             is_silent: false,
             telling: crate::ages::Telling::new(&node),
             censuses: Default::default(),
+            contacts: crate::contacts::Contacts::load(&node),
+            roll_calls: Default::default(),
             word_of_eras: None,
             catch_ups: Default::default(),
             vouching: vouch::Vouching::new(host),

@@ -63,6 +63,7 @@ impl Exchange {
                 self.close_if_revoked(id);
             }
         }
+        self.node.link_ids(|link| root && link.ends.is_old).into_iter().for_each(|id| self.close_if_old_plant(id));
     }
 
     pub(super) fn on_offer(&mut self, id: LinkId, offer: Offer) {
@@ -141,7 +142,7 @@ impl Exchange {
             self.node.notify(Notice::CannotKeep((peer, start)));
         }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
-            self.refusals.note(&self.node, Some(id), true, reason);
+            self.note_refusal(Some(id), true, reason);
         }
         if mesh && admitted {
             self.on_held_by_plant(id, writer, tip);

@@ -31,7 +31,7 @@ impl Exchange {
 
     pub(super) fn on_level(&mut self, id: LinkId, entries: u64, problem: Option<Problem>, tips: Vec<ChainTip>) {
         if let Some(Problem::Refused(reason)) = &problem {
-            self.refusals.note(&self.node, Some(id), true, reason);
+            self.note_refusal(Some(id), true, reason);
         }
         self.node.links.entry(id).and_modify(|link| link.opening.on_peer_level(entries, problem));
         self.time_catch_up(id);

@@ -39,7 +39,7 @@ impl Exchange {
                         self.asking.ask(&mut self.node, id);
                     }
                     if let Some(Problem::Refused(reason)) = problem {
-                        self.refusals.note(&self.node, Some(id), false, &reason);
+                        self.note_refusal(Some(id), false, &reason);
                     }
                 }
                 Event::Carries(id, suffixes) => self.held.fetch_carried_causes(&mut self.node, id, suffixes),

@@ -41,6 +41,7 @@ impl Exchange {
         while let Some(event) = self.watches.act(&mut self.node) {
             match event {
                 Event::Close(id, reason) => self.close(id, reason),
+                Event::Refused(id, mut problem) => self.note_refused_contact(id, problem.reason_mut()),
                 Event::Ahead(id, lanes) => self.held.on_lanes_ahead(&mut self.node, id, lanes),
             }
         }

@@ -380,7 +380,8 @@ impl Context {
         if to_plant.is_some() {
             self.outpost.on_met(peer.id());
         }
-        self.events.link_up(link, peer, Ends { remote_ip, listen, is_brokered: !is_direct });
+        let is_old = tls::has_old_peer(&sockets[0].stream);
+        self.events.link_up(link, peer, Ends { remote_ip, listen, is_brokered: !is_direct, is_old });
         self.traffic.links.inc();
         let reason = pump::run(self, link, outbox, share, sockets).await;
         self.traffic.links.dec();

@@ -22,8 +22,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, FleetId, Identity, Invalid, Role, SecretKey};
 
-/// The protocol's name and version, agreed in the handshake.
-const PROTOCOL: &[u8] = b"twinlaw/1";
+/// The names that the handshake can agree on, the better one first. Both stand for one protocol, and the first says that both
+/// ends read schema 6. So a plant knows an old peer before that has asked for anything.
+const PROTOCOLS: [&[u8]; 2] = [b"twinlaw/6", OLD_PROTOCOL];
+/// The only name that releases before 0.3.0 offer.
+const OLD_PROTOCOL: &[u8] = b"twinlaw/1";
 /// What precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
@@ -60,8 +63,8 @@ impl Tls {
         client.resumption = rustls::client::Resumption::disabled();
         server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        client.alpn_protocols = vec![PROTOCOL.to_vec()];
-        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.alpn_protocols = PROTOCOLS.map(Vec::from).into();
+        server.alpn_protocols = PROTOCOLS.map(Vec::from).into();
         Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
     }
 
@@ -84,11 +87,15 @@ impl Tls {
 
 fn peer(session: &CommonState) -> io::Result<Enrolment> {
     // Over TCP, rustls refuses a peer that names other protocols, but lets in one that names none.
-    if session.alpn_protocol() != Some(PROTOCOL) {
+    if session.alpn_protocol().is_none() {
         return Err(io::Error::other(Error::NoApplicationProtocol));
     }
     let certificates = session.peer_certificates().expect("both sides must show a certificate");
     Ok(Enrolment::from_cbor(&certificates[0]).expect("the verifier decoded it"))
+}
+
+pub(super) fn has_old_peer(stream: &Stream) -> bool {
+    stream.get_ref().1.alpn_protocol() == Some(OLD_PROTOCOL)
 }
 
 /// Why a connection failed, in words for an operator.

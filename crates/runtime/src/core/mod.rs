@@ -230,6 +230,14 @@ impl Core {
         self.exchange.fetch_photo(id, relay(reply));
     }
 
+    /// A plant that is catching up may not know of every other.
+    pub fn roll_call(&mut self, reply: Reply<exchange::RollCall>) {
+        match self.check_ready_plant("roll call") {
+            Ok(()) => self.exchange.roll_call(relay(reply)),
+            Err(error) => reply(Err(error)),
+        }
+    }
+
     fn check_ready_plant(&self, what: &str) -> Result<()> {
         if self.replica.role() != Role::Plant {
             return Err(Error::new(Code::WrongRole, format!("a tablet takes no {what}: send it to a plant")));

@@ -24,6 +24,8 @@ pub struct Status {
     pub start_alone: bool,
     /// The fleet has switched on a schema that this build cannot read.
     pub releases_stopped: bool,
+    /// It holds the decree after which a fleet writes what releases before 0.3.0 cannot read.
+    pub finalised: bool,
     /// The plants that have not been heard lately, while they are so many that releases wait. Otherwise it is empty.
     pub out_of_touch_with: Vec<String>,
     /// Whether this is a plant that counts, and the plants that do.
@@ -120,6 +122,7 @@ impl Core {
             waiting_for: self.replica.waiting_for(),
             start_alone: self.config.start_alone,
             releases_stopped: self.releases_stopped(),
+            finalised: self.replica.store().snapshot().is_finalised(),
             out_of_touch_with,
             counts: self.exchange.counts(),
             counted_plants: self.plants_for_releases(),

@@ -365,10 +365,16 @@ impl Runtime {
 
     /// Lets the jobs that are running finish, and ends every thread. Nothing that was acknowledged depends on this.
     pub fn stop(&self) {
+        self.call(|core| core.exchange().save_contacts());
         self.0.inputs.send(Input::Stop);
         if let Some(thread) = self.0.thread.lock().take() {
             thread.join().expect("no panic leaves its thread");
         }
+    }
+
+    /// Asks every plant for its build, and for the last contact of each tablet.
+    pub fn roll_call(&self, reply: Reply<twinlaw_exchange::RollCall>) {
+        self.ask(reply, Core::roll_call);
     }
 
     /// Names a connection that came in.

@@ -2,19 +2,19 @@
 
 mod holdings;
 mod revoke;
+mod schema;
 mod unheard;
 
 pub(super) use holdings::{census, why_stale};
 pub use revoke::Revoke;
+pub use schema::Schema;
 
-use super::Target;
 use crate::client::Client;
 use crate::output;
 use anyhow::{Context, Result, ensure};
 use holdings::Holdings;
-use serde_json::json;
 use std::path::{Path, PathBuf};
-use twinlaw_history::{Decree, NEWEST_SCHEMA};
+use twinlaw_history::Decree;
 use twinlaw_runtime::folder::{DataFolder, FleetFolder};
 
 /// A fleet's folder, and where its decrees go.
@@ -50,34 +50,5 @@ impl Herald {
             Audience::File(path) => output::save(path, &file[..]).map(drop),
         };
         handed.context("the decree is sealed, but could not be handed on: run this command again")
-    }
-}
-
-/// Switch on a new schema. A plant that cannot read it stops releasing parts
-#[derive(clap::Args)]
-pub struct Schema {
-    /// The fleet's folder
-    fleet: PathBuf,
-    /// The schema's number
-    #[arg(value_parser = clap::value_parser!(u64).range(2..))]
-    number: u64,
-    /// Do it although this build cannot read that schema. Plants with this build then stop releasing parts
-    #[arg(long)]
-    force: bool,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl Schema {
-    pub fn run(self) -> Result<()> {
-        let herald = Herald::find(&self.fleet, &self.target.data)?;
-        ensure!(
-            self.number <= NEWEST_SCHEMA || self.force,
-            "this build reads only schema {NEWEST_SCHEMA}, so its plants would stop releasing parts, and that cannot be undone: \
-             upgrade every plant and this command, or give --force"
-        );
-        herald.proclaim(Decree::Schema(self.number), &Holdings::Node(&Client::connect(&self.target.data)?))?;
-        let described = |_: &_| vec![format!("switched on schema {}", self.number)];
-        self.target.format.print(&json!({ "schema": self.number }), described)
     }
 }

@@ -106,7 +106,7 @@ impl Peer {
         let config = config.with_safe_default_protocol_versions().unwrap().dangerous();
         let mut config =
             config.with_custom_certificate_verifier(Arc::new(OwnNode)).with_client_cert_resolver(Arc::new(own));
-        config.alpn_protocols = vec![b"twinlaw/1".to_vec()];
+        config.alpn_protocols = vec![b"twinlaw/6".to_vec()];
         let socket = TcpStream::connect(&node.address).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).and(socket.set_nodelay(true)).unwrap();
         let name = ServerName::from(socket.peer_addr().unwrap().ip());

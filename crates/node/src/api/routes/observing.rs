@@ -15,6 +15,7 @@ pub(super) fn routes() -> Router<Api> {
     Router::new()
         .route("/v1/status", get(status))
         .route("/v1/writers", get(writers))
+        .route("/v1/builds", get(builds))
         .route("/v1/progress", get(progress))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(async |_: NoQuery| typed("application/json", OPENAPI)))
@@ -38,6 +39,12 @@ struct WritersWith {
 async fn writers(State(api): State<Api>, Query(query): Query<WritersWith>) -> Answer<Json<Value>> {
     let list = move |runtime: &Runtime| runtime.replica().writers_with(query.witnesses.unwrap_or(true));
     api.writers.read(move |runtime| Ok(Json(json!({ "writers": list(runtime)?, "now_ms": wall_ms() })))).await
+}
+
+async fn builds(State(api): State<Api>, _: NoQuery) -> Answer<Json<twinlaw_runtime::RollCall>> {
+    let (reply, answer) = crate::api::work::reply();
+    api.runtime.roll_call(reply);
+    Ok(Json(answer.await?))
 }
 
 async fn progress(State(api): State<Api>, _: NoQuery) -> Json<Value> {
