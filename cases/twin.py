@@ -34,8 +34,9 @@ def binary() -> str:
     return os.environ["TWINLAW"]
 
 
-def cli(*args: object, check: bool = True) -> subprocess.CompletedProcess[bytes]:
-    done = subprocess.run([binary(), *map(str, args)], capture_output=True, check=False, timeout=600)
+def cli(*args: object, check: bool = True, env: dict[str, str] | None = None) -> subprocess.CompletedProcess[bytes]:
+    command, env = [binary(), *map(str, args)], os.environ | (env or {})
+    done = subprocess.run(command, capture_output=True, check=False, timeout=600, env=env)
     need(not check or done.returncode == 0, f"twinlaw {args[0]} failed: {done.stderr[-150:]!r}")
     return done
 

@@ -37,7 +37,8 @@ class Release:
 
 FIRST, PREVIOUS = Release("aabd7c5", "TWINLAW_OLD", 1), Release("e3b2326", "TWINLAW_PREVIOUS", 2)
 LAST, FOURTH = Release("7f7db13", "TWINLAW_LAST", 3), Release("b026280d", "TWINLAW_FOURTH", 4)
-EVERY = (FIRST, PREVIOUS, LAST, FOURTH)
+FIFTH = Release("cb3e7c20", "TWINLAW_FIFTH", 5)
+EVERY = (FIRST, PREVIOUS, LAST, FOURTH, FIFTH)
 
 
 def check(scenario: Callable[[Fleet, Release], Iterable[str]], otherwise: str, *releases: Release) -> None:
@@ -54,7 +55,7 @@ def check(scenario: Callable[[Fleet, Release], Iterable[str]], otherwise: str, *
 
 
 def told(done: subprocess.CompletedProcess[bytes]) -> str:
-    return f"exit {done.returncode}: " + " ".join((done.stdout + done.stderr).decode().split())[:400]
+    return f"exit {done.returncode}: " + " ".join((done.stdout + done.stderr).decode().split())[:1000]
 
 
 def succeeds(*args: object) -> Iterator[str]:

@@ -1,4 +1,4 @@
-"""The archives of b026280d, and the folders of its nodes that have dropped history, open whole.
+"""The archives of b026280d and cb3e7c20, and the folders of their nodes that have dropped history, open whole.
 
 Two plants drop old parts, and a tablet lets go of them. After the upgrade, each archive verifies and exports by itself, the
 nodes read the same, and the fleet makes further eras. A plant is then rebuilt from copies of the archives as that release left them.
@@ -12,7 +12,7 @@ from pathlib import Path
 
 import _upgrade
 from _archives import dropped, fill, naming, start
-from _upgrade import FOURTH, PARTS, Release, differences, readings, stop, succeeds, troubles
+from _upgrade import FIFTH, FOURTH, PARTS, Release, differences, readings, stop, succeeds, troubles
 
 import twin
 from entries import has_photo
@@ -68,4 +68,4 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         yield "the rebuilt plant lacks a photo"
 
 
-_upgrade.check(scenario, "the archives and folders open whole, and the fleet goes on", FOURTH)
+_upgrade.check(scenario, "the archives and folders open whole, and the fleet goes on", FOURTH, FIFTH)

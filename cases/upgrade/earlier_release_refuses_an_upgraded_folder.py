@@ -1,4 +1,4 @@
-"""An earlier release must refuse a folder that the present build has started on, and leave it as it is.
+"""A release before cb3e7c20 must refuse a folder that the present build has started on, and leave it as it is.
 
 It would take the notes for lost, and would not see the files that have a head. CONTROL=1 leaves the present build's start out, and
 expects the earlier release to start.
@@ -43,4 +43,4 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
             yield f"the earlier release has changed the store of {node.data.name}"
 
 
-_upgrade.check(scenario, "each refused both folders", *_upgrade.EVERY)
+_upgrade.check(scenario, "each refused both folders", *(it for it in _upgrade.EVERY if it != _upgrade.FIFTH))

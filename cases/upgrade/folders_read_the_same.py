@@ -54,7 +54,7 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         tablet.start()
     start_all(plants, plants)
     for node, (read, status) in before.items():
-        expected = until_synced(read) if node in tablets else read
+        expected = until_synced(read) if node in tablets and earlier.laws < 5 else read
         yield from differences(node.data.name, expected, readings(node, PARTS, laws=str(earlier.laws)))
         yield from troubles(node)
         now = node.status()
