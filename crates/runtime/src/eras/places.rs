@@ -249,7 +249,7 @@ impl Replica {
         let noted = self.note(KNOWN_NOTE).and_then(|bytes| BTreeSet::<String>::from_cbor(&bytes).ok());
         let (mut known, fleet) = (noted.unwrap_or_default(), self.identity().fleet());
         let floor = self.store().snapshot().floor().map_or(0, |(_, era)| era.era());
-        let has_history = self.store().snapshot().all_tips().next().is_some();
+        let has_history = self.store().snapshot().has_history();
         let is_restored = self.is_restored() && has_history;
         let may_have_been_archive =
             !known.is_empty() || self.provenance() == Provenance::Lost || is_restored || floor > 0;

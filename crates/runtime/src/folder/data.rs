@@ -1,7 +1,7 @@
 use super::FolderError;
 use super::copied::Births;
 use super::files::{self, API_TOKEN, ENROLMENT, KEY};
-use super::{EnrolmentFile, enroller, mark, spare};
+use super::{EnrolmentFile, enroller, first_decree, mark, spare};
 use crate::{Fuse, Options, Replica};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -67,7 +67,7 @@ impl DataFolder {
     /// Only a plant that `is_first` under its name may start empty. A replacement must get back what the plant that it
     /// replaces had acknowledged.
     pub fn finish(path: &Path, file: &EnrolmentFile) -> Result<DataFolder, FolderError> {
-        let &EnrolmentFile { ref enrolment, is_first, founds } = file;
+        let &EnrolmentFile { ref enrolment, is_first, founds, .. } = file;
         if Identity::new(files::read_key(path)?, enrolment.clone())?.role() == Role::Root {
             return Err(Invalid::Misplaced("a node is a plant or a tablet, never a root").into());
         }
@@ -86,6 +86,7 @@ impl DataFolder {
         } else if path.join(FOUNDS).exists() {
             std::fs::remove_file(path.join(FOUNDS)).map_err(FolderError::at(path))?;
         }
+        first_decree::leave(path, file.first_decree.as_deref())?;
         files::write_hex(&path.join(ENROLMENT), &enrolment.to_cbor())?;
         Ok(DataFolder { path: path.to_owned() })
     }
@@ -166,6 +167,7 @@ impl DataFolder {
         if let Some(enroller) = replica.may_be_outdated().then(enroller).flatten().filter(|it| it.lists_all) {
             replica.take_for_all_plants(enroller.plants);
         }
+        first_decree::admit(&self.path, &replica);
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)
     }

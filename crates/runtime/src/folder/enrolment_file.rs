@@ -6,6 +6,8 @@ use twinlaw_history::cbor::Codec;
 
 const FIRST: &str = "first";
 const FOUNDS: &str = "founds";
+/// Starts the last word, which releases before 0.3.0 pass over.
+const DECREE: &str = "decree:";
 
 pub struct EnrolmentFile {
     pub enrolment: Enrolment,
@@ -13,20 +15,24 @@ pub struct EnrolmentFile {
     pub is_first: bool,
     /// It is a plant, and no other plant was enrolled before it.
     pub founds: bool,
+    /// The pack with the decree that has finalised its fleet from the start, if there is one.
+    pub first_decree: Option<Vec<u8>>,
 }
 
 impl EnrolmentFile {
     /// For a node that replaces none, and may found a fleet.
     pub fn first(enrolment: Enrolment) -> EnrolmentFile {
-        EnrolmentFile { enrolment, is_first: true, founds: true }
+        EnrolmentFile { enrolment, is_first: true, founds: true, first_decree: None }
     }
 
     /// It checks no signature.
     pub fn parse(file: &[u8]) -> Option<EnrolmentFile> {
         let mut words = file.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
         let enrolment = Enrolment::from_cbor(&hex::decode(words.next()?).ok()?).ok()?;
+        let decree = words.clone().find_map(|word| word.strip_prefix(DECREE.as_bytes()));
+        let first_decree = decree.map(hex::decode).transpose().ok()?;
         let is_first = words.next() == Some(FIRST.as_bytes());
-        Some(EnrolmentFile { enrolment, is_first, founds: words.next() == Some(FOUNDS.as_bytes()) })
+        Some(EnrolmentFile { enrolment, first_decree, is_first, founds: words.next() == Some(FOUNDS.as_bytes()) })
     }
 }
 
@@ -38,6 +44,7 @@ impl fmt::Display for EnrolmentFile {
             hex::encode(self.enrolment.to_cbor()),
             if self.is_first { FIRST } else { "replacement" }
         )?;
-        if self.founds { writeln!(f, "{FOUNDS}") } else { Ok(()) }
+        self.founds.then(|| writeln!(f, "{FOUNDS}")).transpose()?;
+        self.first_decree.iter().try_for_each(|pack| writeln!(f, "{DECREE}{}", hex::encode(pack)))
     }
 }

@@ -1,10 +1,10 @@
 use super::files::{self, ENROLMENT};
-use super::{DataFolder, EnrolmentFile, FolderError, enroller, original};
+use super::{DataFolder, EnrolmentFile, FolderError, enroller, first_decree, original};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
-    Decree, Domain, Enrolment, FleetId, Identity, Item, Pack, PackBuilder, PublicKey, Role, SecretKey, limits,
+    Decree, Domain, Enrolment, FleetId, Formats, Identity, Item, Pack, PackBuilder, PublicKey, Role, SecretKey, limits,
 };
 
 /// `enrolments/HASH-OF-NAME/WRITER`, since a name may hold anything and may be enrolled again.
@@ -24,9 +24,11 @@ fn check_name(name: &str) -> Result<(), FolderError> {
 }
 
 impl FleetFolder {
-    /// Founds a fleet. Its id follows from `key` alone.
+    /// Founds a fleet, which is finalised from its start. Its id follows from `key` alone.
     pub fn create(path: &Path, key: SecretKey) -> Result<FleetFolder, FolderError> {
         let folder = FleetFolder::create_with(path, Identity::found(key), &[])?;
+        folder.decree(Formats::FINALISED.decree())?;
+        first_decree::leave(path, folder.chain()?.first().map(|pack| &pack.bytes()[..]))?;
         original::renew(path, true).map(|()| folder)
     }
 
@@ -39,6 +41,7 @@ impl FleetFolder {
         let relative = |file: PathBuf| (path.join(file.strip_prefix(&self.path).expect("listed under it")), file);
         let copies: Vec<_> = inherited.into_iter().map(relative).collect();
         let folder = FleetFolder::create_with(path, self.root.enrol_with_secret(key, "root", Role::Root)?, &copies)?;
+        first_decree::leave(path, first_decree::read(&self.path)?.as_deref())?;
         // This folder will not list the successor's plants. If it cannot note that, the successor is no better than a copy.
         let lists_all = original::lists_all(&self.path) && original::renew(&self.path, false).is_ok();
         original::renew(path, lists_all).map(|()| folder)
@@ -93,14 +96,14 @@ impl FleetFolder {
         let (earlier, enrolment) = (self.enrolled(name)?, self.enrol(key, name, role)?);
         // A plant has nothing to get back from a tablet that had its name.
         let is_first = earlier.iter().all(|it| *it == enrolment || it.role() != role);
-        Ok(EnrolmentFile { is_first, enrolment, founds })
+        Ok(EnrolmentFile { is_first, enrolment, founds, first_decree: first_decree::read(&self.path)? })
     }
 
     /// Enrols `key`, and makes a data folder for it.
     pub fn enrol_node(&self, data: &Path, key: SecretKey, name: &str, role: Role) -> Result<DataFolder, FolderError> {
         check_name(name)?;
         // Before the name is taken, or the next try after a failure would count as a replacement.
-        files::with_new_key(data, &key, &[ENROLMENT, files::API_TOKEN], || {
+        files::with_new_key(data, &key, &[ENROLMENT, files::API_TOKEN, first_decree::FILE], || {
             DataFolder::begin(data, &key)?;
             if role == Role::Plant {
                 enroller::note(data, &self.path)?;

@@ -7,6 +7,7 @@ mod data;
 mod enroller;
 mod enrolment_file;
 mod files;
+mod first_decree;
 mod fleet;
 mod mark;
 mod original;

@@ -164,7 +164,7 @@ fn a_successor_knows_the_past_and_starts_a_chain_of_its_own() {
     let next = FleetFolder::open(&scratch.path().join("next")).unwrap();
     next.decree(Decree::Revoke { writer: lost.id(), last: None }).unwrap();
     let numbers: Vec<_> = next.chain().unwrap().iter().map(|pack| pack.seal().unwrap().number).collect();
-    assert_eq!(numbers, [1, 2, 1].map(SealNumber));
+    assert_eq!(numbers, [1, 2, 3, 1].map(SealNumber));
     assert_eq!(next.enrolled("t").unwrap(), [lost]);
     next.enrol(key(2).public(), "t", Role::Tablet).unwrap().check(fleet.id()).unwrap();
 }

@@ -27,7 +27,7 @@ impl Replica {
         match mark {
             Some(Provenance::New) => self.set_note(NEW_NOTE, Some(&[])),
             Some(Provenance::Copied) => self.set_note(COPIED_NOTE, Some(&[])),
-            None | Some(Provenance::Lost) if self.store.snapshot().all_tips().next().is_none() => {
+            None | Some(Provenance::Lost) if !self.store.snapshot().has_history() => {
                 self.set_note(LOST_NOTE, Some(&[]))
             }
             _ => Ok(()),

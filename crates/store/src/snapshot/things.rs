@@ -192,6 +192,11 @@ impl Snapshot {
         self.revoked().any(|writer| writer == id)
     }
 
+    /// Whether it has a seal of any plant or tablet. A new node has none, though it may have its root's first decree.
+    pub fn has_history(&self) -> bool {
+        self.all_tips().any(|(writer, _)| self.enrolment(writer).is_none_or(|it| it.role() != Role::Root))
+    }
+
     /// The names of the plants of which some tick is held.
     pub fn plants_with_ticks(&self) -> BTreeSet<&str> {
         let is_ticked = |it: &&Enrolment| it.role() == Role::Plant && !self.tips(it.id()).is_empty();

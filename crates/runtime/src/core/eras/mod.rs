@@ -121,7 +121,7 @@ impl Eras {
             is_in_doubt,
             logged: None,
             started_ms: now_ms,
-            was_empty: replica.store().snapshot().all_tips().next().is_none(),
+            was_empty: !replica.store().snapshot().has_history(),
             unsupplied: None,
         }))
     }
