@@ -63,7 +63,7 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
     revoke(lost)
     first.order(hold("plain"))
     for tablet in (old, whole):
-        if "http" in (answer := sync(tablet, first)) or status_of(tablet, "plain") != "held":
+        if "http" in (answer := sync(tablet, first)) or status_of(tablet, "plain") != "escape":
             yield f"{tablet.data.name} gets {answer}, and no plain hold"
         if not knows_revoked(tablet, lost):
             yield f"{tablet.data.name} lacks a revocation that follows the decree"
@@ -93,7 +93,7 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
         yield f"an old tablet that adds the part gets {answer}, or not the rest of its list"
 
     for tablet in (old, whole):
-        if "http" in (answer := sync(restart(tablet), first)) or status_of(tablet, "stamped") != "held":
+        if "http" in (answer := sync(restart(tablet), first)) or status_of(tablet, "stamped") != "escape":
             yield f"once upgraded, {tablet.data.name} gets {answer}"
         twin.converge(plants)
         if tablet.reading_bytes("stamped") != second.reading_bytes("stamped"):

@@ -60,7 +60,9 @@ fn describe(roll_call: &RollCall) -> Vec<String> {
     let obstacles = Readiness::of(roll_call).obstacles(false);
     let verdict = match (roll_call.finalised, obstacles.is_empty()) {
         (true, _) => vec!["the fleet is finalised".to_owned()],
-        (false, true) => vec!["the fleet can be finalised, with `twinlaw schema FLEET 6`".to_owned()],
+        (false, true) => {
+            vec!["no plant knows of anything in the way: finalise with `twinlaw schema FLEET 6`".to_owned()]
+        }
         (false, false) => section("the fleet cannot be finalised yet", obstacles),
     };
     [section("plants", table(roll_call.plants.iter().map(plant))), section("tablets", [tablets]), verdict].concat()

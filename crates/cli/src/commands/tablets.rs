@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use twinlaw_history::Role;
+use twinlaw_history::{Decree, Role, WriterId};
 use twinlaw_runtime::TabletContact;
 use twinlaw_runtime::folder::FleetFolder;
 
@@ -26,10 +26,7 @@ pub(super) fn list(node: &Client, fleet: Option<&Path>, format: Format) -> Resul
     }
     if let Some(fleet) = fleet.map(FleetFolder::open).transpose()? {
         ensure!(status["fleet"] == fleet.id().to_string(), "the node belongs to another fleet than that folder");
-        listed.extend(fleet.decrees()?.iter().filter_map(|decree| decree.revoked()));
-        let unlisted =
-            fleet.all_enrolled()?.into_iter().filter(|it| it.role() == Role::Tablet && listed.insert(it.id()));
-        tablets.extend(unlisted.map(|it| TabletContact::unheard(it.name(), it.id())));
+        tablets.extend(enrolled_besides(&fleet, listed)?);
     }
     let deliveries = deliveries(&known);
     let delivery = |tablet: &TabletContact| deliveries.get(&tablet.writer.to_string());
@@ -40,6 +37,14 @@ pub(super) fn list(node: &Client, fleet: Option<&Path>, format: Format) -> Resul
         true => vec!["this node knows of no tablet".into()],
         false => table(tablets.iter().map(|tablet| describe(tablet, delivery(tablet)))),
     })
+}
+
+/// The tablets in a fleet's folder that are neither `listed` nor revoked.
+pub(super) fn enrolled_besides(fleet: &FleetFolder, mut listed: BTreeSet<WriterId>) -> Result<Vec<TabletContact>> {
+    listed.extend(fleet.decrees()?.iter().filter_map(Decree::revoked));
+    let unlisted =
+        fleet.all_enrolled()?.into_iter().filter(|it| it.role() == Role::Tablet && !listed.contains(&it.id()));
+    Ok(unlisted.map(|it| TabletContact::unheard(it.name(), it.id())).collect())
 }
 
 /// By writer, how long ago it last delivered history, and to which plant.

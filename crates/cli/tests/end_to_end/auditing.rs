@@ -81,7 +81,7 @@ fn a_bad_export_prints_no_reading_and_a_bad_request_writes_no_file() {
     site.write("bad", &file);
     let refused = site.run("replay bad");
     assert_eq!(refused.stdout, "");
-    refused.fails(&["bad is refused", "pack 0"]);
+    refused.fails(&["bad is refused", "pack 1"]);
 }
 
 #[test]

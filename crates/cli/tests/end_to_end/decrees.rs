@@ -260,9 +260,9 @@ fn a_successor_root_takes_over_and_what_the_first_decreed_stands() {
     let graz = site.serve("graz", &format!("--peer {}", lyon.address));
     site.run("revoke next --name bay-2 --data graz").ok();
     converge(&[&lyon, &graz]);
-    // Each root has one seal, and a receipt shows that its plant knew of both.
+    // The first root has two seals and its successor has one, and a receipt shows that its plant knew of all.
     graz.accept("k", hold("P", "H-1"));
-    assert!(graz.get("/v1/trail?part=P").text().contains(r#""root":2"#));
+    assert!(graz.get("/v1/trail?part=P").text().contains(r#""root":3"#));
     for (tablet, plant) in [(&first, &graz), (&second, &lyon)] {
         tablet.sync(plant).is_problem(502, "unreachable", &["revoked"]);
         assert!(tablet.status()["problem"].as_str().unwrap().contains("is revoked"));

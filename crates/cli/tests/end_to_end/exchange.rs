@@ -105,15 +105,30 @@ fn a_revoked_tablet_cannot_connect_and_its_replacement_can() {
 }
 
 #[test]
+fn each_node_of_a_new_fleet_is_finalised_before_it_has_met_another() {
+    let site = Site::new();
+    site.run("init next --succeed fleet").ok();
+    let key = site.run("keygen --data bay-2").ok();
+    site.run(&format!("enrol next --role tablet --name bay-2 --key {} --output enrolment", key.trim())).ok();
+    site.run("accept --data bay-2 enrolment").ok();
+    for tablet in [site.tablet("bay-1", &[]), site.serve("bay-2", "")] {
+        tablet.record(&[note("P", "alone")]);
+        assert_eq!((&tablet.status()["finalised"], &tablet.reading("P")["laws"]), (&json!(true), &json!(6)));
+        assert!(tablet.get("/v1/trail?part=P").text().contains(r#""schema":5"#));
+    }
+}
+
+#[test]
 fn a_schema_is_switched_on_in_the_roots_chain() {
     let (site, other) = (Site::new(), Site::new());
     let plant = site.plant("lyon", &[]);
     other.run(&format!("schema fleet 6 --data {}", site.path("lyon").display())).fails(&["another fleet"]);
-    site.run("schema fleet 6 --data lyon").fails(&["cannot be undone", "--force"]);
+    site.run("schema fleet 6 --data lyon").ok();
+    site.run("schema fleet 7 --data lyon").fails(&["cannot be undone", "--force"]);
     assert_eq!(plant.status()["releases_stopped"], false);
-    site.run("schema fleet 6 --force --data lyon").ok();
+    site.run("schema fleet 7 --force --data lyon").ok();
     let root = twinlaw_runtime::folder::FleetFolder::open(&site.path("fleet")).unwrap().chain().unwrap();
-    let seal = root[0].seal().unwrap();
+    let seal = root[1].seal().unwrap();
     assert_eq!(plant.get(&format!("/v1/chain?writer={}", seal.writer)).json()["tips"], json!([seal.tip()]));
 }
 

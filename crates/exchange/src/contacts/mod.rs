@@ -51,6 +51,8 @@ pub(crate) struct Contacts {
     /// How long after the last save the next one is due. None if nothing has changed.
     save_after_ms: Option<u64>,
     saved_ms: Option<u64>,
+    /// See [`Exchange::keep_contacts`](crate::Exchange::keep_contacts).
+    pub are_kept: bool,
     is_saving: bool,
     saves: u64,
     /// The number of the last save that was written, so that a job cannot overwrite the save of a stop.
@@ -64,12 +66,13 @@ impl Contacts {
         let saved = bytes.and_then(|bytes| Saved::from_cbor(&bytes).ok());
         let save_after_ms = (saved.is_none() && node.role() == Role::Plant).then_some(NEWS_SAVE_MS);
         let Saved { since_ms, contacts } = saved.unwrap_or(Saved { since_ms: node.wall_ms(), contacts: Vec::new() });
-        let (saved_ms, is_saving, saves, written) = Default::default();
+        let (are_kept, saved_ms, is_saving, saves, written) = Default::default();
         Contacts {
             since_ms,
             contacts: BTreeMap::from_iter(contacts),
             save_after_ms,
             saved_ms,
+            are_kept,
             is_saving,
             saves,
             written,
@@ -111,7 +114,7 @@ impl Contacts {
 
     pub fn sweep(&mut self, node: &mut Node) {
         let is_due = |after_ms| self.saved_ms.is_none_or(|saved_ms| node.now_ms() >= saved_ms + after_ms);
-        if self.is_saving || !self.save_after_ms.is_some_and(is_due) {
+        if !self.are_kept || self.is_saving || !self.save_after_ms.is_some_and(is_due) {
             return;
         }
         self.is_saving = true;

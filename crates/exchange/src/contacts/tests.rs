@@ -19,6 +19,7 @@ fn saves_after(bench: &mut Bench, duration_ms: u64) -> usize {
 fn news_is_saved_soon_and_mere_calls_share_a_later_save() {
     let mut bench = Bench::new(Role::Plant);
     let link = bench.link(Role::Tablet);
+    bench.with(|contacts: &mut Contacts, _| contacts.are_kept = true);
     assert_eq!(saves_after(&mut bench, 0), 1);
     (0..6_000).for_each(|_| hear(&mut bench, link, Contacts::on_heard));
     assert_eq!([TIMES_SAVE_MS - 1, 1].map(|ms| saves_after(&mut bench, ms)), [0, 1]);

@@ -127,6 +127,7 @@ impl Runtime {
         let seed = RandomState::new().hash_one(replica.identity().id());
         let mut core = Core::new(replica.clone(), config, seed, Now { steady_ms: 0, wall_ms: wall_ms() });
         core.set_clock(started);
+        core.exchange().keep_contacts();
         let (orders, turn) = (Arc::<Orders>::default(), Arc::<Turn>::default());
         let driver =
             Driver { core, started, network, orders: orders.clone(), turn: turn.clone(), listeners: listeners.clone() };

@@ -68,6 +68,11 @@ impl FleetFolder {
         self.root.fleet()
     }
 
+    /// Whether the fleet has been finalised from its start.
+    pub fn was_born_finalised(&self) -> Result<bool, FolderError> {
+        Ok(first_decree::read(&self.path)?.is_some())
+    }
+
     /// Enrols a public key, and remembers it under its name.
     pub fn enrol(&self, key: PublicKey, name: &str, role: Role) -> Result<Enrolment, FolderError> {
         check_name(name)?;

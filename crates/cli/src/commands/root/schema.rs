@@ -2,6 +2,7 @@
 
 use super::{Audience, Herald, Holdings};
 use crate::commands::builds::{Readiness, ask_for_roll_call};
+use crate::commands::tablets::enrolled_besides;
 use crate::commands::{Format, read_input};
 use crate::output;
 use anyhow::{Context, Result, bail, ensure};
@@ -70,7 +71,7 @@ impl Schema {
 
     /// Fails unless the fleet may be finalised, or has been. Returns the tablets that it is finalised in spite of.
     fn check(&self, herald: &Herald) -> Result<Vec<String>> {
-        let roll_call = match (&herald.to, &self.builds) {
+        let mut roll_call = match (&herald.to, &self.builds) {
             (Audience::Node(node), _) if node.get("/v1/status")?.json()?["finalised"] == true => return Ok(Vec::new()),
             (Audience::Node(node), _) => ask_for_roll_call(node)?,
             (Audience::File(_), Some(path)) => {
@@ -91,6 +92,9 @@ impl Schema {
         if roll_call.finalised {
             return Ok(Vec::new());
         }
+        // A tablet that has only fetched from old plants may be in no history.
+        let listed = roll_call.tablets.iter().map(|tablet| tablet.writer).collect();
+        roll_call.tablets.extend(enrolled_besides(&herald.fleet, listed)?);
         let readiness = Readiness::of(&roll_call);
         let obstacles = readiness.obstacles(self.despite_old_tablets);
         ensure!(obstacles.is_empty(), "the fleet is not finalised. {}", obstacles.join(". "));

@@ -4,7 +4,7 @@ use super::holdings::Holdings;
 use crate::output;
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
-use twinlaw_history::{Decree, Item, Pack, Trusted, WriterId};
+use twinlaw_history::{Decree, Formats, Item, Pack, Trusted, WriterId};
 use twinlaw_runtime::folder::FleetFolder;
 use twinlaw_runtime::unused_revocation;
 
@@ -12,7 +12,12 @@ use twinlaw_runtime::unused_revocation;
 pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decree) -> Result<()> {
     let (enrolled, may_refuse) = (fleet.all_enrolled()?, !hides_root_seals(fleet, holdings)?);
     let carried = unheard(&fleet.chain_through(decree)?, holdings)?;
-    for (writer, trusted) in carried.into_iter().filter(|it| Some(it.0) != decree.revoked()) {
+    if carried.iter().any(|it| it != decree && Formats::allowed_by([it]).is_finalised())
+        && !fleet.was_born_finalised()?
+    {
+        output::warn(Some("this also hands on the decree that finalises the fleet, which may not be in force yet"));
+    }
+    for (writer, trusted) in carried.iter().filter_map(Decree::revocation).filter(|it| Some(it.0) != decree.revoked()) {
         let name = enrolled.iter().find(|it| it.id() == writer).map_or(writer.to_string(), |it| it.name().into());
         ensure!(!(may_refuse && has_worked_on(holdings, writer, &trusted)?), unused_revocation(&name));
         output::warn(Some(format!("this also hands on the revocation of {name}, which may not be in force yet")));
@@ -39,7 +44,7 @@ fn has_worked_on(holdings: &Holdings<'_>, writer: WriterId, trusted: &Trusted) -
     Ok(false)
 }
 
-fn unheard(chain: &[Pack], holdings: &Holdings<'_>) -> Result<Vec<(WriterId, Trusted)>> {
+fn unheard(chain: &[Pack], holdings: &Holdings<'_>) -> Result<Vec<Decree>> {
     let (mut unheard, mut heard_roots) = (Vec::new(), BTreeSet::new());
     for pack in chain.iter().rev() {
         let Some(seal) = pack.seal().filter(|seal| !heard_roots.contains(&seal.writer)) else { continue };
@@ -50,7 +55,7 @@ fn unheard(chain: &[Pack], holdings: &Holdings<'_>) -> Result<Vec<(WriterId, Tru
         }
         for item in pack.items()? {
             if let Item::Decree(decree) = item {
-                unheard.extend(decree.revocation());
+                unheard.push(decree);
             }
         }
     }
