@@ -92,14 +92,14 @@ async fn read(api: Api, view: View, marks: FindingMarks, asked: Read) -> Answer<
         View::Reading => {
             let laws = asked.laws.map(Laws::from_number).transpose();
             let laws = laws.map_err(|unknown| Problem::bad_input(unknown.to_string()))?;
-            let read = move |replica: &Replica, part: &str, at: &At| match deep {
+            let read = move |replica: &Replica, laws, part: &str, at: &At| match deep {
                 true => replica.deep_reading_by(laws, marks, part, at),
                 false => replica.reading_by(laws, part, at),
             };
             let read = move |replica: &Replica, part: &str, at: &At| {
                 let laws = laws.map_or_else(|| replica.laws_at(at), Ok)?;
                 let is_stale = *at == At::Latest && replica.is_stale(part);
-                Ok((is_stale, *at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, part, at)?))
+                Ok((is_stale, *at == At::Latest && replica.awaits_a_recall(part, deep), read(replica, laws, part, at)?))
             };
             let (is_stale, is_recalled, reading) = fetch_once_held(&api, asked, read).await?;
             let flag = |is_set: bool, name: &'static str| is_set.then_some([(name, "true")]);
