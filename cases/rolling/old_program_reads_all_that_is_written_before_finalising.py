@@ -34,7 +34,9 @@ def make_later_history(fleet: Fleet, plants: list[Node], tablet: Node) -> None:
     for it in (tablet, thief):
         it.sync(plants[0])
     plants[0].order(release("recalled"), release("stolen"))
-    twin.cli("recall", "--data", plants[0].data, "--gauge", "G-9", "--text", "dropped", "--by", "quality-1", "--key", "r-1")
+    twin.cli(
+        "recall", "--data", plants[0].data, "--gauge", "G-9", "--text", "dropped", "--by", "quality-1", "--key", "r-1"
+    )
     named = ["--name", thief.data.name, "--last-seal", "none"]
     twin.cli("revoke", fleet.root / "fleet", *named, "--data", plants[0].data)
     has_void = lambda part: '"void' in json.dumps(plants[0].trail(part))

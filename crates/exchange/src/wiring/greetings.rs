@@ -63,7 +63,6 @@ impl Exchange {
             self.enclose(id);
         }
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
-        self.tell_version(id);
         lags.iter().for_each(|lags| self.node.send(id, lags));
         if self.node.role == Role::Tablet && !self.carrier.is_own_saved(&self.node, &self.held) {
             self.node.send(id, &Message::Clock(self.node.wall_ms()));
@@ -72,6 +71,7 @@ impl Exchange {
         if self.node.host.past().is_some_and(|past| past.lost_ms.is_none()) {
             self.follower.regain_past(&mut self.node, id, self.carrier.saved());
         }
+        self.tell_version(id);
     }
 
     /// Whether a greeting has changed [`Lag::NOTE`](crate::Lag::NOTE) since the last call.
