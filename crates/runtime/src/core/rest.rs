@@ -1,4 +1,4 @@
-//! What a tablet does in a pause: it gives back the memory that it took while it was busy, and seals ahead.
+//! What a node does in a pause. A tablet gives back the memory that it took while it was busy, and seals ahead. A plant grows its reserve.
 
 use super::Core;
 use twinlaw_exchange::Class;

@@ -136,6 +136,17 @@ impl Replica {
         self.hold_reserve.room_for(0)
     }
 
+    /// Whether a plant's reserve would take more room if the disk had some. This call does not wait for the disk.
+    pub(super) fn can_grow_reserve(&self) -> bool {
+        let HoldReserve { disk, sizes, sizes_max, .. } = &self.hold_reserve;
+        sizes_max[0] > 0 && (sizes.try_lock().is_some_and(|sizes| *sizes != *sizes_max) || disk.lacks_room())
+    }
+
+    /// Takes the room that a commit would take for the reserve, so that an idle plant has it when the disk fills again.
+    pub(super) fn grow_reserve(&self) {
+        self.hold_reserve.room_for(0);
+    }
+
     pub(super) fn promise_room(&self, suffixes: &[Arc<Verified>]) -> Result<Promise<'_>> {
         // A larger suffix is first copied to a file of its own, which cannot use the reserve.
         let size_bytes = suffixes.iter().map(|it| it.spool().len().min(self.options.store.inline_suffix_bytes)).sum();

@@ -142,6 +142,16 @@ fn a_plant_says_how_long_its_disk_will_last() {
 
 #[test]
 fn a_plant_that_started_on_a_full_disk_keeps_room_for_holds_once_it_has_room() {
+    assert_gets_its_reserve(|world, other| drop(world.order(other, &hold("A")).unwrap()));
+}
+
+#[test]
+fn an_idle_plant_that_started_on_a_full_disk_gets_its_room_for_holds_too() {
+    assert_gets_its_reserve(|_, _| {});
+}
+
+/// `meanwhile` is given another plant, while the disk has room.
+fn assert_gets_its_reserve(meanwhile: impl FnOnce(&mut World, NodeId)) {
     let mut world = World::new(1);
     let plants = world.add_sites(&[(Site(0), 3)]);
     world.run_until_quiet();
@@ -151,7 +161,7 @@ fn a_plant_that_started_on_a_full_disk_keeps_room_for_holds_once_it_has_room() {
     world.start(plants[2]).unwrap();
     world.run_for(10_000);
     world.disk(plants[2]).set_capacity(Some(1 << 30));
-    world.order(plants[0], &hold("A")).unwrap();
+    meanwhile(&mut world, plants[0]);
     world.run_until_quiet();
     fill(&world, plants[2]);
     for number in 0..20 {

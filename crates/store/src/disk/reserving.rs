@@ -57,6 +57,11 @@ impl Reserving {
         self.sizes.lock()[share as usize].kept_bytes
     }
 
+    /// Whether a share is known to have less room than it should. This call does not wait for a resize that is under way.
+    pub fn lacks_room(&self) -> bool {
+        self.sizes.try_lock().is_some_and(|sizes| sizes.iter().any(|it| it.kept_bytes < it.wanted_bytes))
+    }
+
     /// The free room, without any share that is lent.
     pub fn unreserved_bytes(&self) -> Option<u64> {
         self.below.free_bytes()

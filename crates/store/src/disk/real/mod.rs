@@ -15,7 +15,7 @@ use crate::{Error, Result};
 use bytes::Bytes;
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ pub const LOCK_FILE: &str = "lock";
 const RESERVE_FILE: &str = "reserve";
 /// What cannot be reserved at once is reserved in pieces of this size.
 const RESERVE_PIECE_BYTES: usize = 16 << 10;
+/// The unit in which `stat` counts blocks, on any file system.
+const STAT_BLOCK_BYTES: u64 = 512;
 /// A log keeps open up to this fraction of the files that the process may.
 const OPEN_FILES_FRACTION: u64 = 16;
 const UNMAPPED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
@@ -166,7 +168,12 @@ impl Disk for RealDisk {
     fn reserve(&self, size_bytes: u64) -> io::Result<()> {
         self.at(RESERVE_FILE, |path| {
             let file = writable().create(true).open(path)?;
-            let held_bytes = file.metadata()?.len();
+            let metadata = file.metadata()?;
+            // Holes keep no room, and may be anywhere in the file. So a reserve with holes is made anew.
+            let held_bytes = if allocated_bytes(&metadata) < metadata.len() { 0 } else { metadata.len() };
+            if held_bytes < metadata.len() {
+                file.set_len(0)?;
+            }
             if size_bytes <= held_bytes {
                 return file.set_len(size_bytes);
             }
@@ -179,7 +186,7 @@ impl Disk for RealDisk {
     }
 
     fn reserved_bytes(&self) -> u64 {
-        fs::metadata(self.path.join(RESERVE_FILE)).map_or(0, |file| file.len())
+        fs::metadata(self.path.join(RESERVE_FILE)).map_or(0, |file| allocated_bytes(&file))
     }
 
     #[allow(unsafe_code)]
@@ -193,6 +200,11 @@ impl Disk for RealDisk {
         let map = unsafe { memmap2::Mmap::map(&file) }?;
         Ok(Bytes::from_owner(Mapped(Some(map))))
     }
+}
+
+/// How much of a file's length has blocks on the disk. A copy by `rsync -S` or `tar -S` has the length of a reserve, and no blocks.
+fn allocated_bytes(file: &fs::Metadata) -> u64 {
+    file.len().min(file.blocks().saturating_mul(STAT_BLOCK_BYTES))
 }
 
 /// A removed file's space is freed by whoever unmaps it, at about a millisecond for 4 MB. That is the last holder of a
@@ -231,6 +243,20 @@ mod tests {
         guest.halt();
         let changes = [file.write_at(0, &[1]), file.truncate(1), file.sync(), disk.remove("segment")];
         assert!(changes.iter().all(Result::is_err) && disk.create("other").is_err());
+    }
+
+    #[test]
+    fn a_reserve_with_holes_counts_only_its_blocks_and_gets_them_all_at_any_new_size() {
+        for size_bytes in [1 << 20, 4 << 20, 8 << 20] {
+            let folder = tempfile::tempdir().unwrap();
+            let copy = fs::File::create(folder.path().join(RESERVE_FILE)).unwrap();
+            copy.write_all_at(&[1; 4_096], (4 << 20) - 4_096).unwrap();
+            let disk = RealDisk::open(folder.path()).unwrap();
+            assert!(disk.reserved_bytes() < 1 << 20);
+            disk.reserve(size_bytes).unwrap();
+            assert_eq!(disk.reserved_bytes(), size_bytes);
+            assert!(copy.metadata().unwrap().blocks() * STAT_BLOCK_BYTES >= size_bytes);
+        }
     }
 
     #[test]
