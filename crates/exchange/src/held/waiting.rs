@@ -153,7 +153,7 @@ impl Held {
             let class = if large == 1 { Class::Commit } else { Class::Urgent };
             node.job(
                 class,
-                |host| intake::admit(host, suffixes, false),
+                |host| intake::retry(host, suffixes),
                 move |held: &mut Self, _, fates| {
                     held.retries.running[large] = false;
                     let mut gone = BTreeMap::<WriterId, usize>::new();

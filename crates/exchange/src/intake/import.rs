@@ -72,6 +72,11 @@ pub(crate) fn admit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelve: bool)
     hold_all(host, commit(host, suffixes, shelve), shelve)
 }
 
+/// Tries to commit suffixes that are held already. Nothing is saved again for one that goes on waiting.
+pub(crate) fn retry(host: &dyn Host, suffixes: Vec<Arc<Verified>>) -> Vec<Fate> {
+    commit(host, suffixes, false)
+}
+
 fn hold_all(host: &dyn Host, mut fates: Vec<Fate>, shelve: bool) -> Vec<Fate> {
     for fate in &mut fates {
         if let Fate::Deferred { suffix, .. } = fate

@@ -16,7 +16,7 @@ mod timing;
 
 pub(crate) use batch::{Batch, Import, Sharing, Work};
 pub(crate) use cut::{cut, is_compound};
-pub(crate) use import::{Fate, admit};
+pub(crate) use import::{Fate, admit, retry};
 pub(crate) use inbox::{Pushed, Turn};
 pub(crate) use timing::QUICK_MS;
 

@@ -286,7 +286,15 @@ fn likeliest_holder(node: &Node) -> Option<LinkId> {
 
 /// Admits the photos that came in a suffix for the shelf. They have no causes, and the suffix may leave the shelf unread
 /// once its sealed packs have come by another way.
+///
+/// The photos of a suffix that is on the shelf already were admitted before it was put there, and may have gone to the archive since.
+/// So they are admitted again only if one is known to be absent, and nothing is fetched to find that out.
 pub(crate) fn admit_attached(host: &dyn Host, suffix: &Verified) -> Result<(), store::Error> {
+    let log = host.store().snapshot();
+    let lacks_one = || suffix.attached_photos().any(|photo| log.holds_photo(photo).is_no());
+    if host.store().shelf().contains(suffix.id()) && !twinlaw_archive::noting(lacks_one).0 {
+        return Ok(());
+    }
     let mut photos = host.store().spool();
     suffix.photo_packs().try_for_each(|pack| photos.append_pack(&pack?))?;
     if !photos.is_empty() {

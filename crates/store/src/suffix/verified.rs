@@ -123,6 +123,12 @@ impl Verified {
         photos.map(|(index, _)| index)
     }
 
+    /// The photos in its [`Verified::photo_packs`].
+    pub fn attached_photos(&self) -> impl Iterator<Item = twinlaw_history::PhotoId> {
+        let mentions = self.photo_indexes().flat_map(|index| &self.facts().packs[index].mentions);
+        mentions.filter_map(|(_, it)| if let Mention::Photo(photo) = it { Some(*photo) } else { None })
+    }
+
     /// For each unsealed pack with photos that its sealed packs cite: the pack's index, and the index among
     /// [`Verified::seals`] of the first seal to cite each photo.
     pub fn photo_citers(&self) -> BTreeMap<usize, Vec<usize>> {
