@@ -51,7 +51,7 @@ pub use fetch::compare::converse;
 pub use follow::{Past, moved_tokens, was_last_list};
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
-pub use level::{SyncWith, Synced};
+pub use level::{SyncCall, SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
 pub use roster::{

@@ -39,7 +39,7 @@ pub use tablet::{
 };
 pub use twinlaw_exchange::{
     AddressNews, Admit, Build, Channel, Commit, Deferred, Ends, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX,
-    PlantBuild, Provenance, RollCall, SyncWith, Synced, TabletContact, WorkList, reachable,
+    PlantBuild, Provenance, RollCall, SyncCall, SyncWith, Synced, TabletContact, WorkList, reachable,
 };
 pub use twinlaw_files::Options as FileOptions;
 pub use twinlaw_laws::{Concern, Lack, Laws, ToDo, Verdict};

@@ -3,12 +3,14 @@
 //! A tablet has its lanes with proofs, but not their packs. A whole-history node asks for the lanes in which a suffix
 //! from that tablet lacks a cause, and a plant also for those in which the tablet is ahead of it. They are on the shelf
 //! before the exchange ends. They are never admitted: nearly always their packs come, and they are dropped.
+//!
+//! A tablet may have many links at once, and is asked about its suffixes on one at a time. The others wait for that round.
 
 use super::ahead::Start;
 use super::loose::{is_causes, shelve_loose};
 use super::resting::{below, resting_on};
 use super::room::{Stage, Waiting, key_of};
-use super::survey::{Lanes, despite_rises, is_loose, survey};
+use super::survey::{Lanes, Survey, despite_rises, is_loose};
 use super::{Event, Held};
 use crate::level::Owed;
 use crate::message::ChainTip;
@@ -24,6 +26,8 @@ use twinlaw_store::{Error, Source, Spool, Verified};
 const FEW_LANES: usize = 256;
 /// Positions in one want, counting each lane as 32 more, for its name.
 const PAGE_POSITIONS: usize = 100_000;
+/// No link waits for the answer on another that has been silent for this long.
+const SILENT_MS: u64 = 1_500;
 /// Limits on what one tablet is giving, and on all loose lanes.
 const ANSWER_BYTES_MAX: u64 = 256 << 20;
 const ANSWER_SUFFIXES_MAX: u64 = 1_024;
@@ -36,6 +40,8 @@ struct Asking {
     round: Option<Round>,
     /// Its last answer did not come whole, or could not be shelved.
     failed: bool,
+    /// It has waited for another link's round, which failed.
+    is_next: bool,
 }
 
 /// What a tablet is being asked about.
@@ -45,6 +51,9 @@ struct Round {
     heads: Lanes,
     pages: Vec<Lanes>,
     answers: Vec<Spool>,
+    is_surveying: bool,
+    /// The tablet's other links that wait for this round.
+    behind: BTreeSet<LinkId>,
 }
 
 #[derive(Default)]
@@ -52,6 +61,8 @@ pub(super) struct Causes {
     links: BTreeMap<LinkId, Asking>,
     /// For each tablet, how many rounds are about lanes in which it is ahead, and the links that wait for those.
     giving: BTreeMap<WriterId, (usize, BTreeSet<LinkId>)>,
+    /// For each start of a tablet, the link of its latest round about suffixes, while that lasts.
+    rounds: BTreeMap<Start, LinkId>,
     /// The suffixes that have come so far in the transfer on each link.
     arrived: BTreeMap<LinkId, Vec<Spool>>,
 }
@@ -128,7 +139,8 @@ impl Held {
             return false;
         }
         let tuning = node.tuning();
-        let is_due = |waiting: &Waiting| waiting.is_due(link, now_ms, tuning.causes_again_ms);
+        let is_next = asking.is_some_and(|asking| asking.is_next);
+        let is_due = |waiting: &Waiting| is_next || waiting.is_due(link, now_ms, tuning.causes_again_ms);
         let handed = asking.into_iter().flat_map(|asking| &asking.writers).flat_map(|writer| held.room.of(*writer));
         let batch: BTreeMap<_, _> = handed.filter(|(_, it)| it.lacks_support() && is_due(it)).collect();
         let is_early = |it: &&Waiting| {
@@ -138,6 +150,15 @@ impl Held {
             return true;
         }
         let (batch, tablet): (Vec<_>, _) = (batch.into_keys().copied().collect(), (tablet, link.peer_start));
+        // A link that has fallen silent may never bring its answer.
+        let is_heard = |other| node.link(other).is_some_and(|it| now_ms < it.pulse.heard_ms() + SILENT_MS);
+        if let Some(&other) = self.causes.rounds.get(&tablet).filter(|_| !batch.is_empty())
+            && (self.round(other).is_surveying || is_heard(other))
+        {
+            self.round(other).behind.insert(id);
+            return true;
+        }
+        self.causes.links.entry(id).and_modify(|asking| asking.is_next = false);
         // Until its packs are in, the tablet is ahead by its own runs.
         let has_handed = link.opening.owed == 0;
         // A sync has no later, but one that has failed must end.
@@ -149,7 +170,9 @@ impl Held {
         if !heads.is_empty() {
             self.causes.giving.entry(tablet.0).or_default().0 += 1;
         }
-        let round = Round { tablet, batch, heads, pages: Vec::new(), answers: Vec::new() };
+        self.causes.rounds.extend((!batch.is_empty()).then_some((tablet, id)));
+        let (pages, answers, is_surveying, behind) = Default::default();
+        let round = Round { tablet, batch, heads, pages, answers, is_surveying, behind };
         let asking = self.causes.links.entry(id).or_default();
         (asking.round, asking.failed) = (Some(round), false);
         self.survey_round(node, id, true);
@@ -163,7 +186,8 @@ impl Held {
     /// Shelves the round's answers, and notes which of its suffixes have all their causes. If it `goes_on`, the lanes
     /// that are still lacking are then asked for.
     fn survey_round(&mut self, node: &mut Node, id: LinkId, goes_on: bool) {
-        let Round { batch, heads, answers, .. } = self.round(id);
+        let Round { batch, heads, answers, is_surveying, .. } = self.round(id);
+        *is_surveying = true;
         let (batch, heads, mut answers) = (batch.clone(), heads.clone(), std::mem::take(answers));
         let room = &self.room;
         let suffix = |key: ChainTip| Some((key, room.get(&key)?.suffix().clone()));
@@ -176,7 +200,8 @@ impl Held {
         let others = BTreeMap::from_iter(others.map(|it| (it.id(), it))).into_values();
         let (loose, supported): (Vec<_>, Vec<_>) = others.partition(|it| is_loose(it));
         let (mut new, mut is_saved) = (Vec::new(), true);
-        let mut work = move |host: &dyn Host, new: &mut Vec<_>| {
+        let mut survey = self.checklists.survey(suffixes.iter().chain(&loose));
+        let mut work = move |host: &dyn Host, survey: &mut Survey, new: &mut Vec<_>| {
             // A second try, after a fetch, no longer has the answers that the first could not save.
             if !std::mem::take(&mut is_saved) {
                 return Err(std::io::Error::other("the lanes could not be checked and shelved").into());
@@ -187,15 +212,17 @@ impl Held {
             is_saved = true;
             // Loose lanes that were copied from another plant lack what that one's log had, so they are surveyed too.
             let subjects = [&suffixes[..], new, &loose].concat();
-            let findings = despite_rises(host, || survey(host, &subjects, &supported, &heads))?;
+            let findings = survey.go_on(host, &subjects, &supported, &heads)?;
             let needed = below(&findings, (0..suffixes.len()).chain([subjects.len()]));
             let parts = needed.into_iter().flat_map(|index| &findings[index].bare_parts).filter(|_| goes_on);
             Ok::<_, Error>((resting_on(&findings, |it| !it.bare_parts.is_empty()), pages(host, parts.collect())?))
         };
         node.read(
             Class::Saving,
-            move |host| (work(host, &mut new), new.clone()),
-            move |held: &mut Self, node, (found, new)| {
+            move |host| (work(host, &mut survey, &mut new), new.clone(), survey.checklists()),
+            move |held: &mut Self, node, (found, new, checklists)| {
+                held.round(id).is_surveying = false;
+                held.checklists.add(node, checklists);
                 new.into_iter().for_each(|lanes| held.hold_loose(node, lanes));
                 let (is_bare, pages) = match found {
                     Ok(found) => found,
@@ -250,10 +277,20 @@ impl Held {
     fn end_round(&mut self, node: &mut Node, id: LinkId, problem: Option<Problem>) {
         problem.into_iter().for_each(|problem| self.fail_round(node, id, &problem));
         let (now_ms, asking) = (node.now_ms(), self.causes.links.get_mut(&id).expect("a round keeps it"));
-        let Round { tablet, batch, heads, .. } = asking.round.take().expect("a round ends once");
+        let Round { tablet, batch, heads, behind, .. } = asking.round.take().expect("a round ends once");
         let has_failed = asking.failed;
         let gave = node.link(id).filter(|_| !has_failed && node.role() == Role::Plant).map(|link| link.peer_loose);
-        batch.iter().for_each(|key| self.room.note_asked(key, tablet, now_ms, gave));
+        // A round that was cut off must not stand for a link that opened meanwhile.
+        if !has_failed || node.link(id).is_some() {
+            batch.iter().for_each(|key| self.room.note_asked(key, tablet, now_ms, gave));
+        }
+        if self.causes.rounds.get(&tablet) == Some(&id) {
+            self.causes.rounds.remove(&tablet);
+        }
+        for other in behind {
+            self.causes.links.entry(other).and_modify(|asking| asking.is_next |= has_failed);
+            node.stir(other);
+        }
         if !heads.is_empty() {
             self.causes.end_giving(tablet.0).into_iter().for_each(|other| node.stir(other));
         }
@@ -265,6 +302,7 @@ impl Held {
 
     /// Lets links go on that were held up by a grace, or whose suffixes have been admitted meanwhile.
     pub fn sweep_askings(&mut self, node: &mut Node, owed: &Owed) {
+        self.checklists.sweep();
         self.log_at_hello.retain(|id, _| node.links().contains_key(id));
         let due = self.ahead.due_tablets(node.now_ms());
         if !due.is_empty() {

@@ -7,7 +7,7 @@
 use super::copies::Listed;
 use super::resting::resting_on;
 use super::room::{Stage, Waiting, key_of, name_of};
-use super::survey::{Finding, Lack, despite_rises, is_loose, survey};
+use super::survey::{Finding, Lack, Survey, is_loose};
 use super::{Event, Held};
 use crate::fetch::Fetch;
 use crate::message::ChainTip;
@@ -92,12 +92,17 @@ impl Stuck {
 }
 
 /// Surveys, unless none of `lacks` has come. Loose lanes leave the shelf once the log has all their entries.
-fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> Result<Option<Vec<Finding>>, Error> {
+fn look(
+    host: &dyn Host,
+    survey: &mut Survey,
+    stuck: &[Arc<Verified>],
+    lacks: Option<&[Missing]>,
+) -> Result<Option<Vec<Finding>>, Error> {
     let log = host.store().snapshot();
     if lacks.is_some_and(|lacks| lacks.iter().all(|lack| log.holds(lack).is_no())) {
         return Ok(None);
     }
-    let mut findings = despite_rises(host, || survey(host, stuck, &[], &Vec::new()))?;
+    let mut findings = survey.go_on(host, stuck, &[], &Vec::new())?;
     findings.truncate(stuck.len());
     let done = stuck.iter().zip(&findings).filter(|(suffix, finding)| finding.is_logged && is_loose(suffix));
     host.store().shelf().remove(&Vec::from_iter(done.map(|(suffix, _)| suffix.id())))?;
@@ -231,20 +236,24 @@ impl Held {
         }
         let lacks = self.stuck.findings.iter().flat_map(|finding| &finding.lacks).map(|lack| lack.what.clone());
         let (lacks, mut searched) = (Vec::from_iter(lacks), std::mem::take(&mut self.stuck.searched));
+        // A survey that no change has called for trusts no earlier one. So it also finds a suffix that can no longer be read.
+        let is_routine = is_old && !self.stuck.is_stale && ids == self.stuck.ids;
+        let mut survey = if is_routine { Survey::default() } else { self.checklists.survey(stuck.iter()) };
         (self.stuck.is_busy, self.stuck.is_stale) = (true, false);
         node.read(
             Class::Bulk,
             move |host| {
-                let found = look(host, &stuck, (!must_survey).then_some(&lacks));
+                let found = look(host, &mut survey, &stuck, (!must_survey).then_some(&lacks));
                 match &found {
                     Ok(Some(findings)) => {
                         searched.go_on(host, findings.iter().flat_map(|it| &it.lacks).map(|it| &it.what))
                     }
                     _ => searched.go_on(host, lacks.iter()),
                 }
-                (found, stuck.clone(), searched.clone())
+                (found, stuck.clone(), searched.clone(), survey.checklists())
             },
-            move |held: &mut Self, node, (found, stuck, searched)| {
+            move |held: &mut Self, node, (found, stuck, searched, checklists)| {
+                held.checklists.add(node, checklists);
                 held.stuck.searched = searched;
                 (held.stuck.is_busy, held.stuck.rested_ms) = (false, 2 * node.now_ms() - now_ms);
                 match found {

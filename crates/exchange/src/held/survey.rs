@@ -1,10 +1,15 @@
 //! Finding what held suffixes lack, and which of them rest on which.
+//!
+//! A survey asks the log about each cause of each suffix, and an answer may need the archive. So no answer is thrown away:
+//! a [`Survey`] that finds a block cold goes on where it was, and a plant keeps each suffix's [`Checklist`] for the next survey.
 
-use crate::Host;
+use crate::{Host, Node};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use twinlaw_history::{Domain, EntryId, Item, Pack, PlanId, Position, Proof, Role, Run, Tip, WriterId};
-use twinlaw_store::{Error, Missing, Snapshot, Verified};
+use std::sync::{Arc, Weak};
+use twinlaw_archive::{Pins, gather, pinning};
+use twinlaw_history::{Domain, EntryId, Hash, Item, Pack, PlanId, Position, Proof, Role, Run, Tip, WriterId};
+use twinlaw_store::{Error, LogPosition, Lookup, Missing, Snapshot, Verified};
 
 /// A survey fails once so many in a row have overtaken it.
 const RISES_MAX: usize = 4;
@@ -22,7 +27,7 @@ pub(super) struct Lack {
 }
 
 /// What is known of one held suffix.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Finding {
     pub lacks: BTreeSet<Lack>,
     /// The lanes in which it has a cause of which not even the run is here.
@@ -61,14 +66,6 @@ impl Needs {
             needs.reserve_exact(1);
             needs.push(need);
         }
-    }
-
-    fn merge(&mut self, other: Needs) {
-        for (part, positions) in other.entries {
-            let lane = self.entries.entry(part).or_default();
-            positions.into_iter().for_each(|(position, needs)| lane.entry(position).or_default().extend(needs));
-        }
-        other.plans.into_iter().for_each(|(plan, needs)| self.plans.entry(plan).or_default().extend(needs));
     }
 
     /// Strikes what `holder` has, and tells `met` whose need each was.
@@ -117,22 +114,6 @@ fn entry(part: &str, position: Position) -> Missing {
     Missing::Entry { part: part.to_owned(), position }
 }
 
-/// Goes on past what is cold, so that one fetch brings all that a survey lacks. That survey then counts for nothing.
-struct Finder<'a> {
-    log: &'a Snapshot,
-    cold: Option<Error>,
-}
-
-impl Finder<'_> {
-    fn holds(&mut self, cause: &Missing) -> Result<bool, Error> {
-        match self.log.holds(cause).known() {
-            Err(cold @ Error::Cold(_)) => self.cold = Some(cold),
-            known => return known,
-        }
-        Ok(true)
-    }
-}
-
 /// Does `work` again if it fails while the floor rises, which may have taken away what it was reading.
 pub(super) fn despite_rises<T>(host: &dyn Host, mut work: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
     for _ in 0..RISES_MAX {
@@ -145,72 +126,229 @@ pub(super) fn despite_rises<T>(host: &dyn Host, mut work: impl FnMut() -> Result
     work()
 }
 
-/// What one subject needs that neither the log nor the subject itself has.
-fn needs_of(
-    host: &dyn Host,
-    log: &mut Finder<'_>,
-    subject: usize,
-    suffix: &Verified,
-) -> Result<(Needs, Finding), Error> {
-    let (mut needs, mut finding) = (Needs::default(), Finding { is_logged: true, ..Finding::default() });
-    let mut add = |run: &Run, proof: Option<&Proof>, is_own: bool| -> Result<(), Error> {
-        let (part, writer) = (run.part(), run.writer());
-        let need = |pack| Need { subject, writer, pack };
-        let is_logged = log.holds(&entry(part, run.last()))?;
-        finding.is_logged &= is_logged;
-        if !is_logged && is_loose(suffix) {
-            let seal = proof.map(|proof| (writer, proof.seal.tip()));
-            finding.seal = finding.seal.or(seal);
-            let pack = seal.map_or_else(|| entry(part, run.last()), |(writer, tip)| Missing::Seal { writer, tip });
-            needs.add_entry(part, run.last(), need(Some(Box::new(pack))));
-        }
-        // An adopted receipt does without the bases that it names in other lanes.
-        let named = run.summary().named.iter().filter(|_| is_own);
-        let named = named.flat_map(|(part, basis)| basis.positions().iter().map(move |it| (part.as_str(), *it)));
-        for (part, position) in run.parents().iter().map(|parent| (part, *parent)).chain(named) {
-            if !log.holds(&entry(part, position))? {
-                needs.add_entry(part, position, need(None));
-            }
-        }
-        for plan in &run.summary().plans {
-            if !log.holds(&Missing::Plan(*plan))? {
-                needs.plans.entry(*plan).or_default().push((need(None), part.to_owned()));
-            }
-        }
-        Ok(())
-    };
-    for_each_item(host, suffix, |item| match item {
-        Item::Run(run) => add(&run, None, true),
-        Item::Foreign { run, proof } => add(&run, proof.as_deref(), false),
-        _ => Ok(()),
-    })?;
-    needs.strike(host, suffix, |_| {})?;
-    Ok((needs, finding))
+/// Why a suffix asks whether the log has something.
+#[derive(Clone)]
+enum Reason {
+    /// It is the last entry of one of the suffix's own runs. A loose run names its seal, if it has a proof.
+    OwnRun(Option<Box<Tip>>),
+    Cause,
+    /// A run in this lane cites the plan.
+    CitedIn(String),
 }
 
-/// One finding for each subject, and a last one for `heads`, as if some suffix built on those.
-///
-/// A cause that one of `others` has is taken as found. Of the subjects that have it, the first is named.
-pub(super) fn survey(
+#[derive(Clone)]
+struct Question {
+    what: Missing,
+    reason: Reason,
+    /// Of the run or the seal that needs it.
+    writer: WriterId,
+    /// The log has said that it lacks this.
+    is_answered: bool,
+}
+
+/// What one suffix has or needs that the log is not known to have. A cause in the suffix itself is left out.
+#[derive(Clone)]
+struct Checklist {
+    questions: Vec<Question>,
+    /// Each answer holds for the log up to here.
+    through: LogPosition,
+}
+
+impl Checklist {
+    fn of(host: &dyn Host, suffix: &Verified, through: LogPosition) -> Result<Checklist, Error> {
+        let (mut needs, mut questions) = (Needs::default(), Vec::new());
+        let mut ask = |what, reason, writer| questions.push(Question { what, reason, writer, is_answered: false });
+        let mut add = |run: &Run, proof: Option<&Proof>, is_own: bool| {
+            let (part, writer) = (run.part(), run.writer());
+            let need = || Need { subject: 0, writer, pack: None };
+            let seal = proof.filter(|_| is_loose(suffix)).map(|proof| Box::new(proof.seal.tip()));
+            ask(entry(part, run.last()), Reason::OwnRun(seal), writer);
+            // An adopted receipt does without the bases that it names in other lanes.
+            let named = run.summary().named.iter().filter(|_| is_own);
+            let named = named.flat_map(|(part, basis)| basis.positions().iter().map(move |it| (part.as_str(), *it)));
+            for (part, position) in run.parents().iter().map(|parent| (part, *parent)).chain(named) {
+                needs.add_entry(part, position, need());
+            }
+            for plan in &run.summary().plans {
+                needs.plans.entry(*plan).or_default().push((need(), part.to_owned()));
+            }
+        };
+        for_each_item(host, suffix, |item| {
+            match item {
+                Item::Run(run) => add(&run, None, true),
+                Item::Foreign { run, proof } => add(&run, proof.as_deref(), false),
+                _ => {}
+            }
+            Ok(())
+        })?;
+        needs.strike(host, suffix, |_| {})?;
+        for (part, lane) in needs.entries {
+            for (position, needs) in lane {
+                needs.into_iter().for_each(|need| ask(entry(&part, position), Reason::Cause, need.writer));
+            }
+        }
+        for (plan, needs) in needs.plans {
+            needs.into_iter().for_each(|(need, part)| ask(Missing::Plan(plan), Reason::CitedIn(part), need.writer));
+        }
+        let own = BTreeSet::from_iter(suffix.seals().iter().map(|seal| (seal.writer, seal.tip)));
+        let previous = suffix.seals().iter().filter_map(|seal| Some((seal.writer, seal.previous?)));
+        for (writer, tip) in previous.filter(|it| !own.contains(it)) {
+            ask(Missing::Seal { writer, tip }, Reason::Cause, writer);
+        }
+        Ok(Checklist { questions, through })
+    }
+
+    /// As if some suffix of this writer built on these heads.
+    fn of_heads(heads: &Lanes, writer: WriterId) -> Checklist {
+        let heads = heads.iter().flat_map(|(part, heads)| heads.iter().map(|head| entry(part, *head)));
+        let questions = heads.map(|what| Question { what, reason: Reason::Cause, writer, is_answered: false });
+        Checklist { questions: questions.collect(), through: LogPosition(0) }
+    }
+
+    /// Forgets each answer that the log's growth may have changed. An entry is still absent if its lane has got no run since.
+    fn renew(&mut self, log: &Snapshot) {
+        let through = std::mem::replace(&mut self.through, log.position());
+        let is_unchanged =
+            |part: &str| through >= log.floor_position() && matches!(log.lane(part, through).as_deref(), Ok([]));
+        for question in self.questions.iter_mut().filter(|it| it.is_answered && through != log.position()) {
+            question.is_answered = matches!(&question.what, Missing::Entry { part, .. } if is_unchanged(part));
+        }
+    }
+
+    /// Goes on past what is cold, so that one fetch brings all that is lacking.
+    fn ask(&mut self, mut holds: impl FnMut(&Missing) -> Lookup) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        self.questions.retain_mut(|question| {
+            if question.is_answered || !matches!(outcome, Ok(()) | Err(Error::Cold(_))) {
+                return true;
+            }
+            let answer = holds(&question.what).known().map_err(|error| outcome = Err(error));
+            question.is_answered = answer.is_ok();
+            answer != Ok(true)
+        });
+        self.questions.shrink_to_fit();
+        outcome
+    }
+}
+
+/// The checklists of a plant's held suffixes, by their ids. A tablet keeps none, since its log also loses what it had.
+#[derive(Default)]
+pub(super) struct Checklists(BTreeMap<Hash, (Weak<Verified>, Arc<Checklist>)>);
+
+impl Checklists {
+    /// A survey that goes on from what earlier ones have found out about these suffixes.
+    pub fn survey<'a>(&self, subjects: impl Iterator<Item = &'a Arc<Verified>>) -> Survey {
+        let earlier = subjects.filter_map(|it| Some((it.id(), self.0.get(&it.id())?.clone())));
+        Survey { earlier: Checklists(earlier.collect()), ..Survey::default() }
+    }
+
+    pub fn add(&mut self, node: &Node, more: Checklists) {
+        if node.role() == Role::Plant {
+            self.0.extend(more.0);
+        }
+    }
+
+    /// Forgets those of suffixes that are no longer held.
+    pub fn sweep(&mut self) {
+        self.0.retain(|_, (suffix, _)| suffix.strong_count() > 0);
+    }
+}
+
+/// One survey, through all its tries. Each try must be given the same suffixes and heads.
+#[derive(Default)]
+pub(super) struct Survey {
+    earlier: Checklists,
+    begun: Checklists,
+    heads: Option<Checklist>,
+    findings: Option<Vec<Finding>>,
+    /// The blocks on the way to those that were cold. They would otherwise give way to what is fetched for the next try.
+    pins: Pins,
+}
+
+impl Survey {
+    /// One finding for each subject, and a last one for `heads`, as if some suffix built on those.
+    ///
+    /// A cause that one of `others` has is taken as found. Of the subjects that have it, the first is named.
+    pub fn go_on(
+        &mut self,
+        host: &dyn Host,
+        subjects: &[Arc<Verified>],
+        others: &[Arc<Verified>],
+        heads: &Lanes,
+    ) -> Result<Vec<Finding>, Error> {
+        if self.findings.is_none() {
+            despite_rises(host, || self.ask(host, subjects, heads))?;
+            self.pins = Pins::default();
+            let lists = subjects.iter().map(|it| &*self.begun.0[&it.id()].1).chain(&self.heads);
+            self.findings = Some(conclude(host, subjects, others, lists)?);
+        }
+        Ok(self.findings.clone().expect("they were just made"))
+    }
+
+    /// What it has found out so far, also if it has failed.
+    pub fn checklists(&self) -> Checklists {
+        Checklists(self.begun.0.clone())
+    }
+
+    fn ask(&mut self, host: &dyn Host, subjects: &[Arc<Verified>], heads: &Lanes) -> Result<(), Error> {
+        let log = host.store().snapshot();
+        for suffix in subjects {
+            let Entry::Vacant(slot) = self.begun.0.entry(suffix.id()) else { continue };
+            let mut list = match self.earlier.0.remove(&suffix.id()) {
+                Some((_, list)) => list,
+                None => Arc::new(Checklist::of(host, suffix, log.position())?),
+            };
+            Arc::make_mut(&mut list).renew(&log);
+            slot.insert((Arc::downgrade(suffix), list));
+        }
+        let heads = self.heads.get_or_insert_with(|| Checklist::of_heads(heads, host.identity().id()));
+        let is_open = |list: &&mut Arc<Checklist>| list.questions.iter().any(|it| !it.is_answered);
+        let open = self.begun.0.values_mut().map(|(_, list)| list).filter(is_open).map(Arc::make_mut);
+        let (pins, mut cold_lanes) = (&mut self.pins, BTreeSet::new());
+        let mut holds = |what: &Missing| {
+            let answer = log.holds(what);
+            // A look-up that pins must do without the archive's memos, so it is made only once for each cold lane.
+            if answer.is_cold() && !matches!(what, Missing::Entry { part, .. } if !cold_lanes.insert(part.clone())) {
+                pins.add(&pinning(|| log.holds(what)).1);
+            }
+            answer
+        };
+        gather(open.chain([heads]).map(|list| list.ask(&mut holds))).map(drop)
+    }
+}
+
+/// The findings of checklists whose questions have all been answered. This needs no archive.
+fn conclude<'a>(
     host: &dyn Host,
     subjects: &[Arc<Verified>],
     others: &[Arc<Verified>],
-    heads: &Lanes,
+    lists: impl Iterator<Item = &'a Checklist>,
 ) -> Result<Vec<Finding>, Error> {
-    let (log, mut needs, mut findings) = (host.store().snapshot(), Needs::default(), Vec::new());
-    let mut finder = Finder { log: &log, cold: None };
-    for (subject, suffix) in subjects.iter().enumerate() {
-        let (own, finding) = needs_of(host, &mut finder, subject, suffix)?;
-        needs.merge(own);
+    let (log, mut needs, mut findings, mut gaps) = (host.store().snapshot(), Needs::default(), Vec::new(), Vec::new());
+    for (subject, list) in lists.enumerate() {
+        let mut finding = Finding { is_logged: subject < subjects.len(), ..Finding::default() };
+        for Question { what, reason, writer, .. } in &list.questions {
+            let need = |pack| Need { subject, writer: *writer, pack };
+            match (what, reason) {
+                (Missing::Entry { part, position }, Reason::OwnRun(tip)) => {
+                    finding.is_logged = false;
+                    if is_loose(&subjects[subject]) {
+                        let seal = tip.as_deref().map(|tip| (*writer, *tip));
+                        finding.seal = finding.seal.or(seal);
+                        let pack = seal.map_or_else(|| what.clone(), |(writer, tip)| Missing::Seal { writer, tip });
+                        needs.add_entry(part, *position, need(Some(Box::new(pack))));
+                    }
+                }
+                (Missing::Entry { part, position }, _) => needs.add_entry(part, *position, need(None)),
+                (Missing::Plan(plan), Reason::CitedIn(part)) => {
+                    needs.plans.entry(*plan).or_default().push((need(None), part.clone()));
+                }
+                (Missing::Seal { writer, tip }, _) => gaps.push((subject, *writer, *tip)),
+                _ => unreachable!("a checklist has no other questions"),
+            }
+        }
         findings.push(finding);
     }
-    findings.push(Finding::default());
-    for (part, head) in heads.iter().flat_map(|(part, heads)| heads.iter().map(move |head| (part, *head))) {
-        if !finder.holds(&entry(part, head))? {
-            needs.add_entry(part, head, Need { subject: subjects.len(), writer: host.identity().id(), pack: None });
-        }
-    }
-    finder.cold.map_or(Ok(()), Err)?;
     others.iter().try_for_each(|other| needs.strike(host, other, |_| {}))?;
     for (holder, suffix) in subjects.iter().enumerate() {
         needs.strike(host, suffix, |subject| _ = findings[subject].rests_on.insert(holder))?;
@@ -239,17 +377,40 @@ pub(super) fn survey(
         needs.into_iter().for_each(|(need, part)| note(need, &part, Missing::Plan(plan)));
     }
 
-    let seals = || subjects.iter().enumerate().flat_map(|(index, it)| it.seals().iter().map(move |seal| (index, seal)));
-    let sealed_in: BTreeMap<_, _> = seals().rev().map(|(index, seal)| ((seal.writer, seal.tip), index)).collect();
-    for (subject, seal) in seals() {
-        let (writer, Some(tip)) = (seal.writer, seal.previous) else { continue };
-        let is_own = || subjects[subject].seals().iter().any(|seal| (seal.writer, seal.tip) == (writer, tip));
+    let seals = subjects.iter().enumerate().flat_map(|(index, it)| it.seals().iter().map(move |seal| (index, seal)));
+    let sealed_in: BTreeMap<_, _> = seals.rev().map(|(index, seal)| ((seal.writer, seal.tip), index)).collect();
+    for (subject, writer, tip) in gaps {
         match sealed_in.get(&(writer, tip)) {
-            Some(holder) if *holder == subject || is_own() => {}
-            _ if log.holds_seal(writer, tip).known()? => {}
             Some(holder) => _ = findings[subject].rests_on.insert(*holder),
             None => _ = findings[subject].lacks.insert(lack(writer, Missing::Seal { writer, tip })),
         }
     }
     Ok(findings)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use twinlaw_history::Height;
+
+    #[test]
+    fn a_try_that_fails_keeps_its_answers_and_the_next_asks_only_the_rest() {
+        let head = Position { height: Height(1), id: EntryId([0; 32]) };
+        let heads = Vec::from_iter(["held", "absent", "unread", "later"].map(|part| (part.to_owned(), vec![head])));
+        let (mut list, mut asked) = (Checklist::of_heads(&heads, WriterId::default()), Vec::new());
+        for can_read in [false, true, true] {
+            let outcome = list.ask(|what| {
+                let Missing::Entry { part, .. } = what else { panic!("a head is an entry") };
+                asked.push(part.clone());
+                match &part[..] {
+                    "unread" if !can_read => Lookup::Unknown(Error::BelowFloor(LogPosition(1))),
+                    "absent" => Lookup::No,
+                    _ => Lookup::Yes,
+                }
+            });
+            assert_eq!(outcome.is_ok(), can_read);
+        }
+        assert_eq!(asked, ["held", "absent", "unread", "unread", "later"]);
+        assert_eq!(Vec::from_iter(list.questions.into_iter().map(|it| it.what)), [entry("absent", head)]);
+    }
 }

@@ -12,7 +12,7 @@ pub(crate) use opening::Opening;
 pub(crate) use owed::Owed;
 pub(crate) use syncs::SYNC_PING_MS;
 pub(crate) use syncs::{Sync, Syncs};
-pub use syncs::{SyncWith, Synced};
+pub use syncs::{SyncCall, SyncWith, Synced};
 
 use twinlaw_history::{SealId, SealNumber, Tip};
 

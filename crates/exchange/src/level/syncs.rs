@@ -2,6 +2,7 @@
 
 use crate::{LinkId, Node, Problem, Reply};
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 /// Syncs that may be under way at once.
 pub(super) const SYNCS_MAX: usize = 64;
@@ -28,6 +29,31 @@ pub enum SyncWith {
 impl From<Option<String>> for SyncWith {
     fn from(peer: Option<String>) -> SyncWith {
         peer.map_or(SyncWith::Any, SyncWith::Only)
+    }
+}
+
+/// A request for a sync.
+#[derive(Debug)]
+pub struct SyncCall {
+    pub(crate) with: SyncWith,
+    pub(crate) caller: Option<Weak<()>>,
+}
+
+impl SyncCall {
+    /// For a caller that may stop waiting. The sync ends once the second value is dropped.
+    pub fn while_awaited(with: SyncWith) -> (SyncCall, impl Send + 'static) {
+        let caller = Arc::new(());
+        (SyncCall { with, caller: Some(Arc::downgrade(&caller)) }, caller)
+    }
+
+    pub fn with(&self) -> &SyncWith {
+        &self.with
+    }
+}
+
+impl<T: Into<SyncWith>> From<T> for SyncCall {
+    fn from(with: T) -> SyncCall {
+        SyncCall { with: with.into(), caller: None }
     }
 }
 
@@ -66,6 +92,8 @@ pub(crate) struct Sync {
     /// Why those before it could not.
     pub failures: Vec<Problem>,
     pub reply: Reply<Synced>,
+    /// None if the caller waits to the end.
+    caller: Option<Weak<()>>,
     pub called_ms: u64,
     /// How long its last link took to open.
     pub dial_ms: u64,
@@ -76,6 +104,12 @@ pub(crate) struct Sync {
     pub is_stale: bool,
     /// What such exchanges have moved.
     earlier: Option<Synced>,
+}
+
+impl Sync {
+    fn is_abandoned(&self) -> bool {
+        self.caller.as_ref().is_some_and(|caller| caller.strong_count() == 0)
+    }
 }
 
 impl std::fmt::Debug for Sync {
@@ -99,7 +133,13 @@ struct Race {
 
 impl Syncs {
     /// With the first of these addresses that can serve it. False if the call has been refused.
-    pub fn begin(&mut self, node: &mut Node, mut addresses: Vec<String>, reply: Reply<Synced>) -> bool {
+    pub fn begin(
+        &mut self,
+        node: &mut Node,
+        mut addresses: Vec<String>,
+        caller: Option<Weak<()>>,
+        reply: Reply<Synced>,
+    ) -> bool {
         addresses.reverse();
         let Some(address) = addresses.pop() else {
             reply(Err(Problem::Unreachable("no peer was named, and this node has no --peer".to_owned())));
@@ -117,6 +157,7 @@ impl Syncs {
                 spares: addresses,
                 failures: Vec::new(),
                 reply,
+                caller,
                 called_ms,
                 dial_ms: 0,
                 silences: 0,
@@ -166,6 +207,12 @@ impl Syncs {
         heard.into_iter().filter_map(give_way).collect()
     }
 
+    /// The dials and links of the syncs whose callers have gone. Each would otherwise keep its peer at work for nobody.
+    pub fn abandoned(&self, node: &Node) -> Vec<LinkId> {
+        let dials = self.0.iter().filter(|race| race.sync.is_abandoned()).flat_map(|race| race.dials.keys().copied());
+        dials.chain(node.link_ids(|link| link.opening.sync.as_ref().is_some_and(Sync::is_abandoned))).collect()
+    }
+
     pub fn on_waking(&mut self) {
         self.0.iter_mut().for_each(|race| race.sync.is_stale = true);
     }
@@ -206,6 +253,9 @@ impl Syncs {
             Some(earlier) => earlier.then(synced),
             None => synced,
         });
+        if sync.is_abandoned() {
+            return (sync.reply)(outcome);
+        }
         if sync.is_stale && !matches!(outcome, Err(Problem::Refused(_))) {
             let earlier = outcome.ok().or(sync.earlier.take());
             return self.dial(node, Sync { is_stale: false, earlier, saved_ms: None, ..sync });

@@ -33,13 +33,13 @@ fn a_postponed_outcome_waits_for_its_link_and_for_a_while_for_a_retry() {
 fn a_sync_tries_each_address_in_turn_and_names_every_failure() {
     let (mut bench, mut syncs, (sender, answers)) = (Bench::new(Role::Tablet), Syncs::default(), mpsc::channel());
     let addresses = vec!["a:1".to_owned(), "b:1".to_owned()];
-    assert!(syncs.begin(bench.node(), addresses, Box::new(move |answer| sender.send(answer).unwrap())));
+    assert!(syncs.begin(bench.node(), addresses, None, Box::new(move |answer| sender.send(answer).unwrap())));
     for link in [1, 3] {
         let (sync, problem) = syncs.on_failed(LinkId(link), "no").unwrap();
         syncs.answer(bench.node(), sync, Err(problem));
     }
     assert_eq!(answers.try_recv(), Ok(Err(Problem::Unreachable("a:1: no; b:1: no".to_owned()))));
-    let begun = (0..100).filter(|_| syncs.begin(bench.node(), vec![String::new()], Box::new(drop)));
+    let begun = (0..100).filter(|_| syncs.begin(bench.node(), vec![String::new()], None, Box::new(drop)));
     assert_eq!(begun.count(), syncs::SYNCS_MAX);
 }
 

@@ -1,19 +1,27 @@
 //! Takes the exchange that opens each link as far as it can go, and ends it when no part has more to do for it.
 
 use crate::message::{ChainTip, Message};
-use crate::{Class, Exchange, LinkId, Problem, Reply, SyncWith, Synced};
+use crate::{Class, Exchange, LinkId, Problem, Reply, SyncCall, SyncWith, Synced};
 use twinlaw_history::Role;
 
 impl Exchange {
     /// One exchange with one node, both ways, on a link of its own.
-    pub fn sync(&mut self, with: impl Into<SyncWith>, reply: Reply<Synced>) {
-        let addresses = match with.into() {
+    pub fn sync(&mut self, call: impl Into<SyncCall>, reply: Reply<Synced>) {
+        let SyncCall { with, caller } = call.into();
+        self.end_abandoned_syncs();
+        let addresses = match with {
             SyncWith::Any => self.peers_to_try(None),
             SyncWith::First(address) => self.peers_to_try(Some(address)),
             SyncWith::Only(address) => vec![address],
         };
-        if self.syncs.begin(&mut self.node, addresses, reply) {
+        if self.syncs.begin(&mut self.node, addresses, caller, reply) {
             self.sealer.hurry(&self.node);
+        }
+    }
+
+    pub(super) fn end_abandoned_syncs(&mut self) {
+        for id in self.syncs.abandoned(&self.node) {
+            self.hang_up(id, "nobody waits for this sync any more");
         }
     }
 

@@ -74,6 +74,7 @@ impl Exchange {
         self.sweep_links();
         self.sweep_stale_links();
         self.dialler.sweep(&mut self.node);
+        self.end_abandoned_syncs();
         self.sweep_fallback();
         self.sweep_lag();
         self.sweep_held();

@@ -37,7 +37,8 @@ use crate::{Code, Error, Replica, Result, WaitingOrder};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use twinlaw_exchange::{
-    self as exchange, Class, Command, Deferral, Delay, Exchange, Imported, Job, Notice, Now, Problem, SyncWith, Synced,
+    self as exchange, Class, Command, Deferral, Delay, Exchange, Imported, Job, Notice, Now, Problem, SyncCall,
+    SyncWith, Synced,
 };
 use twinlaw_history::{PhotoId, Role};
 use twinlaw_store::{Spool, Verified};
@@ -199,9 +200,9 @@ impl Core {
     }
 
     /// One exchange with one node, both ways and to its end.
-    pub fn sync(&mut self, peer: impl Into<SyncWith>, reply: Reply<Synced>) {
+    pub fn sync(&mut self, peer: impl Into<SyncCall>, reply: Reply<Synced>) {
         let peer = peer.into();
-        if matches!(peer, SyncWith::Any) && !self.exchange.has_peers() {
+        if matches!(peer.with(), SyncWith::Any) && !self.exchange.has_peers() {
             return reply(Err(Error::new(
                 Code::BadInput,
                 "no peer was named, and this node has no --peer and knows no plant",

@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
-use twinlaw_exchange::{Channel, Command, Ends, Imported, LinkId, Now, SyncWith, Synced, WorkList};
+use twinlaw_exchange::{Channel, Command, Ends, Imported, LinkId, Now, SyncCall, Synced, WorkList};
 use twinlaw_history::{Enrolment, PhotoId, Role, WriterId};
 use twinlaw_store::Spool;
 use workers::Workers;
@@ -300,7 +300,7 @@ impl Runtime {
         self.0.orders.is_swamped.load(Relaxed)
     }
 
-    pub fn sync(&self, peer: impl Into<SyncWith>, reply: Reply<Synced>) {
+    pub fn sync(&self, peer: impl Into<SyncCall>, reply: Reply<Synced>) {
         let peer = peer.into();
         self.ask(reply, |core, reply| core.sync(peer, reply));
     }

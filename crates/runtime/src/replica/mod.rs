@@ -296,7 +296,10 @@ impl Replica {
                 || self.store.snapshot().can_release_packs()
         };
         let tablet_can = |tablet: &Tablet| tablet.has_refused_batch() || self.store.has_unsaved() || has_spare();
-        self.store.has_refused_batch() || self.can_grow_reserve() || self.may_seal_at_rest() || self.tablet.as_ref().is_some_and(tablet_can)
+        self.store.has_refused_batch()
+            || self.can_grow_reserve()
+            || self.may_seal_at_rest()
+            || self.tablet.as_ref().is_some_and(tablet_can)
     }
 
     /// Deals with those, unless they have been used since the last call.

@@ -1,7 +1,7 @@
 //! A cause's pack is destroyed, or is only late.
 
 use crate::split_fleet::*;
-use twinlaw_runtime::{Code, Contents, WorkList};
+use twinlaw_runtime::{Code, Contents, SyncCall, SyncWith, WorkList};
 use twinlaw_sim::World;
 
 #[test]
@@ -300,4 +300,47 @@ fn a_connected_carrier_of_a_suffix_whose_cause_is_on_no_disk_falls_quiet() {
         (fleet.world.bytes_sent_between(carrier, south) - before) / 100
     });
     assert!(carrying <= usual + 300, "it goes on asking: the carrier sends {carrying} B/s, and else {usual}");
+}
+
+#[test]
+fn many_syncs_at_once_ask_their_tablet_for_its_causes_as_often_as_one_does() {
+    let wants = |syncs| {
+        let Fleet { mut world, south, tablet, .. } = with_orphans();
+        // The shift is on the shelf, and nobody has been asked about it.
+        let mut file = Vec::new();
+        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        assert_eq!(world.import(south, &file).unwrap_err().kind(), Code::Deferred);
+        world.set_distance(tablet, south, 100);
+        world.take_traffic();
+        for pending in Vec::from_iter((0..syncs).map(|_| world.begin_sync(tablet, south))) {
+            assert_eq!(world.wait(pending).unwrap_err().kind(), Code::Deferred);
+        }
+        world.take_traffic()[&tablet]["Want"]
+    };
+    assert_eq!(wants(10), wants(1));
+}
+
+#[test]
+fn a_sync_whose_caller_has_gone_ends_and_leaves_its_causes_to_the_next() {
+    for gone_after_ms in (0..).step_by(100) {
+        let mut fleet = with_orphans();
+        let Fleet { ref mut world, south, tablet, .. } = fleet;
+        world.set_distance(tablet, south, 200);
+        let (call, caller) = SyncCall::while_awaited(SyncWith::First(world.address(south)));
+        let abandoned = world.begin(tablet, |core, reply| core.sync(call, reply));
+        world.run_for(50);
+        let next = world.begin_sync(tablet, south);
+        world.run_for(gone_after_ms);
+        if abandoned.poll().is_some() {
+            return assert!(gone_after_ms > 1_000, "the caller has gone at each step of the sync");
+        }
+        drop(caller);
+        world.run_for(300);
+        assert!(abandoned.poll().is_some_and(|answer| answer.is_err()), "after {gone_after_ms} ms");
+        assert_eq!(world.wait(next).unwrap_err().kind(), Code::Deferred);
+        world.wipe(tablet);
+        fleet.destroy_north();
+        fleet.world.run_for(ADOPTED_MS);
+        fleet.assert_shift_is_read();
+    }
 }

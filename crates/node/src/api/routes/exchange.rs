@@ -15,7 +15,7 @@ use std::sync::Arc;
 use tokio_util::io::ReaderStream;
 use twinlaw_runtime::folder::suffix_file::{Clocks, FirstLine};
 use twinlaw_runtime::folder::{FolderError, suffix_file};
-use twinlaw_runtime::{Adoption, Code, Contents, FrontierFile, Imported, Runtime, SyncWith, Synced};
+use twinlaw_runtime::{Adoption, Code, Contents, FrontierFile, Imported, Runtime, SyncCall, SyncWith, Synced};
 use twinlaw_store::Spool;
 use twinlaw_store::limits::OUTGOING_MEMORY_BYTES;
 
@@ -46,7 +46,9 @@ async fn sync(State(api): State<Api>, _: NoQuery, body: Upload<{ limits::FREE_BO
         Peers { .. } => return Err(Problem::bad_input("`first` does not go with `peer`")),
     };
     let (reply, synced) = work::reply();
-    api.runtime.sync(peer, reply);
+    // The server drops this handler when its client hangs up.
+    let (call, _caller) = SyncCall::while_awaited(peer);
+    api.runtime.sync(call, reply);
     synced.await.map(Json)
 }
 
