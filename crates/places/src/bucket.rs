@@ -1,7 +1,7 @@
 //! A prefix in a bucket, at a server that speaks S3.
 
 use crate::settings::{Settings, is_in_names};
-use crate::{Environment, Error, THREADS, time_for};
+use crate::{Environment, Error, SHARERS_MAX, THREADS, time_for};
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all};
 use object_store::aws::AmazonS3;
@@ -9,22 +9,24 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, PutMode};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinlaw_archive::{OBJECT_BYTES_MAX, Place};
+use twinlaw_archive::{LABEL, OBJECT_BYTES_MAX, Place};
 
 /// Each range under way has a connection. A call for only a few does not wait behind the others.
 const RANGES_AT_ONCE: usize = 128;
 const FEW_RANGES: usize = 4;
 /// An object that is only there to be refused a second time.
 const TRIAL: &str = "trial";
-const CAUSE_CHARS_MAX: usize = 200;
+const CAUSE_CHARS_MAX: usize = 400;
 
 pub(crate) struct Bucket {
     name: String,
     prefix: Path,
     client: AmazonS3,
     turns: Semaphore,
+    arrived_bytes: AtomicU64,
 }
 
 impl Bucket {
@@ -39,7 +41,7 @@ impl Bucket {
         let prefix = Path::parse(prefix).map_err(|_| Error::Name)?;
         let client = Settings::new(environment, group).client(bucket)?;
         let name = format!("s3://{}{}", path.trim_end_matches('/'), &text[path.len()..]);
-        Ok(Bucket { name, prefix, client, turns: Semaphore::new(RANGES_AT_ONCE) })
+        Ok(Bucket { name, prefix, client, turns: Semaphore::new(RANGES_AT_ONCE), arrived_bytes: 0.into() })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -54,10 +56,12 @@ impl Bucket {
         if size_bytes > OBJECT_BYTES_MAX {
             return Err(ErrorKind::FileTooLarge.into());
         }
-        let (mut chunks, end) = (answer.into_stream(), Instant::now() + time_for(size_bytes));
+        let (mut chunks, end) = (answer.into_stream(), Instant::now() + time_for(SHARERS_MAX * size_bytes));
         let mut bytes = Vec::with_capacity(size_bytes as usize);
-        while let Some(chunk) = timeout_at(end, chunks.next()).await? {
-            bytes.extend_from_slice(&chunk.map_err(plainly)?);
+        while let Some(chunk) = timeout_at(end.min(Instant::now() + time_for(0)), chunks.next()).await? {
+            let chunk = chunk.map_err(plainly)?;
+            self.arrived_bytes.fetch_add(if name == LABEL { 0 } else { chunk.len() as u64 }, Relaxed);
+            bytes.extend_from_slice(&chunk);
             if bytes.len() as u64 > size_bytes {
                 return Err(ErrorKind::FileTooLarge.into());
             }
@@ -104,6 +108,10 @@ impl Place for Bucket {
         })
     }
 
+    fn arrived_bytes(&self) -> u64 {
+        self.arrived_bytes.load(Relaxed)
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.write(name, bytes, PutMode::Overwrite).map(drop)
     }
@@ -120,27 +128,40 @@ impl Place for Bucket {
     }
 }
 
-/// The root cause alone. The rest has times and request ids, so the same problem would be logged as new at each try.
-fn plainly(error: object_store::Error) -> io::Error {
-    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+/// What a server says of a request that it refuses. Its other fields have times and request ids.
+#[derive(Default, serde::Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct Refusal {
+    code: String,
+    message: String,
+}
+
+/// The root cause alone, and the server's code for it. With the rest, the same problem would be logged as new at each try.
+fn explain(error: &object_store::Error) -> (String, String) {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     let root = causes.last().expect("it begins with one").to_string();
-    let code = root.split_once("<Code>").and_then(|(_, rest)| Some(rest.split_once("</Code>")?.0));
-    let words = root.split(['<', '{', '\n']).next().unwrap_or_default();
-    let words = words.replace("Server returned non-2xx status code:", "it answered") + code.unwrap_or_default();
+    let (words, body) = root.split_at(root.find(['<', '{', '\n']).unwrap_or(root.len()));
+    let Refusal { code, message } = quick_xml::de::from_str(body).unwrap_or_default();
+    let words = format!("{}{code}: {message}", words.replace("Server returned non-2xx status code:", "it answered"));
     let words = words.trim_end_matches([':', ' ']).chars().filter(|it| !it.is_control()).take(CAUSE_CHARS_MAX);
-    let kind = match (&error, code) {
-        (_, Some("InvalidRange")) => ErrorKind::UnexpectedEof,
-        (object_store::Error::NotFound { .. }, code) if code != Some("NoSuchBucket") => ErrorKind::NotFound,
+    (words.collect(), code)
+}
+
+fn plainly(error: object_store::Error) -> io::Error {
+    let (words, code) = explain(&error);
+    let kind = match (&error, &code[..]) {
+        (_, "InvalidRange") => ErrorKind::UnexpectedEof,
+        (object_store::Error::NotFound { .. }, code) if code != "NoSuchBucket" => ErrorKind::NotFound,
         _ => ErrorKind::Other,
     };
-    io::Error::new(kind, String::from_iter(words))
+    io::Error::new(kind, words)
 }
 
 /// Some servers have no listing, and some keys have no right to it.
 fn of_listing(error: object_store::Error) -> io::Error {
-    let error = plainly(error);
-    let is_lasting = ["AccessDenied", "NoSuchKey", "NotImplemented"].iter().any(|it| error.to_string().ends_with(it));
-    if is_lasting { io::Error::new(ErrorKind::Unsupported, error) } else { error }
+    let (words, code) = explain(&error);
+    let is_lasting = ["AccessDenied", "NoSuchKey", "NotImplemented"].contains(&&code[..]);
+    if is_lasting { io::Error::new(ErrorKind::Unsupported, words) } else { plainly(error) }
 }
 
 impl std::fmt::Display for Bucket {

@@ -16,8 +16,10 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use twinlaw_archive::{Folder, Place};
 
-/// A transfer that is slower than this is given up.
+/// A transfer is given up if its place is slower than this.
 const SLOWEST_BYTES_PER_S: u64 = 64 << 10;
+/// Up to so many transfers may share that speed.
+const SHARERS_MAX: u64 = 128;
 
 /// It is never dropped, since that would wait for threads that a dead share holds.
 static THREADS: LazyLock<Runtime> = LazyLock::new(|| {

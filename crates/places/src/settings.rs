@@ -1,7 +1,7 @@
 //! From the `AWS_*` variables to a client.
 
 use crate::{Environment, Error};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 use reqwest::{Certificate, Client, Url, redirect};
@@ -51,7 +51,8 @@ impl<'a> Settings<'a> {
     }
 
     pub fn client(&self, bucket: &str) -> Result<AmazonS3, Error> {
-        let mut builder = AmazonS3Builder::new();
+        // A bucket with Object Lock refuses each write that has no checksum. The signature needs this very hash anyway.
+        let mut builder = AmazonS3Builder::new().with_checksum_algorithm(Checksum::SHA256);
         for (name, value) in &self.values {
             let Ok(key) = name.to_ascii_lowercase().parse() else { continue };
             // The library panics on what cannot be in a header or in a host's name.

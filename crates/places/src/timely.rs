@@ -2,9 +2,9 @@
 //!
 //! A call into a dead share cannot be cancelled, so each is made on another thread. A long call may only be a large one. So
 //! its caller sends a small *probe* beside it, and the place is down once that too goes unanswered. From then on each call
-//! fails at once, until a probe is answered.
+//! fails at once, until a probe is answered. On a slow link a probe can wait behind large reads, so their bytes count as an answer.
 
-use crate::{THREADS, time_for};
+use crate::{SHARERS_MAX, THREADS, time_for};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::io::{self, ErrorKind};
@@ -34,6 +34,8 @@ struct Health {
     probed_at: Option<Instant>,
     /// How long the latest reads of its label took. A plant reads that every few seconds.
     round_trips: [Duration; 3],
+    /// What the place had given at the last look.
+    arrived_bytes: u64,
 }
 
 fn silence() -> io::Error {
@@ -60,7 +62,11 @@ impl Timely {
     }
 
     fn silent_for(&self) -> Duration {
-        self.health.lock().silent_since.map_or(Duration::ZERO, |since| since.elapsed())
+        let (mut health, arrived_bytes) = (self.health.lock(), self.place.arrived_bytes());
+        if std::mem::replace(&mut health.arrived_bytes, arrived_bytes) != arrived_bytes {
+            health.silent_since = None;
+        }
+        health.silent_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Sends a probe, if one is due.
@@ -92,13 +98,15 @@ impl Timely {
             return Err(silence());
         }
         let (place, (sender, receiver), began) = (self.place.clone(), channel(), Instant::now());
+        let before_bytes = place.arrived_bytes();
         elsewhere(move || _ = sender.send(work(&*place)));
         loop {
             match receiver.recv_timeout(self.patience / LOOKS) {
                 Err(RecvTimeoutError::Timeout) => self.probe(),
                 answer => return answer.map_err(io::Error::other),
             }
-            if self.silent_for() >= self.patience || began.elapsed() >= time_for(size_bytes) {
+            let shared_bytes = (self.place.arrived_bytes() - before_bytes).min(SHARERS_MAX * size_bytes);
+            if self.silent_for() >= self.patience || began.elapsed() >= time_for(size_bytes + shared_bytes) {
                 return Err(silence());
             }
         }
@@ -142,6 +150,10 @@ impl Place for Timely {
 
     fn address(&self) -> io::Result<String> {
         self.call(0, |place| place.address())?
+    }
+
+    fn arrived_bytes(&self) -> u64 {
+        self.place.arrived_bytes()
     }
 
     fn delay(&self) -> Duration {

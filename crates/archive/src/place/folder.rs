@@ -1,29 +1,33 @@
-use super::{OBJECT_BYTES_MAX, Place};
+use super::{LABEL, OBJECT_BYTES_MAX, Place};
 use bytes::Bytes;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tempfile::NamedTempFile;
 
 /// Ranges are read one by one until that has taken this long, and then on threads, since a share may be far away.
 const SLOW: Duration = Duration::from_millis(5);
 const READERS_MAX: usize = 32;
+/// A file is read in pieces of this size, so that a slow share is seen to answer.
+const PIECE_BYTES: usize = 64 << 10;
 
 /// A folder, which several plants may share. Each object is a file.
 pub struct Folder {
     path: PathBuf,
     /// The last read was.
     is_slow: AtomicBool,
+    arrived_bytes: AtomicU64,
 }
 
 impl Folder {
     /// The folder must exist by the first write. It is never made, since a share that is not mounted would then fill the
     /// plant's own disk, and pass for a second copy.
     pub fn new(path: impl Into<PathBuf>) -> Folder {
-        Folder { path: path.into(), is_slow: false.into() }
+        Folder { path: path.into(), is_slow: false.into(), arrived_bytes: 0.into() }
     }
 
     /// Writes the bytes beside where they belong, and has `publish` give them their name.
@@ -33,15 +37,19 @@ impl Folder {
         bytes: &[u8],
         publish: impl FnOnce(NamedTempFile, &Path) -> io::Result<File>,
     ) -> io::Result<bool> {
-        let mut folders = vec![self.path.clone()];
+        let (share, mut folders) = (fs::metadata(&self.path)?, vec![self.path.clone()]);
         for word in Path::new(name).parent().into_iter().flatten() {
             let folder = folders[folders.len() - 1].join(word);
-            unless_taken(fs::create_dir(&folder))?;
+            let is_new = unless_taken(fs::create_dir(&folder))?;
+            // An old folder may be from an earlier release, or from a plant that was killed just here.
+            if fs::symlink_metadata(&folder)?.is_dir() {
+                take_rights(&File::open(&folder)?, &share, is_new)?;
+            }
             folders.push(folder);
         }
-        // As any other file, so that the user's mask decides who reads it.
         let create = |path: &Path| File::create_new(path);
         let mut draft = tempfile::Builder::new().prefix(".draft").make_in(&folders[folders.len() - 1], create)?;
+        take_rights(draft.as_file(), &share, true)?;
         draft.write_all(bytes)?;
         // The name must never reach the disk before the bytes do.
         draft.as_file().sync_all()?;
@@ -52,11 +60,37 @@ impl Folder {
     }
 
     fn get_range(&self, name: &str, range: &Range<u64>) -> io::Result<Bytes> {
-        let (mut file, mut bytes) = (File::open(self.path.join(name))?, vec![0; (range.end - range.start) as usize]);
+        let mut file = File::open(self.path.join(name))?;
         file.seek(SeekFrom::Start(range.start))?;
-        file.read_exact(&mut bytes)?;
+        self.read(name, file, range.end - range.start)
+    }
+
+    fn read(&self, name: &str, mut file: File, size_bytes: u64) -> io::Result<Bytes> {
+        let mut bytes = vec![0; size_bytes as usize];
+        for piece in bytes.chunks_mut(PIECE_BYTES) {
+            file.read_exact(piece)?;
+            self.arrived_bytes.fetch_add(if name == LABEL { 0 } else { piece.len() as u64 }, Relaxed);
+        }
         Ok(bytes.into())
     }
+}
+
+/// Gives a folder the rights that the share's own folder has, and a file the rights to read among those, whatever this user's mask is.
+/// Plants may run as different users, and each must be able to go on where another has written.
+///
+/// Only root can give away what it makes, only an owner can change rights, and some shares have none. So a refusal is no failure.
+fn take_rights(made: &File, share: &fs::Metadata, is_new: bool) -> io::Result<()> {
+    const GROUP_BITS: u32 = 0o2070;
+    let own = made.metadata()?;
+    if is_new && own.uid() != share.uid() {
+        let _ = fchown(made, Some(share.uid()), None);
+    }
+    let is_in_group = own.gid() == share.gid() || (is_new && fchown(made, None, Some(share.gid())).is_ok());
+    let rights = share.mode() & if own.is_dir() { 0o3777 } else { 0o444 } & if is_in_group { !0 } else { !GROUP_BITS };
+    if rights & !own.mode() != 0 {
+        let _ = made.set_permissions(fs::Permissions::from_mode((own.mode() | rights) & 0o7777));
+    }
+    Ok(())
 }
 
 fn unless_taken<T>(made: io::Result<T>) -> io::Result<bool> {
@@ -68,11 +102,9 @@ fn unless_taken<T>(made: io::Result<T>) -> io::Result<bool> {
 
 impl Place for Folder {
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        let mut file = File::open(self.path.join(name))?;
+        let file = File::open(self.path.join(name))?;
         let size_bytes = Some(file.metadata()?.len()).filter(|size_bytes| *size_bytes <= OBJECT_BYTES_MAX);
-        let mut bytes = vec![0; size_bytes.ok_or(io::ErrorKind::FileTooLarge)? as usize];
-        file.read_exact(&mut bytes)?;
-        Ok(bytes.into())
+        self.read(name, file, size_bytes.ok_or(io::ErrorKind::FileTooLarge)?)
     }
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
@@ -108,6 +140,10 @@ impl Place for Folder {
         Ok(self.path.canonicalize()?.display().to_string())
     }
 
+    fn arrived_bytes(&self) -> u64 {
+        self.arrived_bytes.load(Relaxed)
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.write(name, &bytes, |draft, path| Ok(draft.persist(path)?)).map(drop)
     }
@@ -120,5 +156,39 @@ impl Place for Folder {
 impl std::fmt::Display for Folder {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.path.display().fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn folders_and_files_take_the_rights_of_the_share() {
+        let share = tempfile::tempdir().unwrap();
+        let set_mode = |name, mode| fs::set_permissions(share.path().join(name), fs::Permissions::from_mode(mode));
+        let made = |name| fs::metadata(share.path().join(name)).unwrap();
+        // Only root can give the share to others.
+        let _ = std::os::unix::fs::chown(&share, Some(6_001), Some(5_000));
+        set_mode("", 0o777).unwrap();
+        let place = Folder::new(share.path());
+        place.put("objects/aa/first", "x".into()).unwrap();
+        set_mode("objects/aa", 0o700).unwrap();
+        assert!(place.put_if_absent("objects/aa/second", "x".into()).unwrap());
+        let names = ["objects", "objects/aa", "objects/aa/first", "objects/aa/second"];
+        for (name, rights) in names.into_iter().zip([0o777, 0o777, 0o444, 0o444]) {
+            let (own, share) = (made(name), made(""));
+            assert_eq!((own.mode() & rights, own.uid(), own.gid()), (rights, share.uid(), share.gid()), "{name}");
+        }
+    }
+
+    #[test]
+    fn bytes_count_as_they_arrive_but_not_those_of_the_label() {
+        let share = tempfile::tempdir().unwrap();
+        let place = Folder::new(share.path());
+        [LABEL, "object"].iter().for_each(|name| place.put(name, vec![0; PIECE_BYTES + 1].into()).unwrap());
+        place.get(LABEL).unwrap();
+        assert!(place.get_ranges(&[("object".to_owned(), 0..3 * PIECE_BYTES as u64)])[0].is_err());
+        assert_eq!(place.arrived_bytes(), PIECE_BYTES as u64);
     }
 }

@@ -47,6 +47,12 @@ pub trait Place: fmt::Display + Send + Sync {
         Ok(self.to_string())
     }
 
+    /// How many bytes of objects have come from it so far, also for reads that are still under way. The [`LABEL`] does not count.
+    /// This call does not block.
+    fn arrived_bytes(&self) -> u64 {
+        0
+    }
+
     /// About how long a small request would take just now. This call does not block.
     fn delay(&self) -> Duration {
         Duration::ZERO

@@ -44,6 +44,10 @@ impl Place for ReadOnly {
         self.0.address()
     }
 
+    fn arrived_bytes(&self) -> u64 {
+        self.0.arrived_bytes()
+    }
+
     fn delay(&self) -> std::time::Duration {
         self.0.delay()
     }

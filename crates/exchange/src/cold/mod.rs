@@ -2,6 +2,9 @@
 //!
 //! A block is asked for once, however many wait for it. It comes from the archive. If that fails or is slow, the linked plants
 //! are asked for their copies too: a plant that has built on a block has it, and its ticks must not wait for an archive.
+//!
+//! A large block can take minutes on a slow link. The archive is silent only while no bytes arrive, and a fetch that is under way
+//! serves whoever comes to need its blocks, also after its first reader has given up.
 
 mod copies;
 mod returning;
@@ -21,6 +24,8 @@ const JOBS_MAX: usize = 48;
 const LARGE_JOBS_MAX: usize = JOBS_MAX * 3 / 4;
 /// So many of the nearest plants are asked first, and then all.
 const NEAR_PLANTS: usize = 2;
+/// The bytes of a slow link come in bursts. A gap is no silence until it is this many times what counts as slow.
+const GAP_FACTOR: u64 = 4;
 /// What was fetched stays at hand for this long, as far as it fits in this.
 const LEASE_MS: u64 = 30_000;
 const LEASED_BYTES_MAX: usize = 128 << 20;
@@ -30,6 +35,7 @@ const LEASED_BYTES_MAX: usize = 128 << 20;
 pub enum Patience {
     /// Until the archive counts as slow. The blocks are still fetched afterwards.
     Short,
+    /// Bytes that arrive from the archive renew this patience, unless a fetch of one of its own blocks has failed.
     Long,
 }
 
@@ -42,6 +48,8 @@ struct Waiter {
     pins: Pins,
     /// When it began, or the last of its blocks came.
     heard_ms: u64,
+    /// A fetch of one of its blocks has failed, so the bytes that arrive may never help it.
+    has_failed: bool,
     patience: Patience,
     /// None if it only stirs the exchange.
     then: Option<Then>,
@@ -66,10 +74,16 @@ pub(crate) struct Fetcher {
     wanted: BTreeMap<ColdBlock, Vec<u64>>,
     requests: BTreeMap<RequestId, Request>,
     queue: BTreeSet<RequestId>,
+    /// The blocks that jobs are fetching, each with its latest request.
+    under_way: BTreeMap<ColdBlock, RequestId>,
     numbers: u64,
     jobs: usize,
-    /// Since when the archive has been asked, and has answered no request whole.
+    /// Since when the archive has been asked, and has given neither a whole answer nor any bytes.
     silent_ms: Option<u64>,
+    /// What the archive had given at the last look.
+    arrived_bytes: u64,
+    /// Bytes have arrived while the present jobs were under way.
+    is_flowing: bool,
     /// Why it last failed, and a block to ask it for until it gives that.
     failure: Option<(String, ColdBlock)>,
     /// When to do so next. None while a job does.
@@ -94,6 +108,8 @@ impl Fetcher {
             // A small read does not wait for the turn of a large one that needs the same block.
             let is_asked =
                 waiters.iter().any(|other| is_large || self.waiters[other].cold.blocks().len() <= SMALL_BLOCKS);
+            let is_coming = |id: &RequestId| (is_large || !id.0) && self.requests.contains_key(id);
+            let is_asked = is_asked || self.under_way.get(block).is_some_and(is_coming);
             new.extend((!is_asked).then_some(*block));
             waiters.push(number);
         }
@@ -105,12 +121,21 @@ impl Fetcher {
             self.queue.insert(id);
         }
         let (lacking, pins) = (cold.blocks().len(), Pins::default());
-        self.waiters.insert(number, Waiter { cold, lacking, pins, heard_ms: now_ms, patience, then });
+        self.waiters
+            .insert(number, Waiter { cold, lacking, pins, heard_ms: now_ms, has_failed: false, patience, then });
     }
 
     /// Whether the archive has answered nothing for so long that nobody should count on it.
     pub fn is_down(&self, node: &Node) -> bool {
-        self.silent_ms.is_some_and(|since_ms| node.now_ms() >= since_ms + node.tuning().archive_slow_ms)
+        let patience_ms = node.tuning().archive_slow_ms * if self.is_flowing { GAP_FACTOR } else { 1 };
+        self.silent_ms.is_some_and(|since_ms| node.now_ms() >= since_ms + patience_ms)
+    }
+
+    /// Whether bytes have arrived from the archive since the last call.
+    fn take_arrivals(&mut self, node: &Node) -> bool {
+        let places = node.host().archive().into_iter().flat_map(|archive| archive.places());
+        let arrived_bytes = places.map(|place| place.arrived_bytes()).sum();
+        std::mem::replace(&mut self.arrived_bytes, arrived_bytes) != arrived_bytes
     }
 
     /// The archive was not silent while this process stood still.
@@ -143,6 +168,12 @@ impl Fetcher {
 
     pub fn sweep(&mut self, node: &mut Node) {
         let (now_ms, tuning) = (node.now_ms(), *node.tuning());
+        if self.jobs > 0 && self.take_arrivals(node) {
+            self.is_flowing = true;
+            self.silent_ms = self.silent_ms.and(Some(now_ms));
+            let hopeful = self.waiters.values_mut().filter(|it| it.patience == Patience::Long && !it.has_failed);
+            hopeful.for_each(|waiter| waiter.heard_ms = now_ms);
+        }
         let is_over = |_: &u64, waiter: &mut Waiter| {
             let silent_ms = self.silent_ms.map_or(waiter.heard_ms, |since_ms| since_ms.min(waiter.heard_ms));
             match waiter.patience {
@@ -170,7 +201,9 @@ impl Fetcher {
         }
         self.ask_again(node);
         self.lease(node, Pins::default());
-        if let Some((_, block)) = self.failure.as_ref().filter(|_| self.probe_ms.is_some_and(|ms| ms <= now_ms)) {
+        if let Some((_, block)) = self.failure.as_ref().filter(|_| self.probe_ms.is_some_and(|ms| ms <= now_ms))
+            && !(self.is_flowing && self.under_way.contains_key(block))
+        {
             self.probe_ms = None;
             self.ask_archive(node, vec![*block], Vec::new());
         }
@@ -192,7 +225,11 @@ impl Fetcher {
             {
                 let request = self.requests.get_mut(&id).expect("the queue follows the map");
                 request.jobs += 1;
-                blocks.extend(request.blocks.iter().filter(|block| self.wanted.contains_key(block)));
+                if request.jobs == 1 {
+                    request.blocks.retain(|block| self.wanted.contains_key(block));
+                }
+                blocks.extend(&request.blocks);
+                self.under_way.extend(request.blocks.iter().map(|block| (*block, id)));
                 ids.push(id);
             }
             self.silent_ms = self.silent_ms.or((!blocks.is_empty()).then(|| node.now_ms()));
@@ -221,6 +258,9 @@ impl Fetcher {
 
     /// With no `ids` it is a probe.
     fn ask_archive(&mut self, node: &mut Node, wanted: Vec<ColdBlock>, ids: Vec<RequestId>) {
+        if self.jobs == 0 {
+            self.take_arrivals(node);
+        }
         self.jobs += 1;
         let (blocks, archive) = (node.view().blocks().clone(), node.host().archive().cloned());
         let fetch = move || {
@@ -247,6 +287,7 @@ impl Fetcher {
         self.jobs -= 1;
         let (now_ms, has_failed) = (node.now_ms(), failure.is_some());
         self.silent_ms.take_if(|_| !has_failed && !fetched.is_empty());
+        self.is_flowing &= self.jobs > 0;
         self.failure.take_if(|(_, probed)| fetched.iter().any(|(block, _)| block == probed));
         if ids.is_empty() || self.failure.is_none() {
             self.probe_ms = Some(now_ms + node.tuning().archive_slow_ms);
@@ -260,6 +301,14 @@ impl Fetcher {
             let Entry::Occupied(mut entry) = self.requests.entry(id) else { continue };
             let request = entry.get_mut();
             request.jobs -= 1;
+            for block in &request.blocks {
+                if (request.jobs == 0 || !has_failed) && self.under_way.get(block) == Some(&id) {
+                    self.under_way.remove(block);
+                }
+                for number in self.wanted.get(block).into_iter().flatten().filter(|_| has_failed) {
+                    self.waiters.entry(*number).and_modify(|waiter| waiter.has_failed = true);
+                }
+            }
             if !has_failed {
                 entry.remove();
                 self.queue.remove(&id);
@@ -275,14 +324,16 @@ impl Fetcher {
     fn ask_again(&mut self, node: &mut Node) {
         let (now_ms, is_down) = (node.now_ms(), self.is_down(node));
         for (id, mut request) in Vec::from_iter(self.requests.extract_if(.., |_, it| it.again_ms <= now_ms)) {
-            request.blocks.retain(|block| self.wanted.contains_key(block));
-            if request.blocks.is_empty() {
+            let wanted =
+                Vec::from_iter(request.blocks.iter().filter(|it| self.wanted.contains_key(it)).map(ColdBlock::hash));
+            if wanted.is_empty() {
                 self.queue.remove(&id);
-                continue;
-            }
-            // Otherwise it only waits for its turn.
-            if is_down || !self.queue.contains(&id) {
-                let ask = Message::WantBlocks(request.blocks.iter().map(ColdBlock::hash).collect());
+                if request.jobs == 0 {
+                    continue;
+                }
+            } else if is_down || !self.queue.contains(&id) {
+                // A request that is queued only waits for its turn, unless the archive is down.
+                let ask = Message::WantBlocks(wanted);
                 let plants =
                     node.nearest_plants().into_iter().take(if request.tries == 0 { NEAR_PLANTS } else { usize::MAX });
                 plants.for_each(|link| node.send(link, &ask));

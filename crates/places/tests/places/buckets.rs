@@ -133,3 +133,33 @@ fn a_listing_that_is_refused_differs_from_one_that_fails() {
         assert_eq!(list(status, format!("<Error><Code>{code}</Code></Error>")).unwrap_err().kind(), kind);
     }
 }
+
+#[test]
+fn each_write_has_the_checksum_that_a_locked_bucket_demands() {
+    let server = Server::s3(true);
+    let place = bucket(&server);
+    place.put("a", "abc".into()).unwrap();
+    assert_eq!(server.requests()[0].headers["x-amz-checksum-sha256"], "ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=");
+    place.put_if_absent("b", "abc".into()).unwrap();
+    assert!(server.requests().iter().all(|it| it.headers.contains_key("x-amz-checksum-sha256")));
+}
+
+#[test]
+fn a_refusal_shows_the_servers_message_and_a_page_that_is_no_refusal_shows_its_status() {
+    let refuse = |status, body: &'static str| bucket(&Server::new(move |_| answer(status, "", body)));
+    let denied = "<?xml version=\"1.0\"?>\n<Error><Code>AccessDenied</Code><Message>&#34;key&#34; may not</Message>\
+                  <RequestId>7</RequestId></Error>";
+    let words = refuse(403, denied).put("a", "b".into()).unwrap_err().to_string();
+    assert_eq!(words, "it answered 403 Forbidden: AccessDenied: \"key\" may not");
+    assert_eq!(refuse(403, denied).list("eras", "").unwrap_err().kind(), ErrorKind::Unsupported);
+    for page in ["", "<html><body><hr>No", "{\"error\": 1}"] {
+        assert_eq!(refuse(400, page).get("a").unwrap_err().to_string(), "it answered 400 Bad Request");
+    }
+}
+
+#[test]
+fn the_bytes_of_a_read_count_though_it_never_ends() {
+    let place = bucket(&Server::new(|_| answer(200, "", "abc").replace("Length: 3", "Length: 9")));
+    assert!(place.get("id").is_err() && place.arrived_bytes() == 0);
+    assert!(place.get("a").is_err() && place.arrived_bytes() >= 3);
+}

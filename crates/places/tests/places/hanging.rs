@@ -2,6 +2,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 use twinlaw_archive::{Archive, MemoryPlace, Place};
@@ -15,11 +16,14 @@ struct Share {
     /// What the names that wait begin with, and each name that was asked for.
     state: Mutex<(Option<&'static str>, Vec<String>)>,
     changed: Condvar,
+    /// Unless it is 0, more bytes have arrived at each look.
+    arrived_bytes: AtomicU64,
 }
 
 impl Share {
     fn hanging_on(names: Option<&'static str>) -> Arc<Share> {
-        Arc::new(Share { place: MemoryPlace::new(0), state: Mutex::new((names, Vec::new())), changed: Condvar::new() })
+        let (place, state) = (MemoryPlace::new(0), Mutex::new((names, Vec::new())));
+        Arc::new(Share { place, state, changed: Condvar::new(), arrived_bytes: 0.into() })
     }
 
     fn pass(&self, name: &str) -> &MemoryPlace {
@@ -41,6 +45,10 @@ impl Place for Share {
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
         self.pass(&ranges[0].0).get_ranges(ranges)
+    }
+
+    fn arrived_bytes(&self) -> u64 {
+        self.arrived_bytes.fetch_update(Relaxed, Relaxed, |bytes| (bytes > 0).then_some(bytes + 1)).unwrap_or(0)
     }
 
     fn settle(&self, name: &str) -> io::Result<()> {
@@ -106,4 +114,16 @@ fn a_read_gets_past_a_hung_place_and_later_ones_do_not_wait_for_it() {
     *shares[0].state.lock() = (Some(""), Vec::new());
     (0..100).for_each(|_| assert!(archive.left_packs(left).is_ok()));
     assert!(shares[0].asked_for("objects") <= 1);
+}
+
+#[test]
+fn a_place_that_answers_no_probe_is_not_down_while_bytes_arrive_from_it() {
+    let share = Share::hanging_on(Some(""));
+    share.arrived_bytes.store(1, Relaxed);
+    let place = Timely::new(share.clone(), PATIENCE);
+    let call = std::thread::spawn(move || place.get("large"));
+    eventually(|| share.asked_for("id") > 3 || call.is_finished());
+    share.state.lock().0 = None;
+    share.changed.notify_all();
+    assert_eq!(call.join().unwrap().unwrap_err().kind(), io::ErrorKind::NotFound);
 }

@@ -28,6 +28,16 @@ pub(super) struct Mounts {
     pub delay_ms: u64,
     is_cut_off: Arc<AtomicBool>,
     hang: Arc<Hang>,
+    reads: Arc<Reads>,
+}
+
+/// What a plant has read from all its places.
+#[derive(Default)]
+pub struct Reads {
+    /// The bytes of ranges that it has asked for.
+    pub asked_bytes: AtomicU64,
+    /// A simulated read is over at once, so only a test adds to this, to stand for a slow link.
+    pub arrived_bytes: AtomicU64,
 }
 
 /// How long a plant waits for a place before it takes that for dead.
@@ -58,6 +68,7 @@ struct Mount {
     place: Arc<MemoryPlace>,
     is_cut_off: Arc<AtomicBool>,
     record: Arc<MemoryPlace>,
+    reads: Arc<Reads>,
 }
 
 impl Mount {
@@ -81,7 +92,12 @@ impl Place for Mount {
     }
 
     fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        self.reads.asked_bytes.fetch_add(ranges.iter().map(|(_, range)| range.end - range.start).sum(), Relaxed);
         self.reach().map_or_else(|error| vec![Err(error)], |place| place.get_ranges(ranges))
+    }
+
+    fn arrived_bytes(&self) -> u64 {
+        self.reads.arrived_bytes.load(Relaxed)
     }
 
     fn settle(&self, name: &str) -> io::Result<()> {
@@ -122,8 +138,8 @@ impl World {
         places.resize_with(places.len().max(last + 1), || Arc::new(MemoryPlace::new(self.rng.u64(..))));
         let mount = |(name, number): (usize, &usize)| {
             let (place, is_cut_off) = (places[*number].clone(), machine.mounts.is_cut_off.clone());
-            let (number, hang) = (*number, machine.mounts.hang.clone());
-            Arc::new(Mount { name, number, hang, place, is_cut_off, record: record.clone() }) as Arc<dyn Place>
+            let (number, hang, reads) = (*number, machine.mounts.hang.clone(), machine.mounts.reads.clone());
+            Arc::new(Mount { name, number, hang, place, is_cut_off, record: record.clone(), reads }) as Arc<dyn Place>
         };
         machine.options.archive = Some(Archive::new(numbers.iter().enumerate().map(mount).collect()));
         machine.mounts.places = numbers.to_vec();
@@ -150,6 +166,10 @@ impl World {
     /// Each of a plant's fetches from its archive takes this much longer.
     pub fn slow_archive(&mut self, plant: NodeId, by_ms: u64) {
         self.nodes[plant.0].mounts.delay_ms = by_ms;
+    }
+
+    pub fn archive_reads(&self, plant: NodeId) -> &Reads {
+        &self.nodes[plant.0].mounts.reads
     }
 
     /// It has each object that a plant ever tried to write.

@@ -1,5 +1,6 @@
 //! Plants that have dropped their old history, with an archive and without one.
 
+use std::sync::atomic::Ordering::Relaxed;
 use twinlaw_archive::Shape;
 use twinlaw_runtime::{Archiving, At, Code, Contents};
 use twinlaw_sim::{NodeId, Site, World};
@@ -100,6 +101,37 @@ impl Aged {
         };
         assert!(self.world.run_until(20_000, |world| self.plants.iter().all(|plant| has_it(world, *plant))));
         self.world.now_ms() - began_ms
+    }
+
+    /// Gives the first plant a shift with these patches, and not the tablet's shift just before that one.
+    fn defer(&mut self, tablet: NodeId, patches: &str) {
+        let (world, mut file) = (&mut self.world, Vec::new());
+        world.record(tablet, &count("new")).unwrap();
+        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        world.import(self.plants[0], &file).unwrap();
+        world.record(tablet, &count("new")).unwrap();
+        let (id, replica, mut file) = (world.identity(tablet).id(), world.replica(tablet), Vec::new());
+        replica.write_suffix(&Contents::Everything, &mut Vec::new()).unwrap();
+        let mut before = replica.frontier().unwrap();
+        before.chains.insert(id, replica.store().snapshot().tips(id));
+        world.record(tablet, patches).unwrap();
+        world.replica(tablet).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        assert_eq!(world.import(self.plants[0], &file).unwrap_err().kind(), Code::Deferred);
+    }
+
+    /// How many bytes a plant has asked its archive for.
+    fn asked_bytes(&self, plant: NodeId) -> u64 {
+        self.world.archive_reads(plant).asked_bytes.load(Relaxed)
+    }
+
+    /// Lets a second pass, in which bytes keep arriving from the archive.
+    fn trickle(&mut self) {
+        for _ in 0..10 {
+            self.plants
+                .iter()
+                .for_each(|plant| _ = self.world.archive_reads(*plant).arrived_bytes.fetch_add(1, Relaxed));
+            self.world.run_for(100);
+        }
     }
 
     fn assert_all_read(&mut self, part: &str, pointer: &str, expected: impl Into<serde_json::Value> + Copy) {
@@ -586,4 +618,73 @@ fn a_fast_clock_does_not_undo_the_escape_of_a_hold_with_a_dead_archive() {
         aged.world.run_for(20_000);
         aged.assert_all_read("old", "/status", "escape");
     }
+}
+
+#[test]
+fn the_photo_of_a_deferred_shift_is_saved_once_however_often_the_floor_rises_or_its_plant_starts() {
+    let (mut aged, (patch, photo)) = (Aged::new(0), crate::delivery::photo_patch(1));
+    aged.defer(aged.tablet, &patch);
+    let plant = aged.plants[0];
+    assert!(aged.world.replica(plant).store().snapshot().photo(photo).unwrap().is_some());
+    for step in [Aged::age, Aged::restart] {
+        step(&mut aged);
+        let read = aged.world.replica(plant).store().snapshot().photo(photo).map(drop);
+        assert!(matches!(read, Err(twinlaw_store::Error::Cold(_))), "the photo is only in the archive: {read:?}");
+        assert_eq!(aged.world.status(plant).unwrap().exchange.deferred.len(), 1);
+    }
+}
+
+#[test]
+fn a_stuck_shift_is_not_looked_up_in_the_archive_again_when_another_joins_it() {
+    let mut aged = Aged::new(0);
+    let (plant, other) = (aged.plants[0], aged.world.add_tablet("other", &[]));
+    aged.restart();
+    let before_bytes = aged.asked_bytes(plant);
+    aged.defer(aged.tablet, &count("old"));
+    aged.world.run_for(40_000);
+    assert!(aged.asked_bytes(plant) > before_bytes);
+    aged.set_archive_dead(true);
+    aged.defer(other, &count("new"));
+    aged.world.run_for(5_000);
+    let status = aged.world.status(plant).unwrap();
+    assert_eq!(status.exchange.deferred.len(), 2);
+    assert!(!status.archive.unwrap().stalled.unwrap_or_default().contains("old history cannot be fetched"));
+}
+
+#[test]
+fn an_archive_is_waited_for_while_its_bytes_arrive_and_no_longer() {
+    let mut aged = Aged::new(0);
+    aged.restart();
+    aged.plants.iter().for_each(|plant| aged.world.slow_archive(*plant, 25_000));
+    let plant = aged.plants[2];
+    let pending = aged.world.begin_order(plant, &order("anew", "revise", "old"));
+    for _ in 0..20 {
+        aged.trickle();
+        assert!(pending.poll().is_none());
+        assert_eq!(aged.world.status(plant).unwrap().archive.unwrap().stalled, None);
+    }
+    let began_ms = aged.world.now_ms();
+    assert_eq!(aged.world.wait(pending).unwrap_err().kind(), Code::ArchiveStalled);
+    assert!(aged.world.now_ms() < began_ms + 16_000);
+}
+
+#[test]
+fn a_reader_that_tries_again_shares_the_fetch_that_is_still_under_way() {
+    let asked_bytes = |tries| {
+        let mut aged = Aged::new(0);
+        aged.restart();
+        aged.plants.iter().for_each(|plant| aged.world.slow_archive(*plant, 100_000));
+        let plant = aged.plants[2];
+        let before_bytes = aged.asked_bytes(plant);
+        for _ in 0..tries {
+            assert_eq!(
+                aged.world.order(plant, &order("anew", "revise", "old")).unwrap_err().kind(),
+                Code::ArchiveStalled
+            );
+            aged.world.run_for(5_000);
+        }
+        aged.world.run_for(200_000);
+        aged.asked_bytes(plant) - before_bytes
+    };
+    assert_eq!(asked_bytes(4), asked_bytes(1));
 }
