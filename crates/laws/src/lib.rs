@@ -35,4 +35,5 @@ pub use state::{
     State, Stated, Status, ToDo, VALUE_STAND_IN, Zone, end_mark, is_of_a_load, is_of_a_revocation, order_of,
     place_in_call, replay, replay_at,
 };
+pub use state::{LoadOption, Loading, OWED_KEY, REPLACED, RowTime, STRUCK_HOLD};
 pub use version::{Laws, UnknownLaws};

@@ -50,6 +50,8 @@ pub struct Draft {
     pub(super) call: Option<CallMark>,
     /// The one in which its time was read, if it has a row mark.
     pub zone: crate::Zone,
+    /// How its file was loaded, if it is from one.
+    pub loading: Option<crate::Loading>,
     is_further: bool,
     reads_state: bool,
 }
@@ -128,6 +130,7 @@ impl Draft {
             heard: None,
             call: None,
             zone: crate::Zone::default(),
+            loading: None,
             is_further,
             reads_state,
         })

@@ -2,7 +2,7 @@
 
 use super::Draft;
 use super::timing::Sight;
-use crate::State;
+use crate::{Loading, RowTime, State};
 use crate::state::{
     BEHIND, CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, Zone, ascending, longest_span_ms,
 };
@@ -69,6 +69,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     seen.extend(first.is_behind(state).then_some(BEHIND));
     seen.extend(first.span_mark(state));
     seen.extend(first.zone.mark());
+    seen.extend(first.stated_loading().and_then(Loading::mark));
     seen.extend(first.call.map(CallMark::id));
     ascending(seen).collect()
 }
@@ -87,6 +88,11 @@ impl Draft {
             (patch.by, patch.source) = (None, None);
         }
         patch.encode(&mut Writer::new(out));
+    }
+
+    /// A date that has not come says no more than none.
+    fn stated_loading(&self) -> Option<Loading> {
+        self.loading.map(|it| if self.is_ahead { Loading { time: RowTime::Undated, ..it } } else { it })
     }
 
     /// Whether it would have its place in its call, after `count` patches in a run that has `seen`.
@@ -108,6 +114,7 @@ impl Draft {
         let is_dated_alike = self.follows_no_end() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
         is_dated_alike
             && self.zone == Zone::of(seen)
+            && (self.stated_loading() == Loading::of(seen) || !matches!(self.decoded().body, Body::Measure(_)))
             && if self.is_stamped(state) { has(&STAMPED) } else { !has(&STAMPED) || !self.is_dated() }
             && ((self.is_behind(state), self.span_ms(state)) == (has(&BEHIND), longest_span_ms(seen))
                 || !self.is_by_a_gauge())

@@ -259,6 +259,7 @@ pub(super) fn effect_of(order: &Order, index: u32, step: Step, outcome: Outcome,
         laws,
         is_blind: false,
         is_of_a_revocation,
+        is_owed: order.key().starts_with(crate::OWED_KEY),
         chains: Vec::new(),
     }
 }

@@ -4,7 +4,7 @@ use super::judge::{Bench, READS_MAX, effect_of};
 use super::objections::Objections;
 use super::steps::{decide, moved_in};
 use super::{JudgeError, Lanes};
-use crate::{Laws, Order, Since, State};
+use crate::{Laws, OWED_KEY, Order, Since, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use twinlaw_history::Basis;
@@ -80,7 +80,7 @@ impl State {
             return self;
         }
         let steps = owed.into_iter().map(|action| (part.to_owned(), Step::new(action))).collect();
-        match rehearse(self.laws(), &Order::new(String::new(), String::new(), steps, []), at, &mut Alone(self)) {
+        match rehearse(self.laws(), &Order::new(OWED_KEY.into(), String::new(), steps, []), at, &mut Alone(self)) {
             Ok(Rehearsal::Accepted(mut states)) => states.remove(part).expect("each step is about this part"),
             _ => unreachable!("a step that is owed passes"),
         }

@@ -4,10 +4,12 @@
 
 use super::collections::{Large, SharedMap};
 use super::doubts::Resolutions;
+use super::examiner::Fate;
 use super::marks::held_more;
 use super::notices::Notices;
 use super::recalls::{HeldLots, RECALLS, Recalls};
 use super::register::{Merge, Register, differ, unite};
+use super::struck::Strikes;
 use super::voids::GaugeVoids;
 use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
@@ -36,6 +38,8 @@ pub(crate) struct Effect {
     /// Its run's [chain marks](super::chain_mark).
     pub chains: Vec<EffectId>,
     pub is_of_a_revocation: bool,
+    /// A plant wrote it because the lane was owed it.
+    pub is_owed: bool,
 }
 
 /// The keys of the orders that plants write about a revoked writer's entries start with this and a slash.
@@ -116,6 +120,8 @@ pub(crate) struct Decisions {
     /// What the lane is read by. Nothing else here depends on it, but which holds are open.
     pub laws: Laws,
     pub stance: Stance,
+    /// Fates in place of those that the laws give. Only [`struck`](super::struck) supposes any, in a state of its own.
+    pub supposed: Map<EntryId, Fate>,
     /// The time of the latest copy of any effect.
     pub latest_at: Option<Time>,
     pub revisions: Register<Revision>,
@@ -137,7 +143,7 @@ pub(crate) struct Decisions {
     /// How many open holds have each sight.
     pub holds_by_sight: SortedMap<HoldSight, u32>,
     /// Open or not.
-    holds: Map<EffectId, Hold>,
+    pub holds: Map<EffectId, Hold>,
     /// The lifts of each hold.
     lifts: Map<EffectId, Vec<EffectId>>,
     /// The holds of each lift, and the lifts that have several.
@@ -164,6 +170,7 @@ pub(crate) struct Decisions {
     /// A void has given a recall an end that was in doubt.
     pub has_old_ends: bool,
     pub resolutions: Resolutions,
+    pub strikes: Strikes,
 
     /// The moves of this part: into an assembly, or out of one.
     pub placement: Register<Option<String>>,
@@ -188,6 +195,7 @@ impl Decisions {
         if !fields.is_empty() && part.is_none() && is_least() {
             self.fields.insert(id, fields.clone());
         }
+        self.strikes.apply(effect);
         match (&effect.step.action, &effect.outcome) {
             (Action::Revise { revision, plan: plan_id }, Outcome::Revised { replaces, ends }) => {
                 let plan = effect.plan.clone().expect("a revise comes with its plan");
@@ -343,11 +351,16 @@ impl Decisions {
         self.review_hold(id);
     }
 
+    /// Those that count.
+    pub fn lifts_of(&self, hold: &EffectId) -> impl Iterator<Item = &EffectId> {
+        let lifts = self.lifts.get(hold).into_iter().flatten();
+        lifts.filter(|lift| self.laws < Laws::Three || !self.split_lifts.contains(*lift))
+    }
+
     /// Works out afresh whether a hold is open.
     fn review_hold(&mut self, id: EffectId) {
         self.take_hold(&id);
-        let counts = |lift| self.laws < Laws::Three || !self.split_lifts.contains(lift);
-        let is_lifted = self.lifts.get(&id).is_some_and(|lifts| lifts.iter().any(counts));
+        let is_lifted = self.lifts_of(&id).next().is_some();
         let Some(hold) = self.holds.get(&id).filter(|_| !is_lifted && !self.held_lots.has_ended(&id)).cloned() else {
             return;
         };

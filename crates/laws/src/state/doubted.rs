@@ -47,6 +47,16 @@ impl State {
         faults
     }
 
+    /// The characteristics of the faults that `other` has and this state lacks. Both have the same patches.
+    pub(super) fn characteristics_worse_in(&self, other: &State) -> BTreeSet<u32> {
+        let (evidence, known) = (&**self.evidence, self.faults());
+        let characteristic = |(cause, _): Fault<'_>| match cause {
+            Cause::Characteristic(name) => evidence.characteristics.get_index_of(name).map(|index| index as u32),
+            Cause::Finding(id) => evidence.characteristic_of(evidence.subject(&id)?),
+        };
+        other.faults().into_iter().filter(|fault| !known.contains(fault)).filter_map(characteristic).collect()
+    }
+
     /// The unresolved doubts of the patches that are about some fault which the hopeful reading lacks.
     fn doubts_that_matter(&self, hopeful: &State) -> Vec<(EntryId, Open)> {
         let (evidence, laws, faults) = (&**self.evidence, self.laws(), self.faults());

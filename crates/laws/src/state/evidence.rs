@@ -9,6 +9,7 @@ use super::rereads::Rereads;
 use super::sieve::Passed;
 use super::stand_ins::{STAND_IN, VALUE_STAND_IN, stated_value};
 use super::statements::Statements;
+use super::struck::Loads;
 use super::tags::{Life, Tags};
 use super::ties::Ties;
 use super::written::earlier_span_ms;
@@ -52,6 +53,7 @@ pub(crate) struct Row {
     /// Its index among the [`Ties`].
     pub tied: u32,
     pub is_of_schema_4: bool,
+    pub has_row_mark: bool,
 }
 
 /// A correction that gives a value or a verdict.
@@ -163,6 +165,7 @@ pub(crate) struct Evidence {
     pub rereads: Rereads,
     pub companions: Companions,
     pub ties: Ties,
+    pub loads: Loads,
     /// Only in a sifted state.
     pub passed: Passed,
     /// About how much memory all but the rows hold.
@@ -187,8 +190,10 @@ impl Origin {
 
 impl Evidence {
     pub(super) fn begin(&mut self, head @ &RunHead { life, seen, schema, .. }: &RunHead<'_>) -> Origin {
+        let marked = Marked::find(head);
+        self.loads.begin(self.rows.len(), head, marked);
         // With its mark, each keyed run would have a view of its own.
-        let view = match Marked::find(head) {
+        let view = match marked {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
             None => self.view(seen),
         };
@@ -310,6 +315,7 @@ impl Evidence {
             fields,
             source: intern(&mut self.sources, patch.source.filter(|_| !is_of_schema_4), &mut self.other_bytes),
             tied: NONE,
+            has_row_mark: patch.row_mark != 0,
             is_of_schema_4,
         });
         if let Some(table) = self.rows_by_id.get_mut() {
@@ -369,7 +375,8 @@ impl Evidence {
         origin: &Origin,
     ) -> Option<Subject> {
         let Correction { target, value, verdict, number, .. } = *correction;
-        self.other_bytes += 400;
+        self.other_bytes += 496;
+        self.loads.correct(origin.life.0, position, at, correction);
         let amendment = self.amendments.entry(target).or_default();
         if correction.is_withdrawal() {
             amendment.withdrawn = true;
@@ -508,6 +515,7 @@ impl Evidence {
             + self.rereads.size_bytes()
             + self.companions.size_bytes()
             + self.ties.size_bytes()
+            + self.loads.size_bytes()
             + self.statements.size_bytes()
             + self.other_bytes
     }

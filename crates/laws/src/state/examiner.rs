@@ -76,6 +76,11 @@ impl<'a> Examiner<'a> {
 
     #[inline]
     pub fn fate(&self, row: &Row) -> Fate {
+        if !self.decisions.supposed.is_empty()
+            && let Some(fate) = self.decisions.supposed.get(&row.position.id)
+        {
+            return *fate;
+        }
         let fate = self.fate_of_copies(row);
         if !self.evidence.has_ties() || fate <= Fate::Withdrawn { fate } else { self.tied_fate(row, fate) }
     }

@@ -99,6 +99,7 @@ fn effect(
         laws,
         is_blind: false,
         is_of_a_revocation: is_of_a_revocation(key),
+        is_owed: key.starts_with(super::OWED_KEY),
         chains: Vec::new(),
     })
 }

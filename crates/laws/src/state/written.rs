@@ -15,6 +15,10 @@ fn time_text(source: &str) -> Option<&str> {
     (!line.is_empty() && line.bytes().all(|byte| byte.is_ascii_digit())).then_some(text)
 }
 
+pub(super) fn is_from_a_file(source: &str) -> bool {
+    time_text(source).is_some()
+}
+
 /// What a word has before its time of day.
 fn day_in(word: &str) -> &str {
     word.split_once(':').map_or(word, |(start, _)| start.trim_end_matches(|c: char| c.is_ascii_digit()))

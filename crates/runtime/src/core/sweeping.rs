@@ -76,6 +76,11 @@ impl Core {
         }
     }
 
+    /// Says that the catalogue has marked parts that may be owed a step for struck values.
+    pub fn on_marked_parts(&mut self) {
+        self.plant.sweeping.is_due = true;
+    }
+
     pub(super) fn sweep_for_recalls(&mut self) {
         let sweeping = &mut self.plant.sweeping;
         sweeping.is_due |= self.exchange.take_news_of_lags() && sweeping.has_recalls;

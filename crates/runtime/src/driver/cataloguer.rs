@@ -1,5 +1,5 @@
-//! The thread that keeps a plant's catalogue of parts up, and its filters of orders' keys. It only saves time: a listing
-//! does whatever is left, and an order searches the index.
+//! The thread that keeps a plant's catalogue of parts up, and its filters of orders' keys. For those it only saves time: a listing
+//! does whatever is left, and an order searches the index. Its folds also find the released parts that rest on values in question.
 
 use super::pool;
 use crate::{Replica, Upkeep};
@@ -29,7 +29,7 @@ pub(super) struct Cataloguer {
 }
 
 impl Cataloguer {
-    pub fn start(replica: Arc<Replica>) -> Cataloguer {
+    pub fn start(replica: Arc<Replica>, on_marked_parts: impl Fn() + Send + 'static) -> Cataloguer {
         let (running, stopped) = crossbeam_channel::bounded(0);
         let is_paused = Arc::<AtomicBool>::default();
         let pauses = is_paused.clone();
@@ -50,7 +50,10 @@ impl Cataloguer {
                 let outcome = match replica.is_ready() && !pauses.load(Relaxed) {
                     false => Ok(Upkeep::Done),
                     true if rate > FOLDING_ENTRIES_MAX => replica.skim_for_catalogue(),
-                    true => replica.tend_catalogue(),
+                    true => replica.tend_catalogue().and_then(|upkeep| {
+                        replica.has_marked_parts()?.then(&on_marked_parts);
+                        Ok(upkeep)
+                    }),
                 };
                 let earned =
                     if rate > QUIET_ENTRIES_MAX { started.elapsed() * BUSY_REST_FACTOR } else { Duration::ZERO };

@@ -132,10 +132,16 @@ impl Runtime {
         let driver =
             Driver { core, started, network, orders: orders.clone(), turn: turn.clone(), listeners: listeners.clone() };
         let catalogues = replica.role() == Role::Plant && replica.options.catalogue_ahead;
-        let cataloguer = catalogues.then(|| Cataloguer::start(replica.clone()));
-        let for_jobs = sender.clone();
+        if replica.role() == Role::Plant {
+            replica.begin_watching_struck_values();
+        }
+        let (for_jobs, to_catalogue) = (sender.clone(), catalogues.then(|| replica.clone()));
         let thread = pool::spawn("core", move || {
             let inputs = Inputs { sender: for_jobs, core: std::thread::current() };
+            let cataloguer = to_catalogue.map(|replica| {
+                let inputs = inputs.clone();
+                Cataloguer::start(replica, move || inputs.send(Input::Call(Box::new(Core::on_marked_parts))))
+            });
             twinlaw_archive::without_waiting(|| driver.run(&receiver, &inputs, cataloguer.as_ref()));
         });
         Runtime(Arc::new(Shared {

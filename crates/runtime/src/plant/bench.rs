@@ -5,6 +5,7 @@
 
 mod recalled;
 mod stated;
+mod struck;
 mod trial;
 mod unsighted;
 

@@ -1,4 +1,4 @@
-//! The orders by which a plant carries recalls into lanes. A lot's hold counts as a void here.
+//! The orders by which a plant writes what lanes are owed. A lot's hold counts as a void here, as does a step for struck values.
 
 use super::WaitingOrder;
 use crate::{Code, Error, Replica, Result};
@@ -69,6 +69,19 @@ pub(crate) fn expect_in_a_recalled_lot(part: &str) -> Error {
     Error::new(Code::BadInput, detail)
 }
 
+pub(crate) fn has_a_hold(steps: &[Action]) -> bool {
+    steps.iter().any(|step| matches!(step, Action::Hold { .. }))
+}
+
+/// The part's hold would have to come before the steps that call for it.
+pub(crate) fn rests_on_its_own_strike(part: &str) -> Error {
+    let detail = format!(
+        "after this order's other steps, part {part:?} would rest on a value from a file that may be a struck one again: \
+         send those steps first, and the release in an order of its own"
+    );
+    Error::new(Code::BadInput, detail)
+}
+
 impl WaitingOrder {
     /// The parts of the steps that have an `expect`.
     pub(crate) fn expected_parts(&self) -> BTreeSet<&str> {
@@ -112,7 +125,7 @@ impl WaitingOrder {
     /// For a client's order.
     pub(super) fn check_recalls(&self) -> Result<()> {
         let refuse = |code, detail: &str| Err(Error::new(code, detail));
-        if self.order.key().starts_with("twinlaw/recall/") {
+        if self.order.key().starts_with(twinlaw_laws::OWED_KEY) {
             return refuse(Code::BadInput, "this key is of a form that is kept for the orders that plants write");
         }
         let text_bytes = self.order.steps().filter_map(|(_, step)| match &step.action {

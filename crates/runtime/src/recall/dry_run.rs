@@ -5,7 +5,7 @@ use super::archived::BATCH_PARTS;
 use super::bookmark::Anchor;
 use super::layers::Clue;
 use super::sweep::clue_of;
-use crate::plant::voids::{expect_in_a_recalled_lot, voids_owed};
+use crate::plant::voids::{expect_in_a_recalled_lot, has_a_hold, rests_on_its_own_strike, voids_owed};
 use crate::{At, Code, Decision, Error, Replica, Result, WaitingOrder};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -153,6 +153,11 @@ impl Replica {
         };
         if waiting.releases() {
             self.refuse_doubtful_answer()?;
+            for (part, state) in states.iter().filter(|(_, state)| state.status() == Status::Released) {
+                if has_a_hold(&moment.struck_steps(part, state)?) {
+                    return Err(rests_on_its_own_strike(part));
+                }
+            }
         }
         let recalling = states.remove(RECALLS).and_then(|after| {
             let changed = Vec::from_iter(after.recalls().filter(|it| recalls.recall(&it.id) != Some(*it)));
@@ -201,6 +206,10 @@ impl Replica {
 }
 
 impl Moment<'_> {
+    fn struck_steps(&self, part: &str, state: &State) -> Result<Vec<Action>> {
+        self.replica.steps_for_struck_values(&self.snapshot, (part, state), || Ok(()))
+    }
+
     /// What plants would write in a part's own lane for `recalls`, if an order gave it `fields`.
     fn steps_owed(&self, recalls: &State, part: &str, lane: &State, fields: &[&Fields]) -> Result<Vec<Action>> {
         let mut owed = voids_owed(recalls, part, lane, fields);
@@ -240,8 +249,11 @@ impl Lanes for Source<'_> {
             let is_owed = !owed.is_empty();
             state = state.once_paid(part, owed, at);
             let doubts = recalls.doubts_owed(&state);
-            self.paid.extend((is_owed || !doubts.is_empty()).then(|| part.to_owned()));
+            let is_owed = is_owed || !doubts.is_empty();
             state = state.once_paid(part, doubts, at);
+            let struck = self.moment.struck_steps(part, &state)?;
+            self.paid.extend((is_owed || !struck.is_empty()).then(|| part.to_owned()));
+            state = state.once_paid(part, struck, at);
         }
         let heads = self
             .expected

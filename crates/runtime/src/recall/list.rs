@@ -235,6 +235,9 @@ impl Moment<'_> {
 
     /// Saves the next listing these folds, if it can.
     fn keep(&self, folds: Vec<(String, Row)>) {
+        if self.replica.tablet.is_none() {
+            self.replica.marked.lock().add(&folds);
+        }
         let _ = self.replica.catalogue.lock().keep_folds(self.end, folds);
     }
 }

@@ -1,5 +1,7 @@
 //! What the catalogue knows of one part.
 
+use super::archived::UNFOLDED;
+use super::struck::is_watched;
 use twinlaw_archive::{Indexing, LineFields};
 use twinlaw_history::entry::Suspect;
 use twinlaw_history::{WriterId, cbor_struct};
@@ -7,6 +9,9 @@ use twinlaw_laws::{Ground, Recall, State, Status};
 use twinlaw_store::LogPosition;
 
 pub(super) use twinlaw_archive::{Term, TermKind as Kind, field_terms, gauge_terms};
+
+/// Among a fold's tags: the part may be owed a step for [struck values](super::struck).
+pub(super) const MAY_BE_OWED: Term = Term::MAX - 1;
 
 pub(super) fn status_term(status: Status) -> Term {
     status as Term
@@ -49,7 +54,8 @@ impl Folded {
     pub fn of(state: &State, end: LogPosition) -> Folded {
         let (status, tags) = state.status_and_tags();
         let grounds = status.may_have_grounds().then(|| state.grounds(status).into_iter().map(bit_of).sum());
-        let tags = tags.iter().map(|tag| Kind::Tag.term(tag)).chain(grounds).collect();
+        let mark = is_watched(state, status).then_some(MAY_BE_OWED);
+        let tags = tags.iter().map(|tag| Kind::Tag.term(tag)).chain(mark).chain(grounds).collect();
         Folded { end: end.0, status: status_term(status), tags, components: state.components().count() as u64 }
     }
 
@@ -121,7 +127,14 @@ impl Row {
 
     /// What a search can find it by.
     pub fn keys(&self) -> impl Iterator<Item = Term> {
-        self.terms.iter().map(|(term, _)| *term).chain(self.folded.as_ref().map(|folded| folded.status))
+        let mark = self.folded.iter().flat_map(|folded| &folded.tags).filter(|tag| **tag == MAY_BE_OWED);
+        self.terms.iter().map(|(term, _)| *term).chain(self.folded.as_ref().map(|folded| folded.status)).chain(mark.copied())
+    }
+
+    /// Whether its fold has the mark for struck values, or could not be made since the lane was cold.
+    pub fn may_be_owed(&self) -> bool {
+        let folded = self.folded_at(LogPosition(u64::MAX));
+        folded.map_or_else(|| self.had(UNFOLDED, u64::MAX), |folded| folded.tags.contains(&MAY_BE_OWED))
     }
 
     /// About how much memory it takes in a map, apart from its part's name.

@@ -7,6 +7,7 @@
 use super::layers::{Clue, after};
 use super::row::terms_of_recall;
 use super::slow_clocks::SlowClocks;
+use super::struck::StruckSweep;
 use super::{Moment, Upkeep};
 use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, is_of_a_sweep, voids_owed};
 use crate::{Code, Error, Replica, Result, WaitingOrder};
@@ -169,13 +170,32 @@ pub struct Sweep {
     is_in_archive: bool,
     /// A fetch has failed since the archive last named any.
     lacks_archive: bool,
+    struck: StruckSweep,
+    /// The end of the log at the last step, if that found steps owed for struck values.
+    struck_watched: Option<LogPosition>,
 }
 
 impl Sweep {
     /// Does a bounded share of the search. After an error it can go on.
     pub fn step(&mut self, replica: &Replica) -> Result<Swept> {
         let moment = replica.plants_moment();
-        let recalls = moment.recalls()?;
+        let swept = self.step_for_recalls(&moment)?;
+        if swept.order.is_some() {
+            return Ok(swept);
+        }
+        let (owed, more) = self.struck.step(&moment);
+        let since = std::mem::replace(&mut self.struck_watched, (!owed.is_empty()).then_some(moment.end));
+        Ok(Swept {
+            order: (!owed.is_empty()).then(|| replica.voiding_order(Occasion::Sweep, &owed)),
+            other_writer: since.filter(|_| !owed.is_empty()).map_or(Ok(None), |since| moment.other_writer(since))?,
+            more: swept.more || more,
+            is_stalled: swept.is_stalled || !self.struck.is_done(),
+            has_recalls: swept.has_recalls,
+        })
+    }
+
+    fn step_for_recalls(&mut self, moment: &Moment<'_>) -> Result<Swept> {
+        let (replica, recalls) = (moment.replica, moment.recalls()?);
         if recalls.recalls().next().is_none() && replica.note(NOTE).is_none() {
             return Ok(Swept::default());
         }
@@ -187,33 +207,33 @@ impl Sweep {
         let unseen = self.passed.unread.iter().map(|at| LogPosition(*at)).chain([self.skimmed.position()]).min();
         if unseen.is_some_and(|first| moment.snapshot.has_dropped(first)) {
             // Only the archive can now say which lanes got a value there, so every recall is listed again.
-            let stalled = std::mem::take(&mut self.stalled);
-            *self = Sweep { is_open: true, stalled, watched: moment.end, ..Sweep::default() };
-            self.go_back(&moment, moment.snapshot.floor_position());
+            let (stalled, struck) = (std::mem::take(&mut self.stalled), std::mem::take(&mut self.struck));
+            *self = Sweep { is_open: true, stalled, struck, watched: moment.end, ..Sweep::default() };
+            self.go_back(moment, moment.snapshot.floor_position());
         }
         self.clocks = replica.slow_clocks();
         if self.late.is_empty() {
-            self.skim(&moment, &recalls)?;
+            self.skim(moment, &recalls)?;
         }
-        match if self.page.is_none() { self.list(&moment, &recalls) } else { Ok(()) } {
+        match if self.page.is_none() { self.list(moment, &recalls) } else { Ok(()) } {
             // The catalogue cannot pass a damaged pack, so the whole log is searched instead.
             Err(error) if error.kind() == Code::Damaged => {
                 tracing::warn!(%error, "looking through all of the log for values of recalled gauges");
                 self.page = Some((stages_of(&self.clocks, recalls.recalls()), Onward::to_archive(&moment.snapshot)));
-                self.go_back(&moment, moment.snapshot.floor_position());
+                self.go_back(moment, moment.snapshot.floor_position());
             }
             Err(error) if error.unfetched().is_some() => {}
             listed => listed?,
         }
-        let mut owed = self.look(&moment, &recalls)?;
-        self.pass(&moment, &recalls)?;
+        let mut owed = self.look(moment, &recalls)?;
+        self.pass(moment, &recalls)?;
 
         let is_listed = recalls.recalls().all(|recall| self.passed.has_listed(&self.clocks, &recall));
         let mut more = !is_listed || !self.late.is_empty() || self.skimmed.position() < moment.end;
         if owed.is_empty() && !more {
-            (owed, more) = self.try_stalled(&moment, &recalls);
-            more |= self.try_unread(&moment);
-            self.pass(&moment, &recalls)?;
+            (owed, more) = self.try_stalled(moment, &recalls);
+            more |= self.try_unread(moment);
+            self.pass(moment, &recalls)?;
         }
         let since = std::mem::replace(&mut self.watched, moment.end);
         Ok(Swept {
@@ -467,7 +487,7 @@ fn may_be_owed<'a>(
 
 impl Moment<'_> {
     /// As [`Moment::state`], but it may be later. So a busy lane is never loaded again.
-    fn state_or_later<T>(&self, part: &str, show: impl Fn(&State) -> T) -> Result<Option<T>> {
+    pub(super) fn state_or_later<T>(&self, part: &str, show: impl Fn(&State) -> T) -> Result<Option<T>> {
         match self.replica.with_latest(part, &self.snapshot, true, |latest| show(latest.state))? {
             None => self.loaded_state(part, show),
             shown => Ok(shown),
@@ -525,7 +545,7 @@ pub struct ListedRecall {
 }
 
 impl Replica {
-    fn plants_moment(&self) -> Moment<'_> {
+    pub(super) fn plants_moment(&self) -> Moment<'_> {
         let snapshot = self.store().snapshot();
         Moment {
             dropped: None,

@@ -80,6 +80,7 @@ impl Replica {
                 }
             }
             drop(layers);
+            self.marked.lock().add(&folds);
             let mut catalogue = self.catalogue.lock();
             catalogue.keep_folds(end, folds)?;
             // Otherwise another thread has taken the sweep on, or has begun the catalogue again.

@@ -1,5 +1,6 @@
 //! Looking at recalls and revocations before a release, so that none slips in ahead of the voids that they call for.
 
+use super::struck::ForStruckValues;
 use super::{Bench, Judged, OpenLane};
 use crate::plant::folded::Moment;
 use crate::plant::revocation::is_owed_an_order;
@@ -17,8 +18,8 @@ impl OpenLane {
 }
 
 impl Bench<'_> {
-    /// As [`Bench::judge`]. But each lane that a release reads first gets the voids that it is owed for recalls, in
-    /// this tick. For the orders that a revocation calls for there, the release waits.
+    /// As [`Bench::judge`]. But each lane that a release reads first gets the voids that it is owed for recalls and its steps for
+    /// struck values, in this tick. For the orders that a revocation calls for there, the release waits.
     pub fn judge_after_recalls(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
         waiting.check_since(self.input.now_ms)?;
         loop {
@@ -47,6 +48,15 @@ impl Bench<'_> {
                 continue;
             }
             let Judged::Now(judgement) = &judged else { return Ok(judged) };
+            match self.for_struck_values(waiting, judgement)? {
+                ForStruckValues::Write(owed) => {
+                    self.undo_provisional();
+                    self.write_voids(Occasion::Release, &owed)?;
+                    continue;
+                }
+                ForStruckValues::Wait(waits) => return Ok(waits),
+                ForStruckValues::Nothing => {}
+            }
             // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
             let mut awaited = BTreeSet::new();
             for part in judgement.read.iter().filter(|_| !deferred.is_empty()) {

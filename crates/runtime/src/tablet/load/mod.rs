@@ -39,7 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce, Run};
-use twinlaw_laws::{Draft, mark_as_keyed, mark_as_loaded, parse_patches};
+use twinlaw_laws::{Draft, LoadOption, Loading, RowTime, mark_as_keyed, mark_as_loaded, parse_patches};
 
 pub(crate) use forgotten::bears_on_loads;
 pub(crate) use logs::is_of_a_file;
@@ -383,6 +383,21 @@ impl Transaction<'_> {
 
     fn mark(&self, drafts: &mut [Draft], (nonce, is_shared): (Nonce, bool), manner: Manner, found: &Findings) {
         mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
+        let option = match self.load.mode {
+            Mode::Plain => LoadOption::Plain,
+            Mode::OnlyNew => LoadOption::OnlyNew,
+            Mode::Again => LoadOption::Again,
+            Mode::Replace => LoadOption::Replace,
+        };
+        for (draft, place) in drafts.iter_mut().zip(&self.outline.places) {
+            let time = match place.clock {
+                _ if draft.given_date().is_none() => RowTime::Undated,
+                Clock::None => RowTime::Day,
+                Clock::Inherited => RowTime::Inherited,
+                Clock::Own => RowTime::Own,
+            };
+            draft.loading = Some(Loading { option, time });
+        }
         for &(index, mark, zone) in found.marks.iter().filter(|_| manner.has_row_marks) {
             drafts[index].set_row_mark(mark);
             drafts[index].zone = zone;
