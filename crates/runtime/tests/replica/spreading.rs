@@ -25,7 +25,7 @@ fn releasable(site: &Site) -> (Node, Node, Node) {
 }
 
 /// What `plant` wrote itself, and nothing that it holds of others.
-fn own_ticks(plant: &Replica, to: &Replica) -> Arc<Verified> {
+pub fn own_ticks(plant: &Replica, to: &Replica) -> Arc<Verified> {
     let (writer, mut spool) = (plant.identity().id(), to.store().spool());
     let theirs = [(writer, to.store().snapshot().tips(writer))];
     plant.store().snapshot().missing(&theirs).for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());

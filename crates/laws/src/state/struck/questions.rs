@@ -37,7 +37,7 @@ pub(super) fn strikes(state: &State) -> BTreeMap<u32, Vec<Strike>> {
     let (evidence, decisions) = (&**state.evidence, &*state.decisions);
     let (voids, mut found) = (&decisions.strikes, BTreeMap::<_, BTreeMap<_, Strike>>::new());
     let mut add = |index: u32, id: Id, at: Time, is_of_a_gauge, correction| {
-        let (row, origin) = (evidence.row(index), Some(origin_of(state, index)));
+        let (row, origin) = (evidence.row(index), origin_of(state, index));
         let first = Strike { id, at, origin, is_of_a_gauge, correction };
         let strike = found.entry(row.characteristic).or_default().entry(id).or_insert(first);
         (strike.at, strike.origin) = (strike.at.max(row.at), origin.filter(|_| strike.origin == origin));
@@ -68,8 +68,11 @@ pub(super) fn strikes(state: &State) -> BTreeMap<u32, Vec<Strike>> {
     found.into_iter().map(|(characteristic, strikes)| (characteristic, latest_first(strikes))).collect()
 }
 
-fn origin_of(state: &State, index: u32) -> Origin {
-    state.evidence.loads.run_of(index).map_or(Origin::Alone(index), |run| Origin::Load(run.call))
+/// None if the copy that stands for it has another sample. That copy may have taken the place of another row of its load.
+fn origin_of(state: &State, index: u32) -> Option<Origin> {
+    let (evidence, row) = (&**state.evidence, state.evidence.row(index));
+    let origin = evidence.loads.run_of(index).map_or(Origin::Alone(index), |run| Origin::Load(run.call));
+    (evidence.standing(state.laws(), row).sample == row.sample).then_some(origin)
 }
 
 /// Holds values against strikes.
@@ -111,7 +114,7 @@ impl<'a> Inquiry<'a> {
         let (state, evidence) = (self.state, &**self.state.evidence);
         let (row, loading) = (evidence.row(index), self.loading(index));
         let copies = evidence.copies(state.laws(), &row.position.id).map(Subject::index);
-        let origins = Vec::from_iter(copies.chain([index]).map(|index| origin_of(state, index)));
+        let origins = Vec::from_iter(copies.chain([index]).filter_map(|index| origin_of(state, index)));
         let is_a_version = loading.is_some_and(|it| matches!(it.option, LoadOption::OnlyNew | LoadOption::Replace));
         let count = match loading {
             None => 0,

@@ -37,6 +37,8 @@ pub(super) struct Comparison<'a> {
     pub known: &'a Known,
     pub nonces: &'a Nonces,
     pub writer: WriterId,
+    /// Every plant then holds a part that rests on a struck value, so no tablet need refuse one.
+    pub is_finalised: bool,
 }
 
 /// What the parts' histories say of a file.
@@ -137,7 +139,7 @@ impl<'a> Comparison<'a> {
                 twins.pair_flags(&self.logs_repeated(&rows, &twins, held), false);
             }
         }
-        let mut taken_back = TakenBack::new(twins.single().filter(|_| self.mode == Mode::Replace));
+        let mut taken_back = TakenBack::new(twins.single().filter(|_| self.mode == Mode::Replace && !self.is_finalised));
         let unpaired = Restated::new(twins.single().filter(|it| self.mode == Mode::OnlyNew && !is_superseded(it)));
         let mut lacked = Rivals::new(twins.single().filter(|held| !is_superseded(held)));
         let samples = renumber(&rows, &twins, held);

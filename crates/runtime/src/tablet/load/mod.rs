@@ -462,7 +462,9 @@ impl Transaction<'_> {
     fn compare(&self, file: File<'_>, known: &Known, nonces: &Nonces) -> Result<Findings> {
         let (mode, writer, shares) = (self.load.mode, self.replica.identity.id(), file.shares());
         let unmarked = if self.outline.text.is_some() { Unmarked::None } else { Unmarked::OfEarlierReleases };
-        let (comparison, mut found) = (Comparison { file, mode, known, nonces, writer }, Findings::default());
+        let comparison =
+            Comparison { file, mode, known, nonces, writer, is_finalised: self.memory.snapshot.is_finalised() };
+        let mut found = Findings::default();
         let (gone, mut overlaps) = (self.replica.gone(self.memory.snapshot), Overlaps::default());
         for (part, share) in &shares {
             if mode == Mode::Replace {

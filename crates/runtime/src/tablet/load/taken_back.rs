@@ -1,4 +1,6 @@
 //! A corrected file saves a row anew if any of its labels has changed. That must not bring back a value that a person has taken back.
+//!
+//! Plants hold such a part, but those of `cb3e7c20` do not. So this refusal lasts only until the fleet is finalised.
 
 use super::file::FileRow;
 use super::held::{Held, Standing, Value};

@@ -39,7 +39,8 @@ fn a_withdrawn_value_comes_back_under_no_option_but_again_unless_it_now_fails() 
             shop.withdraw("P", "10.01");
             let log = text(head, &format!("P,C1,10.010,{upper},{TIME}"));
             assert_eq!([shop.load_with("log.csv", &log, mode), shop.load("log.csv", &log)], [saved, 0]);
-            assert_eq!(shop.order(release("P")), ["missing-measurement", "open-finding"][saved]);
+            assert_eq!(shop.order(release("P")), ["missing-measurement", "open-hold"][saved]);
+            assert_eq!(shop.open_findings("P"), saved);
         }
     }
 }

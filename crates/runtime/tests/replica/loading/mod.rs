@@ -11,6 +11,8 @@ mod reborn;
 mod refused;
 mod replacing;
 mod restated;
+mod struck;
+mod struck_at_random;
 
 use crate::site::*;
 use serde_json::{Value, json};

@@ -32,13 +32,14 @@ fn a_tablet_that_holds_another_tablets_load_refuses_it() {
 
 #[test]
 fn loads_of_one_timed_text_are_copies_and_those_of_an_untimed_one_both_count() {
-    for (file, verdict) in [(TIMED.to_owned(), "missing-measurement"), (text(VALUES, "S1,C1,10.01"), "accepted")] {
+    for (file, verdict) in [(TIMED.to_owned(), "missing-measurement"), (text(VALUES, "S1,C1,10.01"), "open-hold")] {
         let mut shop = Shop::with_plans(&["S1"]);
         shop.load("test.csv", &file);
         shop.withdraw("S1", "10.01");
         shop.change_tablet();
         assert_eq!(shop.load("copy.csv", &file.replace('\n', "\r\n")), 1);
         assert_eq!(shop.order(release("S1")), verdict);
+        assert_eq!(shop.counting("S1", "C1").0, u64::from(file != TIMED));
     }
 }
 
@@ -138,6 +139,9 @@ fn a_withdrawal_takes_the_further_values_of_each_version() {
     shop.load("log.csv", &text(head, &format!("S1,C1,10.02,10.03,2026-03-02 07:05:01;{row}")));
     shop.sync();
     assert_eq!((shop.counting("S1", "C1").0, shop.open_findings("S1")), (2, 0));
+    // The other row is from a second load, and is dated before the withdrawal.
+    assert_eq!(shop.order(release("S1")), "open-hold");
+    shop.accept(lift("S1", twinlaw_laws::STRUCK_HOLD));
     shop.accept(release("S1"));
 }
 
