@@ -148,6 +148,7 @@ For a first look, read these in order:
 - [Reading inspection files](reading-inspection-files.md)
 - [Readers that fail closed](readers-fail-closed.md)
 - [Loading a file again](loading-a-file-again.md)
+- [The plant judges what makes up for a struck value](struck-values.md)
 - [Row marks that compress](row-marks.md)
 - [Which texts of a file become fields](fields-from-files.md)
 - [Files that real programs write](ordinary-files.md)

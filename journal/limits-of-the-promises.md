@@ -58,3 +58,14 @@ be on a tablet that is away, and showing the rest would show half a shift.
 A successor root does not disarm the old key, since a node cannot tell which of the two is in the right hands. The same
 measurement with no key on two branches cannot be told from two honest ones. No measurement tells a building whose
 network is evenly slow from two buildings, which is why `--site` exists.
+
+## Loads, keys and clocks
+
+| limit | two histories with the same bytes | why no refusal |
+| --- | --- | --- |
+| [A redated sheet, or a false `--again`](struck-values.md) | The old value is loaded again, or a retest has the same result. | It would stop every dated or declared retest. |
+| [A call of 0.1.0](bugs/earlier-keyed-call-counts-twice.md) | The lost call had this key, or another. | A restored tablet could record no keyed failure offline. |
+| [A very old key](bugs/dropped-key-is-taken-for-another-order.md) | The key was used before, or never. | Every new key would need the archive. |
+| [A file on its way](bugs/files-and-standing-links-told-no-clock.md) | The file came two days late, or its tablet's clock was two days slow. | The file's failures would be kept out. |
+| [A blind hold](bugs/slow-clock-makes-a-blind-hold-an-escape.md) | A slow plant held the part after its release ended, or a restored plant ended the release later under a used seal number. | The part would stay free. |
+| [A possible loss](bugs/sound-journal-is-a-possible-loss.md) | The journal ended at a sector, or lost its last write. | The tablet could not deliver. |

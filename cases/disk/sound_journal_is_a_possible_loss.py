@@ -6,7 +6,7 @@ A last write that was lost leaves the same bytes, and that release kept no note 
 Right: every note is there, and no loss is on record. With CONTROL=1 the journal ends in the middle of a sector.
 """
 
-# expect: fail
+# expect: limit
 # needs: earlier releases
 
 from _disk import CONTROL, SECTOR, records, stop

@@ -6,7 +6,7 @@ the tablet is restored from the backup. Its client repeats the call while the ta
 Right: the plant counts the call once. With CONTROL=1 the present version takes both calls.
 """
 
-# expect: fail
+# expect: limit
 # needs: earlier releases
 
 import contextlib

@@ -5,7 +5,7 @@ The two days on the way count as a lag, also for the instrument's date. (The tab
 Right: a recall since day 1.5 spares the released part. With CONTROL=1 the tablet writes the file on day 3.
 """
 
-# expect: fail
+# expect: limit
 
 import os
 from datetime import UTC, datetime, timedelta

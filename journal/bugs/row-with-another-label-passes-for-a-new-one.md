@@ -18,4 +18,4 @@ and `a_voided_sample_stays_unmeasured_when_its_row_is_taken_out_and_put_back`.
 **Cost.** A sheet whose head changes needs `--replace`, and its struck rows must first be taken out.
 
 **What stays.** A tablet that has not heard of the void saves the row anew. It holds the same bytes as if there were no void, and a refusal until a sync would still miss a void that comes
-a moment later. The laws would have to carry a void from a value to its replacement. `cases/known/replacement_misses_a_void_that_the_tablet_lacks.py` is expected to fail.
+a moment later. [The plant now holds such a part](../struck-values.md).

@@ -1,6 +1,6 @@
 # A slow clock makes an escape of a hold with no archive
 
-This bug is open.
+This is [a limit](../../docs/guarantees.md#loads-keys-and-clocks).
 
 **Found by** a model, as developer of [the fix for a fast clock](fast-clock-hides-a-blind-holds-escape.md).
 

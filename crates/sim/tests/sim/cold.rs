@@ -574,7 +574,7 @@ fn a_hold_with_a_dead_archive_makes_no_escape_of_a_release_that_had_ended() {
     aged.assert_all_read("old", "/status", "held");
 }
 
-/// An open bug. The lane is the same if a restored plant ended the release later, under a seal's number that it had used before.
+/// A limit: the lane is the same if a restored plant ended the release later, under a seal's number that it had used before.
 #[test]
 #[should_panic(expected = "the hold came after the release had ended")]
 fn a_slow_clock_makes_no_escape_of_a_hold_with_a_dead_archive() {

@@ -988,7 +988,7 @@ fn an_accepted_stand_in_does_not_pass_for_the_share_that_has_covered_it_since() 
     }
 }
 
-/// An open bug. At this budget a plant knows the keys of two dropped eras, where a real one knows those of 1,024 or more.
+/// A limit: at this budget a plant knows the keys of two dropped eras, where a real one knows those of 1,024 or more.
 #[test]
 #[should_panic(expected = "a key is refused however old it is")]
 fn a_key_from_beyond_the_eras_that_a_plant_remembers_is_refused_on_another_part() {
