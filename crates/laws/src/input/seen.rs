@@ -2,10 +2,10 @@
 
 use super::Draft;
 use super::timing::Sight;
-use crate::{Loading, RowTime, State};
 use crate::state::{
     BEHIND, CallKind, CallMark, SEEN_MAX, SHORT_LIST_MAX, STAMPED, Saving, UNDATED, Zone, ascending, longest_span_ms,
 };
+use crate::{Loading, RowTime, State};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Writer;
 use twinlaw_history::entry::{Body, Time};

@@ -73,7 +73,10 @@ impl Zone {
 
 /// Whether an id states a number, and so names no effect.
 pub(super) fn is_a_number(id: &EffectId) -> bool {
-    Round::of(&[*id]).0 > 0 || Birth::of(&[*id]).0 > 0 || Zone::of_mark(id).is_some() || super::Loading::of(&[*id]).is_some()
+    Round::of(&[*id]).0 > 0
+        || Birth::of(&[*id]).0 > 0
+        || Zone::of_mark(id).is_some()
+        || super::Loading::of(&[*id]).is_some()
 }
 
 impl State {

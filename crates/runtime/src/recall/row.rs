@@ -128,7 +128,11 @@ impl Row {
     /// What a search can find it by.
     pub fn keys(&self) -> impl Iterator<Item = Term> {
         let mark = self.folded.iter().flat_map(|folded| &folded.tags).filter(|tag| **tag == MAY_BE_OWED);
-        self.terms.iter().map(|(term, _)| *term).chain(self.folded.as_ref().map(|folded| folded.status)).chain(mark.copied())
+        self.terms
+            .iter()
+            .map(|(term, _)| *term)
+            .chain(self.folded.as_ref().map(|folded| folded.status))
+            .chain(mark.copied())
     }
 
     /// Whether its fold has the mark for struck values, or could not be made since the lane was cold.

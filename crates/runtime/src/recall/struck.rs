@@ -4,8 +4,8 @@
 //! its status. The marks are saved with the catalogue, and a plant that starts looks at each marked part again.
 
 use super::Moment;
-use super::layers::Clue;
 use super::archived::UNFOLDED;
+use super::layers::Clue;
 use super::row::{MAY_BE_OWED, Row};
 use crate::plant::voids::{ORDER_VOIDS_MAX, Void};
 use crate::{Code, Replica, Result};
@@ -30,7 +30,8 @@ pub(crate) struct Marked {
 
 impl Marked {
     pub(super) fn add(&mut self, folds: &[(String, Row)]) {
-        self.parts.extend(folds.iter().filter(|(_, row)| row.may_be_owed()).map(|(part, row)| (part.clone(), row.last)));
+        self.parts
+            .extend(folds.iter().filter(|(_, row)| row.may_be_owed()).map(|(part, row)| (part.clone(), row.last)));
     }
 }
 
@@ -64,7 +65,9 @@ impl StruckSweep {
                 }
                 Ok(steps) => owed.extend(steps),
                 Err(error) if error.kind() == Code::ArchiveStalled || error.unfetched().is_some() => {}
-                Err(error) => tracing::warn!(%error, part, "cannot look at this part's struck values, and will try again"),
+                Err(error) => {
+                    tracing::warn!(%error, part, "cannot look at this part's struck values, and will try again")
+                }
             }
             kept.push(part);
         }
@@ -112,7 +115,8 @@ impl Moment<'_> {
     /// A note that is not of this log counts for nothing.
     fn struck_since(&self) -> LogPosition {
         let noted = self.replica.note(NOTE).and_then(|note| str::from_utf8(&note).ok()?.parse::<Cursor>().ok());
-        let holds = |it: &Cursor| self.snapshot.has_dropped(it.position()) || self.snapshot.continues(it).unwrap_or(false);
+        let holds =
+            |it: &Cursor| self.snapshot.has_dropped(it.position()) || self.snapshot.continues(it).unwrap_or(false);
         noted.filter(holds).unwrap_or_default().position()
     }
 }

@@ -13,8 +13,8 @@ mod records;
 pub use records::{LoadOption, Loading, OWED_KEY, REPLACED, RowTime, STRUCK_HOLD};
 pub(super) use records::{Loads, Strikes};
 
-use super::examiner::Fate;
 use super::State;
+use super::examiner::Fate;
 use questions::{Id, Inquiry, strikes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -143,7 +143,8 @@ impl State {
         let at_stake = (!supposed.is_empty()).then(|| self.characteristics_worse_in(&self.supposing(fates)))?;
 
         let mut stake = Stake::default();
-        let named = supposed.into_iter().filter(|(_, (index, _))| at_stake.contains(&evidence.row(*index).characteristic));
+        let named =
+            supposed.into_iter().filter(|(_, (index, _))| at_stake.contains(&evidence.row(*index).characteristic));
         for (EntryId(id), (index, void)) in named.take(NAMED_IDS_MAX) {
             let characteristic = evidence.row(index).characteristic;
             stake.characteristics.insert(evidence.name(characteristic));
@@ -174,9 +175,10 @@ impl State {
             results.filter_map(|it| standing(&it.position.id)).chain([index]).any(|it| by_hand.contains(&it))
         };
         let voided = self.decisions.strikes.by_id.iter().filter_map(|(id, voids)| Some((standing(id)?, voids[0])));
-        let mut found = Vec::from_iter(
-            voided.filter(|(index, _)| examiner.fate(evidence.row(*index)) == Fate::Withdrawn && !is_taken_by_hand(*index)),
-        );
+        let mut found =
+            Vec::from_iter(voided.filter(|(index, _)| {
+                examiner.fate(evidence.row(*index)) == Fate::Withdrawn && !is_taken_by_hand(*index)
+            }));
         found.sort_unstable();
         found
     }

@@ -130,7 +130,8 @@ impl<'a> Inquiry<'a> {
             let is_of_its_own_load = strike.origin.is_some_and(|origin| origins.contains(&origin));
             // The laws themselves hold a value that states a gauge against that gauge's voids.
             let mut is_new = || {
-                (strike.is_of_a_gauge && row.gauge != NONE) || (says_it_is_later(strike) && self.descends(index, strike))
+                (strike.is_of_a_gauge && row.gauge != NONE)
+                    || (says_it_is_later(strike) && self.descends(index, strike))
             };
             !is_of_its_own_load && (is_a_version || !is_new())
         })

@@ -161,7 +161,9 @@ impl Strikes {
                     }
                 }
             }
-            Action::Hold { reference, .. } if effect.is_owed && reference == STRUCK_HOLD => self.holds.insert(effect.id),
+            Action::Hold { reference, .. } if effect.is_owed && reference == STRUCK_HOLD => {
+                self.holds.insert(effect.id)
+            }
             Action::Lift { .. } if effect.is_owed => self.plants_lifts.insert(effect.id),
             _ => {}
         }

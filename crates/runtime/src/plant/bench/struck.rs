@@ -25,7 +25,10 @@ impl Bench<'_> {
             let widest = widest.as_ref().map(|it| self.struck_steps(part, &it.state)).transpose()?;
             match widest.filter(|widest| *widest != steps) {
                 // What may never be read stops only a release, and only if it speaks against it.
-                Some(widest) if !lane.is_stuck || (steps.is_empty() && has_a_hold(&widest) && judgement.answer.is_accepted()) => {
+                Some(widest)
+                    if !lane.is_stuck
+                        || (steps.is_empty() && has_a_hold(&widest) && judgement.answer.is_accepted()) =>
+                {
                     unsettled.extend(&lane.unsettled);
                     deferred.extend(&lane.deferred);
                 }

@@ -139,7 +139,8 @@ impl<'a> Comparison<'a> {
                 twins.pair_flags(&self.logs_repeated(&rows, &twins, held), false);
             }
         }
-        let mut taken_back = TakenBack::new(twins.single().filter(|_| self.mode == Mode::Replace && !self.is_finalised));
+        let mut taken_back =
+            TakenBack::new(twins.single().filter(|_| self.mode == Mode::Replace && !self.is_finalised));
         let unpaired = Restated::new(twins.single().filter(|it| self.mode == Mode::OnlyNew && !is_superseded(it)));
         let mut lacked = Rivals::new(twins.single().filter(|held| !is_superseded(held)));
         let samples = renumber(&rows, &twins, held);

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::gauges::sweep;
-use twinlaw_history::{Item, Formats, seal_suffix};
+use twinlaw_history::{Formats, Item, seal_suffix};
 use twinlaw_laws::STRUCK_HOLD;
 use twinlaw_runtime::{Replica, Upkeep};
 
@@ -145,10 +145,19 @@ fn a_retest_is_cleared_by_its_own_time_or_by_what_its_tablet_held() {
             shop.record(measure("P", "10.01"));
             shop.accept(shop.void_of(0));
             let sheet = sheet(at.unwrap_or(&shop.now()));
-            if holds_it { _ = shop.load_with("b.csv", &sheet, mode) } else { shop.deliver(&sheet, mode) }
+            if holds_it {
+                _ = shop.load_with("b.csv", &sheet, mode)
+            } else {
+                shop.deliver(&sheet, mode)
+            }
             shop.order(release("P"))
         });
-        assert_eq!(released, expected.map(|it| if it { "accepted" } else { "open-hold" }), "{mode:?} {}", sheet(at.unwrap_or("now")));
+        assert_eq!(
+            released,
+            expected.map(|it| if it { "accepted" } else { "open-hold" }),
+            "{mode:?} {}",
+            sheet(at.unwrap_or("now"))
+        );
     }
 }
 
@@ -302,7 +311,10 @@ fn a_plant_lifts_no_hold_whose_values_it_lacks() {
 fn a_release_waits_for_a_spreading_strike_or_retest() {
     let verdict = |shop: &Shop| {
         let unsettled = vec![send(&shop.tablet, &shop.plant)];
-        gist(&shop.plant.tick(TickInput { unsettled, ..input(vec![shop.site.order(&[release("P")])]) }).unwrap().answers[0])
+        gist(
+            &shop.plant.tick(TickInput { unsettled, ..input(vec![shop.site.order(&[release("P")])]) }).unwrap().answers
+                [0],
+        )
     };
     let shop = Shop::with_sheet(SHEET);
     shop.deliver(SHEET, Mode::Plain);

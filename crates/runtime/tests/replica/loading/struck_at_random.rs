@@ -68,7 +68,8 @@ impl History {
             shop.finalise();
         }
         let tablets = [shop.site.tablet(), shop.site.tablet()];
-        let (follows, features, has_samples) = ([random.bool(), random.bool()], random.usize(1..=2), random.u8(..5) < 2);
+        let (follows, features, has_samples) =
+            ([random.bool(), random.bool()], random.usize(1..=2), random.u8(..5) < 2);
         let (backups, events, sheets, entries, log) = Default::default();
         History { random, shop, tablets, backups, follows, features, has_samples, events, sheets, entries, log }
     }
@@ -100,7 +101,9 @@ impl History {
             2 => sheet.has_gauges = !sheet.has_gauges,
             3 => sheet.offset = if sheet.offset == "+00:00" { "+09:00" } else { "+00:00" },
             4 => (sheet.head_at_ms, sheet.is_redated) = (self.shop.tick(), sheet.clock == Clock::Head),
-            5 if sheet.rows.len() > 1 => (_, sheet.work_order) = (sheet.rows.remove(0), sheet.work_order + self.random.u8(..2)),
+            5 if sheet.rows.len() > 1 => {
+                (_, sheet.work_order) = (sheet.rows.remove(0), sheet.work_order + self.random.u8(..2))
+            }
             _ if self.has_samples => sheet.rows.reverse(),
             _ => {}
         }
@@ -110,9 +113,12 @@ impl History {
     fn lines(&self, sheet: &Sheet) -> (Vec<String>, Vec<String>) {
         let stamp = |ms| twinlaw_laws::time_text(Time::saturating_from_unix_ms(ms)).replace('T', " ").replace('Z', "");
         let shown = [true, true, true, self.has_samples, sheet.clock == Clock::Own, sheet.has_gauges];
-        let line = |cells: [&str; 6]| Vec::from_iter(cells.into_iter().zip(shown).filter(|it| it.1).map(|it| it.0)).join(",");
+        let line =
+            |cells: [&str; 6]| Vec::from_iter(cells.into_iter().zip(shown).filter(|it| it.1).map(|it| it.0)).join(",");
         let mut head = vec![format!("Work Order: W-{}", sheet.work_order)];
-        head.extend((sheet.clock == Clock::Head).then(|| format!("Inspection Date:,{}", stamp(sheet.head_at_ms + 7000))));
+        head.extend(
+            (sheet.clock == Clock::Head).then(|| format!("Inspection Date:,{}", stamp(sheet.head_at_ms + 7000))),
+        );
         head.push(line(["Serial", "Char", "Value", "Sample", "Timestamp", "Gauge"]));
         let rows = sheet.rows.iter().map(|row| &self.events[*row]).map(|it| {
             let (value, hole) = (&it.value[..3 + sheet.digits], ["hole A", "hole B"][it.feature]);
@@ -127,7 +133,9 @@ impl History {
         let modes: &[_] = match () {
             _ if *is_redated => &[Mode::OnlyNew, Mode::Replace],
             _ if !self.entries.values().any(|it| rows.contains(it)) => &[Mode::Plain, Mode::Again],
-            _ if rows.iter().any(|row| self.events[*row].struck.is_some()) => &[Mode::Plain, Mode::OnlyNew, Mode::Replace, Mode::Replace],
+            _ if rows.iter().any(|row| self.events[*row].struck.is_some()) => {
+                &[Mode::Plain, Mode::OnlyNew, Mode::Replace, Mode::Replace]
+            }
             _ => &[Mode::Plain, Mode::OnlyNew, Mode::Replace, Mode::Replace, Mode::Again],
         };
         *self.random.choice(modes).unwrap()
@@ -139,7 +147,8 @@ impl History {
         let text = [&head[..], &rows[..]].concat().join("\n") + "\n";
         let options = twinlaw_files::Options { utc_offset: sheet.offset.parse().ok(), ..Default::default() };
         let alone = |_: &str| Err(std::io::ErrorKind::NotFound.into());
-        let file = RawFile { name: &format!("s{index}.csv"), bytes: text.as_bytes(), options: &options, beside: &alone };
+        let file =
+            RawFile { name: &format!("s{index}.csv"), bytes: text.as_bytes(), options: &options, beside: &alone };
         let loaded = tablet.load_file(&file, &Load { mode, ..Load::default() }, self.shop.tick());
         let ids = match loaded {
             Ok(loaded) => Vec::from_iter(loaded.recorded.ids.iter().map(ToString::to_string)),
@@ -147,7 +156,9 @@ impl History {
             Err(error) => panic!("{error}"),
         };
         self.log.push(format!("{mode:?} at {number} in {} saves {ids:.6?} of {text:?}", sheet.offset));
-        for entry in ids.first().into_iter().flat_map(|_| trail(tablet, "P")).filter(|it| ids.iter().any(|id| it["id"] == **id)) {
+        for entry in
+            ids.first().into_iter().flat_map(|_| trail(tablet, "P")).filter(|it| ids.iter().any(|id| it["id"] == **id))
+        {
             let line = twinlaw_files::Source::parse(entry["source"].as_str().unwrap()).unwrap().line;
             self.entries.insert(entry["id"].as_str().unwrap().to_owned(), sheet.rows[line - 1 - head.len()]);
         }
@@ -180,9 +191,15 @@ impl History {
         let gauge = self.events[event].gauge;
         self.log.push(format!("strike by {by:?} at {number}: {id}, of G-{gauge}"));
         match by {
-            By::Id => _ = self.order(&self.shop.plant, json!({"kind": "void", "part": "P", "measurements": [id], "text": "t"})),
+            By::Id => {
+                _ = self
+                    .order(&self.shop.plant, json!({"kind": "void", "part": "P", "measurements": [id], "text": "t"}))
+            }
             By::Gauge => {
-                self.order(&self.shop.plant, json!({"kind": "void", "part": "P", "gauge": format!("G-{gauge}"), "text": "t"}));
+                self.order(
+                    &self.shop.plant,
+                    json!({"kind": "void", "part": "P", "gauge": format!("G-{gauge}"), "text": "t"}),
+                );
             }
             By::Hand => {
                 let withdrawal = json!({"kind": "correct", "part": "P", "target": id, "text": "of another piece"});
@@ -231,7 +248,8 @@ impl History {
         let states_a_gauge = |event| values.iter().any(|it| self.event_of(it) == event && !it["gauge"].is_null());
         let struck = |event: usize| self.events[event].struck.filter(|by| *by != By::Gauge || states_a_gauge(event));
         let counting = String::from_utf8(plant.counting_values("P", &At::Latest).unwrap()).unwrap();
-        let counting = values.iter().filter(|it| counting.contains(it["id"].as_str().unwrap())).map(|it| self.event_of(it));
+        let counting =
+            values.iter().filter(|it| counting.contains(it["id"].as_str().unwrap())).map(|it| self.event_of(it));
         let sound = BTreeSet::from_iter(counting.filter(|it| struck(*it).is_none()).map(|it| self.events[it].feature));
         let mut voided = values.iter().map(|it| self.event_of(it)).filter(|it| struck(*it) == Some(By::Id));
         !sound.is_empty() && voided.all(|it| sound.contains(&self.events[it].feature))
