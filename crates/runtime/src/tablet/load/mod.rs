@@ -383,6 +383,15 @@ impl Transaction<'_> {
 
     fn mark(&self, drafts: &mut [Draft], (nonce, is_shared): (Nonce, bool), manner: Manner, found: &Findings) {
         mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
+        for &(index, mark, zone) in found.marks.iter().filter(|_| manner.has_row_marks) {
+            drafts[index].set_row_mark(mark);
+            drafts[index].zone = zone;
+        }
+        self.state_option_and_times(drafts);
+    }
+
+    /// Plants go by these to tell a retest from a struck value that was loaded again.
+    fn state_option_and_times(&self, drafts: &mut [Draft]) {
         let option = match self.load.mode {
             Mode::Plain => LoadOption::Plain,
             Mode::OnlyNew => LoadOption::OnlyNew,
@@ -397,10 +406,6 @@ impl Transaction<'_> {
                 Clock::Own => RowTime::Own,
             };
             draft.loading = Some(Loading { option, time });
-        }
-        for &(index, mark, zone) in found.marks.iter().filter(|_| manner.has_row_marks) {
-            drafts[index].set_row_mark(mark);
-            drafts[index].zone = zone;
         }
     }
 
