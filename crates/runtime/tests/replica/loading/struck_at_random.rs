@@ -286,7 +286,10 @@ fn no_history_of_loads_and_strikes_lets_a_struck_value_pass_or_holds_the_manuals
             history.step();
             let is_bad = history.is_measured_by_the_laws() && !history.is_good();
             was_bad |= is_bad;
-            if (is_bad || was_released) && history.passes(was_released) && is_bad {
+            if was_released {
+                settle(&history.shop.plant);
+            }
+            if is_bad && history.passes(was_released) {
                 wrong.push(format!("seed {seed} passes a bad part:\n{}", history.log.join("\n")));
                 break;
             }
