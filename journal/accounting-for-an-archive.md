@@ -28,7 +28,7 @@ Objects are named by their hashes, so a listing does not say which are manifests
 | Take the known manifests' ids from the directories, and read the first byte of each other object | One request for each object | Chosen |
 | Search only in `verify`, and give `export` the option `--line` | None for an export | An export alone would still read an escape as `released`, in silence |
 
-So an export searches too. From a local folder on a busy machine, one run each:
+So an export searches too. From a local folder on a busy machine, one run each, before 16 folders were searched at once:
 
 | further objects | export | with `--no-search` |
 | --- | --- | --- |
@@ -39,7 +39,8 @@ So an export searches too. From a local folder on a busy machine, one run each:
 A bucket was not timed, and will be far slower. `--no-search` is for an operator whose `verify` has passed.
 
 An export does not merge such a line unasked, since no plant has signed for it. It refuses, and names the `--line` to add.
-A line that only goes on from the latest era is named, and fails nothing: each era is such a line until it is attested, so a running fleet would nearly always fail.
+A line that only goes on from the latest era is named, and passes `verify`: each era is such a line until it is attested, so a running fleet would nearly always fail.
+But lost certificates look the same, so an export refuses if such a line adds to its part's own lane.
 
 A `verify` that fails for good with no remedy would soon be ignored. So `archive rescue` writes the line as a suffix file. `receive` checks that file as it does any other, the
 plants put its history into their next era, and `verify` passes again. Signing a certificate for the line by hand was turned down, since a certificate says that plants have checked an era.

@@ -60,6 +60,11 @@ impl Line<'_> {
         Ok(self.id_of(era.number)? == Some(era.manifest))
     }
 
+    /// How many of its pages have runs of this part. Each era with such a run adds one or more.
+    pub fn pages_of(&self, part: &str) -> Result<usize> {
+        self.blocks.warm(self.archive, || self.eras.pages(part)).map(|pages| pages.len())
+    }
+
     /// How many of its eras are also on the line of another.
     pub fn shared_with(&self, other: EraId) -> Result<u32> {
         if self.has(other)? {

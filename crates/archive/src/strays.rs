@@ -8,6 +8,11 @@ use crate::{Archive, EraId, Error, Manifest, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{FleetId, Hash};
 
+/// So many folders are searched at once, since a bucket takes a round trip for each listing.
+const SEARCHERS: usize = 16;
+/// So many first bytes are asked for in one call, which must end within a place's patience.
+const RANGES_MAX: usize = 64;
+
 /// The folders that have the objects.
 pub(crate) fn folders() -> impl Iterator<Item = String> {
     (0..=u8::MAX).map(|first| format!("objects/{first:02x}"))
@@ -38,23 +43,37 @@ impl Archive {
     ///
     /// It lists every object of every place, and reads one byte of each. `report` is told how many of the 256 folders are done.
     pub fn stray_tips(&self, fleet: FleetId, certified: &[EraId], report: impl Fn(u64, u64)) -> Result<Vec<EraId>> {
-        let (known, mut strays, total) = (self.manifests_up_to(certified)?, BTreeMap::new(), folders().count() as u64);
-        for (folder, done) in folders().zip(1..) {
-            let mut seen = BTreeSet::new();
-            for place in &self.places {
-                let mut objects = Vec::from_iter(place.objects_in(&folder)?);
-                objects.retain(|object| !known.contains(object) && seen.insert(*object));
-                for object in place.possible_manifests(&objects)? {
+        let (known, folders, mut strays) =
+            (self.manifests_up_to(certified)?, Vec::from_iter(folders()), BTreeMap::new());
+        for (batch, done) in folders.chunks(SEARCHERS).zip(1..) {
+            let found = std::thread::scope(|scope| {
+                let searchers =
+                    Vec::from_iter(batch.iter().map(|it| scope.spawn(|| self.strays_in(it, fleet, &known))));
+                searchers.into_iter().map(|it| it.join().expect("searching does not panic")).collect::<Result<Vec<_>>>()
+            });
+            strays.extend(found?.into_iter().flatten());
+            report((done * SEARCHERS) as u64, folders.len() as u64);
+        }
+        let followed = BTreeSet::from_iter(strays.values().flatten());
+        Ok(strays.keys().copied().filter(|era| !followed.contains(&era.manifest)).collect())
+    }
+
+    /// The eras whose manifests are in this folder and are not `known`, each with the id of the manifest before.
+    fn strays_in(&self, folder: &str, fleet: FleetId, known: &BTreeSet<Hash>) -> Result<Vec<(EraId, Option<Hash>)>> {
+        let (mut seen, mut strays) = (BTreeSet::new(), Vec::new());
+        for place in &self.places {
+            let mut objects = Vec::from_iter(place.objects_in(folder)?);
+            objects.retain(|object| !known.contains(object) && seen.insert(*object));
+            for some in objects.chunks(RANGES_MAX) {
+                for object in place.possible_manifests(some)? {
                     // No history can be had from an object that is sound in no place.
                     let bytes = Error::unless_lost(self.get(object))?.filter(|it| it.starts_with(&[kind::MANIFEST]));
                     let era = bytes.map(Manifest::parse).transpose()?.filter(|era| era.fleet() == fleet);
                     strays.extend(era.map(|era| (EraId::from(&era), era.previous())));
                 }
             }
-            report(done, total);
         }
-        let followed = BTreeSet::from_iter(strays.values().flatten());
-        Ok(strays.keys().copied().filter(|era| !followed.contains(&era.manifest)).collect())
+        Ok(strays)
     }
 
     /// The ids of the manifests of these eras and of all before them, as far as those can be read.

@@ -359,17 +359,17 @@ impl Export {
         self.format.print_saved(&self.output, &json!({"bytes": bytes, "era": archived.latest().era()}), described)
     }
 
-    /// A line that only goes on from the latest era is no reason to refuse, since a running fleet nearly always has one.
     fn require_every_line(&self, archived: &Archived) -> Result<()> {
         let mut strays = progress::here(|report| archived.stray_lines(report))
             .context("the objects cannot be searched for eras with no certificate, which --no-search goes without")?;
         strays.retain(|line| !self.lines.contains(&line.tip.manifest));
+        let mut options = String::new();
         for line in &strays {
-            output::tell(&format!("{line}. To include that history, give --line {}", line.tip.manifest));
+            let option = format!(" --line {}", line.tip.manifest);
+            output::tell(&format!("{line}. To include that history, add{option}"));
+            options.extend(archived.is_needed_for(line, &self.part)?.then_some(option));
         }
-        let options =
-            String::from_iter(strays.iter().filter(|it| it.is_fork).map(|it| format!(" --line {}", it.tip.manifest)));
-        ensure!(options.is_empty(), "the export could lack a hold or a finding of a rival line of eras: add{options}");
+        ensure!(options.is_empty(), "the export could lack a hold or a finding that the archive has: add{options}");
         Ok(())
     }
 }

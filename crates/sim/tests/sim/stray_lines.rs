@@ -54,4 +54,6 @@ fn eras_that_go_on_from_the_last_certificate_are_no_fork() {
     remove(&world, |name| name.starts_with("eras/") && *name > *format!("eras/{:010}", latest.era() - 2));
     let [stray] = &open(&world).stray_lines(&|_, _, _| {}).unwrap()[..] else { panic!("one line is found") };
     assert_eq!((stray.tip, stray.is_fork), ((&latest).into(), false));
+    let needs = |part: &str| open(&world).is_needed_for(stray, part).unwrap();
+    assert!(!needs("A-0") && (10..20).any(|index| needs(&format!("A-{index}"))));
 }

@@ -47,6 +47,13 @@ impl Archived {
         Ok(strays)
     }
 
+    /// Whether an export of this part must not go without that line. A running fleet nearly always has a line that is no fork, so
+    /// such a line matters only if it adds to the part's own lane.
+    pub fn is_needed_for(&self, line: &StrayLine, part: &str) -> Result<bool> {
+        let pages = |tip: &Manifest| self.archive.line(tip).pages_of(part).map_err(failed);
+        Ok(line.is_fork || pages(&self.uncertified(line.tip.manifest)?)? > pages(&self.latest)?)
+    }
+
     /// Nothing vouches for this manifest, so each pack that it leads to must be checked as a peer's is.
     pub(super) fn uncertified(&self, manifest: Hash) -> Result<Manifest> {
         let tip = self.archive.manifest(manifest).map_err(failed)?;
