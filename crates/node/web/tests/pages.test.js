@@ -692,8 +692,7 @@ test("the fleet's page tells what a tablet lost of its journal", async (context)
   const { other } = await ownFleet(context);
   const tablet = await other.enrol("tablet", "dropped");
   for (const text of ["first", "second", "third"]) await tablet.record("P", [{ kind: "note", text }]);
-  tablet.child.kill("SIGKILL");
-  await tablet.ended;
+  await tablet.stop("SIGKILL");
   const store = join(other.folder, "dropped", "store");
   for (const name of readdirSync(store).filter((name) => name.includes("journal"))) {
     const [path, bytes] = [join(store, name), readFileSync(join(store, name))];

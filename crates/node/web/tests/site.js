@@ -105,9 +105,10 @@ export class Node {
     await this.call("POST", "sync", JSON.stringify({ peer: peer.address }));
   }
 
-  async stop() {
+  /** @param {NodeJS.Signals} [signal] */
+  async stop(signal) {
     this.#isStopping = true;
-    this.child.kill();
+    this.child.kill(signal);
     await this.ended;
   }
 }
