@@ -5,6 +5,7 @@ use anyhow::{Context, Result, anyhow};
 use serde_json::{Value, json};
 use std::io::Read;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use twinlaw_node::Running;
@@ -16,6 +17,25 @@ use ureq::http::{Method, Request, request};
 /// alive, and has this long to say so.
 const ASKING_TIME: Duration = Duration::from_secs(5);
 const SILENT_TIME: Duration = Duration::from_secs(30);
+
+const VERSION_TIME: Duration = Duration::from_secs(2);
+
+/// The first node that has answered this command.
+static ANSWERED: OnceLock<Client> = OnceLock::new();
+
+/// What a command that has failed adds to its error if its node runs another release. Such a node may refuse a sound request, or
+/// leave something out of its answer, and no command makes up for that.
+pub fn other_release() -> Option<String> {
+    let (node, own) = (ANSWERED.get()?, env!("CARGO_PKG_VERSION"));
+    let request = node.agent.get(format!("{}/v1/status", node.origin)).header("Authorization", &node.authorization);
+    let mut answer = request.config().timeout_global(Some(VERSION_TIME)).build().call().ok()?;
+    let status: Value = serde_json::from_reader(answer.body_mut().as_reader()).ok()?;
+    let version = output::safe(status["version"].as_str().filter(|it| *it != own)?);
+    Some(format!(
+        "the node runs release {version}, and this command is of {own}. If the two have not understood each other, run the \
+         node and the command from the same program"
+    ))
+}
 
 /// An error that the node answered.
 #[derive(Debug, thiserror::Error, serde::Deserialize)]
@@ -96,6 +116,7 @@ impl Client {
     pub fn run(&self, request: request::Builder, body: impl AsSendBody) -> Result<Answer> {
         let watch = self.watch();
         let response = self.agent.run(request.body(body)?).context("the node did not answer")?;
+        ANSWERED.get_or_init(|| self.clone());
         let (head, body) = response.into_parts();
         let (status, answer) = (head.status, Answer { headers: head.headers, body: body.into_reader(), _watch: watch });
         if status.is_success() {

@@ -138,6 +138,7 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             format!("error: {error:#}").lines().for_each(output::tell);
+            output::warn(client::other_release());
             ExitCode::FAILURE
         }
     }

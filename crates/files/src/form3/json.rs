@@ -124,8 +124,7 @@ struct Step {
 #[derive(Deserialize)]
 pub(super) struct Counting {
     values: Vec<Counted>,
-    /// Nodes of earlier releases do not say.
-    dispositions: Option<Vec<Disposition>>,
+    dispositions: Vec<Disposition>,
 }
 
 #[derive(Deserialize)]
@@ -164,9 +163,7 @@ impl Trail {
         let steps = Vec::from_iter(entries.iter().flat_map(|entry| &entry.steps));
         let first_places: HashMap<_, _> =
             steps.iter().enumerate().rev().map(|(place, step)| (&step.id, place)).collect();
-        let mut dispositions = counting
-            .dispositions
-            .ok_or_else(|| Error::new("the node does not say which dispositions stand. Upgrade it first"))?;
+        let mut dispositions = counting.dispositions;
         dispositions.sort_by_key(|it| first_places.get(&it.id).copied());
         let mut trail =
             Self { entries, indexes, by_characteristic: HashMap::new(), counting: HashMap::new(), dispositions };

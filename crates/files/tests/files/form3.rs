@@ -382,5 +382,5 @@ fn a_node_that_is_silent_on_dispositions_gives_no_form() {
     let mut values: Value = serde_json::from_str(&part.values()).unwrap();
     assert_eq!(values.as_object_mut().unwrap().remove("dispositions"), Some(json!([])));
     let error = twinlaw_files::form3(&part.reading(), &part.trail(), &values.to_string(), None).unwrap_err();
-    assert!(error.to_string().contains("Upgrade it"), "{error}");
+    assert!(error.to_string().contains("dispositions"), "{error}");
 }
