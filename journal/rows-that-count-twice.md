@@ -1,0 +1,36 @@
+# The rows that still count twice
+
+**Problem.** Five known bugs saved one row twice. A plant now holds a part that rests on the spare copy of a struck value, so what is left is a wrong count, and a second finding to dispose of.
+
+## A time in the sheet's head
+
+Such a load has no row marks. Its call was named by its instants, so tablets in two zones saved no copies.
+
+| option | verdict |
+| --- | --- |
+| Give its rows row marks | A patch with a row mark is a copy by no other test. It would never meet an earlier release's load, in any zone. |
+| Join calls by two names in the laws | It needs new laws in both programs, and links between copies have [chained before](rows-read-in-two-ways.md). |
+| Name the call by its local times, at once | While a fleet rolls, an old and a new tablet in one zone would count every such sheet twice. |
+| **The same, once the fleet is finalised** | Chosen. In UTC the name is the one that it always was. |
+
+The cost is one new duplicate outside UTC: a sheet that was loaded before the fleet was finalised, and again after that at a tablet which lacks its part.
+That case dies out with the old sheets. The case of two zones would have stayed for good.
+
+## The limits
+
+In each, the tablet that loads the row lacks the first copy, and the plant later holds the same bytes in both histories.
+
+| limit | the row must count once | the row must count twice | why no refusal |
+| --- | --- | --- | --- |
+| An untimed row that only a carrier has, after a wipe | The grown log's first row is the one that the carrier has. | The log was begun anew, and a retest gave the same value. | It would last until every tablet has synced since the wipe, which is never if one is lost. |
+| A wipe under an earlier release | The tablet loaded the untimed row, and was wiped. That release left no sign. | The tablet was never wiped, and another had loaded an equal test. | It would stop every upgraded tablet that is offline. |
+| An earlier release's zone | It read `08:00` at +01:00, and stated no offset. This release reads the same file at +09:00. | Two machines in those zones each wrote that value at their own `08:00`. Only a stated offset lets the laws choose to join such rows. | The second tablet has no sign of the first load. |
+| A gauge's code, or a zone in a heading | One file was read in two ways. | Two files differed in just that gauge or that instant. No entry has its file's bytes. | The same |
+| A sheet from before the fleet was finalised | One sheet was named by its instants, and then by its local times. | Two sheets differed in text that no patch keeps, such as a report's number. | The same |
+
+With a time of day on the row, or with the same text, a carrier's copy counts once.
+
+## Unlisted words
+
+`thread torn` may be a shop's name for a feature, or a report of a defect, and the file is the same. A refusal of each unknown word would refuse most descriptions.
+A plan can demand its `description`, which then rejects any other text.
