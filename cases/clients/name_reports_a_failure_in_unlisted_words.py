@@ -7,7 +7,7 @@ the part is released.
 Right: each file is refused, or its part is not released. With CONTROL=1 the text is `thread damaged`.
 """
 
-# expect: fail
+# expect: limit
 
 from _bench import CONTROL, record
 

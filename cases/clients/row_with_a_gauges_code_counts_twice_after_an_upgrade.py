@@ -5,7 +5,7 @@ This release reads the row otherwise: it finds a code in the gauge, or a zone in
 Right: each part has as many values as one that only this release loaded. With CONTROL=1 this release does both loads.
 """
 
-# expect: fail
+# expect: limit
 
 # needs: earlier releases
 

@@ -3,7 +3,7 @@
 Right: each row counts once. The old row counts twice, since the plant knew of no earlier load.
 """
 
-# expect: fail
+# expect: limit
 
 import twin
 from nodes import wipe

@@ -3,7 +3,7 @@
 Right: the value counts once. With CONTROL=1 both tablets have this release.
 """
 
-# expect: fail
+# expect: limit
 # needs: earlier releases
 
 import os

@@ -24,7 +24,7 @@ pub use deep::{Deep, deep};
 pub use input::instant;
 pub use input::{
     BadInput, Bearing, Concern, Draft, Heard, News, Order, Place, TurningPoint, Verdict, Verdicts, Warning,
-    mark_as_keyed, mark_as_loaded, meet_recalls, parse_patches, seen_for,
+    mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time, meet_recalls, parse_patches, seen_for,
 };
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Rehearsal, Turn, explain, rehearse, turn_of};

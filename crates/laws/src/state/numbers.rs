@@ -2,6 +2,7 @@
 
 use super::State;
 use twinlaw_history::EffectId;
+use twinlaw_history::entry::Time;
 
 const PREFIX_BYTES: usize = 25;
 
@@ -64,6 +65,11 @@ impl Zone {
 
     pub fn mark(self) -> Option<EffectId> {
         Stated::<{ Zone::BYTE }>(self.0.into()).mark()
+    }
+
+    /// What a clock in this zone shows at an instant. With no zone, that is the instant.
+    pub fn local(self, at: Time) -> Time {
+        self.offset_ms().map_or(at, |offset_ms| Time::saturating_from_unix_ms(at.unix_ms() + offset_ms))
     }
 
     pub fn offset_ms(self) -> Option<i64> {

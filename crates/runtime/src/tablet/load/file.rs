@@ -1,6 +1,7 @@
 //! A file's drafts as rows, by part.
 
 use super::row::{Gatherer, Row, measure, series};
+use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use twinlaw_files::{Clock, EmptyRow, Outline};
 use twinlaw_history::cbor::{Codec, Writer};
@@ -49,7 +50,7 @@ impl<'a> File<'a> {
         shares
     }
 
-    fn zone(&self, draft: usize) -> Zone {
+    pub fn zone(&self, draft: usize) -> Zone {
         self.outline.places[draft].offset_s.map(Zone::with_offset).unwrap_or_default()
     }
 
@@ -82,9 +83,24 @@ impl<'a> File<'a> {
 
     /// All that was read from it but its name, with the lines, in their order.
     pub fn as_read(&self) -> Vec<(usize, Vec<u8>)> {
-        let patches = self.drafts.iter().zip(&self.outline.places).map(|(draft, place)| {
-            let mut bytes = draft.part.to_cbor();
-            Patch { source: None, ..draft.given() }.encode(&mut Writer::new(&mut bytes));
+        self.as_read_in(|_| Zone::default())
+    }
+
+    /// Whether some row has only the time of day of its table or job, and that names no zone.
+    pub fn has_a_local_time_in_its_head(&self) -> bool {
+        self.outline.places.iter().any(|it| it.clock == Clock::Inherited && it.offset_s.is_some())
+    }
+
+    /// The [hash of its rows](super::memory::Print) as a tablet in UTC reads them, which a tablet in any zone can tell.
+    pub fn rows_by_local_time(&self) -> [u8; 32] {
+        let rows = self.as_read_in(|draft| self.zone(draft));
+        rows.iter().fold(Sha256::new(), |hash, (_, row)| hash.chain_update(row)).finalize().into()
+    }
+
+    fn as_read_in(&self, zone_of: impl Fn(usize) -> Zone) -> Vec<(usize, Vec<u8>)> {
+        let patches = self.drafts.iter().zip(&self.outline.places).enumerate().map(|(index, (draft, place))| {
+            let (mut bytes, patch) = (draft.part.to_cbor(), draft.given());
+            Patch { source: None, at: zone_of(index).local(patch.at), ..patch }.encode(&mut Writer::new(&mut bytes));
             (place.line, bytes)
         });
         let empty = |it: &EmptyRow| (it.line, [it.part.to_cbor(), it.characteristic.to_cbor()].concat());

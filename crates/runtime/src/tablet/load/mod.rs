@@ -32,14 +32,16 @@ use file::File;
 use held::{REPLACED, Unmarked, nonce_of};
 use keyed::{Manner, Saved};
 use logs::Overlaps;
-use memory::{Known, Log, Memory};
+use memory::{Known, Log, Memory, Print};
 use refusal::Doubt;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce, Run};
-use twinlaw_laws::{Draft, LoadOption, Loading, RowTime, mark_as_keyed, mark_as_loaded, parse_patches};
+use twinlaw_laws::{
+    Draft, LoadOption, Loading, RowTime, mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time, parse_patches,
+};
 
 pub(crate) use forgotten::bears_on_loads;
 pub(crate) use logs::is_of_a_file;
@@ -179,7 +181,7 @@ impl Transaction<'_> {
             }
             self.check_unmarked_keys(&file)?;
         }
-        let nonces = self.nonces(&known);
+        let nonces = self.nonces(&known, &file);
         let found = self.compare(file, &known, &nonces)?;
         let file = File { outline, drafts: &drafts };
         self.forgot_until.map_or(Ok(()), |until| forgotten::check(&file, load.mode, &found, until))?;
@@ -359,7 +361,7 @@ impl Transaction<'_> {
         }
         stage.add(Call::of_drafts(self.withdrawals(&stand_ins, LOADED)?, None, self.now))?;
         if let Some((nonce, manner)) = first {
-            let (nonces, again) = (self.nonces(known), Load { mode: Mode::Again, ..self.load.clone() });
+            let (nonces, again) = (self.nonces(known, &file), Load { mode: Mode::Again, ..self.load.clone() });
             let found = Transaction { load: &again, ..*self }.compare(file, known, &nonces)?;
             self.mark(&mut drafts, (nonce, nonce == nonces.shared), manner, &found);
             self.settle_times(&mut drafts, &found.early);
@@ -382,7 +384,13 @@ impl Transaction<'_> {
     }
 
     fn mark(&self, drafts: &mut [Draft], (nonce, is_shared): (Nonce, bool), manner: Manner, found: &Findings) {
-        mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
+        let file = File { outline: self.outline, drafts };
+        if is_shared && self.goes_by_local_time(&file) {
+            let zones = Vec::from_iter((0..drafts.len()).map(|index| file.zone(index)));
+            mark_as_loaded_by_local_time(drafts, nonce, &zones, self.now);
+        } else {
+            mark_as_loaded(drafts, nonce, is_shared, self.replica.generation(), self.now);
+        }
         for &(index, mark, zone) in found.marks.iter().filter(|_| manner.has_row_marks) {
             drafts[index].set_row_mark(mark);
             drafts[index].zone = zone;
@@ -409,11 +417,18 @@ impl Transaction<'_> {
         }
     }
 
-    fn nonces(&self, known: &Known) -> Nonces {
+    /// Whether a shared load is named by its local times, so that tablets in two zones save copies. Earlier releases name it by
+    /// its instants, and would save no copy of this one even in the same zone.
+    fn goes_by_local_time(&self, file: &File<'_>) -> bool {
+        self.memory.snapshot.is_finalised() && file.has_a_local_time_in_its_head()
+    }
+
+    fn nonces(&self, known: &Known, file: &File<'_>) -> Nonces {
+        let rows = if self.goes_by_local_time(file) { file.rows_by_local_time() } else { known.print.rows };
         let writer = self.replica.identity.id().0;
         let written = |at_ns: i64| known.print.name("written nonce", &[&writer[..], &at_ns.to_be_bytes()].concat());
         Nonces {
-            shared: nonce_of(known.print.name("shared nonce", &[])),
+            shared: nonce_of(Print { rows, ..known.print }.name("shared nonce", &[])),
             own: nonce_of(known.print.name("own nonce", &writer)),
             written: self.load.written_at_ns.map(written).map(nonce_of),
         }
@@ -531,13 +546,7 @@ impl Transaction<'_> {
     }
 
     fn withdrawals(&self, lacking: &[(String, Vec<EntryId>)], text: &str) -> Result<Vec<Draft>> {
-        let source = &self.outline.name;
-        let withdrawal = |part, target: &EntryId| {
-            let target = target.to_string();
-            serde_json::json!({"kind": "correct", "part": part, "target": target, "text": text, "source": source})
-        };
-        let each = lacking.iter().flat_map(|(part, targets)| targets.iter().map(move |it| withdrawal(part, it)));
-        Ok(parse_patches(String::from_iter(each.map(|patch| format!("{patch}\n"))).as_bytes())?)
+        withdrawals(lacking, text, Some(&self.outline.name))
     }
 
     /// A value with no `at` would count as measured just now: after any recall of its gauge, and after any rework.
@@ -564,6 +573,15 @@ impl Transaction<'_> {
         let (old, new): (Vec<_>, Vec<_>) = drafts.into_iter().partition(|_| is_old.next() == Some(true));
         Ok((new, old))
     }
+}
+
+fn withdrawals(by_part: &[(String, Vec<EntryId>)], text: &str, source: Option<&str>) -> Result<Vec<Draft>> {
+    let withdrawal = |part, target: &EntryId| {
+        let target = target.to_string();
+        serde_json::json!({"kind": "correct", "part": part, "target": target, "text": text, "source": source})
+    };
+    let each = by_part.iter().flat_map(|(part, targets)| targets.iter().map(move |it| withdrawal(part, it)));
+    Ok(parse_patches(String::from_iter(each.map(|patch| format!("{patch}\n"))).as_bytes())?)
 }
 
 fn notes<'p>(parts: impl IntoIterator<Item = &'p str>, text: &str) -> Result<Vec<Draft>> {

@@ -302,3 +302,57 @@ fn a_log_that_drops_its_oldest_row_between_two_zones_keeps_each_failure() {
     shop.sync();
     assert_eq!(shop.open_findings("S1"), 3);
 }
+
+const JOB: &str = "Inspection Date:,2026-03-02 08:00:17\nSerial,Char,Value,Gauge\nS1,C1,10.01,G-3\nS1,C1,10.01,G-3\n";
+
+impl Shop {
+    /// Loads the job's sheet at a tablet that holds nothing but the decrees.
+    fn load_job_apart(&mut self, offset: &str, is_finalised: bool) {
+        self.change_tablet();
+        if is_finalised {
+            let decree = twinlaw_history::Item::Decree(twinlaw_history::Formats::FINALISED.decree());
+            let packs = twinlaw_history::seal_suffix(&self.site.root, None, vec![decree], false).unwrap();
+            let mut spool = self.tablet.store().spool();
+            packs.iter().for_each(|pack| spool.append_pack(pack.bytes()).unwrap());
+            admit(&self.tablet, verified(&self.tablet, spool));
+        }
+        self.options.utc_offset = offset.parse().ok();
+        assert_eq!(self.load("a.csv", JOB), 2);
+        self.sync();
+    }
+}
+
+#[test]
+fn a_sheet_with_its_time_in_its_head_counts_once_in_two_zones_and_a_recall_of_either_time_voids_it() {
+    for offsets in [["+01:00", "+09:00"], ["+09:00", "+01:00"]] {
+        let mut shop = Shop::with_plans(&["S1"]);
+        offsets.into_iter().for_each(|offset| shop.load_job_apart(offset, true));
+        assert_eq!(shop.counting("S1", "C1").0, 2);
+        shop.accept(json!({"kind": "recall", "gauge": "G-3", "since": "2026-03-02T05:00:00Z", "text": "dropped"}));
+        assert_eq!((shop.order(release("S1")), shop.counting("S1", "C1").0), ("missing-measurement", 0));
+    }
+}
+
+#[test]
+fn a_correction_of_such_a_sheets_zone_is_no_copy_of_the_values_that_it_withdraws() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    shop.load_job_apart("+09:00", true);
+    shop.options.utc_offset = "+01:00".parse().ok();
+    assert_eq!((shop.load_with("a.csv", JOB, Mode::Replace), shop.counting("S1", "C1").0), (2, 2));
+}
+
+#[test]
+fn in_utc_such_a_sheet_counts_once_across_the_finalising() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    [false, true].into_iter().for_each(|is_finalised| shop.load_job_apart("+00:00", is_finalised));
+    assert_eq!(shop.counting("S1", "C1").0, 2);
+}
+
+/// A limit: nothing shows that a load which is named by its instants had the text of one that is named by its local times.
+#[test]
+#[should_panic(expected = "the sheet counts twice")]
+fn outside_utc_such_a_sheet_counts_once_across_the_finalising() {
+    let mut shop = Shop::with_plans(&["S1"]);
+    [false, true].into_iter().for_each(|is_finalised| shop.load_job_apart("+01:00", is_finalised));
+    assert_eq!(shop.counting("S1", "C1").0, 2, "the sheet counts twice");
+}

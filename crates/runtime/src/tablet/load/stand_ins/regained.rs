@@ -4,7 +4,7 @@
 use super::super::gists::{Failures, Occasion, minute_of};
 use super::super::held::{self, Held, Standing, Unmarked};
 use super::super::memory::Memory;
-use super::{FORGOT, Kind, READ_AS, StandIn, draft, flagged_value, on_record};
+use super::{FORGOT, Kind, READ_AS, StandIn, flagged_value, on_record};
 use crate::read::extended;
 use crate::tablet::record::Call;
 use crate::tablet::stage::Stage;
@@ -90,7 +90,7 @@ impl Replica {
         let snapshot = stage.snapshot().clone();
         let memory = Memory { unsealed: &journal.unsealed, snapshot: &snapshot };
         parts.extend(journal.unsealed.lanes.keys().map(|part| part.to_string()));
-        let mut withdrawals = Vec::new();
+        let mut by_part = Vec::new();
         for part in &parts {
             let unsealed = journal.unsealed.lanes.get(part.as_str());
             let needless = self.with_passing_lane(part, &snapshot, |cached| {
@@ -106,10 +106,9 @@ impl Replica {
             // A part that cannot be read keeps its flags, and must not keep the tablet from loading files.
             let needless =
                 needless.inspect_err(|error| tracing::warn!(%error, part, "cannot check a refused file's flags"));
-            withdrawals.extend(needless.into_iter().flatten().filter_map(|id| {
-                draft(&serde_json::json!({"kind": "correct", "part": part, "target": id.to_string(), "text": REGAINED}))
-            }));
+            by_part.extend(needless.map(|flags| (part.clone(), flags)));
         }
+        let withdrawals = super::super::withdrawals(&by_part, REGAINED, None)?;
         let has_any = !withdrawals.is_empty();
         if has_any {
             let saved = stage.add(Call::of_drafts(withdrawals, None, Time::saturating_from_unix_ms(now_ms)))?.ids.len();

@@ -3,8 +3,6 @@
 Right: the value counts once. With CONTROL=1 the zones are the same.
 """
 
-# expect: fail
-
 import os
 
 import twin
