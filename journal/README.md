@@ -160,6 +160,8 @@ For a first look, read these in order:
 - [Showing a million entries in a browser](web-pages.md)
 - [The sample unit under a real systemd](service-unit.md)
 - [Nothing is both understood and dropped](nothing-dropped.md)
+- [Options that do nothing, plans' heats, and dates with two readings](options-plans-and-dates.md)
+- [The rows that still count twice](rows-that-count-twice.md)
 
 ## Testing and measuring
 

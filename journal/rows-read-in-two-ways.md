@@ -26,4 +26,4 @@ A corrected load would be a copy of the row that it withdraws. So a tablet gives
 **Cost.** A run of timed rows with no offset has 32 more bytes, and the fold keeps 24 for each marked row. A lane with two offsets, or with marked rows from before and after the upgrade, is not sifted.
 Two exports that give one hourly log of equal values in two local times now count one row too many.
 
-**Still open.** A sheet whose time is only in its head has no row marks, and its call is named by its instants. Naming the call by local times would part it from the same load by b026280d.
+A sheet whose time is only in its head has no row marks, and [needs another rule](rows-that-count-twice.md).

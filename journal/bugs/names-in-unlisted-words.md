@@ -24,4 +24,4 @@ A plan's words were considered as a witness. A machine's report seldom has them,
 | `P,C1,"pin, sherardized",10.00` | `P,C1,"pin, oxidized",10.00` |
 
 The first two pairs pass and the third is flagged. Flagging every description that is not understood would stop nearly every ordinary file. This is the limit on free text in `docs/guarantees.md`.
-`name_reports_a_failure_in_unlisted_words` and `description_of_an_unlisted_process_is_flagged` stay marked.
+`name_reports_a_failure_in_unlisted_words` is marked as a limit.
