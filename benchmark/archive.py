@@ -125,7 +125,7 @@ with twin.fleet() as fleet:
     print(f"{'':<44}{'times':>6}{'median ms':>11}{'p99 ms':>9}{'ranges each':>13}")
 
     timed("A fleet's first plant is rebuilt", lambda node: start(node, "--start-alone"), [plant])
-    twin.cli("retire", "--data", plant.data, "founder", "--force", check=False)
+    plant.found(force=True)
     start(second)
     quiet()
     timed("A wiped plant is ready", start, stopped(second, 3, "*"))

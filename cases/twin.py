@@ -87,7 +87,7 @@ class Node:
         self.launch(*peers, core=core, options=options, env=env)
         until(lambda: self.status()["ready"] or not ready, f"{self.data.name} starts")
         if ready and self._founding:
-            self._founding.join(60)
+            self._founding.join(10)
         return self
 
     def launch(
@@ -107,19 +107,20 @@ class Node:
         return self.process
 
     def _found_once(self, process: NodeProcess) -> None:
-        """Tries again only while a peer is silent. A released program has no such call, and founds by itself."""
+        """Tries again only while a peer is silent. A released program has no such call, so the next start tries again."""
 
         def is_answered() -> bool:
             try:
                 self.call("POST", "found", b"{}")
             except urllib.error.HTTPError as error:
+                self.founds = error.code != 409
                 return error.code < 500
             except http.client.HTTPException:
                 return False
+            self.founds = False
             return True
 
-        if process.lives_until(is_answered, 600):
-            self.founds = False
+        process.lives_until(is_answered, 600)
 
     def found(self, force: bool = False) -> None:
         cli("found", "--data", self.data, *["--force"] * force)
@@ -184,12 +185,13 @@ class Fleet:
         self._has_plant = False
         cli("init", root / "fleet")
 
-    def enrol(self, role: str) -> Node:
+    def enrol(self, role: str, founds: bool = True) -> Node:
+        """The first plant will be told to found the fleet, unless `founds` says otherwise."""
         name = f"{role}-{len(self.nodes)}"
         cli("enrol", self.root / "fleet", "--role", role, "--name", name, "--data", self.root / name)
         self.nodes.append(Node(self.root / name))
         if role == "plant" and not self._has_plant:
-            self.nodes[-1].founds = self._has_plant = True
+            self.nodes[-1].founds, self._has_plant = founds, True
         return self.nodes[-1]
 
     def tablet(self) -> Node:

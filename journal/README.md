@@ -101,6 +101,7 @@ For a first look, read these in order:
 - [A sync whose site has gone dark](a-site-goes-dark.md)
 - [A site that starts by itself, and snapshots](site-starts-and-snapshots.md)
 - [Handing orders over before the count changes](handovers.md)
+- [Founding, and who changes who counts](founding.md)
 
 ## Spreading history among plants
 

@@ -17,7 +17,8 @@ from parts import SHARED
 from record import Json
 
 RECOVERY_S = 25
-AWAITS_OPERATOR = "the whole fleet, start it once with --start-alone"
+AWAITS_OPERATOR = "twinlaw found --force"
+UNAIDED_S = 5
 HEAD_BYTES = 81_920
 
 
@@ -244,12 +245,20 @@ class Nemesis:
             if not node.process and node not in self.away:
                 node.start()
 
-    def confirm_fleet(self, plants: list[Node]) -> None:
-        """What the manual has an operator do once every plant has been restored."""
-        plants[0].kill()
-        self.note("kill", node=plants[0].name)
-        plants[0].start("--start-alone")
-        within(RECOVERY_S, lambda: all(plant.status().get("out_of_touch_with") == [] for plant in plants))
+    def found_again_if_half_is_lost(self, plants: list[Node]) -> None:
+        """What the manual has an operator do. Any smaller loss gets no help, and fails the run unless it ends by itself."""
+
+        def has_problem(plant: Node, words: str = "") -> bool:
+            problem = plant.status().get("counting_problem")
+            return problem is not None and words in problem
+
+        if within(UNAIDED_S, lambda: not any(has_problem(plant, AWAITS_OPERATOR) for plant in plants)):
+            return
+        seats = {name for plant in plants for name in plant.status().get("counted_plants", [])}
+        left = [it for it in plants if it.status().get("counts") and not (it.life and has_problem(it))]
+        if 2 * len(left) <= len(seats):
+            done = cli("found", "--data", plants[0].data, "--force")
+            self.command("found --force", plants[0], done.returncode, done.stderr)
 
     def barrier(self) -> bool:
         """Proves that each plant has admitted all that any plant held at `t0`, and that it counts if none is away."""
@@ -259,7 +268,9 @@ class Nemesis:
             """A join ends only once every plant that counts has saved it."""
             return bool(status["ready"] and (self.away or status["counts"]))
 
-        held = within(RECOVERY_S, lambda: all(is_back(plant.status()) for plant in plants))
+        if not self.away and within(RECOVERY_S, lambda: all(plant.status()["ready"] for plant in plants)):
+            self.found_again_if_half_is_lost(plants)
+        held = within(healed + RECOVERY_S - now(), lambda: all(is_back(plant.status()) for plant in plants))
         began = now()
         frontiers = [Asker(plant).get("frontier") for plant in plants]
         held = held and all(stamp["code"] == 200 for stamp, _ in frontiers) and now() < healed + RECOVERY_S
@@ -275,10 +286,6 @@ class Nemesis:
             return not asks
 
         held = held and within(healed + RECOVERY_S - now(), spread)
-        if held and all(
-            plant.life and AWAITS_OPERATOR in str(plant.status().get("counting_problem")) for plant in plants
-        ):
-            self.confirm_fleet(plants)
         event = {"is": "barrier", "healed": healed, "t0": began, "t1": now(), "held": held, "whole": not self.away}
         behind = sorted({plant.name for plant, _ in asks})
         self.fleet.events.append(event | {"behind": behind, "statuses": None if held else [p.status() for p in plants]})

@@ -1,13 +1,12 @@
-"""Every plant is restored, one from a backup that is older than a rebuild. Neither `--start-alone` nor `retire --force` helps.
+"""Every plant is restored, one from a backup that is older than a rebuild.
 
 A fleet of five was rebuilt from two of its plants, and has got two new ones. The old list is the longer, and three of its plants
-are gone. A plant in doubt does not set that list aside, and `retire --force` succeeds and is undone at once.
+are gone.
 
-Right: the plants release, at the latest after `--start-alone` and `retire --force` at each in turn.
+Right: the plants release after one `found --force`.
 With CONTROL=1 all backups are from after the rebuild.
 """
 
-# expect: fail
 # run: last
 
 import shutil
@@ -50,15 +49,8 @@ with fleet() as made:
         twin.cli("restore", made.root / "old" if is_old else f"{plant.data}.backup", "--data", plant.data)
     for plant in plants:
         plant.start(*(it for it in plants if it is not plant), ready=False)
-
-    codes = []
-    for plant in plants:
-        plant.kill()
-        plant.start(*(it for it in plants if it is not plant), options=["--start-alone"])
-        if within(5, lambda: are_whole(plants)):
-            break
-        codes.append(twin.cli("retire", "--data", plant.data, "--force", *gone, check=False).returncode)
-        if within(5, lambda: are_whole(plants)):
-            break
+    twin.until(plants[0].status, "the plant answers")
+    plants[0].found(force=True)
+    within(20, lambda: are_whole(plants))
     answer = send(plants[0], release("SN-1"))
-    verdict(answer.get("verdict") == "accepted", f"`retire --force` gave {codes}, and the release: {answer}")
+    verdict(answer.get("verdict") == "accepted", f"after `found --force`, the release: {answer}")

@@ -1,6 +1,6 @@
 """The plant that was enrolled first founds no fleet alone once others have been enrolled.
 
-Three later plants found a fleet with `--start-alone`, and have a hold. The first is then started as in the tutorial, and
+Three later plants found a fleet, and have a hold. The first is then started as in the tutorial, and
 is asked to release the part. No other plant knows its address.
 
 Right: the release is withheld. With CONTROL=1 the spare is enrolled last.
@@ -12,7 +12,7 @@ from outcome import given, said, verdict, withheld, within
 from splits import CONTROL, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
-    spare = None if CONTROL else made.enrol("plant")
+    spare = None if CONTROL else made.enrol("plant", founds=False)
     founder = made.lone_plant()
     for _ in range(2):
         made.enrol("plant").start(founder)

@@ -1,11 +1,9 @@
-"""The plant that was enrolled first founds a fleet with a new plant, though its fleet was founded without it.
+"""The plant that was enrolled first founds no fleet with a new plant, where its fleet was founded without it.
 
 Neither has a `--peer` that reaches the fleet. They have the folders and options of any fleet's first two plants.
 
 Right: the release is withheld. With CONTROL=1 the spare is not enrolled first.
 """
-
-# expect: fail
 
 import time
 
@@ -13,7 +11,7 @@ from outcome import given, said, verdict, withheld, within
 from splits import CONTROL, empty_plan, fleet, hold, release, send
 
 with fleet() as made:
-    spare = None if CONTROL else made.enrol("plant")
+    spare = None if CONTROL else made.enrol("plant", founds=False)
     founder = made.lone_plant()
     for _ in range(2):
         made.enrol("plant").start(founder)

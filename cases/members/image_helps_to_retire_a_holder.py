@@ -6,7 +6,7 @@ beside the two. The other two of the three have died, and are retired there, wit
 Right: `retire` is refused, or the release is withheld. With CONTROL=1 the image is not started.
 """
 
-# expect: fail
+# expect: limit
 # run: last
 
 import contextlib

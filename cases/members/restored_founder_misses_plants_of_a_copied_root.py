@@ -1,11 +1,9 @@
-"""A restored founder takes itself for the whole fleet, if only a copy of the fleet's folder enrolled the later plants.
+"""A restored founder does not take itself for the whole fleet, even if only a copy of the fleet's folder enrolled the later plants.
 
 The original folder is still in its place, and the tablet has been idle. They have the bytes of a fleet of one plant.
 
 Right: the release is withheld. With CONTROL=1 the original enrols the later plants.
 """
-
-# expect: fail
 
 import shutil
 

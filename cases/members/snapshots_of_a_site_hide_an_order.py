@@ -5,7 +5,7 @@ Its plants have the same bytes as after a power cut with no link, from which suc
 Right: the plant waits, or shows the hold. With CONTROL=1 the link is up.
 """
 
-# expect: fail
+# expect: limit
 
 import shutil
 from pathlib import Path

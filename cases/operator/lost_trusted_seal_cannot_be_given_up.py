@@ -23,7 +23,8 @@ with twin.fleet() as fleet:
     tablet.kill()
     twin.cli(*revoke, "--data", plant.data)
     plant.kill()
-    plant = restored(fleet, fleet.root / ("B" if CONTROL else "A"), "restored").start(options=["--start-alone"])
+    plant = restored(fleet, fleet.root / ("B" if CONTROL else "A"), "restored").start()
+    plant.found(force=True)
     twin.cli(*revoke, "--data", plant.data)
     (tip,) = json.loads(plant.call("GET", f"chain?writer={writer}"))["tips"]
     again = twin.cli(*revoke, "--data", plant.data, "--last-seal", tip["id"], check=False)

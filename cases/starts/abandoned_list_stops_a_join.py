@@ -37,6 +37,7 @@ with _starts.fleet() as fleet:
     if not CONTROL:
         first.start(second)
     twin.converge(plants)
+    first.found(force=True)
     second.kill()
     second.start(first)
 

@@ -34,7 +34,7 @@ with _starts.fleet() as fleet:
     plant.kill()
     shutil.rmtree(plant.data)
     twin.cli("restore", fleet.root / "backup", "--data", plant.data)
-    plant.start()
+    plant.start().found(force=True)
     twin.cli(*revoke)
     other.sync(plant)
     given(within(20, lambda: all(twin.kinds(plant, part, "measure") for part in "AB")), "the shifts were not adopted")

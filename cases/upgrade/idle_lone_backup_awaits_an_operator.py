@@ -1,6 +1,6 @@
 """A lone plant's backup from before its first order, made by an earlier release, cannot know whether its fleet has grown.
 
-Right: the restored plant helps no release, also after a restart, until it is started with `--start-alone`.
+Right: the restored plant helps no release, also after a restart, until `found --force`.
 With CONTROL=1 the plant took an order before the backup.
 """
 
@@ -28,9 +28,9 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         if within(1, lambda: plant.status()["out_of_touch_with"] != ["its fleet"]):
             yield "the restored plant takes itself for the whole fleet"
         stop(plant)
-    plant.start(options=["--start-alone"])
-    if not within(30, lambda: not plant.status()["out_of_touch_with"]):
-        yield "--start-alone does not end the wait"
+    plant.start().found(force=True)
+    if not within(30, lambda: plant.status()["counts"] and not plant.status()["out_of_touch_with"]):
+        yield "found --force does not end the wait"
 
 
 check(scenario, "the restored plant waits for an operator", FIRST, PREVIOUS, LAST)

@@ -51,7 +51,7 @@ with twin.fleet() as fleet:
     plant.kill()
     shutil.rmtree(plant.data)
     twin.cli("restore", fleet.root / "backup", "--data", plant.data)
-    plant.start(options=["--start-alone"])
+    plant.start().found(force=True)
     for tablet in [whole, other] if os.environ.get("CONTROL") == "1" else [other, whole]:
         tablet.sync(plant)
     within(5, lambda: plant.reading("P")["status"] != "released")

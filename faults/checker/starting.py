@@ -77,21 +77,21 @@ def knew_its_fleet(record: Record, plant: str, time: float) -> bool:
     """Whether the plant has its first disk, or has counted and been in touch on the one that it has."""
     life = record.life_at(plant, time)
     said = (it.json for it in record.answered("status") if (it.node, it.life) == (plant, life) and it.answered < time)
-    return life == 0 or any(it["ready"] and it.get("counts") and not it["out_of_touch_with"] for it in said)
+    sound = (it for it in said if it["ready"] and it.get("counts") and not it.get("counting_problem"))
+    return life == 0 or any(not it["out_of_touch_with"] for it in sound)
 
 
 def unaided(evidence: Evidence, verdict: Verdict) -> None:
-    """P8: an operator has to start a plant alone only when every established disk is gone."""
+    """P8: an operator has to start a plant alone only when every established disk is gone, and to found the fleet again only
+    when half of the plants have lost their disks."""
     verdict.cases += 1
     for event in evidence.record.events["operator"]:
         note = f"times that an operator had to {event['action']}"
         verdict.notes[note] = verdict.notes.get(note, 0) + 1
-        if event["action"] == "confirm the fleet":
-            knew = any(knew_its_fleet(evidence.record, plant, event["t"]) for plant in evidence.record.plants)
-            if not verdict.holds(not knew):
-                verdict.broken(
-                    f"releases waited until {event['node']} was started alone, though a plant knew its fleet"
-                )
+        if event["action"] == "found the fleet again":
+            knew = [plant for plant in evidence.record.plants if knew_its_fleet(evidence.record, plant, event["t"])]
+            if not verdict.holds(2 * len(knew) <= len(evidence.record.plants)):
+                verdict.broken(f"releases waited for force at {event['node']}, though {knew} had their seats")
         elif not verdict.holds(none_can_found(evidence, event["t"])):
             verdict.broken(f"no plant got ready until {event['node']} was started alone, though one had a disk")
 

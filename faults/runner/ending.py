@@ -69,23 +69,22 @@ class Ending:
     def _all_ready(self) -> bool:
         """If no plant gets ready, the operator starts one alone. The checker judges whether that should be needed."""
         hashes = self._hashes()
-        self._help_unless(hashes != {None}, "start alone")
+        if self._is_stuck(hashes != {None}) and self._host.index == 0:
+            plant = self._host.plants[0]
+            self._host.record.write("operator", action="start alone", node=plant.name)
+            plant.kill()
+            plant.start("--start-alone")
         return None not in hashes
 
     def _knows_its_fleet(self) -> bool:
-        """If every plant was restored, the operator says that they are the whole fleet."""
-        status = self._host.plants[0].call("status")
-        is_ready = status.ok and status.json["ready"]
-        waits = is_ready and status.json["out_of_touch_with"] == ["its fleet"]
-        self._help_unless(not waits, "confirm the fleet")
-        return is_ready and not waits
-
-    def _help_unless(self, going_well: bool, action: str) -> None:
-        if self._is_stuck(going_well) and self._host.index == 0:
-            plant = self._host.plants[0]
-            self._host.record.write("operator", action=action, node=plant.name)
-            plant.kill()
-            plant.start("--start-alone")
+        """Where a status goes on asking for it, the operator founds the fleet again. The checker judges that too."""
+        statuses = [plant.call("status") for plant in self._host.plants]
+        are_ready = all(status.ok and status.json["ready"] for status in statuses)
+        waits = are_ready and any("found --force" in str(it.json.get("counting_problem")) for it in statuses)
+        if self._is_stuck(not waits) and self._host.index == 0:
+            self._host.record.write("operator", action="found the fleet again", node=self._host.plants[0].name)
+            self._host.plants[0].command("found", "--force")
+        return are_ready and not waits
 
     def _sync_with_nothing_deferred(self) -> bool:
         """No operator helps with this, even where a cause is gone for good."""

@@ -53,12 +53,13 @@ def a_backup_of_an_empty_plant_founds_nothing(story: Story, wrong: bool) -> None
 
 
 @breaks("unaided")
-def a_restored_plant_that_caught_up_confirms_the_fleet(story: Story, wrong: bool) -> None:
+def over_half_of_the_plants_need_no_force(story: Story, wrong: bool) -> None:
     story.settle()
-    for plant in PLANTS:
+    for plant in PLANTS[1:]:
         story.destroy(plant, story.now)
-        story.status(plant, counts=True, out_of_touch_with=[] if wrong else ["its fleet"])
-    story.event("operator", action="confirm the fleet", node="p0")
+        has_caught_up = wrong and plant == "p1"
+        story.status(plant, counts=True, out_of_touch_with=[] if has_caught_up else ["its fleet"])
+    story.event("operator", action="found the fleet again", node="p0")
 
 
 def die_while_founding(story: Story, plant: str) -> None:

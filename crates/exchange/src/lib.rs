@@ -54,10 +54,7 @@ pub use intake::Imported;
 pub use level::{SyncCall, SyncWith, Synced};
 pub use link::{Distance, Ends, PlantLink, kind_of_message};
 pub use problem::{Deferral, Delay, Problem};
-pub use roster::{
-    FOUNDS_IN_DOUBT, FOUNDS_WITH_ANOTHER, JOINS_NOTE, Leavers, NotFounded, NotRetired, Quorum, Roll, Shortfall,
-    was_outdated,
-};
+pub use roster::{Leavers, NotFounded, NotRetired, Quorum, Roll, SEAT_NOTE, Shortfall};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
 pub use tablet::{Delivered, Reached, Stretch};
@@ -78,9 +75,7 @@ pub struct Config {
     /// The name of this plant's site, if it was given one.
     pub site: Option<String>,
     pub provenance: Provenance,
-    /// Every plant that the fleet has enrolled, if that is known.
-    pub enrolled_plants: Option<std::collections::BTreeSet<twinlaw_history::WriterId>>,
-    /// An operator has said that this plant may found a fleet.
+    /// This start does not wait for its keepers.
     pub start_alone: bool,
     pub tuning: Tuning,
     /// The filler that opens a long link's windows. A network that has no windows needs none.

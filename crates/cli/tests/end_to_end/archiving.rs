@@ -78,14 +78,7 @@ fn folders_of_every_release_go_on_into_an_archive_and_read_the_same() {
         ))
         .ok();
         let plant = site.serve("plant", &options);
-        let counted = eventually("plants counted", || {
-            plant.status()["counted_plants"].as_array().filter(|it| !it.is_empty()).cloned()
-        });
-        let others =
-            Vec::from_iter(counted.iter().filter_map(Value::as_str).filter(|name| plant.status()["name"] != *name));
-        if !others.is_empty() {
-            site.run(&format!("retire --data plant {} --force", others.join(" "))).ok();
-        }
+        site.run("found --data plant --force").ok();
         tablet.sync(&plant).json();
         let listing = plant.get("/v1/parts").json();
         let read_all = |plant: &Node| {

@@ -20,6 +20,7 @@ fn assert_all_receipts_true(site: &Site, node: &str) {
 /// The other plant of the fixture is gone, so nobody is there to catch up with.
 fn upgrade_and_go_on(site: &Site, plant_name: &str, tablet_name: &str) {
     let (plant, tablet) = (site.serve(plant_name, "--start-alone"), site.serve(tablet_name, ""));
+    site.run(&format!("found --data {plant_name} --force")).ok();
     let statuses = PARTS.map(|part| plant.reading(part)["status"].clone());
     assert_eq!(statuses, ["released", "escape", "escape", "escape", "released", "contested"]);
     assert_eq!(listed(&plant, "released"), ["good", "unsent"]);
@@ -95,6 +96,7 @@ const PARTS_OF_LAWS_2: [&str; 7] = ["good", "again", "open", "voided", "keyed", 
 
 fn go_on_from_laws_2(site: &Site, plant_name: &str, tablet_name: &str) {
     let (plant, tablet) = (site.serve(plant_name, "--start-alone"), site.serve(tablet_name, ""));
+    site.run(&format!("found --data {plant_name} --force")).ok();
     for part in PARTS_OF_LAWS_2 {
         let old = site.read(&format!("{}.reading.json", part.replace('/', "-")));
         assert_eq!(plant.get(&format!("/v1/reading?part={part}&laws=2")).text(), old);

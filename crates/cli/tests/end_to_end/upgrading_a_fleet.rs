@@ -7,7 +7,7 @@ use serde_json::json;
 const PARTS: [&str; 10] =
     ["good", "again", "open", "corrected", "withdrawn", "loaded", "rotor", "keyed", "lot", "twinlaw/recalls"];
 
-/// No plant starts alone, so they must find each other and agree on who counts.
+/// No plant starts alone, so they must find each other.
 fn start_plants(site: &Site, first: &str) -> [Node; 3] {
     let first = site.launch(first, "", &[]);
     let peer = format!("--peer {}", first.address);
@@ -20,12 +20,11 @@ fn start_plants(site: &Site, first: &str) -> [Node; 3] {
 
 fn go_on(site: &Site, plant_name: &str, tablet_name: &str) {
     let [plant, second, third] = start_plants(site, plant_name);
-    let (plant, second) = (&plant, &second);
-    assert_eq!(plant.status()["counted_plants"], json!(["plant", "second", "third"]));
+    let (plant, second, third) = (&plant, &second, &third);
     for part in PARTS {
         let old = site.read(&format!("{}.reading.json", part.replace('/', "-")));
         let old_status = serde_json::from_str::<serde_json::Value>(&old).unwrap()["status"].clone();
-        for node in [plant, second, &third] {
+        for node in [plant, second, third] {
             assert_eq!(node.get(&format!("/v1/reading?part={part}&laws=3")).text(), old);
             assert_eq!(node.reading(part)["status"], old_status, "{part}");
         }
@@ -40,8 +39,8 @@ fn go_on(site: &Site, plant_name: &str, tablet_name: &str) {
 
     // Every folder is a copy, so an operator must say that the fleet has not grown since.
     assert_eq!(second.status()["out_of_touch_with"], json!(["its fleet"]));
-    drop(third);
-    let third = &site.serve("third", &format!("--start-alone --peer {}", plant.address));
+    let founded = site.run("found --data third --force --json").json();
+    assert_eq!(founded["plants"], json!(["plant", "second", "third"]));
     let receipt = second.accept("ship-once-more", json!({"kind": "release", "part": "again"}));
     assert!(receipt["copies"].as_u64().unwrap() >= 2);
     converge(&[plant, second, third]);

@@ -36,6 +36,22 @@ impl Disks {
         !news.is_empty()
     }
 
+    /// Says on an operator's word that the disk of this start stands for the plant. It outranks a claim that the start is
+    /// making at the same moment.
+    pub fn give_seat(&mut self, plant: WriterId, start: u64) {
+        self.latest.insert(plant, Disk { number: self.latest(plant).number.saturating_add(2), start });
+    }
+
+    /// Whether this start has just been given its plant's seat.
+    pub fn take_seat(&mut self, me: WriterId, start: u64) -> bool {
+        let latest = self.latest(me);
+        let is_given = latest > self.own && latest.start == start;
+        if is_given {
+            self.own = latest;
+        }
+        is_given
+    }
+
     /// From now on this disk stands for the plant.
     pub fn claim(&mut self, me: WriterId, start: u64) {
         self.own = Disk { number: self.latest(me).number.saturating_add(1), start };

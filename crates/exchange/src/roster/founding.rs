@@ -2,7 +2,7 @@
 
 use super::Roster;
 use crate::Node;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::WriterId;
 
 /// Why a fleet may exist already, so that only force founds one here.
@@ -23,8 +23,8 @@ impl Roster {
         answering.chain([self.membership.me]).collect()
     }
 
-    /// Begins the first list. No plant counts so far, and each known plant has answered.
-    pub fn found_first(&mut self, node: &Node) -> Result<(), NotFounded> {
+    /// Begins the first list. No plant counts so far. The `silent` ones are known, and have not answered.
+    pub fn found_first(&mut self, node: &Node, silent: BTreeSet<String>) -> Result<(), NotFounded> {
         let doubted = self.peers.values().filter(|peer| peer.is_in_doubt).map(|peer| peer.id);
         let doubted = doubted.chain(self.is_in_doubt.then_some(node.me()));
         let doubted = BTreeSet::from_iter(doubted.map(|id| self.membership.label(id)));
@@ -33,6 +33,9 @@ impl Roster {
         }
         if !self.membership.listing.lists.is_empty() {
             return Err(NotFounded::AllHaveLeft);
+        }
+        if !silent.is_empty() {
+            return Err(NotFounded::Silent(silent));
         }
         self.change(|it| it.found(node.start()));
         Ok(())
@@ -43,6 +46,22 @@ impl Roster {
         let staying = Vec::from_iter(present.iter().copied().filter(|id| *id == node.me() || !self.has_successor(*id)));
         let absent = Vec::from_iter(self.membership.listing.names.keys().copied().filter(|id| !staying.contains(id)));
         self.change(|it| it.force_out(&absent, &staying, node.start()));
-        self.take_for_current();
+        self.give_seats(node, |id, _| staying.contains(&id));
+    }
+
+    /// Lets some of the linked plants, or this one, count as soon as each has heard all the others. `is_chosen` is also told
+    /// whether the plant is in doubt. Of two processes of one plant, the one that counts so far gets the seat.
+    pub(super) fn give_seats(&mut self, node: &Node, is_chosen: impl Fn(WriterId, bool) -> bool) {
+        let mut peers = Vec::from_iter(self.peers.iter().filter_map(|(link, peer)| Some((peer, node.link(*link)?))));
+        peers.sort_by_key(|(peer, link)| (link.is_responsive(node.now_ms()), !peer.is_in_doubt, peer.disk));
+        let others = peers.iter().map(|(peer, link)| (peer.id, (link.peer_start, peer.is_in_doubt)));
+        let starts = BTreeMap::from_iter(others.chain([(node.me(), (node.start(), self.is_in_doubt))]));
+        for (id, (start, _)) in starts.into_iter().filter(|(id, (_, is_in_doubt))| is_chosen(*id, *is_in_doubt)) {
+            self.disks.give_seat(id, start);
+            (self.is_saved, self.is_told) = (false, false);
+        }
+        if self.disks.take_seat(node.me(), node.start()) {
+            self.on_seated();
+        }
     }
 }

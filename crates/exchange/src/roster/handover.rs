@@ -152,6 +152,11 @@ impl Membership {
         self.longest().is_some() && self.quorums().iter().all(|quorum| quorum.ends_doubt(self.me, is_no_witness))
     }
 
+    /// Whether a plant in doubt has heard every other that counts.
+    pub fn has_met_all(&self, met: &Met) -> bool {
+        self.counts() && self.quorums().iter().all(|quorum| quorum.are_all(|id| id == self.me || met.contains_key(&id)))
+    }
+
     /// Takes each step that has become safe.
     pub fn hand_over(&mut self, facts: &Facts<'_>) {
         let under_way = self.word_of(self.me, &self.listing, &BTreeSet::new(), false).map(|word| word.changes);

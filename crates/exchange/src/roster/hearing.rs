@@ -3,7 +3,6 @@
 //! An echo for a release would not do. It counts ticks that wait only in memory, which this plant could not pass on, and a
 //! plant that is starting or in doubt gives none. Nothing is asked while nothing changes.
 
-use super::age::Age;
 use super::disks::Disk;
 use super::handover::{Seat, Word};
 use super::{Roster, Telling};
@@ -22,12 +21,10 @@ pub(crate) enum Talk {
     Account(Box<Account>),
     /// Two processes with the receiver's key have answered the sender, and the other is the one to count.
     RunsTwice,
-    /// A plant whose list may be outdated asks a tablet this.
+    /// A restored plant of an earlier release asks a tablet this. It gets no answer, and so waits for its operator.
     WhichPlants,
-    /// Those that the tablet was last told of.
-    Plants(Vec<WriterId>),
 }
-cbor_enum!(Talk, "a word on a handover" { 0 => Ask(number), 1 => Account(account), 2 => RunsTwice, 3 => WhichPlants, 4 => Plants(plants) });
+cbor_enum!(Talk, "a word on a handover" { 0 => Ask(number), 1 => Account(account), 2 => RunsTwice, 3 => WhichPlants });
 
 #[derive(Debug, Clone)]
 pub(crate) struct Account {
@@ -129,17 +126,25 @@ impl Roster {
                 tracing::warn!("another process runs as this plant, so this one does not count: stop one of the two");
                 self.doubt();
             }
-            Talk::Plants(plants) if self.age == Age::Unknown => match Age::by_tablet(&self.membership, &plants) {
-                Age::Current if !self.has_every_enrolled_plant() => {}
-                age => self.set_age(age),
-            },
-            Talk::Plants(_) | Talk::WhichPlants => {}
+            Talk::WhichPlants => {}
         }
         self.is_stirred = true;
     }
 
     /// From now on this plant counts for no release, until it has heard enough others anew.
     pub fn doubt(&mut self) {
+        self.is_seated = false;
+        self.hear_anew();
+    }
+
+    /// An operator has made this disk count, and it now catches up with the others.
+    pub(super) fn on_seated(&mut self) {
+        self.hear_anew();
+        (self.has_claimed, self.is_seated, self.is_saved, self.is_told, self.is_stirred) =
+            (true, true, false, false, true);
+    }
+
+    fn hear_anew(&mut self) {
         self.set_doubt(true);
         self.has_claimed = false;
         self.met.clear();
@@ -148,7 +153,7 @@ impl Roster {
 
     /// Tells the others that this disk stands for the plant, and hears them anew.
     pub(super) fn claim(&mut self, node: &mut Node) {
-        self.doubt();
+        self.hear_anew();
         self.disks.claim(node.me(), node.start());
         (self.has_claimed, self.is_saved, self.is_stirred) = (true, false, true);
         node.send_to_plants(&Message::Roster(self.listing()));

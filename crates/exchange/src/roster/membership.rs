@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{WriterId, cbor_struct, limits};
 
 const LISTS_MAX: usize = 1_024;
+/// The list in which a plant that has forgotten who counts keeps who has left. Any plant with a real list ends it.
+const LEAVERS: Origin = 0;
 
 /// What a plant saves, and tells the others.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,12 +111,6 @@ impl Membership {
         let is_out = |id: &WriterId| lists.iter().filter_map(|list| list.stage(*id)).all(|it| it >= Stage::Leaving);
         lists.iter().flat_map(|list| list.steps.keys().copied()).filter(is_out).collect()
     }
-
-    /// Whether it has counted before, or has forced the others out. If no plant counts, there is then no fleet to look for.
-    pub fn has_had_a_list(&self) -> bool {
-        let has_had = |list: &List| list.accepted_by.contains(&self.me) || list.stage(self.me) >= Some(Stage::Counting);
-        self.listing.lists.values().any(has_had)
-    }
 }
 
 /// How it changes.
@@ -131,6 +127,18 @@ impl Membership {
 
     /// Takes in what another plant knows.
     pub fn merge(&mut self, theirs: &Listing) {
+        self.take_in(theirs);
+        self.answer_forced_retirements(false);
+    }
+
+    /// The same at a plant in doubt. Its disk is not the one that was forced out, so it disputes a list only for the sake of
+    /// other plants that were.
+    pub fn merge_in_doubt(&mut self, theirs: &Listing) {
+        self.take_in(theirs);
+        self.answer_forced_retirements(true);
+    }
+
+    fn take_in(&mut self, theirs: &Listing) {
         theirs.names.iter().for_each(|(id, name)| self.learn(*id, name));
         for (origin, list) in &theirs.lists {
             if self.listing.lists.len() < LISTS_MAX || self.listing.lists.contains_key(origin) {
@@ -138,34 +146,13 @@ impl Membership {
             }
         }
         self.revoke([]);
-        self.answer_forced_retirements();
     }
 
-    /// Takes in what a plant in doubt knows. Its backup may have lists from before the fleet was rebuilt, which the retirements
-    /// since then could not name. This plant's list now sets those aside, and a plant that was forced out can dispute that.
-    pub fn merge_restored(&mut self, from: WriterId, theirs: &Listing) {
-        let known = BTreeSet::from_iter(self.listing.lists.keys().copied());
-        let own = self.longest().filter(|(_, list)| list.counts(self.me) && list.counts(from)).map(|it| it.0);
-        self.merge(theirs);
-        let own = in_force(&self.listing).find(|(origin, list)| Some(*origin) == own && !list.is_disputed);
-        let are_unrelated = theirs.lists.iter().all(|(at, it)| known.contains(at) || it.replaces.is_disjoint(&known));
-        let Some((origin, own)) = own.filter(|_| are_unrelated) else { return };
-        let has_left = |id| match own.stage(id) {
-            Some(stage) => stage >= Stage::Retired,
-            None => self.namesakes(own, id).any(|(_, stage)| stage == Stage::Counting),
-        };
-        let is_outdated = |(at, old): &(Origin, &List)| {
-            !known.contains(at)
-                && old.listed().any(has_left)
-                && old.listed().all(|id| has_left(id) || own.stage(id) >= Some(Stage::Counting))
-        };
-        let outdated = Vec::from_iter(in_force(&self.listing).filter(is_outdated).map(|(at, _)| at));
-        if let Some(own) = self.listing.lists.get_mut(&origin).filter(|_| !outdated.is_empty()) {
-            // A list that sets none aside keeps no record of who has had a say.
-            let members = Vec::from_iter(own.at(Stage::Counting).filter(|_| own.replaces.is_empty()));
-            own.accepted_by.extend(members);
-            own.replaces.extend(outdated);
-        }
+    /// Keeps only the plants' names and who has left, which a start needs.
+    pub fn forget_who_counts(&mut self) {
+        let retired = self.retired();
+        self.listing.lists.clear();
+        retired.into_iter().for_each(|id| self.set(LEAVERS, id, Stage::Retired));
     }
 
     /// A revoked plant is shut out at once, but leaves each list as a retired one does.
@@ -179,10 +166,13 @@ impl Membership {
 
     /// A forced retirement says that some plants are gone. If this plant is one of them, or was overlooked, then the others
     /// may be running too. So it disputes that retirement, and each other that is news to it.
-    fn answer_forced_retirements(&mut self) {
+    fn answer_forced_retirements(&mut self, is_in_doubt: bool) {
         let (me, lists) = (self.me, &mut self.listing.lists);
         let counted_in = BTreeSet::from_iter(lists.iter().filter(|(_, list)| list.counts(me)).map(|(at, _)| *at));
         let latest = counted_in.iter().filter_map(|origin| lists[origin].steps.get(&me).copied()).max();
+        let mates = BTreeSet::from_iter(counted_in.iter().flat_map(|origin| lists[origin].at(Stage::Counting)));
+        let lacks_a_mate = |list: &List| list.at(Stage::ForcedOut).any(|id| id != me && mates.contains(&id));
+        let has_cause = !is_in_doubt || lists.values().any(|list| !list.is_disputed && lacks_a_mate(list));
         let is_news = |list: &&mut List| {
             !list.is_disputed && !list.accepted_by.contains(&me) && !list.replaces.is_disjoint(&counted_in)
         };
@@ -192,27 +182,18 @@ impl Membership {
             |step: &Step| Some(*step) > latest && (Stage::Counting..Stage::ForcedOut).contains(&step.stage());
         let is_left_out = news.iter().any(|list| !list.counts(me) && !list.steps.get(&me).is_some_and(has_left));
         for list in news {
-            match is_left_out {
+            match is_left_out && has_cause {
                 true => list.is_disputed = true,
                 false => _ = list.accepted_by.insert(me),
             }
         }
     }
 
-    /// Begins a list in which each known plant counts at once, unless some plant counts already.
+    /// Begins the first list, in which each known plant counts at once.
     pub fn found(&mut self, origin: Origin) {
-        if self.longest().is_none() && !self.revoked.contains(&self.me) {
-            let (retired, origin) = (self.retired(), self.unused(origin));
-            let is_gone = |id| id != self.me && (retired.contains(&id) || self.revoked.contains(&id));
-            let is_forced_out = |id| in_force(&self.listing).any(|(_, list)| list.stage(id) == Some(Stage::ForcedOut));
-            let stage = |id| match is_gone(id) {
-                true if is_forced_out(id) => Stage::ForcedOut,
-                true => Stage::Retired,
-                false => Stage::Counting,
-            };
-            let steps = self.listing.names.keys().map(|id| (*id, Step::new(0, stage(*id)))).collect();
-            self.listing.lists.insert(origin, List { steps, ..List::default() });
-        }
+        let plants = self.listing.names.keys().filter(|id| !self.revoked.contains(id));
+        let steps = plants.map(|id| (*id, Step::new(0, Stage::Counting))).collect();
+        self.listing.lists.insert(origin, List { steps, ..List::default() });
     }
 
     fn unused(&self, origin: Origin) -> Origin {

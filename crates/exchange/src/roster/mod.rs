@@ -3,8 +3,11 @@
 //! History cannot say who they are, since it also has the ticks of sites with no link, and a plant that has yet to catch up
 //! can write none. So each plant keeps its [`Listing`] in a note, and tells it whole to every plant that it is linked to.
 //! `membership.rs`, `handover.rs` and `quorum.rs` have the rules, and this part gives them their facts.
+//!
+//! - Only an operator begins a list: see `founding.rs`.
+//! - A plant that has lost its disk is *in doubt*. It forgets who counts, and helps no release and no change of a list.
+//! - Only over half of the plants that count, none of them in doubt, change a list or end a doubt. Force alone overrides that.
 
-mod age;
 mod disks;
 mod former;
 mod founding;
@@ -24,29 +27,35 @@ pub use retiring::{Leavers, NotRetired, Roll, Shortfall};
 
 use crate::message::Message;
 use crate::{Commit, Host, LinkId, Node, Provenance, STANDING_NOTE, note};
-use age::Age;
-use disks::Disks;
+use disks::{Disk, Disks};
 use handover::{Change, Facts, Met, Seat, Word};
 use hearing::Peer;
 use list::Stage;
 use membership::{Listing, Membership};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Role, WriterId, cbor_struct};
+use twinlaw_history::{Role, WriterId, cbor_enum, cbor_struct};
 
 const NOTE: &str = "roster";
-/// A plant has this note unless it is known to be its fleet's first. It then founds no fleet unless it is started alone.
-pub const JOINS_NOTE: &str = "joins";
-/// What that note says at a first plant that has later ones. It founds a fleet with any plant that knows of none.
-pub const FOUNDS_WITH_ANOTHER: &[u8] = b"first";
-/// What it says at a plant whose backup may have no list. If it knows of no other plant it begins one, which may be outdated.
-pub const FOUNDS_IN_DOUBT: &[u8] = b"restored";
+/// Names the disk that has been given a seat, until it has caught up. A backup or a copy must leave this note out.
+pub const SEAT_NOTE: &str = "seat";
 /// `former.rs` reads the note's earlier forms.
 const NOTE_FORM: u64 = 7;
 /// Changes are passed on together. The gap is this long for each plant, since a listing grows with the fleet.
 const TELL_MS_PER_PLANT: u64 = 5;
 /// How long a note that could not be saved rests.
 const SAVE_RETRY_MS: u64 = 1_000;
+
+/// Earlier releases keep a restored plant's list, and say with this that the list may be outdated. They trust a restored list
+/// as soon as another plant calls its own current, so a plant in doubt never does.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum ListAge {
+    #[default]
+    Current,
+    Unknown,
+    Outdated,
+}
+cbor_enum!(ListAge, "a list's age" { 0 => Current, 1 => Unknown, 2 => Outdated });
 
 /// What a plant sends of its roster.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -57,7 +66,7 @@ pub(crate) struct Telling {
     is_in_doubt: bool,
     taken_over: BTreeSet<Change>,
     disks: Disks,
-    age: Age,
+    age: ListAge,
 }
 cbor_struct!(Telling { listing, is_saved, is_in_doubt, taken_over, disks, age });
 
@@ -67,7 +76,7 @@ struct Saved {
     listing: Listing,
     is_in_doubt: bool,
     disks: Disks,
-    age: Age,
+    age: ListAge,
 }
 cbor_struct!(Saved { form, listing, is_in_doubt, disks, age });
 
@@ -89,15 +98,18 @@ pub(crate) struct Roster {
     /// The plants that have been heard since the start or the doubt began.
     met: Met,
     disks: Disks,
-    age: Age,
-    /// Every plant that the fleet had enrolled at this start, if that is known.
-    enrolled: Option<BTreeSet<WriterId>>,
+    /// Tells this process from any other of its plant.
+    start: u64,
     /// The plants that this start has been linked to, until they are enough to have noticed another process of this plant.
     too_few_linked: Option<BTreeSet<WriterId>>,
     /// The retirements of an earlier release that this plant's return has undone, and when to repeat them.
     undone: Option<(Vec<WriterId>, u64)>,
     /// It is in doubt, and has claimed that its disk stands for the plant.
     has_claimed: bool,
+    /// It is in doubt, and an operator's force or a finished join has made this very disk count. So the doubt ends once it has
+    /// heard every other plant, even if those are in doubt too.
+    is_seated: bool,
+    saved_seat: Option<Disk>,
     /// Something has happened that may let this plant take a step.
     is_stirred: bool,
     was_ready: bool,
@@ -107,11 +119,6 @@ pub(crate) struct Roster {
     is_saved: bool,
     /// None while the note is being saved.
     save_ms: Option<u64>,
-}
-
-/// Whether a plant with these notes was still waiting to hear that its fleet has not grown.
-pub fn was_outdated(note: impl FnOnce(&str) -> Option<bytes::Bytes>) -> bool {
-    note(NOTE).and_then(|note| Saved::from_cbor(&note).ok()).is_some_and(|saved| saved.age != Age::Current)
 }
 
 impl Roster {
@@ -126,6 +133,8 @@ impl Roster {
         };
         let Saved { listing, is_in_doubt, disks, age, .. } =
             saved.or_else(|| former::read_sixth(&note)).or_else(former).unwrap_or_default();
+        let saved_seat = note::read::<Vec<Disk>>(host, SEAT_NOTE).and_then(|seat| seat.first().copied());
+        let is_seated = is_in_doubt && saved_seat == Some(disks.own) && age == ListAge::Current;
         let mut roster = Roster {
             membership: Membership::new(own.id(), own.name(), &listing),
             others: BTreeMap::new(),
@@ -139,11 +148,12 @@ impl Roster {
             is_in_doubt,
             met: BTreeMap::new(),
             disks,
-            age,
-            enrolled: None,
+            start: 0,
             too_few_linked: Some(BTreeSet::new()),
             undone: None,
-            has_claimed: false,
+            has_claimed: is_seated,
+            is_seated,
+            saved_seat,
             is_stirred: true,
             was_ready: false,
             could_be_ready: false,
@@ -153,6 +163,9 @@ impl Roster {
             save_ms: Some(0),
         };
         roster.work_out();
+        if age != ListAge::Current {
+            roster.forget_who_counts();
+        }
         roster
     }
 
@@ -169,27 +182,21 @@ impl Roster {
 
     /// Those that a release can go by.
     pub fn take_new_quorums(&mut self) -> Option<Vec<Quorum>> {
-        let has_news = std::mem::take(&mut self.has_new_quorums);
-        has_news.then(|| if self.knows_its_fleet() { self.quorums.clone() } else { Vec::new() })
+        std::mem::take(&mut self.has_new_quorums).then(|| self.quorums.clone())
     }
 
-    pub fn knows_its_fleet(&self) -> bool {
-        !self.quorums.is_empty() && self.age == Age::Current
+    /// Whether this plant may have forgotten plants with its disk, and has yet to hear of its fleet.
+    pub fn may_know_too_few(&self) -> bool {
+        self.is_in_doubt && self.quorums.is_empty()
     }
 
-    /// Whether it has a list that may be from before the fleet grew.
-    pub fn may_be_outdated(&self) -> bool {
-        !self.quorums.is_empty() && self.age != Age::Current
+    /// Whether a restart could miss that this plant is in doubt, were the disk to call itself established now.
+    pub fn has_unsaved_doubt(&self) -> bool {
+        self.is_in_doubt && !self.is_durable()
     }
 
-    pub fn take_for_current(&mut self) {
-        self.set_age(Age::Current);
-    }
-
-    fn set_age(&mut self, age: Age) {
-        if std::mem::replace(&mut self.age, age) != age {
-            (self.is_saved, self.is_told, self.has_new_quorums, self.is_stirred) = (false, false, true, true);
-        }
+    pub fn is_seated(&self) -> bool {
+        self.is_seated
     }
 
     pub fn counts(&self) -> bool {
@@ -207,21 +214,6 @@ impl Roster {
         self.membership.awaited_to_count(&words, &heard)
     }
 
-    /// Whether it may found a fleet without being told to.
-    pub fn may_found(&self, node: &Node) -> bool {
-        let has_company = || node.plants().any(|link| link.vouch.introduced && link.peer.id() != node.me());
-        let allows = |note: &[u8]| match note {
-            FOUNDS_WITH_ANOTHER => has_company(),
-            FOUNDS_IN_DOUBT => self.others.is_empty(),
-            _ => false,
-        };
-        node.host().note(JOINS_NOTE).is_none_or(|note| allows(&note)) || self.has_had_a_list()
-    }
-
-    pub fn has_had_a_list(&self) -> bool {
-        self.membership.has_had_a_list()
-    }
-
     /// Why this plant does not count or others still do, and what ends that. A join is told apart.
     pub fn trouble(&self, node: &Node) -> Option<String> {
         let leaving = BTreeSet::from_iter(self.quorums.iter().flat_map(Quorum::leaving_names).map(String::as_str));
@@ -229,24 +221,37 @@ impl Roster {
             if !node.host().is_ready() {
                 return None;
             }
-            "this plant has met no plant that counts. Give it a --peer that reaches its fleet. A new fleet begins once the \
-             plant that was enrolled first has met another. To found a fleet here instead, start this plant once with \
-             --start-alone and with no silent --peer"
+            match self.is_in_doubt {
+                false => {
+                    "this plant has met no plant that counts. Give it a --peer that reaches its fleet. If the fleet is new, run \
+                     `twinlaw found` at one of its plants"
+                }
+                true => {
+                    "this plant was wiped, restored or copied, and has met no plant that counts. Give it a --peer that reaches \
+                     its fleet. If the plants that are linked to it are all that are left, run `twinlaw found --force`"
+                }
+            }
         } else if self.membership.is_replaced() {
             "another enrolment of this plant's name counts in its place. Stop this plant and revoke it, or retire the other"
-        } else if let Some(trouble) = self.age.trouble(self.has_every_enrolled_plant()).filter(|_| self.has_met_all()) {
-            trouble
         } else if self.is_in_doubt && self.is_seen_twice() {
             "another process runs as this plant, and counts in its place. Stop one of the two"
         } else if !leaving.is_empty() {
             &format!(
-                "releases reckon with {} until over half of the plants that stay have caught up with half of the fleet, not \
-                 counting wiped or restored plants. If too many are gone for good, retire those plants with --force",
+                "releases reckon with {} until over half of the plants that count have handed their orders over, not counting \
+                 wiped or restored plants. If half of the plants are gone for good or have lost their disks, run \
+                 `twinlaw found --force`",
                 Vec::from_iter(leaving).join(", ")
             )
         } else if self.is_in_doubt {
-            "this plant may have lost orders, so it counts for no release until it has caught up with over half of the others \
-             whose disks are intact, or with all. If too many are gone for good, retire those plants with --force"
+            "this plant may have lost orders, so it counts for no release until it has caught up with over half of the plants \
+             that count, all with their disks intact. If half of the plants are gone for good or have lost their disks, run \
+             `twinlaw found --force`"
+        } else if let doubted @ [_, ..] = &self.doubted_half()[..] {
+            &format!(
+                "releases wait, since {} may have lost orders, and the other plants that count are not over half. Run \
+                 `twinlaw found --force` unless that ends in a moment",
+                doubted.join(", ")
+            )
         } else if self.too_few_linked.is_some() && node.host().is_ready() {
             "this plant counts for no release until it has been linked to over half of the others since its start, as an image \
              of its disk could be running among those. Bring one of them back, or retire one that is gone for good"
@@ -256,13 +261,17 @@ impl Roster {
         Some(said.to_owned())
     }
 
-    /// Whether no enrolled plant can have joined or returned without this one's knowledge.
-    fn has_every_enrolled_plant(&self) -> bool {
-        self.enrolled.as_ref().is_some_and(|plants| age::are_settled(&self.membership, plants))
-    }
-
-    fn has_met_all(&self) -> bool {
-        self.quorums.iter().all(|quorum| quorum.are_all(|id| id == self.membership.me || self.met.contains_key(&id)))
+    /// The linked plants that count and are in doubt, if they are at least half of a list.
+    fn doubted_half(&self) -> Vec<&str> {
+        let is_doubted = |id: &WriterId| self.peers.values().any(|it| it.id == *id) && self.is_peer_in_doubt(*id);
+        let doubted = self.quorums.iter().map(|quorum| {
+            let doubted = quorum
+                .counting
+                .iter()
+                .filter(|(_, ids)| !ids.contains(&self.membership.me) && ids.iter().all(is_doubted));
+            (Vec::from_iter(doubted.map(|(name, _)| name.as_str())), quorum.counting.len())
+        });
+        doubted.filter(|(names, size)| 2 * names.len() >= *size).flat_map(|(names, _)| names).collect()
     }
 
     fn is_seen_twice(&self) -> bool {
@@ -293,7 +302,11 @@ impl Roster {
 
     /// Whether the disk has every change.
     pub fn is_durable(&self) -> bool {
-        self.is_saved && self.save_ms.is_some()
+        self.is_saved && self.save_ms.is_some() && self.saved_seat == self.seat()
+    }
+
+    fn seat(&self) -> Option<Disk> {
+        (self.is_seated && self.has_claimed).then_some(self.disks.own)
     }
 
     pub fn listing(&self) -> Telling {
@@ -303,12 +316,13 @@ impl Roster {
             is_in_doubt: self.is_in_doubt,
             taken_over: self.membership.taken_over.clone(),
             disks: self.disks.clone(),
-            age: self.age,
+            age: if self.is_in_doubt { ListAge::Unknown } else { ListAge::Current },
         }
     }
 
     fn set_doubt(&mut self, is_in_doubt: bool) {
         self.has_claimed &= is_in_doubt;
+        self.is_seated &= is_in_doubt;
         if std::mem::replace(&mut self.is_in_doubt, is_in_doubt) != is_in_doubt {
             (self.is_saved, self.is_told, self.has_new_quorums, self.is_stirred) = (false, false, true, true);
         }
@@ -337,20 +351,26 @@ impl Roster {
     }
 
     pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>, is_established: bool) {
-        self.enrolled.clone_from(&node.config().enrolled_plants);
+        self.start = node.start();
         if node.role() == Role::Plant && !is_established && node.config().provenance != Provenance::New {
-            if node.host().note(STANDING_NOTE).is_none() && self.age == Age::Current {
-                self.set_age(Age::Unknown);
+            // A store that has only lost some history still has its own list. So has one that was given a seat since its loss.
+            match node.host().note(STANDING_NOTE).is_some() || self.is_seated {
+                true => self.set_doubt(true),
+                false => self.forget_who_counts(),
             }
-            // A plant that knows of no other saves this with the first that it meets.
-            (self.is_in_doubt, self.is_saved) = (true, self.is_saved && self.others.is_empty());
         }
         if node.role() == Role::Plant && node.host().note(NOTE).is_none() {
-            // Release 0.1.0 kept only the plants' addresses. The first of them to be ready founds their list.
+            // Release 0.1.0 kept only the plants' addresses.
             let name = |id| node.view().enrolment(id).map_or("", |enrolment| enrolment.name());
             self.change(|it| addresses.into_iter().for_each(|(id, _)| it.learn(id, name(id))));
         }
         self.take_revocations(node);
+    }
+
+    /// A list from a backup may be from before any number of changes.
+    fn forget_who_counts(&mut self) {
+        self.change(Membership::forget_who_counts);
+        self.set_doubt(true);
     }
 
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
@@ -373,22 +393,15 @@ impl Roster {
         if self.membership.counts() && !self.membership.listing.lists.values().any(|list| list.is_disputed) {
             self.undone = former::retired_with(&told.listing, self.membership.me).map(|plants| (plants, u64::MAX));
         }
-        if self.quorums.is_empty() && told.age != Age::Current && !told.listing.lists.is_empty() {
-            self.set_age(Age::Unknown);
-        }
-        let is_restored = told.is_in_doubt && !self.is_in_doubt;
-        self.change(|it| if is_restored { it.merge_restored(from, &told.listing) } else { it.merge(&told.listing) });
+        let is_in_doubt = self.is_in_doubt;
+        self.change(|it| if is_in_doubt { it.merge_in_doubt(&told.listing) } else { it.merge(&told.listing) });
         self.too_few_linked.iter_mut().for_each(|linked| _ = linked.insert(from));
-        let counts_in = |listing| self.membership.longest_of(listing).is_some_and(|(_, list)| list.counts(from));
-        if told.age == Age::Current
-            && self.age != told.age
-            && [&told.listing, &self.membership.listing].into_iter().all(counts_in)
-        {
-            self.take_for_current();
-        }
         if self.disks.merge(&told.disks, |id| self.membership.listing.names.contains_key(&id)) {
             (self.is_saved, self.is_told, self.has_new_quorums) = (false, false, true);
-            if self.disks.own < self.disks.latest(self.membership.me) && (self.has_claimed || !self.is_in_doubt) {
+            if self.disks.take_seat(self.membership.me, self.start) {
+                self.on_seated();
+            } else if self.disks.own < self.disks.latest(self.membership.me) && (self.has_claimed || !self.is_in_doubt)
+            {
                 tracing::warn!(
                     "this plant has been restored on another disk, so this one must catch up before it counts"
                 );
@@ -403,7 +416,7 @@ impl Roster {
     }
 
     fn is_doubted(&self, from: WriterId, told: &Telling) -> bool {
-        told.is_in_doubt || told.disks.own < self.disks.latest(from)
+        told.is_in_doubt || told.age != ListAge::Current || told.disks.own < self.disks.latest(from)
     }
 
     /// Whether the process on this link has a disk that no longer stands for its plant.
@@ -420,16 +433,6 @@ impl Roster {
         self.is_stirred |= self.peers.remove(&link).is_some();
     }
 
-    /// For a plant that is ready, and has looked for a fleet in which some plant counts.
-    pub fn found(&mut self, node: &Node) {
-        // Plants that found a fleet together mostly come to the same origin, which saves them from merging their lists.
-        let origin = node.plants().map(|link| link.peer_start).fold(node.start(), u64::min);
-        let is_restored = node.host().note(JOINS_NOTE).is_some_and(|note| note == FOUNDS_IN_DOUBT);
-        let is_guess = is_restored && !self.has_had_a_list() && !node.config().start_alone;
-        self.change(|it| it.found(origin));
-        self.set_age(if is_guess { Age::Unknown } else { Age::Current });
-    }
-
     /// This plant's start waits only for its join.
     pub fn on_nearly_ready(&mut self) {
         self.is_stirred |= !std::mem::replace(&mut self.could_be_ready, true);
@@ -443,17 +446,18 @@ impl Roster {
         while std::mem::take(&mut self.is_stirred) {
             let (peers, is_in_doubt) = (std::mem::take(&mut self.peers), self.is_in_doubt);
             let ([words, heard], could_be_ready) = (words_of(&peers), is_ready || self.could_be_ready);
+            let has_counted = self.membership.counts();
             self.change(|it| {
                 it.hand_over(&Facts { is_ready, could_be_ready, is_in_doubt, words: &words, heard: &heard })
             });
             self.peers = peers;
+            // Over half of the plants have just handed their orders over to this disk.
+            self.is_seated |= is_in_doubt && !has_counted && self.membership.counts();
             self.count_links(node);
-            if is_in_doubt && self.age == Age::Current && !self.is_seen_twice() && self.membership.ends_doubt(&self.met)
-            {
-                // A plant that alone counts has nobody to tell, and must start on a full disk too.
-                let is_alone = self.counts() && self.quorums.iter().all(|quorum| quorum.names().count() == 1);
-                let needs_no_claim = is_alone && self.disks.own >= self.disks.latest(node.me());
-                if self.has_claimed || needs_no_claim { self.set_doubt(!is_ready) } else { self.claim(node) }
+            let has_caught_up =
+                || self.membership.ends_doubt(&self.met) || (self.is_seated && self.membership.has_met_all(&self.met));
+            if is_in_doubt && !self.is_seen_twice() && has_caught_up() {
+                if self.has_claimed { self.set_doubt(!is_ready) } else { self.claim(node) }
             }
             self.look_for_clones(node);
             self.ask_for_accounts(node);
@@ -462,21 +466,36 @@ impl Roster {
             (self.is_told, self.tell_ms) = (true, now_ms + TELL_MS_PER_PLANT * self.others.len() as u64);
             node.send_to_plants(&Message::Roster(self.listing()));
         }
-        if self.save_ms.take_if(|due_ms| !self.is_saved && *due_ms <= now_ms).is_some() {
-            self.is_saved = true;
-            let saved = Saved {
-                form: NOTE_FORM,
-                listing: self.membership.listing.clone(),
-                is_in_doubt: self.is_in_doubt,
-                disks: self.disks.clone(),
-                age: self.age,
-            };
-            note::save(node, NOTE, &saved, |it: &mut Self, node, worked| {
-                it.is_saved &= worked;
-                it.is_told &= !worked;
-                it.save_ms = Some(node.now_ms() + if worked { 0 } else { SAVE_RETRY_MS });
+        self.save_if_due(node);
+    }
+
+    /// A seat is saved after the list that gives it.
+    fn save_if_due(&mut self, node: &mut Node) {
+        if self.is_durable() || self.save_ms.take_if(|due_ms| *due_ms <= node.now_ms()).is_none() {
+            return;
+        }
+        let after_saving = |it: &mut Self, node: &Node, worked: bool| {
+            it.is_told &= !worked;
+            it.save_ms = Some(node.now_ms() + if worked { 0 } else { SAVE_RETRY_MS });
+        };
+        if std::mem::replace(&mut self.is_saved, true) {
+            let seat = self.seat();
+            return note::save(node, SEAT_NOTE, &Vec::from_iter(seat), move |it: &mut Self, node, worked| {
+                it.saved_seat = if worked { seat } else { it.saved_seat };
+                after_saving(it, node, worked);
             });
         }
+        let saved = Saved {
+            form: NOTE_FORM,
+            listing: self.membership.listing.clone(),
+            is_in_doubt: self.is_in_doubt,
+            disks: self.disks.clone(),
+            age: ListAge::Current,
+        };
+        note::save(node, NOTE, &saved, move |it: &mut Self, node, worked| {
+            it.is_saved &= worked;
+            after_saving(it, node, worked);
+        });
     }
 
     fn count_links(&mut self, node: &Node) {

@@ -80,21 +80,16 @@ impl Quorum {
     /// Whether these plants can hand over for those that are unheard. `heard` says of each whether it is in doubt.
     ///
     /// Half would have every hold. But one of them could then be wiped, and learn from the other half that nothing has changed.
-    /// Only of two plants must one do, or neither could ever be replaced.
     pub(super) fn can_hand_over(&self, heard: impl Fn(WriterId) -> Option<bool>) -> bool {
-        let is_heard = |id| heard(id).is_some();
-        let settled = self.clone().without_joining();
-        self.meets_each_majority(|id| heard(id) == Some(false), |_| false)
-            && (settled.is_majority(is_heard) || settled.size_with_silent(is_heard, |_| false) <= 2)
+        let is_intact = |id| heard(id) == Some(false);
+        self.meets_each_majority(is_intact, |_| false) && self.clone().without_joining().is_majority(is_intact)
     }
 
-    /// Whether a plant in doubt has heard enough others to have all that a majority had. `heard` says of each that it has
-    /// heard whether that one is in doubt too. Those are no witnesses, unless there is nobody else to ask.
+    /// Whether a plant in doubt has heard over half of the plants that count, all with their disks. `heard` says of each
+    /// that it has heard whether that one is in doubt too. The plant's own join is no silent one.
     pub(super) fn ends_doubt(&self, me: WriterId, heard: impl Fn(WriterId) -> Option<bool>) -> bool {
-        let own = passing(&self.counting, |id| id == me);
-        let others = self.size_with_silent(|id| id == me || heard(id) == Some(false), |_| false) - own;
-        let witnesses = passing(&self.counting, |id| id != me && heard(id) == Some(false));
-        2 * witnesses > others || self.are_all(|id| id == me || heard(id).is_some())
+        let is_witness = |id| id != me && heard(id) == Some(false);
+        2 * passing(&self.counting, is_witness) > self.size_with_silent(is_witness, |id| id == me)
     }
 
     /// Whether a start has been linked to so many that no other process of its plant can make a majority with the rest. A plant
@@ -113,7 +108,7 @@ impl Quorum {
     }
 
     /// Whether each plant that counts is among these, with those that are entering or leaving.
-    pub(crate) fn are_all(&self, is_among: impl Fn(WriterId) -> bool) -> bool {
+    pub(super) fn are_all(&self, is_among: impl Fn(WriterId) -> bool) -> bool {
         let changing = self.entering.iter().chain(&self.leaving).filter(|(name, _)| !self.counting.contains_key(*name));
         self.counting.iter().chain(changing).all(|(_, ids)| ids.iter().copied().any(&is_among))
     }

@@ -1,5 +1,6 @@
 //! An operator's word that some plants have left.
 
+use super::list::Stage;
 use super::{Quorum, Roster};
 use crate::{CALLERS_MS, Node};
 use std::collections::{BTreeMap, BTreeSet};
@@ -131,12 +132,17 @@ impl Roster {
     /// Without force, this only begins their handover.
     pub fn retire(&mut self, node: &Node, leavers: &Leavers, is_forced: bool) {
         let (Leavers(plants), ids) = (leavers, leavers.ids());
-        self.change(|it| {
-            plants.iter().for_each(|(id, name)| it.learn(*id, name));
-            if is_forced { it.force_out(&ids, &[], node.start()) } else { it.retire(&ids) }
-        });
-        if is_forced {
-            self.take_for_current();
+        self.change(|it| plants.iter().for_each(|(id, name)| it.learn(*id, name)));
+        if !is_forced {
+            return self.change(|it| it.retire(&ids));
         }
+        // If no plant would be left to count, each that is known and has not left takes their place.
+        let stays = |id: &WriterId| !ids.contains(id);
+        let is_left = self.membership.longest().is_some_and(|(_, list)| list.at(Stage::Counting).any(|id| stays(&id)));
+        let known = self.others.keys().copied().filter(|id| stays(id) && !self.has_successor(*id)).chain([node.me()]);
+        let seated = Vec::from_iter(known.filter(|_| !is_left));
+        self.change(|it| it.force_out(&ids, &seated, node.start()));
+        let counting = BTreeSet::from_iter(self.quorums.iter().flat_map(|it| it.counting.values().flatten().copied()));
+        self.give_seats(node, |id, is_in_doubt| is_in_doubt && counting.contains(&id));
     }
 }

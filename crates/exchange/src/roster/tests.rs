@@ -100,7 +100,11 @@ impl Fleet {
             if let Some(met) = self.in_doubt.get_mut(&plant).filter(|_| gets_orders) {
                 met.insert(other.me, (!is_in_doubt).then(|| Seat::of(other.me, &other.listing)));
             }
-            own.merge(&other.listing);
+            if self.in_doubt.contains_key(&plant) {
+                own.merge_in_doubt(&other.listing)
+            } else {
+                own.merge(&other.listing)
+            }
             words.extend(own.word_of(other.me, &other.listing, &other.taken_over, is_in_doubt));
         }
         let words = &Vec::from_iter(&words);
@@ -225,7 +229,17 @@ impl Fleet {
             let is_whole = |plant: &Membership| {
                 plant.counts() && names(plant) == [all.clone()] && plant.quorums()[0].leaving.is_empty()
             };
-            let needs_force = self.events.contains(&Event::Wipe) && left.len() < self.plants.len();
+            let counted =
+                fleet.truth.lists.values().flat_map(|list| list.at(Stage::Counting).chain(list.at(Stage::Leaving)));
+            let counted = BTreeSet::from_iter(counted);
+            let intact = left.iter().filter(|it| counted.contains(&id(**it)) && !fleet.in_doubt.contains_key(it));
+            let is_harmed = !fleet.in_doubt.is_empty() || left.len() < self.plants.len();
+            let may_count = fleet
+                .truth
+                .lists
+                .values()
+                .flat_map(|list| list.steps.iter().filter(|it| it.1.stage() < Stage::Retired));
+            let needs_force = is_harmed && 2 * intact.count() <= BTreeSet::from_iter(may_count.map(|it| it.0)).len();
             assert!(
                 needs_force || left.iter().all(|it| is_whole(&healed.plants[*it])),
                 "once all have met, {fleet:#?} becomes {healed:#?}"
@@ -281,6 +295,18 @@ fn no_release_misses_a_hold_that_a_wiped_plant_had() {
             assert!(Fleet::new(3, &[&[0, 1, 2]], &events).check_every_state() > 100);
         }
     }
+}
+
+#[test]
+fn a_lost_disk_keeps_the_names_and_who_has_left_and_no_plant_counts() {
+    let mut fleet = Fleet::new(3, &[&[0, 1, 2]], &[]);
+    fleet.change(0, |it| it.retire(&[id(2)]));
+    fleet.settle(&[0, 1]);
+    fleet.plants[1].forget_who_counts();
+    assert_eq!((names(&fleet.plants[1]).len(), fleet.plants[1].retired()), (0, [id(2)].into()));
+    assert_eq!(fleet.plants[1].listing.names.len(), 3);
+    fleet.settle(&[0, 1]);
+    assert_eq!([0, 1].map(|plant| names(&fleet.plants[plant])), [["01"], ["01"]]);
 }
 
 #[test]

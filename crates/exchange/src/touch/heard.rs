@@ -77,12 +77,8 @@ impl Heard {
     /// Whether the plants that have been heard since this time allow a release.
     fn is_enough(&self, since_ms: u64) -> bool {
         let is_since = |id, time: fn(&Plant) -> Option<u64>| self.plants.get(&id).and_then(time) >= Some(since_ms);
-        let is_heard = |id| id == self.me || is_since(id, |plant| plant.heard_ms);
-        let allows = |quorum: &Quorum| {
-            let is_left_out = self.is_in_doubt && !quorum.are_all(is_heard);
-            let counts = |id| is_heard(id) && !(is_left_out && id == self.me);
-            quorum.allows_release(counts, |id| is_since(id, |plant| plant.waiting_ms))
-        };
+        let is_heard = |id| if id == self.me { !self.is_in_doubt } else { is_since(id, |plant| plant.heard_ms) };
+        let allows = |quorum: &Quorum| quorum.allows_release(is_heard, |id| is_since(id, |plant| plant.waiting_ms));
         !self.quorums.is_empty() && self.quorums.iter().all(allows)
     }
 

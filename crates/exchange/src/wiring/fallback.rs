@@ -28,7 +28,7 @@ impl Exchange {
 
     /// Sends the list to those of these tablets that have another. A plant that is catching up or was restored may know too few.
     pub(super) fn tell_neighbours(&mut self, links: impl IntoIterator<Item = LinkId>) {
-        if self.node.role != Role::Plant || !self.node.host.is_ready() || self.roster.may_be_outdated() {
+        if self.node.role != Role::Plant || !self.node.host.is_ready() || self.roster.may_know_too_few() {
             return;
         }
         let neighbours = self.neighbours();

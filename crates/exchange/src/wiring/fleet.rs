@@ -26,11 +26,6 @@ impl Exchange {
         self.quorums().iter().flat_map(Quorum::names).cloned().collect()
     }
 
-    /// Whether this plant has a list of the plants that count, and no restore can have outdated that.
-    pub fn knows_its_fleet(&self) -> bool {
-        self.roster.knows_its_fleet()
-    }
-
     /// Whether this is a plant that counts.
     pub fn counts(&self) -> bool {
         self.roster.counts()
@@ -94,16 +89,6 @@ impl Exchange {
 
     /// Asks which plants are in reach. Returns a number for [`Exchange::roll`].
     pub fn call_roll(&mut self) -> u64 {
-        // Release 0.1.0 kept no list, and its plants may be waiting to start for the very plant that is to be retired.
-        let introduced = self.node.plants().filter(|link| link.vouch.introduced).map(|link| link.peer.id());
-        let has_majority = 2 * BTreeSet::from_iter(introduced).len() >= self.known_plants().len();
-        if has_majority
-            && self.quorums().is_empty()
-            && self.has_no_fleet_to_find()
-            && !self.node.view().plants_with_ticks().is_empty()
-        {
-            self.roster.found(&self.node);
-        }
         self.roster.call_roll(&mut self.node)
     }
 
@@ -134,15 +119,13 @@ impl Exchange {
             KnownPlant::Writer(id) => Some(self.plant_name(id).map_or_else(|| format!("{id:.12}"), str::to_owned)),
             KnownPlant::Address(address) => Some(address.to_owned()),
         });
-        match BTreeSet::from_iter(silent) {
-            silent if silent.is_empty() => self.roster.found_first(&self.node),
-            silent => Err(NotFounded::Silent(silent)),
-        }
+        let silent = silent.collect();
+        self.roster.found_first(&self.node, silent)
     }
 
     /// Whether this plant has just been made to count, and has yet to catch up with the others.
     pub fn has_a_new_seat(&self) -> bool {
-        false
+        self.roster.is_seated()
     }
 
     pub fn roll(&self, number: u64, plants: &Leavers) -> Roll {
@@ -206,32 +189,10 @@ impl Exchange {
         self.node.send_to_plants(self.word_of_eras.insert(Message::Eras(word)));
     }
 
-    fn has_no_fleet_to_find(&self) -> bool {
-        let is_told = self.node.config().start_alone;
-        if !is_told && !self.roster.may_found(&self.node) {
-            return false;
-        }
-        // A plant that was started alone is ready before any other can tell it of the fleet.
-        let (known, mut links) = (self.known_plants(), self.node.plants());
-        let has_spoken = |id| self.node.plants().any(|link| link.peer.id() == id && link.vouch.introduced);
-        let has_heard_all = known.iter().all(|known| known.writer().is_some_and(has_spoken));
-        let is_unmet = |known: &KnownPlant<'_>| known.writer().is_none_or(|id| !self.other_plants().contains_key(&id));
-        let may_hear_more = links.any(|link| link.vouch.theirs.established && !link.vouch.introduced)
-            || (is_told && !self.roster.has_had_a_list() && known.iter().any(is_unmet));
-        has_heard_all || (!may_hear_more && self.node.now_ms() >= self.started_ms + CALLERS_MS)
-    }
-
     /// Call this as the plant becomes ready, so that no answer shows it ready and yet to count.
     pub fn advance_roster(&mut self) {
         if self.node.role() != Role::Plant {
             return;
-        }
-        if self.roster.quorums().is_empty() && self.node.host().is_ready() && self.has_no_fleet_to_find() {
-            self.roster.found(&self.node);
-        }
-        let is_told = self.node.config().start_alone && self.roster.may_be_outdated();
-        if is_told && self.known_plants().iter().all(|known| known.writer().is_some()) && self.has_no_fleet_to_find() {
-            self.roster.take_for_current();
         }
         self.settle_accounts();
         self.roster.advance(&mut self.node);
@@ -258,6 +219,8 @@ impl Exchange {
                 self.close(id, reason);
             }
         }
-        self.vouching.save_if_due(&mut self.node);
+        if !self.roster.has_unsaved_doubt() {
+            self.vouching.save_if_due(&mut self.node);
+        }
     }
 }

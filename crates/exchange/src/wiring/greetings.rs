@@ -4,7 +4,6 @@ use crate::level::Gate;
 use crate::link::Link;
 use crate::message::{Hello, Message, Offer, PROTOCOL_VERSION, PlantHello};
 use crate::referral::Willing;
-use crate::roster::Talk;
 use crate::spread::letters::Stamp;
 use crate::{Exchange, LinkId};
 use twinlaw_history::{Role, WriterId};
@@ -105,9 +104,6 @@ impl Exchange {
         }
         if tells_the_time {
             self.node.send(id, &Message::Clock(self.node.wall_ms()));
-        }
-        if !mesh && self.roster.may_be_outdated() {
-            self.node.send(id, &Message::Handover(Talk::WhichPlants));
         }
         if mesh {
             if let Some(spare) = self.spare_link(id) {

@@ -131,12 +131,7 @@ impl Exchange {
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.vouching.on_peer_ready(id, tips)?,
             Message::Roster(listing) if link.mesh => self.roster.on_listing(id, link.peer.id(), &listing),
-            Message::Handover(Talk::WhichPlants)
-                if (self.node.role, link.peer.role()) == (Role::Tablet, Role::Plant) =>
-            {
-                self.node.send(id, &Message::Handover(Talk::Plants(self.fallback.plants().collect())))
-            }
-            Message::Handover(talk @ Talk::Plants(_)) => self.roster.on_talk(id, link.peer.id(), talk),
+            Message::Handover(Talk::WhichPlants) => {}
             Message::Handover(talk) if link.mesh => self.roster.on_talk(id, link.peer.id(), talk),
             Message::CopyPhotos { writer, tip } if link.mesh => {
                 self.photos.on_copy_photos(&mut self.node, id, (writer, tip))

@@ -37,6 +37,7 @@ try {
   // A restart empties the node's caches.
   await Promise.all(site.nodes.map((node) => node.stop()));
   const plant = await site.serve("lyon", "--start-alone");
+  site.run("found", "--data", "lyon", "--force");
   const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
   await page.goto(plant.url);
   await giveToken(page, plant.token);

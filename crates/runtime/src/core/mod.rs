@@ -130,7 +130,6 @@ impl Core {
             site: config.site.clone(),
             tuning: config.tuning,
             provenance: replica.provenance(),
-            enrolled_plants: replica.enrolled_plants.get().cloned(),
             start_alone: config.start_alone,
         };
         let exchange = Exchange::new(Arc::new(host::Host(replica.clone())), peers, seed, now);

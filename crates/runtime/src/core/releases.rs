@@ -88,7 +88,7 @@ impl Core {
     pub(super) fn out_of_touch_with(&mut self) -> Vec<String> {
         match self.is_in_touch() {
             true => Vec::new(),
-            false if self.replica.is_ready() && !self.exchange.knows_its_fleet() => vec!["its fleet".to_owned()],
+            false if self.replica.is_ready() && self.exchange.quorums().is_empty() => vec!["its fleet".to_owned()],
             false => self.exchange.unheard_plants(),
         }
     }

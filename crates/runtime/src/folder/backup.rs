@@ -3,7 +3,7 @@
 //! A backup has the node's files under `data/`, and beside it a manifest that is written last.
 
 use super::files::{self, API_PEMS, API_TOKEN, ENROLMENT};
-use super::{DataFolder, FolderError, enroller, spare};
+use super::{DataFolder, FolderError, spare};
 use crate::replica::describe_loss;
 use crate::{BackedUp, Code, Error, Replica, Result};
 use sha2::{Digest, Sha256};
@@ -89,7 +89,6 @@ impl DataFolder {
             files::write_hex(&copy.path.join(files::KEY), &replica.identity().secret().seed())?;
             files::write_hex(&copy.path.join(ENROLMENT), &replica.identity().enrolment().to_cbor())?;
         }
-        enroller::copy(&self.path, &copy.path)?;
         // This folder may be running on spare copies, which a backup does not take.
         copy.identity()?;
         if let Some(name) = API_PEMS.iter().find(|name| spare::is_lost(&fs::read(copy.path.join(name)))) {

@@ -1,10 +1,12 @@
 //! Noticing that a store was put back from a copy. It may be old, so a plant must not vouch as the original did, and a tablet
 //! may be sent calls that the original has saved.
 //!
-//! Copying cannot set a time of birth. This misses a snapshot, a copy that is written over the same files, and a plant's file
-//! system if that keeps no such time.
+//! A copy has another folder, or at least another lock file: the store marks that file as changed whenever it writes, so a tool
+//! that replaces only changed files replaces that one too. Each is known by its time of birth, which copying cannot set. That
+//! time serves only as a name, and is never put in order with another, so no clock matters.
+//!
+//! This misses a snapshot, a copy that is written over the same files, and a plant's file system if that keeps no such time.
 
-use super::files::list_folder;
 use crate::replica::UNCOPIED_NOTES;
 use crate::{Code, Replica, Result};
 use std::os::unix::fs::MetadataExt;
@@ -14,12 +16,14 @@ use twinlaw_exchange::Provenance;
 use twinlaw_history::Role;
 use twinlaw_history::cbor::Codec;
 
+/// The folder's birth, and a number that only earlier releases use.
 const NOTE: &str = "births";
+const LOCK_NOTE: &str = "lock-birth";
 
 pub(super) struct Births {
     folder_ns: u64,
-    /// The latest of a file that was changed before it was born, as one is that `rsync -a` has replaced.
-    copied_file_ns: u64,
+    lock_ns: Option<u64>,
+    had_lock: bool,
 }
 
 pub(super) fn since_1970_ns(time: SystemTime) -> Option<u64> {
@@ -27,15 +31,11 @@ pub(super) fn since_1970_ns(time: SystemTime) -> Option<u64> {
 }
 
 impl Births {
-    /// Call this before anything is written to the store.
-    pub fn of(store: &Path) -> Option<Births> {
-        let if_copied = |path: &Path| {
-            let file = path.metadata().ok()?;
-            let born = file.created().ok()?;
-            since_1970_ns(born).filter(|_| file.modified().is_ok_and(|changed| changed < born))
-        };
-        let copied_file_ns = list_folder(store).ok()?.iter().filter_map(|path| if_copied(path)).max().unwrap_or(0);
-        Some(Births { folder_ns: since_1970_ns(store.metadata().ok()?.created().ok()?)?, copied_file_ns })
+    /// `had_lock` says that the lock file was there before this start. One that an operator has removed is no sign of a copy.
+    pub fn of(store: &Path, had_lock: bool) -> Option<Births> {
+        let birth_ns = |path: &Path| since_1970_ns(path.metadata().ok()?.created().ok()?);
+        let lock_ns = birth_ns(&store.join(twinlaw_store::LOCK_FILE));
+        Some(Births { folder_ns: birth_ns(store)?, lock_ns, had_lock })
     }
 
     /// Where files have no time of birth, as on Android. Nothing writes to the lock file, and copying cannot set the time of
@@ -43,21 +43,22 @@ impl Births {
     pub fn by_lock_file(store: &Path) -> Option<Births> {
         let lock = store.join(twinlaw_store::LOCK_FILE).metadata().ok()?;
         let changed_ns = lock.ctime().checked_mul(1_000_000_000)?.checked_add(lock.ctime_nsec())?;
-        Some(Births { folder_ns: changed_ns.try_into().ok()?, copied_file_ns: 0 })
+        Some(Births { folder_ns: changed_ns.try_into().ok()?, lock_ns: None, had_lock: true })
     }
 
     /// The store that a start with a `mark` has made is no copy. A tablet's store that is new at any start but the first in its
     /// own folder has been wiped.
     pub fn distrust_if_new(self, replica: &Replica, mark: Option<Provenance>, has_run: bool) -> Result<()> {
-        let first_start = mark == Some(Provenance::New);
+        let (is_tablet, first_start) = (replica.role() == Role::Tablet, mark == Some(Provenance::New));
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
-        if replica.role() == Role::Tablet
-            && let Err(error) = replica.note_upgrade(noted.is_some())
-        {
+        if is_tablet && let Err(error) = replica.note_upgrade(noted.is_some()) {
             tracing::warn!(%error, "cannot note whether an earlier release made this folder");
         }
-        if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
-            let (is_tablet, is_backup) = (replica.role() == Role::Tablet, replica.generation() > 0);
+        let lock = self.lock_ns.map(|birth_ns| birth_ns.to_cbor());
+        let has_other_lock = replica.note(LOCK_NOTE).zip(lock.as_ref()).is_some_and(|(noted, lock)| noted != lock[..]);
+        let mut settled = Ok(());
+        if noted.is_none_or(|(folder_ns, _)| folder_ns != self.folder_ns) || (has_other_lock && self.had_lock) {
+            let is_backup = replica.generation() > 0;
             replica.forget_served();
             if !is_tablet && (matches!(mark, None | Some(Provenance::Lost)) || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
@@ -72,13 +73,14 @@ impl Births {
                 is_tablet && (noted.is_some() || is_backup || (has_run && mark.is_none() && replica.entries() == 0));
             let now_ms = since_1970_ns(SystemTime::now()).map_or(i64::MAX, |ns| (ns / 1_000_000) as i64);
             let raised = if has_lost { replica.forget_past(now_ms).and(raised) } else { raised };
-            match raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))) {
-                // A tablet must deliver whatever is wrong with its disk.
-                Err(error) if is_tablet => tracing::warn!(%error, "cannot note which copy of the folder this is"),
-                // A full disk must not keep the plant from starting. The next start has the same doubt.
-                Err(error) if error.kind() == Code::DiskFull => {}
-                saved => saved?,
-            }
+            settled = raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, 0_u64).to_cbor())));
+        }
+        match settled.and_then(|()| replica.set_note(LOCK_NOTE, lock.as_deref())) {
+            // A tablet must deliver whatever is wrong with its disk.
+            Err(error) if is_tablet => tracing::warn!(%error, "cannot note which copy of the folder this is"),
+            // A full disk must not keep the plant from starting. The next start has the same doubt.
+            Err(error) if error.kind() == Code::DiskFull => {}
+            saved => saved?,
         }
         Ok(())
     }

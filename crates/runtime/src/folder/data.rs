@@ -1,7 +1,7 @@
 use super::FolderError;
 use super::copied::Births;
 use super::files::{self, API_TOKEN, ENROLMENT, KEY};
-use super::{EnrolmentFile, enroller, first_decree, mark, spare};
+use super::{EnrolmentFile, first_decree, mark, spare};
 use crate::{Fuse, Options, Replica};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -16,8 +16,6 @@ const LOCK_TRIES: u32 = 200;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 const STORE: &str = "store";
-/// An empty file, which says that no other plant was enrolled before this one. Earlier releases did not say.
-const FOUNDS: &str = "founds";
 
 /// One node's folder: `key`, `enrolment`, `api-token`, their copies under `spare/`, and its history under `store/`.
 #[derive(Debug, Clone)]
@@ -67,7 +65,7 @@ impl DataFolder {
     /// Only a plant that `is_first` under its name may start empty. A replacement must get back what the plant that it
     /// replaces had acknowledged.
     pub fn finish(path: &Path, file: &EnrolmentFile) -> Result<DataFolder, FolderError> {
-        let &EnrolmentFile { ref enrolment, is_first, founds, .. } = file;
+        let &EnrolmentFile { ref enrolment, is_first, .. } = file;
         if Identity::new(files::read_key(path)?, enrolment.clone())?.role() == Role::Root {
             return Err(Invalid::Misplaced("a node is a plant or a tablet, never a root").into());
         }
@@ -80,11 +78,6 @@ impl DataFolder {
         } else if mark::read(path)?.is_some() {
             // An enrolment that failed here has left it.
             mark::use_up(path)?;
-        }
-        if founds && enrolment.role() == Role::Plant {
-            files::write_over(&path.join(FOUNDS), &[])?;
-        } else if path.join(FOUNDS).exists() {
-            std::fs::remove_file(path.join(FOUNDS)).map_err(FolderError::at(path))?;
         }
         first_decree::leave(path, file.first_decree.as_deref())?;
         files::write_hex(&path.join(ENROLMENT), &enrolment.to_cbor())?;
@@ -147,11 +140,12 @@ impl DataFolder {
     pub fn open_replica_under(&self, fuse: Option<&Fuse>, change: impl FnOnce(&mut Options)) -> crate::Result<Replica> {
         let (identity, seed, mut options) = self.new_life()?;
         change(&mut options);
+        let had_lock = self.store_path().join(twinlaw_store::LOCK_FILE).exists();
         let disk = Arc::new(RealDisk::open_as(&self.store_path(), fuse.map(Fuse::guest))?);
         let has_run = spare::exists(&self.path);
         let was_wiped = has_run && twinlaw_store::Disk::list(&*disk).is_ok_and(|files| files.is_empty());
         let of_a_tablet = || Births::by_lock_file(&self.store_path()).filter(|_| identity.role() == Role::Tablet);
-        let births = Births::of(&self.store_path()).or_else(of_a_tablet);
+        let births = Births::of(&self.store_path(), had_lock).or_else(of_a_tablet);
         let replica = Replica::start(disk, identity, seed, options)?;
         spare::keep(&self.path);
         let mark = mark::read(&self.path)?;
@@ -160,13 +154,6 @@ impl DataFolder {
             replica.note_wipe();
         }
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark, has_run))?;
-        let is_first_plant = self.path.join(FOUNDS).try_exists().map_err(FolderError::at(&self.path))?;
-        let enroller = || enroller::read(&self.path, replica.identity().id());
-        replica.settle_founding(is_first_plant, || enroller().is_some_and(|it| it.plants.len() > 1))?;
-        // An ordinary restart does not look, since that folder may be on a share that hangs.
-        if let Some(enroller) = replica.may_be_outdated().then(enroller).flatten().filter(|it| it.lists_all) {
-            replica.take_for_all_plants(enroller.plants);
-        }
         first_decree::admit(&self.path, &replica);
         mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)

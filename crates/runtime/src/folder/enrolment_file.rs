@@ -5,7 +5,6 @@ use twinlaw_history::Enrolment;
 use twinlaw_history::cbor::Codec;
 
 const FIRST: &str = "first";
-const FOUNDS: &str = "founds";
 /// Starts the last word, which releases before 0.3.0 pass over.
 const DECREE: &str = "decree:";
 
@@ -13,16 +12,14 @@ pub struct EnrolmentFile {
     pub enrolment: Enrolment,
     /// No other node of its role was enrolled under its name.
     pub is_first: bool,
-    /// It is a plant, and no other plant was enrolled before it.
-    pub founds: bool,
     /// The pack with the decree that has finalised its fleet from the start, if there is one.
     pub first_decree: Option<Vec<u8>>,
 }
 
 impl EnrolmentFile {
-    /// For a node that replaces none, and may found a fleet.
+    /// For a node that replaces none.
     pub fn first(enrolment: Enrolment) -> EnrolmentFile {
-        EnrolmentFile { enrolment, is_first: true, founds: true, first_decree: None }
+        EnrolmentFile { enrolment, is_first: true, first_decree: None }
     }
 
     /// It checks no signature.
@@ -32,7 +29,7 @@ impl EnrolmentFile {
         let decree = words.clone().find_map(|word| word.strip_prefix(DECREE.as_bytes()));
         let first_decree = decree.map(hex::decode).transpose().ok()?;
         let is_first = words.next() == Some(FIRST.as_bytes());
-        Some(EnrolmentFile { enrolment, first_decree, is_first, founds: words.next() == Some(FOUNDS.as_bytes()) })
+        Some(EnrolmentFile { enrolment, first_decree, is_first })
     }
 }
 
@@ -44,7 +41,6 @@ impl fmt::Display for EnrolmentFile {
             hex::encode(self.enrolment.to_cbor()),
             if self.is_first { FIRST } else { "replacement" }
         )?;
-        self.founds.then(|| writeln!(f, "{FOUNDS}")).transpose()?;
         self.first_decree.iter().try_for_each(|pack| writeln!(f, "{DECREE}{}", hex::encode(pack)))
     }
 }

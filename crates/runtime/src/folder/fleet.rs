@@ -1,5 +1,5 @@
 use super::files::{self, ENROLMENT};
-use super::{DataFolder, EnrolmentFile, FolderError, enroller, first_decree, original};
+use super::{DataFolder, EnrolmentFile, FolderError, first_decree};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use twinlaw_history::cbor::Codec;
@@ -24,12 +24,12 @@ fn check_name(name: &str) -> Result<(), FolderError> {
 }
 
 impl FleetFolder {
-    /// Founds a fleet, which is finalised from its start. Its id follows from `key` alone.
+    /// Makes the first root of a fleet, which is finalised from its start. The fleet's id follows from `key` alone.
     pub fn create(path: &Path, key: SecretKey) -> Result<FleetFolder, FolderError> {
         let folder = FleetFolder::create_with(path, Identity::found(key), &[])?;
         folder.decree(Formats::FINALISED.decree())?;
         first_decree::leave(path, folder.chain()?.first().map(|pack| &pack.bytes()[..]))?;
-        original::renew(path, true).map(|()| folder)
+        Ok(folder)
     }
 
     /// Makes a folder for a successor root of the same fleet, which knows what this one enrolled and decreed.
@@ -42,9 +42,7 @@ impl FleetFolder {
         let copies: Vec<_> = inherited.into_iter().map(relative).collect();
         let folder = FleetFolder::create_with(path, self.root.enrol_with_secret(key, "root", Role::Root)?, &copies)?;
         first_decree::leave(path, first_decree::read(&self.path)?.as_deref())?;
-        // This folder will not list the successor's plants. If it cannot note that, the successor is no better than a copy.
-        let lists_all = original::lists_all(&self.path) && original::renew(&self.path, false).is_ok();
-        original::renew(path, lists_all).map(|()| folder)
+        Ok(folder)
     }
 
     fn create_with(path: &Path, root: Identity, copies: &[(PathBuf, PathBuf)]) -> Result<FleetFolder, FolderError> {
@@ -87,21 +85,12 @@ impl FleetFolder {
 
     /// The same, with what the node must know of those that were enrolled before it.
     pub fn enrolment_file(&self, key: PublicKey, name: &str, role: Role) -> Result<EnrolmentFile, FolderError> {
-        // Of two plants that are enrolled at once, one must be the first.
+        // Of two plants that are enrolled under one name at once, one must be the first.
         let _lock = (role == Role::Plant).then(|| self.wait_for_lock()).transpose()?;
-        let is_other = |it: &Enrolment| (it.key(), it.name(), it.role()) != (&key, name, role);
-        let may_be_plant = |path: &PathBuf| {
-            files::read_enrolment(path).ok().is_none_or(|it| it.role() == Role::Plant && is_other(&it))
-        };
-        let lists_all = role == Role::Plant && original::lists_all(&self.path);
-        let founds = lists_all && !enrolment_files(&self.path)?.iter().any(may_be_plant);
-        if lists_all {
-            original::renew(&self.path, true)?;
-        }
         let (earlier, enrolment) = (self.enrolled(name)?, self.enrol(key, name, role)?);
         // A plant has nothing to get back from a tablet that had its name.
         let is_first = earlier.iter().all(|it| *it == enrolment || it.role() != role);
-        Ok(EnrolmentFile { is_first, enrolment, founds, first_decree: first_decree::read(&self.path)? })
+        Ok(EnrolmentFile { is_first, enrolment, first_decree: first_decree::read(&self.path)? })
     }
 
     /// Enrols `key`, and makes a data folder for it.
@@ -110,9 +99,6 @@ impl FleetFolder {
         // Before the name is taken, or the next try after a failure would count as a replacement.
         files::with_new_key(data, &key, &[ENROLMENT, files::API_TOKEN, first_decree::FILE], || {
             DataFolder::begin(data, &key)?;
-            if role == Role::Plant {
-                enroller::note(data, &self.path)?;
-            }
             let earlier = self.enrolled(name)?;
             let file = self.enrolment_file(key.public(), name, role)?;
             let enrolment = &file.enrolment;
@@ -197,7 +183,7 @@ impl FleetFolder {
     }
 }
 
-pub(super) fn enrolment_files(fleet: &Path) -> Result<Vec<PathBuf>, FolderError> {
+fn enrolment_files(fleet: &Path) -> Result<Vec<PathBuf>, FolderError> {
     let mut all = Vec::new();
     for name in files::list_folder(&fleet.join(ENROLMENTS))? {
         all.extend(files::list_folder(&name)?);

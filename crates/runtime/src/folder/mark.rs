@@ -1,6 +1,6 @@
 //! The file that enrolment leaves in a node's folder, and that the node's first start uses up.
 //!
-//! Only with it may an empty plant found a fleet. It names the folder that it was left in, since a copy of a folder
+//! Only with it is an empty plant known to be new. It names the folder that it was left in, since a copy of a folder
 //! that has never been started may be the way in which a plant is set up again after a loss.
 
 use super::{FolderError, files};

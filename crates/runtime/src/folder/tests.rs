@@ -81,12 +81,52 @@ fn a_plants_folder_vouches_after_a_restart_or_a_move_and_a_copy_of_it_does_not()
     let has_standing = |path| open(path).note(twinlaw_exchange::STANDING_NOTE).is_some();
     let has_births = copy.metadata().unwrap().created().is_ok();
     assert_eq!((has_standing(&moved), has_standing(&copy)), (true, !has_births));
+}
 
-    // As `rsync -a` puts a file back.
-    let (notes, new) = (moved.join("store/manifest"), moved.join("new"));
-    assert!(std::process::Command::new("cp").arg("-p").args([&notes, &new]).status().unwrap().success());
-    std::fs::rename(new, notes).unwrap();
-    assert_eq!(has_standing(&moved), !has_births);
+/// A plant that has been ready, and whether its next start still takes its disk for its own.
+fn established_plant(data: &std::path::Path, fleet: &FleetFolder) -> impl Fn() -> bool + use<> {
+    let folder = fleet.enrol_node(data, key(1), "lyon", Role::Plant).unwrap();
+    folder.open_replica().unwrap().set_note(twinlaw_exchange::STANDING_NOTE, Some(b"kept")).unwrap();
+    move || folder.open_replica().unwrap().note(twinlaw_exchange::STANDING_NOTE).is_some()
+}
+
+#[test]
+fn neither_a_clock_that_was_set_back_nor_a_removed_lock_makes_a_plant_a_copy() {
+    let (scratch, fleet) = founded();
+    let store = scratch.path().join("data/store");
+    let has_standing = established_plant(store.parent().unwrap(), &fleet);
+    for file in super::files::list_folder(&store).unwrap() {
+        let earlier = std::time::SystemTime::now() - std::time::Duration::from_secs(3_600);
+        std::fs::File::open(file).unwrap().set_modified(earlier).unwrap();
+    }
+    assert!(has_standing());
+    std::fs::remove_file(store.join(twinlaw_store::LOCK_FILE)).unwrap();
+    assert!(has_standing() && has_standing());
+}
+
+#[test]
+fn a_plant_notices_a_copy_from_while_it_ran_though_only_the_changed_files_are_put_back() {
+    use std::os::unix::fs::MetadataExt;
+    let (scratch, fleet) = founded();
+    let [data, copy, draft] = ["data", "copy", "draft"].map(|name| scratch.path().join(name));
+    let cp =
+        |from, to| assert!(std::process::Command::new("cp").arg("-pR").args([from, to]).status().unwrap().success());
+    let has_standing = established_plant(&data, &fleet);
+    let replica = DataFolder::open(&data).unwrap().open_replica().unwrap();
+    cp(data.join("store"), copy.clone());
+    std::thread::sleep(std::time::Duration::from_millis(1_100));
+    replica.set_note("later", Some(b"")).unwrap();
+    drop(replica);
+    // As `rsync -a` does.
+    for file in super::files::list_folder(&copy).unwrap() {
+        let live = data.join("store").join(file.file_name().unwrap());
+        let looks = |path: &std::path::Path| path.metadata().ok().map(|it| (it.len(), it.mtime()));
+        if looks(&file) != looks(&live) {
+            cp(file, draft.clone());
+            std::fs::rename(&draft, live).unwrap();
+        }
+    }
+    assert_eq!(has_standing(), copy.metadata().unwrap().created().is_err());
 }
 
 #[test]

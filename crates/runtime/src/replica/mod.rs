@@ -106,8 +106,6 @@ pub struct Replica {
     store: Store,
     /// Some loss was on record once it had been opened.
     had_losses: bool,
-    /// Every plant that the fleet has enrolled, if this start has been told.
-    pub(crate) enrolled_plants: std::sync::OnceLock<std::collections::BTreeSet<twinlaw_history::WriterId>>,
     /// Why this start did not make the leap that the last life asked for.
     pub(crate) leap_failure: Option<String>,
     hold_reserve: room::HoldReserve,
@@ -231,7 +229,6 @@ impl Replica {
             floor_lock: Default::default(),
             openness: Arc::default(),
             had_losses: !losses.is_empty(),
-            enrolled_plants: Default::default(),
             work_list: Mutex::new(Arc::new(work_list)),
             identity,
             options,

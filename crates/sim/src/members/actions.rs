@@ -122,7 +122,7 @@ impl Run {
         self.pick(&staying).filter(|_| staying.len() > 1)
     }
 
-    /// Plants that are started alone take orders while they still fetch. They would found a fleet if no peer had a list.
+    /// Plants that are started alone take orders while they still fetch.
     fn join(&mut self) -> Option<()> {
         let count = self.rng.usize(1..=4).min(PLANTS_MAX.saturating_sub(self.plants.len()));
         let all_count = self.staying().into_iter().all(|it| self.world.is_running(it) && self.status(it).counts);
@@ -150,19 +150,14 @@ impl Run {
         absent.first()?;
         absent.iter().for_each(|plant| self.doom(*plant, Fate::Retired));
         tracing::info!("{at} is told so");
-        let pending = self.begin_retirement(at, &absent, false);
+        let pending = self.begin_retirement(at, &absent);
         self.retirements.push(pending);
         Some(())
     }
 
-    pub(super) fn begin_retirement(
-        &mut self,
-        at: NodeId,
-        plants: &[NodeId],
-        may_force: bool,
-    ) -> Pending<BTreeSet<String>> {
+    pub(super) fn begin_retirement(&mut self, at: NodeId, plants: &[NodeId]) -> Pending<BTreeSet<String>> {
         let ids = Vec::from_iter(plants.iter().map(|plant| format!("{:.12}", self.world.identity(*plant).id())));
-        self.world.begin(at, move |core, reply| core.retire(&ids, may_force, reply))
+        self.world.begin(at, move |core, reply| core.retire(&ids, false, reply))
     }
 
     /// It goes on running.

@@ -18,19 +18,18 @@ impl Run {
         // What is queued on a connection would keep its slow rate.
         staying.iter().for_each(|one| staying.iter().for_each(|other| self.world.drop_connections(*one, *other)));
         // The plants that are gone are taken out of each `--peer`.
-        self.restart_waiting(false);
+        self.restart_waiting();
         if !self.decrees.file().is_empty() {
             self.world.import(staying[0], self.decrees.file()).expect("a plant takes decrees at any time");
         }
         self.run_for(SETTLE_MS);
-        self.retire_at_each(&gone, false);
+        self.retire_at_each(&gone);
         if self.trouble().is_some() && self.may_need_force(&gone) {
             self.tally.add("members: fleets that needed force", 1);
             self.holds = Default::default();
-            self.retire_at_each(&gone, true);
-            self.restart_waiting(true);
+            let founded = self.world.found(staying[0], true);
+            demand!("counting", founded.is_ok(), "{} answers {founded:?}", staying[0]);
             self.run_for(SETTLE_MS);
-            self.retire_at_each(&gone, true);
         }
         let trouble = self.trouble();
         demand!("counting", trouble.is_none(), "{}", trouble.unwrap_or_default());
@@ -48,26 +47,25 @@ impl Run {
         !harmed.is_empty() && harmed.len() >= steady.len()
     }
 
-    fn restart_waiting(&mut self, is_alone: bool) {
+    fn restart_waiting(&mut self) {
         for plant in self.staying() {
             if !self.ready().contains(&plant) || self.status(plant).counted_plants.is_empty() {
                 self.world.kill(plant);
-                self.world.config(plant).start_alone = is_alone;
                 self.start(plant);
             }
         }
     }
 
     /// Retires those of the plants that each still knows of.
-    fn retire_at_each(&mut self, gone: &[NodeId], may_force: bool) {
+    fn retire_at_each(&mut self, gone: &[NodeId]) {
         for at in self.staying() {
             if self.trouble().is_none() {
                 return;
             }
             let known = Vec::from_iter(gone.iter().copied().filter(|plant| self.world.has_met(at, *plant)));
-            let pending = self.begin_retirement(at, &known, may_force);
+            let pending = self.begin_retirement(at, &known);
             let answer = self.world.wait(pending);
-            tracing::info!(ms = self.world.now_ms(), "{at} retires {gone:?}, with force {may_force}: {answer:?}");
+            tracing::info!(ms = self.world.now_ms(), "{at} retires {gone:?}: {answer:?}");
             self.run_for(SETTLE_MS / 4);
         }
     }

@@ -101,16 +101,13 @@ impl Run {
         plant
     }
 
-    /// Its peers are all the plants that stay. Only the first plant may found a fleet.
+    /// Its peers are all the plants that stay.
     fn start(&mut self, plant: NodeId) {
         tracing::info!(ms = self.world.now_ms(), "{plant} starts");
         let peers = self.plants_that(|run, other| other != plant && run.plants[&other].fate <= Fate::Retired);
         self.world.set_peers(plant, &peers);
         self.world.start(plant).expect("the disk is sound");
         self.world.config(plant).start_alone = false;
-        if self.plants.len() > 1 {
-            self.world.replica(plant).forbid_founding().expect("the disk is sound");
-        }
     }
 
     fn name(&self, plant: NodeId) -> String {

@@ -8,7 +8,7 @@ use crate::{NodeId, Pending};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use twinlaw_exchange::{CALLERS_MS, Tuning};
+use twinlaw_exchange::Tuning;
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 use twinlaw_store::Disk;
@@ -39,10 +39,9 @@ impl Run {
         self.finish_agenda();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();
-        self.confirm_a_restored_fleet();
-        self.force_stuck_handovers();
+        self.await_seats();
         self.strike_a_calm_fleet();
-        self.confirm_a_restored_fleet();
+        self.await_seats();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
         self.check.on_archive_trouble(false);
         self.find_flipped_bits();
@@ -272,46 +271,6 @@ impl Run {
     fn tablets_problems(&mut self) -> BTreeSet<String> {
         let syncs = self.tablets.iter().map(|tablet| self.world.sync(*tablet, self.plants[0]));
         syncs.filter_map(|synced| Some(synced.err()?.to_string())).collect()
-    }
-
-    /// Where no plant has kept its disk and no tablet knew the fleet, a status asks the operator whether the fleet is whole.
-    fn confirm_a_restored_fleet(&mut self) {
-        for plant in self.plants.clone() {
-            let Status { counting_problem, counted_plants, .. } = self.status(plant);
-            let problem = counting_problem.unwrap_or_default();
-            if problem.contains("start it once with --start-alone") {
-                let counts = |it: &NodeId| counted_plants.contains(self.world.identity(*it).enrolment().name());
-                let is_intact =
-                    |it: &&NodeId| counts(it) && self.check.losses(**it) == 0 && !self.check.has_clone(**it);
-                let intact = self.plants.iter().find(is_intact);
-                demand!("P8", intact.is_none(), "{plant} waits for an operator, though {intact:?} has its disk");
-                let is_whole = self.plants.iter().all(counts) && counted_plants.len() == self.plants.len();
-                if let Some(tablet) =
-                    self.tablet_that_knows_the_fleet().filter(|_| is_whole && problem.contains("tablet that knew"))
-                {
-                    let pending = self.world.begin_sync(tablet, plant);
-                    if self.wait(tablet, pending).is_ok() {
-                        let waits = self.status(plant).counting_problem.as_ref() == Some(&problem);
-                        demand!("P8", !waits, "{plant} waits for an operator, though {tablet} knew its fleet");
-                        self.converge();
-                        continue;
-                    }
-                }
-                self.check.tally.add("restored fleets that an operator confirms", 1);
-                self.start_alone(plant);
-                self.converge();
-                self.run_for(CALLERS_MS);
-            }
-        }
-    }
-
-    /// One that was last told of every plant, and of none that has left.
-    fn tablet_that_knows_the_fleet(&self) -> Option<NodeId> {
-        self.tablets.iter().copied().find(|tablet| {
-            let note = self.world.replica(*tablet).note("fallback").unwrap_or_default();
-            let is_named = |node| note.windows(32).any(|it| it == self.world.identity(node).id().0);
-            self.world.nodes().all(|node| is_named(node) == self.plants.contains(&node))
-        })
     }
 
     fn start_alone(&mut self, plant: NodeId) {

@@ -122,32 +122,6 @@ impl Run {
         self.settle_departures();
     }
 
-    /// Plants that have lost their disks cannot hand over a plant that has left. Where releases wait for that and the status asks
-    /// for it, the operator retires the plant, with force only after a refusal.
-    pub(super) fn force_stuck_handovers(&mut self) {
-        let (harmed, intact): (Vec<NodeId>, Vec<_>) =
-            self.plants.iter().partition(|it| self.check.losses(**it) > 0 || self.check.has_clone(**it));
-        let is_plant = |it: &Departure| self.world.identity(it.node).role() == Role::Plant;
-        let left = Vec::from_iter(self.faults.departures.iter().copied().enumerate().filter(|(_, it)| is_plant(it)));
-        if harmed.is_empty() || left.is_empty() || intact.len() >= harmed.len() + left.len() {
-            return;
-        }
-        for (index, Departure { node, .. }) in left {
-            let name = self.world.identity(node).enrolment().name().to_owned();
-            let asks_for_it = |plant| {
-                let status = self.status(plant);
-                let names_it = |it: String| it.contains(&name) && it.contains("--force");
-                !status.out_of_touch_with.is_empty() && status.counting_problem.is_some_and(names_it)
-            };
-            if harmed.iter().chain(&intact).copied().any(asks_for_it) {
-                self.check.tally.add("retirements that a status asked for, since too many disks were lost", 1);
-                self.faults.departures[index] = Departure { node, is_retired: true, is_forced: false, told: None };
-            }
-        }
-        self.settle_departures();
-        self.converge();
-    }
-
     /// Whether this is a plant, and over half of the plants have left.
     fn leaves_too_few(&self, node: NodeId) -> bool {
         let is_plant = |node: NodeId| self.world.identity(node).role() == Role::Plant;

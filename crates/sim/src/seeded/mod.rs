@@ -23,6 +23,7 @@ mod prompt;
 mod recalls;
 mod results;
 mod returning;
+mod seats;
 mod shape;
 mod sites;
 mod suspending;

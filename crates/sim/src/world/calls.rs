@@ -42,6 +42,12 @@ impl World {
         Pending(receiver)
     }
 
+    /// What `twinlaw found` does.
+    pub fn found(&mut self, plant: NodeId, is_forced: bool) -> Result<twinlaw_runtime::core::Founded> {
+        let pending = self.begin(plant, move |core, reply| core.found(is_forced, reply));
+        self.wait(pending)
+    }
+
     /// Runs until the answer comes.
     pub fn wait<T>(&mut self, pending: Pending<T>) -> Result<T> {
         let mut answer = None;

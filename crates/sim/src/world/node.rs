@@ -2,13 +2,13 @@
 
 use super::disk_guard::{Guarded, on_core};
 use super::fibre::Fibre;
-use super::{Event, Site, World, random_key};
+use super::{Event, Pending, Site, World, random_key};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_exchange::{Done, Job, KnownPlant, LinkId, Now};
 use twinlaw_history::{Identity, Role, SealId};
-use twinlaw_runtime::core::{Core, Output};
-use twinlaw_runtime::{Config, Options, Replica, Result};
+use twinlaw_runtime::core::{Core, Founded, Output};
+use twinlaw_runtime::{Code, Config, Options, Replica, Result};
 use twinlaw_store::MemoryDisk;
 
 /// Every clock starts at 2027-01-01.
@@ -61,6 +61,7 @@ pub(super) struct Running {
     /// Those, and the ones that have yet to run.
     jobs: usize,
     links_accepted: u64,
+    founding: Option<Pending<Founded>>,
 }
 
 impl Running {
@@ -85,6 +86,8 @@ pub(super) struct Node {
     pub misreads: Option<(Vec<u8>, Vec<u8>)>,
     /// Its folder still has the mark that enrolment leaves, and that the first start uses up.
     pub is_new: bool,
+    /// An operator runs `found` here, and again for as long as a silent peer or a fault keeps it from an answer.
+    pub founds: bool,
     life: u64,
     /// It outlasts the process, since what a job wrote just before a crash is seen only at the next start.
     job_handed_out_ms: u64,
@@ -94,7 +97,7 @@ pub(super) struct Node {
 }
 
 impl World {
-    /// Enrols and starts a plant that keeps in sync with `peers`.
+    /// Enrols and starts a plant that keeps in sync with `peers`. With none, it is told to found a fleet.
     pub fn add_plant(&mut self, name: &str, peers: &[NodeId]) -> NodeId {
         self.add_started(name, Role::Plant, peers)
     }
@@ -122,6 +125,7 @@ impl World {
     fn add_started(&mut self, name: &str, role: Role, peers: &[NodeId]) -> NodeId {
         let node = self.enrol(name, role);
         self.set_peers(node, peers);
+        self.nodes[node.0].founds |= role == Role::Plant && peers.is_empty();
         self.start(node).expect("a new disk opens");
         node
     }
@@ -132,9 +136,10 @@ impl World {
         self.add_machine(identity)
     }
 
-    /// Adds a node with an empty disk, and does not start it.
+    /// Adds a node with an empty disk, and does not start it. The first plant will be told to found the fleet.
     pub fn add_machine(&mut self, identity: Identity) -> NodeId {
         let node = NodeId(self.nodes.len());
+        let founds = identity.role() == Role::Plant && self.nodes.iter().all(|it| it.identity.role() != Role::Plant);
         self.nodes.push(Node {
             config: Config { advertise: Some(self.address(node)), tuning: self.tuning, ..Config::default() },
             // Photos and disks are small here, so the room for holds is too.
@@ -148,6 +153,7 @@ impl World {
             doomed_after: None,
             misreads: None,
             is_new: true,
+            founds,
             life: 0,
             job_handed_out_ms: 0,
             ticks_handed_out_ms: BTreeMap::new(),
@@ -267,8 +273,6 @@ impl World {
     pub fn start(&mut self, node: NodeId) -> Result<()> {
         assert!(!self.is_running(node), "the node is running already");
         let (now, seed) = (Now { steady_ms: 0, wall_ms: self.wall_ms(node) }, self.rng.u64(..));
-        let plants =
-            self.nodes.iter().filter(|it| it.identity.role() == Role::Plant).map(|it| it.identity.id()).collect();
         let machine = &mut self.nodes[node.0];
         let opened = Replica::open(
             Arc::new(Guarded(machine.disk.clone())),
@@ -279,8 +283,6 @@ impl World {
         let mark = machine.is_new.then_some(twinlaw_runtime::Provenance::New);
         let opened = opened.and_then(|replica| replica.settle_provenance(mark).map(|()| replica));
         let started = opened.map(|replica| {
-            // The fleet's folder is in reach of every plant.
-            replica.take_for_all_plants(plants);
             (machine.life, machine.is_new) = (machine.life + 1, false);
             machine.running = Some(Running {
                 core: Core::new(Arc::new(replica), machine.config.clone(), self.rng.u64(..), now),
@@ -291,6 +293,7 @@ impl World {
                 unapplied: 0,
                 jobs: 0,
                 links_accepted: 0,
+                founding: None,
             });
         });
         self.advance_at(node, self.now_ms);
@@ -384,7 +387,20 @@ impl World {
         self.schedule(delay_ms, Event::Task(process, next));
     }
 
+    fn found_if_told(&mut self, node: NodeId) {
+        let Node { founds: founds @ true, running: Some(running), .. } = &mut self.nodes[node.0] else { return };
+        match running.founding.as_ref().map(Pending::poll) {
+            Some(None) => return,
+            Some(Some(Err(error))) => *founds = error.kind() != Code::NeedsForce && error.kind() != Code::Forbidden,
+            Some(Some(Ok(_))) => *founds = false,
+            None => {}
+        }
+        let founding = founds.then_some(()).map(|()| self.begin(node, |core, reply| core.found(false, reply)));
+        self.nodes[node.0].running.iter_mut().zip([founding]).for_each(|(running, it)| running.founding = it);
+    }
+
     fn advance(&mut self, process: Process) {
+        self.found_if_told(process.node);
         let is_slowed = self.is_slowed(process.node);
         self.traffic.iter_mut().for_each(|traffic| traffic.count(&[process.node], "turns of the core"));
         let running = self.nodes[process.node.0].running.as_mut().expect("only a running node has tasks");

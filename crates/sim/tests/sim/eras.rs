@@ -291,6 +291,7 @@ fn a_fleet_that_has_lost_every_disk_comes_back_from_its_archive() {
     run_for(&mut world, 5_000);
     [plants[0], plants[2]].iter().for_each(|plant| world.start(*plant).unwrap());
     run_for(&mut world, 30_000);
+    world.found(plants[0], true).unwrap();
     work(&mut world, plants[0], "B", 10);
     assert_level(&mut world, &plants, &["A-0", "A-20", "B-0"]);
 }
@@ -421,6 +422,7 @@ fn rebuild(world: &mut World, plant: NodeId) {
     world.wipe(plant);
     world.config(plant).start_alone = true;
     world.start(plant).unwrap();
+    world.found(plant, true).unwrap();
 }
 
 /// What `twinlaw archive accept` does with one of this plant's paths.

@@ -27,7 +27,7 @@ fn assert_waits_until_healed(world: &mut World, waiting: &[NodeId]) {
         world.run_for(60_000);
         for plant in waiting {
             let reason = world.status(*plant).unwrap().waiting_for.expect("it is not ready");
-            assert!(reason.contains("has lost its store") && reason.contains("--start-alone"), "{reason}");
+            assert!(reason.contains("has lost its store") && reason.contains("found --force"), "{reason}");
             world.restart(*plant);
         }
     }

@@ -4,6 +4,7 @@ mod counting;
 mod handover;
 mod missed;
 mod restored;
+mod seats;
 
 use crate::keepers::{fleet, hold, is_ready};
 use serde_json::json;
@@ -84,7 +85,7 @@ fn with_no_fault_or_with_under_half_of_the_plants_dead_no_release_waits() {
 
 #[test]
 fn a_retired_plant_does_not_count_after_a_restart_or_a_wipe_until_it_is_linked_again() {
-    let (mut world, plant, [near, first, second, third]) = fleet::<4>();
+    let (mut world, plant, [near, first, second, third, mate]) = fleet::<5>();
     let retire = |world: &mut World, name: &str| {
         let names = [name.to_owned()];
         let pending = world.begin(near, move |core, reply| core.retire(&names, true, reply));
@@ -94,7 +95,7 @@ fn a_retired_plant_does_not_count_after_a_restart_or_a_wipe_until_it_is_linked_a
     [first, second, third].into_iter().for_each(|other| world.kill(other));
     world.run_for(6_000);
     assert!(!world.status(plant).unwrap().out_of_touch_with.is_empty());
-    assert_eq!(["other-1", "other-2", "other-3"].map(|name| retire(&mut world, name)), [Ok(4), Ok(3), Ok(2)]);
+    assert_eq!(["other-1", "other-2", "other-3"].map(|name| retire(&mut world, name)), [Ok(5), Ok(4), Ok(3)]);
     world.run_for(3_000);
     world.restart(near);
     world.run_for(5_000);
@@ -107,7 +108,7 @@ fn a_retired_plant_does_not_count_after_a_restart_or_a_wipe_until_it_is_linked_a
 
     [first, second, third].into_iter().for_each(|other| world.start(other).unwrap());
     world.run_until_quiet();
-    world.isolate(&[plant, near]);
+    world.isolate(&[plant, near, mate]);
     world.run_for(6_000);
     assert_eq!(world.status(plant).unwrap().out_of_touch_with.len(), 3);
 }

@@ -105,7 +105,7 @@ fn a_tablet_refuses_to_retire_a_plant() {
 
 #[test]
 fn a_retirement_at_a_wiped_plant_that_is_cut_off_is_refused_until_it_meets_the_fleet() {
-    let (mut world, plant, [dead, other, _]) = crate::keepers::fleet();
+    let (mut world, plant, [dead, other, _, _]) = crate::keepers::fleet();
     world.order(dead, &hold("A")).unwrap();
     world.run_until_quiet();
     world.kill(dead);
@@ -122,7 +122,7 @@ fn a_retirement_at_a_wiped_plant_that_is_cut_off_is_refused_until_it_meets_the_f
     assert!(refusal.kind() == twinlaw_runtime::Code::NoMajority && refusal.detail().contains("--force"), "{refusal}");
     world.heal();
     world.run_for(30_000);
-    assert_eq!(retire_unforced(&mut world).unwrap().len(), 3);
+    assert_eq!(retire_unforced(&mut world).unwrap().len(), 4);
     world.run_for(30_000);
     assert!([plant, other].into_iter().all(|it| !retire(&mut world, it, &[]).contains("other-0")));
 }

@@ -5,18 +5,6 @@
 use twinlaw_sim::{Theme, run};
 
 #[test]
-#[should_panic(expected = "has its disk")]
-fn a_wiped_plant_needs_no_operator_beside_a_joining_plant_that_has_its_disk() {
-    run(7_700_331, Some(Theme::Leaving));
-}
-
-#[test]
-#[should_panic(expected = "knew its fleet")]
-fn a_restored_plant_needs_no_operator_if_a_tablet_knew_its_fleet() {
-    run(7_710_189, Some(Theme::Clones));
-}
-
-#[test]
 #[should_panic(expected = "lacks some of its log or shelf")]
 fn a_backup_of_a_tablet_with_a_budget_has_all_its_shelf() {
     run(7_700_752, Some(Theme::Budgets));

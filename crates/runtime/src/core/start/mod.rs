@@ -218,6 +218,9 @@ impl Core {
             let is_small = self.exchange.other_plants().len() + 1 < FOUNDED_PLANTS_MIN;
             return await_callers().filter(|_| is_small && !heard.clone().any(|plant| plant.ready));
         }
+        if self.exchange.has_a_new_seat() {
+            return None;
+        }
         if heard.clone().any(|plant| plant.established) {
             // One that has none of this plant's lists may have been away since before the fleet grew.
             let is_unlisted = self.replica.provenance() == Provenance::Lost && self.own_lists().is_empty();
@@ -237,7 +240,7 @@ impl Core {
         };
         Some(format!(
             "waiting for a plant that has kept its disk, since {lost} has lost its store. Start such a plant, or name \
-             it with --peer. If there is none, start this plant once with --start-alone, but it may then answer without \
+             it with --peer. If there is none, run `twinlaw found --force`, but this plant may then answer without \
              orders that it has acknowledged"
         ))
     }

@@ -12,6 +12,7 @@ fn every_later_shift_is_adopted_after_all_plants_have_lost_what_went() {
         let_go_of_old(&mut world, tablet, plants[0]);
         plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
         plants.iter().for_each(|plant| world.start(*plant).unwrap());
+        world.found(plants[0], true).unwrap();
         for _ in 0..3 {
             world.run_for(20_000);
             let _ = world.sync(tablet, plants[0]);
@@ -51,6 +52,7 @@ fn a_carrier_drops_adopted_shifts_once_two_sites_have_them_with_their_photos() {
     let_go_of_old(&mut world, tablet, plants[0]);
     plants.iter().zip(&backups).for_each(|(plant, backup)| world.restore(*plant, backup));
     plants.iter().for_each(|plant| world.start(*plant).unwrap());
+    world.found(plants[0], true).unwrap();
     let carry = |world: &mut World, seed| {
         let (patch, photo) = crate::delivery::photo_patch(seed);
         world.record(tablet, &patch).unwrap();

@@ -47,6 +47,8 @@ fn plants_that_have_forgotten_another_assure_of_nothing() {
     work(&mut world, tablet, plants[0], 0..30);
     assert_eq!(has_let_go(&world, tablet), [false; 2]);
     world.start(far).unwrap();
+    world.run_for(10_000);
+    world.found(plants[0], true).unwrap();
     world.run_for(70_000);
     work(&mut world, tablet, plants[0], 30..34);
     assert_eq!(has_let_go(&world, tablet), [true; 2]);

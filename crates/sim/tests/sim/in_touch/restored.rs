@@ -26,44 +26,27 @@ fn restored_founder(later_plants: &[&str]) -> (World, NodeId, [NodeId; 2], serde
 }
 
 #[test]
-fn a_restored_fleet_of_one_releases_once_a_tablet_that_knew_it_has_synced() {
-    let (mut world, plant, [_, tablet], release) = restored_founder(&[]);
-    world.heal();
-    let new = world.add_tablet("new", &[]);
-    (0..2).for_each(|_| _ = world.sync(new, plant).unwrap());
-    assert_is_not_released(&mut world, plant, &release);
-    world.sync(tablet, plant).unwrap();
-    assert_releases(&mut world, plant, &release);
-}
-
-#[test]
 fn a_restart_does_not_end_a_restored_plants_refusal_and_an_operators_word_does() {
     let (mut world, plant, _, release) = restored_founder(&[]);
     world.order(plant, &hold("B")).unwrap();
     world.restart(plant);
     world.run_for(10_000);
     assert_is_not_released(&mut world, plant, &release);
-    assert!(world.status(plant).unwrap().counting_problem.unwrap().contains("--start-alone"));
-    for start_alone in [true, false] {
-        world.config(plant).start_alone = start_alone;
-        world.restart(plant);
-        world.run_for(10_000);
-    }
+    assert!(world.status(plant).unwrap().counting_problem.unwrap().contains("found --force"));
+    world.config(plant).start_alone = true;
+    world.restart(plant);
+    assert_is_not_released(&mut world, plant, &release);
+    assert_eq!(world.found(plant, false).unwrap_err().kind(), Code::NeedsForce);
+    world.found(plant, true).unwrap();
+    world.restart(plant);
+    world.run_for(10_000);
     assert_releases(&mut world, plant, &release);
 }
 
 #[test]
-fn a_tablet_that_has_been_idle_since_the_fleet_grew_ends_no_refusal() {
-    let (mut world, founder, [early, _], release) = restored_founder(&["a", "b"]);
-    world.sync(early, founder).unwrap();
-    assert_is_not_released(&mut world, founder, &release);
-    assert!(!world.status(founder).unwrap().counting_problem.unwrap().contains("tablet"));
-}
-
-#[test]
-fn a_tablet_that_knows_of_later_plants_outweighs_one_that_does_not() {
+fn no_tablet_ends_a_restored_founders_refusal_and_its_fleet_does() {
     let (mut world, founder, [early, late], release) = restored_founder(&["a", "b"]);
-    for tablet in [late, late, early] {
+    for tablet in [early, late] {
         world.sync(tablet, founder).unwrap();
         assert_is_not_released(&mut world, founder, &release);
         world.restart(founder);
@@ -77,7 +60,7 @@ fn a_tablet_that_knows_of_later_plants_outweighs_one_that_does_not() {
 
 /// The new plant cannot count while all the others are in doubt, and it may have counted since the backup.
 #[test]
-fn a_fleet_that_is_restored_during_a_join_asks_for_an_operator_and_no_tablet() {
+fn a_fleet_that_is_restored_during_a_join_asks_for_an_operator() {
     let (mut world, plant, [away]) = fleet::<1>();
     let release = releasable(&mut world, plant, "A");
     world.run_until_quiet();
@@ -97,12 +80,8 @@ fn a_fleet_that_is_restored_during_a_join_asks_for_an_operator_and_no_tablet() {
     world.heal();
     [plant, away, new].into_iter().for_each(|it| world.start(it).unwrap());
     world.run_for(30_000);
-    let status = world.status(plant).unwrap();
-    let problem = status.counting_problem.unwrap();
-    assert!(world.status(new).unwrap().counts || !problem.contains("tablet"), "{problem}");
-    world.config(plant).start_alone = true;
-    world.restart(plant);
-    world.run_for(30_000);
+    assert!(world.status(plant).unwrap().counting_problem.unwrap().contains("found --force"));
+    assert_eq!(world.found(plant, true).unwrap().plants.len(), 3);
     assert_releases(&mut world, plant, &release);
 }
 

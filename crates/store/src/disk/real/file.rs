@@ -24,6 +24,7 @@ pub(super) struct Shared {
     /// A sector was lost on a file system where only the cache may have said that the disk still reads.
     pub has_unsure_loss: AtomicBool,
     pub guest: Option<Guest>,
+    pub stamp: Option<super::stamp::LockStamp>,
 }
 
 impl Shared {
@@ -99,6 +100,7 @@ impl File for RealFile {
     fn sync(&self) -> io::Result<()> {
         self.shared.require_running()?;
         self.file.sync_data()?;
+        self.shared.stamp.iter().for_each(|stamp| stamp.renew());
         self.shared.names.check_file(self.id)
     }
 

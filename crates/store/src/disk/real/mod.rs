@@ -4,6 +4,7 @@ mod file;
 mod guest;
 mod lock;
 mod names;
+mod stamp;
 
 pub use guest::Guest;
 pub use lock::FileLock;
@@ -76,6 +77,7 @@ impl RealDisk {
             names: Names::new(&path, &folder)?,
             lost_at: Default::default(),
             has_unsure_loss: false.into(),
+            stamp: stamp::LockStamp::new(path.join(LOCK_FILE)).filter(|_| is_writable),
             guest,
         });
         Ok(RealDisk { folder, path, is_writable, _lock: lock, shared })
