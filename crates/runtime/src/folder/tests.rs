@@ -360,13 +360,14 @@ fn a_tablet_that_has_lost_its_store_gives_no_empty_backup() {
     assert!(backs_up("unused"));
     std::fs::remove_dir_all(data.store_path()).unwrap();
     assert!(!backs_up("wiped"));
-    // The first two releases kept no spare files.
-    std::fs::remove_dir_all(scratch.path().join("data/spare")).unwrap();
-    assert!(!backs_up("wiped under an early release"));
     drop(data.open_replica().unwrap());
     assert!(!backs_up("started"));
     data.open_replica().unwrap().record(br#"{"kind":"tag","part":"A","tag":"t"}"#, None, 0).unwrap();
     assert!(backs_up("used"));
+    std::fs::remove_dir_all(data.store_path()).unwrap();
+    // The first two releases kept no spare files.
+    std::fs::remove_dir_all(scratch.path().join("data/spare")).unwrap();
+    assert!(!backs_up("wiped under an early release"));
 }
 
 #[test]
