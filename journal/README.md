@@ -91,6 +91,7 @@ For a first look, read these in order:
 - [Sites: an order outlives its building, and a building starts by itself](sites.md)
 - [Finding plants through names, balancers and each other](finding-plants.md)
 - [A saved suffix whose cause is lost](lost-causes.md)
+- [Surveying each held suffix once](surveys.md)
 - [Showing a piece only when its whole is gone for good](gone-for-good.md)
 - [Links in the field](links-in-the-field.md)
 - [What one peer may take, and what fuzzing did not find](one-peers-share.md)
