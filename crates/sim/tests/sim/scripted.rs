@@ -73,7 +73,7 @@ fn a_plant_that_cannot_read_a_schema_refuses_it_and_catches_up_by_itself_once_up
     assert_eq!(world.read(south, "A").unwrap_err().kind(), Code::NoSuchPart);
     assert_eq!(world.read(south, "B"), world.read(north, "B"), "what does not descend from it still comes");
     let refusals = world.status(south).unwrap().exchange.refusals;
-    assert!(refusals[0].reason.contains("schema 6"), "{refusals:?}");
+    assert!(refusals[0].reason.contains("schema 7"), "{refusals:?}");
 
     world.cannot_read(south, None);
     world.restart(south);
