@@ -188,6 +188,7 @@ For a first look, read these in order:
 - [Files that are loaded again after a wipe](reloads.md)
 - [Loads that a wiped tablet has forgotten](forgotten-loads.md)
 - [Planted faults](planted-faults.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Rows that are read in two ways](rows-read-in-two-ways.md)
 - [Stand-ins for a refused file](stand-ins.md)
 - [What a tablet cannot know](what-a-tablet-cannot-know.md)

@@ -55,7 +55,8 @@ But laws 6 change no status, so both now carry the last number that did. For the
 
 The first rule was "an old tablet has called within seven days". A wrong guess was that plants would know that. An old plant keeps no
 contacts, so just after an upgrade no tablet has ever called. Now every tablet that is not known to be new is in the way, until each plant
-has watched for seven days. The test with the real program then found tablets that had only fetched, and were in no history. So
+has watched for seven days. A plant that is rolled back watches nothing and leaves no sign of that, so the other plants note
+when they last saw it old. The test with the real program then found tablets that had only fetched, and were in no history. So
 `schema` also takes the tablets from the fleet's folder.
 
 Contacts are one file, and not a note. All notes share the manifest, which commits wait for, and 6,000 contacts take some 400 kB.

@@ -1,4 +1,4 @@
-"""Laws 5, written from docs/laws.md alone: what a set of one lane's entries must read as.
+"""Laws 5 and 6, written from docs/laws.md alone: what a set of one lane's entries must read as.
 
 Every receipt here is made under laws 5. Copies of a repeated call are known by their `source`, and call marks give only
 generations. The load has no dated value and no further value, so nothing here is about ages or results.

@@ -1,11 +1,12 @@
 """Finalising is refused, with names, while a plant is old or silent, or an old tablet has called any plant within seven days.
 
-The root key is offline, and the plants' clocks are moved on by eight days. Afterwards a plant with the old program is refused.
+The root key is offline, and the plants' clocks are moved on by days. Afterwards a plant with the old program is refused.
 """
 
 # needs: earlier releases
 # run: rolling
 
+import contextlib
 import json
 from collections.abc import Iterator
 
@@ -72,11 +73,20 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
     clock.set(6 * DAY_S)
     yield from refuses(finalise(fleet, first), "with a release before 0.3.0", old)
 
+    # It may have called the third plant while that was rolled back.
+    clock.set(8 * DAY_S)
+    for program in (OLD.running(), contextlib.nullcontext()):
+        stop(third)
+        with program:
+            third.start(first, second, env=clock.env)
+    twin.until(lambda: "not answered" not in finalise(fleet, first), "the third plant answers")
+    yield from refuses(finalise(fleet, first), "under seven days", old)
+
     builds, decree = fleet.root / "builds.json", fleet.root / "decree"
     offline = ["schema", fleet.root / "fleet", 6, "--output", decree]
     if "--builds" not in (ended := told(twin.cli(*offline, check=False))) or decree.exists():
         yield f"with no word of the plants, an offline root gives {ended}"
-    for days, words in [(6, "with a release before 0.3.0"), (8, "")]:
+    for days, words in [(14, "under seven days"), (16, "")]:
         clock.set(days * DAY_S)
         twin.cli("builds", "--data", first.data, "--output", builds)
         if "within a day" not in (ended := told(twin.cli(*offline, "--builds", builds, check=False))):
@@ -85,7 +95,7 @@ def scenario(fleet: Fleet, _: Release) -> Iterator[str]:
         if words:
             yield from refuses(ended, words, old)
         elif not ended.startswith("exit 0"):
-            yield f"after eight days of silence, an offline root gives {ended}"
+            yield f"eight days after a rollback, an offline root gives {ended}"
     if any(plant.status()["finalised"] for plant in plants):
         yield "a plant is finalised before it has received the decree"
 

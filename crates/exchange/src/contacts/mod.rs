@@ -1,5 +1,7 @@
 //! When each tablet last called this plant, with which build, and why it was last refused.
 //!
+//! It also keeps when each other plant last ran an old build, since that plant kept no contacts then.
+//!
 //! A plant saves these *contacts* in one small file, and no call waits for that. A crash loses the last half minute of
 //! contacts, or the last two seconds if they showed a new tablet, another build or another refusal.
 
@@ -29,6 +31,7 @@ const REASON_CHARS_MAX: usize = 400;
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Contact {
     name: String,
+    is_plant: bool,
     /// By the plant's wall clock, as is the time of a refusal.
     at_ms: i64,
     is_old: bool,
@@ -36,7 +39,7 @@ pub(crate) struct Contact {
     version: Option<String>,
     refusal: Option<(i64, String)>,
 }
-cbor_struct!(Contact { name, at_ms, is_old, version, refusal });
+cbor_struct!(Contact { name, is_plant, at_ms, is_old, version, refusal });
 
 struct Saved {
     since_ms: i64,
@@ -94,13 +97,14 @@ impl Contacts {
     }
 
     fn change(&mut self, node: &Node, link: &Link, change: impl FnOnce(&mut Contact)) {
-        if (node.role(), link.peer.role()) != (Role::Plant, Role::Tablet) {
+        let is_plant = link.peer.role() == Role::Plant;
+        if node.role() != Role::Plant || (is_plant && !link.ends.is_old) {
             return;
         }
         let contact = self.contacts.entry(link.peer.id()).or_default();
         let before = contact.clone();
         link.peer.name().clone_into(&mut contact.name);
-        (contact.at_ms, contact.is_old) = (node.wall_ms(), link.ends.is_old);
+        (contact.is_plant, contact.at_ms, contact.is_old) = (is_plant, node.wall_ms(), link.ends.is_old);
         contact.version.take_if(|_| link.ends.is_old);
         change(contact);
         let after_ms = if contact.news() == before.news() { TIMES_SAVE_MS } else { NEWS_SAVE_MS };
