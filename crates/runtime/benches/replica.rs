@@ -18,8 +18,14 @@ const PARTS: usize = 20_000;
 const RUN_PATCHES: usize = 125;
 
 fn main() {
-    let cases: [(&str, fn()); 5] =
-        [("record", recording), ("shift", shift), ("busy", busy), ("excerpt", excerpts), ("long", long)];
+    let cases: [(&str, fn()); 6] = [
+        ("record", recording),
+        ("shift", shift),
+        ("busy", busy),
+        ("excerpt", excerpts),
+        ("long", long),
+        ("struck", struck),
+    ];
     let wanted = std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
     cases.iter().filter(|(name, _)| name.contains(&wanted)).for_each(|(_, case)| case());
 }
@@ -212,4 +218,38 @@ fn long() {
     orders(&plant);
     println!("49 new runs: by position {:.2?}, by locator {:.2?}", serve(&by_position), serve(&by_locator));
     println!("read at an earlier basis: {:.2?}", timed(|| plant.reading("long", &basis).unwrap()).1);
+}
+
+/// Releases of parts that files have measured, and the catalogue's folds of them: with no strike, and with a void and a retest.
+fn struck() {
+    for is_struck in [false, true] {
+        let (site, parts) = (Site::new(), Vec::from_iter((0..2_000).map(|number| format!("SN{number}"))));
+        let (plant, tablet) = (site.plant(), site.tablet());
+        let load = |rows: usize, mode| {
+            let lines = parts.iter().flat_map(|part| (0..rows).map(move |row| format!("{part},C1,1.{:03}\n", row + 1)));
+            let (text, alone) = (format!("Serial,Char,Value\n{}", String::from_iter(lines)), |_: &str| {
+                Err(std::io::ErrorKind::NotFound.into())
+            });
+            let file = RawFile { name: "a.csv", bytes: text.as_bytes(), options: &Default::default(), beside: &alone };
+            let ids = tablet.load_file(&file, &Load { mode, ..Load::default() }, NOW_MS).unwrap().recorded.ids;
+            send(&tablet, &plant);
+            ids
+        };
+        site.accept(&plant, &Vec::from_iter(parts.iter().map(|part| revise(part))));
+        let ids = load(RUN_PATCHES, Mode::Plain);
+        if is_struck {
+            let void = |(part, ids): (_, &[_])| serde_json::json!({"kind": "void", "part": part, "measurements": &ids[..1], "text": "t"});
+            site.accept(&plant, &Vec::from_iter(parts.iter().zip(ids.chunks(RUN_PATCHES)).map(void)));
+            send(&plant, &tablet);
+            load(1, Mode::Again);
+        }
+        let (plant, which) = (site.restart(plant), if is_struck { "retested" } else { "unstruck" });
+        let times = parts.iter().map(|part| timed(|| site.accept(&plant, &[release(part)])).1).collect();
+        report(&format!("release, {which}"), times);
+        let plant = site.restart(plant);
+        let folding = timed(|| while plant.tend_catalogue().unwrap() == Upkeep::More {}).1;
+        let mut sweep = Sweep::default();
+        let sweeping = timed(|| while sweep.step(&plant).unwrap().more {}).1;
+        println!("for each {which} part: catalogue {:.2?}, sweep {:.2?}", folding / 2_000, sweeping / 2_000);
+    }
 }

@@ -112,6 +112,9 @@ struct Export {
     /// Include the attachments' bytes
     #[arg(long)]
     photos: bool,
+    /// Export even if the archive has a recall, a revocation or a struck value that no plant has yet applied to the part
+    #[arg(long)]
+    as_held: bool,
     /// Export from an earlier era if the latest ones are in no place
     #[arg(long)]
     accept_loss: bool,
@@ -351,7 +354,7 @@ impl Export {
         }
         let (at, now_ms) =
             (self.basis.map_or(At::Latest, At::Basis), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
-        let request = ExportRequest { part: self.part, at, photos: self.photos, now_ms };
+        let request = ExportRequest { part: self.part, at, photos: self.photos, as_held: self.as_held, now_ms };
         output::tell(&format!("{}; the plants may hold later history", describe_latest(&archived)));
         let file = progress::here(|_| archived.export(exporter, &request, &self.lines))?;
         let bytes = output::save(&self.output, &file[..])?;

@@ -122,16 +122,20 @@ pub struct Parts {
     /// That have this field on a patch or from an order, such as heat=H-9. Repeat it for several
     #[arg(long = "field", value_name = "NAME=TEXT")]
     fields: Vec<String>,
+    /// That rest on a value from a file which may be a voided, withdrawn or corrected one again
+    #[arg(long)]
+    in_question: bool,
 }
 
 impl Parts {
     /// It prints nothing until it has every page, so a list is never cut short unnoticed.
     pub fn run(self) -> Result<()> {
         let list = work_list(&self.to.target.connect()?)?;
-        let Parts { to, statuses, prefix, tag, gauge, writer, fields } = self;
+        let Parts { to, statuses, prefix, tag, gauge, writer, fields, in_question } = self;
         let (node, status) = (to.target.connect()?, (!statuses.is_empty()).then(|| statuses.join(",")));
         let filters = [("status", status), ("prefix", prefix), ("tag", tag), ("gauge", gauge), ("writer", writer)];
-        let filters = Vec::from_iter(filters.into_iter().chain(fields.into_iter().map(|it| ("field", Some(it)))));
+        let filters = filters.into_iter().chain([("in_question", in_question.then(|| "true".to_owned()))]);
+        let filters = Vec::from_iter(filters.chain(fields.into_iter().map(|it| ("field", Some(it)))));
         let answer = progress::here(|report| {
             let (mut parts, mut after) = (Vec::new(), None);
             loop {

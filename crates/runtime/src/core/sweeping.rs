@@ -5,7 +5,7 @@
 
 use super::Core;
 use super::plant::FAILURE_REST_MS;
-use crate::{Commit, Result, Sweep, Swept};
+use crate::{Commit, OrderAnswer, Reply, Result, Sweep, Swept, WaitingOrder};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_exchange::Class;
@@ -79,6 +79,11 @@ impl Core {
     /// Says that the catalogue has marked parts that may be owed a step for struck values.
     pub fn on_marked_parts(&mut self) {
         self.plant.sweeping.is_due = true;
+    }
+
+    /// Queues one of the plant's own orders out of its turn.
+    pub(crate) fn write_owed(&mut self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
+        self.plant.queue.submit(order, Some(reply), self.now.steady_ms);
     }
 
     pub(super) fn sweep_for_recalls(&mut self) {

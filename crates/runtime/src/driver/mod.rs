@@ -1,6 +1,7 @@
 //! Runs a [`Core`] on threads: one for the state machine, and a pool for each class of job.
 
 mod cataloguer;
+mod exporting;
 mod fuse;
 mod inbox;
 mod inputs;

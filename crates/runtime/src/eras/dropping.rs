@@ -72,6 +72,9 @@ impl Replica {
                 }
             }
             if let Some(rise) = &rise {
+                if let Err(error) = self.fold_before_dropping(floor) {
+                    tracing::warn!(%error, "cannot look for struck values in the history that is to be dropped");
+                }
                 self.keep_recent(archive, &rise.applied_to(self.store().snapshot()))?;
             }
             return Ok(rise);

@@ -6,6 +6,7 @@ mod sightings;
 mod tests;
 
 use crate::read::{no_such_part, under};
+use crate::recall::Unwritten;
 use crate::{At, Code, Error, LaneRequest, Replica, Result};
 use bytes::Bytes;
 use lanes::Chosen;
@@ -20,6 +21,8 @@ pub struct ExportRequest {
     /// Where the file is to be read. It carries its lanes whole in any case.
     pub at: At,
     pub photos: bool,
+    /// The export is made even if plants owe its parts a void or a hold.
+    pub as_held: bool,
     /// The time that the exporter's statement claims.
     pub now_ms: i64,
 }
@@ -34,9 +37,14 @@ impl From<Fault> for Error {
 }
 
 impl Replica {
-    /// An export file. A tablet seals its journal first, since only sealed runs can be proven.
+    /// An export file. A tablet seals its journal first, since only sealed runs can be proven. It fails while plants owe the
+    /// part or a component something that makes it read worse, which [`Runtime::export`](crate::Runtime::export) writes first.
     pub fn export(&self, request: &ExportRequest) -> Result<Vec<u8>> {
-        let ExportRequest { part, at, photos, now_ms } = request;
+        Ok(self.export_unless_owed(request)??)
+    }
+
+    pub(crate) fn export_unless_owed(&self, request: &ExportRequest) -> Result<Result<Vec<u8>, Unwritten>> {
+        let ExportRequest { part, at, photos, as_held, now_ms } = request;
         // Even at an earlier basis, it signs that these are all the heads that it holds.
         self.require_current()?;
         let basis = self.reader_for(part, at)?.basis(part, at)?;
@@ -52,6 +60,10 @@ impl Replica {
         let basis = basis.map_or(Ok(lane.heads()), |basis| under(lane, part, &basis).map(|lane| lane.heads()))?;
         if basis.positions().is_empty() {
             return Err(no_such_part(part));
+        }
+        let subjects = chosen.iter().filter(|it| it.is_subject).map(|it| (&*it.part, &it.lane));
+        if !as_held && let Some(unwritten) = self.unwritten(&snapshot, &Vec::from_iter(subjects), *now_ms)? {
+            return Ok(Err(unwritten));
         }
 
         let (mut sightings, proven) = sightings::gather(self, &snapshot, &chosen)?;
@@ -77,7 +89,7 @@ impl Replica {
         let mut lanes: Vec<_> = chosen.into_iter().map(|chosen| (chosen.part, chosen.lane.heads())).collect();
         lanes.sort_unstable();
         let claim = Claim { laws: self.laws_at(at)?, at_ms: *now_ms, part: part.clone(), basis, lanes };
-        Ok(twinlaw_audit::write_export(self.identity(), claim, &sightings, &suffix)?)
+        Ok(Ok(twinlaw_audit::write_export(self.identity(), claim, &sightings, &suffix)?))
     }
 }
 

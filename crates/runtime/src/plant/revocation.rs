@@ -106,10 +106,25 @@ impl Replica {
     }
 }
 
-/// Whether a revocation calls for an order in one of these lanes. It reads them whole. It fails if that cannot be told yet.
-pub(super) fn is_owed_an_order(snapshot: &Snapshot, parts: BTreeSet<&str>) -> Result<bool> {
-    let found = search(snapshot, snapshot.decrees(), Some(&parts));
-    found.trouble.map_or(Ok(!found.orders.is_empty()), Err)
+impl Replica {
+    /// Whether a revocation may call for an order that has no receipt here.
+    pub(super) fn may_be_revoking(&self, snapshot: &Snapshot) -> bool {
+        !self.revoking().is_done() && snapshot.revoked().next().is_some()
+    }
+
+    /// The orders that revocations call for in these lanes and in that of the recalls. It reads them whole. It fails if that cannot
+    /// be told yet.
+    pub(crate) fn revocation_orders_in<'a>(
+        &self,
+        snapshot: &Snapshot,
+        parts: impl Iterator<Item = &'a str>,
+    ) -> Result<Vec<WaitingOrder>> {
+        if !self.may_be_revoking(snapshot) {
+            return Ok(Vec::new());
+        }
+        let found = search(snapshot, snapshot.decrees(), Some(&parts.chain([RECALLS]).collect()));
+        found.trouble.map_or(Ok(found.orders), Err)
+    }
 }
 
 /// In some lanes, or in all.

@@ -46,11 +46,15 @@ impl Replica {
         self.refuse_doubtful_answer()?;
         // Voids, holds and deferred history may be written at any time, so they are looked for before each read.
         let (is_recalled, mut unread) = (self.find_awaited(part, true)?, BTreeSet::new());
+        let mut to_be_held = None;
         let deep = twinlaw_laws::deep(part, |name| {
             let suffixes = deferred.touching(name);
             let state = self.reader().state(name, None, |state, _| state.clone())?;
             let is_cleared = |suffix| state.as_ref().is_some_and(|state| state.has_cleared(&name_of(suffix)));
             unread.extend((!suffixes.iter().all(|it| is_cleared(it))).then(|| name.to_owned()));
+            if state.as_ref().map_or(Ok(false), |state| self.awaits_a_struck_hold(name, state))? {
+                to_be_held = Some(name.to_owned());
+            }
             Result::<_>::Ok(state)
         })?;
         let own = deep.parts.get(part).copied().flatten().ok_or_else(|| no_such_part(part))?;
@@ -60,6 +64,8 @@ impl Replica {
             Some(format!("a component of part {part:?} now reads {}", deep.status.name()))
         } else if is_recalled {
             Some(format!("a recall now covers part {part:?}"))
+        } else if let Some(name) = to_be_held {
+            Some(format!("part {name:?} now rests on a value from a file that may be a struck one again"))
         } else {
             unread.first().map(|name| format!("this plant holds history of part {name:?} that it cannot read yet"))
         })

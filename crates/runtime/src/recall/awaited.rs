@@ -13,7 +13,7 @@ pub(crate) fn once_recalled(recalls: &State, part: &str, state: &State) -> Optio
 }
 
 /// A part that stays released does not rest on the values that it loses.
-fn is_worse(then: &State, now: &State) -> bool {
+pub(super) fn is_worse(then: &State, now: &State) -> bool {
     then.status() < now.status()
         || (then.status() != Status::Released && then.voided_measurements() > now.voided_measurements())
 }

@@ -211,7 +211,13 @@ impl Moment<'_> {
     }
 
     /// What plants would write in a part's own lane for `recalls`, if an order gave it `fields`.
-    fn steps_owed(&self, recalls: &State, part: &str, lane: &State, fields: &[&Fields]) -> Result<Vec<Action>> {
+    pub(super) fn steps_owed(
+        &self,
+        recalls: &State,
+        part: &str,
+        lane: &State,
+        fields: &[&Fields],
+    ) -> Result<Vec<Action>> {
         let mut owed = voids_owed(recalls, part, lane, fields);
         owed.extend(self.replica.voids_of_early_values(&self.snapshot, recalls, (part, lane), || Ok(()))?);
         Ok(owed.into_iter().filter(|(lane, _)| lane == part).map(|(_, step)| step).collect())

@@ -33,6 +33,8 @@ pub struct Filter {
     pub writer: Option<String>,
     /// It has each of these, in any spelling: on a patch, an accepted step or a line of one of its plans.
     pub fields: Fields,
+    /// It rests on a file's value that is not known to be newer than a strike.
+    pub in_question: bool,
 }
 
 impl Filter {
@@ -216,6 +218,11 @@ impl Moment<'_> {
             // Every tablet holds the lane of recalls. It is no part, and is listed only if something is amiss there.
             let is_part = part != twinlaw_laws::RECALLS || status != Status::InWork;
             if is_part && has_status && tag.is_none_or(|tag| folded.tags.contains(&tag)) {
+                // An earlier release's fold does not say.
+                fold_count += usize::from(filter.in_question);
+                if filter.in_question && !self.rests_on_values_in_question(&part)? {
+                    continue;
+                }
                 if folded.components > 0 {
                     fold_count += 1 + folded.components as usize;
                     assemblies.insert(part.clone());

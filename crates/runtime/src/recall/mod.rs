@@ -26,6 +26,7 @@ mod slow_clocks;
 mod struck;
 mod survey;
 mod sweep;
+mod unwritten;
 mod upkeep;
 mod uses;
 
@@ -41,6 +42,7 @@ pub(crate) use listings::Listings;
 pub(crate) use struck::Marked;
 pub use survey::{Survey, Surveyed};
 pub use sweep::{ListedRecall, Sweep, Swept};
+pub(crate) use unwritten::Unwritten;
 pub use upkeep::Upkeep;
 pub use uses::{Use, Uses};
 

@@ -7,8 +7,8 @@ use super::Moment;
 use super::archived::UNFOLDED;
 use super::layers::Clue;
 use super::row::{MAY_BE_OWED, Row};
-use crate::plant::voids::{ORDER_VOIDS_MAX, Void};
-use crate::{Code, Replica, Result};
+use crate::plant::voids::{ORDER_VOIDS_MAX, Void, has_a_hold};
+use crate::{At, Code, Replica, Result};
 use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::Run;
 use twinlaw_history::entry::{Action, Body, Entry};
@@ -58,7 +58,7 @@ impl StruckSweep {
         let (mut owed, mut kept, mut has_passed_any) = (Vec::new(), Vec::new(), false);
         for _ in 0..STEP_LANES {
             let Some(part) = self.waiting.pop_front_if(|_| owed.len() < ORDER_VOIDS_MAX) else { break };
-            match moment.owed_for_struck_values(&part, true) {
+            match moment.owed_for_struck_values(&part) {
                 Ok(steps) if steps.is_empty() => {
                     has_passed_any = true;
                     continue;
@@ -93,31 +93,37 @@ pub(super) fn is_watched(state: &State, status: Status) -> bool {
 }
 
 impl Moment<'_> {
-    /// What a part is owed when nobody asks for its release. That is nothing if the part is as it was at the upgrade.
-    pub(super) fn owed_for_struck_values(&self, part: &str, is_marked: bool) -> Result<Vec<Void>> {
-        let (replica, snapshot) = (self.replica, &self.snapshot);
-        let places = snapshot.lane(part, self.struck_since().max(snapshot.floor_position()))?;
-        // The runs for which it was marked have then been dropped.
-        let mut has_changed = places.is_empty() && is_marked;
-        let mut latest_first = places.rchunks(1);
-        while let Some(place) = latest_first.next().filter(|_| !has_changed) {
-            has_changed = snapshot.load(part, place)?.iter().any(may_bear);
+    /// What a marked part is owed when nobody asks for its release.
+    fn owed_for_struck_values(&self, part: &str) -> Result<Vec<Void>> {
+        if !self.has_changed_since_the_upgrade(part, true)? {
+            return Ok(Vec::new());
         }
         let look = |state: &State| is_watched(state, state.status()).then(|| state.clone());
-        let Some(state) = (if has_changed { self.state_or_later(part, look)?.flatten() } else { None }) else {
-            return Ok(Vec::new());
-        };
+        let Some(state) = self.state_or_later(part, look)?.flatten() else { return Ok(Vec::new()) };
         // The state may be later than this moment.
-        let steps = replica.steps_for_struck_values(&replica.store().snapshot(), (part, &state), || Ok(()))?;
+        let steps =
+            self.replica.steps_for_struck_values(&self.replica.store().snapshot(), (part, &state), || Ok(()))?;
         Ok(steps.into_iter().map(|step| (part.to_owned(), step)).collect())
     }
 
-    /// A note that is not of this log counts for nothing.
+    /// Whether a part has a run since then that [may bear](may_bear) on it. One that `is_marked` has, if its runs have been dropped.
+    pub(super) fn has_changed_since_the_upgrade(&self, part: &str, is_marked: bool) -> Result<bool> {
+        let places = self.snapshot.lane(part, self.struck_since().max(self.snapshot.floor_position()))?;
+        for place in places.rchunks(1) {
+            if self.snapshot.load(part, place)?.iter().any(may_bear) {
+                return Ok(true);
+            }
+        }
+        Ok(places.is_empty() && is_marked)
+    }
+
+    pub(super) fn rests_on_values_in_question(&self, part: &str) -> Result<bool> {
+        let state = self.state(part, |state| state.may_be_owed_for_struck_values().then(|| state.clone()))?.flatten();
+        state.map_or(Ok(false), |state| Ok(state.rests_on_values_in_question(&self.lane(part, &At::Latest)?)))
+    }
+
     fn struck_since(&self) -> LogPosition {
-        let noted = self.replica.note(NOTE).and_then(|note| str::from_utf8(&note).ok()?.parse::<Cursor>().ok());
-        let holds =
-            |it: &Cursor| self.snapshot.has_dropped(it.position()) || self.snapshot.continues(it).unwrap_or(false);
-        noted.filter(holds).unwrap_or_default().position()
+        self.replica.watching_since(&self.snapshot).unwrap_or_default()
     }
 }
 
@@ -137,6 +143,14 @@ impl Replica {
         self.with_passing_lane(part, snapshot, |it| Ok(state.steps_for_struck_values(it.all.lane())))
     }
 
+    /// Whether a part that reads `released` in this state is about to be held for its struck values.
+    pub(crate) fn awaits_a_struck_hold(&self, part: &str, state: &State) -> Result<bool> {
+        let snapshot = self.store().snapshot();
+        Ok(state.status() == Status::Released
+            && has_a_hold(&self.steps_for_struck_values(&snapshot, (part, state), || Ok(()))?)
+            && self.moment_of(snapshot).has_changed_since_the_upgrade(part, false)?)
+    }
+
     /// Comes before a plant admits anything. The parts that were released until its first call are listed, and are not held.
     pub fn begin_watching_struck_values(&self) {
         let here = self.store().snapshot().cursor().to_string();
@@ -145,6 +159,15 @@ impl Replica {
         {
             tracing::warn!(%error, "cannot note where the holds for struck values begin");
         }
+    }
+
+    /// None until it has begun. A note that is not of this log counts as the log's start.
+    pub(super) fn watching_since(&self, snapshot: &Snapshot) -> Option<LogPosition> {
+        let note = self.note(NOTE)?;
+        let noted = str::from_utf8(&note).ok().and_then(|text| text.parse::<Cursor>().ok());
+        let is_of_this_log =
+            |it: &Cursor| snapshot.has_dropped(it.position()) || snapshot.continues(it).unwrap_or(false);
+        Some(noted.filter(is_of_this_log).unwrap_or_default().position())
     }
 
     /// Whether the catalogue has marked a part that no sweep has taken. The first call adds the marks of earlier starts, and must

@@ -545,8 +545,12 @@ pub struct ListedRecall {
 }
 
 impl Replica {
-    pub(super) fn plants_moment(&self) -> Moment<'_> {
-        let snapshot = self.store().snapshot();
+    fn plants_moment(&self) -> Moment<'_> {
+        self.moment_of(self.store().snapshot())
+    }
+
+    /// It has nothing of a tablet's journal.
+    pub(super) fn moment_of(&self, snapshot: Snapshot) -> Moment<'_> {
         Moment {
             dropped: None,
             replica: self,

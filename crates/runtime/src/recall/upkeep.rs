@@ -53,26 +53,12 @@ impl Replica {
             let (layers, unsettled) = (catalogue.layers.clone(), Clue { keys: Vec::new(), since: catalogue.settled });
             drop(catalogue);
 
-            let moment = Moment {
-                replica: self,
-                snapshot,
-                end,
-                unsealed: Default::default(),
-                withheld: Default::default(),
-                dropped: None,
-            };
+            let moment = self.moment_of(snapshot);
             let (mut folds, mut next) = (Vec::new(), None);
             for (looked, found) in layers.search(&sweep.1, &unsettled).enumerate() {
                 let (part, row) = found?;
                 if row.folded_at(end).is_none() {
-                    // Only a listing is worth a fetch.
-                    let share = match twinlaw_archive::noting(|| moment.share(&part, &row)).0 {
-                        Err(error) if error.unfetched().is_some() => {
-                            Row { terms: vec![(UNFOLDED, 0)], folded: None, ..row }
-                        }
-                        share => share?,
-                    };
-                    folds.push((part.clone(), share));
+                    folds.push((part.clone(), moment.share_with_no_fetch(&part, row)?));
                 }
                 if folds.len() == STEP_FOLDS || looked == STEP_ROWS {
                     next = Some((sweep.0, after(&part)));
@@ -92,6 +78,33 @@ impl Replica {
                 }
             }
             Ok(Upkeep::More)
+        })
+    }
+
+    /// Comes before the floor rises to `floor`. It folds the lanes that would leave the log before the catalogue has looked at their
+    /// struck values. There are none unless the catalogue is that far behind.
+    pub fn fold_before_dropping(&self, floor: LogPosition) -> Result<()> {
+        let Some(since) = self.watching_since(&self.store().snapshot()) else { return Ok(()) };
+        if self.catalogue.lock().settled.max(since.0) >= floor.0 {
+            return Ok(());
+        }
+        self.mending_catalogue(|| {
+            while self.catalogue.lock().position() < floor && self.skim_for_catalogue()? == Upkeep::More {}
+            let catalogue = self.catalogue.lock();
+            let (layers, end) = (catalogue.layers.clone(), catalogue.position());
+            let unsettled = Clue { keys: Vec::new(), since: catalogue.settled.max(since.0) };
+            drop(catalogue);
+            let moment = Moment { end, ..self.moment_of(self.store().snapshot()) };
+            let leaving = layers
+                .search("", &unsettled)
+                .filter(|found| !matches!(found, Ok((_, row)) if row.last >= floor.0 || row.folded_at(end).is_some()));
+            for found in leaving {
+                let (part, row) = found?;
+                let fold = vec![(part.clone(), moment.share_with_no_fetch(&part, row)?)];
+                self.marked.lock().add(&fold);
+                self.catalogue.lock().keep_folds(end, fold)?;
+            }
+            Ok(())
         })
     }
 
@@ -123,6 +136,14 @@ impl Moment<'_> {
     /// For a part that the catalogue has a run of.
     pub(super) fn fold(&self, part: &str) -> Result<Folded> {
         self.state(part, |state| Folded::of(state, self.end))?.ok_or_else(|| lacking(part))
+    }
+
+    /// A cold lane's row says that it is. Only a listing, or the sweep for struck values, fetches that lane.
+    fn share_with_no_fetch(&self, part: &str, row: Row) -> Result<Row> {
+        match twinlaw_archive::noting(|| self.share(part, &row)).0 {
+            Err(error) if error.unfetched().is_some() => Ok(Row { terms: vec![(UNFOLDED, 0)], folded: None, ..row }),
+            share => share,
+        }
     }
 
     /// What a sweep adds to a row. A busy lane that has changed again is not loaded for a fold that is already stale:

@@ -38,8 +38,13 @@ fn answers(plant: &Replica, part: &str, at: &At) -> Result<Option<[Vec<u8>; 4]>>
     if !plant.has_part(part)? {
         return Ok(None);
     }
-    let export =
-        plant.export(&ExportRequest { part: part.to_owned(), at: at.clone(), photos: true, now_ms: NOW_MS })?;
+    let export = plant.export(&ExportRequest {
+        part: part.to_owned(),
+        at: at.clone(),
+        photos: true,
+        as_held: true,
+        now_ms: NOW_MS,
+    })?;
     let dossier = twinlaw_audit::Dossier::open(export.into(), None).unwrap();
     let exported = dossier.as_exported();
     Ok(Some([
@@ -61,6 +66,7 @@ fn any_filter(rng: &mut Rng, writer: &Replica) -> Filter {
         gauge: name(rng),
         fields: twinlaw_history::entry::Fields::sought(name(rng).as_deref().map(|heat| ("heat", heat))).unwrap(),
         writer: (has_written && rng.u8(..3) == 0).then(|| writer.identity().id().to_string()),
+        in_question: false,
     }
 }
 
@@ -471,5 +477,39 @@ fn a_check_that_changes_nothing_names_each_damaged_file_that_a_start_would_make_
         assert_eq!(mended(), [name]);
         assert_sound(&site.open(disk.clone(), node.identity().clone(), node.options.clone()));
         assert!(mended().is_empty(), "{prefix}");
+    }
+}
+
+#[test]
+fn a_reload_ends_no_escape_of_a_part_that_is_archived_before_or_after_it() {
+    for is_dropped_first in [true, false] {
+        let (site, archive) = (Site::new(), Archive::new(vec![Arc::new(MemoryPlace::new(1))]));
+        let plant = archiving(&site, &archive);
+        plant.begin_watching_struck_values();
+        let load = |plant: &Replica| {
+            let (tablet, alone) = (site.tablet(), |_: &str| Err(std::io::ErrorKind::NotFound.into()));
+            let bytes = b"Serial,Char,Value\nP,C1,1.5\n";
+            let file = RawFile { name: "a.csv", bytes, options: &Default::default(), beside: &alone };
+            let ids = tablet.load_file(&file, &Load::default(), NOW_MS).unwrap().recorded.ids;
+            let suffix = offer(&tablet, plant);
+            warm(plant, &archive, || plant.admit(std::slice::from_ref(&suffix)));
+            ids
+        };
+        let void = json!({"kind": "void", "part": "P", "measurements": load(&plant), "text": "bad setup"});
+        site.accept(&plant, &[revise("P"), release("P"), void]);
+        if !is_dropped_first {
+            load(&plant);
+            plant.fold_before_dropping(plant.store().snapshot().position()).unwrap();
+        }
+        archive_and_drop(&plant, &archive);
+        let plant = if is_dropped_first { site.restart(plant) } else { plant };
+        if is_dropped_first {
+            load(&plant);
+        }
+        while twinlaw_archive::without_waiting(|| plant.tend_catalogue()).unwrap() == Upkeep::More {}
+        let mut sweep = Sweep::default();
+        while sweep_once(&plant, &archive, &mut sweep) {}
+        let reading = warm(&plant, &archive, || plant.reading("P", &At::Latest));
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&reading).unwrap()["status"], "escape");
     }
 }

@@ -89,6 +89,7 @@ impl Day {
         let (gauge, writer) = (sometimes(&["G0", "G1", "t0"]), sometimes(&[&writer]));
         let fields = Vec::from_iter(sometimes(&["heat=H0", "heat=H1 "]).into_iter().chain(sometimes(&["lot=1"])));
         Filter {
+            in_question: false,
             from: sometimes(&["A/1", "B"]).unwrap_or_default(),
             fields: twinlaw_history::entry::Fields::parse_sought(&fields).unwrap(),
             statuses: rng.choose_multiple(Status::ALL, [0, 1, 3][rng.clone().usize(..3)]),

@@ -183,7 +183,7 @@ fn revoke(site: &Site, plant: &Replica, writer: WriterId) {
     revoke_after(site, plant, writer, None);
 }
 
-fn revoke_after(site: &Site, plant: &Replica, writer: WriterId, last: Option<Tip>) {
+pub fn revoke_after(site: &Site, plant: &Replica, writer: WriterId, last: Option<Tip>) {
     let (decree, mut spool) = (Item::Decree(Decree::Revoke { writer, last }), plant.store().spool());
     seal_suffix(&site.root, None, vec![decree], false)
         .unwrap()

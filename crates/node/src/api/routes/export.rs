@@ -30,7 +30,7 @@ struct Export {
 
 async fn export(api: Api, Export { part, basis, frontier, photos }: Export) -> Answer<impl IntoResponse> {
     let at = at(basis, frontier)?;
-    let request = ExportRequest { part, at, photos, now_ms: wall_ms() };
-    let file = api.exports.read(move |runtime| Ok(runtime.replica().export(&request)?)).await?;
+    let request = ExportRequest { part, at, photos, as_held: false, now_ms: wall_ms() };
+    let file = api.exports.read(move |runtime| Ok(runtime.export(&request)?)).await?;
     Ok(typed("application/octet-stream", file))
 }

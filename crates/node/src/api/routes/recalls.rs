@@ -36,6 +36,8 @@ struct Listing {
     tag: Option<String>,
     gauge: Option<String>,
     writer: Option<String>,
+    #[serde(default)]
+    in_question: bool,
     after: Option<String>,
     limit: Option<usize>,
 }
@@ -47,9 +49,9 @@ fn status(name: &str) -> Answer<Status> {
 
 impl Listing {
     fn split(self, fields: Fields) -> Answer<(Filter, Option<String>, usize)> {
-        let Listing { status: names, prefix, from, tag, gauge, writer, after, limit } = self;
+        let Listing { status: names, prefix, from, tag, gauge, writer, in_question, after, limit } = self;
         let statuses = names.iter().flat_map(|names| names.split(',')).map(status).collect::<Answer<_>>()?;
-        Ok((Filter { statuses, prefix, from, tag, gauge, writer, fields }, after, page_limit(limit)?))
+        Ok((Filter { statuses, prefix, from, tag, gauge, writer, fields, in_question }, after, page_limit(limit)?))
     }
 }
 

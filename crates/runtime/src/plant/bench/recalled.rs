@@ -3,7 +3,6 @@
 use super::struck::ForStruckValues;
 use super::{Bench, Judged, OpenLane};
 use crate::plant::folded::Moment;
-use crate::plant::revocation::is_owed_an_order;
 use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, expect_in_a_recalled_lot, voids_owed};
 use crate::{Result, WaitingOrder};
 use std::collections::{BTreeMap, BTreeSet};
@@ -84,11 +83,11 @@ impl Bench<'_> {
 
     fn awaits_a_revocation(&self, parts: &[String]) -> Result<bool> {
         let Moment { replica, snapshot, budget, .. } = &self.moment;
-        if replica.revoking().is_done() || snapshot.revoked().next().is_none() {
+        if !replica.may_be_revoking(snapshot) {
             return Ok(false);
         }
         budget.spend_any()?;
-        is_owed_an_order(snapshot, parts.iter().map(String::as_str).chain([RECALLS]).collect())
+        Ok(!replica.revocation_orders_in(snapshot, parts.iter().map(String::as_str))?.is_empty())
     }
 
     fn owed_whatever_the_order(&self, recalls: &State, parts: &[String]) -> Result<Vec<Void>> {

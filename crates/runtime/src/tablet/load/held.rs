@@ -8,10 +8,8 @@ use foldhash::{HashMap, HashSet};
 use twinlaw_files::Source;
 use twinlaw_history::entry::{Body, Correction, Decimal, Entry, Patch, Tie, Time, Verdict};
 use twinlaw_history::{EntryId, Lane, Nonce, Run, WriterId};
-use twinlaw_laws::{State, is_of_a_load, place_in_call};
+use twinlaw_laws::{REPLACED, State, is_of_a_load, place_in_call};
 
-/// The text of the withdrawals that a corrected file makes. A later correction of the file goes by it.
-pub(super) const REPLACED: &str = "replaced by a corrected file";
 /// The first schema whose runs say whether they are of a load, and which values are one result.
 pub(super) const STATING_SCHEMA: u64 = 4;
 

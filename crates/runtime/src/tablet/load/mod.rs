@@ -29,7 +29,7 @@ use crate::read::extended;
 use crate::{Code, Error, Replica, Result};
 use compare::{Comparison, Findings, Nonces};
 use file::File;
-use held::{REPLACED, Unmarked, nonce_of};
+use held::{Unmarked, nonce_of};
 use keyed::{Manner, Saved};
 use logs::Overlaps;
 use memory::{Known, Log, Memory, Print};
@@ -40,7 +40,7 @@ use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce, Run};
 use twinlaw_laws::{
-    Draft, LoadOption, Loading, RowTime, mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time, parse_patches,
+    Draft, LoadOption, Loading, REPLACED, RowTime, mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time, parse_patches,
 };
 
 pub(crate) use forgotten::bears_on_loads;

@@ -1,10 +1,11 @@
 //! A plant's hold on a part that rests on a file's value which may be a struck one again.
 
 use super::*;
+use crate::exports::{exported, exported_while_running, while_running};
 use crate::gauges::sweep;
 use twinlaw_history::{Formats, Item, seal_suffix};
 use twinlaw_laws::STRUCK_HOLD;
-use twinlaw_runtime::{Replica, Upkeep};
+use twinlaw_runtime::{Filter, Replica, Upkeep};
 
 const SHEET: &str = "Serial,Char,Value\nP,C1,10.01\n";
 
@@ -265,6 +266,19 @@ fn a_reload_ends_no_escape_even_if_the_plant_stops_before_it_writes_the_hold() {
 }
 
 #[test]
+fn an_export_and_a_repeated_release_do_not_wait_for_the_sweep() {
+    let (shop, order) = (Shop::with_sheet(SHEET), keyed("first", &[release("P")]));
+    shop.plant.begin_watching_struck_values();
+    tick(&shop.plant, vec![order.clone()]);
+    shop.accept(shop.void_of(0));
+    shop.deliver(SHEET, Mode::Plain);
+    let undone = while_running(shop.site.copy(&shop.plant), |runtime| runtime.undone(&order, 0..1)).unwrap();
+    assert!(undone.concat().contains("may be a struck one"), "{undone:?}");
+    assert_eq!(exported(&shop.plant, "P"), "deferred");
+    assert_eq!(exported_while_running(shop.plant, "P"), "escape");
+}
+
+#[test]
 fn a_part_that_was_released_before_the_upgrade_is_held_only_once_it_is_measured_or_ordered_on() {
     let shop = Shop::with_an_undone_escape();
     shop.plant.begin_watching_struck_values();
@@ -272,6 +286,9 @@ fn a_part_that_was_released_before_the_upgrade_is_held_only_once_it_is_measured_
     shop.sync();
     assert_eq!((settle(&shop.plant), status(&shop.plant)), (0, json!("released")));
     shop.accept(revise("E"));
+    let listed = shop.plant.parts(&Filter { in_question: true, ..Filter::default() }, None, 10).unwrap().parts;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &*it.part)), ["P"]);
+    assert_eq!(exported(&shop.plant, "P"), "released");
     shop.accept(install("P", "E"));
     shop.record(measure("E", "1.5"));
     assert_eq!((shop.order(release("E")), status(&shop.plant)), ("component-not-released", json!("escape")));
