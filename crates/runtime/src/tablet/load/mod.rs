@@ -40,7 +40,8 @@ use twinlaw_files::{Clock, Outline, Skimmed};
 use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Nonce, Run};
 use twinlaw_laws::{
-    Draft, LoadOption, Loading, REPLACED, RowTime, mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time, parse_patches,
+    Draft, LoadOption, Loading, REPLACED, RowTime, mark_as_keyed, mark_as_loaded, mark_as_loaded_by_local_time,
+    parse_patches,
 };
 
 pub(crate) use forgotten::bears_on_loads;
