@@ -6,7 +6,7 @@ use super::{Contact, Contacts, VERSION};
 use crate::message::Message;
 use crate::{LinkId, Node, Reply};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{FleetId, Role, WriterId, cbor_struct};
 
 /// How long the plants are given to answer.
@@ -87,7 +87,7 @@ impl TabletContact {
 /// What one roll call has so far.
 struct Gathering {
     until_ms: u64,
-    awaited: Vec<LinkId>,
+    asked: BTreeSet<LinkId>,
     plants: BTreeMap<WriterId, PlantBuild>,
     tablets: BTreeMap<WriterId, TabletContact>,
     /// Plants that were seen with an old build, and how long ago.
@@ -96,11 +96,23 @@ struct Gathering {
 }
 
 impl Gathering {
+    /// Asks on each link that has opened since the last call, since a plant that has just started may not be linked yet.
+    fn ask(&mut self, node: &mut Node, number: u64) {
+        for id in node.mesh().to_vec() {
+            let Some(link) = node.link(id).filter(|_| self.asked.insert(id)) else { continue };
+            match self.plants.get_mut(&link.peer.id()) {
+                Some(plant) if link.ends.is_old => plant.build = Build::Old,
+                Some(_) => node.send(id, &Message::RollCall(number)),
+                None => {}
+            }
+        }
+    }
+
     fn add(&mut self, plant: WriterId, Presence { version, now_ms, since_ms, contacts, is_last }: Presence) {
         let Some(plant) = self.plants.get_mut(&plant) else { return };
         // A time that has yet to come counts as now, which is the safe side for finalising.
         let ago_ms = |at_ms: i64| u64::try_from(now_ms.saturating_sub(at_ms)).unwrap_or(0);
-        // A clone of an old plant does not speak for it.
+        // A plant stays old if any of its clones is.
         if is_last && plant.build != Build::Old {
             (plant.build, plant.version, plant.watched_ms) = (Build::New, Some(version), Some(ago_ms(since_ms)));
         }
@@ -161,20 +173,11 @@ impl RollCalls {
         let unheard = |(writer, name)| {
             (writer, PlantBuild { name, writer, build: Build::Unknown, version: None, watched_ms: None })
         };
-        let mut plants = BTreeMap::from_iter(others.clone().into_iter().chain([me]).map(unheard));
-        let mut awaited = Vec::new();
-        for (id, link) in node.mesh().iter().filter_map(|id| Some((*id, node.link(*id)?))) {
-            match plants.get_mut(&link.peer.id()) {
-                Some(plant) if link.ends.is_old => plant.build = Build::Old,
-                Some(_) => awaited.push(id),
-                None => {}
-            }
-        }
+        let plants = BTreeMap::from_iter(others.clone().into_iter().chain([me]).map(unheard));
         self.begun += 1;
-        awaited.iter().for_each(|id| node.send(*id, &Message::RollCall(self.begun)));
         let mut gathering = Gathering {
             until_ms: node.now_ms() + WAIT_MS,
-            awaited,
+            asked: BTreeSet::new(),
             plants,
             tablets: BTreeMap::new(),
             were_old: Vec::new(),
@@ -185,20 +188,18 @@ impl RollCalls {
         self.sweep(node);
     }
 
-    pub fn on_presence(&mut self, node: &Node, id: LinkId, number: u64, presence: Presence) {
+    pub fn on_presence(&mut self, node: &mut Node, id: LinkId, number: u64, presence: Presence) {
         let (Some(gathering), Some(link)) = (self.open.get_mut(&number), node.link(id)) else { return };
-        if gathering.awaited.contains(&id) {
-            gathering.awaited.retain(|other| *other != id || !presence.is_last);
-            gathering.add(link.peer.id(), presence);
-            self.sweep(node);
-        }
+        gathering.add(link.peer.id(), presence);
+        self.sweep(node);
     }
 
     /// Ends each roll call that has no more to wait for.
-    pub fn sweep(&mut self, node: &Node) {
-        let is_over =
-            |it: &Gathering| node.now_ms() >= it.until_ms || it.awaited.iter().all(|id| node.link(*id).is_none());
-        self.open.extract_if(.., |_, gathering| is_over(gathering)).for_each(|(_, gathering)| gathering.end(node));
+    pub fn sweep(&mut self, node: &mut Node) {
+        self.open.iter_mut().for_each(|(number, gathering)| gathering.ask(node, *number));
+        let has_all = |it: &Gathering| it.plants.values().all(|plant| plant.build != Build::Unknown);
+        let over = self.open.extract_if(.., |_, it| node.now_ms() >= it.until_ms || has_all(it));
+        over.for_each(|(_, gathering)| gathering.end(node));
     }
 }
 

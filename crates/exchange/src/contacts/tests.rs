@@ -31,6 +31,19 @@ fn news_is_saved_soon_and_mere_calls_share_a_later_save() {
 }
 
 #[test]
+fn a_roll_call_asks_a_plant_that_links_while_it_waits() {
+    let (mut bench, mut roll_calls) = (Bench::new(Role::Plant), RollCalls::default());
+    let mut twin = Bench::new(Role::Plant);
+    let same_link = twin.link(Role::Plant);
+    let others = [(twin.node().link(same_link).unwrap().peer.id(), "peer-2".to_owned())].into();
+    let own = bench.with(|contacts: &mut Contacts, node| contacts.presence(node));
+    roll_calls.begin(bench.node(), own, &others, Box::new(|_| panic!("it has ended without that plant")));
+    bench.link(Role::Plant);
+    (0..2).for_each(|_| roll_calls.sweep(bench.node()));
+    assert!(matches!(bench.sent()[..], [(_, Message::RollCall(1))]));
+}
+
+#[test]
 fn a_roll_call_takes_each_tablets_latest_contact_whatever_the_plants_clocks_say() {
     let (mut bench, mut roll_calls, (sender, receiver)) =
         (Bench::new(Role::Plant), RollCalls::default(), mpsc::channel());

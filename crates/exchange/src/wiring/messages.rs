@@ -160,7 +160,7 @@ impl Exchange {
             }
             Message::RollCall(number) if link.mesh => self.on_roll_call(id, number),
             Message::Presence { number, presence } if link.mesh => {
-                self.roll_calls.on_presence(&self.node, id, number, presence)
+                self.roll_calls.on_presence(&mut self.node, id, number, presence)
             }
             Message::Probe(_)
             | Message::RollCall(_)

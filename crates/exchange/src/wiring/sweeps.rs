@@ -99,7 +99,7 @@ impl Exchange {
         self.sweep_arrears();
         self.cold.sweep(&mut self.node);
         self.contacts.sweep(&mut self.node);
-        self.roll_calls.sweep(&self.node);
+        self.roll_calls.sweep(&mut self.node);
         self.may_rest = now_ms >= self.node.active_ms + self.node.tuning().rest_after_ms && self.waits_for_nothing();
     }
 
