@@ -25,6 +25,7 @@ etcd, CockroachDB and TigerBeetle all have an explicit first step, and need an o
 ## The price
 
 A fleet of two needs `found --force` after one wipe or restore. So does a fleet of four with one plant dead and one wiped.
+In a mixed fleet, a plant of the earlier release keeps the exceptions for its own doubt.
 
 ## How force reaches the other plants
 

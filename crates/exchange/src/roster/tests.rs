@@ -218,6 +218,14 @@ impl Fleet {
         }
     }
 
+    /// Whether half of the plants that may count are revoked, in doubt, or not known by any plant to count.
+    fn has_lost_half(&self, left: &[usize]) -> bool {
+        let mut known = List::default();
+        self.plants.iter().flat_map(|it| it.listing.lists.values()).for_each(|list| known.merge(list));
+        let intact = left.iter().filter(|it| known.counts(id(**it)) && !self.in_doubt.contains_key(it));
+        2 * intact.count() <= known.steps.values().filter(|step| step.stage() < Stage::Retired).count()
+    }
+
     /// Returns how many states there are.
     fn check_every_state(self) -> usize {
         let (mut seen, mut open) = (BTreeSet::from([self.clone()]), vec![self.clone()]);
@@ -229,17 +237,8 @@ impl Fleet {
             let is_whole = |plant: &Membership| {
                 plant.counts() && names(plant) == [all.clone()] && plant.quorums()[0].leaving.is_empty()
             };
-            let counted =
-                fleet.truth.lists.values().flat_map(|list| list.at(Stage::Counting).chain(list.at(Stage::Leaving)));
-            let counted = BTreeSet::from_iter(counted);
-            let intact = left.iter().filter(|it| counted.contains(&id(**it)) && !fleet.in_doubt.contains_key(it));
             let is_harmed = !fleet.in_doubt.is_empty() || left.len() < self.plants.len();
-            let may_count = fleet
-                .truth
-                .lists
-                .values()
-                .flat_map(|list| list.steps.iter().filter(|it| it.1.stage() < Stage::Retired));
-            let needs_force = is_harmed && 2 * intact.count() <= BTreeSet::from_iter(may_count.map(|it| it.0)).len();
+            let needs_force = is_harmed && fleet.has_lost_half(&left);
             assert!(
                 needs_force || left.iter().all(|it| is_whole(&healed.plants[*it])),
                 "once all have met, {fleet:#?} becomes {healed:#?}"
@@ -318,6 +317,7 @@ fn an_account_from_before_its_giver_counted_ends_no_doubt() {
         fleet.hear(3, &[0, 1, 2]);
         (0..3).for_each(|plant| fleet.meet(plant, &[3], false));
     }
+    fleet.hear(1, &[0]);
     assert!(names(&fleet.plants[1]) == ["0123"] && !fleet.in_doubt.is_empty());
     fleet.hear(1, &[3]);
     assert!(fleet.in_doubt.is_empty());
