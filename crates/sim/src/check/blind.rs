@@ -27,7 +27,7 @@ impl Checker {
         2 * (all.len() - lacking.len()) > all.len()
     }
 
-    /// An operator has told the plant that its fleet is whole, or it has released a part.
+    /// The plant has been seen to count with no doubt, or it has released a part.
     pub fn on_fleet_known(&mut self, plant: NodeId, now_ms: u64) {
         self.machine(plant).knew_fleet_ms.get_or_insert(now_ms);
     }
@@ -38,12 +38,20 @@ impl Checker {
         self.machine(plant).knew_fleet_ms.take_if(|ms| *ms > 0 && (has_failed || ran_ms < *ms + NOTED_MS));
     }
 
-    /// A fleet that was all restored waits until it knows that it has not grown since. That is over for a plant once it
-    /// knows so, or is linked with one that does.
-    fn may_await_an_operator(&self, plant: NodeId, since_ms: u64) -> bool {
-        let is_heard = |other| other == plant || self.reach.are_linked_since(plant, other, since_ms);
-        let has_told = |other, it: &Machine| is_heard(other) && it.knew_fleet_ms.is_some_and(|ms| ms <= since_ms);
-        self.plants().all(|(other, it)| (it.losses > 0 || self.has_clone(other)) && !has_told(other, it))
+    /// Every plant counts, with no doubt.
+    pub fn on_all_seated(&mut self, now_ms: u64) {
+        Vec::from_iter(self.remaining_plants().map(|it| it.0))
+            .into_iter()
+            .for_each(|it| self.on_fleet_known(it, now_ms));
+        self.has_lost_a_founder = false;
+    }
+
+    /// Whether half of the plants may have had no seat at that time. A plant that has yet to join has none either.
+    fn may_await_an_operator(&self, since_ms: u64) -> bool {
+        let is_seated = |(plant, it): &(NodeId, &Machine)| {
+            !self.has_clone(*plant) && it.knew_fleet_ms.is_some_and(|ms| ms <= since_ms)
+        };
+        self.has_lost_a_founder || 2 * self.remaining_plants().filter(is_seated).count() <= self.plant_writers().len()
     }
 
     /// Only a release is refused for being out of touch, only after its wait or to let another order by, and only if a
@@ -60,14 +68,13 @@ impl Checker {
         let (writers, first_sent_ms) = (self.plant_writers().len(), self.first_sent_ms_of_release(key));
         let has_waited = first_sent_ms.is_some_and(|first_ms| is_in_the_way || first_ms + WAIT_MS <= now_ms);
         // The refusal's words excuse nothing by themselves, but they must say what ends the wait.
-        let is_restored =
-            self.may_await_an_operator(plant, sent_ms) && detail.contains("start it once with --start-alone");
-        let may_wait = writers > 1 || is_restored;
+        let awaits_an_operator = self.may_await_an_operator(sent_ms) && detail.contains("`twinlaw found");
+        let may_wait = writers > 1 || awaits_an_operator;
         demand!("P9", has_waited && may_wait, "{plant} refused the order with key {key:?} as out of touch");
         let is_calm = self.reach.are_all_linked_since(sent_ms) && self.reach.overloaded_until_ms <= sent_ms;
         demand!(
             "P9",
-            !is_calm || is_restored,
+            !is_calm || awaits_an_operator,
             "{plant} is out of touch, though every plant has been in reach since {sent_ms} ms"
         );
         self.tally.add("releases refused as out of touch", 1);

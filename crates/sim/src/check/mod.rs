@@ -96,7 +96,7 @@ struct Machine {
     ready_ms: Option<u64>,
     /// It has been ready since its disk was last replaced, for long enough to note that there.
     is_established: bool,
-    /// Since when it must know that its fleet has not grown behind its back. A copy or a replaced disk does not at first.
+    /// Since when it must have its seat. A copy or a replaced disk has none at first.
     knew_fleet_ms: Option<u64>,
     /// It has been destroyed, and will never start again.
     has_left: bool,
@@ -111,6 +111,8 @@ impl Machine {
 
 #[derive(Default)]
 pub(crate) struct Checker {
+    /// A plant has lost its disk before all had met, so the others may never have got their seats.
+    has_lost_a_founder: bool,
     pub tally: Tally,
     catalogue: Catalogue,
     machines: BTreeMap<NodeId, Machine>,

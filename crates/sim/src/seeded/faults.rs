@@ -129,13 +129,7 @@ impl Run {
         let started = self.world.start(node);
         tracing::info!(ms = self.world.now_ms(), "{node} starts: {started:?}");
         match started {
-            Ok(()) => {
-                self.check.observe(&self.world, node);
-                // An operator's word on the fleet counts only if no `--peer` is silent.
-                if self.world.config(node).start_alone && self.world.nodes().all(|it| !self.has_left(it)) {
-                    self.check.on_fleet_known(node, self.world.now_ms());
-                }
-            }
+            Ok(()) => self.check.observe(&self.world, node),
             Err(error) => {
                 crate::check::demand!("P8", self.faults.failing.contains(&node), "{node} cannot start: {error}");
                 self.check.tally.add("starts that failed", 1);

@@ -68,7 +68,10 @@ impl Run {
             let is_sound = |it: &Status| it.counts && it.counting_problem.is_none() && it.out_of_touch_with.is_empty();
             let sound = statuses.iter().filter(|(_, status)| is_sound(status));
             let sound = BTreeSet::from_iter(sound.map(|(plant, _)| self.name_of(*plant)));
-            let plant = self.plants.iter().find(|plant| !sound.contains(&self.name_of(**plant)))?;
+            let Some(plant) = self.plants.iter().find(|plant| !sound.contains(&self.name_of(**plant))) else {
+                self.check.on_all_seated(self.world.now_ms());
+                return None;
+            };
             if self.world.now_ms() >= deadline_ms {
                 let says =
                     statuses.get(plant).map(|it| (&it.counting_problem, &it.joining_awaits, &it.out_of_touch_with));
