@@ -34,9 +34,9 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         within(30, lambda: all(map(is_sound, plants)))
         for plant in plants:
             part = f"{step} {plant.data.name}"
-            if (answer := said(attempt(lambda: plant.order(revise(part), release(part))))) != "accepted":  # noqa: B023
+            if (answer := said(attempt(lambda: plant.order(revise(part), release(part))))) != "accepted":
                 yield f"after {step}, a release at {plant.data.name} is {answer}"
-            if (answer := said(attempt(lambda: plant.order(release("held"))))) == "accepted":  # noqa: B023
+            if (answer := said(attempt(lambda: plant.order(release("held"))))) == "accepted":
                 yield f"after {step}, {plant.data.name} releases over a hold"
 
     first.order(revise("held"), hold("held"))
