@@ -43,6 +43,8 @@ for a restore elsewhere, and catches up.
   was forced out.
 - **A seat could end with its process.** A rebuilt plant opens its store again when it leaps to an archive, before it is ready, and so forgot
   the list that it had just been given. A note that no backup takes now keeps the seat until the plant has caught up.
+- **Dropping an exception only makes plants wait longer.** The rule that hearing *all* plants ends a doubt had hidden a hang. The account of a
+  clone in doubt overwrote that of the process which counts, so a wiped plant of three never got its majority. Seed 17 of `eras` showed that.
 
 ## Limits
 

@@ -245,6 +245,12 @@ impl Roster {
             is_seen_twice |= peer.sees_clone();
             self.is_stirred = true;
         }
+        // The account of a process in doubt takes nothing from that of the process which counts in its place.
+        for peer in self.peers.values().filter(|peer| !peer.is_in_doubt && !peer.sees_clone()) {
+            if let Some((met @ None, heard)) = self.met.get_mut(&peer.id).zip(peer.heard.as_ref()) {
+                *met = (!heard.is_in_doubt).then(|| heard.seat.clone());
+            }
+        }
         // The plants that were heard earlier may have been linked to the clone since.
         if is_seen_twice && self.is_in_doubt {
             self.met.clear();

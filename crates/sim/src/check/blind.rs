@@ -68,7 +68,9 @@ impl Checker {
         let (writers, first_sent_ms) = (self.plant_writers().len(), self.first_sent_ms_of_release(key));
         let has_waited = first_sent_ms.is_some_and(|first_ms| is_in_the_way || first_ms + WAIT_MS <= now_ms);
         // The refusal's words excuse nothing by themselves, but they must say what ends the wait.
-        let awaits_an_operator = self.may_await_an_operator(sent_ms) && detail.contains("`twinlaw found");
+        let names_remedy =
+            detail.contains("`twinlaw found") || (self.has_clone(plant) && detail.contains("Stop one of the two"));
+        let awaits_an_operator = self.may_await_an_operator(sent_ms) && names_remedy;
         let may_wait = writers > 1 || awaits_an_operator;
         demand!("P9", has_waited && may_wait, "{plant} refused the order with key {key:?} as out of touch");
         let is_calm = self.reach.are_all_linked_since(sent_ms) && self.reach.overloaded_until_ms <= sent_ms;

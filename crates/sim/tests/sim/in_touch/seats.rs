@@ -129,3 +129,19 @@ fn an_old_machine_and_its_mate_give_a_wiped_plant_no_seat() {
     world.run_for(30_000);
     assert_is_not_released(&mut world, mate, &release);
 }
+
+#[test]
+fn a_wiped_plant_gets_its_seat_beside_a_plant_that_runs_twice() {
+    for slow in 0..2 {
+        let (mut world, _, [wiped, original]) = fleet::<2>();
+        let clone = world.clone_node(original);
+        world.start(clone).unwrap();
+        world.run_for(20_000);
+        world.wipe(wiped);
+        world.set_distance(wiped, [original, clone][slow], 100);
+        world.set_peers(wiped, &[original, clone]);
+        world.start(wiped).unwrap();
+        world.run_for(30_000);
+        assert_eq!(world.status(wiped).unwrap().counting_problem, None);
+    }
+}
