@@ -70,6 +70,26 @@ loaded alone has two copies, and the lone one has no number. That copy stood for
 for that row's neighbour in the same load, and made up for its void. A row now belongs to a load only if the copy that stands for it has
 the sample that it had there.
 
+The test has 300 seeds. With the rule switched off, 115 of them let a bad part pass. In one run of 3,000 seeds, 1,100 were bad by the laws
+alone. None of those passed, and no retest by the manual's routine was held.
+
+## What it costs
+
+The benchmark `replica struck` has 2,000 parts, each with 125 values from one file. A *retested* part also has a void and an `--again`.
+We ran one optimised development build with the rule on and off, side by side, three times on a busy machine. These are microseconds for each part.
+
+| work | rule off | rule on |
+| --- | --- | --- |
+| A release with no strike, median | 309, 251, 302 | 287, 232, 334 |
+| The catalogue, with no strike | 138, 100, 137 | 129, 97, 141 |
+| A release of a retested part, median | 525, 474, 323 | 684, 687, 449 |
+| The catalogue, for a retested part | 345, 265, 257 | 385, 502, 427 |
+| The sweep, for a retested part | 0 | 458, 475, 291 |
+
+With no strike, the difference is below the noise. An earlier set of runs, made in turn beside other tests, gave 296 to 315 with the rule and 203 to 334 without.
+The switch left on what a state keeps about loads, and the id that a load states, so those are in both columns. A retested part keeps its mark, so the sweep
+looks at it again after each change and each start. This benchmark has no warming step, which a running plant adds to the release of a retested part.
+
 ## What is left
 
 A sheet that is given a new date, or an `--again` that is false, has the same bytes as a retest with the same result.

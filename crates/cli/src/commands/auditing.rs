@@ -2,11 +2,11 @@
 
 use super::reading::PartAt;
 use super::{No, Target};
-use crate::client::Answer;
+use crate::client::{Answer, Problem};
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::io::Read;
 use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
@@ -147,6 +147,17 @@ fn dossier_in(answer: Result<Answer>) -> Result<Dossier> {
     Dossier::open(read_whole(answer?.reader())?, None).context("the node's history of this part is not sound")
 }
 
+/// An export that nobody keeps. If the node cannot write what the part is owed, the history that it holds will do.
+fn dossier_to_explain(mut asked: Value, export: impl Fn(Value) -> Result<Answer>) -> Result<Dossier> {
+    dossier_in(match export(asked.clone()) {
+        Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "deferred") => {
+            asked["as_held"] = true.into();
+            export(asked)
+        }
+        answer => answer,
+    })
+}
+
 /// Say why a part has its status, and what the plant knew at its release
 #[derive(clap::Args)]
 #[command(mut_arg("json", |json| json.hide(true).conflicts_with("part")))]
@@ -159,7 +170,7 @@ impl Why {
     pub fn run(self) -> Result<()> {
         let staleness = self.at.staleness()?;
         self.at.warn_of_recalls();
-        let dossier = progress::here(|_| dossier_in(self.at.post("/v1/export", json!({}))))?;
+        let dossier = progress::here(|_| dossier_to_explain(json!({}), |asked| self.at.post("/v1/export", asked)))?;
         output::lines(dossier.as_exported().why().lines())?;
         output::warn(staleness);
         Ok(())
@@ -183,7 +194,7 @@ pub struct Diff {
 impl Diff {
     pub fn run(self) -> Result<()> {
         let (node, asked) = (self.target.connect()?, json!({ "part": self.part }));
-        let dossier = progress::here(|_| dossier_in(node.post_json("/v1/export", &asked)))?;
+        let dossier = progress::here(|_| dossier_to_explain(asked, |asked| node.post_json("/v1/export", &asked)))?;
         let [first, second] = [Some(&self.first), self.second.as_ref()].map(|basis| dossier.view(&self.part, basis));
         output::lines(second?.difference_from(&first?).lines())
     }

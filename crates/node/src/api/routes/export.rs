@@ -26,11 +26,13 @@ struct Export {
     frontier: Option<FrontierFile>,
     #[serde(default)]
     photos: bool,
+    #[serde(default)]
+    as_held: bool,
 }
 
-async fn export(api: Api, Export { part, basis, frontier, photos }: Export) -> Answer<impl IntoResponse> {
+async fn export(api: Api, Export { part, basis, frontier, photos, as_held }: Export) -> Answer<impl IntoResponse> {
     let at = at(basis, frontier)?;
-    let request = ExportRequest { part, at, photos, as_held: false, now_ms: wall_ms() };
+    let request = ExportRequest { part, at, photos, as_held, now_ms: wall_ms() };
     let file = api.exports.read(move |runtime| Ok(runtime.export(&request)?)).await?;
     Ok(typed("application/octet-stream", file))
 }
