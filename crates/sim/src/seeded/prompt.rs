@@ -6,6 +6,7 @@ use super::Run;
 use crate::check::demand;
 use crate::{NodeId, Timing};
 use serde_json::json;
+use twinlaw_runtime::Status;
 
 /// The most links that a tick crosses: to its site's relay, to another site, and within that one.
 const HOPS: u64 = 3;
@@ -17,9 +18,14 @@ const SLACK_MS: u64 = 100;
 const SETTLE_MS: u64 = 2_000;
 
 impl Run {
-    /// Only one process of a plant counts. Where another runs, a plant may be linked to too few of those that do.
+    /// Only one process of a plant counts. Where another runs, a plant may be linked to too few of those that do. In a fleet of
+    /// up to two plants, the process that does not count has no majority without itself.
     fn awaits_the_end_of_a_clone(&mut self, plant: NodeId) -> bool {
-        let unheard = self.status(plant).out_of_touch_with;
+        let Status { out_of_touch_with: unheard, counting_problem, counted_plants, .. } = self.status(plant);
+        let is_displaced = self.check.has_clone(plant) && counting_problem.is_some();
+        if is_displaced && counted_plants.len() <= 2 {
+            return true;
+        }
         let cloned = Vec::from_iter(self.plants.iter().copied().filter(|it| self.check.has_clone(*it)));
         let statuses = Vec::from_iter(cloned.into_iter().map(|it| self.status(it)));
         let displaced =
